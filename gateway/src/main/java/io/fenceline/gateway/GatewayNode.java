@@ -53,7 +53,7 @@ public final class GatewayNode implements AutoCloseable {
     routeGroups.add(new ConsoleRoutes());
     routeGroups.add(new NodeRoutes(context));
     var guard = new DatasetGuard(cluster.catalog());
-    var audit = new AuditLog(cluster.catalog());
+    var audit = new AuditLog(cluster.catalog(), context.getGroupClient());
     var usage = new StorageUsage(cluster, users::findQuota);
     routeGroups.add(usage);
     routeGroups.add(new AuditRoutes(cluster.catalog()));

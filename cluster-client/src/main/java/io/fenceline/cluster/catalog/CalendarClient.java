@@ -112,7 +112,10 @@ public final class CalendarClient {
                 : running);
   }
 
-  /** Appends the change, if any, that {@code findChange} derives from the current entry. */
+  /**
+   * Appends the change, if any, that {@code findChange} derives from the current entry. Without one
+   * it still writes the entry, which fences earlier requests.
+   */
   public void appendChange(
       ContentHash changeKey, Function<State, Optional<CalendarChange>> findChange) {
     updateEntry(
@@ -124,7 +127,8 @@ public final class CalendarClient {
                     new State(
                         FORMAT_VERSION,
                         change.fixedTime(),
-                        Stream.concat(old.changes.stream(), Stream.of(change)).toList())));
+                        Stream.concat(old.changes.stream(), Stream.of(change)).toList()))
+                .or(() -> Optional.of(old)));
   }
 
   private State updateEntry(ContentHash changeKey, Function<State, Optional<State>> update) {

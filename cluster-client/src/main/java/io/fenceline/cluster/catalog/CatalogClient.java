@@ -1,6 +1,7 @@
 package io.fenceline.cluster.catalog;
 
 import io.fenceline.cluster.NodeContext;
+import io.fenceline.cluster.RequestFence;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
@@ -43,7 +44,7 @@ public final class CatalogClient {
 
   /** Sends any {@link CatalogCommand} or {@link CatalogQuery}. */
   public <R> R call(CatalogRequest<R> request) {
-    return context.getGroupClient().call(request);
+    return RequestFence.callGroup(context.getGroupClient(), request);
   }
 
   /** Sends a request, and maps {@code NOT_FOUND} to an empty result. */

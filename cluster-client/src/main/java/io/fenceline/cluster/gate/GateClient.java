@@ -2,6 +2,7 @@ package io.fenceline.cluster.gate;
 
 import io.fenceline.cluster.GroupClient;
 import io.fenceline.cluster.NodeContext;
+import io.fenceline.cluster.RequestFence;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
@@ -220,7 +221,7 @@ public final class GateClient {
 
   private <R> R callShard(RunRequest<R> request) {
     requireKnownShard(request.runId());
-    return groupClient.call(request);
+    return RequestFence.callGroup(groupClient, request);
   }
 
   private void requireKnownShard(RunId runId) {

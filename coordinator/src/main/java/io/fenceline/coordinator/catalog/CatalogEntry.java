@@ -5,6 +5,7 @@ import io.fenceline.core.Polymorphic;
 import io.fenceline.protocol.blob.FencingProtocol.RaiseStoreEpoch;
 import io.fenceline.protocol.catalog.CatalogCommand;
 import io.fenceline.protocol.cluster.NodeInfo;
+import io.fenceline.protocol.cluster.RequestToken;
 import io.fenceline.protocol.lease.RenewLeases;
 import io.fenceline.protocol.tier.TierCommand;
 import io.fenceline.transport.codec.TypeTag;
@@ -15,6 +16,10 @@ public sealed interface CatalogEntry {
   /** A gateway's request. */
   @TypeTag(1)
   record Command(CatalogCommand command) implements CatalogEntry {}
+
+  /** A gateway's request that must not override a later request of a user. */
+  @TypeTag(20)
+  record FencedCommand(CatalogCommand command, RequestToken token) implements CatalogEntry {}
 
   /** A renewal of import and compaction leases. */
   @TypeTag(2)

@@ -28,6 +28,7 @@ final class CatalogKeys {
   static final Key OPEN_AUDIT_ENTRIES = Key.of(44);
   static final Key LAST_REVERTS = Key.of(45);
   static final Key REVERT_RESULTS = Key.of(46);
+  static final Key REQUEST_FENCES = Key.of(47);
 
   static final Key ATTACHMENTS = Key.of(90);
 

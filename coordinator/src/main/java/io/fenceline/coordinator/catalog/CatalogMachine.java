@@ -3,6 +3,7 @@ package io.fenceline.coordinator.catalog;
 import io.fenceline.coordinator.lease.BlobLedger;
 import io.fenceline.coordinator.lease.LeaseTable;
 import io.fenceline.coordinator.lease.ReceiptPolicy;
+import io.fenceline.coordinator.lease.RequestFenceTable;
 import io.fenceline.core.GroupId;
 import io.fenceline.core.NodeId;
 import io.fenceline.protocol.blob.FencingProtocol.RaiseStoreEpoch;
@@ -38,11 +39,13 @@ import io.fenceline.protocol.catalog.CatalogQuery.ListDatasets;
 import io.fenceline.protocol.catalog.CatalogQuery.ListEntries;
 import io.fenceline.protocol.catalog.CatalogQuery.ListSnapshots;
 import io.fenceline.protocol.catalog.DatasetInfo;
+import io.fenceline.protocol.catalog.FenceTargets;
 import io.fenceline.protocol.catalog.Manifest;
 import io.fenceline.protocol.catalog.ReadManifest;
 import io.fenceline.protocol.catalog.RepeatRule;
 import io.fenceline.protocol.catalog.Snapshot;
 import io.fenceline.protocol.cluster.NodeInfo;
+import io.fenceline.protocol.cluster.RequestToken;
 import io.fenceline.protocol.lease.Lease;
 import io.fenceline.protocol.lease.RenewLeases;
 import io.fenceline.protocol.tier.TierCommand;
@@ -68,6 +71,7 @@ public final class CatalogMachine implements StateMachine<CatalogEntry> {
   private final FileTable files;
   private final AccessTable access;
   private final AuditTable audit;
+  private final RequestFenceTable fences;
   private final AttachmentTable attachments;
   private final Reverts reverts;
   private final RepeatRuleTable repeatRules;
@@ -86,6 +90,7 @@ public final class CatalogMachine implements StateMachine<CatalogEntry> {
     datasets = new DatasetTable(records, files);
     access = new AccessTable(records, datasets);
     audit = new AuditTable(records);
+    fences = new RequestFenceTable(records, CatalogKeys.REQUEST_FENCES);
     attachments = new AttachmentTable(records, blobs);
     repeatRules = new RepeatRuleTable(records);
     commits = new SegmentCommits(records, datasets, leases, blobs, repeatRules, files);
@@ -101,6 +106,8 @@ public final class CatalogMachine implements StateMachine<CatalogEntry> {
   public CatalogEntry prepareCommand(CatalogEntry entry) {
     if (entry instanceof CatalogEntry.Command(CatalogCommand command)) {
       receiptPolicy.verifyCommand(command);
+    } else if (entry instanceof CatalogEntry.FencedCommand fenced) {
+      receiptPolicy.verifyCommand(fenced.command());
     }
     return entry;
   }
@@ -111,6 +118,8 @@ public final class CatalogMachine implements StateMachine<CatalogEntry> {
     leases.expireLeases(time, (_, _) -> {});
     return switch (entry) {
       case CatalogEntry.Command(CatalogCommand command) -> applyRequest(command, time);
+      case CatalogEntry.FencedCommand(CatalogCommand command, RequestToken token) ->
+          fences.applyChange(token, FenceTargets.of(command), () -> applyRequest(command, time));
       case CatalogEntry.Renewal(RenewLeases request) -> leases.renewLeases(request, time);
       case CatalogEntry.StoreStart(RaiseStoreEpoch request) -> blobs.raiseStoreEpoch(request);
       case CatalogEntry.Tier(TierCommand command) -> blobs.getTier().applyCommand(command, time);
@@ -158,6 +167,7 @@ public final class CatalogMachine implements StateMachine<CatalogEntry> {
               .findDataset(request.datasetName())
               .map(dataset -> files.findFiles(dataset, request.fileHashes()))
               .orElse(List.of());
+      case CatalogQuery.GetLogTime _ -> now;
       case GetAccess request -> access.getAccess(request.datasetName());
       case ListAccess request -> access.listAccess(request.onlyPrivate());
       case CatalogQuery.CountBytesByOwner _ ->

@@ -10,6 +10,7 @@ import io.fenceline.protocol.blob.FencingProtocol.CheckTokens;
 import io.fenceline.protocol.blob.FencingProtocol.RaiseStoreEpoch;
 import io.fenceline.protocol.catalog.CatalogCommand;
 import io.fenceline.protocol.catalog.CatalogQuery;
+import io.fenceline.protocol.catalog.FencedCatalogCommand;
 import io.fenceline.protocol.catalog.ReadManifest;
 import io.fenceline.protocol.cluster.MembershipProtocol.Heartbeat;
 import io.fenceline.protocol.cluster.MembershipProtocol.ListNodes;
@@ -17,6 +18,7 @@ import io.fenceline.protocol.lease.RenewLeases;
 import io.fenceline.protocol.tier.TierCommand;
 import io.fenceline.raft.state.LogTime;
 import io.fenceline.raft.state.ReplicatedGroup;
+import io.fenceline.transport.NestedReplies;
 import io.fenceline.transport.RequestRouter;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -49,6 +51,13 @@ public final class CatalogService implements FencedGroup, AutoCloseable {
         CatalogCommand.class, (command, _) -> group.propose(new CatalogEntry.Command(command)));
     router.registerFamily(
         CatalogQuery.class, (query, _) -> group.read((machine, _) -> machine.executeQuery(query)));
+    router.registerAsync(
+        FencedCatalogCommand.class,
+        (request, _) ->
+            group
+                .propose(new CatalogEntry.FencedCommand(request.command(), request.token()))
+                .thenApply(
+                    reply -> NestedReplies.encodeReply(request.command().getClass(), reply)));
     router.registerAsync(ReadManifest.class, (request, _) -> polls.readManifest(request));
     router.registerFamily(Heartbeat.class, liveness::receiveHeartbeat);
     router.register(ListNodes.class, liveness::listNodes);

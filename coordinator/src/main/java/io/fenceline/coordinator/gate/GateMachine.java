@@ -3,9 +3,11 @@ package io.fenceline.coordinator.gate;
 import io.fenceline.coordinator.gate.WorkProtocol.Revocation;
 import io.fenceline.coordinator.lease.BlobLedger;
 import io.fenceline.coordinator.lease.ReceiptPolicy;
+import io.fenceline.coordinator.lease.RequestFenceTable;
 import io.fenceline.core.GroupId;
 import io.fenceline.core.Times;
 import io.fenceline.protocol.blob.FencingProtocol.RaiseStoreEpoch;
+import io.fenceline.protocol.catalog.FenceTargets;
 import io.fenceline.protocol.gate.AttemptEvent;
 import io.fenceline.protocol.gate.GateCommand;
 import io.fenceline.protocol.gate.GateCommand.CancelRun;
@@ -131,6 +133,12 @@ public final class GateMachine implements StateMachine<GateEntry> {
       case CancelRun(RunId runId) -> runCommands.cancelRun(runId, time);
       case StopStream stop -> runCommands.stopStream(stop.runId(), stop.user(), time);
       case RetryRun(RunId runId) -> runCommands.retryRun(runId, time);
+      case GateCommand.FencedRunCommand fenced ->
+          new RequestFenceTable(state.records, GateKeys.REQUEST_FENCES)
+              .applyChange(
+                  fenced.token(),
+                  FenceTargets.of(List.of(fenced.runId().text())),
+                  () -> applyRequest(fenced.command(), time));
       case GateCommand.ReleaseRun release -> runCommands.releaseRun(release, time);
       case GateCommand.FailRun failure -> runCommands.failSupervisedRun(failure, time);
       case CommitOutput commit ->

@@ -1,5 +1,6 @@
 package io.fenceline.gateway.access;
 
+import io.fenceline.client.cluster.NodeApi;
 import io.fenceline.client.datasets.DatasetApi;
 import io.fenceline.client.extensions.ExtensionApi;
 import io.fenceline.client.flows.AliasApi;
@@ -10,6 +11,8 @@ import io.fenceline.client.ingest.ImportApi;
 import io.fenceline.client.ingest.KafkaApi;
 import io.fenceline.client.runs.RunApi;
 import io.fenceline.client.users.UserApi;
+import io.fenceline.cluster.GroupClient;
+import io.fenceline.cluster.RequestFence;
 import io.fenceline.cluster.catalog.CatalogClient;
 import io.fenceline.core.Codec;
 import io.fenceline.core.ErrorCode;
@@ -22,6 +25,7 @@ import io.fenceline.protocol.catalog.CatalogCommand.StartAuditEntry;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -33,7 +37,7 @@ import tools.jackson.databind.node.BooleanNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
- * Records users' changes in the catalog.
+ * Records users' changes in the catalog, and runs each under a {@link RequestFence}.
  *
  * <p>Invariant: an entry is replicated before its change starts, so no change lacks one. It is
  * removed if the change is refused or changes nothing. Thread-safe.
@@ -63,6 +67,16 @@ public final class AuditLog implements RouteFilter {
           Map.entry(UserApi.REPLACE_TOKEN, "user token"),
           Map.entry(UserApi.REMOVE_USER, "user remove"));
 
+  /** Changes without an entry or a token. They only require a connected client at their start. */
+  private static final Set<Endpoint<?, ?>> UNRECORDED_CHANGES =
+      Set.of(
+          RunApi.SUBMIT_RUN,
+          RunApi.SUBMIT_SWEEP,
+          RunApi.VERIFY_RUN,
+          NodeApi.ADD_NODE,
+          NodeApi.DRAIN_NODE,
+          NodeApi.REMOVE_NODE);
+
   /** An idempotency key can obtain a token again; the others only describe the transfer. */
   private static final List<String> UNRECORDED_NAMES =
       List.of("idempotency_key", "session_id", "bundle", "tail_first_byte_count");
@@ -71,8 +85,10 @@ public final class AuditLog implements RouteFilter {
   private static final int MAX_TEXT_LENGTH = 2_000;
 
   private final CatalogClient catalog;
+  private final GroupClient groups;
 
-  public AuditLog(CatalogClient catalog) {
+  public AuditLog(CatalogClient catalog, GroupClient groups) {
+    this.groups = groups;
     this.catalog = catalog;
   }
 
@@ -85,8 +101,14 @@ public final class AuditLog implements RouteFilter {
             ? "feed"
             : ACTIONS.get(endpoint);
     if (action == null) {
+      if (UNRECORDED_CHANGES.contains(endpoint)) {
+        call.checkConnection();
+      }
       chain.proceed();
       return;
+    }
+    if (endpoint.hasJsonBody()) {
+      call.checkConnection();
     }
     ObjectNode fields = Codec.getJsonMapper().valueToTree(request);
     String targetName = endpoint.getPathParameters().stream().findFirst().orElse("name");
@@ -99,14 +121,36 @@ public final class AuditLog implements RouteFilter {
             List.of(limitText(target)),
             fields.isEmpty() ? "" : fields.toString());
     try {
-      chain.proceed();
+      new RequestFence(groups, call::checkConnection)
+          .runAction(() -> {
+            chain.proceed();
+            return call;
+          });
     } catch (FencelineException e) {
       throw removeIfRefused(requestId, e);
     }
     finishEntry(requestId, call.getChangeOutcome());
   }
 
-  /** Makes and records a change whose targets are not in its request's path. */
+  /** Makes, fences and records a change whose targets are not in its request's path. */
+  public <R> R recordFencedChange(
+      HttpCall call,
+      String action,
+      List<String> targets,
+      String request,
+      Supplier<R> change,
+      Function<R, String> describeOutcome) {
+    call.checkConnection();
+    return recordChange(
+        call.getPrincipal(),
+        action,
+        targets,
+        request,
+        () -> new RequestFence(groups, call::checkConnection).runAction(change::get),
+        describeOutcome);
+  }
+
+  /** Makes and records a side effect of a request, under that request's fence if it has one. */
   public <R> R recordChange(
       Principal user,
       String action,

@@ -129,8 +129,8 @@ public final class DatasetRoutes implements RouteGroup {
     List<String> names = request.datasets().isEmpty() ? listOwnDatasets(user) : request.datasets();
     request.datasets().stream().distinct().forEach(name -> guard.checkWriter(call, name));
     Long frontier = request.frontier() == null ? null : Times.toNanos(request.frontier());
-    return audit.recordChange(
-        user,
+    return audit.recordFencedChange(
+        call,
         "seal",
         names,
         frontier == null ? "" : "--frontier " + request.frontier(),

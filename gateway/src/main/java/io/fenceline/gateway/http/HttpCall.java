@@ -8,6 +8,8 @@ import io.fenceline.core.FencelineException;
 import io.javalin.http.Context;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -15,10 +17,15 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Supplier;
 import org.eclipse.jetty.ee10.servlet.ServletContextRequest;
+import org.eclipse.jetty.io.EndPoint;
+import org.eclipse.jetty.io.EofException;
+import org.eclipse.jetty.util.BufferUtil;
 import org.jspecify.annotations.Nullable;
 
 /** One HTTP request in progress. Confined to its handler's thread. */
 public final class HttpCall {
+  private static final int PROBE_BYTE_COUNT = 1 << 10;
+
   private final Context context;
   private final Principal principal;
   private final RequestMemory memory;
@@ -40,6 +47,29 @@ public final class HttpCall {
   public void recheckAccess() {
     var _ = accessCheck.get();
     furtherChecks.forEach(Runnable::run);
+  }
+
+  /**
+   * Discards the rest of the request's body, and throws if the client has closed its side of the
+   * connection. A pipelined request is discarded too, so the response then closes the connection,
+   * which tells the client to send it again.
+   */
+  public void checkConnection() {
+    try {
+      openRequestBody().transferTo(OutputStream.nullOutputStream());
+      ByteBuffer buffer = BufferUtil.allocate(PROBE_BYTE_COUNT);
+      int byteCount;
+      while ((byteCount = getEndPoint().fill(buffer)) > 0) {
+        context.header("Connection", "close");
+        BufferUtil.clear(buffer);
+      }
+      if (byteCount < 0) {
+        throw new EofException();
+      }
+    } catch (IOException e) {
+      throw new FencelineException(
+          ErrorCode.UNAVAILABLE, "The client closed its connection before the response", e);
+    }
   }
 
   /** Adds to what {@link #recheckAccess} repeats. */
@@ -160,10 +190,13 @@ public final class HttpCall {
   }
 
   private void abortConnection(Throwable cause) {
-    ServletContextRequest.getServletContextRequest(context.req())
+    getEndPoint().close(cause);
+  }
+
+  private EndPoint getEndPoint() {
+    return ServletContextRequest.getServletContextRequest(context.req())
         .getServletChannel()
-        .getEndPoint()
-        .close(cause);
+        .getEndPoint();
   }
 
   private static int getHttpStatus(ErrorCode errorCode) {

@@ -2,7 +2,6 @@ package io.fenceline.gateway.ingest;
 
 import io.fenceline.client.datasets.DatasetApi;
 import io.fenceline.client.datasets.SnapshotSummary;
-import io.fenceline.client.http.IdempotencyKeys;
 import io.fenceline.client.ingest.ImportApi;
 import io.fenceline.client.ingest.ImportApi.ImportRequest;
 import io.fenceline.client.ingest.ImportApi.ImportResult;
@@ -25,6 +24,7 @@ import io.fenceline.ingest.mapping.TimeZoneRules;
 import io.fenceline.protocol.catalog.Author;
 import io.fenceline.protocol.catalog.CatalogCommand;
 import io.fenceline.protocol.catalog.CatalogQuery;
+import io.fenceline.protocol.catalog.DatasetInfo;
 import io.fenceline.protocol.catalog.Snapshot;
 import java.io.IOException;
 import java.util.List;
@@ -100,11 +100,34 @@ final class HistoryRoutes implements RouteGroup {
             .revertDataset(
                 request.dataset(),
                 isEmpty ? null : ContentHash.parse(request.to()),
-                IdempotencyKeys.getOrGenerate(request.idempotencyKey()),
+                resolveIdempotencyKey(request),
                 () ->
                     streams.releaseDataset(
                         call.getPrincipal(), request.dataset(), request.stopStreams()));
     call.setChangeOutcome("snapshot " + snapshot.snapshotId());
     return DatasetRoutes.describeSnapshot(snapshot, Set.of());
+  }
+
+  /**
+   * Derives a missing key from the target. If the dataset has changed since a revert with that key,
+   * the request can be a delayed repeat or a new revert, and is refused.
+   */
+  private String resolveIdempotencyKey(DatasetApi.RevertRequest request) {
+    if (request.idempotencyKey() != null) {
+      return request.idempotencyKey();
+    }
+    String name = request.dataset();
+    String key = "default/" + request.to();
+    for (Snapshot earlier : context.catalog().call(new CatalogQuery.FindRevert(name, key))) {
+      DatasetInfo reverted = earlier.findDataset(name).orElseThrow();
+      DatasetInfo current = context.catalog().call(new CatalogQuery.GetDataset(name));
+      Arguments.checkArgument(
+          current.datasetId().equals(reverted.datasetId())
+              && current.chainHead().equals(reverted.chainHead())
+              && (reverted.isLive() || current.frontier() == reverted.frontier()),
+          "Dataset '%s' was already reverted to %s, and has changed since. To drop those changes too, pass a new idempotency_key"
+              .formatted(name, request.to()));
+    }
+    return key;
   }
 }

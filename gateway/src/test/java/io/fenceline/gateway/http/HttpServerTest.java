@@ -34,6 +34,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +43,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Tests the server together with the client's HTTP layer, over loopback. */
 class HttpServerTest {
@@ -69,6 +71,8 @@ class HttpServerTest {
       Endpoint.get("/v1/stream", Permission.READ, "", Size.class, ByteStream.class);
   private static final Endpoint<Empty, Empty> FAILING_PROBE =
       Endpoint.get("/v1/probe", Permission.PUBLIC, "", Empty.class, Empty.class);
+  private static final Endpoint<Empty, Empty> CONNECTION_CHECK =
+      Endpoint.post("/v1/connection", Permission.PUBLIC, "", Empty.class, Empty.class);
   private static final Echo ECHO =
       new Echo(
           "a b/é+%",
@@ -80,6 +84,7 @@ class HttpServerTest {
 
   private final CompletableFuture<Long> uploadOutcome = new CompletableFuture<>();
   private final CompletableFuture<Empty> uploadStart = new CompletableFuture<>();
+  private final CompletableFuture<ErrorCode> disconnection = new CompletableFuture<>();
   @AutoClose private final HttpServer server = startServer(null);
   private final GatewayConnection connection = connect("valid", server);
 
@@ -88,6 +93,20 @@ class HttpServerTest {
     router.add(ClusterApi.PING, (_, request) -> request);
     router.add(GET_ECHO, (_, request) -> request);
     router.add(POST_ECHO, (_, request) -> request);
+    router.add(
+        CONNECTION_CHECK,
+        (call, request) -> {
+          call.checkConnection();
+          uploadStart.complete(request);
+          try {
+            while (!disconnection.isDone()) {
+              call.checkConnection();
+            }
+          } catch (FencelineException e) {
+            disconnection.complete(e.getErrorCode());
+          }
+          return request;
+        });
     router.add(RESTRICTED, (_, request) -> request);
     router.add(
         FAILING_PROBE,
@@ -301,6 +320,30 @@ class HttpServerTest {
         assertThatThrownBy(() -> secureConnection.call(POST_ECHO, ECHO))
             .hasMessageContaining(expectedError);
       }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "GET /v1/probe HTTP/1.1\r\n"})
+  void detectsATlsDisconnectionAlsoBehindPipelinedBytes(
+      String pipelinedText, @TempDir Path directory) throws Exception {
+    var files = new TlsFiles(directory);
+    CertificateGenerator.generateFiles(files, List.of("127.0.0.1"));
+    SSLContext tls = files.loadContext();
+    try (HttpServer secureServer = startServer(tls)) {
+      try (Socket socket =
+          tls.getSocketFactory().createSocket("127.0.0.1", secureServer.getPort())) {
+        socket
+            .getOutputStream()
+            .write(
+                "POST /v1/connection HTTP/1.1\r\nHost: localhost\r\nContent-Length: 2\r\n\r\n{}"
+                    .getBytes(UTF_8));
+        uploadStart.get(60, TimeUnit.SECONDS);
+        socket.getOutputStream().write(pipelinedText.getBytes(UTF_8));
+        assertThat(disconnection).isNotDone();
+      }
+      assertThat(disconnection.orTimeout(60, TimeUnit.SECONDS).join())
+          .isEqualTo(ErrorCode.UNAVAILABLE);
     }
   }
 

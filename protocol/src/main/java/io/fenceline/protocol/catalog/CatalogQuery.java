@@ -39,6 +39,9 @@ public sealed interface CatalogQuery {
   record GetAttachment(ContentHash contentHash)
       implements CatalogQuery, CatalogRequest<StoredAttachment> {}
 
+  /** Reads the wall time of the last log entry. */
+  record GetLogTime() implements CatalogQuery, CatalogRequest<Long> {}
+
   /** Reads who may use a dataset. */
   record GetAccess(String datasetName) implements CatalogQuery, CatalogRequest<DatasetAccess> {}
 

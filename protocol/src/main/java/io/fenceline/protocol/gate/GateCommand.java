@@ -5,6 +5,7 @@ import io.fenceline.core.result.ResultIndex;
 import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.protocol.blob.BlobCommit;
 import io.fenceline.protocol.blob.StagedBlob;
+import io.fenceline.protocol.cluster.RequestToken;
 import io.fenceline.protocol.lease.Lease;
 import io.fenceline.transport.Ack;
 import io.fenceline.transport.codec.TypeTag;
@@ -40,6 +41,13 @@ public sealed interface GateCommand {
   /** Resumes a failed or cancelled run with its unfinished windows. */
   @TypeTag(4)
   record RetryRun(RunId runId) implements GateCommand, RunRequest<RunStatus> {}
+
+  /**
+   * A user's cancellation, stop or retry of a run. It fails as a {@code FencedCatalogCommand} does.
+   */
+  @TypeTag(20)
+  record FencedRunCommand(RunId runId, GateCommand command, RequestToken token)
+      implements GateCommand, RunRequest<RunStatus> {}
 
   /**
    * Publishes contiguous parts that start at the task's first unfinished window. The task completes

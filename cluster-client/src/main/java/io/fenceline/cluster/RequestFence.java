@@ -1,0 +1,86 @@
+package io.fenceline.cluster;
+
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
+import io.fenceline.protocol.catalog.CatalogCommand;
+import io.fenceline.protocol.catalog.CatalogQuery;
+import io.fenceline.protocol.catalog.FenceTargets;
+import io.fenceline.protocol.catalog.FencedCatalogCommand;
+import io.fenceline.protocol.cluster.GroupRequest;
+import io.fenceline.protocol.cluster.RequestToken;
+import io.fenceline.protocol.gate.GateCommand;
+import io.fenceline.protocol.gate.RunRequest;
+import io.fenceline.transport.NestedReplies;
+import java.util.function.Function;
+
+/**
+ * Keeps a request that its client has abandoned from overriding a later request.
+ *
+ * <p>Invariant: the connection is checked after the token's times are read. So a request that
+ * begins after the disconnection has a greater start time, and its targets refuse this token,
+ * however long this node pauses. Confined to the request's thread.
+ */
+public final class RequestFence {
+  private static final ScopedValue<RequestFence> CURRENT = ScopedValue.newInstance();
+  private static final int MAX_ATTEMPT_COUNT = 20;
+
+  private final GroupClient groups;
+  private final Runnable connectionCheck;
+  private RequestToken token;
+
+  /**
+   * Call it after logging the request's audit entry.
+   *
+   * @param connectionCheck throws if the client has disconnected
+   */
+  public RequestFence(GroupClient groups, Runnable connectionCheck) {
+    this.groups = groups;
+    this.connectionCheck = connectionCheck;
+    long startTime = groups.call(new CatalogQuery.GetLogTime());
+    token = new RequestToken(startTime, startTime);
+  }
+
+  /** Fences the commands that {@code action} sends on this thread through {@link #callGroup}. */
+  public <R, X extends Throwable> R runAction(ScopedValue.CallableOp<R, X> action) throws X {
+    return ScopedValue.where(CURRENT, this).call(action);
+  }
+
+  /** Calls a group, with the token of this thread's request if {@code request} needs one. */
+  @SuppressWarnings("unchecked") // A FencedRunCommand has the reply type of each command it wraps.
+  public static <R> R callGroup(GroupClient groups, GroupRequest<R> request) {
+    if (!CURRENT.isBound()) {
+      return groups.call(request);
+    }
+    RequestFence fence = CURRENT.get();
+    return switch (request) {
+      case CatalogCommand command when !FenceTargets.of(command).changed().isEmpty() ->
+          NestedReplies.decodeReply(
+              request, fence.sendCommand(token -> new FencedCatalogCommand(command, token)));
+      case GateCommand.CancelRun _, GateCommand.StopStream _, GateCommand.RetryRun _ ->
+          (R)
+              fence.sendCommand(token ->
+                  new GateCommand.FencedRunCommand(
+                      ((RunRequest<?>) request).runId(), (GateCommand) request, token));
+      default -> groups.call(request);
+    };
+  }
+
+  private <R> R sendCommand(Function<RequestToken, GroupRequest<R>> createCommand) {
+    for (int attemptCount = 1; ; attemptCount++) {
+      connectionCheck.run();
+      try {
+        return groups.call(createCommand.apply(token));
+      } catch (FencelineException e) {
+        if (e.getErrorCode() != ErrorCode.OUT_OF_ORDER && e.getErrorCode() != ErrorCode.CANCELLED) {
+          throw e;
+        }
+        if (e.getErrorCode() == ErrorCode.CANCELLED || attemptCount == MAX_ATTEMPT_COUNT) {
+          // The outcome is unknown: the refused command can be a repeat of one whose reply was
+          // lost.
+          throw new FencelineException(ErrorCode.TIMEOUT, e.getMessage(), e);
+        }
+      }
+      token = new RequestToken(token.startTime(), groups.call(new CatalogQuery.GetLogTime()));
+    }
+  }
+}

@@ -1,0 +1,57 @@
+package io.fenceline.protocol.catalog;
+
+import java.util.List;
+
+/**
+ * The names under which a command is ordered against the commands of other requests.
+ *
+ * @param changed what the command changes
+ * @param superseding the targets whose change by a later request it would undo
+ */
+public record FenceTargets(List<String> changed, List<String> superseding) {
+  /** Returns no targets for a command that a lease fences, or that undoes nothing. */
+  public static FenceTargets of(CatalogCommand command) {
+    return switch (command) {
+      case CatalogCommand.CommitImport commit -> ofDatasetContent(commit.datasetName());
+      case CatalogCommand.MarkSparse mark -> ofDatasetContent(mark.datasetName());
+      case CatalogCommand.OpenDataset open -> ofDatasetContent(open.datasetName());
+      case CatalogCommand.RevertDataset revert ->
+          new FenceTargets(
+              List.of(formatDataset(revert.datasetName()), formatRevert(revert.datasetName())),
+              List.of(formatDataset(revert.datasetName())));
+      case CatalogCommand.SealSnapshot seal ->
+          of(seal.datasetNames().stream().map(FenceTargets::formatDataset).toList());
+      case CatalogCommand.ChangeAccess change -> ofDatasetPart(change.datasetName(), "access");
+      case CatalogCommand.OpenProducer open ->
+          ofDatasetPart(open.datasetName(), "producer\n" + open.producerId());
+      case CatalogCommand.PutEntry put -> ofEntry(put.namespace(), put.key());
+      case CatalogCommand.DeleteEntry delete -> ofEntry(delete.namespace(), delete.key());
+      default -> of(List.of());
+    };
+  }
+
+  public static FenceTargets of(List<String> targets) {
+    return new FenceTargets(targets, targets);
+  }
+
+  private static FenceTargets ofDatasetContent(String name) {
+    return new FenceTargets(List.of(formatDataset(name)), List.of(formatRevert(name)));
+  }
+
+  private static FenceTargets ofDatasetPart(String name, String part) {
+    String target = formatDataset(name) + "\n" + part;
+    return new FenceTargets(List.of(formatDataset(name), target), List.of(target));
+  }
+
+  private static FenceTargets ofEntry(String namespace, String key) {
+    return of(List.of("entry\n" + namespace + "\n" + key));
+  }
+
+  private static String formatDataset(String name) {
+    return "dataset\n" + name;
+  }
+
+  private static String formatRevert(String name) {
+    return formatDataset(name) + "\nrevert";
+  }
+}

@@ -1,0 +1,130 @@
+package io.fenceline.testing.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.fenceline.core.Futures;
+import io.fenceline.node.launcher.NodeProcess;
+import io.fenceline.testing.cluster.TestCluster;
+import java.io.IOException;
+import java.net.Socket;
+import java.net.URI;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(120)
+class AbandonedRequestIT {
+  @AutoClose private static TestCluster cluster;
+
+  @BeforeAll
+  static void startCluster() {
+    cluster = ApiCluster.createSmallCluster().gateways(1).start();
+  }
+
+  @Test
+  void ignoresRequestsWhoseClientDisconnectedDuringAPause() throws IOException {
+    importDay("paused", 1);
+    var expected = cluster.getClient().getDataset("paused");
+
+    sendAbandonedRequest("/v1/snapshots", "{\"datasets\": [\"paused\"]}");
+    sendAbandonedRequest("/v1/datasets/paused/access", "{\"is_private\": true}");
+    sendAbandonedRequest("/v1/datasets/paused/open", "{}");
+    sendAbandonedRequest("/v1/datasets/paused/import", createRows(2));
+
+    assertThat(cluster.getClient().getDataset("paused")).isEqualTo(expected);
+  }
+
+  @Test
+  void refusesAnImportThatALaterRevertOvertookInsideItsHandler() throws IOException {
+    importDay("delayed", 1);
+    String rows = createRows(2);
+    try (Socket socket = sendHeaders("/v1/datasets/delayed/import", rows)) {
+      socket.getOutputStream().write(rows.substring(0, 1).getBytes(UTF_8));
+      await().until(() -> cluster.runCli("audit", "delayed", "--json").requireJson().size() == 2);
+      // Exceeds the interval within which requests count as concurrent.
+      Futures.sleep(Duration.ofSeconds(5));
+      cluster.runCli("dataset", "revert", "delayed", "--to=empty").requireOutput();
+      socket.getOutputStream().write(rows.substring(1).getBytes(UTF_8));
+
+      assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
+          .contains("a later request has changed");
+    }
+    assertThat(cluster.getClient().getDataset("delayed").rowCount()).isZero();
+  }
+
+  @Test
+  void acceptsConcurrentImportsOfConnectedClients() {
+    assertThat(
+            IntStream.rangeClosed(1, 9)
+                .boxed()
+                .gather(
+                    Gatherers.mapConcurrent(
+                        9,
+                        day ->
+                            sendPost("/v1/datasets/concurrent/import", createRows(day))
+                                .statusCode())))
+        .containsOnly(200);
+    assertThat(cluster.getClient().getDataset("concurrent").rowCount()).isEqualTo(9);
+  }
+
+  @Test
+  void repeatOfARevertWithoutAKeyKeepsALaterImport() {
+    String target = "/v1/datasets/reverted/revert";
+    String body = "{\"to\": \"empty\"}";
+    importDay("reverted", 1);
+    String firstResponse = sendPost(target, body).body();
+    String secondResponse = sendPost(target, body).body();
+    importDay("reverted", 2);
+
+    assertThat(sendPost(target, body).body()).contains("INVALID_ARGUMENT", "idempotency_key");
+    assertThat(cluster.getClient().getDataset("reverted").rowCount()).isEqualTo(1);
+    assertThat(secondResponse).isEqualTo(firstResponse).contains("snapshot_id");
+  }
+
+  /** Returns when the gateway has finished with the request. */
+  private static void sendAbandonedRequest(String target, String body) throws IOException {
+    NodeProcess gateway = cluster.getNode("gateway-1");
+    gateway.pause();
+    try (Socket socket = sendHeaders(target, body)) {
+      socket.getOutputStream().write(body.getBytes(UTF_8));
+      socket.shutdownOutput();
+      gateway.resume();
+      assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8)).contains("UNAVAILABLE");
+    }
+  }
+
+  private static Socket sendHeaders(String target, String body) throws IOException {
+    var config = ApiCluster.readConfig(cluster);
+    URI gateway = URI.create(config.gateways().getFirst());
+    var socket = new Socket(gateway.getHost(), gateway.getPort());
+    socket
+        .getOutputStream()
+        .write(
+            "POST %s HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n"
+                .formatted(target, config.token(), body.length())
+                .getBytes(UTF_8));
+    return socket;
+  }
+
+  private static HttpResponse<String> sendPost(String target, String body) {
+    return ApiCluster.sendRequest(
+        cluster, ApiCluster.readConfig(cluster).token(), "POST", target, body);
+  }
+
+  private static void importDay(String dataset, int day) {
+    assertThat(sendPost("/v1/datasets/" + dataset + "/import", createRows(day)).statusCode())
+        .isEqualTo(200);
+  }
+
+  private static String createRows(int day) {
+    return "symbol,event_time,known_time,price\nA,2024-01-0%1$dT00:00Z,2024-01-0%1$dT00:00Z,%1$d\n"
+        .formatted(day);
+  }
+}
