@@ -4,8 +4,10 @@ import io.fenceline.cluster.NodeContext;
 import io.fenceline.cluster.blob.BlobBatches;
 import io.fenceline.cluster.blob.BlobPlacement;
 import io.fenceline.core.BlobId;
+import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Futures;
+import io.fenceline.core.GroupId;
 import io.fenceline.core.Times;
 import io.fenceline.protocol.blob.StoreProtocol.CopyBlob;
 import io.fenceline.protocol.blob.StoreProtocol.FindBlobs;
@@ -22,7 +24,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -37,7 +39,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Copies committed blobs to the stores that {@link BlobPlacement} selects. It checks a blob once
- * after its commit, and all blobs whenever a store joins, restarts, leaves or loses a copy.
+ * after its commit, and all blobs whenever a store joins, restarts, leaves or loses a copy. A store
+ * that cannot write a copy is passed over for that blob, but its existing copies count.
  *
  * <p>Invariant: a store drops a surplus copy only after {@code copyCount} stores in distinct
  * failure domains have confirmed equal ones. Either all of them rank above it, or one in its own
@@ -85,6 +88,9 @@ final class Replicator {
   /** The unchecked blobs with a copy in every failure domain, which must wait for another one. */
   private final Set<BlobId> deferredBlobIds = new HashSet<>();
 
+  /** The groups that have given verdicts on the blobs that the disk had at the start. */
+  private final Set<GroupId> collectedGroupIds = ConcurrentHashMap.newKeySet();
+
   private volatile Set<StoreState> lastView = Set.of();
   private volatile boolean isOutsideLastView;
 
@@ -98,8 +104,15 @@ final class Replicator {
 
   /** Thread-safe. */
   void scheduleCheck(BlobId blobId) {
-    commitNanosByNewBlob.put(blobId, System.nanoTime());
+    // A blob from before the start may have no other copy, so its check is overdue at once.
+    long ageNanos = collectedGroupIds.contains(blobId.groupId()) ? 0 : FIRST_CHECK_TIMEOUT_NANOS;
+    commitNanosByNewBlob.put(blobId, System.nanoTime() - ageNanos);
     uncheckedBlobIds.add(blobId);
+  }
+
+  /** Records a complete pass of the garbage collector over a group's blobs. Thread-safe. */
+  void markCollected(GroupId groupId) {
+    collectedGroupIds.add(groupId);
   }
 
   /** Returns the blobs not known to be fully replicated. A draining store can be removed at 0. */
@@ -115,7 +128,8 @@ final class Replicator {
   /** Returns whether its blobs have all their copies on the stores as they are now. Thread-safe. */
   boolean isRepaired() {
     Set<StoreState> view = readView(context.isDraining());
-    return view.equals(lastView)
+    return collectedGroupIds.containsAll(context.getConfig().listGroupIds())
+        && view.equals(lastView)
         && view.stream().allMatch(store -> isReachable(store.node()))
         && countPendingBlobs() == 0;
   }
@@ -123,7 +137,7 @@ final class Replicator {
   private boolean isReachable(NodeInfo store) {
     return context
         .getTransport()
-        .send(store.address(), new FindBlobs(List.of()))
+        .send(store.address(), new FindBlobs(store.nodeId(), List.of()))
         .handle((_, failure) -> failure == null)
         .join();
   }
@@ -212,21 +226,10 @@ final class Replicator {
 
   private void repairBatch(List<BlobId> blobIds, List<NodeInfo> stores) {
     int copyCount = context.getConfig().copyCount();
-    Map<NodeInfo, List<BlobId>> blobIdsByTarget = new HashMap<>();
-    for (BlobId blobId : blobIds) {
-      for (NodeInfo target : BlobPlacement.selectStores(blobId, stores, copyCount)) {
-        blobIdsByTarget.computeIfAbsent(target, _ -> new ArrayList<>()).add(blobId);
-      }
-    }
-    Map<BlobId, List<NodeInfo>> holders = new HashMap<>();
-    blobIdsByTarget.forEach((target, targetBlobIds) ->
-        ensureCopies(
-            target,
-            targetBlobIds,
-            blobId -> holders.computeIfAbsent(blobId, _ -> new ArrayList<>()).add(target)));
+    Map<BlobId, Set<NodeInfo>> holders = placeCopies(blobIds, stores, copyCount);
     long domainCount = stores.stream().map(NodeInfo::failureDomain).distinct().count();
     for (BlobId blobId : blobIds) {
-      List<NodeInfo> blobHolders = holders.getOrDefault(blobId, List.of());
+      Set<NodeInfo> blobHolders = holders.getOrDefault(blobId, Set.of());
       boolean isReplicated = blobHolders.size() == copyCount;
       if (isReplicated || !disk.getBlobIds().contains(blobId)) {
         uncheckedBlobIds.remove(blobId);
@@ -239,8 +242,47 @@ final class Replicator {
     }
   }
 
-  /** Reports each blob that {@code target} holds or accepts. The rest wait for the next round. */
-  private void ensureCopies(NodeInfo target, List<BlobId> blobIds, Consumer<BlobId> copyListener) {
+  /** Returns each blob's confirmed holders among the best stores that hold or can write a copy. */
+  private Map<BlobId, Set<NodeInfo>> placeCopies(
+      List<BlobId> blobIds, List<NodeInfo> stores, int copyCount) {
+    Map<BlobId, Set<NodeInfo>> holders = new HashMap<>();
+    Map<BlobId, List<NodeInfo>> candidates = new HashMap<>();
+    Set<BlobId> pendingBlobIds = new LinkedHashSet<>(blobIds);
+    while (!pendingBlobIds.isEmpty()) {
+      Map<NodeInfo, List<BlobId>> blobIdsByTarget = new HashMap<>();
+      for (BlobId blobId : pendingBlobIds) {
+        for (NodeInfo target :
+            BlobPlacement.selectStores(
+                blobId, candidates.getOrDefault(blobId, stores), copyCount)) {
+          if (!holders.getOrDefault(blobId, Set.of()).contains(target)) {
+            blobIdsByTarget.computeIfAbsent(target, _ -> new ArrayList<>()).add(blobId);
+          }
+        }
+      }
+      pendingBlobIds.clear();
+      blobIdsByTarget.forEach((target, targetBlobIds) -> {
+        boolean isWritable =
+            ensureCopies(
+                target,
+                targetBlobIds,
+                blobId -> holders.computeIfAbsent(blobId, _ -> new HashSet<>()).add(target));
+        for (BlobId blobId : targetBlobIds) {
+          if (!isWritable && !holders.getOrDefault(blobId, Set.of()).contains(target)) {
+            candidates.computeIfAbsent(blobId, _ -> new ArrayList<>(stores)).remove(target);
+            pendingBlobIds.add(blobId);
+          }
+        }
+      });
+    }
+    return holders;
+  }
+
+  /**
+   * Reports each blob that {@code target} holds or accepts. Returns false if its disk is full.
+   * After any other failure, the remaining blobs wait for the next round.
+   */
+  private boolean ensureCopies(
+      NodeInfo target, List<BlobId> blobIds, Consumer<BlobId> copyListener) {
     if (isSelf(target)) {
       blobIds.forEach(copyListener);
     } else if (context.getTransport().isResponsive(target.address())) {
@@ -248,32 +290,35 @@ final class Replicator {
         List<BlobId> missingBlobIds = findMissingBlobs(target, blobIds, copyListener);
         for (List<BlobId> batch : BlobBatches.splitBlobs(missingBlobIds, disk::getByteCount)) {
           // Another holder may have sent some since the first lookup.
-          sendCopies(target, findMissingBlobs(target, batch, copyListener), copyListener);
+          sendCopies(target, findMissingBlobs(target, batch, copyListener));
+          // Only a lookup confirms a copy, because only a lookup names its receiver.
+          findMissingBlobs(target, batch, copyListener);
         }
       } catch (FencelineException e) {
         LOGGER.warn("Cannot repair the copies on {}: {}", target.nodeId(), e.getMessage());
+        return e.getErrorCode() != ErrorCode.DISK_FULL;
       }
     }
+    return true;
   }
 
   /** Sends all copies before it waits for any, so that they share the target's fsyncs. */
-  private void sendCopies(NodeInfo target, List<BlobId> blobIds, Consumer<BlobId> copyListener) {
+  private void sendCopies(NodeInfo target, List<BlobId> blobIds) {
     limiter.acquirePermits(
         blobIds.stream()
             .mapToLong(blobId -> COPY_OVERHEAD_BYTE_COUNT + disk.getByteCount(blobId))
             .sum());
-    Map<BlobId, CompletableFuture<Ack>> replies = new LinkedHashMap<>();
+    List<CompletableFuture<Ack>> replies = new ArrayList<>();
     for (BlobId blobId : blobIds) {
       disk.getReader()
           .readVerifiedContent(blobId)
           .ifPresentOrElse(
-              content -> replies.put(blobId, sendCopy(target, blobId, content)),
+              content -> replies.add(sendCopy(target, blobId, content)),
               () -> scrubber.scrubBlob(blobId));
     }
-    replies.forEach((blobId, reply) -> {
+    replies.forEach(reply -> {
       Futures.await(reply);
       repairedBlobCount.increment();
-      copyListener.accept(blobId);
     });
   }
 
@@ -286,7 +331,8 @@ final class Replicator {
    */
   private List<BlobId> findMissingBlobs(
       NodeInfo target, List<BlobId> blobIds, Consumer<BlobId> copyListener) {
-    List<Long> fingerprints = context.getTransport().call(target.address(), new FindBlobs(blobIds));
+    List<Long> fingerprints =
+        context.getTransport().call(target.address(), new FindBlobs(target.nodeId(), blobIds));
     List<BlobId> missingBlobIds = new ArrayList<>();
     for (int index = 0; index < blobIds.size(); index++) {
       BlobId blobId = blobIds.get(index);

@@ -10,6 +10,7 @@ import io.fenceline.core.GroupId;
 import io.fenceline.core.Times;
 import io.fenceline.protocol.blob.SpacePriority;
 import io.fenceline.protocol.blob.StoreProtocol.CopyBlob;
+import io.fenceline.protocol.blob.StoreProtocol.DiskStall;
 import io.fenceline.protocol.blob.StoreProtocol.FindBlobs;
 import io.fenceline.protocol.blob.StoreProtocol.GetDiskStall;
 import io.fenceline.protocol.blob.StoreProtocol.IsRepaired;
@@ -114,9 +115,9 @@ public final class StoreNode implements AutoCloseable {
     router.registerAsync(ReadBlob.class, (request, _) -> reads.readRanges(request));
     router.registerAsync(ReadBlobs.class, (request, _) -> reads.readContents(request));
     router.registerAsync(
-        GetDiskStall.class, (_, _) -> CompletableFuture.completedFuture(disk.measureStall()));
+        GetDiskStall.class, (_, _) -> CompletableFuture.completedFuture(measureStagingStall()));
     router.register(IsRepaired.class, _ -> replicator.isRepaired());
-    router.register(FindBlobs.class, request -> findBlobs(request.blobIds()));
+    router.register(FindBlobs.class, this::findBlobs);
     router.register(
         ScrubBlob.class,
         diskExecutor,
@@ -131,13 +132,27 @@ public final class StoreNode implements AutoCloseable {
    * Fails while the disk is stalled, because a peer's repair would wait for the copies that it
    * sends.
    */
-  private List<Long> findBlobs(List<BlobId> blobIds) {
+  private List<Long> findBlobs(FindBlobs request) {
+    if (!request.storeId().equals(context.getNodeId())) {
+      throw new FencelineException(
+          ErrorCode.UNAVAILABLE,
+          "The address of %s now belongs to %s".formatted(request.storeId(), context.getNodeId()));
+    }
     long stallMillis = getStallMillis();
     if (stallMillis >= MAX_REPAIR_STALL_MILLIS) {
       throw new FencelineException(
           ErrorCode.UNAVAILABLE, "The disk has been stalled for %d ms".formatted(stallMillis));
     }
-    return blobIds.stream().map(disk.getReader()::getFingerprint).toList();
+    return request.blobIds().stream().map(disk.getReader()::getFingerprint).toList();
+  }
+
+  /** A receipt needs both the disk and the coordinators, so a wait for either delays writers. */
+  private DiskStall measureStagingStall() {
+    DiskStall stall = disk.measureStall();
+    long waitNanos =
+        tokenCheckers.values().stream().mapToLong(TokenChecker::getWaitNanos).max().orElse(0);
+    return new DiskStall(
+        Math.max(stall.currentNanos(), waitNanos), Math.max(stall.recentNanos(), waitNanos));
   }
 
   private long getStallMillis() {
@@ -179,6 +194,7 @@ public final class StoreNode implements AutoCloseable {
             () -> {
               tokenChecker.acquireEpoch();
               collector.collectGarbage(groupId);
+              replicator.markCollected(groupId);
             }));
     PackRewriter rewriter = disk.getRewriter();
     startTask("quick-reclaim", TASK_INTERVAL, () -> rewriter.reclaimSpace(false));

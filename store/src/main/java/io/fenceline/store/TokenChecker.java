@@ -26,6 +26,7 @@ final class TokenChecker {
   private final Object epochLock = new Object();
   private final List<Check> waitingChecks = new ArrayList<>();
   private boolean isSending;
+  private long sendNanos;
   private volatile long epoch;
 
   TokenChecker(GroupClient groupClient, GroupId groupId, NodeInfo store) {
@@ -64,10 +65,18 @@ final class TokenChecker {
     }
   }
 
+  /** Returns the age of the request in flight, or 0 if there is none. */
+  synchronized long getWaitNanos() {
+    return isSending ? System.nanoTime() - sendNanos : 0;
+  }
+
   /** Returns whether no request is in flight, so that the caller must send one. */
   private synchronized boolean addCheck(Check check) {
     waitingChecks.add(check);
     boolean wasIdle = !isSending;
+    if (wasIdle) {
+      sendNanos = System.nanoTime();
+    }
     isSending = true;
     return wasIdle;
   }
@@ -96,6 +105,7 @@ final class TokenChecker {
     List<Check> checks = List.copyOf(waitingChecks);
     waitingChecks.clear();
     isSending = !checks.isEmpty();
+    sendNanos = System.nanoTime();
     return checks;
   }
 

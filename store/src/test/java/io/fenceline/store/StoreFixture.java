@@ -34,6 +34,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -47,7 +48,9 @@ final class StoreFixture implements AutoCloseable {
   final Map<BlobId, Verdict> verdicts = new ConcurrentHashMap<>();
   final List<BlobRef> committedBlobs = new CopyOnWriteArrayList<>();
   final Set<String> drainingNames = ConcurrentHashMap.newKeySet();
+  final Set<String> partitionedNames = ConcurrentHashMap.newKeySet();
   final NodeContext coordinator;
+  volatile CompletableFuture<?> verdictBarrier = CompletableFuture.completedFuture(null);
   private final Path directory;
   private final ClusterSecret secret = new ClusterSecret(ClusterSecret.generateText());
   private final Map<String, Heartbeat> heartbeats = new ConcurrentSkipListMap<>();
@@ -83,33 +86,50 @@ final class StoreFixture implements AutoCloseable {
                 request.storeId(),
                 request.proposed(),
                 (current, proposed) -> proposed.epoch() > current.epoch() ? proposed : current));
-    router.register(
+    router.registerAsync(
         CheckTokens.class,
-        request ->
-            request.blobIds().stream()
-                .map(blobId -> blobId.fenceToken() == CURRENT_TOKEN)
-                .toList());
+        (request, sender) ->
+            partitionedNames.contains(sender.nodeId().name())
+                ? new CompletableFuture<>()
+                : CompletableFuture.completedFuture(
+                    request.blobIds().stream()
+                        .map(blobId -> blobId.fenceToken() == CURRENT_TOKEN)
+                        .toList()));
     router.register(
         FindCommittedBlobs.class,
         request ->
             committedBlobs.stream()
                 .filter(blob -> request.blobIds().contains(blob.blobId()))
                 .toList());
-    router.register(
+    router.registerAsync(
         GetVerdicts.class,
-        request ->
-            request.blobIds().stream()
-                .map(blobId -> verdicts.getOrDefault(blobId, Verdict.PENDING))
-                .toList());
+        (request, _) ->
+            verdictBarrier.thenApply(_ ->
+                request.blobIds().stream()
+                    .map(blobId -> verdicts.getOrDefault(blobId, Verdict.PENDING))
+                    .toList()));
   }
 
   /** Starts a store on an empty directory. */
   void startStore(String name, String failureDomain) throws IOException {
-    NodeContext context =
-        openContext(
-            name, NodeRole.STORE, failureDomain, Files.createTempDirectory(directory, name));
-    stores.put(name, new Store(context, StoreNode.start(context, StoreOptions.DEFAULT)));
+    startStore(
+        name, failureDomain, Files.createTempDirectory(directory, name), StoreOptions.DEFAULT);
+  }
+
+  void startStore(String name, String failureDomain, Path dataDirectory, StoreOptions options) {
+    NodeContext context = openContext(name, NodeRole.STORE, failureDomain, dataDirectory);
+    stores.put(name, new Store(context, StoreNode.start(context, options)));
     registerStore(context);
+  }
+
+  /** Registers {@code formerName} at the address of the running store {@code name}. */
+  void registerFormerName(String name, String formerName) {
+    Address address = getContext(name).getNodeInfo().address();
+    heartbeats.put(
+        formerName,
+        new Heartbeat(
+            NodeInfo.create(new NodeId(formerName), NodeRole.STORE, address, formerName, directory),
+            Map.of()));
   }
 
   void registerStore(NodeContext context) {
@@ -130,8 +150,9 @@ final class StoreFixture implements AutoCloseable {
 
   List<String> listHolders(BlobId blobId) {
     return stores.keySet().stream()
-        .filter(
-            name -> callStore(name, new FindBlobs(List.of(blobId))).getFirst() != FindBlobs.NO_COPY)
+        .filter(name ->
+            callStore(name, new FindBlobs(new NodeId(name), List.of(blobId))).getFirst()
+                != FindBlobs.NO_COPY)
         .toList();
   }
 

@@ -164,7 +164,7 @@ class StoreNodeTest {
     fixture.startStore("c", "c");
 
     waitUntil(() ->
-        assertThat(fixture.callStore("c", new FindBlobs(blobIds)))
+        assertThat(fixture.callStore("c", new FindBlobs(new NodeId("c"), blobIds)))
             .doesNotContain(FindBlobs.NO_COPY));
   }
 
@@ -419,7 +419,7 @@ class StoreNodeTest {
     return new BlobId(GroupId.CATALOG, "import", fenceToken, part);
   }
 
-  private static void waitUntil(ThrowingRunnable assertion) {
+  static void waitUntil(ThrowingRunnable assertion) {
     await()
         .atMost(Duration.ofMinutes(1))
         .ignoreException(FencelineException.class)

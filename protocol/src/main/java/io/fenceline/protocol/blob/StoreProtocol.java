@@ -2,6 +2,7 @@ package io.fenceline.protocol.blob;
 
 import io.fenceline.core.BlobId;
 import io.fenceline.core.ByteRange;
+import io.fenceline.core.NodeId;
 import io.fenceline.transport.Ack;
 import io.fenceline.transport.Payload;
 import io.fenceline.transport.Request;
@@ -73,7 +74,10 @@ public final class StoreProtocol {
   /** Returns each blob's bytes unverified, or no bytes if the store lacks it. */
   public record ReadBlobs(List<BlobId> blobIds, int byteCount) implements Transfer<List<Payload>> {}
 
-  /** Asks how long the store's disk has had writes in progress without completing one. */
+  /**
+   * Asks how long the store has had disk writes, or token checks, in progress without completing
+   * one.
+   */
   public record GetDiskStall() implements Request<DiskStall> {}
 
   /** The current stall, and a decaying maximum of it and the earlier ones. */
@@ -81,9 +85,10 @@ public final class StoreProtocol {
 
   /**
    * Asks, for each blob, for the fingerprint of the store's durable, readable copy: its size and
-   * checksum, or {@link #NO_COPY}.
+   * checksum, or {@link #NO_COPY}. Only {@code storeId} answers, because a registered address can
+   * belong to another store by now.
    */
-  public record FindBlobs(List<BlobId> blobIds) implements Request<List<Long>> {
+  public record FindBlobs(NodeId storeId, List<BlobId> blobIds) implements Request<List<Long>> {
     public static final long NO_COPY = -1;
   }
 

@@ -107,6 +107,9 @@ public final class PackReader {
       unreadableRecords.remove(record);
       return !isIntact && index.removeRecord(record);
     } catch (IOException e) {
+      if (!record.equals(index.findRecord(blobId))) {
+        return detectDamage(blobId);
+      }
       LOGGER.warn("Cannot read {}: {}", record.pack().path(), e.toString());
       return unreadableRecords.add(record);
     }

@@ -5,7 +5,6 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
-import java.nio.file.NoSuchFileException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.zip.CRC32C;
@@ -57,8 +56,6 @@ record PackRecord(RecordHeader header, PackFile pack, long contentOffset) {
     var output = new CheckedOutputStream(OutputStream.nullOutputStream(), new CRC32C());
     try (FileChannel channel = pack.openForReading()) {
       copyContent(channel, output);
-    } catch (NoSuchFileException _) {
-      return false;
     }
     return (int) output.getChecksum().getValue() == header.checksum();
   }

@@ -1,0 +1,149 @@
+package io.fenceline.store;
+
+import static io.fenceline.store.StoreNodeTest.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.fenceline.cluster.blob.BlobClient;
+import io.fenceline.core.BlobId;
+import io.fenceline.core.GroupId;
+import io.fenceline.protocol.blob.FencingProtocol.Verdict;
+import io.fenceline.protocol.blob.Receipt;
+import io.fenceline.protocol.blob.SpacePriority;
+import io.fenceline.protocol.blob.StagedBlob;
+import io.fenceline.protocol.blob.StoreProtocol.CopyBlob;
+import io.fenceline.protocol.blob.StoreProtocol.IsRepaired;
+import io.fenceline.protocol.blob.StoreProtocol.ReadBlob;
+import io.fenceline.protocol.blob.StoreProtocol.ScrubBlob;
+import io.fenceline.protocol.blob.StoreProtocol.StageBlobs;
+import io.fenceline.transport.Payload;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Full, renamed, restarted and partitioned stores neither lose copies nor stop writes. */
+class CopySafetyTest {
+  private static final byte[] CONTENT = "published window".getBytes(StandardCharsets.UTF_8);
+  private static final List<BlobId> BLOB_IDS =
+      IntStream.range(0, 40)
+          .mapToObj(part -> new BlobId(GroupId.CATALOG, "import", StoreFixture.CURRENT_TOKEN, part))
+          .toList();
+
+  @TempDir private Path directory;
+  private StoreFixture fixture;
+
+  @BeforeEach
+  void startFirstStore() throws IOException {
+    fixture = new StoreFixture(directory);
+    fixture.startStore("a", "a");
+  }
+
+  @AfterEach
+  void stopStores() throws IOException {
+    fixture.close();
+  }
+
+  @Test
+  void repairSkipsFullStore() throws IOException {
+    fixture.startStore("b", "b");
+    fixture.startStore("c", "c");
+    fixture.startStore(
+        "full",
+        "full",
+        Files.createDirectory(directory.resolve("full")),
+        new StoreOptions(1, null));
+
+    commitBlobsOnFirstStore();
+
+    waitUntil(() ->
+        assertThat(BLOB_IDS).extracting(fixture::listHolders).containsOnly(List.of("a", "b", "c")));
+    waitUntil(() -> assertThat(fixture.callStore("a", new IsRepaired())).isTrue());
+  }
+
+  @Test
+  void storeDoesNotConfirmItsOwnCopiesUnderFormerNames() {
+    List.of("x", "y", "z").forEach(formerName -> fixture.registerFormerName("a", formerName));
+
+    commitBlobsOnFirstStore();
+
+    waitUntil(() ->
+        assertThat(fixture.getContext("a").getMetrics().readValues())
+            .containsEntry("repair_pending_count", (long) BLOB_IDS.size()));
+    assertThat(BLOB_IDS).extracting(fixture::listHolders).containsOnly(List.of("a"));
+    assertThat(fixture.callStore("a", new IsRepaired())).isFalse();
+  }
+
+  @Test
+  void restartedStoreIsRepairedOnlyOnceItsBlobsHaveCopies() throws IOException {
+    commitBlobsOnFirstStore();
+    Path dataDirectory = fixture.getContext("a").getDataDirectory();
+    fixture.stopStore("a");
+    fixture.verdictBarrier = new CompletableFuture<>();
+    fixture.startStore("b", "b");
+    fixture.startStore("c", "c");
+    fixture.startStore("a", "a", dataDirectory, StoreOptions.DEFAULT);
+
+    await()
+        .during(Duration.ofSeconds(4))
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> !fixture.callStore("a", new IsRepaired()));
+    fixture.verdictBarrier.complete(null);
+
+    waitUntil(() -> assertThat(fixture.callStore("a", new IsRepaired())).isTrue());
+    assertThat(BLOB_IDS).extracting(fixture::listHolders).containsOnly(List.of("a", "b", "c"));
+  }
+
+  @Test
+  void keepsCopiesThatWereScrubbedWhileTheirDirectoryWasMissing() throws IOException {
+    commitBlobsOnFirstStore();
+    Path blobDirectory = fixture.getContext("a").getDataDirectory().resolve("blobs");
+
+    Path movedDirectory = Files.move(blobDirectory, directory.resolve("moved"));
+    BLOB_IDS.forEach(blobId -> fixture.callStore("a", new ScrubBlob(blobId)));
+    Files.move(movedDirectory, blobDirectory);
+
+    assertThat(BLOB_IDS)
+        .extracting(
+            blobId -> fixture.callStore("a", new ReadBlob(blobId, CONTENT.length)).getBytes())
+        .containsOnly(CONTENT);
+    fixture.startStore("b", "b");
+    waitUntil(() ->
+        assertThat(BLOB_IDS).extracting(fixture::listHolders).containsOnly(List.of("a", "b")));
+  }
+
+  @Test
+  void writerDoesNotAwaitStoreThatCannotConfirmTokens() throws IOException {
+    fixture.startStore("b", "b");
+    fixture.startStore("c", "c");
+    fixture.partitionedNames.add("c");
+    var earlierWrite =
+        fixture
+            .coordinator
+            .getTransport()
+            .send(
+                fixture.getContext("c").getNodeInfo().address(),
+                new StageBlobs(
+                    List.of(BLOB_IDS.getLast()), List.of(Payload.of(CONTENT)), SpacePriority.FEED));
+
+    StagedBlob blob = new BlobClient(fixture.coordinator).stage(BLOB_IDS.getFirst(), CONTENT);
+
+    assertThat(blob.receipts()).extracting(Receipt::failureDomain).containsOnly("a", "b");
+    assertThat(earlierWrite).isNotDone();
+  }
+
+  private void commitBlobsOnFirstStore() {
+    for (BlobId blobId : BLOB_IDS) {
+      fixture.callStore("a", new CopyBlob(blobId, Payload.of(CONTENT)));
+      fixture.verdicts.put(blobId, Verdict.COMMITTED);
+    }
+  }
+}
