@@ -17,6 +17,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A log gives the same outcomes and state under a later release and another configuration. */
 class LogReplayTest {
@@ -53,11 +55,14 @@ class LogReplayTest {
 
   private static final int LAST_TABLE_TAG = 27;
 
-  @Test
-  void releasedLogsReplayToSameOutcomesAndState() throws IOException, ClassNotFoundException {
+  @ParameterizedTest
+  @ValueSource(strings = {"0.3.0", "0.4.0"})
+  void releasedLogsReplayToSameOutcomesAndState(String release)
+      throws IOException, ClassNotFoundException {
     List<RecordedLog> logs;
     try (var input =
-        new ZstdInputStream(getClass().getResourceAsStream("/upgrade/0.3.0-logs.cbor.zst"))) {
+        new ZstdInputStream(
+            getClass().getResourceAsStream("/upgrade/" + release + "-logs.cbor.zst"))) {
       logs = List.of(Codec.decode(input.readAllBytes(), RecordedLog[].class));
     }
     assertThat(logs.stream().flatMap(log -> log.outcomes().stream()).distinct())
