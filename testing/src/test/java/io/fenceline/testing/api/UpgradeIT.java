@@ -126,8 +126,9 @@ class UpgradeIT {
     for (RecordedCommand command : readCommands(cluster)) {
       if (command.printsJson()) {
         JsonNode actual = command.run(cluster).requireJson();
-        if (command.arguments.startsWith("calendar list")) {
-          // The recorded releases did not have this built-in calendar.
+        if (command.arguments.startsWith("calendar list")
+            && !command.output.contains("XNYS-2000")) {
+          // Releases before 0.4.0 did not have this built-in calendar.
           assertThat(actual.asArray().remove(1).path("name").asString()).isEqualTo("XNYS-2000");
         }
         assertContainsFields(actual, parseJson(command.output), command.arguments);
