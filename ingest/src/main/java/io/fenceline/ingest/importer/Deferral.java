@@ -48,22 +48,44 @@ final class Deferral {
     return knownTime > historyFrontier;
   }
 
+  boolean isDeferred(long knownTime) {
+    return covers(knownTime) && knownTime < earliestTime;
+  }
+
+  /**
+   * Moves the imported {@code versions} of one record past the stored ones that an earlier import
+   * deferred to the same {@code earliestTime}. Their ranks add less than a second to that time.
+   */
+  void deferVersions(List<RowVersion> versions) {
+    long firstTime =
+        versions.stream()
+            .filter(RowVersion::isStored)
+            .mapToLong(version -> version.getKnownTime() + 1)
+            .filter(time -> time <= earliestTime + Times.SECOND)
+            .reduce(earliestTime, Math::max);
+    List<RowVersion> imported = versions.stream().filter(version -> !version.isStored()).toList();
+    long[] knownTimes = imported.stream().mapToLong(RowVersion::getKnownTime).toArray();
+    deferTimes(knownTimes, knownTimes.length, firstTime);
+    for (int index = 0; index < knownTimes.length; index++) {
+      RowVersion version = imported.get(index);
+      version.batch().knownTimes()[version.row()] = knownTimes[index];
+    }
+  }
+
   /** Keeps distinct known times distinct and in order, so that revisions keep theirs. */
   void deferRows(RecordBatch rows) {
-    if (!isActive()) {
-      return;
+    if (isActive()) {
+      deferTimes(rows.knownTimes(), rows.rowCount(), earliestTime);
     }
-    long[] knownTimes = rows.knownTimes();
+  }
+
+  private void deferTimes(long[] knownTimes, int rowCount, long firstTime) {
     long[] oldTimes =
-        Arrays.stream(knownTimes, 0, rows.rowCount())
-            .filter(this::covers)
-            .sorted()
-            .distinct()
-            .toArray();
-    for (int row = 0; row < rows.rowCount(); row++) {
+        Arrays.stream(knownTimes, 0, rowCount).filter(this::covers).sorted().distinct().toArray();
+    for (int row = 0; row < rowCount; row++) {
       int rank = Arrays.binarySearch(oldTimes, knownTimes[row]);
-      if (rank >= 0 && knownTimes[row] < earliestTime + rank) {
-        knownTimes[row] = earliestTime + rank;
+      if (rank >= 0 && knownTimes[row] < firstTime + rank) {
+        knownTimes[row] = firstTime + rank;
         isUsed = true;
       }
     }

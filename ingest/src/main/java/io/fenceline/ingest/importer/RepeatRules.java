@@ -9,6 +9,7 @@ import io.fenceline.core.Times;
 import io.fenceline.core.record.RecordBatch;
 import io.fenceline.core.record.Schema;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -50,12 +51,19 @@ record RepeatRules(
     for (RowVersion version : stored) {
       histories.computeIfAbsent(getIdentity(version), _ -> new History()).addVersion(version);
     }
+    boolean needsRecordId =
+        policy.comparesRecordIds()
+            && !sources.hasRecordIds()
+            && stored.stream().anyMatch(version -> version.getRecordId() != 0);
     for (RowVersion version : imported) {
       histories
           .computeIfAbsent(getIdentity(version), _ -> new History())
-          .resolveRow(version, outcomes);
+          .resolveRow(version, needsRecordId, outcomes);
     }
-    histories.values().forEach(history -> history.fillColumns(outcomes));
+    for (History history : histories.values()) {
+      history.finalizeVersions(outcomes);
+      history.fillColumns(outcomes);
+    }
   }
 
   FencelineException createError(ErrorCode code, RecordBatch batch, int row, String reason) {
@@ -91,6 +99,7 @@ record RepeatRules(
   /** The versions of one record, or under {@code --repeats records}, the records. */
   private final class History {
     private final List<RowVersion> versions = new ArrayList<>();
+    private final List<RowVersion> matchedVersions = new ArrayList<>();
     private final NavigableMap<Long, RowVersion> lastByKnownTime = new TreeMap<>();
 
     /** Counts the versions before the current file that none of its rows has matched yet. */
@@ -106,13 +115,20 @@ record RepeatRules(
       nextRecordId = Math.max(nextRecordId, version.getRecordId() + 1);
     }
 
-    void resolveRow(RowVersion version, Outcomes outcomes) {
+    void resolveRow(RowVersion version, boolean needsRecordId, Outcomes outcomes) {
       if (sources.findFileStart(version.getOrdinal()) != fileStart) {
         startFile(version);
       }
       if (matchEarlierVersion(version)) {
-        outcomes.skipRow(version);
+        matchedVersions.add(version);
         return;
+      }
+      if (needsRecordId) {
+        outcomes.refuseRow(
+            version,
+            () ->
+                "has no record id, but the dataset's records with this key and event time do. Name"
+                    + " the revised record in a --record-id column");
       }
       if (policy == RepeatPolicy.NUMBER_AS_RECORD) {
         version.batch().recordIds()[version.row()] = nextRecordId;
@@ -120,6 +136,35 @@ record RepeatRules(
         checkRepeat(version, outcomes);
       }
       addVersion(version);
+    }
+
+    /**
+     * Skips the matched rows, and defers the new revisions. A matched row that supersedes a
+     * deferred one is stored again, because the deferral would otherwise reverse their order.
+     */
+    void finalizeVersions(Outcomes outcomes) {
+      long minDeferredTime = Long.MAX_VALUE;
+      for (RowVersion version : versions) {
+        if (policy.acceptsRevisions()
+            && !version.isStored()
+            && deferral.isDeferred(version.getKnownTime())) {
+          minDeferredTime = Math.min(minDeferredTime, version.getKnownTime());
+        }
+      }
+      for (RowVersion version : matchedVersions) {
+        if (version.getKnownTime() > minDeferredTime) {
+          versions.add(version);
+        } else {
+          outcomes.skipRow(version);
+        }
+      }
+      if (minDeferredTime != Long.MAX_VALUE) {
+        // Restores the append order, which breaks ties of known time.
+        versions.sort(
+            Comparator.comparing((RowVersion version) -> !version.isStored())
+                .thenComparingLong(RowVersion::getOrdinal));
+        deferral.deferVersions(versions);
+      }
     }
 
     /** Goes by known time, so that a revision takes no value that was known after it. */
@@ -179,15 +224,18 @@ record RepeatRules(
         return false;
       }
       Content content = getContent(version);
-      if (unmatchedCounts.getOrDefault(content, 0) == 0) {
+      Integer remainingCount = unmatchedCounts.computeIfPresent(content, (_, count) -> count - 1);
+      if (remainingCount == null) {
         return false;
       }
       if (!policy.comparesRecordIds()) {
-        unmatchedCounts.merge(content, -1, Integer::sum);
-        return true;
+        return remainingCount >= 0;
+      }
+      RowVersion last = lastByKnownTime.get(version.getKnownTime());
+      if (remainingCount < 0 && last != null && !getContent(last).equals(content)) {
+        return false;
       }
       // After a new version of this file with the same known time, the row is needed to hide it.
-      RowVersion last = lastByKnownTime.get(version.getKnownTime());
       return last == null || last.isStored() || last.getOrdinal() < fileStart;
     }
 

@@ -17,7 +17,9 @@ record RowVersion(RecordBatch batch, int row, boolean isStored, List<@Nullable O
   static RowVersion read(RecordBatch batch, int row, boolean isStored, Schema schema) {
     @Nullable Object[] values = new Object[schema.columns().size()];
     for (int index = 0; index < batch.columns().size(); index++) {
-      values[index] = batch.columns().get(index).getValue(row);
+      Object value = batch.columns().get(index).getValue(row);
+      // Segments can hold NaN and infinities, which are null to flows.
+      values[index] = value instanceof Double number && !Double.isFinite(number) ? null : value;
     }
     return new RowVersion(batch, row, isStored, Arrays.asList(values));
   }

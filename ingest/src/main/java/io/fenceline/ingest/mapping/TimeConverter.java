@@ -210,7 +210,7 @@ final class TimeConverter {
     }
     return time == null || isMidnightDate(time)
         ? meaning.resolveDate(date, TimeZoneRules.of(offset))
-        : resolveInstant(TimeRange.toNanos(date.atTime(time).toInstant(offset)));
+        : resolveInstant(TimeRange.toNanos(date.atTime(time).toInstant(offset)), true);
   }
 
   private long resolveLocalTime(
@@ -227,11 +227,23 @@ final class TimeConverter {
   }
 
   private long resolveInstant(long time) {
+    return resolveInstant(time, false);
+  }
+
+  /** Unless {@code hasWrittenOffset}, a midnight in UTC can be a date or a local time of day. */
+  private long resolveInstant(long time, boolean hasWrittenOffset) {
     if (meaning.readsMidnightAsDate()) {
       LocalDateTime local =
           requireNonNullElse(zone, TimeZoneRules.UTC).toLocalTime(Times.toInstant(time));
       if (isMidnightDate(local.toLocalTime())) {
         return meaning.resolveDate(local.toLocalDate(), zone);
+      }
+      if (!hasWrittenOffset && time % ChronoUnit.DAYS.getDuration().toNanos() == 0) {
+        // A meaning that accepts only dates gives its own error.
+        var _ = meaning.resolveInstant(time);
+        throw new CellException(
+            "is midnight in UTC and has a time of day in --timezone, but --known-time-of-day needs"
+                + " dates or midnights there. Write the column without a zone, or as text with its offset");
       }
     }
     return meaning.resolveInstant(time);

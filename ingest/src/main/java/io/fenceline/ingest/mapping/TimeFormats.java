@@ -97,13 +97,22 @@ final class TimeFormats {
           "has a zone name, but the rules of %s have changed. Write the time with its UTC offset"
               .formatted(zone.name()));
     }
-    String upperCaseText = text.toUpperCase(Locale.ROOT);
-    if (ZONE_NAMES.stream()
-        .noneMatch(name -> upperCaseText.contains(name.format(time).toUpperCase(Locale.ROOT)))) {
+    if (ZONE_NAMES.stream().noneMatch(name -> containsWord(text, name.format(time)))) {
       throw new CellException(
           "names another time zone than --timezone %s, which is %s at that time"
               .formatted(zone.name(), ZONE_NAMES.getFirst().format(time)));
     }
+  }
+
+  private static boolean containsWord(String text, String word) {
+    for (int start = 0, end = word.length(); end <= text.length(); start++, end++) {
+      if (text.regionMatches(true, start, word, 0, word.length())
+          && (start == 0 || !Character.isLetter(text.charAt(start - 1)))
+          && (end == text.length() || !Character.isLetter(text.charAt(end)))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static void appendDirectives(DateTimeFormatterBuilder builder, String pattern) {

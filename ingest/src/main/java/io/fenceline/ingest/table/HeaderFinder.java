@@ -142,6 +142,18 @@ final class HeaderFinder {
         startIndex--;
       }
     }
+    for (HeaderRow row : rows.subList(0, startIndex)) {
+      // A title row can be a label and a date, which is 2 fields.
+      if (row.width() >= Math.min(3, match.width())
+          && row.cells().size() == match.cells().size()
+          && findEventTimeIndexes(match).stream().allMatch(row::hasValue)) {
+        throw new FencelineException(
+            ErrorCode.INVALID_ARGUMENT,
+            ("%s: this row holds data, but is above the header. Move the header to the top, or"
+                    + " skip the rows with --column-names and --header-rows")
+                .formatted(file.describeLine(row.lineNumber())));
+      }
+    }
     int endIndex = givenCount == null ? matchIndex + 1 : startIndex + givenCount;
     readRows(splitter, delimiter, endIndex);
     List<HeaderRow> headerRows = rows.subList(startIndex, Math.min(endIndex, rows.size()));

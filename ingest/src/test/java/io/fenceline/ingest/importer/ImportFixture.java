@@ -45,6 +45,7 @@ final class ImportFixture {
   private UnaryOperator<ImportRequest> requestEditor = UnaryOperator.identity();
   private long skippedRowCount;
   private long rowCount;
+  private Deferral deferral = Deferral.NONE;
   private long frontier = DatasetInfo.NO_FRONTIER;
   private Schema schema = Schema.of();
   private List<String> notes = List.of();
@@ -88,12 +89,18 @@ final class ImportFixture {
     return this;
   }
 
+  ImportFixture withDeferral(long earliestSeconds) {
+    deferral = new Deferral(0, earliestSeconds * Times.SECOND);
+    return this;
+  }
+
   List<String> getNotes() {
     return notes;
   }
 
   StoredRecords getStoredRecords() {
-    return new StoredRecords(schema, frontier, List.copyOf(segments.keySet()), segments::get);
+    return new StoredRecords(
+        schema, frontier, List.copyOf(segments.keySet()), segments::get, deferral);
   }
 
   Schema getSchema() {

@@ -60,6 +60,16 @@ class LayoutImportTest {
   }
 
   @Test
+  void refusesDataRowsAboveTheHeader() {
+    var sorted = new ImportFixture("'timezone': 'UTC'").withKnownDelay("0s");
+    String table = "symbol,event_time,close,size\nz,2024-01-02,1,2";
+
+    assertThatThrownBy(() -> sorted.importText("A,2024-01-02,1,\n" + table))
+        .hasMessageContainingAll("line 1", "above the header");
+    assertThat(sorted.importText("Exported,2024-01-03,,\n" + table)).hasSize(1);
+  }
+
+  @Test
   void readsTheFieldsOfAnObjectThatAnOptionNames() {
     var fixture =
         new ImportFixture("'key': ['trade.id.ticker'], 'event_time': 'Trade.At'")

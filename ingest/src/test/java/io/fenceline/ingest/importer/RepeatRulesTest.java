@@ -137,6 +137,65 @@ class RepeatRulesTest {
     assertThat(getValues(fixture.importFiles(files))).containsExactly("10.5|10.0", "null|10.0");
   }
 
+  @Test
+  void storesATiedRowThatUndoesACorrection() {
+    fixture.withRepeats(Repeats.REVISIONS).withRequest(request -> request.withTies(Ties.LAST));
+    String text = CLOSE + "A,1,2,100\nA,1,2,999\n";
+    fixture.importText(text);
+
+    assertThat(fixture.importText(text + "A,1,2,999")).isEmpty();
+    assertThat(getValues(fixture.importText(text + "A,1,2,100"))).containsExactly("100.0");
+    assertThat(fixture.importText(text + "A,1,2,100")).isEmpty();
+  }
+
+  @Test
+  void comparesNonFiniteValuesAsNull() {
+    fixture.importText(CLOSE + "A,1,2,inf\nB,1,2,1\nC,1,2,2");
+
+    assertThat(fixture.importText(CLOSE + "A,1,2,")).isEmpty();
+  }
+
+  @Test
+  void refusesARevisionWithoutIdOfARecordWithId() {
+    fixture.importText(HEADER + "record_id,close\nA,1,2,7,500");
+    fixture.withRepeats(Repeats.REVISIONS);
+
+    assertThatThrownBy(() -> fixture.importText(CLOSE + "A,1,3,50"))
+        .hasMessageContaining("--record-id");
+    assertThat(fixture.importText(CLOSE + "A,2,3,50")).hasSize(1);
+  }
+
+  @Test
+  void keepsOmittedColumnsOfADeferredRow() {
+    fixture.withRepeats(Repeats.REVISIONS).withDeferral(10).importText(CLOSE + "A,1,2,200");
+    fixture.withDeferral(20);
+
+    assertThatThrownBy(() -> fixture.importText(VWAP + "A,1,3,5"))
+        .hasMessageContaining("--missing-columns");
+    fixture.withRequest(request -> request.withMissingColumns(MissingColumns.KEEP));
+    assertThat(getValues(fixture.importText(VWAP + "A,1,3,5"))).containsExactly("5.0|200.0");
+  }
+
+  @Test
+  void defersACorrectionPastTheDeferredRowButNotPastAFutureVersion() {
+    fixture.withRepeats(Repeats.REVISIONS).withDeferral(10);
+    fixture.importText(CLOSE + "A,1,2,1\nB,1,3,999\nB,1,500,7");
+
+    assertThat(fixture.importText(CLOSE + "B,1,4,0.4"))
+        .containsExactly("B|1970-01-01T00:00:01Z|1970-01-01T00:00:10.000000002Z|0|false|0.4");
+  }
+
+  @Test
+  void storesACorrectionAgainAfterTheRepeatOfItsDeferredRow() {
+    fixture.withRepeats(Repeats.REVISIONS).withDeferral(10).importText(CLOSE + "B,1,2,999");
+    fixture.importText(CLOSE + "B,1,15,0.4");
+
+    assertThat(fixture.withDeferral(20).importText(CLOSE + "B,1,15,0.4\nB,1,2,999"))
+        .containsExactly(
+            "B|1970-01-01T00:00:01Z|1970-01-01T00:00:20.000000001Z|0|false|0.4",
+            "B|1970-01-01T00:00:01Z|1970-01-01T00:00:20Z|0|false|999.0");
+  }
+
   private static List<SourceFile> createFiles(String first, String second) {
     return List.of(
         SourceFile.of("a.csv", first.getBytes(UTF_8)),

@@ -114,6 +114,28 @@ class TimeImportTest {
   }
 
   @Test
+  void refusesAUtcMidnightThatIsNoDateInTheTimeZone() {
+    var london =
+        new ImportFixture(
+            "'time_unit': 's', 'timezone': 'Europe/London', 'known_time_of_day': '18:00'");
+    String winter = "symbol,event_time,known_time\nA,1706745600,1706745600\n";
+
+    assertThatThrownBy(() -> london.importText(winter + "B,1706745600,1722470400"))
+        .hasMessageContainingAll("line 3", "midnight in UTC");
+    assertThat(london.importText(winter + "B,1706745600,2024-08-01T01:00:00+01:00")).hasSize(2);
+  }
+
+  @Test
+  void refusesAZoneNameThatOnlyContainsTheExpectedName() {
+    var newYork =
+        new ImportFixture("'time_format': 'yyyy-MM-dd HH:mm z', 'timezone': 'America/New_York'")
+            .withKnownDelay("0s");
+
+    assertThatThrownBy(() -> newYork.importText("symbol,event_time\nA,2024-01-02 12:00 AEST"))
+        .hasMessageContaining("names another time zone");
+  }
+
+  @Test
   void givesDatesBeforeTheCalendarItsLatestClosingTime() {
     var fixture = createFixture("'session_close': 'XNYS', " + NEW_YORK).withKnownDelay("0s");
 
