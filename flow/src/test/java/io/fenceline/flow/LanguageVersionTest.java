@@ -9,11 +9,15 @@ import io.fenceline.core.record.ColumnType;
 import io.fenceline.core.record.Schema;
 import io.fenceline.core.schedule.Calendar;
 import io.fenceline.core.schedule.Schedule;
+import io.fenceline.flow.fragment.KeyDemand;
 import io.fenceline.flow.kernel.CrossSectionKernel;
 import io.fenceline.flow.kernel.ElementwiseKernel;
 import io.fenceline.flow.operator.Options;
 import io.fenceline.flow.plan.Node;
 import io.fenceline.flow.plan.Plan;
+import io.fenceline.flow.plan.RecordExpression;
+import java.util.BitSet;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -126,16 +130,110 @@ class LanguageVersionTest {
     assertThatThrownBy(() -> compileBody(body, 2)).hasMessageContaining("carries forward");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          bar 1d; output x = panel_forecast(c, [c], 9)                                         | true
+          bar 1d; output x = panel_coefficient(c, [c], 9, i = 1, weight = c)                   | true
+          bar 1d; output x = panel_forecast(c, [c], 9, weight = c)                             | false
+          bar 1h; window 1d; calendar FX; output x = c                                         | true
+          bar 1h; calendar FX; start 1970-01-01; state s = c; output x = s                     | true
+          bar 1d; calendar FX; start 1970-01-01; state s = c; output x = s                     | true
+          bar 1h; window 1d; calendar XNYS; start 2024-01-01; state s = c; output x = s        | true
+          bar 1h; window 1d; calendar FX; start 1970-01-01; state s = c; output x = s          | false
+          bar 1d; input "f@1" as f; output x = coalesce(latest(f.price, 9d), 0) + c            | true
+          bar 1d; output x = sum(t.price, where = t.in_session)                                | true
+          """)
+  void version4ChangesOnlyTheIdsOfAffectedFlows(String body, boolean isIdKept) {
+    assertThat(compileBody(body, 3).getFlowId().equals(compileBody(body, 4).getFlowId()))
+        .isEqualTo(isIdKept);
+  }
+
+  @Test
+  void countsAllBarsOfALongSessionInADailyWindow() {
+    Plan plan =
+        compileBody("bar 1h; window 1d; calendar FX; output x = c", FlowDefinition.FORMAT_VERSION);
+    assertThat(plan.getSchedule().getMaxBarsPerWindow()).isEqualTo(25);
+  }
+
+  @Test
+  void readsAColumnNamedInSessionUnlessTheNameIsAmbiguous() {
+    String body = "input flags; bar 1d; output x = last(flags.in_session)";
+    assertThat(compileBody(body, FlowDefinition.FORMAT_VERSION).getAggregates().getFirst().value())
+        .isInstanceOf(RecordExpression.Column.class);
+    assertThat(compileBody(body, 3).getAggregates().getFirst().value())
+        .isInstanceOf(RecordExpression.InSession.class);
+    assertThatThrownBy(() -> compileBody(body + "; calendar FX", FlowDefinition.FORMAT_VERSION))
+        .hasMessageContaining("ambiguous")
+        .hasMessageContaining("IN_SESSION");
+    String explicit = body.replace("in_session", "IN_SESSION") + "; calendar FX";
+    assertThat(
+            compileBody(explicit, FlowDefinition.FORMAT_VERSION).getAggregates().getFirst().value())
+        .isInstanceOf(RecordExpression.Column.class);
+  }
+
+  @Test
+  void demandsTheKeysWithoutAWeightForAPanelForecast() {
+    Plan whole =
+        compileBody(
+            "bar 1d; output x = panel_forecast(c, [c], 9, weight = if(c > 1, 1, null))",
+            FlowDefinition.FORMAT_VERSION);
+    int weightId = whole.getNodes().getLast().arguments().getLast();
+    var firstKeyOnly =
+        new KeyDemand.Leaves() {
+          @Override
+          public BitSet findColumnKeys(int nodeId, boolean isTrue) {
+            return BitSet.valueOf(new long[] {1});
+          }
+
+          @Override
+          public BitSet findNamedKeys(List<String> names) {
+            return new BitSet();
+          }
+        };
+    BitSet keys =
+        KeyDemand.findDemandedKeys(whole.replaceWithColumns(List.of(weightId)), 3, firstKeyOnly);
+    assertThat(keys.stream()).containsExactly(0, 1, 2);
+  }
+
   private static Plan compileBody(String body, int version) {
     var dataset =
         new DatasetBinding(
             ContentHash.of("t"), Schema.of(new Schema.Column("price", ColumnType.FLOAT64)));
+    var flags =
+        new DatasetBinding(
+            ContentHash.of("flags"),
+            Schema.of(new Schema.Column("in_session", ColumnType.BOOLEAN)));
+    var upstream =
+        new UpstreamBinding(
+            "alice:f@1",
+            null,
+            "run",
+            null,
+            null,
+            Times.DAY,
+            Times.DAY,
+            0,
+            true,
+            false,
+            8,
+            1,
+            List.of(),
+            null);
     var definition =
         new FlowDefinition(
             version,
             FlowSource.of(("input t; let c = last(t.price); " + body).replace(';', '\n')),
             Map.of(),
-            Map.of("t", dataset),
+            Map.of(
+                "t",
+                dataset,
+                "flags",
+                flags,
+                "f@1",
+                new DatasetBinding(ContentHash.of("f"), dataset.schema(), upstream)),
             Map.of("FX", new Calendar(OPENS, CLOSES)),
             Map.of(),
             null);

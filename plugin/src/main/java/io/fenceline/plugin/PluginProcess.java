@@ -64,6 +64,8 @@ final class PluginProcess implements AutoCloseable {
             "-XX:+UseSerialGC",
             "-XX:-UsePerfData",
             "-XX:+ExitOnOutOfMemoryError",
+            // Otherwise compiled code reuses one exception instance, which an operator can detect.
+            "-XX:-OmitStackTraceInFastThrow",
             // Stdout carries the protocol.
             "-XX:+DisplayVMOutputToStderr",
             "-Xlog:disable",

@@ -59,6 +59,26 @@ class PluginProcessTest {
   }
 
   @Test
+  void throwsDistinctExceptionsAfterJitCompilation() throws IOException {
+    PluginJar jar =
+        loadOperator(
+            """
+            Object previous = null;
+            int repeatCount = 0;
+            for (int index = 0; index < 10_000; index++) {
+              try {
+                x[x.length] = 1;
+              } catch (IndexOutOfBoundsException e) {
+                repeatCount += e.equals(previous) ? 1 : 0;
+                previous = e;
+              }
+            }
+            return repeatCount;
+            """);
+    assertThat(callForEach(jar, new double[100])).containsOnly(0);
+  }
+
+  @Test
   void runsRecordsCollectionsAndSeededRandomness() throws IOException {
     PluginJar jar =
         loadOperator(

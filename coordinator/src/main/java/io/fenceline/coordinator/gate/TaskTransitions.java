@@ -10,6 +10,7 @@ import io.fenceline.protocol.gate.AttemptEvent;
 import io.fenceline.protocol.gate.RunFailure;
 import io.fenceline.protocol.gate.TaskKind;
 import io.fenceline.protocol.lease.Lease;
+import io.fenceline.raft.state.FeatureLevel;
 import io.fenceline.raft.state.LogTime;
 import java.util.Objects;
 
@@ -79,7 +80,12 @@ final class TaskTransitions {
         endRecovery(copy, AttemptEvent.Type.RECOVERED, "", time);
         deleteTask(copy, false);
       }
-    } else if (task.isReleasing()) {
+      return;
+    }
+    if (time.policy().isAtLeast(FeatureLevel.RELEASE_0_5)) {
+      endRecoveryOfCopies(task, start, time);
+    }
+    if (task.isReleasing()) {
       endAttempt(task, AttemptEvent.Type.RELEASED, "another user needed its slot", time);
       deleteTask(task, false);
     } else {
@@ -130,6 +136,17 @@ final class TaskTransitions {
     }
   }
 
+  /** A copy has recovered once {@code task}, now at {@code start}, has passed its next window. */
+  private void endRecoveryOfCopies(Task task, long start, LogTime time) {
+    for (Task copy : state.tasks.listCopies(task)) {
+      if (copy.recovery() != null && start > copy.windows().start()) {
+        endRecovery(copy, AttemptEvent.Type.RECOVERED, "", time);
+        Task recovered = copy.withAttempt(copy.attempt(), null);
+        putChangedTask(copy.isReleasing() ? recovered.markReleasing() : recovered);
+      }
+    }
+  }
+
   private void putChangedTask(Task task) {
     state.tasks.putTask(task);
     state.observer.onWorkEvent(new TaskChanged(task));
@@ -138,5 +155,9 @@ final class TaskTransitions {
   private void deleteTask(Task task, boolean isCompleted) {
     state.tasks.deleteTask(task);
     state.observer.onWorkEvent(new TaskRemoved(task.taskId(), isCompleted));
+    state
+        .runs
+        .findRunningRun(task.runId())
+        .ifPresent(run -> state.observer.onFlowChanged(run.getFlowId()));
   }
 }

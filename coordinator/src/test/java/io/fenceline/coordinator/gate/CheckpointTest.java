@@ -101,4 +101,18 @@ class CheckpointTest {
     gate.assertRejected(createCommit(0, 7), ErrorCode.STALE_FENCE_TOKEN);
     assertThat(listCheckpoints()).isEmpty();
   }
+
+  @Test
+  void reportsThePendingWindowsOfATaskThatIsReleasedAtACheckpoint() {
+    var groupId = GateFixture.GROUP_ID;
+    gate.call(
+        new WorkProtocol.DispatchWork(groupId, List.of(), List.of(), List.of(lease.fenceToken())));
+    var cursor =
+        gate.call(new WorkProtocol.WatchWork(groupId, WorkProtocol.WorkCursor.NONE)).cursor();
+
+    gate.call(createCommit(0, 7));
+
+    assertThat(gate.call(new WorkProtocol.WatchWork(groupId, cursor)).events())
+        .contains(new WorkEvent.PendingChanged(firstRunId, List.of(new WindowRange(0, 100))));
+  }
 }

@@ -5,6 +5,7 @@ import static io.fenceline.coordinator.gate.GateFixture.WORKER_A;
 import static io.fenceline.coordinator.gate.GateFixture.WORKER_B;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fenceline.coordinator.gate.WorkProtocol.Grant;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.Times;
 import io.fenceline.protocol.gate.AttemptEvent;
@@ -26,6 +27,8 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class RecoveryTest {
   private final GateFixture gate = new GateFixture();
@@ -199,5 +202,28 @@ class RecoveryTest {
       gate.call(
           new FailAttempt(gate.grantWaitingTask(WORKER_B), new RunFailure(errorCode, "the cause")));
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4, FAILED", "5, RUNNING"})
+  void hedgeEndsTheRecoveryOfACopyByPublishingItsNextWindow(long end, RunState expectedState) {
+    Task task = gate.listTasks().getFirst();
+    Lease hedge =
+        gate.sendGrant(new Grant(runId, task.taskId(), task.windows(), WORKER_B, 0, true))
+            .orElseThrow();
+    gate.commitWindows(lease, 0, 4);
+    gate.revokeLease(lease);
+    gate.commitWindows(hedge, 0, 4);
+    if (end > 4) {
+      gate.commitWindows(hedge, 4, end);
+    }
+    gate.group.restartReplica();
+
+    for (int round = 0; round < 12; round++) {
+      gate.advanceTime(Duration.ofSeconds(5));
+      gate.call(new RenewLeases(GROUP_ID, WORKER_B, List.of(hedge.fenceToken())));
+    }
+
+    assertThat(gate.getRun(runId).state()).isEqualTo(expectedState);
   }
 }

@@ -77,7 +77,7 @@ public final class Schedule {
         period != null
             ? countMaxBarsPerPeriod()
             : Math.clamp(
-                windowDuration / barDuration,
+                Math.ceilDiv(windows.step(), bars.step()),
                 1,
                 calendar == null ? Integer.MAX_VALUE : Math.max(1, maxBarsPerSession));
   }

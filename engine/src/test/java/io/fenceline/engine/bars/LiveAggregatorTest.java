@@ -24,6 +24,7 @@ import io.fenceline.engine.bars.live.LiveAggregator;
 import io.fenceline.engine.bars.live.PrivateAggregator;
 import io.fenceline.engine.bars.live.Recording;
 import io.fenceline.engine.bars.live.Series;
+import io.fenceline.engine.graph.NodeGraph;
 import io.fenceline.flow.plan.Plan;
 import io.fenceline.reference.generator.TestSegments;
 import java.lang.foreign.Arena;
@@ -135,6 +136,27 @@ class LiveAggregatorTest {
         .containsEntry(new Cell("busy", 998), 998.0)
         .containsEntry(new Cell("busy", 1001), 999.0)
         .containsEntry(new Cell("new", 1000), 1000.0);
+  }
+
+  @Test
+  void discoversTheKeysOfLatestInAScanGroupThatStartsWithPrevious() {
+    var segments = new TestSegments();
+    segments.addSegment("trades", SegmentWriter.write(createTrade(SECOND, 1, 7).build()));
+    Plan plan =
+        AggregatorFixture.compileStatements(
+            "output x = lag(last(previous(trades.size, 100s)), 20)\noutput y = lag(latest(trades.size, 100s), 20)");
+    var aggregator =
+        new PrivateAggregator(
+            plan,
+            111,
+            AggregatorContext.forCallingThread(segments, Arena.ofAuto()),
+            Map.of("trades", new Recording(listSegments(segments), 110 * SECOND, KeyTails.NONE)));
+    aggregator.getAggregator().advanceTo(111 * SECOND);
+
+    var graph = new NodeGraph(plan, aggregator.getSource());
+    graph.advanceTo(111);
+
+    assertThat(graph.getRow(plan.getOutputs().getLast().node())).contains(7.0);
   }
 
   @Test

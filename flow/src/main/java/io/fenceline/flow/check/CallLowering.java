@@ -15,6 +15,7 @@ import io.fenceline.flow.plan.PlanBuilder;
 import io.fenceline.flow.plan.RecordExpression;
 import io.fenceline.flow.plan.Term;
 import io.fenceline.flow.syntax.Position;
+import io.fenceline.flow.syntax.Token;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -50,6 +51,11 @@ final class CallLowering {
         builder.createTerm(
             new Typing(ValueType.STRING, false, true), List.of(), _ -> new Node.Text(text)),
         new RecordExpression.Text(text));
+  }
+
+  Value.Records lowerColumn(Value.Dataset dataset, Token column) {
+    return RecordLowering.lowerColumn(
+        dataset, column, builder.getSchedule().getCalendar() != null, declarations.getVersion());
   }
 
   Value lowerCall(BoundCall call) {
@@ -99,7 +105,9 @@ final class CallLowering {
       case ELEMENTWISE -> lowerElementwise(call);
       case RECORD_JOIN -> RecordLowering.lowerJoin(call);
       case AGGREGATE ->
-          new Value.Bars(RecordLowering.lowerAggregate(call, call.getOperator(), builder));
+          new Value.Bars(
+              RecordLowering.lowerAggregate(
+                  call, call.getOperator(), builder, declarations.getVersion()));
       case TIME_SERIES -> new Value.Bars(lowerTimeSeries(call));
       case PANEL -> new Value.Bars(lowerPanel(call));
       case CROSS_SECTION -> new Value.Bars(lowerCrossSection(call));
@@ -134,12 +142,18 @@ final class CallLowering {
   private Term lowerPanel(BoundCall call) {
     call.getOperands().getFirst().requireKeyBoundTerm("y of '%s'".formatted(call.getOperator()));
     List<Term> terms = getTerms(call);
-    // The weight enters only the fit, so it binds no key to a forecast.
-    int variableCount = terms.size() - (call.getOptions().contains("weight") ? 1 : 0);
-    return builder.createTerm(
-        deriveTyping(call.getOperator().getTypingRule(), terms.subList(0, variableCount)),
-        terms,
-        ids -> new Node.Panel(call.getOperator(), ids, call.getOptions()));
+    TypingRule rule = call.getOperator().getTypingRule();
+    Term term =
+        builder.createTerm(
+            deriveTyping(rule, Node.Panel.omitWeight(terms, call.getOptions())),
+            terms,
+            ids -> new Node.Panel(call.getOperator(), ids, call.getOptions()));
+    // Before version 4, a batch run could omit the forecasts of keys without a weight.
+    return declarations.getVersion().isAtLeast(LanguageVersion.V4)
+            && rule == TypingRule.ANY_REGRESSOR
+            && call.getOptions().contains("weight")
+        ? term.withVersionedHash(LanguageVersion.V4)
+        : term;
   }
 
   private Term lowerCrossSection(BoundCall call) {
@@ -194,7 +208,10 @@ final class CallLowering {
               Typing.ofNumber(false, false),
               List.of(
                   RecordLowering.lowerAggregate(
-                      call, OperatorCatalog.getDefinition("product"), builder)),
+                      call,
+                      OperatorCatalog.getDefinition("product"),
+                      builder,
+                      declarations.getVersion())),
               ids -> new Node.AdjustmentFactor(ids.getFirst()));
       case "bar_index" -> createTerm(call, _ -> new Node.BarIndex());
       case "bar_of_session" -> {

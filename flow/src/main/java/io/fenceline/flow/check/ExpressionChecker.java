@@ -213,7 +213,7 @@ final class ExpressionChecker {
   private Value resolveMember(Expression.ColumnReference reference, Frame frame) {
     String namespace = frame.scope().prefix() + reference.input();
     if (!namespaces.contains(namespace) || frame.arguments().containsKey(reference.input())) {
-      return RecordLowering.lowerColumn(resolveInput(reference, frame), reference.column());
+      return lowering.lowerColumn(resolveInput(reference, frame), reference.column());
     }
     String name = reference.input() + "." + reference.column().text();
     return resolveName(new Expression.Name(reference.position(), name), frame);

@@ -262,6 +262,7 @@ public final class FlowChecker {
         inputs,
         parameters,
         declarations.getPluginIds(),
-        declarations.resolveStartTime(builder.getSchedule(), states.findFirstState().orElse(null)));
+        declarations.resolveStartTime(builder.getSchedule(), states.findFirstState().orElse(null)),
+        declarations.getVersion());
   }
 }

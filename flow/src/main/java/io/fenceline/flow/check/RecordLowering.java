@@ -2,6 +2,7 @@ package io.fenceline.flow.check;
 
 import io.fenceline.core.record.ColumnType;
 import io.fenceline.core.record.Schema;
+import io.fenceline.flow.operator.LanguageVersion;
 import io.fenceline.flow.operator.OperatorDefinition;
 import io.fenceline.flow.operator.Options;
 import io.fenceline.flow.operator.ValueType;
@@ -25,11 +26,22 @@ final class RecordLowering {
 
   private RecordLowering() {}
 
-  static Value.Records lowerColumn(Value.Dataset dataset, Token column) {
+  static Value.Records lowerColumn(
+      Value.Dataset dataset, Token column, boolean hasCalendar, LanguageVersion version) {
     List<Schema.Column> columns = dataset.schema().columns();
     int index = findColumn(dataset.schema(), column.text());
     if (column.text().equals(IN_SESSION)) {
-      return new Value.Records(new RecordExpression.InSession(), dataset.input(), 1, 1);
+      if (index < 0 || !version.isAtLeast(LanguageVersion.V4)) {
+        return new Value.Records(new RecordExpression.InSession(), dataset.input(), 1, 1);
+      }
+      if (hasCalendar) {
+        throw column
+            .position()
+            .createError(
+                "'in_session' is ambiguous: it is a column of '%s', and the calendar defines it too"
+                    .formatted(dataset.input().getLabel()),
+                "Write IN_SESSION to read the column. To use the calendar's sessions, give the column another name.");
+      }
     }
     if (index < 0) {
       List<String> names =
@@ -82,7 +94,8 @@ final class RecordLowering {
         operands);
   }
 
-  static Term lowerAggregate(BoundCall call, OperatorDefinition operator, PlanBuilder builder) {
+  static Term lowerAggregate(
+      BoundCall call, OperatorDefinition operator, PlanBuilder builder, LanguageVersion version) {
     Value.Records value = call.getOperands().getFirst().requireRecords();
     Optional<Value.Records> where = call.findArgument("where").map(Argument::requireRecords);
     Options options = call.getOptions();
@@ -96,7 +109,8 @@ final class RecordLowering {
     if (!operator.equals(call.getOperator())) {
       requirePerKey(call, input);
     }
-    return new UpstreamLowering(builder, input, input.upstream().getBinding().isSummary(), maxAge)
+    return new UpstreamLowering(
+            builder, input, input.upstream().getBinding().isSummary(), maxAge, version)
         .lowerAggregate(operator, value.expression(), condition);
   }
 

@@ -1,5 +1,6 @@
 package io.fenceline.flow.check;
 
+import io.fenceline.flow.operator.LanguageVersion;
 import io.fenceline.flow.operator.OperatorCatalog;
 import io.fenceline.flow.operator.OperatorDefinition;
 import io.fenceline.flow.operator.Typing;
@@ -14,7 +15,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Expresses an aggregate over an {@link Upstream} flow by ordinary nodes over its records. */
-record UpstreamLowering(PlanBuilder builder, Input input, boolean isSummary, long maxAge) {
+record UpstreamLowering(
+    PlanBuilder builder, Input input, boolean isSummary, long maxAge, LanguageVersion version) {
   private static final RecordExpression IS_ROW =
       new RecordExpression.Column(Upstream.ROW_COLUMN, ValueType.NUMBER);
 
@@ -34,6 +36,10 @@ record UpstreamLowering(PlanBuilder builder, Input input, boolean isSummary, lon
               Typing.ofNumber(true, true), List.of(), _ -> new Node.Constant(Double.NaN));
       Term isNewest = createElementwise("==", createAge(value, condition), windowAge);
       term = createElementwise("if", isNewest, term, nullTerm);
+      if (version.isAtLeast(LanguageVersion.V4)) {
+        // Its aggregates also have values for dropped keys, which must not activate a state.
+        term = term.toOpaque();
+      }
     }
     return isSummary ? selectWindowKey(term) : term;
   }

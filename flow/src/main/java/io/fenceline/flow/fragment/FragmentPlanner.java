@@ -31,6 +31,9 @@ public final class FragmentPlanner {
   /** Bounds the recursion of the planner and of the loading of blocks. */
   private static final int MAX_DEPTH = 8;
 
+  /** Part of every column id. A higher value invalidates the blocks that workers have cached. */
+  private static final int COLUMN_VERSION = 2;
+
   private final long keyCount;
   private final Masks masks;
   private final double selectedFraction;
@@ -123,7 +126,9 @@ public final class FragmentPlanner {
     Plan whole =
         reader.extractColumn(
             nodeId, purpose == Column.Purpose.SHARING ? roundRetention(retention) : retention);
-    ContentHash id = ContentHash.of(whole.getFlowId() + " " + purpose + " " + isolationKey);
+    ContentHash id =
+        ContentHash.of(
+            whole.getFlowId() + " " + purpose + " " + isolationKey + " " + COLUMN_VERSION);
     Column column = columnsById.get(id);
     if (column == null) {
       PlannedFragment planned = planFragment(whole, depth);

@@ -137,7 +137,8 @@ public final class KeyDemand {
               : leaves.findNamedKeys(aggregate.input().keys());
       case Node.Elementwise call -> applyRule(call.operator(), call.arguments());
       case Node.TimeSeries call -> applyRule(call.operator(), call.arguments());
-      case Node.Panel call -> applyRule(call.operator(), call.arguments());
+      case Node.Panel call ->
+          applyRule(call.operator(), Node.Panel.omitWeight(call.arguments(), call.options()));
       case Node.CrossSection call when call.operator().getTypingRule() == TypingRule.KEY_BOUND ->
           intersectSupports(call.arguments());
       case Node.CrossSection call -> supports.get(call.by().orElseThrow());

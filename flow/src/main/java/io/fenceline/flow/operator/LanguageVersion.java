@@ -16,9 +16,14 @@ public enum LanguageVersion {
    */
   V2(2),
   /** Skewness and kurtosis from merged sums of powers. */
-  V3(3);
+  V3(3),
+  /**
+   * A dataset's own column {@code in_session}, state activation by the result of an upstream {@code
+   * latest}, and new ids for the flows that earlier releases could evaluate wrongly.
+   */
+  V4(4);
 
-  public static final LanguageVersion CURRENT = V3;
+  public static final LanguageVersion CURRENT = V4;
 
   private final int number;
 

@@ -3,6 +3,7 @@ package io.fenceline.flow.plan;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.fenceline.core.ContentHash;
+import io.fenceline.flow.operator.LanguageVersion;
 import io.fenceline.flow.operator.OperatorDefinition;
 import io.fenceline.flow.operator.Options;
 import java.nio.ByteBuffer;
@@ -54,6 +55,10 @@ final class CanonicalHasher {
             ? hasher.addLong(-1)
             : hasher.addAll(input.keys(), CanonicalHasher::addText))
         .finishHash();
+  }
+
+  static ContentHash hashWithVersion(ContentHash hash, LanguageVersion version) {
+    return new CanonicalHasher("version").addHash(hash).addLong(version.getNumber()).finishHash();
   }
 
   CanonicalHasher addCall(OperatorDefinition operator, Options options) {

@@ -85,7 +85,12 @@ public sealed interface Node {
 
   /** An operator over the last bars of all keys. */
   record Panel(OperatorDefinition operator, List<Integer> arguments, Options options)
-      implements Node {}
+      implements Node {
+    /** Omits the weight, which enters only the fit, and so binds no key to a forecast. */
+    public static <T> List<T> omitWeight(List<T> arguments, Options options) {
+      return arguments.subList(0, arguments.size() - (options.contains("weight") ? 1 : 0));
+    }
+  }
 
   /** An operator over the keys of one bar, within each value of {@code by} if that is present. */
   record CrossSection(

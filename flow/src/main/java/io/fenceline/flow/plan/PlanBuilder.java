@@ -3,6 +3,7 @@ package io.fenceline.flow.plan;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.schedule.Calendar;
 import io.fenceline.core.schedule.Schedule;
+import io.fenceline.flow.operator.LanguageVersion;
 import io.fenceline.flow.operator.OperatorDefinition;
 import io.fenceline.flow.operator.Typing;
 import java.util.ArrayDeque;
@@ -170,7 +171,8 @@ public final class PlanBuilder {
       List<Input> inputs,
       Map<String, Double> parameters,
       Collection<ContentHash> pluginIds,
-      OptionalLong startTime) {
+      OptionalLong startTime,
+      LanguageVersion version) {
     CanonicalHasher flowHasher =
         new CanonicalHasher("flow")
             .addHash(barsId)
@@ -193,10 +195,18 @@ public final class PlanBuilder {
             .addLong(time)
             .addAll(
                 states.stream().map(Term::getHash).sorted().toList(), CanonicalHasher::addHash));
+    ContentHash flowId = flowHasher.finishHash();
+    // Before version 4, states skipped bars in a `1d` window of over 24 hours.
+    if (version.isAtLeast(LanguageVersion.V4)
+        && !states.isEmpty()
+        && schedule.getWindowStep()
+            > Math.max(schedule.getWindowDuration(), schedule.getBarStep())) {
+      flowId = CanonicalHasher.hashWithVersion(flowId, LanguageVersion.V4);
+    }
     return new Plan(
         new Plan.Header(
             name,
-            flowHasher.finishHash(),
+            flowId,
             schedule,
             List.copyOf(inputs),
             Collections.unmodifiableMap(new LinkedHashMap<>(parameters)),

@@ -2,6 +2,7 @@ package io.fenceline.flow.plan;
 
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.schedule.Schedule;
+import io.fenceline.flow.operator.LanguageVersion;
 import io.fenceline.flow.operator.Scope;
 import io.fenceline.flow.operator.Typing;
 import java.util.ArrayDeque;
@@ -25,6 +26,9 @@ public final class Term {
   private final long reach;
   private final Revisions revisions;
   private final long lookbackBars;
+
+  /** Whether its arguments are internal to its lowering, and not expressions of the flow. */
+  private final boolean isOpaque;
 
   Term(
       Typing typing,
@@ -54,6 +58,28 @@ public final class Term {
         };
     revisions = Revisions.derive(prototype, typing, arguments);
     lookbackBars = reach + arguments.stream().mapToLong(Term::getLookbackBars).max().orElse(0);
+    isOpaque = false;
+  }
+
+  private Term(Term other, ContentHash hash, boolean isOpaque) {
+    typing = other.typing;
+    arguments = other.arguments;
+    nodeFactory = other.nodeFactory;
+    reach = other.reach;
+    revisions = other.revisions;
+    lookbackBars = other.lookbackBars;
+    this.hash = hash;
+    this.isOpaque = isOpaque;
+  }
+
+  /** Returns this term as one part of {@link #listKeyBoundParts}, with the same hash. */
+  public Term toOpaque() {
+    return new Term(this, hash, true);
+  }
+
+  /** Returns this term with a hash that no result from before {@code version} has. */
+  public Term withVersionedHash(LanguageVersion version) {
+    return new Term(this, CanonicalHasher.hashWithVersion(hash, version), isOpaque);
   }
 
   public Typing getTyping() {
@@ -77,10 +103,12 @@ public final class Term {
       Term term = stack.pop();
       if (!term.typing.global() && visited.add(term.hash)) {
         Node node = term.createNode(Collections.nCopies(term.arguments.size(), 0));
-        if (term.typing.keyBound() && !(node instanceof Node.Elementwise)) {
+        if (term.typing.keyBound() && (term.isOpaque || !(node instanceof Node.Elementwise))) {
           parts.add(term);
         }
-        if (!(node instanceof Node.State || node instanceof Node.AdjustmentFactor)) {
+        if (!(term.isOpaque
+            || node instanceof Node.State
+            || node instanceof Node.AdjustmentFactor)) {
           term.arguments.forEach(stack::push);
         }
       }

@@ -184,8 +184,10 @@ public record CalendarRoutes(ClusterClients cluster, CalendarRegistry registry)
     Schedule changed =
         metadata.createSchedule(_ -> Optional.of(calendar.applyChanges(List.of(change))));
     long previousWindow = Math.min(run.windows().start() - 1, schedule.getLastWindow());
-    if (previousWindow >= schedule.getFirstWindow()
-        && changed.findWindowAtOrBefore(schedule.getWindowEnd(previousWindow)) != previousWindow) {
+    if (metadata.isStartMoved(changed, run.windows().start())
+        || (previousWindow >= schedule.getFirstWindow()
+            && changed.findWindowAtOrBefore(schedule.getWindowEnd(previousWindow))
+                != previousWindow)) {
       throw new FencelineException(
           ErrorCode.INVALID_STATE,
           "The change would move the start of run %s of %s, which waits for its first window. Cancel that run, change the calendar, and submit the run again"

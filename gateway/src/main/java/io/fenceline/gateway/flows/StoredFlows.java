@@ -4,6 +4,7 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.fenceline.client.flows.FlowApi;
 import io.fenceline.core.ContentHash;
+import io.fenceline.core.schedule.Calendar;
 import io.fenceline.core.schedule.Schedule;
 import io.fenceline.flow.CompiledFlow;
 import io.fenceline.flow.DatasetBinding;
@@ -146,13 +147,18 @@ public final class StoredFlows {
     long keyCount = 1;
     for (Input input : plan.getInputs()) {
       Upstream upstream = input.upstream();
+      DatasetInfo info;
       if (upstream != null && !infosById.containsKey(input.datasetId())) {
-        StoredFlow stored = getFlow(upstream.getBinding().runId());
-        BoundFlow bound = bindInputs(stored.definition(), stored.plan(), infosById, upstreamsById);
-        upstreamsById.put(input.datasetId(), bound);
-        infosById.put(input.datasetId(), describeResults(input.getLabel(), bound));
+        BoundFlow bound = upstreamsById.get(input.datasetId());
+        if (bound == null) {
+          StoredFlow stored = getFlow(upstream.getBinding().runId());
+          bound = bindInputs(stored.definition(), stored.plan(), infosById, upstreamsById);
+          upstreamsById.put(input.datasetId(), bound);
+        }
+        info = describeResults(input.getLabel(), bound, findMaxFrontier(plan.getSchedule(), bound));
+      } else {
+        info = infosById.computeIfAbsent(input.datasetId(), this::getGeneration);
       }
-      DatasetInfo info = infosById.computeIfAbsent(input.datasetId(), this::getGeneration);
       infosByName.put(input.name(), info);
       keyCount =
           Math.max(
@@ -174,8 +180,27 @@ public final class StoredFlows {
         .dataset();
   }
 
+  /**
+   * Returns the greatest frontier that {@code upstream} has for {@code reader}. A run fixes both
+   * calendars through its last window, so that window must not end after the upstream calendar, or
+   * after both the present and the datasets' frontier.
+   */
+  private long findMaxFrontier(Schedule reader, BoundFlow upstream) {
+    Calendar calendar = upstream.plan().getSchedule().getCalendar();
+    if (calendar == null && reader.getCalendar() == null) {
+      return Long.MAX_VALUE;
+    }
+    long sourceFrontier =
+        upstream.sources().stream().mapToLong(DatasetInfo::frontier).min().orElseThrow();
+    long maxWindowEnd =
+        Math.min(
+            Math.max(cluster.getWallNanos(), sourceFrontier),
+            calendar == null ? Long.MAX_VALUE : calendar.getLastClose());
+    return Math.min(maxWindowEnd, Long.MAX_VALUE - reader.getDelay()) + reader.getDelay();
+  }
+
   /** Describes the windows that a flow's inputs allow, published or not, as a dataset. */
-  private static DatasetInfo describeResults(String reference, BoundFlow flow) {
+  private static DatasetInfo describeResults(String reference, BoundFlow flow, long maxFrontier) {
     Schedule schedule = flow.plan().getSchedule();
     long inputFrontier = flow.getFrontier();
     long firstWindow =
@@ -187,9 +212,11 @@ public final class StoredFlows {
         flow.plan().getFlowId(),
         BoundFlow.FLOW_GENERATION,
         Upstream.createSchema(flow.plan().getOutputNames()),
-        lastWindow >= schedule.getLastWindow() || inputFrontier == DatasetInfo.NO_FRONTIER
-            ? inputFrontier
-            : schedule.getAsOfTime(lastWindow + 1) - 1,
+        Math.min(
+            maxFrontier,
+            lastWindow >= schedule.getLastWindow() || inputFrontier == DatasetInfo.NO_FRONTIER
+                ? inputFrontier
+                : schedule.getAsOfTime(lastWindow + 1) - 1),
         false,
         ContentHash.ZERO,
         firstWindow > lastWindow

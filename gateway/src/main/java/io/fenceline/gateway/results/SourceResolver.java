@@ -5,6 +5,9 @@ import io.fenceline.client.results.ResultApi;
 import io.fenceline.cluster.gate.GateClient;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
+import io.fenceline.core.Times;
+import io.fenceline.core.schedule.Calendar;
+import io.fenceline.core.schedule.Schedule;
 import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.gateway.access.DatasetGuard;
 import io.fenceline.gateway.flows.CalendarRegistry;
@@ -15,13 +18,15 @@ import io.fenceline.gateway.http.HttpCall;
 import io.fenceline.gateway.runs.RunMetadata;
 import io.fenceline.protocol.gate.RunId;
 import io.fenceline.protocol.gate.RunStatus;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** Resolves a run id, or {@code [OWNER:]NAME@VERSION}, to {@link ResultSource}s. Thread-safe. */
 final class SourceResolver {
@@ -50,24 +55,31 @@ final class SourceResolver {
   }
 
   /**
-   * Returns a check that fails once a change of the calendar may have moved the windows of a future
-   * bound of {@code request}. The subscriber then resumes.
+   * Returns a check that fails once a change of the calendar has renumbered the window of a bound
+   * of {@code request}. The subscriber then resumes.
    */
   Runnable createCalendarCheck(ResultSource source, ResultApi.SubscribeRequest request) {
-    String name = RunMetadata.decode(source.run().metadata()).calendarName();
-    Instant lastBound = request.to() == null ? request.after() : request.to();
-    if (name == null || lastBound == null || lastBound.isBefore(Instant.now())) {
+    RunMetadata metadata = RunMetadata.decode(source.run().metadata());
+    String name = metadata.calendarName();
+    if (name == null || (request.after() == null && request.to() == null)) {
       return () -> {};
     }
+    var checkedVersion = new AtomicReference<>(source.schedule().getCalendarVersion());
     return () -> {
-      if (!calendars
-          .findCalendar(name)
-          .orElseThrow()
-          .getVersion()
-          .equals(source.schedule().getCalendarVersion())) {
+      Calendar calendar = calendars.findCalendar(name).orElseThrow();
+      if (Objects.equals(calendar.getVersion(), checkedVersion.get())) {
+        return;
+      }
+      Schedule changed = metadata.createSchedule(_ -> Optional.of(calendar));
+      if (Stream.of(request.after(), request.to())
+          .filter(Objects::nonNull)
+          .mapToLong(Times::toNanos)
+          .anyMatch(time ->
+              changed.findWindowAtOrBefore(time) != source.schedule().findWindowAtOrBefore(time))) {
         throw new FencelineException(
             ErrorCode.UNAVAILABLE, "Calendar %s has changed; subscribe again".formatted(name));
       }
+      checkedVersion.set(calendar.getVersion());
     };
   }
 

@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  * @param links null, or empty, for a run that depends on nothing
  * @param estimatedWindowBytes 0 in a run of release 0.3.0 or earlier
  * @param sweepId null outside a sweep, and in a run of release 0.3.0 or earlier
+ * @param startTime the time after which the windows of a live or on-seal run must end. Null if the
+ *     run starts with its data, if the cluster started it, and in a run of release 0.4.0 or earlier
  */
 public record RunMetadata(
     String flowName,
@@ -37,7 +39,8 @@ public record RunMetadata(
     @Nullable RunLinks links,
     long estimatedWindowBytes,
     @Nullable List<String> sharedColumns,
-    @Nullable ContentHash sweepId) {
+    @Nullable ContentHash sweepId,
+    @Nullable Long startTime) {
 
   static RunMetadata of(
       BoundFlow flow,
@@ -45,7 +48,8 @@ public record RunMetadata(
       List<String> notes,
       RunLinks links,
       List<String> sharedColumns,
-      @Nullable ContentHash sweepId) {
+      @Nullable ContentHash sweepId,
+      @Nullable Long startTime) {
     Plan plan = flow.plan();
     Schedule schedule = plan.getSchedule();
     return new RunMetadata(
@@ -62,7 +66,8 @@ public record RunMetadata(
         links,
         OutputAdmission.estimateWindowBytes(flow),
         sharedColumns,
-        sweepId);
+        sweepId,
+        startTime);
   }
 
   RunMetadata withLinks(RunLinks newLinks) {
@@ -80,6 +85,7 @@ public record RunMetadata(
         newLinks,
         estimatedWindowBytes,
         List.of(),
+        null,
         null);
   }
 
@@ -98,5 +104,10 @@ public record RunMetadata(
    */
   public boolean isSubmittedAs(String name) {
     return flowName.equals(name) && (links == null || links.origin() == null);
+  }
+
+  /** Tells whether {@code schedule} has another first window after {@link #startTime}. */
+  public boolean isStartMoved(Schedule schedule, long firstWindow) {
+    return startTime != null && schedule.findWindowAtOrBefore(startTime) + 1 != firstWindow;
   }
 }

@@ -143,9 +143,10 @@ final class RunPlanner {
         "A flow needs an input, whose frontier decides which windows can run");
     List<String> heldDatasets = sealed == null ? holds.selectImportedDatasets(flow) : List.of();
     var checker = new InputChecker(flow, inputTimes);
+    long now = cluster.getWallNanos();
     WindowRange windows =
         sealed == null
-            ? checker.resolveLiveWindows(request.from(), cluster.getWallNanos())
+            ? checker.resolveLiveWindows(request.from(), now)
             : request.onSeal()
                 ? checker.resolveOnSealWindows(sealed, request.from())
                 : checker.resolveSealedWindows(sealed, request.from(), request.to());
@@ -199,9 +200,23 @@ final class RunPlanner {
                 checker.getNotes(),
                 links,
                 planned.describeSharedColumns(),
-                sweepId)),
+                sweepId,
+                findStartTime(flow, request, now))),
         null,
         request.onSeal() ? Supervision.HELD : links.getSupervision(mode));
+  }
+
+  /** Returns {@link RunMetadata#startTime}. */
+  private static @Nullable Long findStartTime(BoundFlow flow, RunRequest request, long now) {
+    boolean hasStartTime =
+        request.mode() == Run.Mode.LIVE
+            || (request.onSeal() && (request.from() != null || flow.plan().hasStates()));
+    if (!hasStartTime) {
+      return null;
+    }
+    return Math.max(
+        Arguments.toNanos(request.from(), request.onSeal() ? Long.MIN_VALUE : now),
+        flow.plan().getStartTime().orElse(Long.MIN_VALUE));
   }
 
   private static void checkOptions(RunRequest request) {

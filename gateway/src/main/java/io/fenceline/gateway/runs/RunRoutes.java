@@ -7,6 +7,8 @@ import io.fenceline.client.runs.Run;
 import io.fenceline.client.runs.RunApi;
 import io.fenceline.client.runs.RunRequest;
 import io.fenceline.cluster.gate.GateClient;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
 import io.fenceline.core.Futures;
 import io.fenceline.core.Times;
 import io.fenceline.core.schedule.Schedule;
@@ -188,7 +190,14 @@ public final class RunRoutes implements RouteGroup {
   }
 
   private RunStatus retryRun(Principal user, RunId runId) {
-    Previews.checkNotPreview(gate.getRun(runId));
+    RunStatus run = gate.getRun(runId);
+    Previews.checkNotPreview(run);
+    if (RunMetadata.decode(run.metadata()).isStartMoved(getSchedule(run), run.windows().start())) {
+      throw new FencelineException(
+          ErrorCode.INVALID_STATE,
+          "A change of its calendar has moved the start of run %s. Submit the run again"
+              .formatted(runId));
+    }
     RunSpec spec = gate.getRunSpec(runId);
     submitter.checkAdmission(user, List.of(spec), gate.getClusterLoad());
     return supervisor.startRun(spec, () -> gate.retryRun(runId));

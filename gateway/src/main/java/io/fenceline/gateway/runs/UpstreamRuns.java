@@ -225,7 +225,7 @@ final class UpstreamRuns {
         recomputes,
         0,
         VersionedRecords.encode(
-            RunMetadata.of(flow, ContentHash.ZERO, List.of(note), links, List.of(), null)),
+            RunMetadata.of(flow, ContentHash.ZERO, List.of(note), links, List.of(), null, null)),
         null,
         links.getSupervision(mode));
   }

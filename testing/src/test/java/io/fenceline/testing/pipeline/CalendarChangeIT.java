@@ -12,7 +12,9 @@ import io.fenceline.client.runs.RunRequest;
 import io.fenceline.node.launcher.NodeProcess;
 import io.fenceline.protocol.cluster.NodeRole;
 import io.fenceline.testing.cluster.TestCluster;
+import java.time.Duration;
 import java.time.Instant;
+import java.time.LocalDate;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -127,6 +129,102 @@ class CalendarChangeIT {
     cluster.runCli("calendar", "close", "TEN", "2024-01-07").requireOutput();
     client.cancelRun(run.runId());
     cluster.runCli("calendar", "close", "TEN", "2024-01-05").requireOutput();
+  }
+
+  private static Run submitOnSeal(String name, String from) {
+    String text = "input %1$s\ncalendar %1$s\nbar 1d\noutput x = last(%1$s.price)".formatted(name);
+    return client.runFlow(
+        RunRequest.builder(text).setOnSeal(true).setFrom(Instant.parse(from)).build());
+  }
+
+  @Test
+  void addedSessionCannotMoveTheStartOfAWaitingRun() {
+    pipelines.importDays("added", 1, 3);
+    byte[] sessions = formatSessions(Instant.parse("2024-01-01T00:00:00Z"), 11, 86_400);
+    client.addCalendar("added", sessions);
+    cluster.runCli("calendar", "close", "added", "2024-01-06").requireOutput();
+    Run run = submitOnSeal("added", "2024-01-07T00:00:00Z");
+
+    assertThatThrownBy(() -> client.updateCalendar("added", sessions))
+        .hasMessageContaining("would move the start of run " + run.runId());
+    client.cancelRun(run.runId());
+  }
+
+  @Test
+  void refusesARetryAfterAClosureHasMovedTheStart() {
+    pipelines.importDays("retried", 1, 3);
+    client.addCalendar(
+        "retried", formatSessions(Instant.parse("2024-01-01T00:00:00Z"), 12, 86_400));
+    Run run = submitOnSeal("retried", "2024-01-07T00:00:00Z");
+    client.cancelRun(run.runId());
+    cluster.runCli("calendar", "close", "retried", "2024-01-09").requireOutput();
+    cluster.runCli("runs", "retry", run.runId()).requireOutput();
+    client.cancelRun(run.runId());
+    cluster.runCli("calendar", "close", "retried", "2024-01-05").requireOutput();
+
+    assertThat(cluster.runCli("runs", "retry", run.runId()).stderr())
+        .contains("has moved the start");
+  }
+
+  @Test
+  void subscriptionKeepsAPastBoundAfterAClosure() {
+    pipelines.importDays("followed", 1, 3);
+    client.addCalendar(
+        "followed", formatSessions(Instant.parse("2024-01-01T00:00:00Z"), 13, 86_400));
+    Run run = submitOnSeal("followed", "2024-01-01T00:00:00Z");
+    waitUntil(() -> client.getRun(run.runId()).windowCount() > 0);
+
+    try (var subscription =
+        client.subscribeResults(run.runId(), Instant.parse("2024-01-07T00:00:00Z"))) {
+      cluster.runCli("calendar", "close", "followed", "2024-01-05").requireOutput();
+      pipelines.importDays("followed", 4, 12);
+
+      assertThat(subscription.next().windowEnd()).isEqualTo("2024-01-08T00:00:00Z");
+    }
+    client.cancelRun(run.runId());
+  }
+
+  @Test
+  void readerEndsWithItsUpstreamCalendar() {
+    pipelines.importDays("ended", 1, 20);
+    Instant start = Instant.parse("2024-01-01T00:00:00Z");
+    client.addCalendar("ended", formatSessions(start, 3, 86_400));
+    pipelines.runFlow(
+        "flow ended\ninput ended\ncalendar ended\nbar 1d\noutput x = last(ended.price)");
+    String reader = "input \"ended@1\" as up\nbar 1d\ndelay 1h\noutput x = latest(up.x, 90d)";
+
+    assertThat(pipelines.readRows(pipelines.runFlow(reader).runId()))
+        .containsExactly("A,2.0", "A,3.0", "A,4.0");
+    client.updateCalendar("ended", formatSessions(start, 4, 86_400));
+    assertThat(pipelines.readRows(pipelines.runFlow(reader).runId())).endsWith("A,4.0", "A,5.0");
+  }
+
+  @Test
+  void readerOfLongWindowsFixesNoFutureSession() {
+    Instant today = Instant.now().truncatedTo(ChronoUnit.DAYS);
+    long epochDay = Duration.between(Instant.EPOCH, today).toDays();
+    // The upstream flow's current bar has at least 10 more days.
+    int barDayCount =
+        IntStream.range(28, 60)
+            .filter(count -> epochDay % count > 0 && epochDay % count < count - 10)
+            .findFirst()
+            .orElseThrow();
+    Instant start = today.minus(Duration.ofDays(100));
+    client.addCalendar("future", formatSessions(start, 200, 86_400));
+    pipelines.importRows("future", List.of("A,%1$s,%1$s,1".formatted(start.plusSeconds(1))));
+    cluster.runCli("snapshot", "seal", "future", "--frontier", today).requireOutput();
+    pipelines.runFlow(
+        "flow monthly\ninput future\nbar %dd\noutput x = last(future.price)"
+            .formatted(barDayCount));
+
+    Run run =
+        pipelines.runFlow(
+            "input \"monthly@1\" as up\ncalendar future\nbar 1d\noutput x = latest(up.x, 90d)");
+
+    assertThat(run.publishedThrough()).isBetween(today, Instant.now());
+    cluster
+        .runCli("calendar", "close", "future", LocalDate.ofEpochDay(epochDay + 7))
+        .requireOutput();
   }
 
   /** The streams wait for a close tomorrow, which moves to the present and is followed by more. */

@@ -151,4 +151,26 @@ class StateIT {
         .isEqualTo(IntStream.range(0, counts.size()).mapToObj(index -> 12.0 + 2 * index).toList());
     cluster.runCli("results", "verify", run.runId()).requireOutput();
   }
+
+  @Test
+  void startsNoStateForAKeyThatTheUpstreamFlowHasDropped() {
+    pipelines.importRows("dropped", List.of("B,2024-01-02T00:00Z,2024-01-02T00:00Z,1"));
+    pipelines.importDays("dropped", 1, 7);
+    pipelines.runFlow(
+        "flow dropped\ninput dropped\nbar 1d\ndelay 0s\noutput x = last(dropped.price)");
+
+    Run run =
+        pipelines.runFlow(
+            """
+            input "dropped@1" as up
+            bar 1d
+            delay 0s
+            start 2024-01-05
+            state total = coalesce(prior(total), 0) + coalesce(latest(up.x, 30d), 0)
+            output mean = cs_mean(total)
+            output earlier = cs_max(ts_max(last(up.x), 8, min_count = 1))
+            """);
+
+    assertThat(pipelines.readRows(run.runId())).containsExactly(",6.0,6.0", ",13.0,7.0");
+  }
 }

@@ -82,11 +82,12 @@ final class FeedMirror {
       Series series,
       FlowDescriptor readerFlow,
       int aggregateIndex,
+      ContentHash aggregateId,
       Demand demand,
       int retainedStepCount) {
     return mirroredSeries
         .computeIfAbsent(series, _ -> new MirroredSeries(series, times.length))
-        .addReader(readerFlow, aggregateIndex, demand, retainedStepCount);
+        .addReader(readerFlow, aggregateIndex, aggregateId, demand, retainedStepCount);
   }
 
   synchronized void removeReader(MirroredSeries.Reader reader) {

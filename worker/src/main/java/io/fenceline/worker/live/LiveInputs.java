@@ -141,6 +141,7 @@ public final class LiveInputs implements AutoCloseable {
               Series.of(plan, index, isShared),
               flow,
               index,
+              plan.getAggregates().get(index).contentId(),
               demand,
               readsLookback ? demand.horizon() : 0));
     }

@@ -2,6 +2,7 @@ package io.fenceline.worker.live;
 
 import static java.util.Objects.requireNonNull;
 
+import io.fenceline.core.ContentHash;
 import io.fenceline.core.FencelineException;
 import io.fenceline.engine.bars.live.BarUpdate;
 import io.fenceline.engine.bars.live.Demand;
@@ -22,6 +23,7 @@ final class MirroredSeries {
     final MirroredSeries mirrored;
     final FlowDescriptor flow;
     final int aggregateIndex;
+    final ContentHash aggregateId;
     final Demand demand;
 
     /** The past steps that it, or a stream like it, reads from a log when it starts. */
@@ -34,12 +36,14 @@ final class MirroredSeries {
         MirroredSeries mirrored,
         FlowDescriptor flow,
         int aggregateIndex,
+        ContentHash aggregateId,
         Demand demand,
         int retainedStepCount) {
       this.retainedStepCount = retainedStepCount;
       this.mirrored = mirrored;
       this.flow = flow;
       this.aggregateIndex = aggregateIndex;
+      this.aggregateId = aggregateId;
       this.demand = demand;
     }
   }
@@ -61,8 +65,12 @@ final class MirroredSeries {
   }
 
   synchronized Reader addReader(
-      FlowDescriptor flow, int aggregateIndex, Demand demand, int retainedStepCount) {
-    readers.add(new Reader(this, flow, aggregateIndex, demand, retainedStepCount));
+      FlowDescriptor flow,
+      int aggregateIndex,
+      ContentHash aggregateId,
+      Demand demand,
+      int retainedStepCount) {
+    readers.add(new Reader(this, flow, aggregateIndex, aggregateId, demand, retainedStepCount));
     updateRequest();
     return readers.getLast();
   }
@@ -124,7 +132,7 @@ final class MirroredSeries {
     var message =
         new SeriesRequest(
             first.flow.flowId(),
-            first.aggregateIndex,
+            first.aggregateId,
             series.owner() == null,
             demand.keys() == null,
             demand.roundHorizon().horizon(),

@@ -27,11 +27,13 @@ final class PartitionProtocol {
   /**
    * A series, named by one flow that reads it, for that flow's keys or for all.
    *
+   * @param aggregateId its content id. Plans with one flow id can order their aggregates
+   *     differently
    * @param retainedStepCount the past steps to keep for streams that start
    */
   record SeriesRequest(
       ContentHash flowId,
-      int aggregateIndex,
+      ContentHash aggregateId,
       boolean isShared,
       boolean isAllKeys,
       int horizon,

@@ -7,6 +7,7 @@ import io.fenceline.core.Times;
 import io.fenceline.engine.bars.live.Demand;
 import io.fenceline.engine.bars.live.Series;
 import io.fenceline.flow.plan.Input;
+import io.fenceline.flow.plan.Node;
 import io.fenceline.flow.plan.Plan;
 import io.fenceline.worker.input.PlanCache;
 import io.fenceline.worker.live.PartitionProtocol.Interest;
@@ -146,8 +147,13 @@ final class SeriesRegistry {
   }
 
   private void addRegistration(SeriesRequest request, Plan plan) {
-    Series series = Series.of(plan, request.aggregateIndex(), request.isShared());
-    Set<String> flowKeys = Demand.listDemands(plan).get(request.aggregateIndex()).keys();
+    int aggregateIndex =
+        plan.getAggregates().stream()
+            .map(Node.Aggregate::contentId)
+            .toList()
+            .indexOf(request.aggregateId());
+    Series series = Series.of(plan, aggregateIndex, request.isShared());
+    Set<String> flowKeys = Demand.listDemands(plan).get(aggregateIndex).keys();
     var demand = new Demand(request.isAllKeys() ? null : flowKeys, request.horizon());
     HostedSeries hosted = hostedSeries.computeIfAbsent(series, HostedSeries::new);
     registrations.put(request, new Registration(hosted, demand, flowKeys));

@@ -92,7 +92,7 @@ public final class PastSteps {
     long firstBar = sinks.stream().mapToLong(sink -> sink.firstStep).min().orElseThrow();
     while (firstBar < endStep) {
       BarRange range = chooseRange(first, firstBar, endStep);
-      discoverKeys(first, range);
+      discoverKeys(group, range);
       int[] slots = selection.listSlots(keys).stream().toArray();
       int taskCount = Math.clamp(slots.length / MIN_TASK_KEY_COUNT, 1, MAX_TASK_COUNT);
       List<Runnable> tasks = new ArrayList<>();
@@ -144,12 +144,12 @@ public final class PastSteps {
         .sum();
   }
 
-  private void discoverKeys(Series series, BarRange range) {
-    Input input = series.aggregate().input();
+  private void discoverKeys(List<Series> group, BarRange range) {
+    Input input = group.getFirst().aggregate().input();
+    long maxAge =
+        group.stream().mapToLong(series -> series.aggregate().maxAge()).max().orElseThrow();
     DatasetView view = views.getDataset(input).getView();
-    view.getArchive()
-        .discoverKeys(
-            range.getStartTime(series.aggregate().maxAge()), range.getEndTime(), view.getTime());
+    view.getArchive().discoverKeys(range.getStartTime(maxAge), range.getEndTime(), view.getTime());
   }
 
   /** What one thread folds with. */

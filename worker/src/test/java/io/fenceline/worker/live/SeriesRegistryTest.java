@@ -1,0 +1,66 @@
+package io.fenceline.worker.live;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fenceline.core.ContentHash;
+import io.fenceline.core.record.ColumnType;
+import io.fenceline.core.record.Schema;
+import io.fenceline.engine.bars.live.Demand;
+import io.fenceline.engine.bars.live.KeyPartition;
+import io.fenceline.engine.bars.live.Series;
+import io.fenceline.flow.DatasetBinding;
+import io.fenceline.flow.FlowCompiler;
+import io.fenceline.flow.FlowDefinition;
+import io.fenceline.flow.FlowSource;
+import io.fenceline.flow.plan.Plan;
+import io.fenceline.protocol.gate.CostEstimate;
+import io.fenceline.protocol.gate.FlowDescriptor;
+import io.fenceline.worker.input.PlanCache;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class SeriesRegistryTest {
+  private static final String OUTPUT = "output price = last(trades.price)\n";
+  private static final String FILTER = "filter sum(trades.price) > 0\n";
+
+  @Test
+  void resolvesARequestInAPlanWithTheSameIdAndAnotherAggregateOrder() {
+    Plan readerPlan = compileBody(OUTPUT + FILTER);
+    Plan hostPlan = compileBody(FILTER + OUTPUT);
+    ContentHash flowId = readerPlan.getFlowId();
+    assertThat(hostPlan.getFlowId()).isEqualTo(flowId);
+    Series expected = Series.of(readerPlan, 0, true);
+    var mirrored = new MirroredSeries(expected, 1);
+    var flow = new FlowDescriptor(flowId, new byte[0], 1, flowId, new CostEstimate(0, 1, 0));
+    mirrored.addReader(
+        flow, 0, readerPlan.getAggregates().getFirst().contentId(), new Demand(null, 0), 0);
+    var request = mirrored.getRequest().message();
+    var partition = new PartitionProtocol.PartitionId(flowId, KeyPartition.ALL);
+    var registry = new SeriesRegistry(new PlanCache(createDefinition(OUTPUT).getTreeScorers()));
+
+    registry.registerSeries(
+        new PartitionProtocol.Interest(partition, List.of(request), List.of(0L), List.of(), 0, 0),
+        Map.of(flowId, hostPlan));
+
+    assertThat(registry.getDemands()).containsOnlyKeys(expected);
+  }
+
+  private static Plan compileBody(String body) {
+    return FlowCompiler.compile(createDefinition(body));
+  }
+
+  private static FlowDefinition createDefinition(String body) {
+    var dataset =
+        new DatasetBinding(
+            ContentHash.of("trades"), Schema.of(new Schema.Column("price", ColumnType.FLOAT64)));
+    return new FlowDefinition(
+        FlowDefinition.FORMAT_VERSION,
+        FlowSource.of("input trades\nbar 1s\n" + body),
+        Map.of(),
+        Map.of("trades", dataset),
+        Map.of(),
+        Map.of(),
+        null);
+  }
+}
