@@ -53,13 +53,15 @@ public final class RaftHost implements AutoCloseable {
   private final Map<GroupId, RaftGroup<?, ?>> groups = new ConcurrentHashMap<>();
   private @Nullable PeriodicTask supervisor;
   private boolean isClosed;
+  private boolean isSoleVoter;
 
   private RaftHost(NodeContext context, RaftDirectory directory) {
     List<Address> founders =
         context.getConfig().coordinators().stream()
             .map(ClusterConfig.Coordinator::address)
             .toList();
-    var logDatabase = new LogDatabase(directory.getLogDirectory(), founders.size() > 1);
+    var logDatabase =
+        new LogDatabase(directory.getLogDirectory(), isReplicated(context, directory));
     var clock = new ClusterClock(context.getTimeSource());
     // Separate connections keep Raft messages from queueing behind this node's other requests.
     transport = new SocketTransport(context.getCredentials());
@@ -77,6 +79,7 @@ public final class RaftHost implements AutoCloseable {
             leadershipCheck,
             clock);
     peers = new PeerMonitor(resources, clock, this::listMembers);
+    isSoleVoter = directory.isSoleVoter();
   }
 
   /**
@@ -90,9 +93,7 @@ public final class RaftHost implements AutoCloseable {
       directory.checkFormatVersion();
       return new RaftHost(context, directory).startGroups(context, settings, definitions);
     } catch (StorageException e) {
-      if (!e.isCorruption()
-          || settings.trustsDisk()
-          || context.getConfig().coordinators().size() == 1) {
+      if (!e.isCorruption() || settings.trustsDisk() || !isReplicated(context, directory)) {
         throw new FencelineException(
             e.isCorruption() ? ErrorCode.CORRUPT_DATA : ErrorCode.UNAVAILABLE,
             String.valueOf(e.getMessage()),
@@ -151,11 +152,17 @@ public final class RaftHost implements AutoCloseable {
     isClosed = true;
     if (supervisor != null) {
       supervisor.close();
+      recordSoleVoter();
     }
     runInParallel(List.copyOf(groups.values()), group -> group.getMember().stopNode());
     transport.close();
     readTransport.close();
     resources.logDatabase().close();
+  }
+
+  /** Returns whether peers can replace the state in {@code directory}. */
+  private static boolean isReplicated(NodeContext context, RaftDirectory directory) {
+    return context.getConfig().coordinators().size() > 1 && !directory.isSoleVoter();
   }
 
   private RaftHost startGroups(
@@ -164,6 +171,7 @@ public final class RaftHost implements AutoCloseable {
       StoredShardCount.checkShardCount(
           resources.logDatabase(), context.getConfig().gateShardCount());
       runInParallel(definitions, this::startGroup);
+      resources.directory().syncEntries();
     } catch (RuntimeException e) {
       close();
       throw e;
@@ -185,6 +193,17 @@ public final class RaftHost implements AutoCloseable {
   private synchronized void superviseGroups(GroupSupervisor groupSupervisor) {
     if (!isClosed) {
       groupSupervisor.runRound();
+      recordSoleVoter();
+    }
+  }
+
+  private void recordSoleVoter() {
+    boolean hasSoleGroup =
+        listLocalMembers().stream()
+            .anyMatch(member -> member.listMembers().equals(List.of(resources.address())));
+    if (hasSoleGroup != isSoleVoter) {
+      resources.directory().setSoleVoter(hasSoleGroup);
+      isSoleVoter = hasSoleGroup;
     }
   }
 

@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.alipay.sofa.jraft.entity.LocalStorageOutter.LocalSnapshotPbMeta;
 import com.alipay.sofa.jraft.storage.io.ProtoBufFile;
+import io.fenceline.core.ErrorCode;
 import io.fenceline.raft.storage.RaftSnapshots;
 import io.fenceline.raft.storage.StorageException;
 import java.io.IOException;
@@ -134,6 +135,28 @@ class RaftDamageTest {
       assertThatThrownBy(() -> raft.startNode(0, false))
           .hasMessageContaining(METADATA_FILE_NAME + " is damaged");
       assertThat(file.resolveSibling("checkpoint")).isNotEmptyDirectory();
+    }
+  }
+
+  /** The configuration still lists the lost coordinators, but they have none of its entries. */
+  @Test
+  void soleSurvivorRefusesCorruptLogAndKeepsIt() throws IOException {
+    try (var raft = new RaftFixture(directory, 3)) {
+      raft.stopNode(1);
+      raft.stopNode(2);
+      raft.getGroup(0).getMember().forceSoleMembership();
+      raft.commitValues(5);
+      raft.stopNode(0);
+      Path file =
+          listFiles(raft).stream()
+              .filter(path -> path.toString().matches(".*/log/\\d+\\.log"))
+              .findAny()
+              .orElseThrow();
+      Damage.FLIPPED_BIT.apply(file);
+
+      assertThatThrownBy(() -> raft.startNode(0, false))
+          .hasFieldOrPropertyWithValue("errorCode", ErrorCode.CORRUPT_DATA);
+      assertThat(file).exists();
     }
   }
 

@@ -12,10 +12,16 @@ import io.fenceline.core.Times;
 import io.fenceline.raft.state.ListMachine;
 import io.fenceline.raft.state.LogTime;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordedEvent;
+import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -187,6 +193,29 @@ class RaftRecoveryTest {
       raft.commitValues(1);
       raft.awaitAcknowledgedValues(0);
     }
+  }
+
+  @Test
+  void syncsParentOfLogAndSnapshotDirectoriesAfterCreatingThem() throws IOException {
+    Path recordingFile = directory.resolve("syncs.jfr");
+    Path root;
+    try (var recording = new Recording()) {
+      recording.enable("jdk.FileForce").withoutThreshold();
+      recording.start();
+      try (var raft = new RaftFixture(directory, 1)) {
+        root = raft.getDataDirectory(0).resolve("raft");
+        recording.dump(recordingFile);
+      }
+    }
+
+    List<Instant> syncTimes =
+        RecordingFile.readAllEvents(recordingFile).stream()
+            .filter(event -> root.toString().equals(event.getString("path")))
+            .map(RecordedEvent::getStartTime)
+            .toList();
+    // A directory's modification time is that of its last new entry.
+    assertThat(Collections.max(syncTimes))
+        .isAfterOrEqualTo(Files.getLastModifiedTime(root).toInstant());
   }
 
   /** Leaves 110 values on node 2. Node 0 missed the last 100, and node 1's disk is an old copy. */

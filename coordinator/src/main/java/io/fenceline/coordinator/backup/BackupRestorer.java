@@ -20,6 +20,7 @@ import io.fenceline.protocol.cluster.NodeRole;
 import io.fenceline.protocol.tier.TierMetrics;
 import io.fenceline.raft.storage.GroupSeeder;
 import io.fenceline.raft.storage.RaftDirectory;
+import io.fenceline.raft.storage.StorageException;
 import io.fenceline.transport.Address;
 import io.fenceline.transport.Payload;
 import java.io.IOException;
@@ -30,6 +31,8 @@ import java.util.List;
 
 /** Loads a backup into a new cluster, through one coordinator's data directory. Safe to repeat. */
 public final class BackupRestorer {
+  private static final String MARKER_PREFIX = "restoring-";
+
   private final BackupDirectory backup;
   private final BackupDirectory.Summary summary;
   private final ClusterConfig config;
@@ -49,7 +52,21 @@ public final class BackupRestorer {
     }
   }
 
-  /** Returns whether the data directory was created from this backup. */
+  /** Refuses a coordinator's data directory whose blobs have not all been restored. */
+  public static void checkNoUnfinishedRestore(Path dataDirectory) {
+    if (Files.isDirectory(dataDirectory)) {
+      for (Path file : RaftDirectory.listFiles(dataDirectory)) {
+        if (file.getFileName().toString().startsWith(MARKER_PREFIX)) {
+          throw new FencelineException(
+              ErrorCode.INVALID_STATE,
+              "A restore is unfinished. Repeat 'cluster restore', or delete %s to start without the missing blobs"
+                  .formatted(file));
+        }
+      }
+    }
+  }
+
+  /** Returns whether an unfinished restore of this backup has created the data directory. */
   public boolean isMetadataRestored() {
     return Files.exists(getMarkerFile(dataDirectory));
   }
@@ -62,13 +79,20 @@ public final class BackupRestorer {
     List<Address> members =
         config.coordinators().stream().map(ClusterConfig.Coordinator::address).toList();
     for (GroupId groupId : config.listGroupIds()) {
-      GroupSeeder.seedGroup(
-          directory,
-          groupId,
-          getCheckpoint(groupId),
-          TierKeys::deleteTables,
-          members,
-          TimeSource.SYSTEM.getWallNanos());
+      try {
+        GroupSeeder.seedGroup(
+            directory,
+            groupId,
+            getCheckpoint(groupId),
+            TierKeys::deleteTables,
+            members,
+            TimeSource.SYSTEM.getWallNanos());
+      } catch (StorageException e) {
+        throw new FencelineException(
+            e.isCorruption() ? ErrorCode.CORRUPT_DATA : ErrorCode.UNAVAILABLE,
+            "Cannot restore %s: %s".formatted(getCheckpoint(groupId), e.getMessage()),
+            e);
+      }
     }
     Files.createFile(getMarkerFile(workDirectory));
     RaftDirectory.syncTree(workDirectory);
@@ -76,7 +100,7 @@ public final class BackupRestorer {
     DurableFiles.syncPath(dataDirectory.resolve(".."));
   }
 
-  /** Writes every referenced blob to the running cluster's stores. */
+  /** Writes every referenced blob to the running cluster's stores, and so ends the restore. */
   public void restoreBlobs(NodeContext context) throws IOException {
     List<NodeInfo> stores =
         context.getGroupClient().call(new ListNodes(NodeRole.STORE)).stream()
@@ -91,6 +115,8 @@ public final class BackupRestorer {
           groupId,
           blob -> restoreBlob(blob, stores, context));
     }
+    Files.delete(getMarkerFile(dataDirectory));
+    DurableFiles.syncPath(dataDirectory);
   }
 
   private void restoreBlob(BlobRef blob, List<NodeInfo> stores, NodeContext context)
@@ -139,6 +165,6 @@ public final class BackupRestorer {
   }
 
   private Path getMarkerFile(Path directory) {
-    return directory.resolve("restored-" + summary.startTime());
+    return directory.resolve(MARKER_PREFIX + summary.startTime());
   }
 }

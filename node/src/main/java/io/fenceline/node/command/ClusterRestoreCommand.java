@@ -97,7 +97,7 @@ public final class ClusterRestoreCommand implements Callable<Integer> {
       if (cluster.listNodes().stream().anyMatch(node -> Files.exists(node.getDataDirectory()))) {
         throw new FencelineException(
             ErrorCode.ALREADY_EXISTS,
-            "The cluster in %s already has data; restore into a new --dir"
+            "The cluster in %s already has data; restore into a new --dir, or start it with 'cluster up'"
                 .formatted(directory.path()));
       }
       restorer.restoreMetadata();

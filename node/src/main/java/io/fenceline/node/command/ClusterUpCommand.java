@@ -3,6 +3,7 @@ package io.fenceline.node.command;
 import static java.util.Objects.requireNonNullElse;
 
 import io.fenceline.client.ClientConfig;
+import io.fenceline.coordinator.backup.BackupRestorer;
 import io.fenceline.core.ByteSizes;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
@@ -98,6 +99,9 @@ public final class ClusterUpCommand implements Callable<Integer> {
       }
       updateTopology(directory, capacityByteCount);
       var cluster = new LocalCluster(directory, host, _ -> ExtraOptions.NONE);
+      cluster
+          .listNodes(NodeRole.COORDINATOR)
+          .forEach(node -> BackupRestorer.checkNoUnfinishedRestore(node.getDataDirectory()));
       if (tier != null && !tier.equals(directory.readTierSettings())) {
         applyTierSettings(cluster, tier);
       }

@@ -56,6 +56,9 @@ public final class LogDatabase implements AutoCloseable {
    */
   public LogDatabase(Path directory, boolean isReplicated) {
     this.directory = directory;
+    if (!isReplicated) {
+      WriteAheadLogs.verifyLogs(directory);
+    }
     options.setWalRecoveryMode(
         isReplicated
             ? WALRecoveryMode.PointInTimeRecovery

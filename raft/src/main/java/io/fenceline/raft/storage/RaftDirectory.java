@@ -77,6 +77,32 @@ public final class RaftDirectory {
     return root.resolve(groupId + ".export");
   }
 
+  /** Makes the entries of the log's and snapshots' directories durable. */
+  public void syncEntries() {
+    try {
+      DurableFiles.syncPath(root);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Returns whether this coordinator was last the only voter of a group. */
+  public boolean isSoleVoter() {
+    return Files.exists(getSoleVoterFile());
+  }
+
+  public void setSoleVoter(boolean isSoleVoter) {
+    try {
+      if (isSoleVoter) {
+        DurableFiles.writeAtomically(getSoleVoterFile(), new byte[0]);
+      } else {
+        Files.deleteIfExists(getSoleVoterFile());
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
   /** Renames the state so that the next start finds none, and returns its new path. */
   public Path quarantineState() {
     try {
@@ -132,5 +158,9 @@ public final class RaftDirectory {
 
   private Path getVersionFile() {
     return root.resolve("format_version");
+  }
+
+  private Path getSoleVoterFile() {
+    return root.resolve("sole_voter");
   }
 }

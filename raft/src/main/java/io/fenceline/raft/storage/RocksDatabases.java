@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.Properties;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.ColumnFamilyOptions;
@@ -84,6 +86,28 @@ final class RocksDatabases {
       if (database != null) {
         database.close();
       }
+      throw describeFailure(directory, e);
+    }
+  }
+
+  /**
+   * Verifies that the manifest of an unopened checkpoint lists all its tables. RocksDB would take a
+   * truncated manifest for an earlier state, and delete the later tables.
+   */
+  static void verifyManifest(Options options, Path directory) {
+    try (RocksDB database = RocksDB.openReadOnly(options, directory.toString())) {
+      Set<String> listedNames =
+          database.getLiveFilesMetaData().stream()
+              .map(table -> Path.of(table.fileName()).getFileName().toString())
+              .collect(Collectors.toSet());
+      for (Path file : RaftDirectory.listFiles(directory)) {
+        String name = file.getFileName().toString();
+        if (name.matches("\\d+\\.sst") && !listedNames.contains(name)) {
+          throw new StorageException(
+              "The MANIFEST is truncated or corrupt: it omits table " + name, true, null);
+        }
+      }
+    } catch (RocksDBException e) {
       throw describeFailure(directory, e);
     }
   }

@@ -61,6 +61,7 @@ public final class RocksKeyValueStore implements KeyValueStore, AutoCloseable {
       Files.createDirectories(directory);
       if (checkpoint != null) {
         copyCheckpoint(checkpoint, directory);
+        RocksDatabases.verifyManifest(options, directory);
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);

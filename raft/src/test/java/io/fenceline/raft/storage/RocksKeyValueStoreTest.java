@@ -7,7 +7,10 @@ import io.fenceline.raft.state.InMemoryKeyValueStore;
 import io.fenceline.raft.state.Key;
 import io.fenceline.raft.state.KeyValueStore;
 import io.fenceline.raft.state.RecordStore;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -55,6 +58,30 @@ class RocksKeyValueStoreTest {
       }
       assertThat(actual.listPrefix(Key.of(1), Integer.class))
           .isEqualTo(expected.listPrefix(Key.of(1), Integer.class));
+    }
+  }
+
+  @Test
+  void refusesCheckpointWhoseTruncatedManifestOmitsTable() throws IOException {
+    Path stateDirectory = new RaftDirectory(directory).getStateDirectory(GroupId.CATALOG);
+    Path checkpoint = directory.resolve("checkpoint");
+    try (var store = new RocksKeyValueStore(stateDirectory, null)) {
+      new RecordStore(store).put(Key.of(1), 7);
+      store.startCheckpoint(checkpoint).join();
+    }
+    Path manifest = checkpoint.resolve(Files.readString(checkpoint.resolve("CURRENT")).strip());
+    byte[] content = Files.readAllBytes(manifest);
+
+    for (int length = content.length; length >= 0; length -= 10) {
+      Files.write(manifest, Arrays.copyOf(content, length));
+      try (var store = new RocksKeyValueStore(stateDirectory, checkpoint)) {
+        assertThat(new RecordStore(store).find(Key.of(1), Integer.class))
+            .as("length=%d", length)
+            .contains(7);
+      } catch (StorageException e) {
+        assertThat(length).isLessThan(content.length);
+        assertThat(e.isCorruption()).as(e.getMessage()).isTrue();
+      }
     }
   }
 

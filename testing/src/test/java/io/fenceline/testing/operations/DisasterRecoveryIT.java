@@ -10,9 +10,11 @@ import io.fenceline.protocol.lease.Lease;
 import io.fenceline.testing.cluster.CliResult;
 import io.fenceline.testing.cluster.TestCluster;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -83,5 +85,35 @@ class DisasterRecoveryIT {
 
       history.verifyAndExtend(restored);
     }
+  }
+
+  @Test
+  void repeatsOnlyAnUnfinishedRestore(@TempDir Path backup) throws IOException {
+    try (TestCluster original = createSmallCluster().start()) {
+      history.publishNextDay(original);
+      runOnDirectory(original, "backup", backup).requireOutput();
+    }
+    try (TestCluster restored = createSmallCluster().create()) {
+      Files.move(backup.resolve("blobs"), backup.resolve("hidden"));
+      assertThat(runOnDirectory(restored, "restore", backup).stderr()).contains("CORRUPT_DATA");
+      assertThat(runOnDirectory(restored, "up").stderr()).contains("restore is unfinished");
+      Files.move(backup.resolve("hidden"), backup.resolve("blobs"));
+      runOnDirectory(restored, "restore", backup).requireOutput();
+      history.verifyAndExtend(restored);
+
+      assertThat(runOnDirectory(restored, "restore", backup).stderr()).contains("already has data");
+    }
+  }
+
+  private static TestCluster.Builder createSmallCluster() {
+    return TestCluster.builder().coordinators(1).stores(1).workers(1);
+  }
+
+  private static CliResult runOnDirectory(TestCluster cluster, Object... arguments) {
+    return cluster.runCli(
+        Stream.concat(
+                Stream.concat(Stream.of("cluster"), Stream.of(arguments)),
+                Stream.of("--dir", cluster.getDirectory().path()))
+            .toArray());
   }
 }
