@@ -158,7 +158,28 @@ def write_legacy_stream_fixture() -> None:
         writer.write_table(table)
 
 
+def write_cell_type_fixtures() -> None:
+    table = pa.table(
+        {
+            "symbol": ["A", "B"],
+            "event_time": TIMES,
+            "known_time": TIMES,
+            "rate": pa.array([1.5, -99.99], pa.float32()),
+            "order": pa.array([Decimal(1234567890123456789), Decimal(5)], pa.decimal128(38, 9)),
+            "name": ["\ufffd", "\U0001f3ff"],
+            "code": [45103010.0, float("nan")],
+            "id": [700.0, 1e7],
+            "expiry": pa.array([datetime(2024, 3, 15)] * 2, pa.timestamp("us")),
+        }
+    )
+    pq.write_table(table, DIRECTORY / "cells.parquet")
+    with pa.ipc.new_file(DIRECTORY / "cells.arrow", table.schema) as writer:
+        writer.write_table(table)
+    pl.DataFrame(table).clear().write_ipc(DIRECTORY / "no-rows.arrow")
+
+
 def main() -> None:
+    write_cell_type_fixtures()
     write_page_fixtures()
     write_decimal_fixtures()
     write_delta_fixture()

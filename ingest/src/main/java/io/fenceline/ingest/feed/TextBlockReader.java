@@ -32,7 +32,7 @@ public final class TextBlockReader {
   public TextBlockReader(String name, InputStream input, InputFormat format, ReadOptions options) {
     this.name = name;
     charset = options.getCharset();
-    lines = new BufferedReader(new InputStreamReader(input, charset));
+    lines = new BufferedReader(new InputStreamReader(input, SourceFile.createDecoder(charset)));
     isDelimited = format == InputFormat.CSV;
     missingHeaderRowCount = isDelimited ? options.getHeaderRowCount() : 0;
   }
@@ -68,7 +68,7 @@ public final class TextBlockReader {
     for (String line = lines.readLine(); line != null; line = lines.readLine()) {
       lineCount++;
       // Encoding the block again would turn the mark of malformed bytes into a question mark.
-      if (line.indexOf('\uFFFD') >= 0 && !charset.newEncoder().canEncode('\uFFFD')) {
+      if (!charset.newEncoder().canEncode(line)) {
         throw new FencelineException(
             ErrorCode.INVALID_INPUT,
             "%s, line %d: the bytes are not %s text".formatted(name, lineCount, charset));

@@ -3,7 +3,6 @@ package io.fenceline.ingest.importer;
 import io.fenceline.core.record.ColumnType;
 import io.fenceline.ingest.mapping.AmbiguousPoints;
 import io.fenceline.ingest.mapping.ColumnMapping;
-import io.fenceline.ingest.mapping.ColumnNotes;
 import io.fenceline.ingest.mapping.FileTimes;
 import io.fenceline.ingest.mapping.SchemaResolver;
 import io.fenceline.ingest.mapping.TimeSampleChecks;
@@ -39,8 +38,8 @@ record FileSample(
       if (chunk == null) {
         return new FileSample(file, mapping, times, Map.of(), List.of(), OptionalInt.of(0));
       }
-      List<String> notes = new ArrayList<>(ColumnNotes.listNotes(mapping, chunk));
-      notes.addAll(TimeSampleChecks.checkChunk(rules.times(), mapping, chunk));
+      List<String> notes =
+          new ArrayList<>(TimeSampleChecks.checkChunk(rules.times(), mapping, chunk));
       notes.addAll(table.listNotes(mapping.listSelectedIndexes()));
       if (table.suggestsDecimalComma()) {
         notes.addAll(AmbiguousPoints.checkColumns(mapping, chunk, resolver, rules.options()));

@@ -12,7 +12,7 @@ final class Identifiers {
   /** Leading zeros, or a code such as the CUSIP 26875E101, which is longer than 1e16 or 250e6. */
   private static final Pattern CODE = Pattern.compile("0\\d++|(?=.{6})\\d++[eE]\\d++");
 
-  private static final Pattern LONG_INTEGER = Pattern.compile("[+-]?\\d{16,400}");
+  private static final Pattern LONG_INTEGER = Pattern.compile("[+-]?\\d{16,400}(\\.0{1,400})?");
   private static final int MAX_EXACT_DIGIT_COUNT = 15;
   private static final long MAX_EXACT_INTEGER = 1L << Double.PRECISION;
 
@@ -28,7 +28,8 @@ final class Identifiers {
   }
 
   static boolean isInexactInteger(BigDecimal number) {
-    if (number.scale() > 0 || number.precision() <= MAX_EXACT_DIGIT_COUNT) {
+    if (number.precision() - number.scale() <= MAX_EXACT_DIGIT_COUNT
+        || number.stripTrailingZeros().scale() > 0) {
       return false;
     }
     double value = number.doubleValue();
@@ -66,7 +67,7 @@ final class Identifiers {
   /** Returns the next row that may hold an identifier, or -1, without creating strings. */
   private static int findCandidate(ColumnCells cells, int fromRow) {
     SourceColumn column = cells.column();
-    if (column instanceof SourceColumn.Typed(ValueColumn typed)
+    if (column instanceof SourceColumn.Typed(ValueColumn typed, _)
         && (typed.type() == ColumnType.FLOAT64 || typed.type() == ColumnType.BOOLEAN)) {
       return -1;
     }
@@ -81,7 +82,7 @@ final class Identifiers {
   private static boolean isCandidate(SourceColumn column, int row) {
     return switch (column) {
       case SourceColumn.Text text -> isCandidateText(text, row);
-      case SourceColumn.Typed(ValueColumn typed) ->
+      case SourceColumn.Typed(ValueColumn typed, _) ->
           typed.type() == ColumnType.STRING
               || typed.values()[row] > MAX_EXACT_INTEGER
               || typed.values()[row] < -MAX_EXACT_INTEGER;
@@ -102,7 +103,7 @@ final class Identifiers {
       index++;
     }
     return index < end
-        ? characters[index] != '.'
+        ? characters[index] != '.' || index - start > MAX_EXACT_DIGIT_COUNT
         : end - start > MAX_EXACT_DIGIT_COUNT
             || (end - start > 1 && characters[start] <= '0' && characters[start] != '-');
   }

@@ -107,8 +107,7 @@ public final class RecordConverter {
     int remainingCount = mapping.keyIndexes().size();
     for (int index : mapping.keyIndexes()) {
       remainingCount--;
-      ColumnCells cells =
-          ValueConverter.spellDecimalsAsFloats(ColumnCells.decode(mapping, chunk, index));
+      ColumnCells cells = valueConverter.spellKeyPart(ColumnCells.decode(mapping, chunk, index));
       keys = appendKeyPart(keys, cells, remainingCount == 0);
     }
     return requireNonNull(keys);
@@ -118,7 +117,7 @@ public final class RecordConverter {
       @Nullable ValueColumn prefixes, ColumnCells cells, boolean isLastPart) {
     if (prefixes == null
         && isLastPart
-        && cells.column() instanceof SourceColumn.Typed(ValueColumn column)
+        && cells.column() instanceof SourceColumn.Typed(ValueColumn column, _)
         && column.type() == ColumnType.STRING
         && findNull(column, cells.chunk().rowCount()) < 0
         && Arrays.stream(column.dictionary()).allMatch(RecordConverter::isValidKey)) {

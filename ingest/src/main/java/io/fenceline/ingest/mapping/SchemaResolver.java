@@ -59,6 +59,9 @@ public final class SchemaResolver {
       }
       applyDeclaredType(name, index, mapping);
     }
+    unusedTypeNames.removeIf(name ->
+        ColumnNames.findMatches(mapping.names(), name).stream()
+            .anyMatch(mapping.keyIndexes()::contains));
     usedNames.addAll(indexesByName.keySet());
     indexesByName.keySet().stream()
         .filter(name -> !knownNames.contains(name))

@@ -10,6 +10,7 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -25,15 +26,18 @@ final class TextValues {
   private static final String OTHER_FIXES =
       "Correct it, declare it null with --null-value, or make a new column text with --type COLUMN=string";
 
+  /** Reads the numbers whose format defines their spelling. */
+  static final TextValues STANDARD = new TextValues(ReadOptions.fromJson("{}"));
+
   private final Set<String> extraNullValues;
-  private final List<String> declaredTypeNames;
+  private final Map<String, ColumnType> declaredTypes;
   private final boolean hasDecimalComma;
   private final String thousandsSeparator;
   private final @Nullable Pattern groupedNumber;
 
   TextValues(ReadOptions options) {
     extraNullValues = Set.copyOf(options.nullValues());
-    declaredTypeNames = List.copyOf(options.types().keySet());
+    declaredTypes = options.types();
     hasDecimalComma = options.decimalComma();
     thousandsSeparator = requireNonNullElse(options.thousandsSeparator(), "");
     groupedNumber =
@@ -44,8 +48,10 @@ final class TextValues {
                     .formatted(Pattern.quote(thousandsSeparator), hasDecimalComma ? "," : "."));
   }
 
-  boolean hasDeclaredType(String columnName) {
-    return !ColumnNames.findMatches(declaredTypeNames, columnName).isEmpty();
+  @Nullable ColumnType findDeclaredType(String columnName) {
+    List<String> names = List.copyOf(declaredTypes.keySet());
+    List<Integer> matches = ColumnNames.findMatches(names, columnName);
+    return matches.isEmpty() ? null : declaredTypes.get(names.get(matches.getFirst()));
   }
 
   char getDecimalPoint() {
@@ -145,7 +151,7 @@ final class TextValues {
 
   private static String suggestFix(String text) {
     return text.matches("[+(-]?\\d[\\d.,'\\u2019\\h]*+\\)?")
-        ? "Name its separators with --decimal-comma or --thousands-separator"
+        ? "Name its separators with --decimal-comma or --thousands-separator, or make a new column text with --type COLUMN=string"
         : OTHER_FIXES;
   }
 }

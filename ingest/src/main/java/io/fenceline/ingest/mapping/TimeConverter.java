@@ -59,11 +59,11 @@ final class TimeConverter {
   long[] convertTimes(ColumnCells cells) {
     return switch (cells.column()) {
       case SourceColumn.Timestamps timestamps -> convertTimestamps(cells, timestamps);
-      case SourceColumn.Typed(ValueColumn column)
+      case SourceColumn.Typed(ValueColumn column, _)
           when column.type() == ColumnType.INT64 && unitNanos.isPresent() && formatter == null ->
           resolveInstants(
               cells, scaleCounts(cells, column.values(), column.nulls(), unitNanos.getAsLong()));
-      case SourceColumn.Typed(ValueColumn column) when column.type() == ColumnType.FLOAT64 ->
+      case SourceColumn.Typed(ValueColumn column, _) when column.type() == ColumnType.FLOAT64 ->
           cells.convertCells(row -> parseTime(removeExponent(cells.getRequiredText(row))));
       case SourceColumn.Text text when formatter == null ->
           cells.convertCells(row -> parseCell(cells, text, row));

@@ -2,7 +2,7 @@ package io.fenceline.ingest.mapping;
 
 import io.fenceline.core.record.ColumnType;
 import io.fenceline.ingest.table.SourceColumn;
-import java.math.BigInteger;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -23,7 +23,7 @@ final class TypeInference {
       Pattern.compile(
           "[(+\\-\\u2212]?\\p{Sc}?\\h?[-(]?[.,]?\\d[\\d.,'\\u2019\\h]*+([eE][+-]?\\d+)?[%\\p{Sc}]?[)-]?"
               + "|[+-]?(?i:inf(inity)?)");
-  private static final Pattern INTEGER = Pattern.compile("[+-]?\\d{1,19}");
+  private static final Pattern INTEGER = Pattern.compile("[+-]?\\d{1,19}(\\.0+)?");
 
   private static final int MAX_SAMPLE_COUNT = 10_000;
 
@@ -82,7 +82,11 @@ final class TypeInference {
     }
     if (samples.stream().allMatch(INTEGER.asMatchPredicate())) {
       int bitCount =
-          samples.stream().mapToInt(text -> new BigInteger(text).bitLength()).max().orElse(0);
+          samples.stream()
+              .filter(text -> !text.contains(".") || Identifiers.isInexactInteger(text))
+              .mapToInt(text -> new BigDecimal(text).toBigInteger().bitLength())
+              .max()
+              .orElse(0);
       if (bitCount > Double.PRECISION && bitCount < Long.SIZE) {
         return ColumnType.INT64;
       }

@@ -7,8 +7,10 @@ import io.fenceline.core.record.ColumnType;
 import io.fenceline.core.record.StringDictionary;
 import io.fenceline.core.record.ValueColumn;
 import io.fenceline.ingest.table.SourceColumn;
+import it.unimi.dsi.fastutil.longs.LongArraySet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.math.BigDecimal;
+import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -35,8 +37,9 @@ final class ValueConverter {
   ValueColumn convertValueColumn(ColumnCells cells, ColumnType type) {
     ValueColumn column = convertValues(cells, type);
     boolean isUnchanged =
-        cells.column() instanceof SourceColumn.Typed(ValueColumn source) && source.type() == type;
-    if (isNumeric(type) && !isUnchanged && !spelling.hasDeclaredType(cells.name())) {
+        cells.column() instanceof SourceColumn.Typed(ValueColumn source, _)
+            && source.type() == type;
+    if (isNumeric(type) && !isUnchanged && spelling.findDeclaredType(cells.name()) == null) {
       Identifiers.refuseIdentifiers(cells, column);
     }
     return column;
@@ -49,11 +52,12 @@ final class ValueConverter {
   ValueColumn convertValues(ColumnCells cells, ColumnType type) {
     ValueColumn column =
         switch (cells.column()) {
-          case SourceColumn.Typed(ValueColumn source) -> convertTyped(cells, source, type);
+          case SourceColumn.Typed _, SourceColumn.Decimals _
+              when type == ColumnType.STRING && holdsFractions(cells) ->
+              spellFloats(convertValues(cells, ColumnType.FLOAT64), cells);
+          case SourceColumn.Typed typed -> convertTyped(cells, markNullFloats(typed), type);
           case SourceColumn.Decimals decimals when type == ColumnType.FLOAT64 ->
               roundDecimals(decimals.cells());
-          case SourceColumn.Decimals _ when type == ColumnType.STRING ->
-              parseCells(spellDecimalsAsFloats(cells), type);
           default -> parseCells(cells, type);
         };
     return isNumeric(type) && !(cells.column() instanceof SourceColumn.Text)
@@ -62,24 +66,86 @@ final class ValueConverter {
   }
 
   /**
-   * Prepares a column for use as keys or strings. Stored datasets spell the decimal 700 as the
-   * float 700.0, and another spelling would split a key's history.
+   * Prepares a part of the key. A float or timestamp has several spellings, and another one than
+   * the dataset's would split a key's history, so only {@code --type} chooses one.
    */
-  static ColumnCells spellDecimalsAsFloats(ColumnCells cells) {
-    if (!(cells.column() instanceof SourceColumn.Decimals decimals)) {
-      return cells;
+  ColumnCells spellKeyPart(ColumnCells cells) {
+    ColumnType type = spelling.findDeclaredType(cells.name());
+    if (type != null && type != ColumnType.STRING) {
+      ValueColumn values = convertValues(cells, type);
+      if (type == ColumnType.FLOAT64) {
+        refuseRoundedDecimals(cells);
+        Identifiers.refuseIdentifiers(cells, values);
+      }
+      return new ColumnCells(cells.name(), new SourceColumn.Typed(values), cells.chunk());
     }
-    for (int row = 0; row < decimals.cells().length; row++) {
-      BigDecimal decimal = decimals.cells()[row];
-      if (decimal != null && !Identifiers.isExactAsDouble(decimal)) {
-        throw cells.createError(
-            ErrorCode.INVALID_INPUT,
-            row,
-            "has more digits than a float64. Write the column as a string or int64");
+    if (holdsFractions(cells)) {
+      throw cells.createError(
+          ErrorCode.INVALID_INPUT,
+          0,
+          "is a float or decimal, which has several spellings as a key. Choose the dataset's: 700 with --type COLUMN=int64, or 700.0 and 1.0E7 with --type COLUMN=float64");
+    }
+    if (type == null
+        && cells.column() instanceof SourceColumn.Timestamps timestamps
+        && timestamps.unit() != ChronoUnit.DAYS) {
+      throw cells.createError(
+          ErrorCode.INVALID_INPUT,
+          0,
+          "is a timestamp, which a text file would spell differently as a key. Write the column as dates or strings, or accept this spelling with --type COLUMN=string");
+    }
+    return cells;
+  }
+
+  private static boolean holdsFractions(ColumnCells cells) {
+    return cells.column() instanceof SourceColumn.Decimals
+        || (cells.column() instanceof SourceColumn.Typed typed
+            && typed.column().type() == ColumnType.FLOAT64);
+  }
+
+  private static void refuseRoundedDecimals(ColumnCells cells) {
+    if (cells.column() instanceof SourceColumn.Decimals(@Nullable BigDecimal[] decimals)) {
+      for (int row = 0; row < decimals.length; row++) {
+        BigDecimal decimal = decimals[row];
+        if (decimal != null && !Identifiers.isExactAsDouble(decimal)) {
+          throw cells.createError(
+              ErrorCode.INVALID_INPUT,
+              row,
+              "has more digits than a float64. Write the column as a string or int64");
+        }
       }
     }
-    return new ColumnCells(
-        cells.name(), new SourceColumn.Typed(roundDecimals(decimals.cells())), cells.chunk());
+  }
+
+  /** A whole float may have been the code 700 or the text 700.0, so only fractions become text. */
+  private static ValueColumn spellFloats(ValueColumn floats, ColumnCells cells) {
+    refuseRoundedDecimals(cells);
+    boolean[] nulls = new boolean[cells.chunk().rowCount()];
+    var dictionary = new StringDictionary();
+    long[] codes =
+        cells.convertCells(row -> {
+          double value = Double.longBitsToDouble(floats.values()[row]);
+          nulls[row] = floats.isNull(row) || !Double.isFinite(value);
+          if (!nulls[row] && value == Math.rint(value)) {
+            throw new CellException(
+                "is a float or decimal, which has several spellings in a string column. Write the column as strings, or as integers that can be null");
+          }
+          return nulls[row] ? 0 : dictionary.intern(Double.toString(value));
+        });
+    return new ValueColumn(ColumnType.STRING, codes, nulls, dictionary.toArray());
+  }
+
+  /** A float32 column holds the nearest float32 to a {@code --null-value}. */
+  private ValueColumn markNullFloats(SourceColumn.Typed typed) {
+    if (typed.column().type() != ColumnType.FLOAT64) {
+      return typed.column();
+    }
+    var nullValues = new LongArraySet();
+    spelling
+        .listNullNumbers(ColumnType.FLOAT64)
+        .forEach(bits ->
+            nullValues.add(
+                Double.doubleToRawLongBits(typed.roundFloat(Double.longBitsToDouble(bits)))));
+    return markNulls(typed.column(), nullValues);
   }
 
   private ValueColumn convertTyped(ColumnCells cells, ValueColumn source, ColumnType type) {
@@ -186,16 +252,22 @@ final class ValueConverter {
             nulls[row] = true;
             return 0;
           }
+          TextValues numbers = hasStandardSpelling(column, row) ? TextValues.STANDARD : spelling;
           return switch (type) {
             case FLOAT64 ->
-                Double.doubleToRawLongBits(
-                    spelling.parseDouble(removeCurrency(cells.name(), text)));
-            case INT64 -> spelling.parseLong(removeCurrency(cells.name(), text));
+                Double.doubleToRawLongBits(numbers.parseDouble(removeCurrency(cells.name(), text)));
+            case INT64 -> numbers.parseLong(removeCurrency(cells.name(), text));
             case BOOLEAN -> TextValues.parseBoolean(text) ? 1 : 0;
             case STRING -> dictionary.intern(requireValidString(text, MAX_STRING_LENGTH));
           };
         });
     return new ValueColumn(type, values, nulls, dictionary.toArray());
+  }
+
+  private static boolean hasStandardSpelling(SourceColumn column, int row) {
+    return column instanceof SourceColumn.Text text
+        ? text.jsonNumbers().get(row)
+        : column instanceof SourceColumn.Decimals;
   }
 
   /** A column loses its currency symbol, so amounts in two currencies would be confused. */

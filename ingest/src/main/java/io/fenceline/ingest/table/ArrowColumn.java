@@ -1,7 +1,6 @@
 package io.fenceline.ingest.table;
 
 import io.fenceline.core.Times;
-import io.fenceline.core.record.ColumnType;
 import java.math.BigDecimal;
 import java.nio.ByteOrder;
 import java.time.temporal.ChronoUnit;
@@ -72,12 +71,12 @@ record ArrowColumn(
           encoder.encodeIntegers(
               collectValues(((BaseIntVector) values)::getValueAsLong), !integer.getIsSigned());
       case ArrowType.FloatingPoint _ ->
-          SourceColumn.Typed.of(
-              ColumnType.FLOAT64,
+          SourceColumn.Typed.ofFloats(
               collectValues(index ->
                   Double.doubleToRawLongBits(
                       ((FloatingPointVector) values).getValueAsDouble(index))),
-              encoder.nulls());
+              encoder.nulls(),
+              Byte.SIZE * ((BaseFixedWidthVector) values).getTypeWidth());
       case ArrowType.Decimal decimal ->
           encoder.encodeDecimals(
               decimal.getScale(), row -> (BigDecimal) values.getObject(indexes.applyAsInt(row)));

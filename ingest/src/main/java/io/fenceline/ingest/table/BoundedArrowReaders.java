@@ -10,9 +10,11 @@ import java.nio.ByteOrder;
 import java.nio.channels.Channels;
 import java.nio.channels.ReadableByteChannel;
 import java.nio.channels.SeekableByteChannel;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import org.apache.arrow.compression.CommonsCompressionFactory;
+import org.apache.arrow.flatbuf.Block;
 import org.apache.arrow.flatbuf.Footer;
 import org.apache.arrow.flatbuf.MessageHeader;
 import org.apache.arrow.memory.BufferAllocator;
@@ -151,6 +153,9 @@ final class BoundedArrowReaders {
     /** The footer's length and the magic. */
     private static final int TRAILER_BYTE_COUNT = 10;
 
+    /** The end-of-stream marker, and padding to 64 bytes. */
+    private static final int MAX_GAP_BYTE_COUNT = 72;
+
     private final SeekableByteChannel channel;
 
     FooterPreparingChannel(SeekableByteChannel channel) {
@@ -162,9 +167,29 @@ final class BoundedArrowReaders {
     public int readFully(ByteBuffer buffer) throws IOException {
       int byteCount = super.readFully(buffer);
       if (channel.position() == channel.size() - TRAILER_BYTE_COUNT) {
-        ArrowSchemas.prepareSchema(Footer.getRootAsFooter(buffer.duplicate().flip()).schema());
+        Footer footer = Footer.getRootAsFooter(buffer.duplicate().flip());
+        checkNoGap(footer, channel.position() - byteCount, byteCount);
+        ArrowSchemas.prepareSchema(footer.schema());
       }
       return byteCount;
+    }
+
+    /** The last footer of concatenated files has offsets that lead into the first file. */
+    private void checkNoGap(Footer footer, long footerOffset, int footerByteCount)
+        throws IOException {
+      long dataEnd = 0;
+      for (Block.Vector blocks :
+          Arrays.asList(footer.dictionariesVector(), footer.recordBatchesVector())) {
+        for (int index = 0; blocks != null && index < blocks.length(); index++) {
+          Block block = blocks.get(index);
+          dataEnd = Math.max(dataEnd, block.offset() + block.metaDataLength() + block.bodyLength());
+        }
+      }
+      // A file without blocks has only its schema, which the footer repeats.
+      if (footerOffset - (dataEnd == 0 ? 2L * footerByteCount : dataEnd) > MAX_GAP_BYTE_COUNT) {
+        throw new IOException(
+            "its footer omits some of its bytes; import concatenated files separately");
+      }
     }
   }
 

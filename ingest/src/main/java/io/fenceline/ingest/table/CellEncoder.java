@@ -47,9 +47,9 @@ record CellEncoder(
     return SourceColumn.Typed.of(ColumnType.BOOLEAN, values, nulls);
   }
 
-  SourceColumn encodeFloats(IntToDoubleFunction getValue) {
+  SourceColumn encodeFloats(int bitCount, IntToDoubleFunction getValue) {
     long[] bits = collectValues(row -> Double.doubleToRawLongBits(getValue.applyAsDouble(row)));
-    return SourceColumn.Typed.of(ColumnType.FLOAT64, bits, nulls);
+    return SourceColumn.Typed.ofFloats(bits, nulls, bitCount);
   }
 
   SourceColumn encodeDecimals(int scale, IntFunction<BigDecimal> getValue) {

@@ -3,6 +3,7 @@ package io.fenceline.ingest.table;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +43,7 @@ final class DelimitedChunk {
     if (parsedRows == null) {
       var rows = new Rows();
       DelimitedParser.parseBlock(file, block, header.delimiter(), rows);
+      rows.markQuotedColumns();
       parsedRows = rows;
     }
     return parsedRows;
@@ -52,6 +54,8 @@ final class DelimitedChunk {
         TextColumnBuilder.createBuilders(header.names().size(), columnIndexes, block.rowCount());
     private final long[] lineNumbers = new long[block.rowCount()];
     private final boolean hasEncodingError = SourceFile.hasEncodingError(block.text());
+    private final BitSet columnsWithLiteral = new BitSet();
+    private final BitSet columnsWithUnquotedCell = new BitSet();
     private int rowCount;
 
     @Override
@@ -65,6 +69,16 @@ final class DelimitedChunk {
               && !header.isQuoted()
               && new String(buffer, start, end - start).indexOf(header.delimiter()) < 0;
       column.setCell(rowCount, buffer, start, end, isLiteral);
+      if (end > start && (isLiteral || !isQuoted)) {
+        (isLiteral ? columnsWithLiteral : columnsWithUnquotedCell).set(index);
+      }
+    }
+
+    /** If all cells are quoted, and one needs no quotes, those with a delimiter are strings too. */
+    void markQuotedColumns() {
+      columnsWithLiteral.stream()
+          .filter(index -> !columnsWithUnquotedCell.get(index))
+          .forEach(index -> requireNonNull(columns[index]).markAllLiteral());
     }
 
     @Override

@@ -192,6 +192,9 @@ final class JsonLinesBlock {
             throw file.createLineError(lineNumber, "two fields have the path '" + path + "'");
           }
           builder.setCell(row, text.toCharArray(), 0, text.length(), isLiteral(token, text));
+          if (token.isNumeric()) {
+            builder.markJsonNumber(row);
+          }
         }
       }
     }

@@ -71,7 +71,7 @@ final class ParquetColumn {
     return switch (schema.type()) {
       case BOOLEAN -> SourceColumn.Typed.of(ColumnType.BOOLEAN, words, encoder.nulls());
       case DOUBLE -> SourceColumn.Typed.of(ColumnType.FLOAT64, words, encoder.nulls());
-      case FLOAT -> encoder.encodeFloats(row -> Float.intBitsToFloat((int) words[row]));
+      case FLOAT -> encoder.encodeFloats(Float.SIZE, row -> Float.intBitsToFloat((int) words[row]));
       case INT32 ->
           decodeIntegers(
               isUnsigned() ? encoder.collectValues(row -> words[row] & 0xFFFF_FFFFL) : words);

@@ -7,6 +7,7 @@ import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.temporal.ChronoUnit;
+import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /** One column of a {@link SourceChunk}, as its file format represents it. */
@@ -19,9 +20,14 @@ public sealed interface SourceColumn {
    * characters}, and is null if it is empty and not literal.
    *
    * @param isLiteral marks the cells that the file quotes in order to say that they are strings
+   * @param jsonNumbers marks the cells that JSON spells, whatever the options say of numbers
    */
-  record Text(char[] characters, int[] starts, int[] ends, boolean[] isLiteral)
+  record Text(char[] characters, int[] starts, int[] ends, boolean[] isLiteral, BitSet jsonNumbers)
       implements SourceColumn {
+    public Text(char[] characters, int[] starts, int[] ends, boolean[] isLiteral) {
+      this(characters, starts, ends, isLiteral, new BitSet());
+    }
+
     static Text ofNulls(int rowCount) {
       return new Text(new char[0], new int[rowCount], new int[rowCount], new boolean[rowCount]);
     }
@@ -33,8 +39,29 @@ public sealed interface SourceColumn {
     }
   }
 
-  /** Cells of a declared type. */
-  record Typed(ValueColumn column) implements SourceColumn {
+  /**
+   * Cells of a declared type.
+   *
+   * @param floatBitCount the width that floats had in the file
+   */
+  record Typed(ValueColumn column, int floatBitCount) implements SourceColumn {
+    public Typed(ValueColumn column) {
+      this(column, Double.SIZE);
+    }
+
+    static Typed ofFloats(long[] bits, boolean @Nullable [] nulls, int floatBitCount) {
+      return new Typed(new ValueColumn(ColumnType.FLOAT64, bits, nulls), floatBitCount);
+    }
+
+    /** Returns the nearest number that the file's float type holds. */
+    public double roundFloat(double value) {
+      return switch (floatBitCount) {
+        case Float.SIZE -> (float) value;
+        case Short.SIZE -> Float.float16ToFloat(Float.floatToFloat16((float) value));
+        default -> value;
+      };
+    }
+
     static Typed of(ColumnType type, long[] values, boolean @Nullable [] nulls) {
       return new Typed(new ValueColumn(type, values, nulls));
     }

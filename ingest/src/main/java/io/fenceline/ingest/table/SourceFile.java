@@ -12,6 +12,8 @@ import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.SeekableByteChannel;
 import java.nio.charset.Charset;
+import java.nio.charset.CharsetDecoder;
+import java.nio.charset.CodingErrorAction;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
@@ -26,6 +28,9 @@ import org.apache.commons.io.IOUtils;
  */
 public record SourceFile(String name, long lineOffset, Content content) {
   private static final int BUFFER_BYTE_COUNT = 1 << 16;
+
+  /** Half a surrogate pair, which no valid bytes give alone, unlike U+FFFD. */
+  private static final char MALFORMED_MARK = Character.MAX_LOW_SURROGATE;
 
   /** Opens the bytes at their start. */
   @FunctionalInterface
@@ -84,9 +89,9 @@ public record SourceFile(String name, long lineOffset, Content content) {
     }
   }
 
-  /** Opens the text without its byte order mark. Malformed bytes become U+FFFD. */
+  /** Opens the text without its byte order mark. */
   Reader openText(Charset charset) throws IOException {
-    var text = new BufferedReader(new InputStreamReader(openStream(), charset));
+    var text = new BufferedReader(new InputStreamReader(openStream(), createDecoder(charset)));
     try {
       text.mark(1);
       if (text.read() != '\uFEFF') {
@@ -99,8 +104,26 @@ public record SourceFile(String name, long lineOffset, Content content) {
     }
   }
 
+  /** Marks malformed bytes in the text, so that an error can name their line. */
+  public static CharsetDecoder createDecoder(Charset charset) {
+    return charset
+        .newDecoder()
+        .onMalformedInput(CodingErrorAction.REPLACE)
+        .onUnmappableCharacter(CodingErrorAction.REPLACE)
+        .replaceWith(String.valueOf(MALFORMED_MARK));
+  }
+
+  /** Tells whether a {@link #createDecoder} wrote {@code character} for malformed bytes. */
+  public static boolean isMalformedMark(char previousCharacter, char character) {
+    return character == MALFORMED_MARK && !Character.isHighSurrogate(previousCharacter);
+  }
+
   static boolean hasEncodingError(String text) {
-    return text.indexOf('\uFFFD') >= 0 || text.indexOf('\0') >= 0;
+    int index = text.indexOf(MALFORMED_MARK);
+    while (index > 0 && !isMalformedMark(text.charAt(index - 1), MALFORMED_MARK)) {
+      index = text.indexOf(MALFORMED_MARK, index + 1);
+    }
+    return index >= 0 || text.indexOf('\0') >= 0;
   }
 
   void checkEncoding(long lineNumber, String text) {

@@ -2,6 +2,7 @@ package io.fenceline.ingest.table;
 
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +16,7 @@ final class TextColumnBuilder {
   private int[] starts = {};
   private int[] ends = {};
   private boolean[] literalFlags = {};
+  private final BitSet jsonNumbers = new BitSet();
 
   /** Returns a builder at each of {@code columnIndexes}, and null for the other columns. */
   static @Nullable TextColumnBuilder[] createBuilders(
@@ -41,13 +43,24 @@ final class TextColumnBuilder {
     System.arraycopy(text, start, characters, starts[row], end - start);
   }
 
+  void markJsonNumber(int row) {
+    jsonNumbers.set(row);
+  }
+
+  /** Makes every cell that is not empty a literal. */
+  void markAllLiteral() {
+    for (int row = 0; row < ends.length; row++) {
+      literalFlags[row] = hasCell(row);
+    }
+  }
+
   boolean hasCell(int row) {
     return row < ends.length && (ends[row] > starts[row] || literalFlags[row]);
   }
 
   SourceColumn.Text build(int rowCount) {
     reserveRows(rowCount);
-    return new SourceColumn.Text(characters, starts, ends, literalFlags);
+    return new SourceColumn.Text(characters, starts, ends, literalFlags, jsonNumbers);
   }
 
   /**

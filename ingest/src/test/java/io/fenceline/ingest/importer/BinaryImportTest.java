@@ -118,7 +118,9 @@ class BinaryImportTest {
   @ParameterizedTest
   @ValueSource(strings = {"decimals.parquet", "decimals.arrow"})
   void keepsEveryDigitOfDecimalTimesAndRecordIds(String name) {
-    var fixture = new ImportFixture("'time_unit': 's', 'timezone': 'America/Sao_Paulo'");
+    var fixture =
+        new ImportFixture(
+            "'time_unit': 's', 'timezone': 'America/Sao_Paulo', 'types': {'symbol': 'float64'}");
 
     assertThat(fixture.importFile(FIXTURES.resolve(name)))
         .containsExactly(
@@ -138,7 +140,9 @@ class BinaryImportTest {
 
   @Test
   void refusesADecimalKeyThatAFloatWouldRound() {
-    var fixture = new ImportFixture("'time_unit': 's', 'key': ['record_id']");
+    var fixture =
+        new ImportFixture(
+            "'time_unit': 's', 'key': ['record_id'], 'types': {'record_id': 'float64'}");
 
     assertThatThrownBy(() -> fixture.importFile(FIXTURES.resolve("decimals.parquet")))
         .hasMessageContaining("'1152921504606846977' has more digits than a float64");
@@ -146,7 +150,9 @@ class BinaryImportTest {
 
   @Test
   void refusesAFloatRecordIdThatMayHaveLostDigits() {
-    var fixture = new ImportFixture("'timezone': 'UTC', 'time_unit': 's', 'record_id': 'float_id'");
+    var fixture =
+        new ImportFixture(
+            "'timezone': 'UTC', 'time_unit': 's', 'record_id': 'float_id', 'types': {'symbol': 'int64'}");
 
     assertThatThrownBy(() -> fixture.importFile(FIXTURES.resolve("decimals.parquet")))
         .hasMessageContainingAll("row 1, column 'float_id'", "may have lost digits");
