@@ -192,7 +192,7 @@ public final class StoreNode implements AutoCloseable {
             "collect-" + groupId,
             TASK_INTERVAL,
             () -> {
-              tokenChecker.acquireEpoch();
+              tokenChecker.renewSupersededEpoch();
               collector.collectGarbage(groupId);
               replicator.markCollected(groupId);
             }));

@@ -6,6 +6,7 @@ import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.GroupId;
 import io.fenceline.protocol.blob.FencingProtocol.CheckTokens;
+import io.fenceline.protocol.blob.FencingProtocol.GetStoreEpoch;
 import io.fenceline.protocol.blob.FencingProtocol.RaiseStoreEpoch;
 import io.fenceline.protocol.blob.FencingProtocol.StoreEpoch;
 import io.fenceline.protocol.cluster.NodeInfo;
@@ -47,11 +48,21 @@ final class TokenChecker {
     return check.epoch();
   }
 
-  /** Returns this process's epoch. Acquiring it voids the receipts of all earlier processes. */
-  long acquireEpoch() {
+  /** Acquires a new epoch unless this process has the current one, which a duplicate can take. */
+  void renewSupersededEpoch() {
+    long ownEpoch = epoch;
+    if (!groupClient
+        .call(new GetStoreEpoch(groupId, store.nodeId()))
+        .equals(new StoreEpoch(ownEpoch, store.incarnation()))) {
+      replaceEpoch(ownEpoch);
+    }
+  }
+
+  /** Voids the receipts of all other processes, unless {@code formerEpoch} is replaced already. */
+  private void replaceEpoch(long formerEpoch) {
     synchronized (epochLock) {
-      long proposedEpoch = 1;
-      while (epoch == 0) {
+      long proposedEpoch = formerEpoch + 1;
+      while (epoch == formerEpoch) {
         StoreEpoch current =
             groupClient.call(
                 new RaiseStoreEpoch(
@@ -61,7 +72,6 @@ final class TokenChecker {
         }
         proposedEpoch = current.epoch() + 1;
       }
-      return epoch;
     }
   }
 
@@ -89,8 +99,11 @@ final class TokenChecker {
     var request =
         new CheckTokens(
             groupId, checks.stream().flatMap(check -> check.blobIds().stream()).toList());
-    CompletableFuture.runAsync(
-            this::acquireEpoch, epoch == 0 ? Thread::startVirtualThread : Runnable::run)
+    CompletableFuture<?> firstEpoch =
+        epoch == 0
+            ? CompletableFuture.runAsync(() -> replaceEpoch(0), Thread::startVirtualThread)
+            : CompletableFuture.completedFuture(null);
+    firstEpoch
         .thenCompose(_ -> groupClient.send(request))
         .thenAccept(answers -> answerChecks(checks, answers))
         .whenComplete((_, failure) -> {

@@ -7,6 +7,8 @@ import static org.awaitility.Awaitility.await;
 import io.fenceline.cluster.blob.BlobClient;
 import io.fenceline.core.BlobId;
 import io.fenceline.core.GroupId;
+import io.fenceline.core.NodeId;
+import io.fenceline.protocol.blob.FencingProtocol.StoreEpoch;
 import io.fenceline.protocol.blob.FencingProtocol.Verdict;
 import io.fenceline.protocol.blob.Receipt;
 import io.fenceline.protocol.blob.SpacePriority;
@@ -138,6 +140,19 @@ class CopySafetyTest {
 
     assertThat(blob.receipts()).extracting(Receipt::failureDomain).containsOnly("a", "b");
     assertThat(earlierWrite).isNotDone();
+  }
+
+  @Test
+  void storeRenewsEpochThatItsDuplicateSuperseded() {
+    NodeId storeId = new NodeId("a");
+    waitUntil(() -> assertThat(fixture.epochs).containsKey(storeId));
+    StoreEpoch ownEpoch = fixture.epochs.get(storeId);
+
+    fixture.epochs.put(storeId, new StoreEpoch(7, ownEpoch.incarnation() + 1));
+
+    waitUntil(() ->
+        assertThat(fixture.epochs)
+            .containsEntry(storeId, new StoreEpoch(8, ownEpoch.incarnation())));
   }
 
   private void commitBlobsOnFirstStore() {

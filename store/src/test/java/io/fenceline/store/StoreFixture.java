@@ -7,6 +7,7 @@ import io.fenceline.core.NodeId;
 import io.fenceline.core.TimeSource;
 import io.fenceline.protocol.blob.FencingProtocol.CheckTokens;
 import io.fenceline.protocol.blob.FencingProtocol.FindCommittedBlobs;
+import io.fenceline.protocol.blob.FencingProtocol.GetStoreEpoch;
 import io.fenceline.protocol.blob.FencingProtocol.GetVerdicts;
 import io.fenceline.protocol.blob.FencingProtocol.RaiseStoreEpoch;
 import io.fenceline.protocol.blob.FencingProtocol.StoreEpoch;
@@ -54,7 +55,7 @@ final class StoreFixture implements AutoCloseable {
   private final Path directory;
   private final ClusterSecret secret = new ClusterSecret(ClusterSecret.generateText());
   private final Map<String, Heartbeat> heartbeats = new ConcurrentSkipListMap<>();
-  private final Map<NodeId, StoreEpoch> epochs = new ConcurrentHashMap<>();
+  final Map<NodeId, StoreEpoch> epochs = new ConcurrentHashMap<>();
   private final Map<String, Store> stores = new TreeMap<>();
   private ClusterConfig config;
 
@@ -86,6 +87,9 @@ final class StoreFixture implements AutoCloseable {
                 request.storeId(),
                 request.proposed(),
                 (current, proposed) -> proposed.epoch() > current.epoch() ? proposed : current));
+    router.register(
+        GetStoreEpoch.class,
+        request -> epochs.getOrDefault(request.storeId(), new StoreEpoch(0, 0)));
     router.registerAsync(
         CheckTokens.class,
         (request, sender) ->

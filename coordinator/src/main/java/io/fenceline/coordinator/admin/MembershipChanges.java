@@ -8,6 +8,7 @@ import io.fenceline.core.Futures;
 import io.fenceline.protocol.admin.AdminProtocol.ChangeMembership;
 import io.fenceline.protocol.admin.AdminProtocol.DrainNode;
 import io.fenceline.protocol.admin.AdminProtocol.ForgetNode;
+import io.fenceline.protocol.admin.AdminProtocol.ListVoters;
 import io.fenceline.raft.RaftGroup;
 import io.fenceline.raft.RaftHost;
 import io.fenceline.raft.VoteGate;
@@ -16,6 +17,7 @@ import io.fenceline.transport.Ack;
 import io.fenceline.transport.Address;
 import io.fenceline.transport.RequestRouter;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 
 /** Serves the requests that drain, add and remove nodes. */
@@ -32,12 +34,18 @@ public final class MembershipChanges {
         ForgetNode.class,
         (request, _) -> catalog.propose(new CatalogEntry.UnregisterNode(request.nodeId())));
     router.register(ChangeMembership.class, request -> changeMembership(host, request));
+    router.register(ListVoters.class, request -> listVoters(host.getGroup(request.groupId())));
+  }
+
+  /** Fails unless this coordinator leads the group. */
+  private static List<Address> listVoters(RaftGroup<?, ?> group) {
+    Futures.await(group.read((_, now) -> now));
+    return List.copyOf(group.getMember().listMembers());
   }
 
   private static Ack changeMembership(RaftHost host, ChangeMembership request) {
     RaftGroup<?, ?> group = host.getGroup(request.groupId());
-    Futures.await(group.read((_, now) -> now));
-    Set<Address> members = new LinkedHashSet<>(group.getMember().listMembers());
+    Set<Address> members = new LinkedHashSet<>(listVoters(group));
     if (request.isMember()) {
       members.add(request.address());
     } else if (members.remove(request.address())) {

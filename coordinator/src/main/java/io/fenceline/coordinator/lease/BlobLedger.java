@@ -4,6 +4,7 @@ import io.fenceline.core.BlobId;
 import io.fenceline.core.BlobRef;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
+import io.fenceline.core.NodeId;
 import io.fenceline.protocol.blob.FencingProtocol.RaiseStoreEpoch;
 import io.fenceline.protocol.blob.FencingProtocol.StoreEpoch;
 import io.fenceline.protocol.blob.FencingProtocol.Verdict;
@@ -48,6 +49,10 @@ public final class BlobLedger {
 
   public TierLedger getTier() {
     return tier;
+  }
+
+  public StoreEpoch getStoreEpoch(NodeId storeId) {
+    return storeEpochs.getEpoch(storeId);
   }
 
   public StoreEpoch raiseStoreEpoch(RaiseStoreEpoch request) {

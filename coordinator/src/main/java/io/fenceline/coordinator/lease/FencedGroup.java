@@ -2,6 +2,7 @@ package io.fenceline.coordinator.lease;
 
 import io.fenceline.protocol.blob.FencingProtocol.CheckTokens;
 import io.fenceline.protocol.blob.FencingProtocol.FindCommittedBlobs;
+import io.fenceline.protocol.blob.FencingProtocol.GetStoreEpoch;
 import io.fenceline.protocol.blob.FencingProtocol.GetVerdicts;
 import io.fenceline.protocol.blob.FencingProtocol.RaiseStoreEpoch;
 import io.fenceline.protocol.cluster.GroupRequest;
@@ -34,6 +35,12 @@ public interface FencedGroup {
   static void registerRoutes(RequestRouter router, List<? extends FencedGroup> groups) {
     registerRoute(router, groups, RenewLeases.class, FencedGroup::renewLeases);
     registerRoute(router, groups, RaiseStoreEpoch.class, FencedGroup::raiseStoreEpoch);
+    registerRoute(
+        router,
+        groups,
+        GetStoreEpoch.class,
+        (group, request) ->
+            group.readLedger((ledger, _) -> ledger.getStoreEpoch(request.storeId())));
     registerRoute(router, groups, CheckTokens.class, FencedGroup::checkTokens);
     registerRoute(router, groups, GetVerdicts.class, FencedGroup::getVerdicts);
     registerRoute(

@@ -55,7 +55,7 @@ final class StoreEpochs {
     }
   }
 
-  private StoreEpoch getEpoch(NodeId storeId) {
+  StoreEpoch getEpoch(NodeId storeId) {
     return epochs.getOrDefault(storeId, INITIAL_EPOCH);
   }
 }

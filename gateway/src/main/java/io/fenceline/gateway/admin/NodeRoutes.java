@@ -13,12 +13,17 @@ import io.fenceline.gateway.http.Router;
 import io.fenceline.protocol.admin.AdminProtocol.ChangeMembership;
 import io.fenceline.protocol.admin.AdminProtocol.DrainNode;
 import io.fenceline.protocol.admin.AdminProtocol.ForgetNode;
+import io.fenceline.protocol.admin.AdminProtocol.ListVoters;
 import io.fenceline.protocol.cluster.MembershipProtocol;
 import io.fenceline.protocol.cluster.MembershipProtocol.GetMetrics;
 import io.fenceline.protocol.cluster.MembershipProtocol.ListNodes;
 import io.fenceline.protocol.cluster.MembershipProtocol.NodeStatus;
 import io.fenceline.protocol.cluster.NodeInfo;
 import io.fenceline.protocol.cluster.NodeRole;
+import io.fenceline.transport.Address;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 
 /** Serves {@link NodeApi}. */
@@ -53,6 +58,9 @@ public final class NodeRoutes implements RouteGroup {
       Futures.sleep(MembershipProtocol.HEARTBEAT_INTERVAL.multipliedBy(2));
     }
     changeMembership(node, true);
+    if (node.role() == NodeRole.COORDINATOR) {
+      removeUnregisteredVoters();
+    }
     groups.call(new DrainNode(node.nodeId(), false));
     return new Empty();
   }
@@ -76,9 +84,27 @@ public final class NodeRoutes implements RouteGroup {
     checkState(
         !status.isUp(),
         "Node %s is running; use `cluster drain`, and then stop it".formatted(node.nodeId()));
-    changeMembership(node, false);
+    // Votes belong to addresses, and a replacement can have the lost node's address.
+    if (Collections.frequency(listCoordinatorAddresses(), node.address()) == 1) {
+      changeMembership(node, false);
+    }
     groups.call(new ForgetNode(node.nodeId()));
     return new Empty();
+  }
+
+  /** Removes the former address of a coordinator that was replaced under its name. */
+  private void removeUnregisteredVoters() {
+    for (GroupId groupId : context.getConfig().listGroupIds()) {
+      List<Address> voters = new ArrayList<>(groups.call(new ListVoters(groupId)));
+      voters.removeAll(listCoordinatorAddresses());
+      voters.forEach(address -> groups.call(new ChangeMembership(groupId, address, false)));
+    }
+  }
+
+  private List<Address> listCoordinatorAddresses() {
+    return groups.call(new ListNodes(NodeRole.COORDINATOR)).stream()
+        .map(status -> status.node().address())
+        .toList();
   }
 
   private void changeMembership(NodeInfo node, boolean isMember) {
@@ -91,7 +117,7 @@ public final class NodeRoutes implements RouteGroup {
 
   private void checkRemainingStores(NodeInfo drainedStore) {
     long domainCount =
-        StopCheck.countFailureDomains(
+        NodeStatus.countFailureDomains(
             groups.call(new ListNodes(NodeRole.STORE)).stream()
                 .filter(store -> !store.node().equals(drainedStore))
                 .toList());

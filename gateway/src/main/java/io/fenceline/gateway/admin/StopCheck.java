@@ -3,8 +3,9 @@ package io.fenceline.gateway.admin;
 import io.fenceline.client.cluster.StopSafety;
 import io.fenceline.cluster.NodeContext;
 import io.fenceline.core.FencelineException;
+import io.fenceline.core.GroupId;
+import io.fenceline.protocol.admin.AdminProtocol.ListVoters;
 import io.fenceline.protocol.blob.StoreProtocol.IsRepaired;
-import io.fenceline.protocol.cluster.MembershipProtocol.GetLeadership;
 import io.fenceline.protocol.cluster.MembershipProtocol.GetMetrics;
 import io.fenceline.protocol.cluster.MembershipProtocol.ListNodes;
 import io.fenceline.protocol.cluster.MembershipProtocol.NodeStatus;
@@ -12,8 +13,10 @@ import io.fenceline.protocol.cluster.NodeInfo;
 import io.fenceline.transport.Address;
 import io.fenceline.transport.Request;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /** Decides whether a node is safe to stop, from its peers' current answers. Thread-safe. */
 final class StopCheck {
@@ -30,25 +33,19 @@ final class StopCheck {
             .toList();
     List<String> reasons =
         switch (node.role()) {
-          case COORDINATOR -> checkQuorum(peers);
+          case COORDINATOR -> checkQuorum(node, peers);
           case STORE -> checkCopies(node, peers);
           case WORKER, GATEWAY ->
-              peers.stream().anyMatch(StopCheck::isInService)
+              peers.stream().anyMatch(NodeStatus::isInService)
                   ? List.of()
                   : List.of("No other %s is in service".formatted(node.role()));
         };
     return new StopSafety(reasons.isEmpty(), reasons);
   }
 
-  private List<String> checkQuorum(List<NodeStatus> peers) {
-    List<Address> voters =
-        peers.stream()
-            .flatMap(peer -> askNode(peer.node(), new GetLeadership()).stream())
-            .flatMap(leadership -> leadership.coordinatorAddresses().stream())
-            .distinct()
-            .toList();
+  private List<String> checkQuorum(NodeInfo coordinator, List<NodeStatus> peers) {
     List<String> reasons = new ArrayList<>();
-    int readyCount = 0;
+    Set<Address> readyAddresses = new HashSet<>();
     for (NodeStatus peer : peers) {
       Optional<Long> groupCount =
           askNode(peer.node(), new GetMetrics())
@@ -57,20 +54,28 @@ final class StopCheck {
         reasons.add(peer.node().nodeId() + " is down");
       } else if (groupCount.get() > 0) {
         reasons.add(peer.node().nodeId() + " is still recovering");
-      } else if (voters.contains(peer.node().address())) {
-        readyCount++;
+      } else {
+        readyAddresses.add(peer.node().address());
       }
     }
-    if (readyCount > voters.size() / 2) {
-      return List.of();
+    // A lost coordinator's registration can have the address of the one that is to stop.
+    readyAddresses.remove(coordinator.address());
+    for (GroupId groupId : context.getConfig().listGroupIds()) {
+      List<Address> voters = context.getGroupClient().call(new ListVoters(groupId));
+      long readyCount = voters.stream().filter(readyAddresses::contains).count();
+      if (readyCount <= voters.size() / 2) {
+        reasons.addFirst(
+            "The %d other ready voters are not a majority of the %d in group %s"
+                .formatted(readyCount, voters.size(), groupId));
+        return reasons;
+      }
     }
-    reasons.addFirst("The %d other ready coordinators are not a majority".formatted(readyCount));
-    return reasons;
+    return List.of();
   }
 
   private List<String> checkCopies(NodeInfo store, List<NodeStatus> peers) {
     List<String> reasons = new ArrayList<>();
-    long domainCount = countFailureDomains(peers);
+    long domainCount = NodeStatus.countFailureDomains(peers);
     int minCopyCount = context.getConfig().getMinCopyCount();
     if (domainCount < minCopyCount) {
       reasons.add(
@@ -90,19 +95,6 @@ final class StopCheck {
           .forEach(peer -> reasons.add(peer.node().nodeId() + " is down"));
     }
     return reasons;
-  }
-
-  /** Counts the domains of those {@code stores} that take writes. */
-  static long countFailureDomains(List<NodeStatus> stores) {
-    return stores.stream()
-        .filter(StopCheck::isInService)
-        .map(store -> store.node().failureDomain())
-        .distinct()
-        .count();
-  }
-
-  private static boolean isInService(NodeStatus status) {
-    return status.isUp() && !status.isDraining();
   }
 
   private <R> Optional<R> askNode(NodeInfo node, Request<R> request) {

@@ -7,6 +7,7 @@ import io.fenceline.core.FencelineException;
 import io.fenceline.core.Futures;
 import io.fenceline.core.GroupId;
 import io.fenceline.gateway.ClusterClients;
+import io.fenceline.protocol.admin.AdminProtocol.ListVoters;
 import io.fenceline.protocol.blob.SpacePriority;
 import io.fenceline.protocol.cluster.GroupRequest;
 import io.fenceline.protocol.cluster.MembershipProtocol.GetLeadership;
@@ -21,6 +22,7 @@ import io.fenceline.protocol.gate.GateStatistics;
 import io.fenceline.protocol.tier.TierMetrics;
 import io.fenceline.protocol.tier.TierQuery;
 import io.fenceline.protocol.tier.TierState;
+import io.fenceline.transport.Address;
 import io.fenceline.transport.Request;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -32,6 +34,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -90,6 +93,10 @@ final class StatusCollector {
       GroupId groupId = GroupId.ofGateShard(shard);
       shardReplies.put(groupId, askGroup(new GateQuery.GetGateStatistics(groupId)));
     }
+    var voterReplies =
+        context.getConfig().listGroupIds().stream()
+            .map(groupId -> askGroup(new ListVoters(groupId)))
+            .toList();
     List<NodeStatus> nodes = listNodes(warnings);
     List<CompletableFuture<Optional<TierState>>> tierReplies = askTierStates(nodes);
     var gate = new GateStatistics(0, 0, 0, 0, 0, Map.of(), Map.of(), Map.of(), Map.of());
@@ -101,13 +108,21 @@ final class StatusCollector {
       gate = shard.map(gate::merge).orElse(gate);
     }
     GateStatistics completeStatistics = warnings.isEmpty() ? gate : null;
-    if (countUsableNodes(nodes, NodeRole.WORKER) == 0) {
+    voterReplies.stream()
+        .flatMap(reply -> Futures.await(reply).stream())
+        .flatMap(voters -> listVoterWarnings(voters, selectRole(nodes, NodeRole.COORDINATOR)))
+        .distinct()
+        .forEach(warnings::add);
+    if (selectRole(nodes, NodeRole.WORKER).stream().noneMatch(NodeStatus::isInService)) {
       warnings.add("No worker is up, so runs wait");
     }
     boolean hasEnoughStores =
-        countUsableNodes(nodes, NodeRole.STORE) >= context.getConfig().getMinCopyCount();
+        NodeStatus.countFailureDomains(selectRole(nodes, NodeRole.STORE))
+            >= context.getConfig().getMinCopyCount();
     if (!hasEnoughStores) {
-      warnings.add("Too few stores are up: a write needs " + context.getConfig().getMinCopyCount());
+      warnings.add(
+          "Too few stores are up: a write needs %d, in distinct failure domains"
+              .formatted(context.getConfig().getMinCopyCount()));
     }
     if (gate.hashMismatchCount() > 0) {
       warnings.add(
@@ -137,10 +152,16 @@ final class StatusCollector {
         null);
   }
 
-  private static long countUsableNodes(List<NodeStatus> nodes, NodeRole role) {
-    return nodes.stream()
-        .filter(status -> status.node().role() == role && status.isUp() && !status.isDraining())
-        .count();
+  private static List<NodeStatus> selectRole(List<NodeStatus> nodes, NodeRole role) {
+    return nodes.stream().filter(status -> status.node().role() == role).toList();
+  }
+
+  private static Stream<String> listVoterWarnings(
+      List<Address> voters, List<NodeStatus> coordinators) {
+    return coordinators.stream()
+        .filter(status -> status.isInService() && !voters.contains(status.node().address()))
+        .map(status ->
+            "%1$s does not vote; run `cluster add %1$s`".formatted(status.node().nodeId()));
   }
 
   private static ClusterStatus buildStatus(

@@ -21,6 +21,9 @@ public final class AdminProtocol {
   /** Deletes a node from the node list. Its next heartbeat would register it again. */
   public record ForgetNode(NodeId nodeId) implements CatalogRequest<Ack> {}
 
+  /** Asks a group's leader for the addresses that vote. */
+  public record ListVoters(GroupId groupId) implements GroupRequest<List<Address>> {}
+
   /** Makes a coordinator a voter of one group once it has caught up, or removes it. */
   public record ChangeMembership(GroupId groupId, Address address, boolean isMember)
       implements GroupRequest<Ack> {

@@ -18,6 +18,10 @@ public final class FencingProtocol {
   public record RaiseStoreEpoch(GroupId groupId, NodeId storeId, StoreEpoch proposed)
       implements GroupRequest<StoreEpoch> {}
 
+  /** Reads a store's current epoch. */
+  public record GetStoreEpoch(GroupId groupId, NodeId storeId)
+      implements GroupRequest<StoreEpoch> {}
+
   /** An epoch and the incarnation of the store process that owns it. */
   public record StoreEpoch(long epoch, long incarnation) {}
 

@@ -70,7 +70,20 @@ public final class MembershipProtocol {
       boolean isUp,
       boolean isDraining,
       long silenceMillis,
-      Map<String, Long> metrics) {}
+      Map<String, Long> metrics) {
+    /** Counts the failure domains of those {@code nodes} that are in service. */
+    public static long countFailureDomains(List<NodeStatus> nodes) {
+      return nodes.stream()
+          .filter(NodeStatus::isInService)
+          .map(status -> status.node().failureDomain())
+          .distinct()
+          .count();
+    }
+
+    public boolean isInService() {
+      return isUp && !isDraining;
+    }
+  }
 
   /** Asks any node for its current metrics. */
   public record GetMetrics() implements Request<Map<String, Long>> {}

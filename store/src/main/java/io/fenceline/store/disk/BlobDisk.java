@@ -202,7 +202,8 @@ public final class BlobDisk implements Closeable {
   private void indexPack(PackFile pack) throws IOException {
     // A killed process can leave complete records that exist only in the page cache.
     DurableFiles.syncPath(pack.path());
-    for (PackRecord record : pack.scanRecords()) {
+    PackFile.Scan scan = pack.scanRecords();
+    for (PackRecord record : scan.records()) {
       PackRecord duplicate = index.findRecord(record.header().blobId());
       if (duplicate == null || record.isIntact()) {
         index.putRecord(record, null);
@@ -210,7 +211,10 @@ public final class BlobDisk implements Closeable {
         index.addGarbage(record);
       }
     }
-    index.sealPack(pack);
+    // Only sealed packs are deleted, and the next start may read the records that this one missed.
+    if (scan.isComplete()) {
+      index.sealPack(pack);
+    }
   }
 
   private CompletableFuture<Ack> startWrite(BlobId blobId, byte[] content, WriteKind kind) {

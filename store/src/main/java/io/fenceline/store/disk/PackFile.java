@@ -13,11 +13,23 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** An append-only file of blob records, named by a random id and the format's version. */
 record PackFile(Path path, long packId) {
   private static final String EXTENSION = ".pack1";
   private static final SecureRandom RANDOM = new SecureRandom();
+  private static final Logger LOGGER = LoggerFactory.getLogger(PackFile.class);
+  private static final int SECTOR_BYTE_COUNT = 4_096;
+
+  /** Reads like {@link FileChannel#read(ByteBuffer, long)}. */
+  interface PositionalReader {
+    int read(ByteBuffer buffer, long position) throws IOException;
+  }
+
+  /** The records of a pack. The scan is incomplete if a read failed. */
+  record Scan(List<PackRecord> records, boolean isComplete) {}
 
   static PackFile generateName(Path directory) {
     long packId = RANDOM.nextLong();
@@ -34,10 +46,11 @@ record PackFile(Path path, long packId) {
   }
 
   /** Reads from {@code position} until {@code buffer} is full or the file ends, and flips it. */
-  static void fillBuffer(FileChannel channel, ByteBuffer buffer, long position) throws IOException {
+  static void fillBuffer(PositionalReader reader, ByteBuffer buffer, long position)
+      throws IOException {
     int readCount = 0;
     while (buffer.hasRemaining() && readCount >= 0) {
-      readCount = channel.read(buffer, position + buffer.position());
+      readCount = reader.read(buffer, position + buffer.position());
     }
     buffer.flip();
   }
@@ -46,28 +59,42 @@ record PackFile(Path path, long packId) {
     return FileChannel.open(path, StandardOpenOption.READ);
   }
 
-  /** Returns the complete records with intact headers, skipping damaged bytes between them. */
-  List<PackRecord> scanRecords() throws IOException {
+  /** Returns the complete records with intact headers, skipping damaged and unreadable bytes. */
+  Scan scanRecords() throws IOException {
+    try (FileChannel channel = openForReading()) {
+      return scanRecords(channel::read, channel.size());
+    }
+  }
+
+  Scan scanRecords(PositionalReader reader, long fileSize) {
     List<PackRecord> records = new ArrayList<>();
     ByteBuffer buffer = ByteBuffer.allocate(RecordHeader.MAX_BYTE_COUNT);
-    try (FileChannel channel = openForReading()) {
-      long fileSize = channel.size();
-      long offset = 0;
-      while (offset < fileSize) {
-        fillBuffer(channel, buffer.clear(), offset);
-        RecordHeader header = RecordHeader.decode(buffer, packId);
-        if (header == null) {
-          offset += findNextMarker(buffer);
-          continue;
-        }
+    boolean isComplete = true;
+    long offset = 0;
+    while (offset < fileSize) {
+      boolean isReadable = true;
+      try {
+        fillBuffer(reader, buffer.clear(), offset);
+      } catch (IOException e) {
+        LOGGER.warn("Cannot read {} at offset {}: {}", path, offset, e.toString());
+        buffer.flip();
+        isReadable = false;
+        isComplete = false;
+      }
+      RecordHeader header = RecordHeader.decode(buffer, packId);
+      if (header != null) {
         long contentOffset = offset + buffer.position();
         offset = contentOffset + header.byteCount();
         if (offset <= fileSize) {
           records.add(new PackRecord(header, this, contentOffset));
         }
+      } else if (isReadable) {
+        offset += findNextMarker(buffer);
+      } else {
+        offset = ((offset + buffer.limit()) / SECTOR_BYTE_COUNT + 1) * SECTOR_BYTE_COUNT;
       }
     }
-    return records;
+    return new Scan(records, isComplete);
   }
 
   private int findNextMarker(ByteBuffer buffer) {

@@ -36,7 +36,7 @@ record PackRecord(RecordHeader header, PackFile pack, long contentOffset) {
         length = Math.min(chunk.length - filledByteCount, range.getEnd() - offset);
         int storedLength = Math.clamp(header.byteCount() - offset, 0, length);
         ByteBuffer buffer = ByteBuffer.wrap(chunk).slice(filledByteCount, storedLength);
-        PackFile.fillBuffer(channel, buffer, contentOffset + offset);
+        PackFile.fillBuffer(channel::read, buffer, contentOffset + offset);
         Arrays.fill(chunk, filledByteCount + buffer.limit(), filledByteCount + length, (byte) 0);
         filledByteCount += length;
       }
@@ -47,7 +47,7 @@ record PackRecord(RecordHeader header, PackFile pack, long contentOffset) {
   byte[] readContent() throws IOException {
     byte[] content = new byte[header.byteCount()];
     try (FileChannel channel = pack.openForReading()) {
-      PackFile.fillBuffer(channel, ByteBuffer.wrap(content), contentOffset);
+      PackFile.fillBuffer(channel::read, ByteBuffer.wrap(content), contentOffset);
     }
     return content;
   }

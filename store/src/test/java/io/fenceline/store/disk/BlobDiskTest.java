@@ -47,6 +47,27 @@ class BlobDiskTest {
   }
 
   @Test
+  void scanSkipsUnreadableSector() throws IOException {
+    writeBlobs(12);
+    PackFile pack = PackFile.listPacks(directory).getFirst();
+
+    try (FileChannel channel = pack.openForReading()) {
+      PackFile.Scan scan =
+          pack.scanRecords(
+              (buffer, position) -> {
+                if (position < 4_096) {
+                  throw new IOException("Input/output error");
+                }
+                return channel.read(buffer, position);
+              },
+              channel.size());
+
+      assertThat(scan.isComplete()).isFalse();
+      assertThat(scan.records()).isEqualTo(pack.scanRecords().records().subList(4, 12));
+    }
+  }
+
+  @Test
   void losesOnlyTheRecordsThatAreDamagedOrTruncated() throws IOException {
     writeBlobs(5);
     PackDamage.flipBit(directory, createContent(1, 1_000), -10);

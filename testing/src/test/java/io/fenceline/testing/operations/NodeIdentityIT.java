@@ -1,0 +1,141 @@
+package io.fenceline.testing.operations;
+
+import io.fenceline.node.launcher.LocalCluster;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.fenceline.core.GroupId;
+import io.fenceline.core.NodeId;
+import io.fenceline.node.config.NodeCounts;
+import io.fenceline.node.config.NodeSpec;
+import io.fenceline.node.config.Topology;
+import io.fenceline.protocol.cluster.MembershipProtocol.GetLeadership;
+import io.fenceline.protocol.cluster.NodeRole;
+import io.fenceline.testing.cluster.TestCluster;
+import io.fenceline.transport.Address;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.Test;
+
+/** Votes and failure domains are counted as they are, whatever the nodes' names. */
+class NodeIdentityIT {
+  private static final Duration TIMEOUT = Duration.ofMinutes(1);
+
+  @Test
+  void coordinatorThatDoesNotVoteMakesNoStopSafe() throws IOException {
+    try (TestCluster cluster = createBuilder().start()) {
+      NodeReplacementIT.startNewNodes(cluster, new NodeCounts(4, 0, 0, 0));
+      cluster.runCli("cluster", "drain", "coordinator-3").requireOutput();
+      cluster.runCli("cluster", "drain", "coordinator-2").requireOutput();
+
+      assertThat(cluster.runCli("cluster", "check-stop", "coordinator-1").stderr())
+          .contains("not safe to stop");
+      assertThat(readStatus(cluster)).contains("coordinator-4 does not vote");
+    }
+  }
+
+  @Test
+  void addingMovedCoordinatorRemovesItsFormerAddress() throws IOException {
+    try (TestCluster cluster = createBuilder().start()) {
+      cluster.wipeNode(cluster.getNode("coordinator-3"));
+      Address address = LocalCluster.growTopology(cluster.getDirectory().readTopology(), LocalCluster.LOOPBACK_HOST, new NodeCounts(4, 0, 0, 0)).nodes().getLast().address();
+      replaceNode(
+          cluster,
+          "coordinator-3",
+          spec -> new NodeSpec(spec.nodeId(), spec.role(), address, null, spec.failureDomain()));
+      cluster.startNode(cluster.getNode("coordinator-3"));
+
+      cluster.runCli("cluster", "add", "coordinator-3").requireOutput();
+
+      assertVotersAreTheTopology(cluster);
+    }
+  }
+
+  @Test
+  void removingLostCoordinatorKeepsTheVoteOfItsReplacement() throws IOException {
+    try (TestCluster cluster = createBuilder().start()) {
+      cluster.wipeNode(cluster.getNode("coordinator-3"));
+      replaceNode(
+          cluster,
+          "coordinator-3",
+          spec ->
+              new NodeSpec(new NodeId("coordinator-4"), spec.role(), spec.address(), null, "b"));
+      cluster.startNode(cluster.getNode("coordinator-4"));
+      cluster.runCli("cluster", "add", "coordinator-4").requireOutput();
+
+      await()
+          .atMost(TIMEOUT)
+          .ignoreExceptions()
+          .untilAsserted(
+              () -> cluster.runCli("cluster", "remove", "coordinator-3").requireOutput());
+
+      assertVotersAreTheTopology(cluster);
+    }
+  }
+
+  @Test
+  void storesOfOneFailureDomainAreTooFew() throws IOException {
+    try (TestCluster cluster = createBuilder().coordinators(1).stores(3).start()) {
+      cluster.getNode("store-2").kill();
+      cluster.getNode("store-3").kill();
+      String domain = cluster.getNode("store-1").getSpec().failureDomain();
+      replaceNode(
+          cluster,
+          "store-2",
+          spec -> new NodeSpec(spec.nodeId(), spec.role(), spec.address(), null, domain));
+      cluster.startNode(cluster.getNode("store-2"));
+
+      await()
+          .atMost(TIMEOUT)
+          .untilAsserted(() -> assertThat(readStatus(cluster)).contains("Too few stores are up"));
+    }
+  }
+
+  private static TestCluster.Builder createBuilder() {
+    return TestCluster.builder().stores(1).workers(1).gateShards(1);
+  }
+
+  private static String readStatus(TestCluster cluster) {
+    var result = cluster.runCli("cluster", "status");
+    return result.stdout() + result.stderr();
+  }
+
+  private static void replaceNode(TestCluster cluster, String name, UnaryOperator<NodeSpec> change)
+      throws IOException {
+    Topology topology = cluster.getDirectory().readTopology();
+    List<NodeSpec> nodes =
+        topology.nodes().stream()
+            .map(spec -> spec.nodeId().name().equals(name) ? change.apply(spec) : spec)
+            .toList();
+    cluster
+        .getDirectory()
+        .writeTopology(
+            new Topology(
+                topology.formatVersion(),
+                topology.slotCount(),
+                topology.workerHeapMegabytes(),
+                topology.storeCapacityBytes(),
+                nodes));
+  }
+
+  private static void assertVotersAreTheTopology(TestCluster cluster) {
+    List<Address> expectedVoters =
+        cluster.listNodes(NodeRole.COORDINATOR).stream()
+            .map(node -> node.getSpec().address())
+            .toList();
+    await()
+        .atMost(TIMEOUT)
+        .untilAsserted(() -> {
+          Address leader = cluster.awaitLeader(GroupId.CATALOG).getSpec().address();
+          assertThat(
+                  cluster
+                      .getContext()
+                      .getTransport()
+                      .call(leader, new GetLeadership())
+                      .coordinatorAddresses())
+              .containsExactlyInAnyOrderElementsOf(expectedVoters);
+        });
+  }
+}
