@@ -27,7 +27,8 @@ public final class NodeContext implements AutoCloseable {
   private final ClusterConfig config;
   private final NodeInfo nodeInfo;
   private final NodeCredentials credentials;
-  private final TimeSource timeSource;
+  private final TimeSource localTimeSource;
+  private final SynchronizedClock timeSource;
   private final RpcServer server;
   private final SocketTransport transport;
   private final GroupClient groupClient;
@@ -46,7 +47,8 @@ public final class NodeContext implements AutoCloseable {
     this.config = config;
     this.nodeInfo = nodeInfo;
     this.credentials = credentials;
-    this.timeSource = timeSource;
+    localTimeSource = timeSource;
+    this.timeSource = new SynchronizedClock(timeSource);
     this.server = server;
     transport = new SocketTransport(credentials);
     groupClient = new GroupClient(transport, config);
@@ -84,8 +86,13 @@ public final class NodeContext implements AutoCloseable {
     return credentials;
   }
 
+  /** Returns the clocks whose wall time is the cluster's, from the first heartbeat on. */
   public TimeSource getTimeSource() {
     return timeSource;
+  }
+
+  public TimeSource getLocalTimeSource() {
+    return localTimeSource;
   }
 
   public RequestRouter getRouter() {
@@ -124,7 +131,9 @@ public final class NodeContext implements AutoCloseable {
   }
 
   private void sendHeartbeat() {
+    long sendNanos = timeSource.getMonotonicNanos();
     HeartbeatReply reply = groupClient.call(new Heartbeat(nodeInfo, metrics.readValues()));
+    timeSource.recordSample(reply.wallNanos(), sendNanos);
     isDraining = reply.isDraining();
     groupClient.addCoordinatorAddresses(reply.coordinatorAddresses());
   }

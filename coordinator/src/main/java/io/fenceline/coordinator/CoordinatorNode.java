@@ -44,7 +44,9 @@ public final class CoordinatorNode implements AutoCloseable {
 
     List<RaftGroup<GateEntry, GateMachine>> shards =
         shardDefinitions.stream().map(host::getGroup).toList();
-    catalog = new CatalogService(context, host.getGroup(catalogDefinition));
+    catalog =
+        new CatalogService(
+            context, host.getGroup(catalogDefinition), host::getRefusedClockStepNanos);
     gate = GateService.start(context, shards);
     scheduler = SchedulerService.start(context, shards.getFirst());
     List<FencedGroup> fencedGroups = new ArrayList<>(gate.getFencedGroups());

@@ -22,4 +22,14 @@ public interface TimeSource {
 
   /** Returns nanoseconds since an arbitrary origin. The value never decreases. */
   long getMonotonicNanos();
+
+  /**
+   * Returns the monotonic time plus {@code offsetNanos}, which is an estimate of a remote clock, or
+   * the more precise wall time if that is within 250 ms of it.
+   */
+  default long getWallNanosNear(long offsetNanos) {
+    long estimate = getMonotonicNanos() + offsetNanos;
+    long wallNanos = getWallNanos();
+    return Math.abs(wallNanos - estimate) <= 250 * Times.MILLISECOND ? wallNanos : estimate;
+  }
 }

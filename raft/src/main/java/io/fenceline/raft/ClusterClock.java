@@ -3,63 +3,118 @@ package io.fenceline.raft;
 import io.fenceline.core.TimeSource;
 import io.fenceline.core.Times;
 import io.fenceline.transport.Address;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongSupplier;
 
 /**
- * A wall clock that a minority of the coordinators cannot move. It is the local clock while that is
- * close to the median of all coordinators' clocks, and otherwise the median. Thread-safe.
+ * A wall clock that follows the median of the coordinators' clocks, except through a large forward
+ * step, which would close windows early and for good. An offset is a wall time minus the local
+ * monotonic time. Thread-safe.
  */
 final class ClusterClock implements TimeSource {
-  private static final long MAX_DEVIATION_NANOS = 250 * Times.MILLISECOND;
+  private static final long MAX_STEP_NANOS = 10 * Times.SECOND;
+  private static final long MAX_SAMPLE_AGE_NANOS = 5 * Times.SECOND;
 
-  /** The median is the local offset, clamped to this range of the peers' offsets. */
-  private record MedianRange(long minOffsetNanos, long maxOffsetNanos) {}
+  /** The offsets of a peer's own clock and of its cluster clock. */
+  private record Sample(long wallOffset, long clusterOffset, long monotonicNanos) {}
 
   private final TimeSource localClock;
+  private final LongSupplier suspendedNanos;
+  private final Map<Address, Sample> samples = new HashMap<>();
+  private List<Address> peers = List.of();
 
-  /** Each peer's wall clock minus the local monotonic clock; still valid while the peer is down. */
-  private final Map<Address, Long> peerOffsets = new HashMap<>();
+  /** Whether a majority has agreed on a time since the start. Until then, any step is followed. */
+  private boolean isEstablished;
 
-  private volatile MedianRange medianRange = new MedianRange(Long.MIN_VALUE, Long.MAX_VALUE);
+  /** The greatest offset since then, less the time that the host had been suspended. */
+  private long maxAwakeOffset;
 
-  ClusterClock(TimeSource localClock) {
+  private volatile long offset;
+  private volatile long refusedStepNanos;
+
+  /**
+   * @param suspendedNanos the time that the monotonic clock has not counted, from any origin
+   */
+  ClusterClock(TimeSource localClock, LongSupplier suspendedNanos) {
     this.localClock = localClock;
+    this.suspendedNanos = suspendedNanos;
+    offset = getLocalOffset();
   }
 
   synchronized boolean hasSample(Address peer) {
-    return peerOffsets.containsKey(peer);
+    return samples.containsKey(peer);
   }
 
-  /** Records a peer's current wall time, and forgets the peers that are not {@code members}. */
-  synchronized void recordSample(Address peer, long wallNanos, Collection<Address> members) {
-    peerOffsets.put(peer, wallNanos - localClock.getMonotonicNanos());
-    peerOffsets.keySet().retainAll(members);
-    List<Long> offsets = peerOffsets.values().stream().sorted().toList();
-    // Of two middle clocks the earlier is used, because the logged clock can never move back.
-    int medianIndex = offsets.size() / 2;
-    medianRange =
-        new MedianRange(
-            medianIndex == 0 ? Long.MIN_VALUE : offsets.get(medianIndex - 1),
-            offsets.isEmpty() ? Long.MAX_VALUE : offsets.get(medianIndex));
+  /** Records the current times of a peer's own clock and of its cluster clock. */
+  synchronized void recordSample(Address peer, long wallNanos, long clusterNanos) {
+    long now = localClock.getMonotonicNanos();
+    samples.put(peer, new Sample(wallNanos - now, clusterNanos - now, now));
+    if (!peers.isEmpty()) {
+      updateOffset(peers);
+    }
+  }
+
+  /** Follows the clocks of this coordinator and of {@code otherMembers}. */
+  synchronized void updateOffset(Collection<Address> otherMembers) {
+    peers = List.copyOf(otherMembers);
+    long now = localClock.getMonotonicNanos();
+    List<Long> wallOffsets = new ArrayList<>(List.of(getLocalOffset()));
+    List<Long> clusterOffsets = new ArrayList<>(List.of(offset));
+    for (Address peer : peers) {
+      Sample sample = samples.get(peer);
+      if (sample != null && now - sample.monotonicNanos() <= MAX_SAMPLE_AGE_NANOS) {
+        wallOffsets.add(sample.wallOffset());
+        clusterOffsets.add(sample.clusterOffset());
+      } else if (isEstablished) {
+        // A silent peer votes for no change.
+        wallOffsets.add(offset);
+        clusterOffsets.add(offset);
+      }
+    }
+    long medianOffset = findMedian(wallOffsets);
+    long suspension = suspendedNanos.getAsLong();
+    if (!isEstablished) {
+      long agreeingCount =
+          wallOffsets.stream()
+              .filter(each -> Math.abs(each - medianOffset) <= MAX_STEP_NANOS)
+              .count();
+      isEstablished = agreeingCount > (peers.size() + 1) / 2;
+      maxAwakeOffset = medianOffset - suspension;
+    }
+    // A majority's cluster clocks are ahead if this host was paused, or if they have restarted.
+    long trustedOffset = Math.max(maxAwakeOffset + suspension, findMedian(clusterOffsets));
+    if (medianOffset - trustedOffset <= MAX_STEP_NANOS) {
+      offset = medianOffset;
+      maxAwakeOffset = Math.max(maxAwakeOffset, medianOffset - suspension);
+    }
+    refusedStepNanos = medianOffset - offset;
+  }
+
+  /** Returns how far a step that is not followed has put the median ahead, or 0. */
+  long getRefusedStepNanos() {
+    return refusedStepNanos;
   }
 
   @Override
   public long getWallNanos() {
-    long monotonicNanos = localClock.getMonotonicNanos();
-    long localOffset = localClock.getWallNanos() - monotonicNanos;
-    MedianRange range = medianRange;
-    long medianOffset = Math.clamp(localOffset, range.minOffsetNanos(), range.maxOffsetNanos());
-    return monotonicNanos
-        + (Math.abs(localOffset - medianOffset) <= MAX_DEVIATION_NANOS
-            ? localOffset
-            : medianOffset);
+    return localClock.getWallNanosNear(offset);
   }
 
   @Override
   public long getMonotonicNanos() {
     return localClock.getMonotonicNanos();
+  }
+
+  private long getLocalOffset() {
+    return localClock.getWallNanos() - localClock.getMonotonicNanos();
+  }
+
+  /** Of two middle clocks the earlier is used, because the logged clock can never move back. */
+  private static long findMedian(List<Long> offsets) {
+    return offsets.stream().sorted().toList().get((offsets.size() - 1) / 2);
   }
 }

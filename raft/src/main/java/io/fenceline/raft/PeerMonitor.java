@@ -21,8 +21,9 @@ final class PeerMonitor {
   /** Asks a coordinator for its state. */
   record ProbeHost() implements Request<HostState> {}
 
-  /** A coordinator's own wall clock, and its replicas by group index. */
-  record HostState(long wallNanos, long uptimeNanos, List<ReplicaState> replicas) {}
+  /** A coordinator's own wall clock, its cluster clock, and its replicas by group index. */
+  record HostState(
+      long wallNanos, long clusterNanos, long uptimeNanos, List<ReplicaState> replicas) {}
 
   /** One heartbeat for all the groups that the sender leads. */
   record AnnounceLeadership(List<GroupId> groupIds) implements Request<Ack> {}
@@ -41,6 +42,8 @@ final class PeerMonitor {
 
   /** Probes the peers that have no periodic probe in flight. */
   void probePeers() {
+    List<Address> members = memberSupplier.get();
+    clock.updateOffset(members.stream().filter(member -> !member.equals(host.address())).toList());
     for (Address peer : listPeers()) {
       if (probedPeers.add(peer)) {
         probePeer(peer).thenRun(() -> probedPeers.remove(peer));
@@ -73,7 +76,6 @@ final class PeerMonitor {
   }
 
   private CompletableFuture<?> probePeer(Address peer) {
-    List<Address> members = memberSupplier.get();
     long probeNanos = System.nanoTime();
     return host.transport()
         .send(peer, new ProbeHost())
@@ -81,7 +83,7 @@ final class PeerMonitor {
           if (state != null
               && (System.nanoTime() - probeNanos < MAX_CLOCK_SAMPLE_AGE_NANOS
                   || !clock.hasSample(peer))) {
-            clock.recordSample(peer, state.wallNanos(), members);
+            clock.recordSample(peer, state.wallNanos(), state.clusterNanos());
           }
           reports.recordAnswer(peer, probeNanos, state);
           return peer;

@@ -49,6 +49,7 @@ public final class RaftHost implements AutoCloseable {
   private final HostResources resources;
   private final SocketTransport transport;
   private final SocketTransport readTransport;
+  private final ClusterClock clock;
   private final PeerMonitor peers;
   private final Map<GroupId, RaftGroup<?, ?>> groups = new ConcurrentHashMap<>();
   private @Nullable PeriodicTask supervisor;
@@ -62,7 +63,7 @@ public final class RaftHost implements AutoCloseable {
             .toList();
     var logDatabase =
         new LogDatabase(directory.getLogDirectory(), isReplicated(context, directory));
-    var clock = new ClusterClock(context.getTimeSource());
+    clock = new ClusterClock(context.getLocalTimeSource(), HostSuspension::measureSuspendedNanos);
     // Separate connections keep Raft messages from queueing behind this node's other requests.
     transport = new SocketTransport(context.getCredentials());
     // Reads run on the threads that receive their confirmations, so those have connections too.
@@ -132,6 +133,11 @@ public final class RaftHost implements AutoCloseable {
         .flatMap(member -> member.listMembers().stream())
         .distinct()
         .toList();
+  }
+
+  /** Returns how far a step that is not followed has put most coordinators' clocks ahead, or 0. */
+  public long getRefusedClockStepNanos() {
+    return clock.getRefusedStepNanos();
   }
 
   /** Blocks until every peer has answered a new probe or has failed to. */
@@ -231,7 +237,8 @@ public final class RaftHost implements AutoCloseable {
         PeerMonitor.ProbeHost.class,
         _ ->
             new PeerMonitor.HostState(
-                context.getTimeSource().getWallNanos(),
+                context.getLocalTimeSource().getWallNanos(),
+                clock.getWallNanos(),
                 System.nanoTime() - startNanos,
                 members.stream().map(RaftMember::getState).toList()));
     router.registerAsync(
@@ -278,7 +285,7 @@ public final class RaftHost implements AutoCloseable {
     metrics.registerGauge(
         "clock_error_millis",
         () ->
-            (context.getTimeSource().getWallNanos() - resources.clock().getWallNanos())
+            (context.getLocalTimeSource().getWallNanos() - clock.getWallNanos())
                 / Times.MILLISECOND);
   }
 

@@ -70,7 +70,8 @@ final class StoreFixture implements AutoCloseable {
         Heartbeat.class,
         heartbeat -> {
           heartbeats.put(heartbeat.node().nodeId().name(), heartbeat);
-          return new HeartbeatReply(isDraining(heartbeat), List.of());
+          return new HeartbeatReply(
+              isDraining(heartbeat), List.of(), TimeSource.SYSTEM.getWallNanos());
         });
     router.register(
         ListNodes.class,

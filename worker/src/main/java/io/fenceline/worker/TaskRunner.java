@@ -2,6 +2,7 @@ package io.fenceline.worker;
 
 import io.fenceline.cluster.catalog.CalendarClient;
 import io.fenceline.core.FencelineException;
+import io.fenceline.core.TimeSource;
 import io.fenceline.core.Times;
 import io.fenceline.protocol.gate.RunMode;
 import io.fenceline.protocol.gate.RunSpec;
@@ -21,6 +22,7 @@ import org.slf4j.LoggerFactory;
 record TaskRunner(
     PlanCache plans,
     CalendarClient calendars,
+    TimeSource clock,
     ManifestCache manifests,
     MemoryPool memory,
     Function<RunMode, Driver> drivers) {
@@ -41,7 +43,7 @@ record TaskRunner(
       var task =
           new TaskContext(
               attempt,
-              new TaskFlow(attempt, plans, calendars),
+              new TaskFlow(attempt, plans, calendars, clock),
               memory.openReservation(use, "The flow's state"));
       runDriver(drivers.apply(task.getRun().mode()), task);
       task.getOutput().commitWindows();

@@ -4,6 +4,8 @@ import io.fenceline.cluster.NodeContext;
 import io.fenceline.cluster.PeriodicTask;
 import io.fenceline.coordinator.lease.BlobLedger;
 import io.fenceline.coordinator.lease.FencedGroup;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
 import io.fenceline.core.Futures;
 import io.fenceline.core.Times;
 import io.fenceline.protocol.blob.FencingProtocol.CheckTokens;
@@ -25,6 +27,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.BiFunction;
+import java.util.function.LongSupplier;
 
 /**
  * Serves the catalog's requests from one coordinator's replica, and logs its clock. Thread-safe.
@@ -38,17 +41,21 @@ public final class CatalogService implements FencedGroup, AutoCloseable {
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().daemon().name("catalog-timer").factory());
   private final ManifestPolls polls;
+  private final LongSupplier refusedClockStepNanos;
   private final PeriodicTask clockChecks;
 
-  public CatalogService(NodeContext context, ReplicatedGroup<CatalogEntry, CatalogMachine> group) {
+  public CatalogService(
+      NodeContext context,
+      ReplicatedGroup<CatalogEntry, CatalogMachine> group,
+      LongSupplier refusedClockStepNanos) {
+    this.refusedClockStepNanos = refusedClockStepNanos;
     this.group = group;
     polls = new ManifestPolls(group, timer);
     var liveness = new NodeLiveness(group, context.getTransport());
     group.addListener(polls);
     group.addListener(liveness);
     RequestRouter router = context.getRouter();
-    router.registerFamily(
-        CatalogCommand.class, (command, _) -> group.propose(new CatalogEntry.Command(command)));
+    router.registerFamily(CatalogCommand.class, (command, _) -> proposeCommand(command));
     router.registerFamily(
         CatalogQuery.class, (query, _) -> group.read((machine, _) -> machine.executeQuery(query)));
     router.registerAsync(
@@ -95,6 +102,19 @@ public final class CatalogService implements FencedGroup, AutoCloseable {
   public void close() {
     clockChecks.close();
     timer.shutdownNow();
+  }
+
+  /** If the stepped clocks are the right ones, a batch would be known before it arrived. */
+  private CompletableFuture<?> proposeCommand(CatalogCommand command) {
+    long stepNanos = refusedClockStepNanos.getAsLong();
+    if (command instanceof CatalogCommand.AppendBatch && stepNanos > 0 && group.isLeader()) {
+      return CompletableFuture.failedFuture(
+          new FencelineException(
+              ErrorCode.UNAVAILABLE,
+              "A batch cannot get a known time, because most coordinators' clocks have stepped %d s ahead: set them back or, if they are right, restart the coordinators"
+                  .formatted(stepNanos / Times.SECOND)));
+    }
+    return group.propose(new CatalogEntry.Command(command));
   }
 
   private void checkClock() {

@@ -79,7 +79,7 @@ final class NodeLiveness implements GroupListener<CatalogMachine> {
           machine.getNodeTable().findNode(node.nodeId()).filter(known -> known.node().equals(node));
       return registration.isPresent() && group.isLeader()
           ? CompletableFuture.completedFuture(
-              machine.getNodeTable().createReply(registration.get().isDraining()))
+              machine.getNodeTable().createReply(registration.get().isDraining(), now))
           : group.propose(new CatalogEntry.RegisterNode(node));
     });
   }

@@ -6,6 +6,7 @@ import io.fenceline.core.NodeId;
 import io.fenceline.protocol.cluster.MembershipProtocol.HeartbeatReply;
 import io.fenceline.protocol.cluster.NodeInfo;
 import io.fenceline.protocol.cluster.NodeRole;
+import io.fenceline.raft.state.LogTime;
 import io.fenceline.raft.state.RecordStore;
 import io.fenceline.transport.Ack;
 import io.fenceline.transport.Address;
@@ -35,14 +36,15 @@ final class NodeTable {
     return List.copyOf(registrations.values());
   }
 
-  HeartbeatReply registerNode(NodeInfo node) {
+  HeartbeatReply registerNode(NodeInfo node, LogTime now) {
     boolean isDraining = findNode(node.nodeId()).filter(Registration::isDraining).isPresent();
     saveRegistration(new Registration(node, isDraining));
-    return createReply(isDraining);
+    return createReply(isDraining, now);
   }
 
-  HeartbeatReply createReply(boolean isDraining) {
-    return new HeartbeatReply(isDraining, List.copyOf(coordinatorAddresses.values()));
+  HeartbeatReply createReply(boolean isDraining, LogTime now) {
+    return new HeartbeatReply(
+        isDraining, List.copyOf(coordinatorAddresses.values()), now.wallNanos());
   }
 
   Ack setDraining(NodeId nodeId, boolean isDraining) {

@@ -39,8 +39,12 @@ public final class MembershipProtocol {
     }
   }
 
-  /** Tells a node whether an operator is draining it, and where the coordinators are. */
-  public record HeartbeatReply(boolean isDraining, List<Address> coordinatorAddresses) {}
+  /**
+   * Tells a node whether an operator is draining it, where the coordinators are, and the cluster's
+   * time.
+   */
+  public record HeartbeatReply(
+      boolean isDraining, List<Address> coordinatorAddresses, long wallNanos) {}
 
   /**
    * Lists the registered nodes of {@code role}, or of all roles if it is null.

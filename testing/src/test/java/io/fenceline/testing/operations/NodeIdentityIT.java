@@ -1,6 +1,5 @@
 package io.fenceline.testing.operations;
 
-import io.fenceline.node.launcher.LocalCluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -9,6 +8,7 @@ import io.fenceline.core.NodeId;
 import io.fenceline.node.config.NodeCounts;
 import io.fenceline.node.config.NodeSpec;
 import io.fenceline.node.config.Topology;
+import io.fenceline.node.launcher.LocalCluster;
 import io.fenceline.protocol.cluster.MembershipProtocol.GetLeadership;
 import io.fenceline.protocol.cluster.NodeRole;
 import io.fenceline.testing.cluster.TestCluster;
@@ -40,7 +40,14 @@ class NodeIdentityIT {
   void addingMovedCoordinatorRemovesItsFormerAddress() throws IOException {
     try (TestCluster cluster = createBuilder().start()) {
       cluster.wipeNode(cluster.getNode("coordinator-3"));
-      Address address = LocalCluster.growTopology(cluster.getDirectory().readTopology(), LocalCluster.LOOPBACK_HOST, new NodeCounts(4, 0, 0, 0)).nodes().getLast().address();
+      Address address =
+          LocalCluster.growTopology(
+                  cluster.getDirectory().readTopology(),
+                  LocalCluster.LOOPBACK_HOST,
+                  new NodeCounts(4, 0, 0, 0))
+              .nodes()
+              .getLast()
+              .address();
       replaceNode(
           cluster,
           "coordinator-3",

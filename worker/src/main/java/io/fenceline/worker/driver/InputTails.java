@@ -4,7 +4,6 @@ import io.fenceline.cluster.gate.FlowClient;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Futures;
-import io.fenceline.core.TimeSource;
 import io.fenceline.core.Times;
 import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.core.segment.SegmentRef;
@@ -24,7 +23,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -130,21 +128,12 @@ final class InputTails implements StepInputs {
           (name, poll) -> Futures.await(poll).forEach(segment -> appender.accept(name, segment)));
     }
     if (tails.values().stream().noneMatch(tail -> tail.hasPassed(asOfTime))) {
-      awaitClock(asOfTime);
+      // An input flow is complete up to its next window, which can be days ahead, or never come.
+      task.idleUntilTime(asOfTime);
     }
     List<Manifest> manifests =
         tails.values().stream().map(Tail::getManifest).filter(Objects::nonNull).toList();
     task.getOutput().setLiveInputs(LiveInputs.describeInputs(manifests));
-  }
-
-  /** An input flow is complete up to its next window, which can be days ahead, or never come. */
-  private void awaitClock(long asOfTime) {
-    long remainingNanos = asOfTime - TimeSource.SYSTEM.getWallNanos();
-    if (remainingNanos > 0) {
-      task.idleUntil(
-          new CompletableFuture<Boolean>()
-              .completeOnTimeout(true, remainingNanos, TimeUnit.NANOSECONDS));
-    }
   }
 
   private final class DatasetTail implements Tail {

@@ -9,6 +9,7 @@ import io.fenceline.protocol.gate.RunSpec;
 import io.fenceline.worker.memory.MemoryPool;
 import io.fenceline.worker.session.TaskAttempt;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
 
@@ -120,6 +121,16 @@ public final class TaskContext {
     long nextWindow = output.getNextWindow();
     attempt.reportCaughtUp(
         nextWindow > schedule.getLastWindow() ? Long.MAX_VALUE : schedule.getAsOfTime(nextWindow));
+  }
+
+  /** Idles until the cluster's clock, which can be corrected meanwhile, reaches {@code time}. */
+  public void idleUntilTime(long time) {
+    long now;
+    while ((now = flow.getClock().getWallNanos()) < time) {
+      idleUntil(
+          new CompletableFuture<Boolean>()
+              .completeOnTimeout(true, Math.min(time - now, Times.SECOND), TimeUnit.NANOSECONDS));
+    }
   }
 
   /** Commits a stream's windows, and sleeps until {@code nextStep} is complete. */

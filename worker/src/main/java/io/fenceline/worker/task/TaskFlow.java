@@ -31,12 +31,15 @@ public final class TaskFlow {
   private final TaskAttempt attempt;
   private final PlanCache plans;
   private final CalendarClient calendars;
+  private final TimeSource clock;
   private RunSpec run;
   private Plan plan;
   private Map<ContentHash, Integer> changeCounts;
   private long fixedTime = Long.MIN_VALUE;
 
-  public TaskFlow(TaskAttempt attempt, PlanCache plans, CalendarClient calendars) {
+  public TaskFlow(
+      TaskAttempt attempt, PlanCache plans, CalendarClient calendars, TimeSource clock) {
+    this.clock = clock;
     this.attempt = attempt;
     this.plans = plans;
     this.calendars = calendars;
@@ -51,6 +54,10 @@ public final class TaskFlow {
 
   RunSpec getRun() {
     return run;
+  }
+
+  TimeSource getClock() {
+    return clock;
   }
 
   Plan getPlan() {
@@ -99,7 +106,7 @@ public final class TaskFlow {
   void pollCalendars(long nextWindow) {
     Schedule schedule = plan.getSchedule();
     long nextEnd = schedule.getWindowEnd(Math.min(nextWindow, schedule.getLastWindow()));
-    boolean isDue = nextEnd - LEAD_NANOS < TimeSource.SYSTEM.getWallNanos();
+    boolean isDue = nextEnd - LEAD_NANOS < clock.getWallNanos();
     changeCounts.forEach((key, count) -> {
       CalendarClient.State state = calendars.getCachedState(key);
       if (state.changes().size() != count) {
@@ -117,7 +124,7 @@ public final class TaskFlow {
   /** It stays within the calendar, which can then still be extended. */
   private long findLeadTime(long windowEnd) {
     Calendar calendar = plan.getSchedule().getCalendar();
-    long leadTime = Math.max(windowEnd, TimeSource.SYSTEM.getWallNanos()) + LEAD_NANOS;
+    long leadTime = Math.max(windowEnd, clock.getWallNanos()) + LEAD_NANOS;
     return calendar == null ? leadTime : Math.min(leadTime, calendar.getLastClose());
   }
 

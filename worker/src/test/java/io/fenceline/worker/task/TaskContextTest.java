@@ -7,6 +7,7 @@ import io.fenceline.cluster.catalog.CalendarClient;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
+import io.fenceline.core.TimeSource;
 import io.fenceline.core.record.ColumnType;
 import io.fenceline.core.record.Schema;
 import io.fenceline.core.result.ResultKeys;
@@ -43,7 +44,11 @@ class TaskContextTest {
   private final TaskContext task =
       new TaskContext(
           attempt,
-          new TaskFlow(attempt, new PlanCache(TreeScorers.WITHOUT_STORE), new CalendarClient(null)),
+          new TaskFlow(
+              attempt,
+              new PlanCache(TreeScorers.WITHOUT_STORE),
+              new CalendarClient(null),
+              TimeSource.SYSTEM),
           new MemoryPool(1).openReservation(MemoryPool.Use.TASK, "The task"));
 
   @Test

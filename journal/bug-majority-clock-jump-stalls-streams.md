@@ -1,0 +1,8 @@
+# A brief jump of most clocks closed windows early
+
+- **Found by:** the journal or the manual; reproduced by the known tester, a model.
+- **Symptom:** Future windows were published for good, and the stream then stalled.
+- **Cause:** `ClusterClock` followed the median through any step.
+- **Fix:** It does not follow a forward step of over 10 s, however long that lasts. The stepped clocks could be the right ones, so the catalog refuses feed batches meanwhile instead of giving them early known times. A host's suspension, and a time that most peers' cluster clocks have, are followed.
+- **Test:** `ClusterClockTest.refusesLargeForwardStepOfMajorityUntilItIsCorrected`.
+- **Cost:** After a real correction of over 10 s on most coordinators, feeds stop until the coordinators have restarted.
