@@ -1,8 +1,10 @@
+import pandas as pd
 import polars as pl
 import pyarrow as pa
 import pytest
 
-from fenceline.frames import Rows, convert_to_table, encode_table
+from fenceline.frames import Rows, convert_to_table
+from fenceline.producer import _encode_batches, _parse_time_ceiling
 
 
 class OrderRows(Rows):
@@ -25,14 +27,29 @@ def test_to_pandas_keeps_integers_beside_nulls() -> None:
         pl.col("text").cast(pl.Binary),
         pl.col("text").cast(pl.Categorical),
         pl.struct("text"),
+        pl.struct(pl.col("text").cast(pl.Categorical)),
         pl.concat_list("text"),
     ],
 )
 def test_slice_of_polars_frame_encodes_only_its_rows(expression: pl.Expr) -> None:
     frame = pl.DataFrame({"text": [f"{index:040}" for index in range(10_000)]}).select(expression)
 
-    encoded = b"".join(encode_table(convert_to_table(frame).slice(5, 1)))
+    encoded = b"".join(_encode_batches(convert_to_table(frame).slice(5, 1)))
 
     assert pa.ipc.open_stream(encoded).read_all().to_pylist() == frame[5].to_dicts()
-    # A categorical column is sent with its whole dictionary.
-    assert len(encoded) < 2_000 or frame.dtypes == [pl.Categorical]
+    assert len(encoded) < 2_000
+
+
+def test_slice_of_pandas_category_encodes_only_its_rows() -> None:
+    frame = pd.DataFrame({"text": [f"{index:040}" for index in range(10_000)]}, dtype="category")
+    frame.loc[6, "text"] = None
+
+    encoded = b"".join(_encode_batches(convert_to_table(frame[5:7])))
+
+    assert pa.ipc.open_stream(encoded).read_all()["text"].to_pylist() == [f"{5:040}", None]
+    assert len(encoded) < 4_000
+
+
+@pytest.mark.parametrize(("fraction", "expected"), [("", 0), (".000001", 1), (".000001001", 2)])
+def test_last_known_time_is_rounded_up(fraction: str, expected: int) -> None:
+    assert _parse_time_ceiling(f"2024-01-02T10:00:00{fraction}Z").microsecond == expected

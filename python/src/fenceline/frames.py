@@ -2,7 +2,7 @@
 
 import io
 from abc import ABC, abstractmethod
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from typing import TYPE_CHECKING, Any, TypeAlias
 
 import pyarrow as pa
@@ -60,21 +60,47 @@ def convert_to_table(frame: Frame) -> pa.Table:
         table = pa.Table.from_pandas(frame.reset_index(levels), preserve_index=False)
     else:
         table = pa.table(frame)
-    schema = pa.schema(map(_replace_view_types, table.schema), table.schema.metadata)
+    return _cast_columns(table, _replace_view_type)
+
+
+def decode_dictionaries(table: pa.Table) -> pa.Table:
+    """Arrow's IPC writer sends the whole dictionary with any slice of a dictionary array."""
+    return _cast_columns(_cast_columns(table, _widen_dictionary_type), _get_value_type)
+
+
+def _cast_columns(table: pa.Table, map_type: Callable[[pa.DataType], pa.DataType]) -> pa.Table:
+    """Cast each column, or each nested value, to `map_type` of its type."""
+
+    def map_field(field: pa.Field) -> pa.Field:
+        if pa.types.is_struct(field.type):
+            return field.with_type(pa.struct(map(map_field, field.type)))
+        if pa.types.is_large_list(field.type):
+            return field.with_type(pa.large_list(map_field(field.type.value_field)))
+        return field.with_type(map_type(field.type))
+
+    schema = pa.schema(map(map_field, table.schema), table.schema.metadata)
     return table if schema == table.schema else table.cast(schema)
 
 
-def _replace_view_types(field: pa.Field) -> pa.Field:
+def _replace_view_type(data_type: pa.DataType) -> pa.DataType:
     """Arrow's IPC writer repeats all data buffers of a view array for each of its slices."""
-    if field.type == pa.string_view():
-        return field.with_type(pa.large_string())
-    if field.type == pa.binary_view():
-        return field.with_type(pa.large_binary())
-    if pa.types.is_struct(field.type):
-        return field.with_type(pa.struct(map(_replace_view_types, field.type)))
-    if pa.types.is_large_list(field.type):
-        return field.with_type(pa.large_list(_replace_view_types(field.type.value_field)))
-    return field
+    if data_type == pa.string_view():
+        return pa.large_string()
+    return pa.large_binary() if data_type == pa.binary_view() else data_type
+
+
+def _widen_dictionary_type(data_type: pa.DataType) -> pa.DataType:
+    """Arrow cannot decode a dictionary of views, or over 2 GiB of text with 32-bit offsets."""
+    if pa.types.is_dictionary(data_type) and data_type.value_type in (
+        pa.string(),
+        pa.string_view(),
+    ):
+        return pa.dictionary(data_type.index_type, pa.large_string())
+    return data_type
+
+
+def _get_value_type(data_type: pa.DataType) -> pa.DataType:
+    return data_type.value_type if pa.types.is_dictionary(data_type) else data_type
 
 
 def encode_table(table: pa.Table) -> Iterator[bytes]:

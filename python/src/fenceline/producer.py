@@ -6,14 +6,14 @@ import threading
 import uuid
 from collections import deque
 from collections.abc import Iterator
-from datetime import datetime
+from datetime import datetime, timedelta
 from typing import Self
 
 import pyarrow as pa
 
 from fenceline.encoding import Json, build_path
 from fenceline.errors import ConflictError, FencelineError, InvalidRequestError, UnavailableError
-from fenceline.frames import Frame, convert_to_table, encode_table
+from fenceline.frames import Frame, convert_to_table, decode_dictionaries, encode_table
 from fenceline.imports import ReadOptions, encode_read_options
 from fenceline.transport import Request, Transport
 
@@ -56,7 +56,7 @@ class Producer:
         # A renewal must not undo a later change of privacy.
         self._settings = settings | {"is_private": False}
         self.last_known_time: datetime | None = None
-        """The known time that the cluster gave the newest batch, truncated to microseconds."""
+        """The known time that the cluster gave the newest batch, rounded up to microseconds."""
         threading.Thread(target=self._renew_until_closed, daemon=True).start()
 
     def append_frame(self, frame: Frame) -> None:
@@ -88,7 +88,7 @@ class Producer:
                 raise
             self._next_sequence = sequence + 1
             self._pending_batches.popleft()
-            self.last_known_time = datetime.fromisoformat(result["known_time"])
+            self.last_known_time = _parse_time_ceiling(result["known_time"])
             appended_row_count += result["row_count"]
 
     def close(self) -> None:
@@ -154,11 +154,18 @@ class Producer:
                     self._acquire_lease(is_resume=True)
 
 
+def _parse_time_ceiling(text: str) -> datetime:
+    """Round up to a microsecond, so that a read as of the result has the rows known at `text`."""
+    has_nanoseconds = text.removesuffix("Z").partition(".")[2][6:].strip("0") != ""
+    return datetime.fromisoformat(text) + timedelta(microseconds=has_nanoseconds)
+
+
 def _encode_batches(table: pa.Table) -> Iterator[bytes]:
     """Halve `table` until each part is within the server's limits."""
     if table.num_rows == 0:
         return
     if table.num_rows * (table.num_columns + _SYSTEM_COLUMN_COUNT) <= _MAX_BATCH_CELL_COUNT:
+        table = decode_dictionaries(table)
         batch = b"".join(encode_table(table))
         if len(batch) <= _MAX_BATCH_BYTE_COUNT or table.num_rows == 1:
             yield batch

@@ -66,6 +66,15 @@ public final class Main {
   /** Runs one command in this process and returns its exit code. */
   public static int execute(Terminal terminal, String... arguments) {
     var main = new Main(terminal);
+    for (String argument : arguments) {
+      // The JVM decodes arguments in the locale's charset, and replaces invalid bytes.
+      if (argument.contains("\uFFFD")) {
+        main.printError(
+            "The argument '%s' has bytes that the locale cannot decode. Pass UTF-8 text under a UTF-8 locale, such as LC_ALL=C.UTF-8"
+                .formatted(argument));
+        return EXIT_INVALID;
+      }
+    }
     var root = new CommandLine(main);
     root.getCommandSpec()
         .versionProvider(

@@ -53,11 +53,16 @@ public final class OutputOptions {
   /** Copies and closes {@code download}. A regular file is replaced only by a complete download. */
   public void saveDownload(InputStream download, Terminal terminal) throws IOException {
     try (download) {
-      if (outputFile == null || isSpecialFile(outputFile)) {
-        writeIncrementally(terminal, download::transferTo);
-      } else {
-        replaceFile(download, Files.exists(outputFile) ? outputFile.toRealPath() : outputFile);
-      }
+      writeAtomically(terminal, download::transferTo);
+    }
+  }
+
+  /** Replaces a regular file only if {@code writer} returns normally. */
+  public void writeAtomically(Terminal terminal, BodyWriter writer) throws IOException {
+    if (outputFile == null || isSpecialFile(outputFile)) {
+      writeIncrementally(terminal, writer);
+    } else {
+      replaceFile(writer, Files.exists(outputFile) ? outputFile.toRealPath() : outputFile);
     }
   }
 
@@ -96,7 +101,7 @@ public final class OutputOptions {
         || (Files.exists(file, LinkOption.NOFOLLOW_LINKS) && !Files.isRegularFile(file));
   }
 
-  private void replaceFile(InputStream download, Path file) throws IOException {
+  private void replaceFile(BodyWriter writer, Path file) throws IOException {
     Path directory = Objects.requireNonNull(file.toAbsolutePath().getParent()).toRealPath();
     Path partialFile =
         directory.resolve(
@@ -108,7 +113,7 @@ public final class OutputOptions {
         if (Files.exists(file)) {
           Files.setPosixFilePermissions(partialFile, Files.getPosixFilePermissions(file));
         }
-        writeContent(output, download::transferTo);
+        writeContent(output, writer);
       }
       Files.move(partialFile, file, StandardCopyOption.ATOMIC_MOVE);
     } finally {

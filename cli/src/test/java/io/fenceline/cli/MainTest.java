@@ -87,4 +87,15 @@ class MainTest {
     assertThat(runCommand("runs list --config=" + file)).isEqualTo(2);
     assertThat(stderr.toString(UTF_8)).contains("client.json").doesNotContain("topsecret");
   }
+
+  @Test
+  void refusesArgumentThatTheLocaleCouldNotDecode() {
+    assertThat(
+            runCommand(
+                "--config "
+                    + directory.resolve("absent.json")
+                    + " results get x --key NESTL\uFFFD"))
+        .isEqualTo(2);
+    assertThat(stderr.toString(UTF_8)).contains("LC_ALL=C.UTF-8");
+  }
 }

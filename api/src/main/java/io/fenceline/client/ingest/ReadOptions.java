@@ -170,6 +170,11 @@ public record ReadOptions(
     return Optional.ofNullable(delimiter);
   }
 
+  /** Returns the given delimiter, or else the common ones. */
+  public String listCandidateDelimiters() {
+    return findDelimiter().orElse(",;\t|");
+  }
+
   private static FencelineException createError(
       String flag, @Nullable String value, String expected) {
     return new FencelineException(

@@ -45,6 +45,10 @@ public final class GetResultsCommand extends ResultCommand {
     var request =
         new ResultApi.SubscribeRequest(
             source, windows.getFrom(), windows.getTo(), keys, false, output.getFormat(), null);
-    WindowFollower.writeWindows(createClient(), request, output, getTerminal(), this::printStatus);
+    WindowFollower.writeWindows(
+        createClient(),
+        request,
+        body -> output.writeIncrementally(getTerminal(), body),
+        this::printStatus);
   }
 }

@@ -127,7 +127,10 @@ public final class RunCommand extends RunReportingCommand {
       var request =
           new ResultApi.SubscribeRequest(runId, null, null, List.of(), false, format, null);
       WindowFollower.writeWindows(
-          createClient(), request, output, getTerminal(), this::printStatus);
+          createClient(),
+          request,
+          body -> output.writeAtomically(getTerminal(), body),
+          this::printStatus);
     }
   }
 }

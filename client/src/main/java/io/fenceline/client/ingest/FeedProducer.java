@@ -55,12 +55,14 @@ public final class FeedProducer implements AutoCloseable {
 
   /**
    * Queues {@code batch}, which must not change afterwards; its known times are ignored. Blocks
-   * while too many rows are unacknowledged.
+   * while too many rows or bytes are unacknowledged.
    *
    * @return completes once the rows are durable, with the number of rows acknowledged so far
    */
   public synchronized CompletableFuture<Long> appendBatch(RecordBatch batch) {
-    waitUntil(() -> appendedRowCount - acknowledgedRowCount < MAX_UNACKNOWLEDGED_ROW_COUNT);
+    waitUntil(() ->
+        appendedRowCount - acknowledgedRowCount < MAX_UNACKNOWLEDGED_ROW_COUNT
+            && !unacknowledgedRows.isFull());
     if (isClosed) {
       throw new IllegalStateException("The producer is closed");
     }
@@ -142,12 +144,16 @@ public final class FeedProducer implements AutoCloseable {
         : unacknowledgedRows.peekSlices(rowLimit);
   }
 
-  /** Sends {@code slices} as one batch, and returns its row count. */
+  /**
+   * Sends {@code slices}, in halves if long strings make them too large, and returns their row
+   * count.
+   */
   private int sendSlices(List<Slice> slices) {
     int rowCount = slices.stream().mapToInt(Slice::getRowCount).sum();
-    var builder = new RecordBatchBuilder(slices.getFirst().batch().schema(), rowCount);
-    slices.forEach(slice -> builder.addRows(slice.batch(), slice.fromRow(), slice.toRow()));
-    sendBatch(builder.build());
+    if (!trySendBatch(slices, rowCount)) {
+      int sentRowCount = sendSlices(peekSlices(rowCount / 2));
+      return sentRowCount + sendSlices(peekSlices(rowCount - sentRowCount));
+    }
     long totalRowCount = recordAcknowledgement(slices, rowCount);
     slices.stream()
         .filter(Slice::endsBatch)
@@ -155,17 +161,20 @@ public final class FeedProducer implements AutoCloseable {
     return rowCount;
   }
 
-  /** Halves a batch that long strings make too large. */
-  private void sendBatch(RecordBatch batch) {
-    byte[] bytes = NativeBatch.encode(batch);
-    if (bytes.length <= FeedApi.MAX_BATCH_BYTE_COUNT || batch.rowCount() == 1) {
-      session.appendBatch(bytes);
-      return;
+  /** Returns false, and sends nothing, if several rows exceed the byte limit of a batch. */
+  private boolean trySendBatch(List<Slice> slices, int rowCount) {
+    var builder = new RecordBatchBuilder(slices.getFirst().batch().schema(), rowCount);
+    slices.forEach(slice -> builder.addRows(slice.batch(), slice.fromRow(), slice.toRow()));
+    byte[] bytes = NativeBatch.encode(builder.build());
+    if (bytes.length > FeedApi.MAX_BATCH_BYTE_COUNT && rowCount > 1) {
+      return false;
     }
-    int middleRow = batch.rowCount() / 2;
-    sendBatch(new RecordBatchBuilder(batch.schema()).addRows(batch, 0, middleRow).build());
-    sendBatch(
-        new RecordBatchBuilder(batch.schema()).addRows(batch, middleRow, batch.rowCount()).build());
+    session.appendBatch(bytes);
+    return true;
+  }
+
+  private synchronized List<Slice> peekSlices(int rowLimit) {
+    return unacknowledgedRows.peekSlices(rowLimit);
   }
 
   private synchronized long recordAcknowledgement(List<Slice> slices, int rowCount) {

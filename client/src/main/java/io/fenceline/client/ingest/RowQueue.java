@@ -3,6 +3,7 @@ package io.fenceline.client.ingest;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.record.RecordBatch;
 import io.fenceline.core.record.Schema;
+import io.fenceline.core.record.ValueColumn;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -13,6 +14,10 @@ import java.util.concurrent.CompletableFuture;
  * The rows that a producer has accepted and that are not yet durable, in order. Not thread-safe.
  */
 final class RowQueue {
+  private static final long MAX_BYTE_COUNT = 128 << 20;
+  private static final int FIXED_FIELD_COUNT = 5;
+  private static final int STRING_OVERHEAD_BYTE_COUNT = 48;
+
   /** Rows of a caller's batch, whose {@code acknowledgement} is due after its last row. */
   record Slice(RecordBatch batch, int fromRow, int toRow, CompletableFuture<Long> acknowledgement) {
     int getRowCount() {
@@ -33,10 +38,16 @@ final class RowQueue {
   }
 
   private final Deque<Slice> slices = new ArrayDeque<>();
+  private long byteCount;
 
   CompletableFuture<Long> addBatch(RecordBatch batch) {
+    byteCount += estimateByteCount(batch);
     slices.add(new Slice(batch, 0, batch.rowCount(), new CompletableFuture<>()));
     return slices.getLast().acknowledgement;
+  }
+
+  boolean isFull() {
+    return byteCount >= MAX_BYTE_COUNT;
   }
 
   boolean isEmpty() {
@@ -70,7 +81,9 @@ final class RowQueue {
   void removeSlices(List<Slice> selected) {
     for (Slice slice : selected) {
       slices.removeFirst();
-      if (!slice.endsBatch()) {
+      if (slice.endsBatch()) {
+        byteCount -= estimateByteCount(slice.batch);
+      } else {
         slices.addFirst(slice.withRows(slice.toRow, slice.batch.rowCount()));
       }
     }
@@ -78,5 +91,23 @@ final class RowQueue {
 
   void failAcknowledgements(FencelineException cause) {
     slices.forEach(slice -> slice.acknowledgement.completeExceptionally(cause));
+  }
+
+  private static long estimateByteCount(RecordBatch batch) {
+    long total =
+        (Long.BYTES + 1L) * batch.rowCount() * (FIXED_FIELD_COUNT + batch.columns().size());
+    total += estimateByteCount(batch.keys());
+    for (ValueColumn column : batch.columns()) {
+      total += estimateByteCount(column.dictionary());
+    }
+    return total;
+  }
+
+  private static long estimateByteCount(String[] strings) {
+    long total = 0;
+    for (String text : strings) {
+      total += STRING_OVERHEAD_BYTE_COUNT + (long) Character.BYTES * text.length();
+    }
+    return total;
   }
 }

@@ -76,4 +76,20 @@ class RowQueueTest {
             Arrays.stream(slice.batch().recordIds(), slice.fromRow(), slice.toRow()).boxed())
         .toList();
   }
+
+  @Test
+  void isFullWhileWideRowsAreUnacknowledged() {
+    var schema =
+        new Schema(
+            IntStream.range(0, 200)
+                .mapToObj(index -> new Schema.Column("c" + index, ColumnType.FLOAT64))
+                .toList());
+    var builder = new RecordBatchBuilder(schema);
+    IntStream.range(0, 1000).forEach(recordId -> builder.addRow("A", 0, recordId, 0, false));
+    IntStream.range(0, 100).forEach(_ -> queue.addBatch(builder.build()));
+
+    assertThat(queue.isFull()).isTrue();
+    IntStream.range(0, 50).forEach(_ -> takeRecordIds(1000));
+    assertThat(queue.isFull()).isFalse();
+  }
 }

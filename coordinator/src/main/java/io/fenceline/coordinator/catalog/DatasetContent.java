@@ -9,6 +9,7 @@ import io.fenceline.core.segment.KeySketch;
 import io.fenceline.core.segment.SegmentRef;
 import io.fenceline.protocol.catalog.DatasetStatistics;
 import io.fenceline.protocol.catalog.StagedSegment;
+import io.fenceline.raft.state.FeatureLevel;
 import io.fenceline.raft.state.LogTime;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -65,6 +66,21 @@ record DatasetContent(
             || (assumedKnownDelayNanos != null && assumedKnownDelayNanos >= delayNanos)
         ? this
         : new DatasetContent(schema, chainHead, statistics, delayNanos, keySketch);
+  }
+
+  /**
+   * Refuses columns whose names and types were decided before a concurrent change of the schema.
+   */
+  DatasetContent checkReadSchema(@Nullable Schema readSchema, Schema addedSchema, LogTime time) {
+    if (readSchema != null
+        && time.policy().isAtLeast(FeatureLevel.RELEASE_0_5)
+        && !readSchema.equals(schema)
+        && !schema.hasColumns(addedSchema)) {
+      throw new FencelineException(
+          ErrorCode.SEQUENCE_CONFLICT,
+          "The dataset's columns changed while the new rows were read");
+    }
+    return this;
   }
 
   /** Adds new columns and widens integers, or fails with {@code SCHEMA_MISMATCH}. */

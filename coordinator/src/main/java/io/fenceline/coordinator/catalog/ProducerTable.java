@@ -182,7 +182,11 @@ final class ProducerTable {
   private AppendResult appendSegment(AppendBatch batch, Lease lease, LogTime time) {
     Dataset dataset = datasets.getDataset(batch.datasetName());
     DatasetContent content =
-        dataset.content().mergeSchema(batch.schema(), time).addKeys(List.of(batch.segment()));
+        dataset
+            .content()
+            .checkReadSchema(batch.readSchema(), batch.schema(), time)
+            .mergeSchema(batch.schema(), time)
+            .addKeys(List.of(batch.segment()));
     StagedSegment staged = batch.segment();
     SegmentTotals.of(List.of(staged.statistics())).checkOrdinals();
     blobs.commitBlobs(lease, List.of(staged.blob()), time);

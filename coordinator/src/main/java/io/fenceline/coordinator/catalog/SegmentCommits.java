@@ -87,6 +87,7 @@ final class SegmentCommits {
     DatasetContent content =
         dataset
             .content()
+            .checkReadSchema(commit.readSchema(), commit.schema(), time)
             .mergeSchema(commit.schema(), time)
             .assumeKnownDelay(commit.knownDelayNanos())
             .addKeys(commit.segments());

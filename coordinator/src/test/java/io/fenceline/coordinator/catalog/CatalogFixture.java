@@ -143,6 +143,7 @@ final class CatalogFixture {
             SCHEMA,
             stageSegment(producer.lease(), sequence, rowCount, 0, 0),
             "offset " + sequence,
+            null,
             null));
   }
 }

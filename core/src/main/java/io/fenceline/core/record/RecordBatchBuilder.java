@@ -1,5 +1,7 @@
 package io.fenceline.core.record;
 
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.IdentityHashMap;
@@ -96,7 +98,8 @@ public final class RecordBatchBuilder {
 
   /**
    * Copies the rows [fromRow, toRow) of {@code source} with their ordinals. Columns are matched by
-   * name, and one that {@code source} lacks is null. An INT64 column may be widened to FLOAT64.
+   * name, and one that {@code source} lacks is null. An INT64 column may be widened to FLOAT64, and
+   * exact integers narrowed again.
    */
   public RecordBatchBuilder addRows(RecordBatch source, int fromRow, int toRow) {
     int count = toRow - fromRow;
@@ -191,6 +194,8 @@ public final class RecordBatchBuilder {
     long bits = source.values()[sourceRow];
     if (source.type() == ColumnType.INT64 && types[columnIndex] == ColumnType.FLOAT64) {
       bits = Double.doubleToRawLongBits((double) bits);
+    } else if (source.type() == ColumnType.FLOAT64 && types[columnIndex] == ColumnType.INT64) {
+      bits = narrowValue(columnIndex, Double.longBitsToDouble(bits));
     } else {
       checkType(columnIndex, source.type());
       if (source.type() == ColumnType.STRING) {
@@ -199,6 +204,17 @@ public final class RecordBatchBuilder {
     }
     values[columnIndex][row] = bits;
     nulls[columnIndex][row] = false;
+  }
+
+  /** Up to release 0.4.0, compaction widened the integers of sealed rows too. */
+  private long narrowValue(int columnIndex, double value) {
+    if (!ValueColumn.isExactInteger(value)) {
+      throw new FencelineException(
+          ErrorCode.SCHEMA_MISMATCH,
+          "Column '%s' has the float64 %s, which is not an exact int64. Read a snapshot that was sealed after the column was widened"
+              .formatted(schema.columns().get(columnIndex).name(), value));
+    }
+    return (long) value;
   }
 
   private void checkType(int columnIndex, ColumnType type) {

@@ -4,6 +4,7 @@ import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /** The value columns of a dataset. Names are unique and case-sensitive. */
 public record Schema(List<Column> columns) {
@@ -32,5 +33,10 @@ public record Schema(List<Column> columns) {
       }
     }
     return -1;
+  }
+
+  /** Tells whether this schema has every column of {@code other}, with the same type. */
+  public boolean hasColumns(Schema other) {
+    return equals(other) || Set.copyOf(columns).containsAll(other.columns);
   }
 }

@@ -19,6 +19,11 @@ public record ValueColumn(
     this(type, values, nulls, new String[0]);
   }
 
+  /** Tells whether {@code value} is an integer that no other integer is rounded to. */
+  public static boolean isExactInteger(double value) {
+    return value == Math.rint(value) && Math.abs(value) < 0x1p53;
+  }
+
   public boolean isNull(int row) {
     return nulls != null && nulls[row];
   }

@@ -3,9 +3,12 @@ package io.fenceline.core.segment;
 import static io.fenceline.core.segment.TestRows.SCHEMA;
 import static io.fenceline.core.segment.TestRows.listRows;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.fenceline.core.record.ColumnType;
 import io.fenceline.core.record.RecordBatch;
 import io.fenceline.core.record.RecordBatchBuilder;
+import io.fenceline.core.record.Schema;
 import io.fenceline.core.segment.TestRows.Row;
 import io.fenceline.core.segment.query.DatasetReader;
 import io.fenceline.core.segment.query.RecordQuery;
@@ -61,7 +64,8 @@ class DatasetReaderTest {
       RecordBatch batch = TestRows.generateBatch(new SplittableRandom(seed), 20_000);
       List<Row> versions = new ArrayList<>();
 
-      createReader(batch).readInAppendOrder(rows -> versions.addAll(listRows(rows)));
+      createReader(batch)
+          .readInAppendOrder(Long.MAX_VALUE, rows -> versions.addAll(listRows(rows)));
 
       assertThat(versions)
           .as("seed %d", seed)
@@ -88,6 +92,7 @@ class DatasetReaderTest {
 
     createReader(builder.build())
         .readInAppendOrder(
+            Long.MAX_VALUE,
             rows -> recordIds.addElements(recordIds.size(), rows.recordIds(), 0, rows.rowCount()));
 
     assertThat(recordIds.toLongArray()).isEqualTo(expectedRecordIds.toLongArray());
@@ -108,5 +113,26 @@ class DatasetReaderTest {
     }
     var scratchMemory = new ScratchMemory(directory.resolve("scratch"));
     return new DatasetReader(SCHEMA, List.copyOf(segments.keySet()), segments::get, scratchMemory);
+  }
+
+  @Test
+  void readsWidenedSegmentWithEarlierSchema() {
+    var builder = new RecordBatchBuilder(Schema.of(new Schema.Column("id", ColumnType.FLOAT64)));
+    builder.addRow("A", 0, 0, 0, false).setDouble(0, 7);
+    builder.addRow("A", 1, 0, 0, false).setDouble(0, 0x1p53);
+    EncodedSegment encoded = SegmentWriter.write(builder.build());
+    var reader =
+        new DatasetReader(
+            Schema.of(new Schema.Column("id", ColumnType.INT64)),
+            List.of(new SegmentRef(null, encoded.statistics())),
+            _ -> Segment.open(encoded.bytes(), encoded.statistics()),
+            new ScratchMemory(directory));
+    List<RecordBatch> batches = new ArrayList<>();
+
+    reader.readInAppendOrder(1, batches::add);
+
+    assertThat(batches).map(batch -> batch.columns().getFirst().getValue(0)).containsExactly(7L);
+    assertThatThrownBy(() -> reader.readInAppendOrder(2, batches::add))
+        .hasMessageContaining("not an exact int64");
   }
 }

@@ -101,7 +101,7 @@ record CategoricalSplit(
   static void requirePlainCodes(boolean hasPlainCodes) {
     if (!hasPlainCodes) {
       throw new IllegalArgumentException(
-          "it has categorical splits, and was trained on a data frame's own category codes, which a flow does not have. Train it on non-negative integers that are marked as categorical features");
+          "it was trained on a data frame's own category codes, which a flow does not have. Train it on non-negative integers instead, and mark unordered ones as categorical features");
     }
   }
 }

@@ -4,7 +4,9 @@ import java.util.List;
 import java.util.Locale;
 import java.util.stream.IntStream;
 
-/** Compares lists of feature names, ignoring letter case. */
+/**
+ * Compares lists of feature names, ignoring letter case. LightGBM saves a space as an underscore.
+ */
 public final class FeatureNames {
   private FeatureNames() {}
 
@@ -24,6 +26,6 @@ public final class FeatureNames {
   }
 
   private static String normalizeName(String name) {
-    return name.toLowerCase(Locale.ROOT);
+    return name.toLowerCase(Locale.ROOT).replace(' ', '_');
   }
 }

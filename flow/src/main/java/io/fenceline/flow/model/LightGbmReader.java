@@ -69,16 +69,14 @@ final class LightGbmReader {
     boolean hasTree = readSection(lines, header);
     TreeModel.requireSupported(
         header.getText("num_class").equals("1"), "a model with several outputs");
-    boolean isCategorical = false;
     while (hasTree) {
       var tree = new Section(new HashMap<>());
       hasTree = readSection(lines, tree);
-      isCategorical |= tree.fields().containsKey("cat_threshold");
       file.addTree(readNodes(tree));
     }
     for (String line = lines.readLine(); line != null; line = lines.readLine()) {
-      CategoricalSplit.requirePlainCodes(
-          !isCategorical || !line.startsWith("pandas_categorical:[["));
+      // An ordered category is mapped to its codes too, but has numeric splits.
+      CategoricalSplit.requirePlainCodes(!line.startsWith("pandas_categorical:[["));
     }
     List<List<TreeNode>> trees = file.getTrees();
     TreeModel.requireKnownFields("the header", header.fields().keySet(), HEADER_FIELDS);

@@ -79,6 +79,7 @@ final class XgboostReader {
     JsonNode booster = learner.required("gradient_booster");
     requireKnownFields("the file", file, Map.of("", "learner|version"));
     requireKnownFields("learner", learner, LEARNER_FIELDS);
+    checkBestIteration(learner);
     // Newer releases put base_score in brackets. It is a prediction, so the link is inverted.
     double baseScore =
         Float.parseFloat(parameters.required("base_score").asString().replaceAll("[\\[\\]]", ""));
@@ -98,6 +99,18 @@ final class XgboostReader {
         readTrees(booster),
         learner.path("feature_names").valueStream().map(JsonNode::asString).toList(),
         null);
+  }
+
+  /** {@code Booster.predict} uses all trees, but the scikit-learn interface stops at the best. */
+  private void checkBestIteration(JsonNode learner) {
+    JsonNode bestIteration = learner.at("/attributes/best_iteration");
+    int treesPerIteration = learner.findPath("num_parallel_tree").asInt(1);
+    if (!bestIteration.isMissingNode()
+        && (bestIteration.asInt() + 1L) * treesPerIteration < content.getTrees().size()) {
+      throw new IllegalArgumentException(
+          "it has trees after best_iteration=%d, which only some of XGBoost's interfaces use. Save booster[: booster.best_iteration + 1], or call booster.set_attr(best_iteration=None) to use all trees"
+              .formatted(bestIteration.asInt()));
+    }
   }
 
   /** Passes the elements of the field {@code trees} to {@link #content}, and leaves it empty. */

@@ -68,6 +68,8 @@ class TreeModelTest {
           lightgbm_regression.txt | is_linear=0       | is_linear=1        | linear_tree
           lightgbm_regression.txt | =regression       | =regression sqrt   | objective=regression sqrt
           lightgbm_categorical.txt | categorical:null | categorical:[[7]]  | own category codes
+          lightgbm_regression.txt | categorical:null  | categorical:[[7]]  | own category codes
+          xgboost_regression.json | "attributes":{ | "attributes":{"best_iteration":"4" | after best_iteration=4
           lightgbm_regression.txt | end of trees      | end                | ends before
           lightgbm_regression.txt | max_feature_idx=2 | max_feature_idx=0  | of a tree is invalid
           """)
@@ -161,5 +163,26 @@ class TreeModelTest {
 
   private static String readFile(String name) throws IOException {
     return Files.readString(DIRECTORY.resolve(name));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"5, 1", "1, 3"})
+  void acceptsModelThatEndsAtBestIteration(int bestIteration, int parallelTreeCount)
+      throws IOException {
+    String text =
+        readFile("xgboost_regression.json")
+            .replace(
+                "\"attributes\":{", "\"attributes\":{\"best_iteration\":\"" + bestIteration + "\"")
+            .replace("num_parallel_tree\":\"1", "num_parallel_tree\":\"" + parallelTreeCount);
+
+    assertThat(parseText(text).trees()).hasSize(6);
+  }
+
+  @Test
+  void detectsReorderedFeatureNamesWithSpaces() {
+    List<String> savedNames = List.of("Adj_Close", "Market_Cap");
+
+    assertThat(FeatureNames.isReordered(List.of("Market Cap", "Adj Close"), savedNames)).isTrue();
+    assertThat(FeatureNames.isReordered(List.of("Adj Close", "Market Cap"), savedNames)).isFalse();
   }
 }

@@ -58,7 +58,7 @@ public final class RecordScanner {
     Consumer<RecordBatch> resumingConsumer =
         batch -> {
           int fromRow = countRowsBelow(batch, nextOrdinal.get());
-          int toRow = countRowsBelow(batch, endOrdinal);
+          int toRow = batch.rowCount();
           if (fromRow < toRow) {
             boolean isWhole = toRow - fromRow == batch.rowCount();
             consumer.accept(
@@ -78,7 +78,7 @@ public final class RecordScanner {
         dataset,
         segments ->
             createReader(dataset, segments.stream().filter(isUnread).toList())
-                .readInAppendOrder(resumingConsumer));
+                .readInAppendOrder(endOrdinal, resumingConsumer));
   }
 
   private static int countRowsBelow(RecordBatch batch, long ordinal) {

@@ -156,6 +156,7 @@ public final class ModelRoutes implements RouteGroup {
               null,
               null,
               author,
+              null,
               null));
     }
   }
@@ -175,8 +176,10 @@ public final class ModelRoutes implements RouteGroup {
     var producer = context.catalog().call(open);
     try {
       var lease = new FeedApi.ProducerLease(name, producerId, producer.lease().fenceToken());
+      var batch =
+          new FeedAppender.DecodedBatch(ModelDataset.createVersion(model, 0), ModelDataset.SCHEMA);
       return new FeedAppender(context)
-          .appendBatch(lease, producer.nextSequence(), ModelDataset.createVersion(model, 0), null)
+          .appendBatch(lease, producer.nextSequence(), batch, null)
           .knownTime();
     } finally {
       context

@@ -114,19 +114,17 @@ final class FeedRoutes implements RouteGroup {
     return new AppendResult(Times.toInstant(result.knownTime()), result.rowCount());
   }
 
-  private RecordBatch decodeBatch(AppendRequest request, ReadOptions options, byte[] body) {
+  private FeedAppender.DecodedBatch decodeBatch(
+      AppendRequest request, ReadOptions options, byte[] body) {
     Optional<DatasetInfo> dataset = context.findDataset(request.dataset());
-    // A native batch declares exact types, which the commit checks.
-    Schema datasetSchema =
-        dataset
-            .filter(_ -> options.format() != InputFormat.NATIVE)
-            .map(DatasetInfo::schema)
-            .orElse(Schema.of());
+    Schema datasetSchema = dataset.map(DatasetInfo::schema).orElse(Schema.of());
+    var file = SourceFile.of("batch " + request.sequence(), body);
     RecordBatch batch =
-        new FeedDecoder(datasetSchema, options)
-            .decodeBatch(SourceFile.of("batch " + request.sequence(), body));
+        options.format() == InputFormat.NATIVE
+            ? FeedDecoder.decodeNativeBatch(datasetSchema, options, file)
+            : new FeedDecoder(datasetSchema, options).decodeBatch(file);
     dataset.ifPresent(info -> omittedColumnCheck.checkBatch(info, request.producerId(), batch));
-    return batch;
+    return new FeedAppender.DecodedBatch(batch, datasetSchema);
   }
 
   /** Covers the options, because they give the same body other rows. Equal in every process. */

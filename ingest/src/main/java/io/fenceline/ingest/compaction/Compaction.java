@@ -13,8 +13,12 @@ import io.fenceline.ingest.StagingSession;
 import io.fenceline.protocol.catalog.CatalogCommand;
 import io.fenceline.protocol.catalog.DatasetInfo;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.stream.Stream;
 
 /**
  * Rewrites a dataset's small segments as large ones, partitioned by event time.
@@ -27,24 +31,56 @@ final class Compaction {
   private final IngestContext context;
   private final DatasetInfo dataset;
   private final StagingSession session;
-  private final VersionChecksum originalChecksum;
-  private final VersionChecksum replacementChecksum;
 
   Compaction(IngestContext context, DatasetInfo dataset, StagingSession session) {
     this.context = context;
     this.dataset = dataset;
     this.session = session;
-    originalChecksum = new VersionChecksum(dataset.schema());
-    replacementChecksum = new VersionChecksum(dataset.schema());
   }
 
-  /** Runs on the calling thread alone, so that it takes at most one core from live appends. */
-  void replaceSegments(List<SegmentRef> originals) {
-    Schema schema = dataset.schema();
+  /**
+   * Merges {@code originals} up to the first that changes a column's type, because snapshots that
+   * were sealed before a widening need their integers. Runs on the calling thread alone, so that it
+   * takes at most one core from live appends.
+   *
+   * @return the first ordinal of the segment that changes a type, if there is one
+   */
+  OptionalLong replaceSegments(List<SegmentRef> originals) {
+    List<Segment> segments = loadSegments(originals);
+    Map<String, Schema.Column> columnsByName = new HashMap<>();
+    int mergedCount = 0;
+    for (Segment segment : segments) {
+      List<Schema.Column> columns = segment.getSchema().columns();
+      if (!columns.stream()
+          .allMatch(column -> columnsByName.getOrDefault(column.name(), column).equals(column))) {
+        break;
+      }
+      columns.forEach(column -> columnsByName.put(column.name(), column));
+      mergedCount++;
+    }
+    if (mergedCount > 1) {
+      var schema =
+          new Schema(
+              dataset.schema().columns().stream()
+                  .flatMap(column -> Stream.ofNullable(columnsByName.get(column.name())))
+                  .toList());
+      mergeSegments(originals.subList(0, mergedCount), segments.subList(0, mergedCount), schema);
+    }
+    return originals.stream()
+        .skip(mergedCount)
+        .mapToLong(segment -> segment.statistics().minOrdinal())
+        .findFirst();
+  }
+
+  private void mergeSegments(List<SegmentRef> originals, List<Segment> contents, Schema schema) {
+    var originalChecksum = new VersionChecksum(schema);
+    var replacementChecksum = new VersionChecksum(schema);
+    contents.forEach(segment -> originalChecksum.addBatch(segment.readBatch()));
     for (List<SegmentSlice> partition :
-        PartitionPlanner.forSchema(schema).planPartitions(loadSegments(originals))) {
+        PartitionPlanner.forSchema(schema).planPartitions(contents)) {
       StagingSession.encodeSegments(
-          SliceDecoder.decodeSlices(schema, partition), this::stageSegment);
+          SliceDecoder.decodeSlices(schema, partition),
+          segment -> stageSegment(segment, replacementChecksum));
     }
     if (replacementChecksum.getValue() != originalChecksum.getValue()) {
       throw new FencelineException(
@@ -64,12 +100,11 @@ final class Compaction {
     List<Segment> segments = new ArrayList<>();
     for (SegmentRef original : originals) {
       segments.add(Segment.open(contents.next(), original.statistics()));
-      originalChecksum.addBatch(segments.getLast().readBatch());
     }
     return segments;
   }
 
-  private void stageSegment(EncodedSegment segment) {
+  private void stageSegment(EncodedSegment segment, VersionChecksum replacementChecksum) {
     replacementChecksum.addBatch(Segment.open(segment.bytes(), segment.statistics()).readBatch());
     session.stageSegment(segment);
   }

@@ -135,7 +135,9 @@ public final class Compactor implements AutoCloseable {
       // Another gateway can have retired these segments before the lease was granted.
       if (readManifest(dataset, dataset.statistics().rowCount()).compactionCount()
           == manifest.compactionCount()) {
-        new Compaction(context, dataset, session).replaceSegments(originals);
+        new Compaction(context, dataset, session)
+            .replaceSegments(originals)
+            .ifPresent(ordinal -> tailOrdinals.put(dataset.datasetId(), ordinal));
         context.addToCounter("compaction_count", 1);
       }
     }

@@ -4,8 +4,10 @@ import io.fenceline.client.ingest.FeedApi.ProducerLease;
 import io.fenceline.cluster.blob.BlobWriter;
 import io.fenceline.cluster.catalog.CatalogClient;
 import io.fenceline.core.ContentHash;
+import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.record.RecordBatch;
+import io.fenceline.core.record.Schema;
 import io.fenceline.core.segment.EncodedSegment;
 import io.fenceline.ingest.IngestContext;
 import io.fenceline.protocol.blob.StagedBlob;
@@ -26,6 +28,8 @@ import org.jspecify.annotations.Nullable;
  * attempt. Thread-safe.
  */
 public final class FeedAppender {
+  /** {@code readSchema} is the dataset's schema that decided the names and types of the columns. */
+  public record DecodedBatch(RecordBatch batch, Schema readSchema) {}
 
   private final IngestContext context;
 
@@ -39,37 +43,48 @@ public final class FeedAppender {
    * @param checkpoint a source's position after this batch, committed atomically with it
    */
   public AppendResult appendBatch(
-      ProducerLease producer, long sequence, RecordBatch batch, @Nullable String checkpoint) {
+      ProducerLease producer, long sequence, DecodedBatch batch, @Nullable String checkpoint) {
     return appendSegment(producer, sequence, batch, checkpoint, null);
   }
 
   /**
    * As {@link #appendBatch}, for a request that {@code decoder} reads against the dataset's current
    * schema. Another producer can change that schema, so a repeat is recognized by {@code
-   * requestHash}, even if it now decodes to other bytes or not at all.
+   * requestHash}, even if it now decodes to other bytes or not at all. A change before the commit
+   * makes it decode again.
    */
   public AppendResult appendRequest(
       ProducerLease producer,
       long sequence,
       ContentHash requestHash,
-      Supplier<RecordBatch> decoder) {
-    RecordBatch batch;
-    try {
-      batch = decoder.get();
-    } catch (FencelineException e) {
-      return findResult(producer, sequence, e)
-          .filter(result -> Objects.equals(requestHash, result.requestHash()))
-          .orElseThrow(() -> e);
+      Supplier<DecodedBatch> decoder) {
+    while (true) {
+      DecodedBatch decoded;
+      try {
+        decoded = decoder.get();
+      } catch (FencelineException e) {
+        return findResult(producer, sequence, e)
+            .filter(result -> Objects.equals(requestHash, result.requestHash()))
+            .orElseThrow(() -> e);
+      }
+      try {
+        return appendSegment(producer, sequence, decoded, null, requestHash);
+      } catch (FencelineException e) {
+        if (e.getErrorCode() != ErrorCode.SEQUENCE_CONFLICT
+            || context.getSchema(producer.dataset()).equals(decoded.readSchema())) {
+          throw e;
+        }
+      }
     }
-    return appendSegment(producer, sequence, batch, null, requestHash);
   }
 
   private AppendResult appendSegment(
       ProducerLease producer,
       long sequence,
-      RecordBatch batch,
+      DecodedBatch decoded,
       @Nullable String checkpoint,
       @Nullable ContentHash requestHash) {
+    RecordBatch batch = decoded.batch();
     EncodedSegment segment =
         RecordNumbering.encodeBatch(
             batch,
@@ -93,7 +108,10 @@ public final class FeedAppender {
                         new StagedSegment(
                             blobs.getFirst(), segment.statistics(), segment.keySketch()),
                         checkpoint,
-                        requestHash));
+                        requestHash,
+                        decoded.readSchema().hasColumns(batch.schema())
+                            ? null
+                            : decoded.readSchema()));
     try {
       AppendResult result = writer.commitBlobs(List.of(writer.stageBlob(segment.bytes())), commit);
       context.addToCounter("feed_row_count", batch.rowCount());

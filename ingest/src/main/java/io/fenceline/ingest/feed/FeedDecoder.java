@@ -1,26 +1,31 @@
 package io.fenceline.ingest.feed;
 
 import io.fenceline.client.ingest.FeedApi;
+import io.fenceline.client.ingest.InputFormat;
 import io.fenceline.client.ingest.ReadOptions;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
+import io.fenceline.core.record.ColumnType;
 import io.fenceline.core.record.RecordBatch;
 import io.fenceline.core.record.RecordBatchBuilder;
 import io.fenceline.core.record.Schema;
+import io.fenceline.core.record.ValueColumn;
+import io.fenceline.ingest.mapping.AmbiguousPoints;
 import io.fenceline.ingest.mapping.ColumnMapping;
 import io.fenceline.ingest.mapping.KnownTimeRule;
 import io.fenceline.ingest.mapping.RecordConverter;
 import io.fenceline.ingest.mapping.SchemaResolver;
+import io.fenceline.ingest.mapping.TimeSampleChecks;
 import io.fenceline.ingest.table.SourceChunk;
 import io.fenceline.ingest.table.SourceFile;
 import io.fenceline.ingest.table.TableReader;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /**
  * Decodes the files of one feed into batches without known times. A column's type is that of the
@@ -28,11 +33,11 @@ import java.util.function.Consumer;
  */
 public final class FeedDecoder {
   private final ReadOptions options;
-  private final Set<Schema.Column> knownColumns;
+  private final Map<String, Schema.Column> knownColumns = new LinkedHashMap<>();
 
   public FeedDecoder(Schema datasetSchema, ReadOptions options) {
     this.options = options;
-    knownColumns = new LinkedHashSet<>(datasetSchema.columns());
+    addKnownColumns(datasetSchema);
   }
 
   /** Passes the rows of {@code file} to {@code consumer}, in order and in bounded batches. */
@@ -40,23 +45,33 @@ public final class FeedDecoder {
     try (TableReader table = TableReader.open(file, options)) {
       ColumnMapping mapping = ColumnMapping.resolve(table, options);
 
-      var resolver = new SchemaResolver(new Schema(List.copyOf(knownColumns)), options);
+      var resolver = new SchemaResolver(new Schema(List.copyOf(knownColumns.values())), options);
       Map<String, Integer> valueIndexes = resolver.addFile(file, mapping);
       List<Integer> selectedIndexes = mapping.listSelectedIndexes();
+      // A native batch has no text to misread.
+      boolean needsSampleCheck =
+          options.format() != InputFormat.NATIVE
+              && !knownColumns.keySet().containsAll(valueIndexes.keySet());
       for (SourceChunk chunk = table.readChunk(selectedIndexes);
           chunk != null;
           chunk = table.readChunk(selectedIndexes)) {
-        resolver.inferTypes(valueIndexes, chunk);
+        Map<String, Integer> untypedIndexes = new LinkedHashMap<>(valueIndexes);
+        untypedIndexes.keySet().removeAll(knownColumns.keySet());
+        resolver.inferTypes(untypedIndexes, chunk);
         Schema schema = resolver.buildSchema(null);
         var converter =
             new RecordConverter(
                 mapping, valueIndexes, schema, new KnownTimeRule.Arrival(), options);
         RecordBatch batch = converter.convertChunk(chunk, 0);
+        if (needsSampleCheck) {
+          checkSample(table, mapping, chunk, resolver);
+          needsSampleCheck = false;
+        }
         if (mapping.recordIdIndex() < 0) {
           Arrays.fill(batch.recordIds(), RecordBatch.NO_RECORD_ID);
         }
         consumer.accept(batch);
-        knownColumns.addAll(schema.columns());
+        addKnownColumns(schema);
       }
     }
   }
@@ -85,5 +100,49 @@ public final class FeedDecoder {
     var builder = new RecordBatchBuilder(parts.getLast().schema());
     parts.forEach(builder::addBatch);
     return builder.build();
+  }
+
+  /**
+   * Converts a native batch to the dataset's columns. Only floats that are not integers widen an
+   * int64 column, because the sender may have chosen its type before that column existed.
+   */
+  public static RecordBatch decodeNativeBatch(
+      Schema datasetSchema, ReadOptions options, SourceFile file) {
+    RecordBatch batch = new FeedDecoder(Schema.of(), options).decodeBatch(file);
+    if (datasetSchema.hasColumns(batch.schema())) {
+      return batch;
+    }
+    List<Schema.Column> columns = new ArrayList<>();
+    for (Schema.Column column : datasetSchema.columns()) {
+      boolean isWidened = column.type() == ColumnType.INT64 && needsFloats(batch, column.name());
+      columns.add(isWidened ? new Schema.Column(column.name(), ColumnType.FLOAT64) : column);
+    }
+    return new FeedDecoder(new Schema(columns), options).decodeBatch(file);
+  }
+
+  private static boolean needsFloats(RecordBatch batch, String columnName) {
+    int index = batch.schema().indexOf(columnName);
+    return index >= 0
+        && IntStream.range(0, batch.rowCount())
+            .anyMatch(row ->
+                batch.columns().get(index).getValue(row) instanceof Double value
+                    && !ValueColumn.isExactInteger(value));
+  }
+
+  private void addKnownColumns(Schema schema) {
+    schema.columns().forEach(column -> knownColumns.put(column.name(), column));
+  }
+
+  /** Applies an import's checks to valid rows with new columns. A failure is the options' fault. */
+  private void checkSample(
+      TableReader table, ColumnMapping mapping, SourceChunk chunk, SchemaResolver resolver) {
+    try {
+      TimeSampleChecks.checkFeedChunk(options, mapping, chunk);
+      if (table.suggestsDecimalComma()) {
+        var _ = AmbiguousPoints.checkColumns(mapping, chunk, resolver, options);
+      }
+    } catch (FencelineException e) {
+      throw new FencelineException(ErrorCode.INVALID_ARGUMENT, String.valueOf(e.getMessage()), e);
+    }
   }
 }

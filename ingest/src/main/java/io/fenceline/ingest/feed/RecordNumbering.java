@@ -61,7 +61,8 @@ public final class RecordNumbering {
         segment.statistics().withRecordIdOffset(SegmentStatistics.UNSTAMPED));
   }
 
-  private static long[] numberRows(RecordBatch batch) {
+  /** Numbers the rows of each key and event time from 0, and refuses a deletion. */
+  public static long[] numberRows(RecordBatch batch) {
     var counts = new Object2LongOpenHashMap<KeyTime>(batch.rowCount());
     long[] recordIds = new long[batch.rowCount()];
     for (int row = 0; row < recordIds.length; row++) {

@@ -228,7 +228,8 @@ final class ImportAttempt {
                 ImportFlags.of(request).valuesByName(), TimeZoneRules.getDatabaseVersion()),
             IngestContext.toRepeatRule(request.repeats()),
             authority.author(),
-            dataset.map(DatasetInfo::generation).orElse(null)));
+            dataset.map(DatasetInfo::generation).orElse(null),
+            dataset.map(DatasetInfo::schema).orElse(Schema.of())));
   }
 
   private List<SegmentRef> listSegments(Optional<DatasetInfo> info) {

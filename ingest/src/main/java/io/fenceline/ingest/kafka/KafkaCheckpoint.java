@@ -8,6 +8,7 @@ import io.fenceline.core.FencelineException;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * named {@code TOPIC-PARTITION}. See docs/formats/ingest.md.
  *
  * @param leaderEpochs the leader epoch of the record before each partition's next offset
- * @param seenFields the optional fields that at least one stored record had
+ * @param seenFields the selected fields that at least one stored record had
  */
 record KafkaCheckpoint(
     int formatVersion,
@@ -87,8 +88,9 @@ record KafkaCheckpoint(
     var epochs = new TreeMap<>(leaderEpochs);
     positions.forEach((partition, position) -> {
       String name = getPartitionName(partition);
-      offsets.put(name, position.offset());
-      epochs.compute(name, (_, _) -> position.leaderEpoch().orElse(null));
+      // An empty fetch reports its unchanged offset without a leader epoch.
+      boolean isUnchanged = Objects.equals(offsets.put(name, position.offset()), position.offset());
+      epochs.compute(name, (_, epoch) -> position.leaderEpoch().orElse(isUnchanged ? epoch : null));
     });
     return new KafkaCheckpoint(
         FORMAT_VERSION, topics, offsets, epochs, skippedRecordCount, seenFields);

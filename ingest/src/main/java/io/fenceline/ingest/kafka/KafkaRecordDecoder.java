@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.jspecify.annotations.Nullable;
@@ -33,10 +34,12 @@ import tools.jackson.core.JsonToken;
  * another, so that the boundaries of polls change nothing. Thread-safe.
  */
 final class KafkaRecordDecoder {
+  private static final int SAMPLE_RECORD_COUNT = 100;
+
   private final ReadOptions options;
   private final OptionalFields optionalFields;
 
-  /** {@code presentNames} are the optional fields that at least one of the records has. */
+  /** {@code presentNames} are the selected fields that at least one of the records has. */
   record DecodedRecords(RecordBatch batch, List<String> presentNames) {}
 
   KafkaRecordDecoder(ReadOptions options) {
@@ -48,13 +51,12 @@ final class KafkaRecordDecoder {
    * Returns the rows of {@code records}, or nothing if there are several and the caller must split
    * them. Throws the reason why a single record is invalid.
    *
-   * @param seenNames the optional fields that earlier records had
+   * @param seenNames the selected fields that earlier records had
    */
   Optional<DecodedRecords> decodeRecords(
       List<ConsumerRecord<byte[], byte[]>> records, Schema schema, Set<String> seenNames) {
     boolean isSingle = records.size() == 1;
-    ConsumerRecord<byte[], byte[]> first = records.getFirst();
-    String name = "%s-%d offset %d".formatted(first.topic(), first.partition(), first.offset());
+    String name = describeRecord(records.getFirst());
     try {
       Map<String, Integer> countsByField = new HashMap<>();
       for (ConsumerRecord<byte[], byte[]> record : records) {
@@ -84,6 +86,24 @@ final class KafkaRecordDecoder {
       }
       return Optional.empty();
     }
+  }
+
+  /** Returns the event times of the valid records among the first of {@code records}. */
+  LongStream sampleEventTimes(List<ConsumerRecord<byte[], byte[]>> records, Schema schema) {
+    return records.stream()
+        .limit(SAMPLE_RECORD_COUNT)
+        .flatMapToLong(record -> {
+          try {
+            return decodeRecords(List.of(record), schema, Set.of()).stream()
+                .mapToLong(decoded -> decoded.batch().eventTimes()[0]);
+          } catch (FencelineException e) {
+            return LongStream.empty();
+          }
+        });
+  }
+
+  static String describeRecord(ConsumerRecord<?, ?> record) {
+    return "%s-%d offset %d".formatted(record.topic(), record.partition(), record.offset());
   }
 
   /** Among {@code price} and {@code Price}, one record's spelling would hide the other's. */
@@ -121,7 +141,7 @@ final class KafkaRecordDecoder {
   }
 
   /** Returns false unless {@code value} is one JSON object with at least one field. */
-  private static boolean countFields(byte @Nullable [] value, Map<String, Integer> countsByField) {
+  private boolean countFields(byte @Nullable [] value, Map<String, Integer> countsByField) {
     if (value == null) {
       return false;
     }
@@ -129,16 +149,26 @@ final class KafkaRecordDecoder {
       if (parser.nextToken() != JsonToken.START_OBJECT) {
         return false;
       }
-      boolean hasField = false;
-      for (String name = parser.nextName(); name != null; name = parser.nextName()) {
-        hasField = true;
-        countsByField.merge(name, 1, Integer::sum);
-        parser.nextToken();
-        parser.skipChildren();
-      }
-      return hasField && parser.nextToken() == null;
+      return countObjectFields(parser, "", countsByField) && parser.nextToken() == null;
     } catch (JacksonException e) {
       return false;
     }
+  }
+
+  /** Counts the paths in the rest of an object, and returns whether it has a field. */
+  private boolean countObjectFields(
+      JsonParser parser, String prefix, Map<String, Integer> countsByField) {
+    boolean hasField = false;
+    for (String name = parser.nextName(); name != null; name = parser.nextName()) {
+      hasField = true;
+      String path = prefix + name;
+      countsByField.merge(path, 1, Integer::sum);
+      if (parser.nextToken() == JsonToken.START_OBJECT && optionalFields.hasSelectedChild(path)) {
+        countObjectFields(parser, path + ".", countsByField);
+      } else {
+        parser.skipChildren();
+      }
+    }
+    return hasField;
   }
 }

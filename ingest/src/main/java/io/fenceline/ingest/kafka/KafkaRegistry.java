@@ -17,7 +17,9 @@ import io.fenceline.protocol.catalog.CatalogCommand;
 import io.fenceline.protocol.catalog.CatalogQuery;
 import io.fenceline.protocol.catalog.ProducerInfo;
 import io.fenceline.protocol.catalog.RegistryEntry;
+import io.fenceline.protocol.catalog.RepeatRule;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.regex.Pattern;
@@ -45,15 +47,45 @@ public final class KafkaRegistry {
           "Invalid source name '%s': expected %s".formatted(source.name(), NAME));
     }
     RecordConverter.checkOptions(ReadOptions.orDefault(source.options()));
+    KafkaCheckpoint.TopicIdentity identity;
     try (var connection = new TopicConnection(source)) {
       connection.createConsumer().close();
-      connection.describeTopic();
+      identity = connection.describeTopic().identity();
     }
     if (findProducer(source).isEmpty()) {
+      checkRepeatedTopic(source, identity);
       openProducer(source, UUID.randomUUID().toString(), false);
     }
     byte[] value = Codec.encode(new StoredSource(FORMAT_VERSION, source));
     catalog.putEntry(SOURCES, getKey(source), value, RegistryEntry.ANY_VERSION);
+  }
+
+  /** Refuses a new name for a topic whose stored records it would duplicate as separate records. */
+  private void checkRepeatedTopic(KafkaSource source, KafkaCheckpoint.TopicIdentity identity) {
+    if (identity.topicId() == null || ReadOptions.orDefault(source.options()).recordId() != null) {
+      return;
+    }
+    RepeatRule rule =
+        source.repeats() == null
+            ? catalog.call(new CatalogQuery.GetRepeatRule(source.dataset(), null))
+            : IngestContext.toRepeatRule(source.repeats());
+    if (rule != RepeatRule.RECORDS) {
+      return;
+    }
+    for (String name : SourcePosition.listSourceNames(catalog, source.dataset())) {
+      var checkpoint =
+          KafkaCheckpoint.parseJson(
+              findProducer(source.dataset(), name).map(ProducerInfo::checkpoint).orElse(null));
+      var known = checkpoint.topics().get(source.topic());
+      if (known != null
+          && Objects.equals(known.topicId(), identity.topicId())
+          && !checkpoint.seenFields().contains(ReadOptions.RECORD_ID)) {
+        throw new FencelineException(
+            ErrorCode.INVALID_ARGUMENT,
+            "Source '%s' has stored records of topic '%s' in dataset '%s', and without record ids a new source would store them twice. Continue with --name %1$s, or use another dataset"
+                .formatted(name, source.topic(), source.dataset()));
+      }
+    }
   }
 
   public void removeSource(String dataset, String name) {
@@ -94,7 +126,7 @@ public final class KafkaRegistry {
         new CatalogCommand.OpenProducer(
             source.dataset(),
             Schema.of(),
-            getProducerId(source),
+            getProducerId(source.name()),
             sessionId,
             isResume,
             IngestContext.toRepeatRule(source.repeats()),
@@ -144,18 +176,22 @@ public final class KafkaRegistry {
   }
 
   private Optional<ProducerInfo> findProducer(KafkaSource source) {
-    return catalog.find(new CatalogQuery.GetProducer(source.dataset(), getProducerId(source)));
+    return findProducer(source.dataset(), source.name());
   }
 
-  private static String getProducerId(KafkaSource source) {
-    return "kafka-" + source.name();
+  private Optional<ProducerInfo> findProducer(String dataset, String name) {
+    return catalog.find(new CatalogQuery.GetProducer(dataset, getProducerId(name)));
+  }
+
+  private static String getProducerId(String name) {
+    return "kafka-" + name;
   }
 
   static String getKey(KafkaSource source) {
     return getKey(source.dataset(), source.name());
   }
 
-  private static String getKey(String dataset, String name) {
+  static String getKey(String dataset, String name) {
     return dataset + "/" + name;
   }
 }

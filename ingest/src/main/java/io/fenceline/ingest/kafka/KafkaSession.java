@@ -8,13 +8,12 @@ import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Futures;
 import io.fenceline.core.Times;
-import io.fenceline.core.record.RecordBatch;
-import io.fenceline.core.record.Schema;
 import io.fenceline.ingest.IngestContext;
 import io.fenceline.ingest.feed.FeedAppender;
 import io.fenceline.protocol.catalog.CatalogCommand;
+import io.fenceline.protocol.catalog.CatalogQuery;
+import io.fenceline.protocol.catalog.DatasetInfo;
 import io.fenceline.protocol.catalog.ProducerInfo;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,7 +21,6 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.function.BooleanSupplier;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +36,7 @@ import org.slf4j.LoggerFactory;
 final class KafkaSession {
   private static final Logger LOGGER = LoggerFactory.getLogger(KafkaSession.class);
   private static final long RENEWAL_INTERVAL_NANOS = 2 * Times.SECOND;
+  private static final long MAX_BATCH_BYTE_COUNT = 2 * TopicReader.TARGET_POLL_BYTE_COUNT;
 
   private final IngestContext context;
   private final KafkaRegistry registry;
@@ -45,6 +44,7 @@ final class KafkaSession {
   private final KafkaRecordDecoder decoder;
   private final SourcePosition position;
   private ProducerInfo producer;
+  private long renewalNanos = System.nanoTime();
 
   /** Ahead of {@code position} only by offsets that gave no rows. */
   private KafkaCheckpoint checkpoint;
@@ -81,7 +81,7 @@ final class KafkaSession {
         }
         // Renewing only while the brokers answer makes results report an outage as silence.
         List<String> unavailableNames = assignPartitions(reader);
-        producer = registry.openProducer(source, producer.sessionId(), true);
+        renewLease();
         reportUnavailablePartitions(unavailableNames);
       }
     } catch (DiscontinuityException e) {
@@ -121,45 +121,82 @@ final class KafkaSession {
   }
 
   /** A poll's next offsets also pass transaction markers and aborted records. */
-  private void appendPoll(ConsumerRecords<byte[], byte[]> poll) {
-    List<ConsumerRecord<byte[], byte[]>> records = new ArrayList<>();
-    poll.forEach(records::add);
-    if (records.isEmpty()) {
+  private void appendPoll(TopicReader.Poll poll) {
+    if (poll.records().isEmpty()) {
       checkpoint = checkpoint.withPositions(poll.nextOffsets());
     } else {
-      appendRecords(records, poll.nextOffsets());
+      appendRecords(poll.records(), poll.nextOffsets(), poll.records());
     }
     saveCheckpointIfAhead();
   }
 
   /**
-   * Bisects records that do not decode together, so that all before an invalid one are kept.
+   * Bisects records that exceed a batch or do not decode together, so that all before an invalid
+   * one are kept.
    *
    * @param endPositions the positions after the last of {@code records}
    */
   private void appendRecords(
       List<ConsumerRecord<byte[], byte[]>> records,
-      Map<TopicPartition, OffsetAndMetadata> endPositions) {
-    Schema schema = context.getSchema(source.dataset());
+      Map<TopicPartition, OffsetAndMetadata> endPositions,
+      List<ConsumerRecord<byte[], byte[]>> pollRecords) {
+    // Skipped records commit nothing that would renew the lease.
+    if (System.nanoTime() - renewalNanos > RENEWAL_INTERVAL_NANOS) {
+      renewLease();
+    }
+    if (records.size() > 1 && TopicReader.countBytes(records) > MAX_BATCH_BYTE_COUNT) {
+      appendHalves(records, endPositions, pollRecords);
+      return;
+    }
+    DatasetInfo dataset = context.catalog().call(new CatalogQuery.GetDataset(source.dataset()));
     Optional<KafkaRecordDecoder.DecodedRecords> decoded;
     try {
-      decoded = decoder.decodeRecords(records, schema, checkpoint.seenFields());
+      decoded = decoder.decodeRecords(records, dataset.schema(), checkpoint.seenFields());
     } catch (FencelineException e) {
       skipRecord(endPositions, e);
       return;
     }
-    if (decoded.isPresent()) {
+    var checks =
+        new KafkaRowChecks(
+            dataset,
+            checkpoint.seenFields(),
+            position.getNextSequence() == 0,
+            () -> decoder.sampleEventTimes(pollRecords, dataset.schema()));
+    Optional<FencelineException> rowError =
+        decoded.flatMap(each ->
+            checks.findError(
+                each.batch(), () -> context.findRepeats(source.dataset(), producer.producerId())));
+    if (rowError.isPresent() && records.size() == 1) {
+      String name = KafkaRecordDecoder.describeRecord(records.getFirst());
+      skipRecord(
+          endPositions,
+          new FencelineException(
+              rowError.get().getErrorCode(), name + ": " + rowError.get().getMessage()));
+    } else if (decoded.isPresent() && rowError.isEmpty()) {
       commitBatch(
-          decoded.get().batch(),
+          new FeedAppender.DecodedBatch(decoded.get().batch(), dataset.schema()),
           checkpoint.withPositions(endPositions).withSeenFields(decoded.get().presentNames()));
     } else {
-      var firstHalf = records.subList(0, records.size() / 2);
-      appendRecords(firstHalf, getEndPositions(firstHalf));
-      appendRecords(records.subList(firstHalf.size(), records.size()), endPositions);
+      appendHalves(records, endPositions, pollRecords);
     }
   }
 
-  private void commitBatch(RecordBatch batch, KafkaCheckpoint next) {
+  private void appendHalves(
+      List<ConsumerRecord<byte[], byte[]>> records,
+      Map<TopicPartition, OffsetAndMetadata> endPositions,
+      List<ConsumerRecord<byte[], byte[]>> pollRecords) {
+    var firstHalf = records.subList(0, records.size() / 2);
+    appendRecords(firstHalf, getEndPositions(firstHalf), pollRecords);
+    appendRecords(records.subList(firstHalf.size(), records.size()), endPositions, pollRecords);
+  }
+
+  private void renewLease() {
+    producer = registry.openProducer(source, producer.sessionId(), true);
+    position.checkSequence(producer);
+    renewalNanos = System.nanoTime();
+  }
+
+  private void commitBatch(FeedAppender.DecodedBatch batch, KafkaCheckpoint next) {
     var lease =
         new FeedApi.ProducerLease(
             source.dataset(), producer.producerId(), producer.lease().fenceToken());
@@ -169,10 +206,12 @@ final class KafkaSession {
     checkpoint = next;
   }
 
-  /** {@code INVALID_ARGUMENT} is a fault of the source's options, which would skip every record. */
+  /** Rethrows a fault of the source's options, which would skip every record. */
   private void skipRecord(
       Map<TopicPartition, OffsetAndMetadata> endPositions, FencelineException cause) {
-    if (!source.skipInvalid() || cause.getErrorCode() == ErrorCode.INVALID_ARGUMENT) {
+    if (!source.skipInvalid()
+        || cause.getErrorCode() == ErrorCode.INVALID_ARGUMENT
+        || cause.getErrorCode() == ErrorCode.SCHEMA_MISMATCH) {
       throw cause;
     }
     checkpoint = checkpoint.withPositions(endPositions).withSkippedRecord();

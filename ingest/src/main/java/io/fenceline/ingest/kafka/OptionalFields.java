@@ -21,6 +21,9 @@ final class OptionalFields {
 
   private final List<String> names;
 
+  /** The names of the key, event time and record id that the options give. */
+  private final List<String> requiredNames;
+
   /** The normalized names of all fields that are selected by name, optional or not. */
   private final Set<String> selectedNames;
 
@@ -33,11 +36,18 @@ final class OptionalFields {
             .flatMap(stream -> stream)
             .distinct()
             .toList();
+    requiredNames =
+        Stream.of(
+                options.key().stream(),
+                Stream.ofNullable(options.eventTime()).flatMap(name -> Stream.of(name.split(","))),
+                Stream.ofNullable(options.recordId()))
+            .flatMap(stream -> stream)
+            .toList();
     selectedNames =
         Stream.of(
                 names.stream(),
-                options.key().stream(),
-                Stream.of(options.eventTime(), options.recordId()).filter(Objects::nonNull),
+                requiredNames.stream(),
+                Stream.ofNullable(options.eventTime()),
                 ReadOptions.DEFAULT_NAMES.stream())
             .flatMap(stream -> stream)
             .map(ColumnNames::normalizeName)
@@ -48,22 +58,36 @@ final class OptionalFields {
     return selectedNames.contains(normalizeName(field));
   }
 
+  boolean hasSelectedChild(String path) {
+    String prefix = normalizeName(path) + ".";
+    return selectedNames.stream().anyMatch(name -> name.startsWith(prefix));
+  }
+
   /** Returns the optional names that none of {@code fields} matches. */
   List<String> listAbsentNames(Collection<String> fields) {
+    return listUnmatchedNames(names, fields);
+  }
+
+  private static List<String> listUnmatchedNames(List<String> names, Collection<String> fields) {
     Set<String> presentNames =
         fields.stream().map(ColumnNames::normalizeName).collect(Collectors.toSet());
     return names.stream().filter(name -> !presentNames.contains(normalizeName(name))).toList();
   }
 
-  /** Returns the optional names that one of {@code fields} matches. */
+  /** Returns the optional, required and record id names that one of {@code fields} matches. */
   List<String> listPresentNames(Collection<String> fields) {
-    List<String> absentNames = listAbsentNames(fields);
-    return names.stream().filter(name -> !absentNames.contains(name)).toList();
+    List<String> trackedNames =
+        Stream.of(names, requiredNames, List.of(ReadOptions.RECORD_ID))
+            .flatMap(List::stream)
+            .toList();
+    List<String> absentNames = listUnmatchedNames(trackedNames, fields);
+    return trackedNames.stream().filter(name -> !absentNames.contains(name)).toList();
   }
 
   /** Refuses an unselected field that resembles a name which none of {@code seenNames} matches. */
   void checkSpelling(String recordName, Collection<String> fields, Collection<String> seenNames) {
-    for (String name : listAbsentNames(seenNames)) {
+    List<String> checkedNames = Stream.concat(names.stream(), requiredNames.stream()).toList();
+    for (String name : listUnmatchedNames(checkedNames, seenNames)) {
       for (String field : fields) {
         if (!isSelected(field) && isSimilar(normalizeName(name), normalizeName(field))) {
           throw new FencelineException(

@@ -3,8 +3,11 @@ package io.fenceline.ingest.kafka;
 import io.fenceline.client.ingest.KafkaApi.KafkaSource;
 import io.fenceline.cluster.catalog.CatalogClient;
 import io.fenceline.core.Codec;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
 import io.fenceline.protocol.catalog.ProducerInfo;
 import io.fenceline.protocol.catalog.RegistryEntry;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -44,9 +47,17 @@ final class SourcePosition {
     position =
         entry
             .map(stored -> stored.decodeValue(StoredPosition.class))
-            .filter(stored -> stored.nextSequence() >= nextSequence)
+            .filter(stored -> stored.nextSequence() == nextSequence)
             .orElse(new StoredPosition(nextSequence, checkpoint, null));
     position.checkpoint().checkFormatVersion();
+  }
+
+  /** Returns the names of the dataset's sources that ever had a session, also removed ones. */
+  static List<String> listSourceNames(CatalogClient catalog, String dataset) {
+    String prefix = KafkaRegistry.getKey(dataset, "");
+    return catalog.listEntries(NAMESPACE, prefix).stream()
+        .map(entry -> entry.key().substring(prefix.length()))
+        .toList();
   }
 
   KafkaCheckpoint getCheckpoint() {
@@ -62,6 +73,16 @@ final class SourcePosition {
         .filter(found ->
             found.bootstrapServers().equals(source.bootstrapServers())
                 && found.topic().equals(source.topic()));
+  }
+
+  /** Fails if a forced recovery has lost batches, which a new session must read again. */
+  void checkSequence(ProducerInfo producer) {
+    if (producer.nextSequence() != getNextSequence()) {
+      throw new FencelineException(
+          ErrorCode.OUT_OF_ORDER,
+          "The catalog has next_sequence=%d, expected %d. The source restarts from its stored offsets"
+              .formatted(producer.nextSequence(), getNextSequence()));
+    }
   }
 
   /** Notes that the next batch was committed with {@code checkpoint}. */

@@ -133,7 +133,7 @@ final class TopicConnection implements AutoCloseable {
 
   private Properties loadProperties() throws IOException {
     var properties = new Properties();
-    properties.setProperty(ConsumerConfig.MAX_POLL_RECORDS_CONFIG, "20000");
+    properties.setProperty(ConsumerConfig.MAX_POLL_RECORDS_CONFIG, "100");
     properties.setProperty(ConsumerConfig.METADATA_MAX_AGE_CONFIG, "10000");
     properties.setProperty(ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG, "100");
     if (source.propertiesFile() != null) {

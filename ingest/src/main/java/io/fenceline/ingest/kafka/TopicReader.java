@@ -14,12 +14,15 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads every partition of a topic from a checkpoint, without a consumer group.
@@ -29,6 +32,8 @@ import org.apache.kafka.common.TopicPartition;
  * Not thread-safe.
  */
 final class TopicReader implements AutoCloseable {
+  static final long TARGET_POLL_BYTE_COUNT = 8 << 20;
+  private static final int TARGET_POLL_RECORD_COUNT = 20_000;
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(500);
 
   /**
@@ -36,9 +41,27 @@ final class TopicReader implements AutoCloseable {
    */
   record Assignment(KafkaCheckpoint checkpoint, List<String> unavailablePartitionNames) {}
 
+  /** Records in their partitions' order, and the positions after them. */
+  record Poll(
+      List<ConsumerRecord<byte[], byte[]>> records,
+      Map<TopicPartition, OffsetAndMetadata> nextOffsets) {
+    void addRecords(ConsumerRecords<byte[], byte[]> added) {
+      added.forEach(records::add);
+      // An empty fetch repeats its offset without the leader epoch.
+      added
+          .nextOffsets()
+          .forEach((partition, next) ->
+              nextOffsets.merge(
+                  partition,
+                  next,
+                  (previous, _) -> previous.offset() == next.offset() ? previous : next));
+    }
+  }
+
   private final String topic;
   private final TopicConnection connection;
   private final KafkaConsumer<byte[], byte[]> consumer;
+  private @Nullable KafkaException pendingFailure;
 
   TopicReader(KafkaSource source, TopicConnection connection) {
     topic = source.topic();
@@ -75,23 +98,49 @@ final class TopicReader implements AutoCloseable {
             .toList());
   }
 
-  /** Returns the records after {@code checkpoint}, which must include all earlier polls. */
-  ConsumerRecords<byte[], byte[]> pollRecords(KafkaCheckpoint checkpoint) {
+  /**
+   * Returns the records after {@code checkpoint}, which must include all earlier polls. It joins
+   * small polls of the consumer, which limits only their record count, not their decompressed size.
+   */
+  Poll pollRecords(KafkaCheckpoint checkpoint) {
+    if (pendingFailure != null) {
+      throw pendingFailure instanceof OffsetOutOfRangeException failure
+          ? describeDiscontinuity(checkpoint, failure)
+          : pendingFailure;
+    }
+    var poll = new Poll(new ArrayList<>(), new HashMap<>());
     if (consumer.assignment().isEmpty()) {
       Futures.sleep(POLL_TIMEOUT);
-      return ConsumerRecords.empty();
+      return poll;
     }
-    ConsumerRecords<byte[], byte[]> records;
     try {
-      records = consumer.poll(POLL_TIMEOUT);
-    } catch (OffsetOutOfRangeException e) {
-      throw describeDiscontinuity(checkpoint, e);
+      long byteCount = 0;
+      ConsumerRecords<byte[], byte[]> records;
+      do {
+        records = consumer.poll(poll.records().isEmpty() ? POLL_TIMEOUT : Duration.ZERO);
+        poll.addRecords(records);
+        byteCount += countBytes(records);
+      } while (!records.isEmpty()
+          && poll.records().size() < TARGET_POLL_RECORD_COUNT
+          && byteCount < TARGET_POLL_BYTE_COUNT);
+    } catch (KafkaException e) {
+      // The records before the failure are stored first.
+      pendingFailure = e;
     }
     // The consumer follows a recreated topic silently, so the id is compared after each fetch.
-    if (!records.nextOffsets().isEmpty()) {
+    if (!poll.nextOffsets().isEmpty()) {
       describeSameTopic(checkpoint);
     }
-    return records;
+    return poll;
+  }
+
+  static long countBytes(Iterable<ConsumerRecord<byte[], byte[]>> records) {
+    long byteCount = 0;
+    for (ConsumerRecord<byte[], byte[]> record : records) {
+      byteCount += Math.max(0, record.serializedKeySize());
+      byteCount += Math.max(0, record.serializedValueSize());
+    }
+    return byteCount;
   }
 
   @Override

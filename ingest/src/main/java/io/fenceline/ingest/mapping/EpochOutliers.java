@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * Finds the times of a column that lie in 1970 while all others are decades later. Such a time is a
  * placeholder of 0, or an epoch number in a coarser unit. Thread-safe.
  */
-final class EpochOutliers {
+public final class EpochOutliers {
   // The range starts before the epoch for time zones, and for placeholders of -1.
   private static final long OUTLIER_START = Times.parse("1969-12-30");
   private static final long OUTLIER_END = Times.parse("1971-01-01");
@@ -41,6 +41,14 @@ final class EpochOutliers {
     }
   }
 
+  public static boolean isDistant(long time) {
+    return time >= DISTANT_START;
+  }
+
+  public static boolean isNearEpoch(long time) {
+    return time >= OUTLIER_START && time < OUTLIER_END;
+  }
+
   boolean hasUnit() {
     return notation.unit() != null;
   }
@@ -50,9 +58,9 @@ final class EpochOutliers {
     boolean hasDistant = false;
     int outlierRow = -1;
     for (int row = cells.chunk().rowCount() - 1; row >= 0; row--) {
-      if (times[row] >= DISTANT_START) {
+      if (isDistant(times[row])) {
         hasDistant = true;
-      } else if (times[row] >= OUTLIER_START && times[row] < OUTLIER_END) {
+      } else if (isNearEpoch(times[row])) {
         outlierRow = row;
       } else {
         hasNear = true;

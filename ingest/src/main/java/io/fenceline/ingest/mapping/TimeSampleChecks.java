@@ -38,6 +38,14 @@ public final class TimeSampleChecks {
     return notes;
   }
 
+  /** Refuses event times that would be early. A feed ignores known times, and has no notes. */
+  public static void checkFeedChunk(ReadOptions options, ColumnMapping mapping, SourceChunk chunk) {
+    checkSeparateTimeColumn(
+        TimeRules.createForFeed(options),
+        mapping,
+        TimeCells.decode(mapping, chunk, mapping.eventTimeIndexes()));
+  }
+
   /** Refuses event dates beside a column such as {@code Time}, or {@code trade_time}. */
   private static void checkSeparateTimeColumn(
       TimeRules rules, ColumnMapping mapping, ColumnCells dates) {

@@ -20,7 +20,6 @@ import org.jspecify.annotations.Nullable;
  * under which it does. So title rows and delimiters are found without guessing from the data.
  */
 final class HeaderFinder {
-  private static final String COMMON_DELIMITERS = ",;\t|";
   private static final int MAX_TITLE_ROW_COUNT = 100;
   private static final int MAX_TITLE_CHARACTER_COUNT = 16 << 20;
 
@@ -46,7 +45,7 @@ final class HeaderFinder {
       throw file.createError("a file without a header needs --column-names");
     }
     FencelineException failure = null;
-    for (char delimiter : options.findDelimiter().orElse(COMMON_DELIMITERS).toCharArray()) {
+    for (char delimiter : options.listCandidateDelimiters().toCharArray()) {
       rows.clear();
       characterCount = 0;
       try (var splitter = new DelimitedSplitter(file, options.getCharset(), delimiter)) {

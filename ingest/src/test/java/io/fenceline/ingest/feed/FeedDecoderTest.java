@@ -97,6 +97,35 @@ class FeedDecoderTest {
         .hasMessage("stdin, line 2: the bytes are not US-ASCII text");
   }
 
+  @Test
+  void keepsIntegerTypeAcrossChunks() {
+    String text =
+        "symbol,event_time,order_id\nA,1,1234567890123456789\n" + "A,1,7\n".repeat(600_000);
+    List<RecordBatch> batches = new ArrayList<>();
+
+    new FeedDecoder(Schema.of(), EPOCH_SECONDS)
+        .decodeFile(SourceFile.of("b", text.getBytes(UTF_8)), batches::add);
+
+    assertThat(batches)
+        .map(RecordBatch::schema)
+        .hasSizeGreaterThan(1)
+        .containsOnly(batches.getFirst().schema());
+  }
+
+  @Test
+  void refusesSamplesThatImportRefuses() {
+    var decoder =
+        new FeedDecoder(
+            Schema.of(), ReadOptions.fromJson("{\"event_time\": \"Date\", \"timezone\": \"UTC\"}"));
+    byte[] times = "symbol,Date,Time\nA,2024-01-02,09:30\n".getBytes(UTF_8);
+    byte[] volumes = "symbol;Date;volume\nA;2024-01-02;165\nA;2024-01-03;2.055\n".getBytes(UTF_8);
+
+    assertThatThrownBy(() -> decoder.decodeBatch(SourceFile.of("b", times)))
+        .hasMessageContaining("--event-time Date,Time");
+    assertThatThrownBy(() -> decoder.decodeBatch(SourceFile.of("b", volumes)))
+        .hasMessageContaining("is ambiguous");
+  }
+
   private static RecordBatch decodeNative(byte[] bytes) {
     return new FeedDecoder(Schema.of(), NativeBatch.READ_OPTIONS)
         .decodeBatch(SourceFile.of("b", bytes));

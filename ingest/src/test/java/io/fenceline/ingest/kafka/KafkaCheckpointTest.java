@@ -36,4 +36,17 @@ class KafkaCheckpointTest {
     assertThatThrownBy(() -> KafkaCheckpoint.parseJson("{\"format_version\":3}"))
         .hasFieldOrPropertyWithValue("errorCode", ErrorCode.UNSUPPORTED_FORMAT);
   }
+
+  @Test
+  void keepsLeaderEpochOnlyWhileOffsetIsUnchanged() {
+    var position = new OffsetAndMetadata(5, Optional.of(2), "");
+
+    var checkpoint =
+        KafkaCheckpoint.parseJson(null)
+            .withPositions(Map.of(FIRST, position, SECOND, position))
+            .withPositions(
+                Map.of(FIRST, new OffsetAndMetadata(5), SECOND, new OffsetAndMetadata(6)));
+
+    assertThat(checkpoint.leaderEpochs()).isEqualTo(Map.of("trades-0", 2));
+  }
 }

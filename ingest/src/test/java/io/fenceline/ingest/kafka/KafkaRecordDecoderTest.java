@@ -105,4 +105,30 @@ class KafkaRecordDecoderTest {
         .decodeRecords(records, PRICES, seenNames)
         .map(KafkaRecordDecoder.DecodedRecords::batch);
   }
+
+  @Test
+  void reportsMisspelledRequiredOrNestedNameAsOptionError() {
+    for (String options :
+        List.of(
+            "{'key': ['tickr']}",
+            "{'event_time': 'timestmp'}",
+            "{'record_id': 'trade_idd'}",
+            "{'deleted': 'payload.canceled'}")) {
+      String fields =
+          "'ticker': 'A', 'timestamp': '2024-01-01', 'trade_id': 1, 'payload': {'cancelled': true}";
+
+      assertThatThrownBy(() -> decodeRecords(options, fields), "%s", options)
+          .hasFieldOrPropertyWithValue("errorCode", ErrorCode.INVALID_ARGUMENT);
+    }
+  }
+
+  @Test
+  void checksSpellingOfNestedField() {
+    String fields = "'payload': {'cancelled': true}";
+
+    assertThat(decodeRecords("{'deleted': 'payload.cancelled'}", fields).orElseThrow().deleted())
+        .containsExactly(true);
+    assertThatThrownBy(() -> decodeRecords("{'deleted': 'payload.canceled'}", fields))
+        .hasMessageContaining("'payload.cancelled'");
+  }
 }

@@ -43,6 +43,8 @@ public sealed interface CatalogCommand {
    * @param author owns a new dataset, and must be a writer of an existing one
    * @param readGeneration the generation that the rows were compared with; a later revert is a
    *     conflict
+   * @param readSchema the dataset's schema that decided {@code schema}; a later change is a
+   *     conflict, unless the dataset now has all of {@code schema}
    */
   @TypeTag(3)
   record CommitImport(
@@ -57,7 +59,8 @@ public sealed interface CatalogCommand {
       @Nullable ImportDetails details,
       @Nullable RepeatRule repeatRule,
       @Nullable Author author,
-      @Nullable Integer readGeneration)
+      @Nullable Integer readGeneration,
+      @Nullable Schema readSchema)
       implements CatalogCommand, CatalogRequest<ImportResult>, BlobCommit {
     /** Creates a commit that records nothing about how its files were read. */
     public CommitImport(
@@ -78,6 +81,7 @@ public sealed interface CatalogCommand {
           isBackfill,
           knownDelayNanos,
           expectedRowCount,
+          null,
           null,
           null,
           null,
@@ -157,6 +161,7 @@ public sealed interface CatalogCommand {
    *
    * @param checkpoint replaces the producer's checkpoint unless it is null
    * @param requestHash identifies the request that the segment was decoded from, if there was one
+   * @param readSchema as in {@link CommitImport}
    */
   @TypeTag(8)
   record AppendBatch(
@@ -167,7 +172,8 @@ public sealed interface CatalogCommand {
       Schema schema,
       StagedSegment segment,
       @Nullable String checkpoint,
-      @Nullable ContentHash requestHash)
+      @Nullable ContentHash requestHash,
+      @Nullable Schema readSchema)
       implements CatalogCommand, CatalogRequest<AppendResult>, BlobCommit {
     @Override
     public List<StagedBlob> listBlobs() {

@@ -61,6 +61,7 @@ final class SimulatedProducer {
             SCHEMA,
             new StagedSegment(blob, ONE_ROW),
             null,
+            null,
             null);
     cluster.network.callGroup(
         process,

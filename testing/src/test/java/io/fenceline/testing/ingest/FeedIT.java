@@ -10,16 +10,27 @@ import io.fenceline.client.ingest.FeedApi.AppendResult;
 import io.fenceline.client.ingest.FeedApi.OpenProducerRequest;
 import io.fenceline.client.ingest.FeedProducer;
 import io.fenceline.client.ingest.ImportApi.Repeats;
+import io.fenceline.client.ingest.ProducerOptions;
+import io.fenceline.client.ingest.ReadOptions;
+import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.Futures;
 import io.fenceline.core.GroupId;
+import io.fenceline.core.record.ColumnType;
 import io.fenceline.core.record.RecordBatch;
 import io.fenceline.core.record.RecordBatchBuilder;
 import io.fenceline.core.record.Schema;
+import io.fenceline.core.record.ValueColumn;
+import io.fenceline.ingest.IngestContext;
+import io.fenceline.ingest.feed.FeedAppender;
+import io.fenceline.ingest.feed.FeedDecoder;
+import io.fenceline.ingest.table.SourceFile;
 import io.fenceline.node.launcher.NodeProcess;
+import io.fenceline.protocol.catalog.CatalogCommand;
 import io.fenceline.testing.cluster.CliResult;
 import io.fenceline.testing.cluster.TestCluster;
 import java.io.ByteArrayInputStream;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -139,6 +150,111 @@ class FeedIT {
     assertThat(Recordings.exportColumn(cluster, "faulted", "record_id"))
         .map(Integer::valueOf)
         .isEqualTo(expectedIds);
+  }
+
+  @Test
+  void refusesNativeIdentifierThatTheColumnWouldRound() {
+    appendOrderId("orders", ColumnType.FLOAT64, Double.doubleToLongBits(1));
+    appendOrderId("orders", ColumnType.INT64, 2);
+
+    assertThatThrownBy(() -> appendOrderId("orders", ColumnType.INT64, 1234567890123456789L))
+        .hasMessageContaining("resembles an identifier");
+  }
+
+  @Test
+  void keepsIntegerColumnWhenNativeFloatsAreIntegers() {
+    appendOrderId("venues", ColumnType.INT64, 1234567890123456789L);
+    appendOrderId("venues", ColumnType.FLOAT64, Double.doubleToLongBits(7));
+
+    assertThat(Recordings.exportColumn(cluster, "venues", "order_id"))
+        .containsExactly("1234567890123456789", "7");
+  }
+
+  @Test
+  void decodesBatchAgainAfterConcurrentSchemaChange() {
+    try (var context = IngestContext.open(cluster.getContext())) {
+      var producer =
+          context
+              .catalog()
+              .call(new CatalogCommand.OpenProducer("raced", Schema.of(), "q", "s", false));
+      var lease = new FeedApi.ProducerLease("raced", "q", producer.lease().fenceToken());
+      String text = "symbol,event_time,record_id,Order_ID\nB,2024-01-02T10:00:00Z,1,7\n";
+      var file = SourceFile.of("b", text.getBytes(StandardCharsets.UTF_8));
+
+      new FeedAppender(context)
+          .appendRequest(
+              lease,
+              0,
+              ContentHash.ZERO,
+              () -> {
+                Schema schema = context.getSchema("raced");
+                if (schema.columns().isEmpty()) {
+                  appendOrderId("raced", ColumnType.INT64, 1234567890123456789L);
+                }
+                var decoder = new FeedDecoder(schema, ReadOptions.orDefault(null));
+                return new FeedAppender.DecodedBatch(decoder.decodeBatch(file), schema);
+              });
+    }
+
+    assertThat(Recordings.exportColumn(cluster, "raced", "order_id"))
+        .containsExactly("1234567890123456789", "7");
+  }
+
+  @Test
+  void countsDurableHalfOfBatchWhoseOtherHalfIsRefused() {
+    var builder = new RecordBatchBuilder(Schema.of(new Schema.Column("note", ColumnType.STRING)));
+    for (int row = 0; row < 1200; row++) {
+      builder
+          .addRow("A", 0, RecordBatch.NO_RECORD_ID, 0, row == 1199)
+          .setString(0, "x".repeat(30_000) + row);
+    }
+    FeedProducer producer =
+        cluster
+            .getClient()
+            .openProducer("halved", "p", new ProducerOptions(Repeats.RECORDS, false));
+    producer.appendBatch(builder.build());
+
+    assertThatThrownBy(producer::close).hasMessageContaining("is a deletion");
+    assertThat(producer.getAcknowledgedRowCount())
+        .isEqualTo(cluster.getClient().getDataset("halved").rowCount())
+        .isPositive();
+  }
+
+  @Test
+  void keepsSealedIntegersThroughWideningAndCompaction() {
+    appendOrderId("widened", ColumnType.INT64, 1234567890123456789L);
+    appendOrderId("widened", ColumnType.INT64, 2);
+    var snapshotId = cluster.getClient().sealSnapshot(List.of("widened"), null).snapshotId();
+    appendOrderId("widened", ColumnType.FLOAT64, Double.doubleToLongBits(1.5));
+    appendOrderId("widened", ColumnType.FLOAT64, Double.doubleToLongBits(2.5));
+
+    cluster.runCli("dataset", "compact", "widened").requireOutput();
+
+    assertThat(
+            cluster
+                .runCli("dataset", "export", "widened", "--snapshot", snapshotId)
+                .requireOutput())
+        .contains("1234567890123456789");
+    assertThat(Recordings.countSegments(cluster, "widened")).isEqualTo(2);
+  }
+
+  private static void appendOrderId(String dataset, ColumnType type, long bits) {
+    RecordBatch row = createRow(1);
+    var batch =
+        new RecordBatch(
+            Schema.of(new Schema.Column("order_id", type)),
+            1,
+            row.keys(),
+            row.keyCodes(),
+            row.eventTimes(),
+            row.recordIds(),
+            row.knownTimes(),
+            row.ordinals(),
+            row.deleted(),
+            List.of(new ValueColumn(type, new long[] {bits}, null)));
+    try (FeedProducer producer = cluster.getClient().openProducer(dataset, "p")) {
+      producer.appendBatch(batch);
+    }
   }
 
   private static int sendRows(AtomicBoolean isStopped) {

@@ -38,9 +38,11 @@ import java.io.InputStream;
 import java.io.RandomAccessFile;
 import java.io.SequenceInputStream;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -203,6 +205,32 @@ class ImportIT {
     assertThat(cluster.getClient().getDataset("faulted").rowCount())
         .isEqualTo(Files.readAllLines(file).size() - 1);
     assertThat(isImporting).as("temporary files after a restart").rejects(gateway);
+  }
+
+  @Test
+  void resolvesColumnsAgainAfterConcurrentImport() throws IOException {
+    Path first =
+        cluster.writeFile(
+            "ids.csv",
+            "symbol,event_time,order_id,Close\nA,2024-01-02T12:00:00Z,1234567890123456789,1\n");
+    String second = "symbol,event_time,order_id,close\nB,2024-01-02T12:00:00Z,,2\n";
+    // The size check runs between reading the schema and the commit.
+    var authority =
+        new ImportAuthority(
+            new Author("admin", true, false),
+            _ -> cluster.runCli("import", "raced", first, "--known-delay=0s").requireOutput(),
+            () -> {});
+    try (var context = IngestContext.open(cluster.getContext())) {
+      new Importer(context, _ -> Optional.empty())
+          .importFiles(
+              new ImportRequest("raced", "b.csv", false, null, "0s", null, false),
+              authority,
+              new ByteArrayInputStream(second.getBytes(StandardCharsets.UTF_8)));
+    }
+
+    assertThat(Recordings.exportColumn(cluster, "raced", "order_id"))
+        .contains("1234567890123456789");
+    assertThat(Recordings.exportColumn(cluster, "raced", "Close")).containsExactly("1", "2");
   }
 
   @Test

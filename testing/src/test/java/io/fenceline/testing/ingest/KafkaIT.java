@@ -1,6 +1,7 @@
 package io.fenceline.testing.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fenceline.client.http.Empty;
 import io.fenceline.client.ingest.KafkaApi;
@@ -115,6 +116,117 @@ class KafkaIT {
     Recordings.waitUntil(() -> getStatus("typo").unseenFields().equals(List.of("cancelled")));
 
     assertThat(Recordings.exportColumn(cluster, "typo", "price")).containsExactly("1.5");
+  }
+
+  @Test
+  void skipsRecordWithoutRecordId() {
+    assertSecondRecordSkipped(
+        "unnumbered", formatRecord(1), formatRecord(2).replace("record_id", "size"));
+  }
+
+  @Test
+  void skipsDeletionOfUnnumberedRecord() {
+    String value = formatRecord(1).replace("record_id", "size");
+    assertSecondRecordSkipped(
+        "deletion", value, value.replace("}", ", \"deleted\": true}"), "--repeats=records");
+  }
+
+  @Test
+  void skipsEpochOutlier() {
+    assertSecondRecordSkipped(
+        "outlier", formatRecord(1), formatRecord(2).replace("1700000000000", "0"));
+  }
+
+  @Test
+  void skipsEpochOutlierBeforeFirstRow() {
+    sendRecord("early", 0, formatRecord(1).replace("1700000000000", "0"));
+    sendRecord("early", 0, formatRecord(2));
+    addSource("early", "--skip-invalid");
+
+    waitUntilReadOrStopped("early", 2);
+
+    assertThat(Recordings.exportColumn(cluster, "early", "record_id")).containsExactly("2");
+  }
+
+  @Test
+  void splitsCompressedBacklogThatExceedsOneBlob() {
+    int recordCount = 8000;
+    var serializer = new StringSerializer();
+    Map<String, Object> config =
+        Map.of(
+            "bootstrap.servers",
+            broker.getAddress(),
+            "compression.type",
+            "gzip",
+            "batch.size",
+            500_000,
+            "linger.ms",
+            1000);
+    try (var compressor = new KafkaProducer<>(config, serializer, serializer)) {
+      for (int id = 0; id < recordCount; id++) {
+        String book = ", \"book\": \"" + "x".repeat(20_000) + id + "\"}";
+        compressor.send(
+            new ProducerRecord<>("backlog", 0, null, formatRecord(id).replace("}", book)));
+      }
+    }
+    addSource("backlog");
+
+    Recordings.waitUntil(() -> {
+      var status = getStatus("backlog");
+      return status.nextOffsets().containsValue((long) recordCount)
+          || String.valueOf(status.error()).contains("limit");
+    });
+
+    assertThat(cluster.getClient().getDataset("backlog").rowCount()).isEqualTo(recordCount);
+  }
+
+  @Test
+  void refusesNewNameThatWouldDuplicateUnnumberedRecords() {
+    sendRecord("renamed", 0, formatRecord(1).replace("record_id", "size"));
+    addSource("renamed", "--repeats=records");
+    waitUntilReadOrStopped("renamed", 1);
+    cluster.runCli("kafka", "remove", "renamed", "renamed").requireOutput();
+
+    assertThatThrownBy(() -> addSource("renamed", "--name=other"))
+        .hasMessageContaining("--name renamed");
+    addSource("renamed");
+  }
+
+  @Test
+  void stopsAtConflictingTypeDespiteSkipInvalid() {
+    sendRecord("retyped", 0, formatRecord(1));
+    addSource("retyped");
+    waitUntilReadOrStopped("retyped", 1);
+    addSource("retyped", "--type=price=string", "--skip-invalid");
+
+    // The previous session can still take a record.
+    Recordings.waitUntil(() -> {
+      sendRecord("retyped", 0, formatRecord(2));
+      var status = getStatus("retyped");
+      return String.valueOf(status.error()).contains("--type") || status.skippedRecordCount() > 0;
+    });
+
+    assertThat(getStatus("retyped").skippedRecordCount()).isZero();
+  }
+
+  private static void assertSecondRecordSkipped(
+      String topic, String validValue, String invalidValue, String... flags) {
+    Stream.of(validValue, invalidValue, validValue).forEach(value -> sendRecord(topic, 0, value));
+    addSource(
+        topic, Stream.concat(Stream.of("--skip-invalid"), Stream.of(flags)).toArray(String[]::new));
+
+    waitUntilReadOrStopped(topic, 3);
+
+    assertThat(getStatus(topic).skippedRecordCount()).isEqualTo(1);
+    assertThat(Recordings.exportColumn(cluster, topic, "price")).hasSize(2);
+  }
+
+  private static void waitUntilReadOrStopped(String topic, long offset) {
+    Recordings.waitUntil(() -> {
+      var status = getStatus(topic);
+      return status.nextOffsets().containsValue(offset)
+          || String.valueOf(status.error()).contains("record id");
+    });
   }
 
   @Test

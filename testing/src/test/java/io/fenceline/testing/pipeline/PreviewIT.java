@@ -20,11 +20,14 @@ import io.fenceline.protocol.gate.RunSpec;
 import io.fenceline.protocol.lease.Lease;
 import io.fenceline.testing.cluster.TestCluster;
 import io.fenceline.transport.Payload;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -105,6 +108,26 @@ class PreviewIT {
     assertThat(hashes)
         .hasSizeGreaterThan(200)
         .isEqualTo(client.readHashes(pipelines.runFlow(third).runId()));
+  }
+
+  @Test
+  void replacesOutputFileOnlyWhenComplete(@TempDir Path directory) throws IOException {
+    Path file = Files.writeString(directory.resolve("draft.csv"), "old");
+    Path flow = cluster.writeFile("atomic.flow", FLOW.formatted("atomic", 6));
+    List<NodeProcess> workers = cluster.listNodes(NodeRole.WORKER);
+    workers.forEach(NodeProcess::pause);
+    var result =
+        CompletableFuture.supplyAsync(
+            () -> cluster.runCli("run", flow, "--preview", "-o", file), Thread::startVirtualThread);
+    try {
+      waitUntil(() -> directory.toFile().list().length > 1 || file.toFile().length() != 3);
+
+      assertThat(file).hasContent("old");
+    } finally {
+      workers.forEach(NodeProcess::resume);
+    }
+    result.join().requireOutput();
+    assertThat(Files.readAllLines(file)).hasSizeGreaterThan(1);
   }
 
   @Test

@@ -79,16 +79,20 @@ public final class DatasetReader {
     flushOutput(consumer);
   }
 
-  /** Reads every version in append order. */
-  public void readInAppendOrder(Consumer<RecordBatch> consumer) {
+  /** Reads the versions before {@code endOrdinal} in append order. */
+  public void readInAppendOrder(long endOrdinal, Consumer<RecordBatch> consumer) {
     var unopened =
         new PriorityQueue<SegmentRef>(
             Comparator.comparingLong(each -> each.statistics().minOrdinal()));
     unopened.addAll(segments);
     List<Segment> open = new ArrayList<>();
     long rangeSize = SORTED_FIELD_COUNT / (FIXED_FIELD_COUNT + schema.columns().size());
-    for (long start = 0; !(unopened.isEmpty() && open.isEmpty()); start += rangeSize) {
-      var range = new OrdinalRange(start, start + rangeSize, new RecordBatchBuilder(schema));
+    for (long start = 0;
+        start < endOrdinal && !(unopened.isEmpty() && open.isEmpty());
+        start += rangeSize) {
+      var range =
+          new OrdinalRange(
+              start, Math.min(endOrdinal, start + rangeSize), new RecordBatchBuilder(schema));
       open.forEach(range::collectRows);
       open.stream().filter(range::includesEnd).forEach(Segment::verifyReads);
       open.removeIf(range::includesEnd);
@@ -98,6 +102,9 @@ public final class DatasetReader {
         if (!range.includesEnd(segment)) {
           open.add(retainSegment(segment));
         }
+      }
+      if (range.end == endOrdinal) {
+        open.forEach(Segment::verifyReads);
       }
       range.emitRows(consumer);
     }
