@@ -16,8 +16,14 @@ public final class VersionedRecords {
   /** Creates a registry entry, and returns false if its key exists. */
   public static boolean putIfAbsent(
       CatalogClient catalog, String namespace, String key, Record value) {
+    return compareAndSet(catalog, namespace, key, value, RegistryEntry.ABSENT);
+  }
+
+  /** Writes a registry entry, and returns false if it does not have {@code expectedVersion}. */
+  public static boolean compareAndSet(
+      CatalogClient catalog, String namespace, String key, Record value, long expectedVersion) {
     try {
-      catalog.putEntry(namespace, key, encode(value), RegistryEntry.ABSENT);
+      catalog.putEntry(namespace, key, encode(value), expectedVersion);
       return true;
     } catch (FencelineException e) {
       if (e.getErrorCode() != ErrorCode.SEQUENCE_CONFLICT) {

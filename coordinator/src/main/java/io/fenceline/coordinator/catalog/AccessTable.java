@@ -4,6 +4,9 @@ import io.fenceline.protocol.catalog.Author;
 import io.fenceline.protocol.catalog.CatalogCommand.ChangeAccess;
 import io.fenceline.protocol.catalog.CatalogQuery;
 import io.fenceline.protocol.catalog.DatasetAccess;
+import io.fenceline.raft.state.FeatureLevel;
+import io.fenceline.raft.state.Key;
+import io.fenceline.raft.state.LogTime;
 import io.fenceline.raft.state.RecordStore;
 import java.util.HashMap;
 import java.util.List;
@@ -76,7 +79,7 @@ final class AccessTable {
     return result;
   }
 
-  DatasetAccess changeAccess(ChangeAccess change) {
+  DatasetAccess changeAccess(ChangeAccess change, LogTime time) {
     DatasetAccess current = getAccess(change.datasetName());
     var writers = new TreeSet<>(current.writers());
     var readers = new TreeSet<>(current.readers());
@@ -94,8 +97,22 @@ final class AccessTable {
             List.copyOf(readers),
             Objects.requireNonNullElse(change.isPrivate(), current.isPrivate()));
     // The repeat of a transfer comes from a user who is no longer the owner.
-    if (change.owner() == null || !access.equals(current)) {
+    boolean tracksOwners = time.policy().isAtLeast(FeatureLevel.RELEASE_0_5);
+    Key previousOwnerKey = CatalogKeys.PREVIOUS_OWNERS.add(current.name());
+    boolean mayRepeat =
+        !tracksOwners
+            || records
+                .find(previousOwnerKey, String.class)
+                .filter(change.author().user()::equals)
+                .isPresent();
+    if (change.owner() == null || !access.equals(current) || !mayRepeat) {
       current.checkOwner(change.author());
+    }
+    if (tracksOwners && !access.owner().equals(current.owner())) {
+      records.put(previousOwnerKey, current.owner());
+    } else if (tracksOwners && !access.equals(current)) {
+      // A repeat would disclose the grants that the new owner made.
+      records.delete(previousOwnerKey);
     }
     saveAccess(access);
     return access;

@@ -20,6 +20,8 @@ final class CatalogKeys {
   static final Key NODES = Key.of(27);
   static final Key SPARSE_DATASETS = Key.of(50);
   static final Key LIVE_HOLDS = Key.of(51);
+  static final Key HELD_GENERATIONS = Key.of(53);
+  static final Key PREVIOUS_OWNERS = Key.of(54);
 
   static final Key GENERATION_FILES = Key.of(40);
   static final Key REPEAT_RULES = Key.of(41);

@@ -159,7 +159,8 @@ public final class CatalogMachine implements StateMachine<CatalogEntry> {
       case ListDatasets _ ->
           datasets.listDatasets().stream().map(dataset -> dataset.toInfo(now)).toList();
       case GetSnapshot request -> snapshots.getSnapshot(request.snapshotId());
-      case ListSnapshots request -> snapshots.listSnapshots(request.maxCount());
+      case ListSnapshots request ->
+          snapshots.listSnapshots(request.maxCount(), request.beforeTime());
       case CatalogQuery.ListLiveHolds _ -> holds.listHolds();
       case CatalogQuery.ListSeals _ -> snapshots.listSeals();
       case FindImportedFiles request ->
@@ -232,17 +233,22 @@ public final class CatalogMachine implements StateMachine<CatalogEntry> {
       case CatalogCommand.CommitAttachment request ->
           commits.commitOnce(
               request.lease(), time, Ack.class, () -> attachments.addAttachment(request, time));
-      case ChangeAccess request -> access.changeAccess(request);
+      case ChangeAccess request -> access.changeAccess(request, time);
       case StartAuditEntry request -> audit.startEntry(request, time);
       case FinishAuditEntry request -> audit.finishEntry(request);
       case CommitCompaction request -> commits.commitCompaction(request, time);
       case SealSnapshot request -> snapshots.sealSnapshot(request, time);
       case CatalogCommand.CombineSeals request -> snapshots.combineSeals(request.snapshotIds());
+      case CatalogCommand.CaptureSnapshot request ->
+          snapshots.captureSnapshot(request.datasetNames());
       case CatalogCommand.MarkSparse request -> snapshots.markSparse(request.datasetName());
       case OpenDataset request ->
           holds.forgetHold(
               request.datasetName(), openDataset(datasets.getDataset(request.datasetName()), time));
       case CatalogCommand.HoldLive request -> holds.holdDataset(request.datasetName());
+      case CatalogCommand.HoldDatasets request ->
+          holds.holdDatasets(
+              request.datasetNames().stream().map(access::getAccess).toList(), request.author());
       case CatalogCommand.ReleaseLive request ->
           holds.releaseDataset(request.datasetName(), request.holdTime());
       case OpenProducer request ->

@@ -1,5 +1,10 @@
 package io.fenceline.coordinator.catalog;
 
+import io.fenceline.core.ContentHash;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
+import io.fenceline.protocol.catalog.Author;
+import io.fenceline.protocol.catalog.DatasetAccess;
 import io.fenceline.protocol.catalog.LiveHold;
 import io.fenceline.protocol.catalog.Snapshot;
 import io.fenceline.raft.state.Key;
@@ -25,6 +30,35 @@ final class LiveHoldTable {
 
   List<LiveHold> listHolds() {
     return records.listPrefix(CatalogKeys.LIVE_HOLDS, LiveHold.class);
+  }
+
+  Ack holdDatasets(List<DatasetAccess> accesses, Author author) {
+    for (DatasetAccess access : accesses) {
+      if (!author.isAdmin() && !access.canWrite(author.user()) && !canReaderHold(access.name())) {
+        throw new FencelineException(
+            ErrorCode.PERMISSION_DENIED,
+            "The stream would move the frontier of the imported dataset '%1$s' to the present, and user %2$s may not change that dataset. Its owner %3$s can allow the stream with `dataset open %1$s`, with `dataset grant %1$s %2$s`, or by first running a live flow over it"
+                .formatted(access.name(), author.user(), access.owner()));
+      }
+    }
+    for (DatasetAccess access : accesses) {
+      records.put(
+          CatalogKeys.HELD_GENERATIONS.add(access.name()),
+          datasets.getDataset(access.name()).datasetId());
+      holdDataset(access.name());
+    }
+    return Ack.INSTANCE;
+  }
+
+  /** A hold of a release before 0.5.0 recorded no generation, and counts for the current one. */
+  private boolean canReaderHold(String name) {
+    Dataset dataset = datasets.getDataset(name);
+    return findHold(name).isEmpty()
+        ? dataset.isLive()
+        : records
+            .find(CatalogKeys.HELD_GENERATIONS.add(name), ContentHash.class)
+            .map(dataset.datasetId()::equals)
+            .orElse(true);
   }
 
   Ack holdDataset(String name) {

@@ -17,6 +17,7 @@ import io.fenceline.protocol.catalog.ProducerInfo;
 import io.fenceline.protocol.catalog.StagedSegment;
 import io.fenceline.protocol.lease.Lease;
 import io.fenceline.protocol.lease.RenewLeases;
+import io.fenceline.raft.state.FeatureLevel;
 import io.fenceline.raft.state.Key;
 import io.fenceline.raft.state.LogPolicy;
 import io.fenceline.raft.state.LogTime;
@@ -102,6 +103,14 @@ final class ProducerTable {
 
   ProducerInfo openProducer(OpenProducer request, LogTime time) {
     CatalogKeys.checkName("producer id", request.producerId());
+    if (request.isResume()
+        && time.policy().isAtLeast(FeatureLevel.RELEASE_0_5)
+        && findProducer(request.datasetName(), request.producerId()).isEmpty()) {
+      throw new FencelineException(
+          ErrorCode.STALE_FENCE_TOKEN,
+          "Producer '%s' has no session to resume; open it with resume=false"
+              .formatted(request.producerId()));
+    }
     Dataset dataset = datasets.getOrCreateDataset(request.datasetName(), time);
     DatasetContent content = dataset.content().mergeSchema(request.schema(), time);
     ProducerInfo previous =

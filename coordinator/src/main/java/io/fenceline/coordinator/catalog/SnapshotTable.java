@@ -27,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 final class SnapshotTable {
   private static final int MAX_LISTED_COUNT = 1_000;
 
+  /** A page ends once this many datasets and columns have been decoded for it. */
+  private static final int PAGE_ELEMENT_COUNT = 20_000;
+
   private final RecordStore records;
   private final DatasetTable datasets;
   private final NewestSeals newestSeals;
@@ -63,6 +66,16 @@ final class SnapshotTable {
     var infos = new ArrayList<DatasetInfo>();
     new TreeMap<>(snapshotIds)
         .forEach((name, id) -> getSnapshot(id).findDataset(name).ifPresent(infos::add));
+    return saveUnlistedSnapshot(infos);
+  }
+
+  Snapshot captureSnapshot(List<String> datasetNames) {
+    return saveUnlistedSnapshot(
+        new TreeSet<>(datasetNames)
+            .stream().map(name -> datasets.getDataset(name).toInfo(datasets.getTime())).toList());
+  }
+
+  private Snapshot saveUnlistedSnapshot(List<DatasetInfo> infos) {
     var combined = new Snapshot(Snapshot.computeId(infos), datasets.getTime(), infos);
     Snapshot snapshot = findSnapshot(combined.snapshotId()).orElse(combined);
     records.put(CatalogKeys.SNAPSHOTS.add(snapshot.snapshotId()), snapshot);
@@ -88,8 +101,9 @@ final class SnapshotTable {
   /** Returns a snapshot, or the newest if {@code snapshotId} is null. */
   Snapshot getSnapshot(@Nullable ContentHash snapshotId) {
     if (snapshotId == null) {
-      return listSnapshots(1).stream()
+      return listSnapshotIds(1, Long.MAX_VALUE).stream()
           .findFirst()
+          .map(this::getSnapshot)
           .orElseThrow(() ->
               new FencelineException(
                   ErrorCode.NOT_FOUND, "There is no snapshot yet; run `snapshot seal`"));
@@ -99,17 +113,32 @@ final class SnapshotTable {
             new FencelineException(ErrorCode.NOT_FOUND, "No snapshot has the id " + snapshotId));
   }
 
-  List<Snapshot> listSnapshots(int maxCount) {
+  List<Snapshot> listSnapshots(int maxCount, long beforeTime) {
+    List<Snapshot> page = new ArrayList<>();
+    long elementCount = 0;
+    for (ContentHash snapshotId : listSnapshotIds(maxCount, beforeTime)) {
+      Snapshot snapshot = getSnapshot(snapshotId);
+      List<DatasetInfo> infos = snapshot.datasets();
+      page.add(
+          new Snapshot(
+              snapshotId,
+              snapshot.sealTime(),
+              infos.stream().map(DatasetInfo::withoutSchema).toList()));
+      elementCount += infos.stream().mapToLong(info -> 1L + info.schema().columns().size()).sum();
+      if (elementCount >= PAGE_ELEMENT_COUNT) {
+        break;
+      }
+    }
+    return page;
+  }
+
+  private List<ContentHash> listSnapshotIds(int maxCount, long beforeTime) {
     Key prefix = CatalogKeys.SNAPSHOTS_BY_AGE;
-    return records
-        .listRange(
-            prefix,
-            prefix.getPrefixEnd(),
-            Math.clamp(maxCount, 1, MAX_LISTED_COUNT),
-            ContentHash.class)
-        .stream()
-        .map(this::getSnapshot)
-        .toList();
+    return records.listRange(
+        prefix.add(1 - beforeTime),
+        prefix.getPrefixEnd(),
+        Math.clamp(maxCount, 1, MAX_LISTED_COUNT),
+        ContentHash.class);
   }
 
   private Optional<Snapshot> findSnapshot(ContentHash snapshotId) {

@@ -19,7 +19,7 @@ import java.util.stream.Stream;
 /** Lists the recorded changes. */
 public final class AuditRoutes implements RouteGroup {
   private static final Set<String> DATASET_ACTIONS =
-      Set.of("import", "feed", "seal", "open", "revert", "grant", "model");
+      Set.of("import", "feed", "seal", "open", "hold", "revert", "grant", "model");
 
   private final CatalogClient catalog;
 

@@ -22,6 +22,7 @@ import io.fenceline.protocol.catalog.DatasetInfo;
 import io.fenceline.protocol.catalog.DatasetStatistics;
 import io.fenceline.protocol.catalog.Snapshot;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -34,6 +35,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Lists, opens, seals and shares datasets. */
 public final class DatasetRoutes implements RouteGroup {
+  private static final int MAX_LISTED_DATASET_COUNT = 200_000;
+
   private final CatalogClient catalog;
   private final DatasetGuard guard;
   private final AuditLog audit;
@@ -154,10 +157,34 @@ public final class DatasetRoutes implements RouteGroup {
   }
 
   private SnapshotApi.SnapshotList listSnapshots(Principal user, int limit) {
-    List<Snapshot> snapshots = catalog.call(new CatalogQuery.ListSnapshots(limit));
+    List<Snapshot> snapshots = fetchSnapshots(limit);
     Set<String> hiddenNames = guard.findUnreadable(user).keySet();
     return new SnapshotApi.SnapshotList(
         snapshots.stream().map(snapshot -> describeSnapshot(snapshot, hiddenNames)).toList());
+  }
+
+  private List<Snapshot> fetchSnapshots(int limit) {
+    List<Snapshot> snapshots = new ArrayList<>();
+    int datasetCount = 0;
+    while (snapshots.size() < limit) {
+      long beforeTime = snapshots.isEmpty() ? Long.MAX_VALUE : snapshots.getLast().sealTime();
+      List<Snapshot> page =
+          catalog.call(new CatalogQuery.ListSnapshots(limit - snapshots.size(), beforeTime));
+      if (page.isEmpty()) {
+        break;
+      }
+      for (Snapshot snapshot : page) {
+        datasetCount += snapshot.datasets().size();
+        if (datasetCount > MAX_LISTED_DATASET_COUNT) {
+          throw new FencelineException(
+              ErrorCode.LIMIT_EXCEEDED,
+              "The snapshots for limit=%d hold more than %d datasets in total; pass a limit of at most %d"
+                  .formatted(limit, MAX_LISTED_DATASET_COUNT, snapshots.size()));
+        }
+        snapshots.add(snapshot);
+      }
+    }
+    return snapshots;
   }
 
   public static SnapshotSummary describeSnapshot(Snapshot snapshot, Set<String> hiddenNames) {

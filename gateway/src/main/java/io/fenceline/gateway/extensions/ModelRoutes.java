@@ -107,6 +107,7 @@ public final class ModelRoutes implements RouteGroup {
       Principal user, String name, TreeModel.Encoded model, @Nullable Instant knownTime) {
     ContentHash hash = model.treesHash();
     if (hash == null || context.catalog().find(new CatalogQuery.GetAttachment(hash)).isPresent()) {
+      usage.checkImport(user, name, model.text().length());
       return;
     }
     long frontier =
@@ -117,7 +118,10 @@ public final class ModelRoutes implements RouteGroup {
           "known_time %s is at or before the frontier %s of model '%s'"
               .formatted(knownTime, Times.format(frontier), name));
     }
-    usage.checkImport(user, name, model.chunks().stream().mapToLong(chunk -> chunk.length).sum());
+    usage.checkImport(
+        user,
+        name,
+        model.text().length() + model.chunks().stream().mapToLong(chunk -> chunk.length).sum());
     String owner =
         context
             .catalog()

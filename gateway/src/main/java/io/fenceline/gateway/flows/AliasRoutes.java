@@ -11,6 +11,7 @@ import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.flow.plan.Plan;
 import io.fenceline.gateway.ClusterClients;
 import io.fenceline.gateway.flows.FlowAliases.Move;
+import io.fenceline.gateway.flows.FlowAliases.PendingMove;
 import io.fenceline.gateway.http.Principal;
 import io.fenceline.gateway.http.RouteGroup;
 import io.fenceline.gateway.http.Router;
@@ -69,7 +70,7 @@ public final class AliasRoutes implements RouteGroup {
             : List.of());
   }
 
-  private Move planMove(
+  private PendingMove planMove(
       Principal user,
       FlowReference target,
       Plan plan,
@@ -92,14 +93,17 @@ public final class AliasRoutes implements RouteGroup {
     if (last.isPresent()
         && last.get().version() == version
         && (from == null || firstWindow == minWindow)) {
-      return last.get();
+      return new PendingMove(last.get(), null, schedule.getLastWindow());
     }
     checkArgument(
         firstWindow >= minWindow,
         "from=%s precedes the alias's last move, and its history does not change".formatted(from));
     checkArgument(
         firstWindow <= schedule.getLastWindow(), "The move lies beyond the flow's last window");
-    return new Move(version, firstWindow, cluster.getWallNanos(), user.name());
+    return new PendingMove(
+        new Move(version, firstWindow, cluster.getWallNanos(), user.name()),
+        from == null ? current.getFlowId() : null,
+        schedule.getLastWindow());
   }
 
   /** Returns the window after the last published one, or else the first that a run will publish. */

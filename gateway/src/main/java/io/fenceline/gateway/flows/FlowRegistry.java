@@ -64,7 +64,7 @@ public final class FlowRegistry {
   public FlowRegistry(ClusterClients cluster) {
     this.cluster = cluster;
     flows = new FlowClient(cluster.node());
-    aliases = new FlowAliases(cluster.catalog());
+    aliases = new FlowAliases(cluster.catalog(), flows);
   }
 
   public FlowAliases getAliases() {

@@ -5,6 +5,7 @@ import io.fenceline.client.http.ErrorResponse;
 import io.fenceline.core.Codec;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
+import io.fenceline.core.Times;
 import io.javalin.http.Context;
 import java.io.IOException;
 import java.io.InputStream;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Supplier;
+import org.eclipse.jetty.ee10.servlet.HttpOutput;
 import org.eclipse.jetty.ee10.servlet.ServletContextRequest;
 import org.eclipse.jetty.io.EndPoint;
 import org.eclipse.jetty.io.EofException;
@@ -25,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 /** One HTTP request in progress. Confined to its handler's thread. */
 public final class HttpCall {
   private static final int PROBE_BYTE_COUNT = 1 << 10;
+  private static final long ACCESS_CHECK_INTERVAL_NANOS = 500 * Times.MILLISECOND;
 
   private final Context context;
   private final Principal principal;
@@ -34,6 +37,7 @@ public final class HttpCall {
   private final List<Runnable> furtherChecks = new ArrayList<>();
   private @Nullable Record jsonResponse;
   private @Nullable String changeOutcome = "";
+  private long lastCheckNanos = System.nanoTime();
 
   /** Runs {@code accessCheck}, which returns the caller or throws. */
   HttpCall(Context context, MemoryBudget budget, Supplier<Principal> accessCheck) {
@@ -47,6 +51,14 @@ public final class HttpCall {
   public void recheckAccess() {
     var _ = accessCheck.get();
     furtherChecks.forEach(Runnable::run);
+    lastCheckNanos = System.nanoTime();
+  }
+
+  /** Calls {@link #recheckAccess} unless that succeeded within the last 500 ms. */
+  public void recheckAccessIfDue() {
+    if (System.nanoTime() - lastCheckNanos >= ACCESS_CHECK_INTERVAL_NANOS) {
+      recheckAccess();
+    }
   }
 
   /**
@@ -125,9 +137,19 @@ public final class HttpCall {
   /**
    * Starts a streamed response. Closing the stream has no effect: the response is complete only
    * when the handler returns. If the handler throws after bytes were sent, the connection is
-   * aborted without the last chunk, so that no client takes the response for complete.
+   * aborted without the last chunk, so that no client takes the response for complete. Each write
+   * calls {@link #recheckAccessIfDue}.
    */
   public ResponseBody openResponseBody(String mediaType) throws IOException {
+    return new ResponseBody(startStream(mediaType), this::recheckAccessIfDue);
+  }
+
+  /** As {@link #openResponseBody}, for a handler that rechecks access between its events. */
+  public ResponseBody openEventBody(String mediaType) throws IOException {
+    return new ResponseBody(startStream(mediaType), () -> {});
+  }
+
+  private HttpOutput startStream(String mediaType) {
     if (context.protocol().equals("HTTP/1.0")) {
       throw new FencelineException(
           ErrorCode.INVALID_ARGUMENT,
@@ -136,8 +158,7 @@ public final class HttpCall {
     context.contentType(mediaType);
     // Without this header, "Connection: close" would delimit the body by the end of the connection.
     context.header("Transfer-Encoding", "chunked");
-    return new ResponseBody(
-        ServletContextRequest.getServletContextRequest(context.req()).getHttpOutput());
+    return ServletContextRequest.getServletContextRequest(context.req()).getHttpOutput();
   }
 
   /** Declares {@code coding} as the response's content coding, if the request lists it. */

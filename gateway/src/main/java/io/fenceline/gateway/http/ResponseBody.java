@@ -12,14 +12,17 @@ public final class ResponseBody extends OutputStream implements WritableByteChan
   private static final int MIN_UNBUFFERED_BYTE_COUNT = 32 << 10;
 
   private final HttpOutput output;
+  private final Runnable accessCheck;
 
-  ResponseBody(HttpOutput output) {
+  ResponseBody(HttpOutput output, Runnable accessCheck) {
+    this.accessCheck = accessCheck;
     this.output = output;
   }
 
   /** Sends a large buffer as it is, which for native memory needs no copy. */
   @Override
   public int write(ByteBuffer buffer) throws IOException {
+    accessCheck.run();
     int byteCount = buffer.remaining();
     if (byteCount >= MIN_UNBUFFERED_BYTE_COUNT) {
       output.write(buffer.slice());
@@ -34,11 +37,13 @@ public final class ResponseBody extends OutputStream implements WritableByteChan
 
   @Override
   public void write(int value) throws IOException {
+    accessCheck.run();
     output.write(value);
   }
 
   @Override
   public void write(byte[] bytes, int offset, int length) throws IOException {
+    accessCheck.run();
     output.write(bytes, offset, length);
   }
 

@@ -3,9 +3,11 @@ package io.fenceline.gateway.results;
 import io.fenceline.cluster.gate.FlowClient;
 import io.fenceline.core.Futures;
 import io.fenceline.core.schedule.WindowRange;
+import io.fenceline.gateway.flows.FlowAliases;
 import io.fenceline.protocol.gate.GateQuery.FlowState;
 import io.fenceline.protocol.gate.Publication;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 
@@ -27,6 +29,21 @@ final class AliasFollower {
 
   List<ResultSource> getVersions() {
     return versions;
+  }
+
+  /** Returns the versions without the windows that a default move can still give to another. */
+  List<ResultSource> readPublishedVersions() {
+    while (true) {
+      List<ResultSource> polledVersions = versions;
+      ResultSource last = versions.getLast();
+      long publishedEnd = FlowAliases.findPublishedEnd(flows, last.getFlowId());
+      versions = versionReader.get();
+      if (versions.equals(polledVersions)) {
+        var published = new ArrayList<>(versions);
+        published.set(published.size() - 1, last.withScopeEnd(publishedEnd));
+        return published;
+      }
+    }
   }
 
   /**

@@ -25,6 +25,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 
 /**
  * Evaluates ascending windows over everything that is known now. A delay that reaches from the
@@ -37,7 +38,7 @@ final class HindsightEvaluator {
   private final Plan plan;
   private final Map<String, List<SegmentRef>> manifests = new HashMap<>();
   private final SegmentLoader loader;
-  private Map<List<ContentHash>, List<BarBlock>> previousBlocks = Map.of();
+  private Map<List<ContentHash>, List<BarBlock>> previousBlocks = new HashMap<>();
   private long scannedRowCount;
 
   HindsightEvaluator(ClusterClients cluster, RunSpec run, long firstWindow) {
@@ -66,16 +67,30 @@ final class HindsightEvaluator {
 
   WindowResult evaluateWindow(long window) {
     List<BarBlockGroup> groups = BarBlockPlanner.planGroups(plan, manifests, window, window);
+    List<List<ContentHash>> groupBlockIds =
+        groups.stream()
+            .map(group -> group.aggregates().stream().map(group::getBlockId).toList())
+            .toList();
+    previousBlocks.keySet().retainAll(Set.copyOf(groupBlockIds));
     var blocks = new LinkedHashMap<List<ContentHash>, List<BarBlock>>();
-    for (BarBlockGroup group : groups) {
-      List<ContentHash> blockIds = group.aggregates().stream().map(group::getBlockId).toList();
-      blocks.put(
-          blockIds,
-          Objects.requireNonNullElseGet(previousBlocks.get(blockIds), () -> computeBlocks(group)));
+    // The run's own estimate is for one fragment, but this evaluates the whole plan for all keys.
+    long byteCount = 0;
+    for (int index = 0; index < groups.size(); index++) {
+      BarBlockGroup group = groups.get(index);
+      List<ContentHash> blockIds = groupBlockIds.get(index);
+      List<BarBlock> groupBlocks =
+          Objects.requireNonNullElseGet(previousBlocks.get(blockIds), () -> computeBlocks(group));
+      blocks.put(blockIds, groupBlocks);
+      byteCount += groupBlocks.stream().mapToLong(block -> block.getMemory().byteSize()).sum();
+      checkLimit("bytes of memory", byteCount, MAX_MEMORY_BYTES);
     }
     previousBlocks = blocks;
-    return new Evaluator(plan, new BlockBarSource(plan, groups, List.copyOf(blocks.values())))
-        .evaluateWindow(window);
+    var source = new BlockBarSource(plan, groups, List.copyOf(blocks.values()));
+    checkLimit(
+        "bytes of memory",
+        byteCount + plan.estimateMemoryBytes(source.getKeyCount()),
+        MAX_MEMORY_BYTES);
+    return new Evaluator(plan, source).evaluateWindow(window);
   }
 
   private List<BarBlock> computeBlocks(BarBlockGroup group) {

@@ -130,6 +130,14 @@ public final class ResultRoutes implements RouteGroup {
     return explainer.explainValue(call.getMemory(), source.requirePublished(), request);
   }
 
+  private List<ResultSource> resolvePublishedVersions(HttpCall call, String reference) {
+    return SourceResolver.findAlias(call, reference)
+        .map(alias ->
+            new AliasFollower(flows, sources.createAliasReader(call, alias))
+                .readPublishedVersions())
+        .orElseGet(() -> sources.resolveVersions(call, reference));
+  }
+
   private PreviewReader openPreview(ResultSource source, WindowRange windows) {
     return new PreviewReader(gate, reader, previews, source.run(), windows);
   }
@@ -155,7 +163,7 @@ public final class ResultRoutes implements RouteGroup {
   }
 
   private void sendRows(HttpCall call, ResultApi.DownloadRequest request) throws IOException {
-    List<ResultSource> versions = sources.resolveVersions(call, request.source());
+    List<ResultSource> versions = resolvePublishedVersions(call, request.source());
     try (WindowScan scan =
         openScan(
             versions,
@@ -224,7 +232,7 @@ public final class ResultRoutes implements RouteGroup {
   }
 
   private void sendHashes(HttpCall call, ResultApi.HashesRequest request) throws IOException {
-    List<ResultSource> versions = sources.resolveVersions(call, request.source());
+    List<ResultSource> versions = resolvePublishedVersions(call, request.source());
     ResultSource source = versions.getFirst();
     try (WindowScan scan =
         openScan(

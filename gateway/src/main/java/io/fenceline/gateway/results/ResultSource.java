@@ -74,6 +74,16 @@ record ResultSource(
             .formatted(reference, getWindowEnd(firstWindow), getWindowEnd(lastWindow)));
   }
 
+  ResultSource withScopeEnd(long end) {
+    return new ResultSource(
+        reference,
+        run,
+        isFlowVersion,
+        schedule,
+        columns,
+        new WindowRange(scope.start(), Math.max(scope.start(), end)));
+  }
+
   boolean isPreview() {
     return Previews.findPreviewWindows(run) != null;
   }

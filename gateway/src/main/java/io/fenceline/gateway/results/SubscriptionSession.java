@@ -50,6 +50,7 @@ final class SubscriptionSession {
   private final Runnable calendarCheck;
   private final long endWindow;
   private long nextWindow;
+  private Runnable accessCheck = () -> {};
 
   /** With an {@code alias}, {@code source} is the version from which a subscription starts. */
   SubscriptionSession(
@@ -125,7 +126,8 @@ final class SubscriptionSession {
   }
 
   private void serveEvents(HttpCall call, WindowSender sender) throws IOException {
-    OutputStream body = call.openResponseBody(EventWriter.getMediaType(request));
+    accessCheck = call::recheckAccessIfDue;
+    OutputStream body = call.openEventBody(EventWriter.getMediaType(request));
     if (request.stopAtCursor() || source.run().mode() != RunMode.LIVE) {
       // Each window would otherwise cost a system call. A live one is flushed alone anyway.
       body = new BufferedOutputStream(body, BUFFER_BYTE_COUNT);
@@ -148,7 +150,7 @@ final class SubscriptionSession {
 
   private void sendPublications(HttpCall call, EventWriter events) throws IOException {
     if (request.stopAtCursor()) {
-      for (ResultSource version : alias == null ? List.of(source) : alias.getVersions()) {
+      for (ResultSource version : alias == null ? List.of(source) : alias.readPublishedVersions()) {
         reader.readWindows(
             version.getFlowId(),
             reader.streamPublications(version, request.after(), request.to()),
@@ -276,6 +278,7 @@ final class SubscriptionSession {
 
   private void sendWindow(EventWriter events, ResultSource version, ResultBlob blob, long window)
       throws IOException {
+    accessCheck.run();
     events.writeWindow(
         keySelector.selectRows(blob.readWindow(window)),
         blob.getEntry(window).contentHash(),

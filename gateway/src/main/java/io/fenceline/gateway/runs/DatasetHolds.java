@@ -4,11 +4,15 @@ import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Times;
 import io.fenceline.gateway.ClusterClients;
+import io.fenceline.gateway.access.AuditLog;
 import io.fenceline.gateway.flows.BoundFlow;
+import io.fenceline.gateway.http.Principal;
+import io.fenceline.protocol.catalog.Author;
 import io.fenceline.protocol.catalog.CatalogCommand;
 import io.fenceline.protocol.catalog.CatalogQuery;
 import io.fenceline.protocol.catalog.DatasetInfo;
 import io.fenceline.protocol.catalog.LiveHold;
+import io.fenceline.protocol.gate.RunSpec;
 import java.util.Collection;
 import java.util.List;
 import java.util.Set;
@@ -54,7 +58,24 @@ final class DatasetHolds {
     return imported.stream().map(DatasetInfo::name).toList();
   }
 
-  void holdDatasets(Collection<String> names) {
+  /** Holds the imported datasets of a stream that {@code user} starts, and records that. */
+  void holdInputs(Principal user, RunSpec spec) {
+    List<String> names = RunLinks.decode(spec.metadata()).heldDatasets();
+    if (!names.isEmpty()) {
+      var command =
+          new CatalogCommand.HoldDatasets(names, new Author(user.name(), user.isAdmin(), false));
+      new AuditLog(cluster.catalog(), cluster.node().getGroupClient())
+          .recordChange(
+              user,
+              "hold",
+              names,
+              "run " + spec.runId(),
+              () -> cluster.catalog().call(command),
+              _ -> "");
+    }
+  }
+
+  private void holdDatasets(Collection<String> names) {
     names.forEach(name -> cluster.catalog().call(new CatalogCommand.HoldLive(name)));
   }
 

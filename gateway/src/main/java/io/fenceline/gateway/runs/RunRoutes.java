@@ -114,8 +114,7 @@ public final class RunRoutes implements RouteGroup {
                 gate.stopStream(getOwnRun(call, request).runId(), call.getPrincipal().name())));
     router.add(
         RunApi.RETRY_RUN,
-        (call, request) ->
-            describeRun(retryRun(call.getPrincipal(), getOwnRun(call, request).runId())));
+        (call, request) -> describeRun(retryRun(call, getOwnRun(call, request).runId())));
     router.add(RunApi.VERIFY_RUN, (call, request) -> describeRun(verifyRun(call, request)));
   }
 
@@ -174,12 +173,12 @@ public final class RunRoutes implements RouteGroup {
       previews.startEarlySession(specs.getFirst());
     }
     return specs.stream()
-        .gather(Gatherers.mapConcurrent(SUBMISSION_CONCURRENCY, this::submitRun))
+        .gather(Gatherers.mapConcurrent(SUBMISSION_CONCURRENCY, spec -> submitRun(user, spec)))
         .toList();
   }
 
-  private RunStatus submitRun(RunSpec spec) {
-    return supervisor.startRun(spec, () -> submitter.submitRun(spec));
+  private RunStatus submitRun(Principal user, RunSpec spec) {
+    return supervisor.startRun(user, spec, () -> submitter.submitRun(spec));
   }
 
   private void registerVersion(RunStatus run) {
@@ -189,7 +188,8 @@ public final class RunRoutes implements RouteGroup {
     }
   }
 
-  private RunStatus retryRun(Principal user, RunId runId) {
+  private RunStatus retryRun(HttpCall call, RunId runId) {
+    Principal user = call.getPrincipal();
     RunStatus run = gate.getRun(runId);
     Previews.checkNotPreview(run);
     if (RunMetadata.decode(run.metadata()).isStartMoved(getSchedule(run), run.windows().start())) {
@@ -199,8 +199,9 @@ public final class RunRoutes implements RouteGroup {
               .formatted(runId));
     }
     RunSpec spec = gate.getRunSpec(runId);
+    guard.checkResultReader(call, () -> spec);
     submitter.checkAdmission(user, List.of(spec), gate.getClusterLoad());
-    return supervisor.startRun(spec, () -> gate.retryRun(runId));
+    return supervisor.startRun(user, spec, () -> gate.retryRun(runId));
   }
 
   private RunStatus verifyRun(HttpCall call, RunApi.VerifyRequest request) {
@@ -214,7 +215,7 @@ public final class RunRoutes implements RouteGroup {
         verifications.planVerification(
             user.name(), run, windows, IdempotencyKeys.getOrGenerate(request.idempotencyKey()));
     submitter.checkAdmission(user, List.of(spec), gate.getClusterLoad());
-    return submitRun(spec);
+    return submitRun(user, spec);
   }
 
   private List<RunStatus> listRuns(RunApi.ListRunsRequest request) {

@@ -9,6 +9,7 @@ import io.fenceline.core.schedule.Schedule;
 import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.gateway.ClusterClients;
 import io.fenceline.gateway.flows.StoredFlows;
+import io.fenceline.gateway.http.Principal;
 import io.fenceline.gateway.runs.RunLinks.UpstreamLink;
 import io.fenceline.protocol.catalog.LiveHold;
 import io.fenceline.protocol.gate.GateQuery.RunningRun;
@@ -80,11 +81,11 @@ final class RunSupervisor implements AutoCloseable {
   }
 
   /** Surrounds the submission or retry of {@code spec} with what the run needs at once. */
-  RunStatus startRun(RunSpec spec, Supplier<RunStatus> starter) {
+  RunStatus startRun(Principal user, RunSpec spec, Supplier<RunStatus> starter) {
     if (spec.supervision() == null) {
       return starter.get();
     }
-    holds.holdDatasets(RunLinks.decode(spec.metadata()).heldDatasets());
+    holds.holdInputs(user, spec);
     RunStatus run = starter.get();
     superviseRun(run);
     return run;

@@ -182,7 +182,12 @@ final class UpstreamRuns {
     try {
       admission.checkOutput(spec);
     } catch (FencelineException e) {
-      if (e.getErrorCode().isRetryable()) {
+      // Here this code means max_stored_bytes, which does not end a running stream.
+      boolean isOverQuota = e.getErrorCode() == ErrorCode.QUOTA_EXCEEDED;
+      if (isOverQuota && spec.mode() == RunMode.LIVE) {
+        return;
+      }
+      if (!isOverQuota && e.getErrorCode().isRetryable()) {
         throw e;
       }
       throw new UpstreamException(

@@ -61,7 +61,7 @@ record VerificationPlanner(ClusterClients cluster, FlowBinder binder) {
         links.getSupervision(RunMode.BATCH));
   }
 
-  /** Seals the datasets of a live run without moving a frontier. */
+  /** Returns a snapshot of a live run's datasets that is no dataset's newest seal. */
   private Snapshot sealLiveInputs(FlowDefinition definition) {
     for (UpstreamBinding.SourceDataset source : definition.listSourceDatasets()) {
       DatasetInfo current = cluster.catalog().call(new CatalogQuery.GetDataset(source.name()));
@@ -74,8 +74,6 @@ record VerificationPlanner(ClusterClients cluster, FlowBinder binder) {
     }
     return cluster
         .catalog()
-        .call(
-            new CatalogCommand.SealSnapshot(
-                List.copyOf(definition.listSourceNames()), DatasetInfo.NO_FRONTIER));
+        .call(new CatalogCommand.CaptureSnapshot(List.copyOf(definition.listSourceNames())));
   }
 }

@@ -230,6 +230,11 @@ public sealed interface CatalogCommand {
   record CombineSeals(Map<String, ContentHash> snapshotIds)
       implements CatalogCommand, CatalogRequest<Snapshot> {}
 
+  /** Returns a snapshot of the datasets as they are. It moves no frontier, and is not listed. */
+  @TypeTag(36)
+  record CaptureSnapshot(List<String> datasetNames)
+      implements CatalogCommand, CatalogRequest<Snapshot> {}
+
   /** Makes each later seal with a default frontier give the dataset that seal's greatest one. */
   @TypeTag(31)
   record MarkSparse(String datasetName) implements CatalogCommand, CatalogRequest<Ack> {}
@@ -284,6 +289,14 @@ public sealed interface CatalogCommand {
   /** Makes a dataset live until {@link ReleaseLive}, unless it is live for good. */
   @TypeTag(32)
   record HoldLive(String datasetName) implements CatalogCommand, CatalogRequest<Ack> {}
+
+  /**
+   * Applies {@link HoldLive} to all datasets of a user's stream, or to none. The first hold of a
+   * generation needs a writer.
+   */
+  @TypeTag(37)
+  record HoldDatasets(List<String> datasetNames, Author author)
+      implements CatalogCommand, CatalogRequest<Ack> {}
 
   /** Ends a hold, unless it was asked for again after {@code holdTime}. */
   @TypeTag(33)

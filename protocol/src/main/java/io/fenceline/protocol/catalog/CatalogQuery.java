@@ -18,8 +18,16 @@ public sealed interface CatalogQuery {
   record GetSnapshot(@Nullable ContentHash snapshotId)
       implements CatalogQuery, CatalogRequest<Snapshot> {}
 
-  /** Lists the newest snapshots, newest first. */
-  record ListSnapshots(int maxCount) implements CatalogQuery, CatalogRequest<List<Snapshot>> {}
+  /**
+   * Lists a page of the snapshots sealed before a time, newest first, with empty schemas. Only an
+   * empty page is the last.
+   */
+  record ListSnapshots(int maxCount, long beforeTime)
+      implements CatalogQuery, CatalogRequest<List<Snapshot>> {
+    public ListSnapshots(int maxCount) {
+      this(maxCount, Long.MAX_VALUE);
+    }
+  }
 
   /** Lists the imported datasets that live streams read or have read. */
   record ListLiveHolds() implements CatalogQuery, CatalogRequest<List<LiveHold>> {}

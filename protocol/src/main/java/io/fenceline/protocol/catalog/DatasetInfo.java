@@ -26,4 +26,17 @@ public record DatasetInfo(
     @Nullable Long assumedKnownDelayNanos) {
   /** The frontier of a dataset that was never sealed or opened. */
   public static final long NO_FRONTIER = Long.MIN_VALUE;
+
+  public DatasetInfo withoutSchema() {
+    return new DatasetInfo(
+        name,
+        datasetId,
+        generation,
+        Schema.of(),
+        frontier,
+        isLive,
+        chainHead,
+        statistics,
+        assumedKnownDelayNanos);
+  }
 }

@@ -6,10 +6,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fenceline.client.ClientConfig;
 import io.fenceline.client.FencelineClient;
+import io.fenceline.client.flows.FlowApi;
 import io.fenceline.client.results.ResultWindow;
 import io.fenceline.client.results.Subscription;
 import io.fenceline.client.runs.Run;
 import io.fenceline.client.runs.RunRequest;
+import io.fenceline.cluster.catalog.CatalogClient;
+import io.fenceline.gateway.ClusterClients;
+import io.fenceline.gateway.VersionedRecords;
+import io.fenceline.gateway.flows.FlowAliases;
+import io.fenceline.gateway.flows.FlowRegistry;
 import io.fenceline.protocol.cluster.NodeRole;
 import io.fenceline.testing.cluster.CliResult;
 import io.fenceline.testing.cluster.TestCluster;
@@ -89,6 +95,55 @@ class AliasAndSealIT {
     Run reader = pipelines.runFlow("input \"risk@production\" as r\nbar 1d\noutput y = last(r.x)");
     assertThat(pipelines.readRows(reader.runId())).startsWith("A,10.0");
     assertThat(reader.notes()).singleElement().asString().contains("admin:risk@2", "hindsight");
+  }
+
+  @Test
+  void defaultMoveKeepsWindowsThatWereDeliveredWhileItWasPlanned() {
+    pipelines.importDays("race", 1, 1);
+    Run current = pipelines.runFlow(SCALED.formatted("race", 1));
+    pipelines.runFlow(SCALED.formatted("race", 10));
+    client.setAlias("race@1", "production", null);
+    var delivered = new ArrayList<String>();
+
+    new FlowRegistry(ClusterClients.create(cluster.getContext()))
+        .getAliases()
+        .moveAlias(
+            new FlowApi.NamedFlow("admin", "race"),
+            "production",
+            last -> {
+              var move = new FlowAliases.Move(2, last.orElseThrow().firstWindow(), 1, "admin");
+              pipelines.importDays("race", 2, 3);
+              pipelines.runFlow(SCALED.formatted("race", 1));
+              delivered.addAll(pipelines.readRows("race@production"));
+              return new FlowAliases.PendingMove(move, current.flowId(), Long.MAX_VALUE);
+            });
+    pipelines.importDays("race", 4, 4);
+    pipelines.runFlow(SCALED.formatted("race", 10));
+
+    assertThat(delivered).containsExactly("A,1.0", "A,2.0", "A,3.0");
+    assertThat(pipelines.readRows("race@production"))
+        .containsExactly("A,1.0", "A,2.0", "A,3.0", "A,40.0");
+  }
+
+  @Test
+  void readerCompletesThePendingMoveOfAFailedGateway() {
+    record History(
+        String alias, List<FlowAliases.Move> moves, FlowAliases.PendingMove pendingMove) {}
+    pipelines.importDays("pending", 1, 1);
+    Run current = pipelines.runFlow(SCALED.formatted("pending", 1));
+    pipelines.importDays("pending", 2, 2);
+    pipelines.runFlow(SCALED.formatted("pending", 10));
+    VersionedRecords.putIfAbsent(
+        new CatalogClient(cluster.getContext()),
+        "flow-aliases",
+        "admin/pending/production",
+        new History(
+            "production",
+            List.of(new FlowAliases.Move(1, 0, 1, "admin")),
+            new FlowAliases.PendingMove(
+                new FlowAliases.Move(2, 0, 2, "admin"), current.flowId(), Long.MAX_VALUE)));
+
+    assertThat(pipelines.readRows("pending@production")).containsExactly("A,1.0", "A,20.0");
   }
 
   @Test

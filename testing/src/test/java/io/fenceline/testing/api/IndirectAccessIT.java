@@ -1,0 +1,178 @@
+package io.fenceline.testing.api;
+
+import static io.fenceline.testing.api.ApiCluster.assertFailure;
+import static io.fenceline.testing.api.ApiCluster.runCliAs;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.fenceline.client.ClientConfig;
+import io.fenceline.client.FencelineClient;
+import io.fenceline.client.runs.RunRequest;
+import io.fenceline.core.Futures;
+import io.fenceline.testing.cluster.TestCluster;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Requests whose effects need more access than their routes. */
+@Timeout(180)
+class IndirectAccessIT {
+  private static final String HEADER = "symbol,event_time,known_time,record_id,price\n";
+
+  @AutoClose private static TestCluster cluster;
+  private static Path alice;
+  private static Path bob;
+
+  @BeforeAll
+  static void startCluster() {
+    cluster = ApiCluster.createSmallCluster().start();
+    alice = ApiCluster.addUser(cluster, "alice", "analyst,producer");
+    bob = ApiCluster.addUser(cluster, "bob", "analyst");
+    cluster.runCli("feed", "send", "ticks", writeRows(1)).requireOutput();
+  }
+
+  @Test
+  void readerHoldsOnlyAGenerationThatAWriterHasHeld() {
+    runCliAs(alice, "import", "held", writeRows(1)).requireOutput();
+    Path flow = writeLiveFlow("held");
+
+    assertFailure(
+        runCliAs(bob, "live", "start", flow), 1, "PERMISSION_DENIED", "dataset open held");
+    assertThat(cluster.getClient().getDataset("held").frontier()).isNull();
+    runCliAs(alice, "live", "start", flow).requireOutput();
+    runCliAs(bob, "live", "start", flow).requireOutput();
+    assertThat(runCliAs(alice, "audit", "held", "--action=hold").requireOutput())
+        .contains("alice", "bob");
+
+    runCliAs(alice, "import", "held", writeRows(2), "--backfill", "--stop-streams").requireOutput();
+    assertFailure(runCliAs(bob, "live", "start", flow), 1, "PERMISSION_DENIED");
+  }
+
+  @Test
+  void verificationOfAStreamSealsNothing() {
+    runCliAs(alice, "import", "verified", writeRows(1)).requireOutput();
+    runCliAs(alice, "snapshot", "seal", "verified").requireOutput();
+    runCliAs(alice, "snapshot", "seal", "verified", "--frontier=2024-02-01").requireOutput();
+    String runId = runCliAs(alice, "live", "start", writeLiveFlow("verified")).requireOutput();
+    await()
+        .atMost(Duration.ofSeconds(60))
+        .until(() -> cluster.getClient().getRun(runId).publishedWindowCount() > 0);
+    String expected = cluster.runCli("snapshot", "list").requireOutput();
+
+    runCliAs(bob, "results", "verify", runId).requireOutput();
+
+    assertThat(cluster.runCli("snapshot", "list").requireOutput()).isEqualTo(expected);
+    assertThat(expected.lines().filter(line -> line.contains("verified"))).hasSize(2);
+    cluster.getClient().stopStream(runId);
+  }
+
+  @Test
+  void refusesARetryAfterARevocation() {
+    runCliAs(alice, "import", "retried", writeRows(1)).requireOutput();
+    runCliAs(alice, "dataset", "open", "retried").requireOutput();
+    String runId = runCliAs(bob, "live", "start", writeLiveFlow("retried")).requireOutput();
+    runCliAs(bob, "runs", "cancel", runId).requireOutput();
+    runCliAs(alice, "dataset", "update", "retried", "--private").requireOutput();
+
+    assertFailure(runCliAs(bob, "runs", "retry", runId), 1, "PERMISSION_DENIED");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "/subscription"})
+  void revocationEndsTheResponseOfASlowReader(String pathSuffix) throws IOException {
+    String name = "slow" + pathSuffix.length();
+    runCliAs(alice, "import", name, writeRows(2_000)).requireOutput();
+    runCliAs(alice, "snapshot", "seal", name, "--frontier=2024-01-02").requireOutput();
+    Path flow =
+        cluster.writeFile(
+            "slow.flow",
+            "input %1$s\nbar 1m\noutput x = latest(%1$s.price, 2d) / 7".formatted(name));
+    String runId = runCliAs(alice, "run", flow).requireOutput();
+    ClientConfig config = ClientConfig.read(bob);
+    URI gateway = URI.create(config.gateways().getFirst());
+
+    try (var socket = new Socket()) {
+      socket.setReceiveBufferSize(64 << 10);
+      socket.connect(new InetSocketAddress(gateway.getHost(), gateway.getPort()));
+      socket
+          .getOutputStream()
+          .write(
+              "GET /v1/results/%s%s HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\nAuthorization: Bearer %s\r\n\r\n"
+                  .formatted(runId, pathSuffix, config.token())
+                  .getBytes(UTF_8));
+      assertThat(new String(socket.getInputStream().readNBytes(12), UTF_8))
+          .isEqualTo("HTTP/1.1 200");
+      runCliAs(alice, "dataset", "update", name, "--private").requireOutput();
+      // The documented delay of a revocation.
+      Futures.sleep(Duration.ofSeconds(3));
+
+      String remainder = new String(socket.getInputStream().readAllBytes(), UTF_8);
+      assertThat(remainder.indexOf("2024-01-01T23:")).isNegative();
+    }
+  }
+
+  @Test
+  void smallModelCountsTowardTheQuota() {
+    Path user = ApiCluster.addUser(cluster, "quentin", "analyst", "--max-stored-bytes=10");
+    Path model =
+        cluster.writeFile(
+            "model.txt",
+            "tree\nnum_class=1\nmax_feature_idx=0\nobjective=regression\nTree=0\nsplit_feature=0\nthreshold=1.5\ndecision_type=2\nleft_child=-1\nright_child=-2\nleaf_value=0 1\n\nend of trees\n");
+
+    assertFailure(
+        runCliAs(user, "model", "add", "small", model, "--known-time=2024-01-01"),
+        1,
+        "QUOTA_EXCEEDED");
+    runCliAs(alice, "model", "add", "small", model, "--known-time=2024-01-01").requireOutput();
+  }
+
+  @Test
+  void chainFailsIfItsUpstreamExceedsTheQuota() {
+    Path user = ApiCluster.addUser(cluster, "carol", "analyst", "--max-stored-bytes=100kB");
+    cluster.runCli("import", "wide", writeRows(2_000)).requireOutput();
+    cluster.runCli("snapshot", "seal", "wide", "--frontier=2024-03-01").requireOutput();
+    Path upstream =
+        cluster.writeFile(
+            "upstream.flow",
+            "flow features\ninput wide\nbar 1d\noutput x = latest(wide.price, 90d)");
+    cluster.runCli("run", upstream, "--to=2024-01-01").requireOutput();
+    var client = new FencelineClient(ClientConfig.read(user));
+    String runId =
+        client
+            .submitRun(
+                RunRequest.builder(
+                        "input \"admin:features@1\" as f\nbar 1d\noutput y = cs_mean(last(f.x))")
+                    .build())
+            .runId();
+
+    await().atMost(Duration.ofSeconds(30)).until(() -> client.getRun(runId).error() != null);
+    assertThat(client.getRun(runId).error().message()).contains("max_stored_bytes");
+  }
+
+  private static Path writeRows(int keyCount) {
+    return cluster.writeFile(
+        "rows.csv",
+        IntStream.range(0, keyCount)
+            .mapToObj("K%d,2024-01-01T00:00Z,2024-01-01T00:00Z,0,1\n"::formatted)
+            .collect(Collectors.joining("", HEADER, "")));
+  }
+
+  private static Path writeLiveFlow(String dataset) {
+    return cluster.writeFile(
+        dataset + ".flow",
+        "input ticks\ninput %1$s\nbar 1s\noutput x = last(ticks.price) - last(%1$s.price)"
+            .formatted(dataset));
+  }
+}
