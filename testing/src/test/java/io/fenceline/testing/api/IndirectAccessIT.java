@@ -8,6 +8,7 @@ import static org.awaitility.Awaitility.await;
 
 import io.fenceline.client.ClientConfig;
 import io.fenceline.client.FencelineClient;
+import io.fenceline.client.runs.Run;
 import io.fenceline.client.runs.RunRequest;
 import io.fenceline.core.Futures;
 import io.fenceline.testing.cluster.TestCluster;
@@ -159,6 +160,44 @@ class IndirectAccessIT {
 
     await().atMost(Duration.ofSeconds(30)).until(() -> client.getRun(runId).error() != null);
     assertThat(client.getRun(runId).error().message()).contains("max_stored_bytes");
+  }
+
+  @Test
+  void streamOverItsQuotaGetsAReplacementUpstream() {
+    var client =
+        new FencelineClient(
+            ClientConfig.read(
+                ApiCluster.addUser(cluster, "dave", "analyst", "--max-stored-bytes=300")));
+    String upstreamId =
+        cluster
+            .runCli(
+                "live",
+                "start",
+                cluster.writeFile(
+                    "quotes.flow",
+                    "flow quotes\ninput ticks\nbar 1s\noutput x = latest(ticks.price, 9000d)"))
+            .requireOutput();
+    String runId =
+        client
+            .submitRun(
+                RunRequest.builder("input \"admin:quotes@1\" as q\nbar 1s\noutput y = last(q.x)")
+                    .setMode(Run.Mode.LIVE)
+                    .build())
+            .runId();
+    await()
+        .atMost(Duration.ofSeconds(60))
+        .until(() -> client.listUsage().getFirst().resultBytes() > 300);
+
+    cluster.getClient().stopStream(upstreamId);
+    await()
+        .atMost(Duration.ofSeconds(30))
+        .until(() -> cluster.getClient().getRun(upstreamId).state() == Run.State.SUCCEEDED);
+    long upstreamWindowCount = cluster.getClient().getRun(upstreamId).publishedWindowCount();
+
+    await()
+        .atMost(Duration.ofSeconds(30))
+        .until(() -> client.getRun(runId).publishedWindowCount() > upstreamWindowCount + 2);
+    client.stopStream(runId);
   }
 
   private static Path writeRows(int keyCount) {
