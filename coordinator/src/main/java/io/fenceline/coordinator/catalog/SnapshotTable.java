@@ -113,18 +113,15 @@ final class SnapshotTable {
             new FencelineException(ErrorCode.NOT_FOUND, "No snapshot has the id " + snapshotId));
   }
 
-  List<Snapshot> listSnapshots(int maxCount, long beforeTime) {
+  List<Snapshot> listSnapshots(int maxCount, long beforeTime, int maxColumnCount) {
+int remainingColumnCount = maxColumnCount;
     List<Snapshot> page = new ArrayList<>();
     long elementCount = 0;
     for (ContentHash snapshotId : listSnapshotIds(maxCount, beforeTime)) {
       Snapshot snapshot = getSnapshot(snapshotId);
-      List<DatasetInfo> infos = snapshot.datasets();
-      page.add(
-          new Snapshot(
-              snapshotId,
-              snapshot.sealTime(),
-              infos.stream().map(DatasetInfo::withoutSchema).toList()));
-      elementCount += infos.stream().mapToLong(info -> 1L + info.schema().columns().size()).sum();
+page.add(snapshot.countColumns() <= remainingColumnCount ? snapshot : snapshot.withoutSchemas());
+remainingColumnCount -= page.getLast().countColumns();
+elementCount += snapshot.datasets().size() + snapshot.countColumns();
       if (elementCount >= PAGE_ELEMENT_COUNT) {
         break;
       }

@@ -166,10 +166,11 @@ public final class DatasetRoutes implements RouteGroup {
   private List<Snapshot> fetchSnapshots(int limit) {
     List<Snapshot> snapshots = new ArrayList<>();
     int datasetCount = 0;
+int remainingColumnCount = CatalogQuery.ListSnapshots.MAX_COLUMN_COUNT;
     while (snapshots.size() < limit) {
       long beforeTime = snapshots.isEmpty() ? Long.MAX_VALUE : snapshots.getLast().sealTime();
       List<Snapshot> page =
-          catalog.call(new CatalogQuery.ListSnapshots(limit - snapshots.size(), beforeTime));
+          catalog.call(new CatalogQuery.ListSnapshots(limit - snapshots.size(), beforeTime, remainingColumnCount));
       if (page.isEmpty()) {
         break;
       }
@@ -182,6 +183,7 @@ public final class DatasetRoutes implements RouteGroup {
                   .formatted(limit, MAX_LISTED_DATASET_COUNT, snapshots.size()));
         }
         snapshots.add(snapshot);
+remainingColumnCount -= snapshot.countColumns();
       }
     }
     return snapshots;

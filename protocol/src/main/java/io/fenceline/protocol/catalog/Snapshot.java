@@ -20,6 +20,14 @@ public record Snapshot(ContentHash snapshotId, long sealTime, List<DatasetInfo> 
             .collect(Collectors.joining("\n", "snapshot\n", "")));
   }
 
+  public int countColumns() {
+    return datasets.stream().mapToInt(dataset -> dataset.schema().columns().size()).sum();
+  }
+
+  public Snapshot withoutSchemas() {
+    return new Snapshot(snapshotId, sealTime, datasets.stream().map(DatasetInfo::withoutSchema).toList());
+  }
+
   public Optional<DatasetInfo> findDataset(String name) {
     return datasets.stream().filter(dataset -> dataset.name().equals(name)).findFirst();
   }
