@@ -160,7 +160,8 @@ public final class CatalogMachine implements StateMachine<CatalogEntry> {
           datasets.listDatasets().stream().map(dataset -> dataset.toInfo(now)).toList();
       case GetSnapshot request -> snapshots.getSnapshot(request.snapshotId());
       case ListSnapshots request ->
-          snapshots.listSnapshots(request.maxCount(), request.beforeTime(), request.maxColumnCount());
+          snapshots.listSnapshots(
+              request.maxCount(), request.beforeTime(), request.maxColumnCount());
       case CatalogQuery.ListLiveHolds _ -> holds.listHolds();
       case CatalogQuery.ListSeals _ -> snapshots.listSeals();
       case FindImportedFiles request ->

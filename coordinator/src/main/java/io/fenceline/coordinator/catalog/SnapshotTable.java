@@ -114,14 +114,15 @@ final class SnapshotTable {
   }
 
   List<Snapshot> listSnapshots(int maxCount, long beforeTime, int maxColumnCount) {
-int remainingColumnCount = maxColumnCount;
+    int remainingColumnCount = maxColumnCount;
     List<Snapshot> page = new ArrayList<>();
     long elementCount = 0;
     for (ContentHash snapshotId : listSnapshotIds(maxCount, beforeTime)) {
       Snapshot snapshot = getSnapshot(snapshotId);
-page.add(snapshot.countColumns() <= remainingColumnCount ? snapshot : snapshot.withoutSchemas());
-remainingColumnCount -= page.getLast().countColumns();
-elementCount += snapshot.datasets().size() + snapshot.countColumns();
+      page.add(
+          snapshot.countColumns() <= remainingColumnCount ? snapshot : snapshot.withoutSchemas());
+      remainingColumnCount -= page.getLast().countColumns();
+      elementCount += snapshot.datasets().size() + snapshot.countColumns();
       if (elementCount >= PAGE_ELEMENT_COUNT) {
         break;
       }

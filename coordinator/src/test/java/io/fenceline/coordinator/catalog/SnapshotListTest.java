@@ -23,11 +23,12 @@ class SnapshotListTest {
     catalog.call(new CatalogCommand.OpenProducer("wide", schema, "feed", "session", false));
     IntStream.range(0, 20).forEach(_ -> catalog.sealSnapshot());
 
-    List<Snapshot> page = catalog.call(new CatalogQuery.ListSnapshots(1_000, Long.MAX_VALUE, 5_000));
+    List<Snapshot> page =
+        catalog.call(new CatalogQuery.ListSnapshots(1_000, Long.MAX_VALUE, 5_000));
 
     assertThat(page.size()).isBetween(2, 10);
     assertThat(page.getFirst().countColumns()).isEqualTo(4_000);
-assertThat(page.get(1).countColumns()).isZero();
+    assertThat(page.get(1).countColumns()).isZero();
     assertThat(catalog.call(new CatalogQuery.GetSnapshot(null)).datasets().getFirst().schema())
         .isEqualTo(schema);
   }

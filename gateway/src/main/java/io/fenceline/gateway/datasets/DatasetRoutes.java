@@ -166,11 +166,13 @@ public final class DatasetRoutes implements RouteGroup {
   private List<Snapshot> fetchSnapshots(int limit) {
     List<Snapshot> snapshots = new ArrayList<>();
     int datasetCount = 0;
-int remainingColumnCount = CatalogQuery.ListSnapshots.MAX_COLUMN_COUNT;
+    int remainingColumnCount = CatalogQuery.ListSnapshots.MAX_COLUMN_COUNT;
     while (snapshots.size() < limit) {
       long beforeTime = snapshots.isEmpty() ? Long.MAX_VALUE : snapshots.getLast().sealTime();
       List<Snapshot> page =
-          catalog.call(new CatalogQuery.ListSnapshots(limit - snapshots.size(), beforeTime, remainingColumnCount));
+          catalog.call(
+              new CatalogQuery.ListSnapshots(
+                  limit - snapshots.size(), beforeTime, remainingColumnCount));
       if (page.isEmpty()) {
         break;
       }
@@ -183,7 +185,7 @@ int remainingColumnCount = CatalogQuery.ListSnapshots.MAX_COLUMN_COUNT;
                   .formatted(limit, MAX_LISTED_DATASET_COUNT, snapshots.size()));
         }
         snapshots.add(snapshot);
-remainingColumnCount -= snapshot.countColumns();
+        remainingColumnCount -= snapshot.countColumns();
       }
     }
     return snapshots;

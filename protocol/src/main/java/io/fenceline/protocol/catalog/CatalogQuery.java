@@ -19,14 +19,15 @@ public sealed interface CatalogQuery {
       implements CatalogQuery, CatalogRequest<Snapshot> {}
 
   /**
-   * Lists a page of the snapshots sealed before a time, newest first. Only an empty page is the last.
- *
- * @param maxColumnCount a snapshot whose columns would take the page past it has empty schemas
+   * Lists a page of the snapshots sealed before a time, newest first. Only an empty page is the
+   * last.
+   *
+   * @param maxColumnCount a snapshot whose columns would take the page past it has empty schemas
    */
-  record ListSnapshots(int maxCount, long beforeTime, int maxColumnCount) implements CatalogQuery, CatalogRequest<List<Snapshot>> {
-/** Fits one message even if all names have the greatest length. */
-public static final int MAX_COLUMN_COUNT = 100_000;
-
+  record ListSnapshots(int maxCount, long beforeTime, int maxColumnCount)
+      implements CatalogQuery, CatalogRequest<List<Snapshot>> {
+    /** Fits one message even if all names have the greatest length. */
+    public static final int MAX_COLUMN_COUNT = 100_000;
 
     public ListSnapshots(int maxCount) {
       this(maxCount, Long.MAX_VALUE, MAX_COLUMN_COUNT);

@@ -25,7 +25,8 @@ public record Snapshot(ContentHash snapshotId, long sealTime, List<DatasetInfo> 
   }
 
   public Snapshot withoutSchemas() {
-    return new Snapshot(snapshotId, sealTime, datasets.stream().map(DatasetInfo::withoutSchema).toList());
+    return new Snapshot(
+        snapshotId, sealTime, datasets.stream().map(DatasetInfo::withoutSchema).toList());
   }
 
   public Optional<DatasetInfo> findDataset(String name) {

@@ -1,9 +1,9 @@
 package io.fenceline.testing.pipeline;
 
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fenceline.testing.cluster.TestCluster;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -23,7 +23,11 @@ class DriftLimitIT {
                   "input bars\nbar 1m\nlet close = latest(bars.price, 100d)\noutput x = ts_std(log(close / lag(close, 1)), 10000, min_count = 2)")
               .runId();
       // Only the drift report reads these keys, which keeps the run small.
-      pipelines.importRows("bars", IntStream.range(0, 8_000).mapToObj("K%d,2024-01-20T12:00Z,2024-01-20T13:00Z,1"::formatted).toList());
+      pipelines.importRows(
+          "bars",
+          IntStream.range(0, 8_000)
+              .mapToObj("K%d,2024-01-20T12:00Z,2024-01-20T13:00Z,1"::formatted)
+              .toList());
 
       assertThat(cluster.runCli("results", "drift", runId).stderr())
           .contains("LIMIT_EXCEEDED", "bytes of memory");
