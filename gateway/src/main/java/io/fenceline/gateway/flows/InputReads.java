@@ -8,6 +8,7 @@ import io.fenceline.protocol.catalog.DatasetInfo;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /** How a flow reads each of its inputs, other than models. Immutable. */
 public final class InputReads {
@@ -56,8 +57,17 @@ public final class InputReads {
 
   /** Lists the datasets that set a default range: the aggregated ones, or all if there is none. */
   public List<DatasetInfo> listRangeDatasets() {
+    return listDatasets(input -> aggregated.isEmpty() || isAggregated(input));
+  }
+
+  /** Lists the datasets that set no range, because only {@code latest} or a join reads them. */
+  public List<DatasetInfo> listLookupDatasets() {
+    return listDatasets(input -> !aggregated.isEmpty() && !isAggregated(input));
+  }
+
+  private List<DatasetInfo> listDatasets(Predicate<Input> isSelected) {
     return dataInputs.stream()
-        .filter(input -> aggregated.isEmpty() || isAggregated(input))
+        .filter(isSelected)
         .map(flow::getDataset)
         .filter(dataset -> dataset.statistics().rowCount() > 0)
         .toList();

@@ -16,7 +16,6 @@ import io.fenceline.protocol.catalog.DatasetInfo;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.LongSummaryStatistics;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -26,8 +25,10 @@ import java.util.stream.Collectors;
 final class DelayChecker {
   private static final int MAX_LISTED_BAR_COUNT = 5;
 
-  /** The first records of a feed say little about those to come. */
+  /** A feed says little about its next records until it has this many, or this many late bars. */
   private static final int MIN_FEED_ROW_COUNT = 1_000;
+
+  private static final int MIN_FEED_BAR_COUNT = 3;
 
   /** For this long after its first record a feed is slow, by less than this. */
   private static final long FEED_START_DURATION = 10 * Times.SECOND;
@@ -53,19 +54,25 @@ final class DelayChecker {
     long requiredDelay = 0;
     for (Input input : reads.listCurrentBarInputs()) {
       DatasetInfo dataset = flow.getDataset(input);
-      if (dataset.isLive() && dataset.statistics().rowCount() < MIN_FEED_ROW_COUNT) {
-        continue;
-      }
-      long[] lateness = measureLateness(input);
-      var nearMisses = new LongSummaryStatistics();
-      for (long nanos : lateness) {
-        if (nanos > 0 && nanos < schedule.getBarDuration()) {
-          nearMisses.accept(nanos);
-        }
-      }
-      if (2 * nearMisses.getCount() > lateness.length) {
+      List<Sample> samples = selectSamples(input);
+      List<Sample> nearMisses =
+          samples.stream()
+              .filter(sample -> isNearMiss(measureLateness(sample.eventTime(), sample.knownTime())))
+              .toList();
+      boolean hasEvidence =
+          !dataset.isLive()
+              || dataset.statistics().rowCount() >= MIN_FEED_ROW_COUNT
+              || nearMisses.stream()
+                      .map(sample -> schedule.findBar(sample.eventTime()))
+                      .distinct()
+                      .count()
+                  >= MIN_FEED_BAR_COUNT;
+      if (hasEvidence && 2 * nearMisses.size() > samples.size()) {
         names.add("'" + input.name() + "'");
-        requiredDelay = Math.max(requiredDelay, nearMisses.getMax());
+        for (Sample sample : nearMisses) {
+          requiredDelay =
+              Math.max(requiredDelay, measureLateness(sample.eventTime(), sample.knownTime()));
+        }
       }
     }
     if (!names.isEmpty() && !hasDelayStatement(flow.definition().source())) {
@@ -130,11 +137,11 @@ final class DelayChecker {
     return delays;
   }
 
-  /** Returns how long after its bar's end each sampled record became known. */
-  private long[] measureLateness(Input input) {
+  /** Returns the sampled first versions of the records that the flow reads. */
+  private List<Sample> selectSamples(Input input) {
     DatasetInfo dataset = flow.getDataset(input);
-    List<Sample> allSamples = inputTimes.getTimes(dataset).samples();
-    List<Sample> samples = dataset.isLive() ? omitFeedStart(allSamples) : allSamples;
+    DatasetTimes times = inputTimes.getTimes(dataset);
+    List<Sample> samples = dataset.isLive() ? omitFeedStart(times.samples()) : times.samples();
     List<String> keys = input.keys();
     List<Sample> selected =
         keys == null
@@ -144,13 +151,33 @@ final class DelayChecker {
                 .toList();
     return (selected.isEmpty() ? samples : selected)
         .stream()
-            .mapMultiToLong((sample, consumer) -> {
+            .filter(sample -> {
               long bar = schedule.findBar(sample.eventTime());
-              if (bar >= schedule.getFirstBar() && bar <= schedule.getLastBar()) {
-                consumer.accept(sample.knownTime() - schedule.getBarEnd(bar));
-              }
+              return bar >= schedule.getFirstBar()
+                  && bar <= schedule.getLastBar()
+                  && !isLaterDelivery(sample, times);
             })
-            .toArray();
+            .toList();
+  }
+
+  /**
+   * Tells whether the row is over a bar late although its event time was delivered sooner. Such a
+   * row is most likely a revision of a record in another segment.
+   */
+  private boolean isLaterDelivery(Sample sample, DatasetTimes times) {
+    Long firstKnownTime =
+        times.firstKnownTimes() == null ? null : times.firstKnownTimes().get(sample.eventTime());
+    return firstKnownTime != null
+        && measureLateness(sample.eventTime(), sample.knownTime()) >= schedule.getBarDuration()
+        && measureLateness(sample.eventTime(), firstKnownTime) < schedule.getBarDuration();
+  }
+
+  private long measureLateness(long eventTime, long knownTime) {
+    return knownTime - schedule.getBarEnd(schedule.findBar(eventTime));
+  }
+
+  private boolean isNearMiss(long latenessNanos) {
+    return latenessNanos > 0 && latenessNanos < schedule.getBarDuration();
   }
 
   /** Omits the records whose lateness a producer's or the cluster's warm-up can explain. */

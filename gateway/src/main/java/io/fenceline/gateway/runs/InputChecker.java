@@ -52,6 +52,7 @@ final class InputChecker {
         WindowResolver.resolveLiveWindows(
             schedule, limitToStart(requireNonNullElse(from, Times.toInstant(now))), now);
     runCheck(delays::checkDefaultDelay);
+    noteHindsight(windows);
     return windows;
   }
 

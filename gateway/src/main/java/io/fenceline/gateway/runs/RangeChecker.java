@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Checks that the default start and end of a run fit its inputs' records. */
@@ -25,6 +26,7 @@ final class RangeChecker {
   private final BoundFlow flow;
   private final Schedule schedule;
   private final List<DatasetInfo> rangeDatasets;
+  private final List<DatasetInfo> lookupDatasets;
   private final InputTimes inputTimes;
 
   RangeChecker(BoundFlow flow, InputReads reads, InputTimes inputTimes) {
@@ -32,6 +34,7 @@ final class RangeChecker {
     this.inputTimes = inputTimes;
     schedule = flow.plan().getSchedule();
     rangeDatasets = reads.listRangeDatasets();
+    lookupDatasets = reads.listLookupDatasets();
   }
 
   /** Refuses a default end that drops more than one window with records of a dense input. */
@@ -39,7 +42,11 @@ final class RangeChecker {
     WindowRange requested = WindowResolver.selectWindows(schedule, from, null);
     DatasetInfo limiting = WindowResolver.findLimitingInput(flow.listInputDatasets());
     long end = Math.max(requested.start(), schedule.findLastSealedWindow(limiting.frontier()) + 1);
-    for (DatasetInfo other : rangeDatasets) {
+    // A lookup table, such as sectors, may run ahead, unless it is larger than the limiting input.
+    Stream<DatasetInfo> denseLookups =
+        lookupDatasets.stream()
+            .filter(each -> each.statistics().rowCount() > limiting.statistics().rowCount());
+    for (DatasetInfo other : Stream.concat(rangeDatasets.stream(), denseLookups).toList()) {
       if (!sparseNames.contains(other.name()) && hasTwoWindowsFrom(other, end)) {
         throw new FencelineException(
             ErrorCode.BEYOND_FRONTIER,
@@ -75,16 +82,17 @@ final class RangeChecker {
   /** Describes a default start that a few stray records set, or refuses it if the run is long. */
   Optional<String> checkDefaultStart(WindowRange windows) {
     long windowCount = windows.end() - windows.start();
+    List<DatasetInfo> startDatasets = listStartDatasets();
     if (windowCount < MIN_NOTED_WINDOW_COUNT
-        || flow.plan().hasUpstream()
-        || rangeDatasets.stream()
+        || startDatasets.isEmpty()
+        || startDatasets.stream()
             .map(inputTimes::getEarliestEventTimeBound)
             .anyMatch(time -> getFractionBefore(windows, time) < NOTED_EMPTY_FRACTION)) {
       return Optional.empty();
     }
-    long rowCount = rangeDatasets.stream().mapToLong(each -> each.statistics().rowCount()).sum();
+    long rowCount = startDatasets.stream().mapToLong(each -> each.statistics().rowCount()).sum();
     List<Long> times =
-        rangeDatasets.stream()
+        startDatasets.stream()
             .flatMap(dataset -> inputTimes.getEarliestEventTimes(dataset).stream())
             .sorted()
             .limit(Math.min(SegmentTimes.EARLIEST_ROW_COUNT, (rowCount + 1) / 2))
@@ -114,6 +122,23 @@ final class RangeChecker {
     return Optional.empty();
   }
 
+  /** Lists the stored datasets that set the default start, directly or through other flows. */
+  private List<DatasetInfo> listStartDatasets() {
+    Stream<DatasetInfo> upstreamDatasets =
+        rangeDatasets.stream().anyMatch(RangeChecker::isFlow)
+            ? flow.upstreams().stream()
+                .flatMap(upstream -> new InputReads(upstream).listRangeDatasets().stream())
+            : Stream.empty();
+    return Stream.concat(rangeDatasets.stream(), upstreamDatasets)
+        .filter(dataset -> !isFlow(dataset))
+        .distinct()
+        .toList();
+  }
+
+  private static boolean isFlow(DatasetInfo dataset) {
+    return dataset.generation() == BoundFlow.FLOW_GENERATION;
+  }
+
   private double getFractionBefore(WindowRange windows, long eventTime) {
     return (double) (findWindow(eventTime) - windows.start()) / (windows.end() - windows.start());
   }
@@ -132,7 +157,7 @@ final class RangeChecker {
     if (last <= first) {
       return false;
     }
-    if (dataset.generation() == BoundFlow.FLOW_GENERATION) {
+    if (isFlow(dataset)) {
       return true;
     }
     NavigableMap<Long, Long> knownTimes = inputTimes.getTimes(dataset).firstKnownTimes();

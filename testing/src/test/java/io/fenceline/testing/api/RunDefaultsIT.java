@@ -165,6 +165,84 @@ class RunDefaultsIT {
   }
 
   @Test
+  void strayRecordDoesNotStartMillionsOfWindowsOfAReader() {
+    importRows("mistyped", createDailyRows(2, 4, 16));
+    importRows("mistyped", List.of("2014-01-01T00:00Z,2024-01-04T16:00Z,9"));
+    sealSnapshot("mistyped", "--frontier", "2024-01-05");
+    runFlow(
+            "flow closes\ninput mistyped\nbar 1m\noutput x = last(mistyped.price)",
+            "--from",
+            "2024-01-02")
+        .requireOutput();
+
+    assertRefused(
+        runFlow("input \"closes@1\" as closes\nbar 1m\noutput x = last(closes.x)", "--detach"),
+        "2014-01-01",
+        "--from 2024-01-02T15:59:00Z");
+  }
+
+  @Test
+  void refusesRangeThatCutsADenseLookupShort() {
+    importRows("quotes", createDailyRows(1, 9, 16));
+    importRows("dividends", createDailyRows(2, 3, 16));
+    sealSnapshot("quotes", "dividends");
+
+    assertRefused(
+        runFlow(
+            "input quotes\ninput dividends\nbar 1d\noutput x = sum(dividends.price) / latest(quotes.price, 5d)"),
+        "Input 'dividends'",
+        "--sparse");
+  }
+
+  @Test
+  void refusesDefaultDelayIfDeliveriesAlsoReviseEarlierDays() {
+    for (int day = 1; day <= 6; day++) {
+      var rows = new ArrayList<String>();
+      for (int eventDay = Math.max(1, day - 2); eventDay <= day; eventDay++) {
+        rows.add("2024-01-0%dT00:00Z,2024-01-0%2$dT01:00Z,%2$d".formatted(eventDay, day));
+      }
+      importRows("revised", rows, "--repeats", "revisions");
+    }
+    sealSnapshot("revised");
+
+    assertRefused(runFlow("input revised\nbar 1d\noutput x = last(revised.price)"), "'delay 1h'");
+  }
+
+  @Test
+  void refusesDefaultDelayOverSmallFeed() {
+    importRows("small", createDailyRows(2, 5, 22));
+    cluster.runCli("dataset", "open", "small").requireOutput();
+
+    assertRefused(
+        startStream("input small\ncalendar XNYS\nbar 1d\noutput x = last(small.price)"),
+        "'delay 1h'");
+  }
+
+  @Test
+  void streamNotesThatAnAliasIsHindsight() {
+    importRows("marks", createDailyRows(2, 5, 16));
+    sealSnapshot("marks");
+    runFlow("flow signal\ninput marks\nbar 1d\noutput x = last(marks.price)").requireOutput();
+    cluster.runCli("flow", "alias", "signal@1", "production").requireOutput();
+    cluster.runCli("dataset", "open", "marks").requireOutput();
+
+    String runId =
+        startStream(
+                "input \"signal@production\" as signal\nbar 1d\noutput x = last(signal.x)",
+                "--from",
+                "2024-01-02")
+            .requireOutput();
+
+    assertThat(cluster.getClient().getRun(runId).notes())
+        .anyMatch(note -> note.contains("is hindsight"));
+    cluster.getClient().cancelRun(runId);
+  }
+
+  private static CliResult startStream(String text, Object... options) {
+    return runCli(List.of("live", "start", cluster.writeFile("test.flow", text)), options);
+  }
+
+  @Test
   void inputThatOnlyLatestReadsDoesNotSetTheStart() {
     importRows("recent", createDailyRows(2, 4, 16));
     importRows("sectors", List.of("1999-01-01T00:00Z,1999-01-01T00:00Z,10"), "--sparse");

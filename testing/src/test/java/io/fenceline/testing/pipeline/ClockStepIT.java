@@ -8,7 +8,6 @@ import io.fenceline.core.NodeId;
 import io.fenceline.core.Times;
 import io.fenceline.testing.cluster.TestCluster;
 import io.fenceline.testing.faults.agent.NodeConditions;
-import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
@@ -76,7 +75,10 @@ class ClockStepIT {
         awaitWindow(
             "input \"volume@1\" as volume\nbar 1s\ndelay 3s\noutput size = latest(volume.size, 1m)\n");
 
-    assertThat(reader.publishedThrough()).isAfter(Instant.now().minus(Duration.ofHours(1)));
+    // The first windows can lie behind an upstream that is catching up, and need no clock.
+    Instant expectedEnd = Instant.now().plusSeconds(10);
+    waitUntil(
+        () -> cluster.getClient().getRun(reader.runId()).publishedThrough().isAfter(expectedEnd));
   }
 
   private void shiftClock(String nodeName, long offsetNanos) {
