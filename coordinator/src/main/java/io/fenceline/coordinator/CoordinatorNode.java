@@ -52,7 +52,7 @@ public final class CoordinatorNode implements AutoCloseable {
     List<FencedGroup> fencedGroups = new ArrayList<>(gate.getFencedGroups());
     fencedGroups.addFirst(catalog);
     FencedGroup.registerRoutes(context.getRouter(), fencedGroups);
-    MembershipChanges.registerRoutes(context.getRouter(), host, host.getGroup(catalogDefinition));
+    MembershipChanges.registerRoutes(context, host, host.getGroup(catalogDefinition));
     QuorumRecovery.registerRoutes(context, host);
     StateExports.registerRoutes(context, host);
   }

@@ -1,5 +1,7 @@
 package io.fenceline.store;
 
+import static java.util.Objects.requireNonNull;
+
 import io.fenceline.cluster.NodeContext;
 import io.fenceline.cluster.blob.BlobBatches;
 import io.fenceline.cluster.blob.BlobPlacement;
@@ -12,6 +14,7 @@ import io.fenceline.core.Times;
 import io.fenceline.protocol.blob.StoreProtocol.CopyBlob;
 import io.fenceline.protocol.blob.StoreProtocol.FindBlobs;
 import io.fenceline.protocol.blob.StoreProtocol.ScrubBlob;
+import io.fenceline.protocol.blob.StoreProtocol.VerifyBlobs;
 import io.fenceline.protocol.cluster.MembershipProtocol.NodeStatus;
 import io.fenceline.protocol.cluster.NodeInfo;
 import io.fenceline.protocol.cluster.NodeRole;
@@ -227,6 +230,7 @@ final class Replicator {
   private void repairBatch(List<BlobId> blobIds, List<NodeInfo> stores) {
     int copyCount = context.getConfig().copyCount();
     Map<BlobId, Set<NodeInfo>> holders = placeCopies(blobIds, stores, copyCount);
+    removeCorruptHolders(holders, copyCount);
     long domainCount = stores.stream().map(NodeInfo::failureDomain).distinct().count();
     for (BlobId blobId : blobIds) {
       Set<NodeInfo> blobHolders = holders.getOrDefault(blobId, Set.of());
@@ -240,6 +244,39 @@ final class Replicator {
         inventory.deleteBlob(blobId);
       }
     }
+  }
+
+  /**
+   * Has the holders read the blobs of which this store is about to give up its copy, because an
+   * index entry outlives the corruption of its bytes.
+   */
+  private void removeCorruptHolders(Map<BlobId, Set<NodeInfo>> holders, int copyCount) {
+    Map<NodeInfo, List<BlobId>> blobIdsByHolder = new HashMap<>();
+    holders.forEach((blobId, blobHolders) -> {
+      if (blobHolders.size() == copyCount && blobHolders.stream().noneMatch(this::isSelf)) {
+        blobHolders.forEach(
+            holder -> blobIdsByHolder.computeIfAbsent(holder, _ -> new ArrayList<>()).add(blobId));
+      }
+    });
+    blobIdsByHolder.forEach((holder, blobIds) -> {
+      Set<BlobId> unverifiedBlobIds = new HashSet<>(blobIds);
+      try {
+        for (List<BlobId> batch : BlobBatches.splitBlobs(blobIds, disk::getByteCount)) {
+          List<Long> fingerprints =
+              context
+                  .getTransport()
+                  .call(holder.address(), new VerifyBlobs(new FindBlobs(holder.nodeId(), batch)));
+          for (int index = 0; index < batch.size(); index++) {
+            if (fingerprints.get(index) != FindBlobs.NO_COPY) {
+              unverifiedBlobIds.remove(batch.get(index));
+            }
+          }
+        }
+      } catch (FencelineException e) {
+        LOGGER.warn("Cannot verify the copies on {}: {}", holder.nodeId(), e.getMessage());
+      }
+      unverifiedBlobIds.forEach(blobId -> requireNonNull(holders.get(blobId)).remove(holder));
+    });
   }
 
   /** Returns each blob's confirmed holders among the best stores that hold or can write a copy. */

@@ -18,6 +18,7 @@ import io.fenceline.protocol.blob.StoreProtocol.ReadBlob;
 import io.fenceline.protocol.blob.StoreProtocol.ReadBlobs;
 import io.fenceline.protocol.blob.StoreProtocol.ScrubBlob;
 import io.fenceline.protocol.blob.StoreProtocol.StageBlobs;
+import io.fenceline.protocol.blob.StoreProtocol.VerifyBlobs;
 import io.fenceline.store.disk.BlobDisk;
 import io.fenceline.store.disk.PackRewriter;
 import io.fenceline.store.tier.ObjectTier;
@@ -118,6 +119,13 @@ public final class StoreNode implements AutoCloseable {
         GetDiskStall.class, (_, _) -> CompletableFuture.completedFuture(measureStagingStall()));
     router.register(IsRepaired.class, _ -> replicator.isRepaired());
     router.register(FindBlobs.class, this::findBlobs);
+    router.register(
+        VerifyBlobs.class,
+        diskExecutor,
+        request -> {
+          request.lookup().blobIds().forEach(scrubber::scrubBlob);
+          return findBlobs(request.lookup());
+        });
     router.register(
         ScrubBlob.class,
         diskExecutor,

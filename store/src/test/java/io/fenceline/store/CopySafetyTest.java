@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.fenceline.cluster.blob.BlobClient;
+import io.fenceline.cluster.blob.BlobWriter;
 import io.fenceline.core.BlobId;
 import io.fenceline.core.GroupId;
 import io.fenceline.core.NodeId;
@@ -18,6 +19,9 @@ import io.fenceline.protocol.blob.StoreProtocol.IsRepaired;
 import io.fenceline.protocol.blob.StoreProtocol.ReadBlob;
 import io.fenceline.protocol.blob.StoreProtocol.ScrubBlob;
 import io.fenceline.protocol.blob.StoreProtocol.StageBlobs;
+import io.fenceline.protocol.cluster.MembershipProtocol.GetMetrics;
+import io.fenceline.protocol.cluster.NodeRole;
+import io.fenceline.store.disk.PackDamage;
 import io.fenceline.transport.Payload;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -153,6 +157,48 @@ class CopySafetyTest {
     waitUntil(() ->
         assertThat(fixture.epochs)
             .containsEntry(storeId, new StoreEpoch(8, ownEpoch.incarnation())));
+  }
+
+  @Test
+  void drainReplacesCorruptCopiesBeforeItEnds() throws IOException {
+    List<String> names = List.of("b", "c", "d");
+    BlobId blobId = BLOB_IDS.getFirst();
+    for (String name : names) {
+      fixture.startStore(name, name);
+      fixture.callStore(name, new CopyBlob(blobId, Payload.of(CONTENT)));
+      PackDamage.flipBit(fixture.getContext(name).getDataDirectory().resolve("blobs"), CONTENT, 3);
+    }
+    fixture.drainingNames.add("a");
+    waitUntil(() -> assertThat(fixture.getContext("a").isDraining()).isTrue());
+    fixture.callStore("a", new CopyBlob(blobId, Payload.of(CONTENT)));
+    fixture.verdicts.put(blobId, Verdict.COMMITTED);
+
+    waitUntil(() ->
+        assertThat(names)
+            .allMatch(name ->
+                fixture.callStore(name, new GetMetrics()).get(Scrubber.CORRUPT_BLOB_METRIC) == 1));
+    waitUntil(() -> assertThat(fixture.listHolders(blobId)).containsAll(names));
+  }
+
+  @Test
+  void commitStagesBlobAgainWhoseStoresAreGone() throws IOException {
+    fixture.startStore("b", "b");
+    fixture.startStore("c", "c");
+    var client = new BlobClient(fixture.coordinator);
+    BlobWriter writer = BlobWriter.forLease(client, StoreNodeTest.LEASE, SpacePriority.BULK);
+    StagedBlob blob = writer.stageBlob(CONTENT);
+    for (String name : List.of("b", "c")) {
+      fixture.removeStore(name);
+      fixture.startStore("new-" + name, name);
+    }
+    fixture.coordinator.getNodeDirectory().reloadNodes(NodeRole.STORE);
+
+    List<StagedBlob> committed = writer.commitBlobs(List.of(blob), blobs -> blobs);
+
+    assertThat(committed.getFirst().receipts())
+        .extracting(receipt -> receipt.storeId().name())
+        .hasSizeGreaterThan(1)
+        .isSubsetOf("a", "new-b", "new-c");
   }
 
   private void commitBlobsOnFirstStore() {

@@ -149,6 +149,11 @@ final class StoreFixture implements AutoCloseable {
     store.node().close();
   }
 
+  void removeStore(String name) throws IOException {
+    stopStore(name);
+    heartbeats.remove(name);
+  }
+
   NodeContext getContext(String name) {
     return stores.get(name).context();
   }

@@ -52,7 +52,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class StoreNodeTest {
   private static final byte[] CONTENT = "published window".getBytes(StandardCharsets.UTF_8);
   private static final BlobId BLOB_ID = createId(StoreFixture.CURRENT_TOKEN, 0);
-  private static final Lease LEASE =
+  static final Lease LEASE =
       new Lease(GroupId.CATALOG, "import", new NodeId("gateway"), StoreFixture.CURRENT_TOKEN);
 
   private StoreFixture fixture;

@@ -102,6 +102,18 @@ public final class BlobClient {
     return blobRefs.stream().map(blobRef -> contents.computeIfAbsent(blobRef, this::read)).toList();
   }
 
+  /** Tells whether as many of the stores that signed for {@code blob} are up as a write needs. */
+  boolean hasLiveReceipts(StagedBlob blob) {
+    List<NodeStatus> stores = context.getNodeDirectory().getNodes(NodeRole.STORE);
+    return blob.receipts().stream()
+            .filter(receipt ->
+                stores.stream()
+                    .anyMatch(
+                        store -> store.isUp() && store.node().nodeId().equals(receipt.storeId())))
+            .count()
+        >= context.getConfig().getMinCopyCount();
+  }
+
   private BlobReader createReader(List<NodeStatus> stores) {
     return new BlobReader(context.getTransport(), context.getGroupClient(), stores);
   }

@@ -73,9 +73,15 @@ public final class BlobWriter {
 
   /**
    * Passes {@code stagedBlobs} to {@code commit}. If a store's restart has voided their receipts,
-   * stages them again and passes the same blobs, in the same order, with new receipts.
+   * or their stores have gone down, stages them again and passes the same blobs, in the same order,
+   * with new receipts.
    */
   public <R> R commitBlobs(List<StagedBlob> stagedBlobs, Function<List<StagedBlob>, R> commit) {
+    // Repair covers only committed blobs, so a long import's first ones can have lost copies.
+    stagedBlobs =
+        stagedBlobs.stream()
+            .map(blob -> blobs.hasLiveReceipts(blob) ? blob : stageAgain(blob))
+            .toList();
     for (int restageCount = 0; ; restageCount++) {
       try {
         return commit.apply(stagedBlobs);
@@ -89,9 +95,13 @@ public final class BlobWriter {
   }
 
   /** Reads the content back, because an import's blobs need not fit in memory. */
+  private StagedBlob stageAgain(StagedBlob blob) {
+    return blobs.stage(blob.blobId(), Payload.of(blobs.read(blob.toBlobRef())), priority);
+  }
+
   private StagedBlob renewReceipts(StagedBlob blob) {
     try {
-      return blobs.stage(blob.blobId(), Payload.of(blobs.read(blob.toBlobRef())), priority);
+      return stageAgain(blob);
     } catch (FencelineException e) {
       if (!e.getErrorCode().isMissingBlob()) {
         throw e;

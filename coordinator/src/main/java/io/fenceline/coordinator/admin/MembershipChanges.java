@@ -1,14 +1,18 @@
 package io.fenceline.coordinator.admin;
 
+import io.fenceline.cluster.NodeContext;
 import io.fenceline.coordinator.catalog.CatalogEntry;
 import io.fenceline.coordinator.catalog.CatalogMachine;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Futures;
+import io.fenceline.core.NodeId;
 import io.fenceline.protocol.admin.AdminProtocol.ChangeMembership;
 import io.fenceline.protocol.admin.AdminProtocol.DrainNode;
 import io.fenceline.protocol.admin.AdminProtocol.ForgetNode;
 import io.fenceline.protocol.admin.AdminProtocol.ListVoters;
+import io.fenceline.protocol.cluster.MembershipProtocol.NodeStatus;
+import io.fenceline.protocol.cluster.NodeRole;
 import io.fenceline.raft.RaftGroup;
 import io.fenceline.raft.RaftHost;
 import io.fenceline.raft.VoteGate;
@@ -16,6 +20,7 @@ import io.fenceline.raft.state.ReplicatedGroup;
 import io.fenceline.transport.Ack;
 import io.fenceline.transport.Address;
 import io.fenceline.transport.RequestRouter;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -25,16 +30,42 @@ public final class MembershipChanges {
   private MembershipChanges() {}
 
   public static void registerRoutes(
-      RequestRouter router, RaftHost host, ReplicatedGroup<CatalogEntry, CatalogMachine> catalog) {
-    router.registerFamily(
+      NodeContext context, RaftHost host, ReplicatedGroup<CatalogEntry, CatalogMachine> catalog) {
+    RequestRouter router = context.getRouter();
+    var drainLock = new Object();
+    router.register(
         DrainNode.class,
-        (request, _) ->
-            catalog.propose(new CatalogEntry.SetDraining(request.nodeId(), request.isDraining())));
+        request -> {
+          // Concurrent drains must not each count on the other's store.
+          synchronized (drainLock) {
+            if (request.isDraining()) {
+              checkRemainingStores(context, request.nodeId());
+            }
+            return (Ack)
+                Futures.await(
+                    catalog.propose(
+                        new CatalogEntry.SetDraining(request.nodeId(), request.isDraining())));
+          }
+        });
     router.registerFamily(
         ForgetNode.class,
         (request, _) -> catalog.propose(new CatalogEntry.UnregisterNode(request.nodeId())));
     router.register(ChangeMembership.class, request -> changeMembership(host, request));
     router.register(ListVoters.class, request -> listVoters(host.getGroup(request.groupId())));
+  }
+
+  private static void checkRemainingStores(NodeContext context, NodeId nodeId) {
+    List<NodeStatus> stores =
+        new ArrayList<>(context.getNodeDirectory().reloadNodes(NodeRole.STORE));
+    boolean isStore = stores.removeIf(store -> store.node().nodeId().equals(nodeId));
+    long domainCount = NodeStatus.countFailureDomains(stores);
+    int copyCount = context.getConfig().copyCount();
+    if (isStore && domainCount < copyCount) {
+      throw new FencelineException(
+          ErrorCode.INVALID_STATE,
+          "Without %s, stores are up in %d failure domains, but each blob needs %d; add a store first"
+              .formatted(nodeId, domainCount, copyCount));
+    }
   }
 
   /** Fails unless this coordinator leads the group. */

@@ -70,9 +70,6 @@ public final class NodeRoutes implements RouteGroup {
     checkState(
         status.isUp(),
         "Node %s is down; start it, or use `cluster remove`".formatted(node.nodeId()));
-    if (node.role() == NodeRole.STORE) {
-      checkRemainingStores(node);
-    }
     changeMembership(node, false);
     groups.call(new DrainNode(node.nodeId(), true));
     Map<String, Long> metrics = context.getTransport().call(node.address(), new GetMetrics());
@@ -113,19 +110,6 @@ public final class NodeRoutes implements RouteGroup {
         groups.call(new ChangeMembership(groupId, node.address(), isMember));
       }
     }
-  }
-
-  private void checkRemainingStores(NodeInfo drainedStore) {
-    long domainCount =
-        NodeStatus.countFailureDomains(
-            groups.call(new ListNodes(NodeRole.STORE)).stream()
-                .filter(store -> !store.node().equals(drainedStore))
-                .toList());
-    int copyCount = context.getConfig().copyCount();
-    checkState(
-        domainCount >= copyCount,
-        "Without %s, stores are up in %d failure domains, but each blob needs %d; add a store first"
-            .formatted(drainedStore.nodeId(), domainCount, copyCount));
   }
 
   private NodeStatus getStatus(NodeApi.NodeRequest request) {

@@ -47,7 +47,9 @@ final class RangeChecker {
         lookupDatasets.stream()
             .filter(each -> each.statistics().rowCount() > limiting.statistics().rowCount());
     for (DatasetInfo other : Stream.concat(rangeDatasets.stream(), denseLookups).toList()) {
-      if (!sparseNames.contains(other.name()) && hasTwoWindowsFrom(other, end)) {
+      if (!sparseNames.contains(other.name())
+          && hasTwoWindowsFrom(other, end)
+          && (!(isFlow(limiting) || isFlow(other)) || hasStaleSource())) {
         throw new FencelineException(
             ErrorCode.BEYOND_FRONTIER,
             "Input '%s' %s, which cuts the run short: '%s' has records up to %s. If '%s' is complete up to then, import it with --sparse and seal the inputs together, or seal it with a later --frontier. Otherwise end the run with --to"
@@ -59,6 +61,11 @@ final class RangeChecker {
                     limiting.name()));
       }
     }
+  }
+
+  /** Flows over equally sealed datasets end apart only by their windows and delays. */
+  private boolean hasStaleSource() {
+    return flow.sources().stream().mapToLong(DatasetInfo::frontier).distinct().count() > 1;
   }
 
   /** Describes the inputs' records that precede the calendar, and so are in no bar. */
@@ -82,7 +89,7 @@ final class RangeChecker {
   /** Describes a default start that a few stray records set, or refuses it if the run is long. */
   Optional<String> checkDefaultStart(WindowRange windows) {
     long windowCount = windows.end() - windows.start();
-    List<DatasetInfo> startDatasets = listStartDatasets();
+    List<DatasetInfo> startDatasets = listStoredRangeDatasets();
     if (windowCount < MIN_NOTED_WINDOW_COUNT
         || startDatasets.isEmpty()
         || startDatasets.stream()
@@ -122,8 +129,8 @@ final class RangeChecker {
     return Optional.empty();
   }
 
-  /** Lists the stored datasets that set the default start, directly or through other flows. */
-  private List<DatasetInfo> listStartDatasets() {
+  /** Lists the stored datasets that set the default range, directly or through other flows. */
+  private List<DatasetInfo> listStoredRangeDatasets() {
     Stream<DatasetInfo> upstreamDatasets =
         rangeDatasets.stream().anyMatch(RangeChecker::isFlow)
             ? flow.upstreams().stream()

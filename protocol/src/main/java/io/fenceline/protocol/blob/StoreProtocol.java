@@ -83,6 +83,9 @@ public final class StoreProtocol {
   /** The current stall, and a decaying maximum of it and the earlier ones. */
   public record DiskStall(long currentNanos, long recentNanos) {}
 
+  /** Makes a store verify its copies' checksums, and then answers as {@code lookup} does. */
+  public record VerifyBlobs(FindBlobs lookup) implements Request<List<Long>> {}
+
   /**
    * Asks, for each blob, for the fingerprint of the store's durable, readable copy: its size and
    * checksum, or {@link #NO_COPY}. Only {@code storeId} answers, because a registered address can

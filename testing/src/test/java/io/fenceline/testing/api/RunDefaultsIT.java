@@ -182,6 +182,28 @@ class RunDefaultsIT {
   }
 
   @Test
+  void flowsOverOneDatasetDoNotCutEachOtherShort() {
+    importRows("common", createDailyRows(1, 20, 16));
+    sealSnapshot("common");
+    String body = "\ninput common\nbar %s\noutput x = last(common.price)";
+    runFlow("flow slow" + body.formatted("1d\ndelay 5d")).requireOutput();
+    runFlow("flow fast" + body.formatted("1d")).requireOutput();
+    runFlow("flow rare" + body.formatted("1d\nwindow 7d")).requireOutput();
+
+    CliResult run =
+        runFlow(
+            """
+            input "slow@1" as slow
+            input "fast@1" as fast
+            input "rare@1" as rare
+            bar 1d
+            output x = last(fast.x) + latest(slow.x, 30d) + ts_sum(sum(rare.x), 7, min_count = 1)
+            """);
+
+    assertThat(run.exitCode()).as(run.stderr()).isZero();
+  }
+
+  @Test
   void refusesRangeThatCutsADenseLookupShort() {
     importRows("quotes", createDailyRows(1, 9, 16));
     importRows("dividends", createDailyRows(2, 3, 16));

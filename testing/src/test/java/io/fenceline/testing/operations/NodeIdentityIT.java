@@ -3,12 +3,14 @@ package io.fenceline.testing.operations;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.fenceline.cluster.GroupClient;
 import io.fenceline.core.GroupId;
 import io.fenceline.core.NodeId;
 import io.fenceline.node.config.NodeCounts;
 import io.fenceline.node.config.NodeSpec;
 import io.fenceline.node.config.Topology;
 import io.fenceline.node.launcher.LocalCluster;
+import io.fenceline.protocol.admin.AdminProtocol.DrainNode;
 import io.fenceline.protocol.cluster.MembershipProtocol.GetLeadership;
 import io.fenceline.protocol.cluster.NodeRole;
 import io.fenceline.testing.cluster.TestCluster;
@@ -16,6 +18,7 @@ import io.fenceline.transport.Address;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 
@@ -97,6 +100,23 @@ class NodeIdentityIT {
       await()
           .atMost(TIMEOUT)
           .untilAsserted(() -> assertThat(readStatus(cluster)).contains("Too few stores are up"));
+    }
+  }
+
+  @Test
+  void onlyOneOfConcurrentDrainsTakesTheSpareStore() {
+    try (TestCluster cluster = createBuilder().coordinators(1).stores(4).start()) {
+      GroupClient groups = cluster.getContext().getGroupClient();
+
+      List<CompletableFuture<Boolean>> outcomes =
+          cluster.listNodes(NodeRole.STORE).stream()
+              .map(store ->
+                  groups
+                      .send(new DrainNode(store.getNodeId(), true))
+                      .handle((_, failure) -> failure == null))
+              .toList();
+
+      assertThat(outcomes).map(CompletableFuture::join).containsOnlyOnce(true);
     }
   }
 
