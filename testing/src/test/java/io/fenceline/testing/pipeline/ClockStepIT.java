@@ -73,7 +73,7 @@ class ClockStepIT {
 
     Run reader =
         awaitWindow(
-            "input \"volume@1\" as volume\nbar 1s\ndelay 3s\noutput size = latest(volume.size, 1m)\n");
+            "input \"volume@1\" as volume\nbar 1s\ndelay 500ms\noutput size = latest(volume.size, 1m)\n");
 
     // The first windows can lie behind an upstream that is catching up, and need no clock.
     Instant expectedEnd = Instant.now().plusSeconds(10);
