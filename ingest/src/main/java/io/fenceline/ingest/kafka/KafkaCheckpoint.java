@@ -3,16 +3,20 @@ package io.fenceline.ingest.kafka;
 import static java.util.Objects.requireNonNullElse;
 
 import io.fenceline.core.Codec;
+import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param leaderEpochs the leader epoch of the record before each partition's next offset
  * @param seenFields the selected fields that at least one stored record had
+ * @param lastRecords the last record read from each partition, only if the topic has no id
  */
 record KafkaCheckpoint(
     int formatVersion,
@@ -30,7 +35,8 @@ record KafkaCheckpoint(
     Map<String, Long> nextOffsets,
     Map<String, Integer> leaderEpochs,
     long skippedRecordCount,
-    Set<String> seenFields) {
+    Set<String> seenFields,
+    Map<String, RecordFingerprint> lastRecords) {
   private static final int FORMAT_VERSION = 2;
 
   /**
@@ -41,17 +47,33 @@ record KafkaCheckpoint(
    */
   record TopicIdentity(@Nullable String topicId, int partitionCount) {}
 
+  /** Identifies the record at {@code offset} by its timestamp and value. */
+  record RecordFingerprint(long offset, ContentHash hash) {
+    static RecordFingerprint of(ConsumerRecord<byte[], byte[]> record) {
+      var valueHash = ContentHash.of(requireNonNullElse(record.value(), new byte[0]));
+      return new RecordFingerprint(
+          record.offset(), ContentHash.of(record.timestamp() + " " + valueHash));
+    }
+  }
+
   KafkaCheckpoint {
     topics = sortEntries(topics);
     nextOffsets = sortEntries(nextOffsets);
     leaderEpochs = sortEntries(leaderEpochs);
+    // A position that was reset or moved back no longer follows its last record.
+    var precedingRecords = new TreeMap<>(sortEntries(lastRecords));
+    Map<String, Long> offsets = nextOffsets;
+    precedingRecords
+        .entrySet()
+        .removeIf(entry -> entry.getValue().offset() >= offsets.getOrDefault(entry.getKey(), 0L));
+    lastRecords = sortEntries(precedingRecords);
     seenFields =
         Collections.unmodifiableSet(new TreeSet<>(requireNonNullElse(seenFields, Set.of())));
   }
 
   static KafkaCheckpoint parseJson(@Nullable String json) {
     return json == null
-        ? new KafkaCheckpoint(FORMAT_VERSION, Map.of(), Map.of(), Map.of(), 0, Set.of())
+        ? new KafkaCheckpoint(FORMAT_VERSION, Map.of(), Map.of(), Map.of(), 0, Set.of(), Map.of())
         : Codec.fromJson(json, KafkaCheckpoint.class).checkFormatVersion();
   }
 
@@ -80,7 +102,13 @@ record KafkaCheckpoint(
     var identities = new TreeMap<>(topics);
     identities.put(topic, identity);
     return new KafkaCheckpoint(
-        FORMAT_VERSION, identities, nextOffsets, leaderEpochs, skippedRecordCount, seenFields);
+        FORMAT_VERSION,
+        identities,
+        nextOffsets,
+        leaderEpochs,
+        skippedRecordCount,
+        seenFields,
+        lastRecords);
   }
 
   KafkaCheckpoint withPositions(Map<TopicPartition, OffsetAndMetadata> positions) {
@@ -93,7 +121,31 @@ record KafkaCheckpoint(
       epochs.compute(name, (_, epoch) -> position.leaderEpoch().orElse(isUnchanged ? epoch : null));
     });
     return new KafkaCheckpoint(
-        FORMAT_VERSION, topics, offsets, epochs, skippedRecordCount, seenFields);
+        FORMAT_VERSION, topics, offsets, epochs, skippedRecordCount, seenFields, lastRecords);
+  }
+
+  /** Notes each partition's last of {@code records}, which the positions must have passed. */
+  KafkaCheckpoint withLastRecords(List<ConsumerRecord<byte[], byte[]>> records) {
+    Map<TopicPartition, ConsumerRecord<byte[], byte[]>> recordsByPartition = new HashMap<>();
+    records.forEach(record ->
+        recordsByPartition.put(new TopicPartition(record.topic(), record.partition()), record));
+    var fingerprints = new TreeMap<>(lastRecords);
+    recordsByPartition.forEach((partition, record) -> {
+      TopicIdentity identity = topics.get(partition.topic());
+      if (identity == null || identity.topicId() == null) {
+        fingerprints.put(getPartitionName(partition), RecordFingerprint.of(record));
+      } else {
+        fingerprints.remove(getPartitionName(partition));
+      }
+    });
+    return new KafkaCheckpoint(
+        FORMAT_VERSION,
+        topics,
+        nextOffsets,
+        leaderEpochs,
+        skippedRecordCount,
+        seenFields,
+        fingerprints);
   }
 
   /** Makes {@code partitions} start at their oldest remaining records. */
@@ -105,19 +157,25 @@ record KafkaCheckpoint(
       epochs.remove(getPartitionName(partition));
     }
     return new KafkaCheckpoint(
-        FORMAT_VERSION, topics, offsets, epochs, skippedRecordCount, seenFields);
+        FORMAT_VERSION, topics, offsets, epochs, skippedRecordCount, seenFields, lastRecords);
   }
 
   KafkaCheckpoint withSkippedRecord() {
     return new KafkaCheckpoint(
-        FORMAT_VERSION, topics, nextOffsets, leaderEpochs, skippedRecordCount + 1, seenFields);
+        FORMAT_VERSION,
+        topics,
+        nextOffsets,
+        leaderEpochs,
+        skippedRecordCount + 1,
+        seenFields,
+        lastRecords);
   }
 
   KafkaCheckpoint withSeenFields(Collection<String> names) {
     var fields = new TreeSet<>(seenFields);
     fields.addAll(names);
     return new KafkaCheckpoint(
-        FORMAT_VERSION, topics, nextOffsets, leaderEpochs, skippedRecordCount, fields);
+        FORMAT_VERSION, topics, nextOffsets, leaderEpochs, skippedRecordCount, fields, lastRecords);
   }
 
   /** Version 1 has no topics, leader epochs or seen fields. */

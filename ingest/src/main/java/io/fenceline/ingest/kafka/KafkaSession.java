@@ -148,12 +148,13 @@ final class KafkaSession {
       appendHalves(records, endPositions, pollRecords);
       return;
     }
+    KafkaCheckpoint next = checkpoint.withPositions(endPositions).withLastRecords(records);
     DatasetInfo dataset = context.catalog().call(new CatalogQuery.GetDataset(source.dataset()));
     Optional<KafkaRecordDecoder.DecodedRecords> decoded;
     try {
       decoded = decoder.decodeRecords(records, dataset.schema(), checkpoint.seenFields());
     } catch (FencelineException e) {
-      skipRecord(endPositions, e);
+      skipRecord(next, e);
       return;
     }
     var checks =
@@ -169,13 +170,13 @@ final class KafkaSession {
     if (rowError.isPresent() && records.size() == 1) {
       String name = KafkaRecordDecoder.describeRecord(records.getFirst());
       skipRecord(
-          endPositions,
+          next,
           new FencelineException(
               rowError.get().getErrorCode(), name + ": " + rowError.get().getMessage()));
     } else if (decoded.isPresent() && rowError.isEmpty()) {
       commitBatch(
           new FeedAppender.DecodedBatch(decoded.get().batch(), dataset.schema()),
-          checkpoint.withPositions(endPositions).withSeenFields(decoded.get().presentNames()));
+          next.withSeenFields(decoded.get().presentNames()));
     } else {
       appendHalves(records, endPositions, pollRecords);
     }
@@ -207,14 +208,13 @@ final class KafkaSession {
   }
 
   /** Rethrows a fault of the source's options, which would skip every record. */
-  private void skipRecord(
-      Map<TopicPartition, OffsetAndMetadata> endPositions, FencelineException cause) {
+  private void skipRecord(KafkaCheckpoint next, FencelineException cause) {
     if (!source.skipInvalid()
         || cause.getErrorCode() == ErrorCode.INVALID_ARGUMENT
         || cause.getErrorCode() == ErrorCode.SCHEMA_MISMATCH) {
       throw cause;
     }
-    checkpoint = checkpoint.withPositions(endPositions).withSkippedRecord();
+    checkpoint = next.withSkippedRecord();
     long skippedCount = checkpoint.skippedRecordCount();
     if (Long.bitCount(skippedCount) == 1) {
       LOGGER.warn("Skipped invalid record number {}: {}", skippedCount, cause.getMessage());

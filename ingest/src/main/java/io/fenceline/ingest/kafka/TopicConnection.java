@@ -38,7 +38,7 @@ import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 
 /** Reads the metadata of a source's topic, and creates its consumer. Thread-safe. */
-final class TopicConnection implements AutoCloseable {
+class TopicConnection implements AutoCloseable {
   private static final int METADATA_TIMEOUT_MILLIS = 10_000;
 
   /** {@code ledPartitions} are the partitions that have a leader. */

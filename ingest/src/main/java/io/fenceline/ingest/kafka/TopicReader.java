@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
@@ -45,6 +46,12 @@ final class TopicReader implements AutoCloseable {
   record Poll(
       List<ConsumerRecord<byte[], byte[]>> records,
       Map<TopicPartition, OffsetAndMetadata> nextOffsets) {
+    Set<TopicPartition> listPartitionsWithRecords() {
+      return records.stream()
+          .map(record -> new TopicPartition(record.topic(), record.partition()))
+          .collect(Collectors.toSet());
+    }
+
     void addRecords(ConsumerRecords<byte[], byte[]> added) {
       added.forEach(records::add);
       // An empty fetch repeats its offset without the leader epoch.
@@ -61,12 +68,14 @@ final class TopicReader implements AutoCloseable {
   private final String topic;
   private final TopicConnection connection;
   private final KafkaConsumer<byte[], byte[]> consumer;
+  private final LastRecordCheck lastRecordCheck;
   private @Nullable KafkaException pendingFailure;
 
   TopicReader(KafkaSource source, TopicConnection connection) {
     topic = source.topic();
     this.connection = connection;
     consumer = connection.createConsumer();
+    lastRecordCheck = new LastRecordCheck(connection);
   }
 
   /** Starts to read the partitions that are new to this reader. Fails unless one has a leader. */
@@ -130,6 +139,7 @@ final class TopicReader implements AutoCloseable {
     // The consumer follows a recreated topic silently, so the id is compared after each fetch.
     if (!poll.nextOffsets().isEmpty()) {
       describeSameTopic(checkpoint);
+      lastRecordCheck.checkPartitions(checkpoint, poll.listPartitionsWithRecords());
     }
     return poll;
   }
@@ -145,7 +155,9 @@ final class TopicReader implements AutoCloseable {
 
   @Override
   public void close() {
-    consumer.close();
+    try (lastRecordCheck) {
+      consumer.close();
+    }
   }
 
   private TopicState describeSameTopic(KafkaCheckpoint checkpoint) {

@@ -16,7 +16,7 @@ import kafka.tools.StorageTool;
 import org.apache.kafka.common.utils.Time;
 
 /** A real Kafka broker in this process, on loopback ports. Node 1 is also the controller. */
-final class KafkaBroker implements AutoCloseable {
+public final class KafkaBroker implements AutoCloseable {
   private static final String CLUSTER_ID = "ZmVuY2VsaW5lLXRlc3QtMQ";
 
   private final String address = allocateAddress();
@@ -25,7 +25,7 @@ final class KafkaBroker implements AutoCloseable {
   private final Properties properties = new Properties();
   private KafkaRaftServer server;
 
-  KafkaBroker(Path directory) throws IOException {
+  public KafkaBroker(Path directory) throws IOException {
     this(directory, 1, allocateAddress());
   }
 
@@ -66,7 +66,7 @@ final class KafkaBroker implements AutoCloseable {
     return new KafkaBroker(logDirectory.getParent(), 2, controllerAddress);
   }
 
-  String getAddress() {
+  public String getAddress() {
     return address;
   }
 
