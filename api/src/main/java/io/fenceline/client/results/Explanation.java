@@ -39,8 +39,13 @@ public record Explanation(
    * hold the newest records, up to the request's limit; the counts are complete.
    *
    * @param visibleVersions the version of each record that was current at the as-of time
-   * @param laterVersions the revisions, cancellations and late records known after the as-of time
+   * @param laterVersions the revisions, cancellations and late records known after the as-of time,
+   *     and the versions that only the dataset's current generation has
    * @param upstream for an input flow, the explanation of its newest visible window
+   * @param releasedVersions the versions that were superseded by the as-of time, but that {@code
+   *     first_release} or a state read at an earlier bar
+   * @param isGenerationSuperseded whether a backfill, revert or restore has since replaced the
+   *     generation that the value read
    */
   public record InputUsage(
       String dataset,
@@ -51,7 +56,10 @@ public record Explanation(
       List<InputVersion> visibleVersions,
       long laterVersionCount,
       List<InputVersion> laterVersions,
-      @Nullable Explanation upstream) {}
+      @Nullable Explanation upstream,
+      long releasedVersionCount,
+      List<InputVersion> releasedVersions,
+      boolean isGenerationSuperseded) {}
 
   /** One version of a record. */
   public record InputVersion(

@@ -66,6 +66,17 @@ public final class ExplainCommand extends ResultCommand {
       sections.add(
           formatVersions(
               "Visible at the as-of time", input.visibleVersionCount(), input.visibleVersions()));
+      if (input.releasedVersionCount() > 0) {
+        sections.add(
+            formatVersions(
+                "Superseded, but read by first_release or a state",
+                input.releasedVersionCount(),
+                input.releasedVersions()));
+      }
+      if (input.isGenerationSuperseded()) {
+        sections.add(
+            "A backfill, revert or restore has superseded the generation that the value read. The later versions are those of the current generation.");
+      }
       sections.add(
           formatVersions("Known only later", input.laterVersionCount(), input.laterVersions()));
       if (input.upstream() != null) {

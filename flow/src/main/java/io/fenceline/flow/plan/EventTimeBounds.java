@@ -1,18 +1,26 @@
 package io.fenceline.flow.plan;
 
 import io.fenceline.core.schedule.Schedule;
+import java.util.function.IntUnaryOperator;
 
 /** Derives the event times that a window can read from a plan's lookback and maximum ages. */
 final class EventTimeBounds {
   private EventTimeBounds() {}
 
   static long findEarliestEventTime(Plan plan, Input input, long window) {
+    return findEarliestEventTime(
+        plan, input, plan.getSchedule().getLastBarOfWindow(window), plan::getHistory);
+  }
+
+  /** {@code histories} gives each node's greatest age in bars, or -1 if it is not read. */
+  static long findEarliestEventTime(
+      Plan plan, Input input, long lastBar, IntUnaryOperator histories) {
     Schedule schedule = plan.getSchedule();
-    long lastBar = schedule.getLastBarOfWindow(window);
-    long earliest = schedule.getWindowEnd(window);
+    long earliest = schedule.getBarEnd(lastBar);
     for (int id = 0; id < plan.getNodes().size(); id++) {
-      if (plan.getNodes().get(id) instanceof Node.Aggregate aggregate) {
-        long bar = Math.max(schedule.getFirstBar(), lastBar - plan.getHistory(id));
+      if (plan.getNodes().get(id) instanceof Node.Aggregate aggregate
+          && histories.applyAsInt(id) >= 0) {
+        long bar = Math.max(schedule.getFirstBar(), lastBar - histories.applyAsInt(id));
         long start =
             aggregate.maxAge() == 0
                 ? schedule.getBarStart(bar)

@@ -3,6 +3,8 @@ package io.fenceline.gateway.results;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
+import io.fenceline.core.record.ColumnType;
+import io.fenceline.core.record.Schema;
 import io.fenceline.core.result.WindowResult;
 import io.fenceline.core.segment.ScratchMemory;
 import io.fenceline.core.segment.SegmentLoader;
@@ -18,6 +20,8 @@ import io.fenceline.flow.plan.Plan;
 import io.fenceline.gateway.ClusterClients;
 import io.fenceline.gateway.flows.StoredFlows;
 import io.fenceline.gateway.http.Arguments;
+import io.fenceline.protocol.catalog.CatalogQuery;
+import io.fenceline.protocol.catalog.DatasetInfo;
 import io.fenceline.protocol.catalog.Manifest;
 import io.fenceline.protocol.gate.RunSpec;
 import java.util.HashMap;
@@ -34,6 +38,7 @@ import java.util.Set;
 final class HindsightEvaluator {
   private static final long MAX_SCANNED_ROW_COUNT = 1_000_000_000;
   private static final long MAX_MEMORY_BYTES = 512 << 20;
+  private static final Set<ColumnType> NUMERIC_TYPES = Set.of(ColumnType.INT64, ColumnType.FLOAT64);
 
   private final Plan plan;
   private final Map<String, List<SegmentRef>> manifests = new HashMap<>();
@@ -52,7 +57,7 @@ final class HindsightEvaluator {
         "The flow has states, which revisions never restate; measure the drift of a flow without them");
     long newestKnownTime = publishedPlan.getSchedule().getAsOfTime(firstWindow);
     for (Input input : publishedPlan.getInputs()) {
-      Manifest manifest = cluster.catalog().getManifest(input.datasetId());
+      Manifest manifest = getCurrentManifest(cluster, input);
       manifests.put(input.name(), manifest.segments());
       newestKnownTime = Math.max(newestKnownTime, manifest.dataset().statistics().maxKnownTime());
     }
@@ -63,6 +68,27 @@ final class HindsightEvaluator {
     loader =
         segment ->
             scratchMemory.openSegment(cluster.blobs().read(segment.blob()), segment.statistics());
+  }
+
+  /** After a backfill, revert or restore, only the current generation gets new versions. */
+  private static Manifest getCurrentManifest(ClusterClients cluster, Input input) {
+    Manifest original = cluster.catalog().getManifest(input.datasetId());
+    DatasetInfo current =
+        cluster.catalog().call(new CatalogQuery.GetDataset(original.dataset().name()));
+    if (current.datasetId().equals(input.datasetId())) {
+      return original;
+    }
+    for (Schema.Column column : original.dataset().schema().columns()) {
+      int index = current.schema().indexOf(column.name());
+      ColumnType type = index < 0 ? column.type() : current.schema().columns().get(index).type();
+      if (type != column.type() && !NUMERIC_TYPES.containsAll(List.of(type, column.type()))) {
+        throw new FencelineException(
+            ErrorCode.INVALID_STATE,
+            "Column '%s' of dataset '%s' was %s when the flow ran, and is %s since a revert. Run the flow again, and measure the drift of the new version"
+                .formatted(column.name(), current.name(), column.type(), type));
+      }
+    }
+    return cluster.catalog().getManifest(current.datasetId());
   }
 
   WindowResult evaluateWindow(long window) {

@@ -24,6 +24,7 @@ import io.fenceline.gateway.http.Arguments;
 import io.fenceline.gateway.http.RequestMemory;
 import io.fenceline.gateway.runs.RunMetadata;
 import io.fenceline.gateway.runs.RunRoutes;
+import io.fenceline.protocol.catalog.CatalogQuery;
 import io.fenceline.protocol.catalog.DatasetInfo;
 import io.fenceline.protocol.gate.Provenance;
 import io.fenceline.protocol.gate.Publication;
@@ -160,11 +161,25 @@ final class ValueExplainer {
     String key = dataset.schema().equals(ModelDataset.SCHEMA) ? ModelDataset.KEY : rowKey;
     long from = plan.getEarliestEventTime(input, window);
     long to = plan.getSchedule().getWindowEnd(window);
-    var versions = new VersionCollector(plan.getSchedule().getAsOfTime(window), limit);
+    DatasetInfo current = cluster.catalog().call(new CatalogQuery.GetDataset(dataset.name()));
+    boolean isSuperseded = !current.datasetId().equals(dataset.datasetId());
+    var versions = new VersionCollector(plan, input, window, limit, isSuperseded);
     if (input.keys() == null || input.keys().contains(key)) {
-      memory.reserveAtLeast(RecordScanner.estimateScanBytes(dataset));
+      var query = new RecordQuery(List.of(key), from, to, Long.MAX_VALUE);
+      long scanByteCount =
+          Math.max(
+              RecordScanner.estimateScanBytes(dataset), RecordScanner.estimateScanBytes(current));
+      memory.reserveAtLeast(scanByteCount);
       scanner.readVersions(
-          dataset, new RecordQuery(List.of(key), from, to, Long.MAX_VALUE), versions::addBatch);
+          dataset,
+          query,
+          batch -> {
+            versions.addBatch(batch);
+            memory.reserveAtLeast(scanByteCount + versions.estimateHashBytes());
+          });
+      if (isSuperseded) {
+        scanner.readVersions(current, query, versions::addCurrentBatch);
+      }
     }
     Long knownDelay = dataset.assumedKnownDelayNanos();
     return versions.buildUsage(
@@ -190,7 +205,7 @@ final class ValueExplainer {
     String key = binding.isSummary() ? Upstream.WINDOW_KEY : rowKey;
     long from = plan.getEarliestEventTime(input, window);
     long to = plan.getSchedule().getWindowEnd(window);
-    var versions = new VersionCollector(plan.getSchedule().getAsOfTime(window), limit);
+    var versions = new VersionCollector(plan, input, window, limit, false);
     if (input.keys() != null && !input.keys().contains(key)) {
       return versions.buildUsage(input.getLabel(), null, from, to, null);
     }

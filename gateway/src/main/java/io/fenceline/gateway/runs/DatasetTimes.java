@@ -16,15 +16,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param samples records that each stand for about equally many others
  * @param firstKnownTimes the least known time of each event time. It is null for a dataset with too
- *     many event times, such as ticks, which no delay leaves without records in a whole bar
+ *     many event times, such as ticks
  */
 record DatasetTimes(List<Sample> samples, @Nullable NavigableMap<Long, Long> firstKnownTimes) {
   private static final int MIN_SAMPLED_SEGMENT_COUNT = 3;
   private static final int MAX_SAMPLED_SEGMENT_COUNT = 64;
   private static final long SAMPLED_BYTE_COUNT = 16 << 20;
   private static final int SAMPLE_COUNT = 2_048;
-  private static final long MAX_SCANNED_BYTE_COUNT = 1 << 30;
-  private static final int MAX_SCANNED_SEGMENT_COUNT = 4_096;
+  static final long MAX_SCANNED_BYTE_COUNT = 1 << 30;
+  static final int MAX_SCANNED_SEGMENT_COUNT = 4_096;
   private static final int MAX_EVENT_TIME_COUNT = 1 << 16;
 
   static DatasetTimes summarizeDataset(

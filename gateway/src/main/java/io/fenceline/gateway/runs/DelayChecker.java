@@ -16,15 +16,11 @@ import io.fenceline.protocol.catalog.DatasetInfo;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.NavigableMap;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.stream.Collectors;
 
 /** Compares a flow's delay with the times at which its inputs' records became known. */
 final class DelayChecker {
-  private static final int MAX_LISTED_BAR_COUNT = 5;
-
   /** A feed says little about its next records until it has this many, or this many late bars. */
   private static final int MIN_FEED_ROW_COUNT = 1_000;
 
@@ -87,54 +83,25 @@ final class DelayChecker {
   List<String> describeLateBars(WindowRange windows) {
     var notes = new ArrayList<String>();
     for (Input input : reads.listCurrentBarInputs()) {
-      NavigableMap<Long, Long> firstKnownTimes =
-          inputTimes.getTimes(flow.getDataset(input)).firstKnownTimes();
-      if (firstKnownTimes == null) {
-        continue;
-      }
-      NavigableMap<Long, Long> delays = findRequiredDelays(firstKnownTimes, windows);
-      int barCount = delays.size();
-      delays.values().removeIf(delay -> delay <= schedule.getDelay());
+      LateBars bars = inputTimes.findLateBars(flow.getDataset(input), schedule, windows);
       // `latest` finds a late record in a later bar, which is its purpose if most are late.
-      if (!delays.isEmpty() && (reads.isAggregated(input) || 2 * delays.size() <= barCount)) {
-        notes.add(describeLateBars(input, delays));
+      if (bars.getLateBarCount() > 0
+          && (reads.isAggregated(input) || 2 * bars.getLateBarCount() <= bars.getBarCount())) {
+        notes.add(describeLateBars(input, bars));
       }
     }
     return notes;
   }
 
-  private String describeLateBars(Input input, NavigableMap<Long, Long> delays) {
-    int unlistedCount = delays.size() - MAX_LISTED_BAR_COUNT;
+  private static String describeLateBars(Input input, LateBars bars) {
+    long unlistedCount = bars.getLateBarCount() - bars.getFirstBarEnds().size();
     return "All records of '%s' were known too late for the %s at %s%s; 'delay %s' covers them"
         .formatted(
             input.name(),
-            delays.size() == 1 ? "bar that ends" : "bars that end",
-            delays.keySet().stream()
-                .limit(MAX_LISTED_BAR_COUNT)
-                .map(Times::format)
-                .collect(Collectors.joining(", ")),
+            bars.getLateBarCount() == 1 ? "bar that ends" : "bars that end",
+            bars.getFirstBarEnds().stream().map(Times::format).collect(Collectors.joining(", ")),
             unlistedCount > 0 ? " and %d more".formatted(unlistedCount) : "",
-            formatDelay(Collections.max(delays.values())));
-  }
-
-  /** Maps the end of each window whose last bar has records to the least delay that sees one. */
-  private NavigableMap<Long, Long> findRequiredDelays(
-      NavigableMap<Long, Long> firstKnownTimes, WindowRange windows) {
-    var delays = new TreeMap<Long, Long>();
-    firstKnownTimes
-        .subMap(
-            schedule.getBarStart(schedule.getLastBarOfWindow(windows.start())),
-            false,
-            schedule.getWindowEnd(windows.end() - 1),
-            true)
-        .forEach((eventTime, knownTime) -> {
-          long barEnd = schedule.getBarEnd(schedule.findBar(eventTime));
-          long window = schedule.findWindowAtOrBefore(barEnd);
-          if (window >= windows.start() && schedule.getWindowEnd(window) == barEnd) {
-            delays.merge(barEnd, knownTime - barEnd, Math::min);
-          }
-        });
-    return delays;
+            formatDelay(bars.getRequiredDelay()));
   }
 
   /** Returns the sampled first versions of the records that the flow reads. */

@@ -4,6 +4,9 @@ import com.github.benmanes.caffeine.cache.AsyncCache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.Futures;
+import io.fenceline.core.schedule.Schedule;
+import io.fenceline.core.schedule.WindowRange;
+import io.fenceline.core.segment.Segment;
 import io.fenceline.core.segment.SegmentLoader;
 import io.fenceline.core.segment.SegmentRef;
 import io.fenceline.core.segment.SegmentStatistics;
@@ -13,13 +16,18 @@ import io.fenceline.protocol.catalog.Snapshot;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.NavigableMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
 import java.util.stream.Gatherers;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * Caches summaries of datasets' times for the checks of a submission, so that only the first run
@@ -29,6 +37,7 @@ public final class InputTimes {
   private static final long CACHE_BYTE_COUNT = 32 << 20;
   private static final int MAX_PREPARATION_SECONDS = 5;
   private static final int MAX_CONCURRENT_READ_COUNT = 4;
+  private static final long CHUNK_WINDOW_COUNT = 1 << 19;
 
   /** Applies {@code reader} to a dataset's current segments. */
   interface ManifestReader {
@@ -41,6 +50,19 @@ public final class InputTimes {
     }
   }
 
+  /** Identifies the last bars of {@code windows}. */
+  private record BarsKey(
+      ContentHash calendarVersion, long barStep, long windowStep, WindowRange windows) {
+    static BarsKey of(Schedule schedule, WindowRange windows) {
+      return new BarsKey(
+          schedule.getCalendarVersion(), schedule.getBarStep(), schedule.getWindowStep(), windows);
+    }
+  }
+
+  private record SegmentBarsKey(SegmentRef segment, BarsKey bars) {}
+
+  private record LateBarsKey(ContentKey content, BarsKey bars, long delay) {}
+
   private final ManifestReader manifests;
   private final SegmentLoader loader;
   private final Semaphore readPermits = new Semaphore(MAX_CONCURRENT_READ_COUNT, true);
@@ -51,6 +73,9 @@ public final class InputTimes {
   private final AsyncCache<ContentKey, List<Long>> earliestEventTimes =
       createCache(times -> 24 * times.size());
   private final AsyncCache<ContentKey, Long> earliestEventTimeBounds = createCache(_ -> Long.BYTES);
+  private final AsyncCache<SegmentBarsKey, LastBarTimes> segmentBarTimes =
+      createCache(LastBarTimes::estimateByteCount);
+  private final AsyncCache<LateBarsKey, LateBars> lateBars = createCache(_ -> 256);
 
   InputTimes(ManifestReader manifests, SegmentLoader loader) {
     this.manifests = manifests;
@@ -107,6 +132,97 @@ public final class InputTimes {
                         .reduce(dataset.statistics().maxEventTime(), Math::min)));
   }
 
+  /** Finds none if that would read more than {@link DatasetTimes} scans. */
+  LateBars findLateBars(DatasetInfo dataset, Schedule schedule, WindowRange windows) {
+    return getOrLoad(
+        lateBars,
+        new LateBarsKey(ContentKey.of(dataset), BarsKey.of(schedule, windows), schedule.getDelay()),
+        () -> {
+          // The summary of a live dataset can lack half of its rows.
+          NavigableMap<Long, Long> firstKnownTimes =
+              dataset.isLive() ? null : getTimes(dataset).firstKnownTimes();
+          return firstKnownTimes == null
+              ? readSegments(dataset, segments -> scanLateBars(segments, schedule, windows))
+              : countLateBars(
+                  schedule, windows, (_, times) -> firstKnownTimes.forEach(times::addRecord));
+        });
+  }
+
+  private LateBars scanLateBars(List<SegmentRef> segments, Schedule schedule, WindowRange windows) {
+    LongSummaryStatistics reads =
+        listChunks(windows).stream()
+            .flatMap(chunk -> selectSegments(segments, schedule, chunk.intersect(windows)))
+            .mapToLong(segment -> segment.blob().byteCount())
+            .summaryStatistics();
+    if (reads.getSum() > DatasetTimes.MAX_SCANNED_BYTE_COUNT
+        || reads.getCount() > DatasetTimes.MAX_SCANNED_SEGMENT_COUNT) {
+      return new LateBars();
+    }
+    return countLateBars(
+        schedule,
+        windows,
+        (chunk, times) ->
+            selectSegments(segments, schedule, times.getWindows())
+                .gather(
+                    Gatherers.mapConcurrent(
+                        MAX_CONCURRENT_READ_COUNT,
+                        segment -> getLastBarTimes(segment, schedule, chunk)))
+                .forEach(times::addAll));
+  }
+
+  /** {@code reader} fills in the times of those of {@code windows} that are in one chunk. */
+  private static LateBars countLateBars(
+      Schedule schedule, WindowRange windows, BiConsumer<WindowRange, LastBarTimes> reader) {
+    var bars = new LateBars();
+    for (WindowRange chunk : listChunks(windows)) {
+      var times = new LastBarTimes(schedule, chunk.intersect(windows));
+      reader.accept(chunk, times);
+      bars.addWindows(schedule, times);
+    }
+    return bars;
+  }
+
+  /** Chunks bound the memory. They are aligned, so that runs over other ranges share the cache. */
+  private static List<WindowRange> listChunks(WindowRange windows) {
+    return LongStream.range(
+            Math.floorDiv(windows.start(), CHUNK_WINDOW_COUNT),
+            Math.ceilDiv(windows.end(), CHUNK_WINDOW_COUNT))
+        .mapToObj(
+            index -> new WindowRange(index * CHUNK_WINDOW_COUNT, (index + 1) * CHUNK_WINDOW_COUNT))
+        .toList();
+  }
+
+  private static Stream<SegmentRef> selectSegments(
+      List<SegmentRef> segments, Schedule schedule, WindowRange windows) {
+    return segments.stream()
+        .filter(segment -> !findWindows(segment, schedule).intersect(windows).isEmpty());
+  }
+
+  private static WindowRange findWindows(SegmentRef segment, Schedule schedule) {
+    SegmentStatistics statistics = segment.statistics();
+    return new WindowRange(
+        WindowResolver.findWindowOf(schedule, statistics.minEventTime()),
+        Math.min(
+                WindowResolver.findWindowOf(schedule, statistics.maxEventTime()),
+                schedule.getLastWindow())
+            + 1);
+  }
+
+  private LastBarTimes getLastBarTimes(SegmentRef segment, Schedule schedule, WindowRange chunk) {
+    WindowRange windows = findWindows(segment, schedule).intersect(chunk);
+    return getOrLoad(
+        segmentBarTimes,
+        new SegmentBarsKey(segment, BarsKey.of(schedule, windows)),
+        () ->
+            readSegment(
+                segment,
+                loaded -> {
+                  var times = new LastBarTimes(schedule, windows);
+                  times.addSegment(loaded);
+                  return times;
+                }));
+  }
+
   private List<Long> readEarliestEventTimes(List<SegmentRef> segments) {
     int count = SegmentTimes.EARLIEST_ROW_COUNT;
     var times = new ArrayList<Long>();
@@ -143,16 +259,16 @@ public final class InputTimes {
 
   private SegmentTimes summarizeSegment(SegmentRef segment) {
     return getOrLoad(
-        segmentTimes,
-        segment,
-        () -> {
-          readPermits.acquireUninterruptibly();
-          try {
-            return SegmentTimes.summarizeSegment(loader.load(segment));
-          } finally {
-            readPermits.release();
-          }
-        });
+        segmentTimes, segment, () -> readSegment(segment, SegmentTimes::summarizeSegment));
+  }
+
+  private <T> T readSegment(SegmentRef segment, Function<Segment, T> reader) {
+    readPermits.acquireUninterruptibly();
+    try {
+      return reader.apply(loader.load(segment));
+    } finally {
+      readPermits.release();
+    }
   }
 
   private static <K, V> V getOrLoad(AsyncCache<K, V> cache, K key, Supplier<V> loader) {

@@ -8,6 +8,8 @@ import io.fenceline.client.results.Explanation;
 import io.fenceline.core.Codec;
 import io.fenceline.testing.cluster.TestCluster;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -105,5 +107,74 @@ class ProvenanceIT {
                 32.0 / 6,
                 new DriftReport.ValueChange(Instant.parse("2024-01-02T00:02:00Z"), "A", 21, 10)));
     assertThat(cluster.getClient().getClusterStatus().commitCount()).isEqualTo(commitCount);
+  }
+
+  private static void importPrices(String dataset, String rows, String... options) {
+    var arguments =
+        new ArrayList<Object>(
+            List.of(
+                "import",
+                dataset,
+                cluster.writeFile("prices.csv", "symbol,event_time,known_time,close\n" + rows),
+                "--repeats",
+                "revisions"));
+    arguments.addAll(List.of(options));
+    cluster.runCli(arguments.toArray()).requireOutput();
+    cluster.runCli("snapshot", "seal", dataset).requireOutput();
+  }
+
+  private static String runDailyFlow(String dataset, String expression) {
+    String text = "input %s\nbar 1d\noutput x = %s".formatted(dataset, expression);
+    return cluster.runCli("run", cluster.writeFile("daily.flow", text)).requireOutput();
+  }
+
+  private static String explainValue(String source, String windowEnd) {
+    return cluster
+        .runCli("results", "explain", source, "--window", windowEnd, "--key", "A")
+        .requireOutput();
+  }
+
+  @Test
+  void explainsTheSupersededVersionThatAFirstReleaseRead() {
+    importPrices(
+        "released",
+        """
+        A,2024-01-02T00:00Z,2024-01-02T00:00Z,11111
+        A,2024-01-02T00:00Z,2024-01-02T06:00Z,22222
+        A,2024-01-02T00:00Z,2024-01-03T06:00Z,33333
+        A,2024-01-03T00:00Z,2024-01-03T00:00Z,44444
+        A,2024-01-04T00:00Z,2024-01-04T00:00Z,55555
+        """);
+
+    String released = runDailyFlow("released", "lag(first_release(last(released.close)), 2)");
+    String restated = runDailyFlow("released", "lag(last(released.close), 2)");
+
+    // 22222 was current at the next bar's release, which does not read its record.
+    assertThat(explainValue(released, "2024-01-04"))
+        .contains("x=11111", "close=11111")
+        .doesNotContain("22222");
+    assertThat(explainValue(restated, "2024-01-04")).doesNotContain("11111", "22222");
+  }
+
+  @Test
+  void driftAndExplainReadTheCurrentGeneration() {
+    importPrices(
+        "backfilled",
+        """
+        A,2024-01-02T00:00Z,2024-01-02T00:00Z,11111
+        A,2024-01-03T00:00Z,2024-01-03T00:00Z,22222
+        """);
+    String run = runDailyFlow("backfilled", "ts_sum(last(backfilled.close), 2)");
+    importPrices("backfilled", "A,2024-01-02T00:00Z,2024-01-02T06:00Z,30000\n", "--backfill");
+    importPrices("backfilled", "A,2024-01-03T00:00Z,2024-01-05T00:00Z,40000\n");
+
+    String[] sections = explainValue(run, "2024-01-03").split("Known only later", 2);
+
+    assertThat(sections[0]).contains("close=11111", "close=22222").doesNotContain("close=30000");
+    assertThat(sections[1])
+        .contains("close=30000", "close=40000")
+        .doesNotContain("close=11111", "close=22222");
+    assertThat(cluster.runCli("results", "drift", run).requireOutput())
+        .contains("33333.0 -> 70000.0");
   }
 }

@@ -6,6 +6,7 @@ import io.fenceline.client.runs.Run;
 import io.fenceline.client.runs.RunRequest;
 import io.fenceline.testing.cluster.CliResult;
 import io.fenceline.testing.cluster.TestCluster;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
@@ -317,5 +318,23 @@ class RunDefaultsIT {
     CliResult run = runFlow(text);
     assertThat(readLastColumn(run)).containsExactly(1.0, 2.0, 3.0, 4.0);
     assertThat(run.stderr()).doesNotContain("Note");
+  }
+
+  @Test
+  void notesALateBarAmongManyEventTimes() {
+    var rows = new ArrayList<String>();
+    for (int index = 0; index < 70_000; index++) {
+      Instant time = Instant.parse("2024-01-01T00:00:00Z").plusSeconds(30L * index);
+      // Both records of the bar that ends at 00:50 are late, and one of the bar that ends at 01:40.
+      int latenessSeconds = index == 99 || index == 100 || index == 200 ? 70 : 5;
+      rows.add(time + "," + time.plusSeconds(latenessSeconds) + ",1");
+    }
+    importRows("many_times", rows);
+    sealSnapshot("many_times");
+    String text = "input many_times\nbar 1m\ndelay 5s\noutput x = last(many_times.price)";
+
+    assertThat(cluster.getClient().submitRun(RunRequest.builder(text).build()).notes())
+        .containsExactly(
+            "All records of 'many_times' were known too late for the bar that ends at 2024-01-01T00:50:00Z; 'delay 40s' covers them");
   }
 }
