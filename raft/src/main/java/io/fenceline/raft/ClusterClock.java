@@ -1,5 +1,7 @@
 package io.fenceline.raft;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.fenceline.core.TimeSource;
 import io.fenceline.core.Times;
 import io.fenceline.transport.Address;
@@ -9,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A wall clock that follows the median of the coordinators' clocks, except through a large forward
@@ -19,8 +22,8 @@ final class ClusterClock implements TimeSource {
   private static final long MAX_STEP_NANOS = 10 * Times.SECOND;
   private static final long MAX_SAMPLE_AGE_NANOS = 5 * Times.SECOND;
 
-  /** The offsets of a peer's own clock and of its cluster clock. */
-  private record Sample(long wallOffset, long clusterOffset, long monotonicNanos) {}
+  /** The offsets of a peer's own clock and of its cluster clock, if that is established. */
+  private record Sample(long wallOffset, @Nullable Long clusterOffset, long monotonicNanos) {}
 
   private final TimeSource localClock;
   private final LongSupplier suspendedNanos;
@@ -50,9 +53,10 @@ final class ClusterClock implements TimeSource {
   }
 
   /** Records the current times of a peer's own clock and of its cluster clock. */
-  synchronized void recordSample(Address peer, long wallNanos, long clusterNanos) {
+  synchronized void recordSample(Address peer, long wallNanos, @Nullable Long clusterNanos) {
     long now = localClock.getMonotonicNanos();
-    samples.put(peer, new Sample(wallNanos - now, clusterNanos - now, now));
+    samples.put(
+        peer, new Sample(wallNanos - now, clusterNanos == null ? null : clusterNanos - now, now));
     if (!peers.isEmpty()) {
       updateOffset(peers);
     }
@@ -63,35 +67,47 @@ final class ClusterClock implements TimeSource {
     peers = List.copyOf(otherMembers);
     long now = localClock.getMonotonicNanos();
     List<Long> wallOffsets = new ArrayList<>(List.of(getLocalOffset()));
-    List<Long> clusterOffsets = new ArrayList<>(List.of(offset));
+    long maxPeerOffset = Long.MIN_VALUE;
     for (Address peer : peers) {
       Sample sample = samples.get(peer);
       if (sample != null && now - sample.monotonicNanos() <= MAX_SAMPLE_AGE_NANOS) {
         wallOffsets.add(sample.wallOffset());
-        clusterOffsets.add(sample.clusterOffset());
+        maxPeerOffset =
+            Math.max(maxPeerOffset, requireNonNullElse(sample.clusterOffset(), Long.MIN_VALUE));
       } else if (isEstablished) {
         // A silent peer votes for no change.
         wallOffsets.add(offset);
-        clusterOffsets.add(offset);
       }
     }
     long medianOffset = findMedian(wallOffsets);
     long suspension = suspendedNanos.getAsLong();
     if (!isEstablished) {
+      // A restart must not end the peers' refusal of a step, so their time goes first.
+      boolean hasPeerTime = maxPeerOffset != Long.MIN_VALUE;
       long agreeingCount =
           wallOffsets.stream()
               .filter(each -> Math.abs(each - medianOffset) <= MAX_STEP_NANOS)
               .count();
-      isEstablished = agreeingCount > (peers.size() + 1) / 2;
-      maxAwakeOffset = medianOffset - suspension;
+      offset = hasPeerTime ? maxPeerOffset : medianOffset;
+      maxAwakeOffset = offset - suspension;
+      isEstablished = hasPeerTime || agreeingCount > (peers.size() + 1) / 2;
+      if (hasPeerTime) {
+        updateOffset(peers);
+      }
+      return;
     }
-    // A majority's cluster clocks are ahead if this host was paused, or if they have restarted.
-    long trustedOffset = Math.max(maxAwakeOffset + suspension, findMedian(clusterOffsets));
+    // A peer's cluster clock is ahead if this host was paused.
+    long trustedOffset = Math.max(maxAwakeOffset + suspension, maxPeerOffset);
     if (medianOffset - trustedOffset <= MAX_STEP_NANOS) {
       offset = medianOffset;
       maxAwakeOffset = Math.max(maxAwakeOffset, medianOffset - suspension);
     }
     refusedStepNanos = medianOffset - offset;
+  }
+
+  /** Returns the time to which a starting peer should keep, if a majority has agreed on one. */
+  synchronized @Nullable Long findEstablishedNanos() {
+    return isEstablished ? getWallNanos() : null;
   }
 
   /** Returns how far a step that is not followed has put the median ahead, or 0. */

@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Collects the other coordinators' replica states and clocks. Thread-safe. */
 final class PeerMonitor {
@@ -23,7 +24,7 @@ final class PeerMonitor {
 
   /** A coordinator's own wall clock, its cluster clock, and its replicas by group index. */
   record HostState(
-      long wallNanos, long clusterNanos, long uptimeNanos, List<ReplicaState> replicas) {}
+      long wallNanos, @Nullable Long clusterNanos, long uptimeNanos, List<ReplicaState> replicas) {}
 
   /** One heartbeat for all the groups that the sender leads. */
   record AnnounceLeadership(List<GroupId> groupIds) implements Request<Ack> {}

@@ -238,7 +238,7 @@ public final class RaftHost implements AutoCloseable {
         _ ->
             new PeerMonitor.HostState(
                 context.getLocalTimeSource().getWallNanos(),
-                clock.getWallNanos(),
+                clock.findEstablishedNanos(),
                 System.nanoTime() - startNanos,
                 members.stream().map(RaftMember::getState).toList()));
     router.registerAsync(

@@ -98,9 +98,20 @@ class ClusterClockTest {
     var startedClock = new ClusterClock(localClock, () -> 0);
     startedClock.updateOffset(PEERS);
 
-    PEERS.forEach(peer -> startedClock.recordSample(peer, trueTime, trueTime - Times.DAY));
+    PEERS.forEach(peer -> startedClock.recordSample(peer, trueTime, null));
 
     assertThat(startedClock.getWallNanos()).isEqualTo(trueTime);
+  }
+
+  @Test
+  void restartKeepsThePeersRefusalOfAStep() {
+    var startedClock = new ClusterClock(localClock, () -> 0);
+    startedClock.updateOffset(PEERS);
+
+    PEERS.forEach(peer -> startedClock.recordSample(peer, trueTime + Times.DAY, trueTime));
+
+    assertThat(startedClock.getWallNanos()).isEqualTo(trueTime);
+    assertThat(startedClock.getRefusedStepNanos()).isEqualTo(Times.DAY);
   }
 
   @Test

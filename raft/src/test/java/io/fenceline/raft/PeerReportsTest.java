@@ -42,7 +42,7 @@ class PeerReportsTest {
         new ReplicaState(
             peer, VoteGate.Phase.OPEN, 1, LogPosition.EMPTY, List.of(), false, false, 0);
     reports.recordAnswer(
-        peer, probeNanos, new PeerMonitor.HostState(0, 0, uptimeNanos, List.of(replica)));
+        peer, probeNanos, new PeerMonitor.HostState(0, null, uptimeNanos, List.of(replica)));
   }
 
   private List<Address> listAddresses() {

@@ -253,7 +253,7 @@ final class SimulatedMember implements LocalReplica, Executor {
   }
 
   private PeerMonitor.HostState describeHost() {
-    return new PeerMonitor.HostState(0, 0, network.getNanos() - startNanos, List.of(getState()));
+    return new PeerMonitor.HostState(0, null, network.getNanos() - startNanos, List.of(getState()));
   }
 
   private <R> CompletableFuture<R> askPeer(Address peer, Function<SimulatedMember, R> query) {

@@ -111,7 +111,7 @@ public final class CatalogService implements FencedGroup, AutoCloseable {
       return CompletableFuture.failedFuture(
           new FencelineException(
               ErrorCode.UNAVAILABLE,
-              "A batch cannot get a known time, because most coordinators' clocks have stepped %d s ahead: set them back or, if they are right, restart the coordinators"
+              "A batch cannot get a known time, because most coordinators' clocks have stepped %d s ahead: set them back or, if they are right, stop all coordinators and start them again"
                   .formatted(stepNanos / Times.SECOND)));
     }
     return group.propose(new CatalogEntry.Command(command));

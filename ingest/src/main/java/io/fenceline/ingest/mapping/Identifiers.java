@@ -6,6 +6,7 @@ import io.fenceline.core.record.ValueColumn;
 import io.fenceline.ingest.table.SourceColumn;
 import java.math.BigDecimal;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 
 /** Recognizes values that parse as numbers but would not survive as numbers. Thread-safe. */
 final class Identifiers {
@@ -28,14 +29,17 @@ final class Identifiers {
   }
 
   static boolean isInexactInteger(BigDecimal number) {
-    if (number.precision() - number.scale() <= MAX_EXACT_DIGIT_COUNT
-        || number.stripTrailingZeros().scale() > 0) {
+    if (number.precision() - number.scale() <= MAX_EXACT_DIGIT_COUNT || !isWhole(number)) {
       return false;
     }
     double value = number.doubleValue();
     // Programs write a double either in full or with its shortest digits.
     return !isExactAsDouble(number)
         && (Double.isInfinite(value) || new BigDecimal(value).compareTo(number) != 0);
+  }
+
+  static boolean isWhole(BigDecimal number) {
+    return number.stripTrailingZeros().scale() <= 0;
   }
 
   /** Tells whether {@code number} is the shortest spelling of a double. */
@@ -46,9 +50,17 @@ final class Identifiers {
 
   /** Refuses the first identifier among {@code cells} that became a number in {@code numbers}. */
   static void refuseIdentifiers(ColumnCells cells, ValueColumn numbers) {
+    Boolean hasFractions = null;
     for (int row = findCandidate(cells, 0); row >= 0; row = findCandidate(cells, row + 1)) {
       String text = String.valueOf(cells.column().getText(row)).strip();
       boolean isCode = isCode(text);
+      // Among amounts with fractions, one that ends in .00 is an amount too.
+      if (numbers.type() == ColumnType.FLOAT64 && text.contains(".")) {
+        hasFractions = hasFractions == null ? hasFractions(numbers) : hasFractions;
+        if (hasFractions) {
+          continue;
+        }
+      }
       if (!numbers.isNull(row)
           && (isCode || (numbers.type() == ColumnType.FLOAT64 && isInexactInteger(text)))) {
         throw cells.createError(
@@ -62,6 +74,13 @@ final class Identifiers {
                     isCode ? "string" : "int64 or COLUMN=string"));
       }
     }
+  }
+
+  private static boolean hasFractions(ValueColumn floats) {
+    return IntStream.range(0, floats.values().length)
+        .filter(row -> !floats.isNull(row))
+        .mapToDouble(row -> Double.longBitsToDouble(floats.values()[row]))
+        .anyMatch(value -> value != Math.rint(value));
   }
 
   /** Returns the next row that may hold an identifier, or -1, without creating strings. */

@@ -107,7 +107,9 @@ public final class RecordConverter {
     int remainingCount = mapping.keyIndexes().size();
     for (int index : mapping.keyIndexes()) {
       remainingCount--;
-      ColumnCells cells = valueConverter.spellKeyPart(ColumnCells.decode(mapping, chunk, index));
+      ColumnCells cells =
+          valueConverter.spellKeyPart(
+              ColumnCells.decode(mapping, chunk, index), mapping.valueIndexes().contains(index));
       keys = appendKeyPart(keys, cells, remainingCount == 0);
     }
     return requireNonNull(keys);

@@ -6,6 +6,7 @@ import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -41,8 +42,9 @@ final class TypeInference {
 
   /** Databases export their integer ids as decimals of scale 0. */
   private static ColumnType inferDecimalType(SourceColumn.Decimals column) {
-    return Arrays.stream(column.cells())
-            .anyMatch(cell -> cell != null && Identifiers.isInexactInteger(cell))
+    List<BigDecimal> cells = Arrays.stream(column.cells()).filter(Objects::nonNull).toList();
+    return cells.stream().anyMatch(Identifiers::isInexactInteger)
+            && cells.stream().allMatch(Identifiers::isWhole)
         ? ColumnType.INT64
         : ColumnType.FLOAT64;
   }
@@ -91,7 +93,8 @@ final class TypeInference {
         return ColumnType.INT64;
       }
     }
-    return samples.stream().anyMatch(Identifiers::isInexactInteger)
+    return samples.stream()
+            .anyMatch(text -> !text.contains(".") && Identifiers.isInexactInteger(text))
         ? ColumnType.STRING
         : ColumnType.FLOAT64;
   }

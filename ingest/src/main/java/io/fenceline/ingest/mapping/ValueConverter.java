@@ -68,9 +68,14 @@ final class ValueConverter {
   /**
    * Prepares a part of the key. A float or timestamp has several spellings, and another one than
    * the dataset's would split a key's history, so only {@code --type} chooses one.
+   *
+   * @param isValue whether the column is a value too, whose type then respells nothing
    */
-  ColumnCells spellKeyPart(ColumnCells cells) {
+  ColumnCells spellKeyPart(ColumnCells cells, boolean isValue) {
     ColumnType type = spelling.findDeclaredType(cells.name());
+    if (isValue && type != null) {
+      type = holdsFractions(cells) ? ColumnType.FLOAT64 : ColumnType.STRING;
+    }
     if (type != null && type != ColumnType.STRING) {
       ValueColumn values = convertValues(cells, type);
       if (type == ColumnType.FLOAT64) {

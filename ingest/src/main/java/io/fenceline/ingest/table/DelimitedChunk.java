@@ -69,12 +69,14 @@ final class DelimitedChunk {
               && !header.isQuoted()
               && new String(buffer, start, end - start).indexOf(header.delimiter()) < 0;
       column.setCell(rowCount, buffer, start, end, isLiteral);
-      if (end > start && (isLiteral || !isQuoted)) {
-        (isLiteral ? columnsWithLiteral : columnsWithUnquotedCell).set(index);
+      if (end > start && !isQuoted) {
+        columnsWithUnquotedCell.set(index);
+      } else if (end > start && isLiteral && Character.isDigit(buffer[end - 1])) {
+        columnsWithLiteral.set(index);
       }
     }
 
-    /** If all cells are quoted, and one needs no quotes, those with a delimiter are strings too. */
+    /** If all cells are quoted, even digits without a delimiter, they are all strings. */
     void markQuotedColumns() {
       columnsWithLiteral.stream()
           .filter(index -> !columnsWithUnquotedCell.get(index))

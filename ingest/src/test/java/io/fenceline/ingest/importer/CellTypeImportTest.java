@@ -72,6 +72,31 @@ class CellTypeImportTest {
     assertThat(listLastValues(importText("", "t.csv", text))).containsExactly("'12,37'", "'37'");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      value = {
+        "\"1,234.50\" | \"N/A\" | 1234.5 | null",
+        "20892376700000001.00 | 2.25 | 2.08923767E16 | 2.25"
+      })
+  void amountsStayNumbers(String firstCell, String secondCell, String first, String second) {
+    String text =
+        "symbol,event_time,known_time,x\nA,@,@,%s\nB,@,@,%s\n".formatted(firstCell, secondCell);
+
+    assertThat(listLastValues(importText("'thousands_separator': ','", "t.csv", text)))
+        .containsExactly(first, second);
+  }
+
+  @Test
+  void typeOfValueDoesNotRespellItsKey() {
+    String options = "'key': ['symbol', 'x'], 'columns': ['x'], 'types': {'x': 'float64'}";
+
+    assertThat(
+            importText(options, "t.csv", "symbol,event_time,known_time,x\nA,@,@,700\n").getFirst())
+        .startsWith("A:700|");
+  }
+
   @Test
   void wholeFloatDoesNotBecomeText() {
     var fixture = new ImportFixture("'columns': ['code'], 'types': {'code': 'string'}");

@@ -186,19 +186,16 @@ class RunDefaultsIT {
   void flowsOverOneDatasetDoNotCutEachOtherShort() {
     importRows("common", createDailyRows(1, 20, 16));
     sealSnapshot("common");
-    String body = "\ninput common\nbar %s\noutput x = last(common.price)";
-    runFlow("flow slow" + body.formatted("1d\ndelay 5d")).requireOutput();
-    runFlow("flow fast" + body.formatted("1d")).requireOutput();
-    runFlow("flow rare" + body.formatted("1d\nwindow 7d")).requireOutput();
+    runFlow("flow by_day\ninput common\nbar 1d\noutput x = last(common.price)").requireOutput();
 
     CliResult run =
         runFlow(
             """
-            input "slow@1" as slow
-            input "fast@1" as fast
-            input "rare@1" as rare
-            bar 1d
-            output x = last(fast.x) + latest(slow.x, 30d) + ts_sum(sum(rare.x), 7, min_count = 1)
+            input common
+            input "by_day@1" as by_day
+            bar 1h
+            delay 3d
+            output x = last(common.price) + ts_sum(sum(by_day.x), 24, min_count = 1)
             """);
 
     assertThat(run.exitCode()).as(run.stderr()).isZero();
