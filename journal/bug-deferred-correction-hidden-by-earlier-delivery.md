@@ -2,7 +2,7 @@
 
 - **Found by:** the live tester, a model.
 - **Symptom:** A deferred correction was stored as older than the deferred row that it corrects.
-- **Cause:** Each import ranked its rows from the same frontier.
-- **Fix:** `Deferral.deferVersions` moves a record's new versions past those stored up to a second after the deferral time. Still open, by reading: a slow import's doubled margin can exceed that second.
-- **Test:** `RepeatRulesTest.defersACorrectionPastTheDeferredRowButNotPastAFutureVersion`.
-- **Cost:** None measured.
+- **Cause:** Each import ranked its rows from its own frontier and margin.
+- **Fix:** `RevisionChain` moves a new version past every stored one whose file has an earlier known time, also in a backfill. A first fix looked only one second ahead, which a slow import's margin exceeds.
+- **Test:** `RepeatRulesTest.defersACorrectionPastARowThatASlowImportDeferredFurther` and `defersABackfilledCorrectionPastADeferredRow`.
+- **Cost:** A segment with deferred rows has one more column.

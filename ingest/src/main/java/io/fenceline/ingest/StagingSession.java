@@ -74,7 +74,8 @@ public final class StagingSession implements AutoCloseable {
   public void stageSegment(EncodedSegment segment) {
     StagedBlob blob = writer.stageBlob(segment.bytes());
     segmentsByPart.put(
-        blob.blobId().part(), new StagedSegment(blob, segment.statistics(), segment.keySketch()));
+        blob.blobId().part(),
+        new StagedSegment(blob, segment.statistics(), segment.keySketch(), segment.hasRecordIds()));
   }
 
   public long getStagedByteCount() {
@@ -114,6 +115,6 @@ public final class StagingSession implements AutoCloseable {
 
   private StagedSegment toSegment(StagedBlob blob) {
     StagedSegment staged = requireNonNull(segmentsByPart.get(blob.blobId().part()));
-    return new StagedSegment(blob, staged.statistics(), staged.keySketch());
+    return new StagedSegment(blob, staged.statistics(), staged.keySketch(), staged.hasRecordIds());
   }
 }

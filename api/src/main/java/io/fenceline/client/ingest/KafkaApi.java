@@ -51,6 +51,7 @@ public final class KafkaApi {
    * @param name identifies the source, and its committed offsets, within the dataset
    * @param propertiesFile a file of consumer properties, such as credentials, on every gateway
    * @param skipInvalid drop a record that is not a valid row, instead of stopping before it
+   * @param absentAsNull a field that a revision omits is null, instead of stopping the source
    */
   public record KafkaSource(
       String dataset,
@@ -60,7 +61,29 @@ public final class KafkaApi {
       @Nullable ReadOptions options,
       @Nullable String propertiesFile,
       boolean skipInvalid,
-      @Nullable Repeats repeats) {
+      @Nullable Repeats repeats,
+      boolean absentAsNull) {
+    public KafkaSource(
+        String dataset,
+        String name,
+        String bootstrapServers,
+        String topic,
+        @Nullable ReadOptions options,
+        @Nullable String propertiesFile,
+        boolean skipInvalid,
+        @Nullable Repeats repeats) {
+      this(
+          dataset,
+          name,
+          bootstrapServers,
+          topic,
+          options,
+          propertiesFile,
+          skipInvalid,
+          repeats,
+          false);
+    }
+
     /** Creates a source whose rows have record ids, or whose dataset knows its repeats. */
     public KafkaSource(
         String dataset,

@@ -22,7 +22,13 @@ public record NativeBatch(
   public static final ReadOptions READ_OPTIONS =
       ReadOptions.fromJson("{\"format\": \"native\", \"time_unit\": \"ns\"}");
 
+  /** An optional last column: a JSON array of the columns that each row has, or null for all. */
+  public static final String SOURCE_COLUMNS = "__source_columns__";
+
   private static final int FORMAT_VERSION = 1;
+
+  /** Only a batch with {@link #SOURCE_COLUMNS} has it, so that older gateways take all others. */
+  private static final int SOURCE_COLUMNS_VERSION = 2;
 
   /** Encodes all but the known times and ordinals, which the cluster assigns. */
   public static byte[] encode(RecordBatch batch) {
@@ -45,11 +51,14 @@ public record NativeBatch(
         throw new FencelineException(
             ErrorCode.INVALID_INPUT, "A value column cannot have the reserved name '" + name + "'");
       }
-      columns.put(name, batch.columns().get(index));
+      ValueColumn column = batch.columns().get(index);
+      if (!name.equals(SOURCE_COLUMNS) || !IntStream.range(0, rowCount).allMatch(column::isNull)) {
+        columns.put(name, column);
+      }
     }
     return Codec.encode(
         new NativeBatch(
-            FORMAT_VERSION,
+            columns.containsKey(SOURCE_COLUMNS) ? SOURCE_COLUMNS_VERSION : FORMAT_VERSION,
             rowCount,
             List.copyOf(columns.keySet()),
             columns.values().stream().map(column -> trimColumn(column, rowCount)).toList()));
@@ -57,11 +66,12 @@ public record NativeBatch(
 
   public static NativeBatch decode(byte[] bytes) {
     NativeBatch batch = Codec.decode(bytes, NativeBatch.class);
-    if (batch.formatVersion() != FORMAT_VERSION) {
+    if (batch.formatVersion() != FORMAT_VERSION
+        && batch.formatVersion() != SOURCE_COLUMNS_VERSION) {
       throw new FencelineException(
           ErrorCode.INVALID_INPUT,
-          "The native batch has format_version=%d, expected %d"
-              .formatted(batch.formatVersion(), FORMAT_VERSION));
+          "The native batch has format_version=%d, expected %d or %d"
+              .formatted(batch.formatVersion(), FORMAT_VERSION, SOURCE_COLUMNS_VERSION));
     }
     return batch;
   }

@@ -58,6 +58,11 @@ public final class KafkaCommands {
         description = "Drop and count invalid records, instead of stopping at the first.")
     private boolean skipsInvalid;
 
+    @Option(
+        names = "--absent-as-null",
+        description = "Let a revision that omits a field make it null, instead of stopping there.")
+    private boolean readsAbsentAsNull;
+
     @Mixin private RepeatsOption repeats;
     @Mixin private ReadFlags readFlags;
 
@@ -72,7 +77,8 @@ public final class KafkaCommands {
               readFlags.toOptions(),
               propertiesFile == null ? null : propertiesFile.toAbsolutePath().toString(),
               skipsInvalid,
-              repeats.getValue());
+              repeats.getValue(),
+              readsAbsentAsNull);
       callEndpoint(KafkaApi.ADD, source);
       printStatus("Source %s feeds %s from topic %s".formatted(source.name(), dataset, topic));
     }

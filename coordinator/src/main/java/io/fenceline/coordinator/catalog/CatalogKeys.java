@@ -32,6 +32,10 @@ final class CatalogKeys {
   static final Key REVERT_RESULTS = Key.of(46);
   static final Key REQUEST_FENCES = Key.of(47);
 
+  static final Key REVERTED_SETTINGS = Key.of(60);
+  static final Key ENDED_HOLDS = Key.of(61);
+  static final Key LAST_IMPORT_ROW_COUNTS = Key.of(62);
+  static final Key DATASETS_WITH_RECORD_IDS = Key.of(63);
   static final Key ATTACHMENTS = Key.of(90);
 
   private CatalogKeys() {}

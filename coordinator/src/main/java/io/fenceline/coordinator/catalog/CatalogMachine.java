@@ -185,6 +185,8 @@ public final class CatalogMachine implements StateMachine<CatalogEntry> {
               .findDataset(request.datasetName())
               .map(dataset -> repeatRules.getRule(dataset, request.producerId()))
               .orElse(RepeatRule.UNSTATED);
+      case CatalogQuery.HasRecordIds request ->
+          repeatRules.hasRecordIds(datasets.getDataset(request.datasetName()));
       case GetProducer request ->
           producers.getProducer(request.datasetName(), request.producerId());
       case GetAppendResult request ->
@@ -244,8 +246,10 @@ public final class CatalogMachine implements StateMachine<CatalogEntry> {
           snapshots.captureSnapshot(request.datasetNames());
       case CatalogCommand.MarkSparse request -> snapshots.markSparse(request.datasetName());
       case OpenDataset request ->
-          holds.forgetHold(
-              request.datasetName(), openDataset(datasets.getDataset(request.datasetName()), time));
+          holds.endHold(
+              request.datasetName(),
+              time,
+              openDataset(datasets.getDataset(request.datasetName()), time));
       case CatalogCommand.HoldLive request -> holds.holdDataset(request.datasetName());
       case CatalogCommand.HoldDatasets request ->
           holds.holdDatasets(
@@ -256,7 +260,9 @@ public final class CatalogMachine implements StateMachine<CatalogEntry> {
           access.applyChange(
               request.datasetName(),
               request.author(),
-              () -> holds.forgetHold(request.datasetName(), producers.openProducer(request, time)));
+              () ->
+                  holds.endHold(
+                      request.datasetName(), time, producers.openProducer(request, time)));
       case AppendBatch request -> producers.appendBatch(request, time);
       case CloseProducer request -> producers.closeProducer(request);
       case PutEntry request -> registry.putEntry(request, time.policy().catalog());

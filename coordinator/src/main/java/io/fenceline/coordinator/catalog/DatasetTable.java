@@ -146,7 +146,12 @@ final class DatasetTable {
   }
 
   boolean isRevertedAfter(String name, int generation) {
-    return records.find(CatalogKeys.LAST_REVERTS.add(name), Long.class).orElse(0L) > generation;
+    return getLastRevertGeneration(name) > generation;
+  }
+
+  /** Returns the generation that the last revert started, or 0. */
+  int getLastRevertGeneration(String name) {
+    return records.find(CatalogKeys.LAST_REVERTS.add(name), Long.class).orElse(0L).intValue();
   }
 
   private Dataset replaceGeneration(Dataset next, Dataset source, List<SegmentRef> segments) {

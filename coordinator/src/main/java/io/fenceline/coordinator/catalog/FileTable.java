@@ -21,9 +21,11 @@ final class FileTable {
   private record FileEntry(ImportedFile file, long firstOrdinal) {}
 
   private final RecordStore records;
+  private final RepeatRuleTable repeatRules;
 
   FileTable(RecordStore records) {
     this.records = records;
+    repeatRules = new RepeatRuleTable(records);
   }
 
   List<ImportedFile> findFiles(Dataset dataset, List<ContentHash> fileIds) {
@@ -34,7 +36,7 @@ final class FileTable {
   void addFiles(Dataset dataset, CommitImport commit, LogTime time) {
     for (ContentHash fileId : commit.fileHashes()) {
       if (time.policy().isAtLeast(FeatureLevel.RELEASE_0_4)) {
-        var file = new ImportedFile(fileId, commit.details());
+        var file = new ImportedFile(fileId, commit.details(), null);
         putEntry(dataset, new FileEntry(file, dataset.getRowCount()));
       } else {
         records.put(createOldPrefix(dataset).add(fileId), Ack.INSTANCE);
@@ -67,11 +69,15 @@ final class FileTable {
   private Optional<ImportedFile> findFile(Dataset dataset, ContentHash fileId) {
     return records
         .find(createPrefix(dataset).add(fileId), FileEntry.class)
-        .map(FileEntry::file)
+        .map(entry ->
+            new ImportedFile(
+                fileId,
+                entry.file().details(),
+                repeatRules.findRuleAt(dataset, entry.firstOrdinal())))
         .or(() ->
             records
                 .find(createOldPrefix(dataset).add(fileId), Ack.class)
-                .map(_ -> new ImportedFile(fileId, null)));
+                .map(_ -> new ImportedFile(fileId, null, null)));
   }
 
   /** Holds one page at a time. No scan is open while the consumer runs, so it may write. */

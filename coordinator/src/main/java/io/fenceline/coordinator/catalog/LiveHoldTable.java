@@ -7,12 +7,15 @@ import io.fenceline.protocol.catalog.Author;
 import io.fenceline.protocol.catalog.DatasetAccess;
 import io.fenceline.protocol.catalog.LiveHold;
 import io.fenceline.protocol.catalog.Snapshot;
+import io.fenceline.raft.state.FeatureLevel;
 import io.fenceline.raft.state.Key;
+import io.fenceline.raft.state.LogTime;
 import io.fenceline.raft.state.RecordStore;
 import io.fenceline.transport.Ack;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Lets the frontier of an imported dataset follow the clock while streams read it.
@@ -100,8 +103,32 @@ final class LiveHoldTable {
     return result;
   }
 
+  /** Sets the hold that {@link #followRevert} continues, and forgets any ended hold. */
+  void restoreHold(String name, @Nullable LiveHold hold) {
+    records.delete(CatalogKeys.ENDED_HOLDS.add(name));
+    records.delete(createKey(name));
+    if (hold != null) {
+      putHold(name, hold.historyFrontier());
+    }
+  }
+
+  Optional<LiveHold> findEndedHold(String name) {
+    return records.find(CatalogKeys.ENDED_HOLDS.add(name), LiveHold.class);
+  }
+
   /** Passes on the {@code result} of a command that has made a dataset live for good. */
-  <R> R forgetHold(String name, R result) {
+  <R> R endHold(String name, LogTime time, R result) {
+    if (time.policy().isAtLeast(FeatureLevel.RELEASE_0_5)) {
+      findHold(name)
+          .ifPresent(hold ->
+              records.put(
+                  CatalogKeys.ENDED_HOLDS.add(name),
+                  new LiveHold(name, hold.historyFrontier(), null, datasets.getTime())));
+    }
+    return forgetHold(name, result);
+  }
+
+  private <R> R forgetHold(String name, R result) {
     if (findHold(name).isPresent()) {
       records.delete(createKey(name));
     }
@@ -113,7 +140,7 @@ final class LiveHoldTable {
     records.put(createKey(name), new LiveHold(name, historyFrontier, now, now));
   }
 
-  private Optional<LiveHold> findHold(String name) {
+  Optional<LiveHold> findHold(String name) {
     return records.find(createKey(name), LiveHold.class);
   }
 

@@ -209,6 +209,9 @@ final class ProducerTable {
       boolean isAfterAllRows = statistics.minEventTime() > content.statistics().maxEventTime();
       statistics = statistics.withRecordIdOffset(isAfterAllRows ? 0 : statistics.minOrdinal());
     }
+    if (staged.hasRecordIds() || statistics.recordIdOffset() != 0) {
+      repeatRules.markRecordIds(dataset, time);
+    }
     datasets.appendSegments(
         dataset.withContent(content),
         List.of(new SegmentRef(staged.blob().toBlobRef(), statistics)));

@@ -5,6 +5,7 @@ import io.fenceline.raft.state.FeatureLevel;
 import io.fenceline.raft.state.Key;
 import io.fenceline.raft.state.LogTime;
 import io.fenceline.raft.state.RecordStore;
+import io.fenceline.transport.Ack;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -14,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class RepeatRuleTable {
   /** {@code rowCount} is that of the dataset when the rule was stated. */
-  private record StoredRule(RepeatRule rule, long rowCount) {}
+  record StoredRule(RepeatRule rule, long rowCount) {}
 
   private final RecordStore records;
 
@@ -41,6 +42,26 @@ final class RepeatRuleTable {
     }
   }
 
+  @Nullable StoredRule findStoredRule(Dataset dataset) {
+    return records.find(createKey(dataset), StoredRule.class).orElse(null);
+  }
+
+  void restoreRule(Dataset dataset, @Nullable StoredRule rule) {
+    if (rule == null) {
+      records.delete(createKey(dataset));
+    } else {
+      records.put(createKey(dataset), rule);
+    }
+  }
+
+  /** Returns the rule that the dataset had when it added the row with {@code ordinal}, if any. */
+  @Nullable RepeatRule findRuleAt(Dataset dataset, long ordinal) {
+    StoredRule stored = findStoredRule(dataset);
+    return stored == null || stored.rowCount() > ordinal || stored.rule() == RepeatRule.UNSTATED
+        ? null
+        : stored.rule();
+  }
+
   /** Forgets a rule that none of the first {@code rowCount} rows was added under. */
   void revertRule(Dataset dataset, long rowCount) {
     if (records
@@ -49,6 +70,21 @@ final class RepeatRuleTable {
         .isPresent()) {
       records.put(createKey(dataset), new StoredRule(RepeatRule.UNSTATED, rowCount));
     }
+  }
+
+  /** Records that the dataset has a record id other than 0. */
+  void markRecordIds(Dataset dataset, LogTime time) {
+    if (time.policy().isAtLeast(FeatureLevel.RELEASE_0_5)) {
+      records.put(CatalogKeys.DATASETS_WITH_RECORD_IDS.add(dataset.name()), Ack.INSTANCE);
+    }
+  }
+
+  /** Only the rule tells of the ids that a release before 0.5.0 stored. */
+  boolean hasRecordIds(Dataset dataset) {
+    return getRule(dataset, null) == RepeatRule.RECORDS
+        || records
+            .find(CatalogKeys.DATASETS_WITH_RECORD_IDS.add(dataset.name()), Ack.class)
+            .isPresent();
   }
 
   void setProducerRule(Dataset dataset, String producerId, @Nullable RepeatRule statedRule) {

@@ -1,5 +1,6 @@
 package io.fenceline.coordinator.catalog;
 
+import io.fenceline.coordinator.catalog.RevertedSettingsTable.Settings;
 import io.fenceline.coordinator.lease.BlobLedger;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
@@ -9,7 +10,9 @@ import io.fenceline.core.segment.SegmentRef;
 import io.fenceline.protocol.catalog.CatalogCommand.RevertDataset;
 import io.fenceline.protocol.catalog.CatalogCommand.SealSnapshot;
 import io.fenceline.protocol.catalog.DatasetInfo;
+import io.fenceline.protocol.catalog.RepeatRule;
 import io.fenceline.protocol.catalog.Snapshot;
+import io.fenceline.raft.state.FeatureLevel;
 import io.fenceline.raft.state.Key;
 import io.fenceline.raft.state.LogTime;
 import io.fenceline.raft.state.RecordStore;
@@ -32,6 +35,7 @@ final class Reverts {
   private final ProducerTable producers;
   private final RepeatRuleTable repeatRules;
   private final BlobLedger blobs;
+  private final RevertedSettingsTable revertedSettings;
 
   Reverts(
       RecordStore records,
@@ -48,6 +52,7 @@ final class Reverts {
     this.producers = producers;
     this.repeatRules = repeatRules;
     this.blobs = blobs;
+    revertedSettings = new RevertedSettingsTable(records);
   }
 
   /** Returns the content to revert to, or refuses it. */
@@ -127,6 +132,9 @@ final class Reverts {
     totals.checkOrdinals();
     blobs.commitBlobs(revert.lease(), revert.listBlobs(), time);
 
+    if (time.policy().isAtLeast(FeatureLevel.RELEASE_0_5)) {
+      restoreSettings(target);
+    }
     repeatRules.revertRule(datasets.getDataset(name), rowCount);
     Dataset next = datasets.startRevertedGeneration(source, target, sharedSegments);
     trimmedSegments.forEach(
@@ -135,5 +143,40 @@ final class Reverts {
       snapshots.clearSparse(name);
     }
     return snapshots.sealSnapshot(new SealSnapshot(List.of(name), target.frontier()), time);
+  }
+
+  /** Saves the current settings, and returns to those of the generation of {@code target}. */
+  private void restoreSettings(DatasetInfo target) {
+    String name = target.name();
+    Dataset current = datasets.getDataset(name);
+    revertedSettings.saveSettings(
+        current,
+        new Settings(
+            datasets.getLastRevertGeneration(name),
+            repeatRules.findStoredRule(current),
+            snapshots.isSparse(current),
+            holds.findHold(name).orElse(null),
+            holds.findEndedHold(name).orElse(null)));
+
+    // Without saved settings, the current rule can be that of other rows.
+    var unknownRule =
+        new RepeatRuleTable.StoredRule(RepeatRule.UNSTATED, target.statistics().rowCount());
+    Settings settings =
+        revertedSettings
+            .findSettings(name, target.generation())
+            .orElseGet(() ->
+                new Settings(
+                    0,
+                    unknownRule,
+                    snapshots.isSparse(current),
+                    holds.findHold(name).orElse(null),
+                    null));
+    repeatRules.restoreRule(current, settings.rule());
+    holds.restoreHold(name, settings.findHoldAt(target.frontier()));
+    if (settings.isSparse()) {
+      snapshots.markSparse(name);
+    } else {
+      snapshots.clearSparse(name);
+    }
   }
 }

@@ -8,10 +8,13 @@ import io.fenceline.core.Times;
 import io.fenceline.core.segment.SegmentRef;
 import io.fenceline.protocol.catalog.CatalogCommand.CommitCompaction;
 import io.fenceline.protocol.catalog.CatalogCommand.CommitImport;
+import io.fenceline.protocol.catalog.CatalogCommand.FeedConflicts;
 import io.fenceline.protocol.catalog.CatalogCommand.ImportResult;
 import io.fenceline.protocol.catalog.DatasetInfo;
+import io.fenceline.protocol.catalog.DatasetStatistics;
 import io.fenceline.protocol.catalog.StagedSegment;
 import io.fenceline.protocol.lease.Lease;
+import io.fenceline.raft.state.FeatureLevel;
 import io.fenceline.raft.state.Key;
 import io.fenceline.raft.state.LogTime;
 import io.fenceline.raft.state.RecordStore;
@@ -26,6 +29,8 @@ import java.util.function.Supplier;
  * lease, and records its result for a retry. Confined to its state machine.
  */
 final class SegmentCommits {
+  private static final int MAX_COMPARED_SEGMENT_COUNT = 1_000;
+
   private final RecordStore records;
   private final DatasetTable datasets;
   private final LeaseTable leases;
@@ -79,7 +84,7 @@ final class SegmentCommits {
     if (repeatedFileCount > 0
         || (commit.readGeneration() != null
             && datasets.isRevertedAfter(dataset.name(), commit.readGeneration()))
-        || Objects.requireNonNullElse(commit.expectedRowCount(), rowCount) != rowCount) {
+        || hasUncheckedRows(commit, dataset)) {
       throw new FencelineException(
           ErrorCode.SEQUENCE_CONFLICT,
           "Dataset '%s' changed during the import; import again".formatted(dataset.name()));
@@ -104,7 +109,44 @@ final class SegmentCommits {
     Dataset target =
         needsGeneration ? datasets.startGeneration(dataset.name(), time.wallNanos()) : dataset;
     files.addFiles(target, commit, time);
+    if (commit.segments().stream().anyMatch(StagedSegment::hasRecordIds)) {
+      repeatRules.markRecordIds(dataset, time);
+    }
+    if (time.policy().isAtLeast(FeatureLevel.RELEASE_0_5)) {
+      records.put(
+          CatalogKeys.LAST_IMPORT_ROW_COUNTS.add(target.datasetId()),
+          rowCount + sumSegments(commit.segments()).statistics().rowCount());
+    }
     return new ImportResult(datasets.appendSegments(target.withContent(content), segments), false);
+  }
+
+  private boolean hasUncheckedRows(CommitImport commit, Dataset dataset) {
+    long checkedRowCount =
+        Objects.requireNonNullElse(commit.expectedRowCount(), dataset.getRowCount());
+    if (checkedRowCount == dataset.getRowCount()) {
+      return false;
+    }
+    Key importKey = CatalogKeys.LAST_IMPORT_ROW_COUNTS.add(dataset.datasetId());
+    if (commit.feedConflicts() == null
+        || checkedRowCount > dataset.getRowCount()
+        || records.find(importKey, Long.class).orElse(0L) > checkedRowCount) {
+      return true;
+    }
+    if (commit.feedConflicts() == FeedConflicts.OVERLAPPING_IF_INCOMPLETE
+        && dataset.content().schema().columns().stream()
+            .allMatch(column -> commit.schema().indexOf(column.name()) >= 0)) {
+      return false;
+    }
+
+    DatasetStatistics imported = sumSegments(commit.segments()).statistics();
+    List<SegmentRef> appended =
+        datasets.listSegments(dataset, checkedRowCount, MAX_COMPARED_SEGMENT_COUNT);
+    return appended.size() == MAX_COMPARED_SEGMENT_COUNT
+        || appended.stream()
+            .anyMatch(segment ->
+                segment
+                    .statistics()
+                    .overlapsEventTimes(imported.minEventTime() - 1, imported.maxEventTime()));
   }
 
   /** Returns whether the import is a backfill behind the frontier, and refuses any other there. */

@@ -167,7 +167,7 @@ final class SnapshotTable {
         .toList();
   }
 
-  private boolean isSparse(Dataset dataset) {
+  boolean isSparse(Dataset dataset) {
     return records.find(CatalogKeys.SPARSE_DATASETS.add(dataset.name()), Ack.class).isPresent();
   }
 

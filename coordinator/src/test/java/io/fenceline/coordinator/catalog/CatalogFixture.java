@@ -117,6 +117,18 @@ final class CatalogFixture {
     return call(new SealSnapshot(List.of(), null));
   }
 
+  /** Reverts to empty if {@code snapshot} is null. */
+  void revertDataset(Snapshot snapshot) {
+    call(
+        new CatalogCommand.RevertDataset(
+            acquireLease(),
+            DATASET,
+            snapshot == null ? null : snapshot.snapshotId(),
+            0,
+            List.of(),
+            "revert " + leaseCount));
+  }
+
   Manifest readManifest(DatasetInfo dataset) {
     return group.readLocal((machine, _) ->
         machine.readManifest(new ReadManifest(dataset.datasetId(), 0, 0, false, 0)));

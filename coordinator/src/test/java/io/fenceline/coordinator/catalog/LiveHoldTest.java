@@ -6,6 +6,7 @@ import io.fenceline.protocol.catalog.CatalogCommand;
 import io.fenceline.protocol.catalog.CatalogQuery;
 import io.fenceline.protocol.catalog.DatasetInfo;
 import io.fenceline.protocol.catalog.LiveHold;
+import io.fenceline.protocol.catalog.Snapshot;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -46,6 +47,41 @@ class LiveHoldTest {
 
     assertThat(catalog.getDataset().isLive()).isTrue();
     assertThat(catalog.call(new CatalogQuery.ListLiveHolds())).isEmpty();
+  }
+
+  @Test
+  void undoneRevertRestoresTheHoldOfItsSnapshot() {
+    Snapshot before = catalog.sealSnapshot();
+    LiveHold hold = holdDataset();
+    Snapshot held = catalog.sealSnapshot();
+    releaseDataset(hold);
+
+    catalog.revertDataset(before);
+    catalog.revertDataset(held);
+
+    assertReleaseStopsTheFrontier();
+  }
+
+  @Test
+  void revertEndsAnOpeningThatFollowedAHeldSnapshot() {
+    holdDataset();
+    Snapshot held = catalog.sealSnapshot();
+    catalog.call(new CatalogCommand.OpenDataset(name));
+    Snapshot opened = catalog.sealSnapshot();
+
+    catalog.revertDataset(held);
+    assertReleaseStopsTheFrontier();
+
+    catalog.revertDataset(opened);
+    assertThat(catalog.getDataset().isLive()).isTrue();
+    assertThat(catalog.call(new CatalogQuery.ListLiveHolds())).isEmpty();
+  }
+
+  private void assertReleaseStopsTheFrontier() {
+    List<LiveHold> holds = catalog.call(new CatalogQuery.ListLiveHolds());
+    assertThat(holds).extracting(LiveHold::historyFrontier).containsExactly(100L);
+    releaseDataset(holds.getFirst());
+    assertThat(catalog.getDataset().isLive()).isFalse();
   }
 
   @Test

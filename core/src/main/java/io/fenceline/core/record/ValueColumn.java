@@ -28,6 +28,22 @@ public record ValueColumn(
     return nulls != null && nulls[row];
   }
 
+  /**
+   * Returns this column with a null for each NaN or infinity in its first {@code rowCount} rows.
+   */
+  public ValueColumn withNonFiniteAsNull(int rowCount) {
+    boolean[] newNulls = null;
+    for (int row = 0; type == ColumnType.FLOAT64 && row < rowCount; row++) {
+      if (!Double.isFinite(Double.longBitsToDouble(values[row])) && !isNull(row)) {
+        if (newNulls == null) {
+          newNulls = nulls == null ? new boolean[values.length] : nulls.clone();
+        }
+        newNulls[row] = true;
+      }
+    }
+    return newNulls == null ? this : new ValueColumn(type, values, newNulls);
+  }
+
   /** Returns a STRING column's codes as 32-bit integers. */
   public int[] narrowCodes() {
     int[] codes = new int[values.length];

@@ -1,8 +1,13 @@
 package io.fenceline.core.segment;
 
-/** A segment's bytes, with the statistics to commit beside their hash. */
-public record EncodedSegment(byte[] bytes, SegmentStatistics statistics, KeySketch keySketch) {
+/**
+ * A segment's bytes, with the statistics to commit beside their hash.
+ *
+ * @param hasRecordIds whether a row has a record id other than 0
+ */
+public record EncodedSegment(
+    byte[] bytes, SegmentStatistics statistics, KeySketch keySketch, boolean hasRecordIds) {
   public EncodedSegment withStatistics(SegmentStatistics stamped) {
-    return new EncodedSegment(bytes, stamped, keySketch);
+    return new EncodedSegment(bytes, stamped, keySketch, hasRecordIds);
   }
 }

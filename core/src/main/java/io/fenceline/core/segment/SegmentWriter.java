@@ -79,7 +79,10 @@ public final class SegmentWriter {
     }
     SegmentStatistics statistics = computeStatistics(ordinals, hasKnownTimes ? addIndex() : null);
     return new EncodedSegment(
-        Segment.FORMAT.joinSections(sections), statistics, KeySketch.of(order.keys()));
+        Segment.FORMAT.joinSections(sections),
+        statistics,
+        KeySketch.of(order.keys()),
+        !LongRange.of(batch.recordIds(), 0, batch.rowCount()).equals(new LongRange(0, 0)));
   }
 
   private SegmentIndex.@Nullable Reference addIndex() {

@@ -78,7 +78,8 @@ public final class RecordTables {
             .mapToLong(row -> batch.deleted()[row] ? 1 : 0)
             .toArray();
     columns.add(new ValueColumn(ColumnType.BOOLEAN, deleted, null));
-    columns.addAll(batch.columns());
+    // Releases before 0.5.0 stored NaN and infinities as values.
+    batch.columns().forEach(column -> columns.add(column.withNonFiniteAsNull(batch.rowCount())));
     return new TableBatch(batch.rowCount(), columns);
   }
 }

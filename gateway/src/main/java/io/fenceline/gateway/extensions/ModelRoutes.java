@@ -161,6 +161,7 @@ public final class ModelRoutes implements RouteGroup {
               null,
               author,
               null,
+              null,
               null));
     }
   }

@@ -24,7 +24,7 @@ import io.fenceline.gateway.http.Router;
 import io.fenceline.ingest.IngestContext;
 import io.fenceline.ingest.feed.FeedAppender;
 import io.fenceline.ingest.feed.FeedDecoder;
-import io.fenceline.ingest.feed.OmittedColumnCheck;
+import io.fenceline.ingest.feed.RevisionChecks;
 import io.fenceline.ingest.table.SourceFile;
 import io.fenceline.protocol.catalog.CatalogCommand;
 import io.fenceline.protocol.catalog.DatasetInfo;
@@ -41,13 +41,13 @@ final class FeedRoutes implements RouteGroup {
 
   private final IngestContext context;
   private final FeedAppender appender;
-  private final OmittedColumnCheck omittedColumnCheck;
+  private final RevisionChecks revisionChecks;
   private final Semaphore appendPermits = new Semaphore(MAX_CONCURRENT_APPEND_COUNT);
 
-  FeedRoutes(IngestContext context) {
+  FeedRoutes(IngestContext context, RevisionChecks revisionChecks) {
     this.context = context;
     appender = new FeedAppender(context);
-    omittedColumnCheck = new OmittedColumnCheck(context);
+    this.revisionChecks = revisionChecks;
   }
 
   @Override
@@ -123,7 +123,11 @@ final class FeedRoutes implements RouteGroup {
         options.format() == InputFormat.NATIVE
             ? FeedDecoder.decodeNativeBatch(datasetSchema, options, file)
             : new FeedDecoder(datasetSchema, options).decodeBatch(file);
-    dataset.ifPresent(info -> omittedColumnCheck.checkBatch(info, request.producerId(), batch));
+    Optional<String> error =
+        dataset.flatMap(info -> revisionChecks.findError(info, request.producerId(), batch, false));
+    if (error.isPresent()) {
+      throw new FencelineException(ErrorCode.INVALID_INPUT, error.get());
+    }
     return new FeedAppender.DecodedBatch(batch, datasetSchema);
   }
 

@@ -12,6 +12,7 @@ import io.fenceline.gateway.http.RouteGroup;
 import io.fenceline.gateway.http.Router;
 import io.fenceline.ingest.IngestContext;
 import io.fenceline.ingest.compaction.Compactor;
+import io.fenceline.ingest.feed.RevisionChecks;
 import io.fenceline.ingest.kafka.KafkaRegistry;
 import io.fenceline.ingest.kafka.KafkaSupervisor;
 
@@ -21,6 +22,7 @@ public final class IngestRoutes implements RouteGroup {
   private final DatasetGuard guard;
   private final LiveStreams streams;
   private final StorageUsage usage;
+  private final RevisionChecks revisionChecks;
   private final Compactor compactor;
   private final KafkaSupervisor kafkaSupervisor;
 
@@ -31,7 +33,8 @@ public final class IngestRoutes implements RouteGroup {
     this.streams = streams;
     context = IngestContext.open(node);
     compactor = new Compactor(context);
-    kafkaSupervisor = new KafkaSupervisor(context);
+    revisionChecks = new RevisionChecks(context);
+    kafkaSupervisor = new KafkaSupervisor(context, revisionChecks);
   }
 
   @Override
@@ -40,7 +43,7 @@ public final class IngestRoutes implements RouteGroup {
     router.add(
         ImportApi.COMPACT,
         (_, request) -> new ImportApi.CompactResult(compactor.compactDataset(request.dataset())));
-    new FeedRoutes(context).registerRoutes(router);
+    new FeedRoutes(context, revisionChecks).registerRoutes(router);
     new ModelRoutes(context, guard, usage).registerRoutes(router);
     registerKafkaRoutes(router);
   }

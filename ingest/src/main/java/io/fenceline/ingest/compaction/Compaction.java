@@ -2,6 +2,8 @@ package io.fenceline.ingest.compaction;
 
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
+import io.fenceline.core.record.RecordBatch;
+import io.fenceline.core.record.RecordBatchBuilder;
 import io.fenceline.core.record.Schema;
 import io.fenceline.core.segment.EncodedSegment;
 import io.fenceline.core.segment.Segment;
@@ -9,6 +11,7 @@ import io.fenceline.core.segment.SegmentRef;
 import io.fenceline.core.segment.SegmentSlice;
 import io.fenceline.core.segment.SliceDecoder;
 import io.fenceline.ingest.IngestContext;
+import io.fenceline.ingest.SourceMetadata;
 import io.fenceline.ingest.StagingSession;
 import io.fenceline.protocol.catalog.CatalogCommand;
 import io.fenceline.protocol.catalog.DatasetInfo;
@@ -64,7 +67,8 @@ final class Compaction {
               dataset.schema().columns().stream()
                   .flatMap(column -> Stream.ofNullable(columnsByName.get(column.name())))
                   .toList());
-      mergeSegments(originals.subList(0, mergedCount), segments.subList(0, mergedCount), schema);
+      List<Segment> contents = segments.subList(0, mergedCount);
+      mergeSegments(originals.subList(0, mergedCount), contents, addMetadata(schema, contents));
     }
     return originals.stream()
         .skip(mergedCount)
@@ -72,15 +76,44 @@ final class Compaction {
         .findFirst();
   }
 
+  /** Adds the columns that keep what the sources of {@code contents} stated. */
+  private static Schema addMetadata(Schema valueSchema, List<Segment> contents) {
+    List<Schema> schemas = contents.stream().map(Segment::getSchema).distinct().toList();
+    Schema schema = valueSchema;
+    if (schemas.stream().anyMatch(each -> each.columns().contains(SourceMetadata.KNOWN_TIME))) {
+      schema = SourceMetadata.appendColumns(schema, SourceMetadata.KNOWN_TIME);
+    }
+    if (schemas.stream()
+        .anyMatch(each ->
+            each.columns().contains(SourceMetadata.COLUMN_NAMES)
+                || !each.hasColumns(valueSchema))) {
+      schema = SourceMetadata.appendColumns(schema, SourceMetadata.COLUMN_NAMES);
+    }
+    return schema;
+  }
+
+  private static RecordBatch decodeSlices(Schema schema, List<SegmentSlice> slices) {
+    if (!schema.columns().contains(SourceMetadata.COLUMN_NAMES)) {
+      return SliceDecoder.decodeSlices(schema, slices);
+    }
+    var rows = new RecordBatchBuilder(schema, Math.toIntExact(SegmentSlice.countRows(slices)));
+    for (SegmentSlice slice : slices) {
+      rows.addBatch(
+          SourceMetadata.resolveColumnNames(
+              SliceDecoder.decodeSlices(slice.segment().getSchema(), List.of(slice))));
+    }
+    return rows.build();
+  }
+
   private void mergeSegments(List<SegmentRef> originals, List<Segment> contents, Schema schema) {
     var originalChecksum = new VersionChecksum(schema);
     var replacementChecksum = new VersionChecksum(schema);
-    contents.forEach(segment -> originalChecksum.addBatch(segment.readBatch()));
+    contents.forEach(segment ->
+        originalChecksum.addBatch(SourceMetadata.resolveColumnNames(segment.readBatch())));
     for (List<SegmentSlice> partition :
         PartitionPlanner.forSchema(schema).planPartitions(contents)) {
       StagingSession.encodeSegments(
-          SliceDecoder.decodeSlices(schema, partition),
-          segment -> stageSegment(segment, replacementChecksum));
+          decodeSlices(schema, partition), segment -> stageSegment(segment, replacementChecksum));
     }
     if (replacementChecksum.getValue() != originalChecksum.getValue()) {
       throw new FencelineException(

@@ -10,6 +10,7 @@ import io.fenceline.core.record.RecordBatch;
 import io.fenceline.core.record.Schema;
 import io.fenceline.core.segment.EncodedSegment;
 import io.fenceline.ingest.IngestContext;
+import io.fenceline.ingest.SourceMetadata;
 import io.fenceline.protocol.blob.StagedBlob;
 import io.fenceline.protocol.catalog.CatalogCommand.AppendBatch;
 import io.fenceline.protocol.catalog.CatalogCommand.AppendResult;
@@ -85,6 +86,7 @@ public final class FeedAppender {
       @Nullable String checkpoint,
       @Nullable ContentHash requestHash) {
     RecordBatch batch = decoded.batch();
+    Schema schema = SourceMetadata.getValueSchema(batch.schema());
     EncodedSegment segment =
         RecordNumbering.encodeBatch(
             batch,
@@ -104,14 +106,15 @@ public final class FeedAppender {
                         producer.producerId(),
                         producer.fenceToken(),
                         sequence,
-                        batch.schema(),
+                        schema,
                         new StagedSegment(
-                            blobs.getFirst(), segment.statistics(), segment.keySketch()),
+                            blobs.getFirst(),
+                            segment.statistics(),
+                            segment.keySketch(),
+                            segment.hasRecordIds()),
                         checkpoint,
                         requestHash,
-                        decoded.readSchema().hasColumns(batch.schema())
-                            ? null
-                            : decoded.readSchema()));
+                        decoded.readSchema().hasColumns(schema) ? null : decoded.readSchema()));
     try {
       AppendResult result = writer.commitBlobs(List.of(writer.stageBlob(segment.bytes())), commit);
       context.addToCounter("feed_row_count", batch.rowCount());

@@ -10,6 +10,7 @@ import io.fenceline.core.record.RecordBatch;
 import io.fenceline.core.record.RecordBatchBuilder;
 import io.fenceline.core.record.Schema;
 import io.fenceline.core.record.ValueColumn;
+import io.fenceline.ingest.SourceMetadata;
 import io.fenceline.ingest.mapping.AmbiguousPoints;
 import io.fenceline.ingest.mapping.ColumnMapping;
 import io.fenceline.ingest.mapping.KnownTimeRule;
@@ -29,7 +30,8 @@ import java.util.stream.IntStream;
 
 /**
  * Decodes the files of one feed into batches without known times. A column's type is that of the
- * dataset, or else of its first values; until it has one, batches omit it. Not thread-safe.
+ * dataset, or else of its first values; until it has one, batches omit it. If a row can omit a
+ * field, the batch has {@link SourceMetadata#COLUMN_NAMES}. Not thread-safe.
  */
 public final class FeedDecoder {
   private final ReadOptions options;
@@ -61,7 +63,13 @@ public final class FeedDecoder {
         Schema schema = resolver.buildSchema(null);
         var converter =
             new RecordConverter(
-                mapping, valueIndexes, schema, new KnownTimeRule.Arrival(), options);
+                mapping,
+                valueIndexes,
+                chunk.fieldSets() == null
+                    ? schema
+                    : SourceMetadata.appendColumns(schema, SourceMetadata.COLUMN_NAMES),
+                new KnownTimeRule.Arrival(),
+                options);
         RecordBatch batch = converter.convertChunk(chunk, 0);
         if (needsSampleCheck) {
           checkSample(table, mapping, chunk, resolver);
@@ -83,7 +91,8 @@ public final class FeedDecoder {
         file,
         part -> {
           parts.add(part);
-          int maxRowCount = FeedApi.getMaxBatchRowCount(part.schema());
+          int maxRowCount =
+              FeedApi.getMaxBatchRowCount(SourceMetadata.getValueSchema(part.schema()));
           if (parts.stream().mapToLong(RecordBatch::rowCount).sum() > maxRowCount) {
             throw new FencelineException(
                 ErrorCode.LIMIT_EXCEEDED,
@@ -109,7 +118,7 @@ public final class FeedDecoder {
   public static RecordBatch decodeNativeBatch(
       Schema datasetSchema, ReadOptions options, SourceFile file) {
     RecordBatch batch = new FeedDecoder(Schema.of(), options).decodeBatch(file);
-    if (datasetSchema.hasColumns(batch.schema())) {
+    if (datasetSchema.hasColumns(SourceMetadata.getValueSchema(batch.schema()))) {
       return batch;
     }
     List<Schema.Column> columns = new ArrayList<>();

@@ -1,120 +1,110 @@
 package io.fenceline.ingest.feed;
 
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
-import io.fenceline.client.ingest.ImportApi.Repeats;
-import io.fenceline.core.ContentHash;
-import io.fenceline.core.ErrorCode;
-import io.fenceline.core.FencelineException;
 import io.fenceline.core.Times;
 import io.fenceline.core.record.RecordBatch;
 import io.fenceline.core.record.Schema;
+import io.fenceline.core.segment.BinarySearch;
+import io.fenceline.core.segment.PackedLongs;
 import io.fenceline.core.segment.Segment;
-import io.fenceline.core.segment.SegmentRef;
-import io.fenceline.core.segment.SegmentStatistics;
-import io.fenceline.ingest.IngestContext;
-import io.fenceline.protocol.catalog.DatasetInfo;
-import it.unimi.dsi.fastutil.HashCommon;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
+import io.fenceline.core.segment.SegmentColumn;
+import io.fenceline.ingest.SourceMetadata;
 import java.util.Arrays;
-import java.util.List;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Refuses a feed batch that revises a record and omits a column for which the record has had a
- * value. A batch with all the dataset's columns reads no segment. Thread-safe.
+ * Finds a row of one feed batch that revises a record and omits a column for which the record has
+ * had a value. Not thread-safe.
  */
-public final class OmittedColumnCheck {
-  private static final int MAX_CACHED_RECORD_COUNT = 1 << 23;
+final class OmittedColumnCheck {
+  private record RecordKey(String key, long eventTime, long recordId) {}
 
-  private record StoredColumn(SegmentRef segment, String name) {}
+  private final RecordBatch batch;
 
-  private final IngestContext context;
+  /** The batch's value columns, followed by the dataset's others. */
+  private final Schema schema;
 
-  /** The hashed identities of the records that have a value, so that a segment is read once. */
-  private final Cache<StoredColumn, LongSet> recordsWithValues =
-      Caffeine.newBuilder()
-          .maximumWeight(MAX_CACHED_RECORD_COUNT)
-          .weigher((StoredColumn _, LongSet records) -> 64 + records.size())
-          .build();
+  private final IntFunction<BitSet> omissions;
 
-  public OmittedColumnCheck(IngestContext context) {
-    this.context = context;
+  OmittedColumnCheck(RecordBatch batch, Schema datasetSchema) {
+    this.batch = batch;
+    schema =
+        SourceMetadata.appendColumns(
+            SourceMetadata.getValueSchema(batch.schema()),
+            datasetSchema.columns().stream()
+                .filter(column -> batch.schema().indexOf(column.name()) < 0)
+                .toArray(Schema.Column[]::new));
+    omissions = SourceMetadata.createOmissionReader(batch, schema);
   }
 
-  /** Does nothing if the rows of {@code batch} have no record ids and are separate records. */
-  public void checkBatch(DatasetInfo dataset, String producerId, RecordBatch batch) {
-    List<String> omittedNames =
-        dataset.schema().columns().stream()
-            .map(Schema.Column::name)
-            .filter(name -> batch.schema().indexOf(name) < 0)
-            .toList();
-    if (omittedNames.isEmpty()) {
-      return;
+  boolean isPartialRow(int row) {
+    return !batch.deleted()[row] && !omissions.apply(row).isEmpty();
+  }
+
+  /** Compares each row with the earlier rows of the batch. */
+  @Nullable String findBatchError() {
+    if (!SourceMetadata.hasPartialRows(batch)) {
+      return null;
     }
-    RecordBatch rows = batch;
-    if (batch.recordIds()[0] == RecordBatch.NO_RECORD_ID) {
-      if (context.findRepeats(dataset.name(), producerId) != Repeats.REVISIONS) {
-        return;
+    int columnCount = SourceMetadata.getValueSchema(batch.schema()).columns().size();
+    Map<RecordKey, BitSet> valuedColumnsByRecord = new HashMap<>();
+    for (int row = 0; row < batch.rowCount(); row++) {
+      var record = new RecordKey(batch.getKey(row), batch.eventTimes()[row], getRecordId(row));
+      BitSet valuedColumns = valuedColumnsByRecord.computeIfAbsent(record, _ -> new BitSet());
+      if (isPartialRow(row) && valuedColumns.intersects(omissions.apply(row))) {
+        valuedColumns.and(omissions.apply(row));
+        return describeOmission(row, valuedColumns.nextSetBit(0));
       }
-      rows = batch.withRecordIds(new long[batch.rowCount()]);
-    }
-    long[] identities = hashIdentities(rows);
-    long[] eventTimes = Arrays.stream(rows.eventTimes(), 0, rows.rowCount()).sorted().toArray();
-    for (SegmentRef segment : context.catalog().getManifest(dataset.datasetId()).segments()) {
-      if (containsAnyTime(segment.statistics(), eventTimes)) {
-        for (String name : omittedNames) {
-          checkColumn(new StoredColumn(segment, name), rows, identities);
+      for (int index = 0; index < columnCount; index++) {
+        if (!batch.columns().get(index).isNull(row)) {
+          valuedColumns.set(index);
         }
       }
     }
+    return null;
   }
 
-  private void checkColumn(StoredColumn column, RecordBatch rows, long[] identities) {
-    LongSet records = recordsWithValues.get(column, this::findRecordsWithValues);
-    for (int row = 0; row < identities.length; row++) {
-      if (!rows.deleted()[row] && records.contains(identities[row])) {
-        throw new FencelineException(
-            ErrorCode.INVALID_INPUT,
-            ("Key '%s' at event_time %s revises a record, but the batch omits its column '%s'. A"
-                    + " revision replaces the whole row: send that column, with the value to keep"
-                    + " or with a null")
-                .formatted(rows.getKey(row), Times.format(rows.eventTimes()[row]), column.name()));
-      }
+  /** As {@link StoredRecordReader.RowCheck#findError}. */
+  @Nullable String findStoredError(int row, Segment segment, int fromRow, int toRow) {
+    if (!isPartialRow(row)) {
+      return null;
     }
+    PackedLongs ids = segment.getRecordIds();
+    long recordId = getRecordId(row);
+    int firstRow = BinarySearch.findFirst(fromRow, toRow, each -> ids.get(each) >= recordId);
+    int[] versions =
+        IntStream.range(firstRow, toRow).takeWhile(each -> ids.get(each) == recordId).toArray();
+    return omissions.apply(row).stream()
+        .filter(index -> hasValue(segment.findColumn(schema.columns().get(index).name()), versions))
+        .mapToObj(index -> describeOmission(row, index))
+        .findFirst()
+        .orElse(null);
   }
 
-  private LongSet findRecordsWithValues(StoredColumn column) {
-    Segment segment = context.loadSegment(column.segment());
-    var records = new LongOpenHashSet();
-    int columnIndex = segment.getSchema().indexOf(column.name());
-    if (columnIndex >= 0) {
-      RecordBatch rows = segment.readBatch();
-      long[] identities = hashIdentities(rows);
-      for (int row = 0; row < identities.length; row++) {
-        if (!rows.columns().get(columnIndex).isNull(row)) {
-          records.add(identities[row]);
-        }
-      }
+  private static boolean hasValue(@Nullable SegmentColumn column, int[] rows) {
+    if (column == null) {
+      return false;
     }
-    return records;
+    long[] bits = new long[rows.length];
+    column.gatherNumberBits(rows, rows.length, bits);
+    return Arrays.stream(bits).anyMatch(each -> !Double.isNaN(Double.longBitsToDouble(each)));
   }
 
-  private static boolean containsAnyTime(SegmentStatistics segment, long[] sortedTimes) {
-    int index = Arrays.binarySearch(sortedTimes, segment.minEventTime());
-    index = index < 0 ? ~index : index;
-    return index < sortedTimes.length && sortedTimes[index] <= segment.maxEventTime();
+  private long getRecordId(int row) {
+    return batch.recordIds()[row] == RecordBatch.NO_RECORD_ID ? 0 : batch.recordIds()[row];
   }
 
-  private static long[] hashIdentities(RecordBatch rows) {
-    long[] keyHashes =
-        Arrays.stream(rows.keys()).mapToLong(key -> ContentHash.of(key).toLong()).toArray();
-    long[] identities = new long[rows.rowCount()];
-    Arrays.setAll(
-        identities,
-        row ->
-            HashCommon.murmurHash3(keyHashes[rows.keyCodes()[row]] ^ rows.eventTimes()[row])
-                + rows.recordIds()[row]);
-    return identities;
+  private String describeOmission(int row, int columnIndex) {
+    return ("Key '%s' at event_time %s revises a record, but omits its column '%s'. A"
+            + " revision replaces the whole row: send that column, with the value to keep"
+            + " or with a null")
+        .formatted(
+            batch.getKey(row),
+            Times.format(batch.eventTimes()[row]),
+            schema.columns().get(columnIndex).name());
   }
 }

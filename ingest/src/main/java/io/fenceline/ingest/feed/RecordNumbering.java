@@ -7,6 +7,7 @@ import io.fenceline.core.record.RecordBatch;
 import io.fenceline.core.segment.EncodedSegment;
 import io.fenceline.core.segment.SegmentStatistics;
 import io.fenceline.core.segment.SegmentWriter;
+import io.fenceline.ingest.SourceMetadata;
 import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
 import java.util.Arrays;
 import java.util.function.Supplier;
@@ -45,7 +46,7 @@ public final class RecordNumbering {
             .filter(recordId -> recordId == RecordBatch.NO_RECORD_ID)
             .count();
     if (missingCount == 0) {
-      return SegmentWriter.writeFeedBatch(batch);
+      return SegmentWriter.writeFeedBatch(SourceMetadata.removeUnusedNames(batch));
     }
     if (missingCount < batch.rowCount()) {
       throw new FencelineException(
@@ -54,9 +55,12 @@ public final class RecordNumbering {
               .formatted(missingCount, batch.rowCount()));
     }
     if (requireRepeats(findRepeats.get(), dataset) == Repeats.REVISIONS) {
-      return SegmentWriter.writeFeedBatch(batch.withRecordIds(new long[batch.rowCount()]));
+      return SegmentWriter.writeFeedBatch(
+          SourceMetadata.removeUnusedNames(batch).withRecordIds(new long[batch.rowCount()]));
     }
-    EncodedSegment segment = SegmentWriter.writeFeedBatch(batch.withRecordIds(numberRows(batch)));
+    // Such a row revises nothing, so a field that it omits is a null.
+    RecordBatch rows = SourceMetadata.setColumn(batch, SourceMetadata.COLUMN_NAMES, null);
+    EncodedSegment segment = SegmentWriter.writeFeedBatch(rows.withRecordIds(numberRows(batch)));
     return segment.withStatistics(
         segment.statistics().withRecordIdOffset(SegmentStatistics.UNSTAMPED));
   }

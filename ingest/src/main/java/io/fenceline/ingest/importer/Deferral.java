@@ -7,18 +7,16 @@ import io.fenceline.protocol.catalog.LiveHold;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Optional;
 
 /**
  * Moves the known times of a delivery that arrives behind a frontier which live streams have
- * advanced. The streams did not see those rows, so no replay may see them earlier. Thread-safe.
+ * advanced. The streams did not see those rows, so no replay may see them earlier. Immutable.
  */
 final class Deferral {
   static final Deferral NONE = new Deferral(Long.MAX_VALUE, Long.MIN_VALUE);
 
   private final long historyFrontier;
   private final long earliestTime;
-  private volatile boolean isUsed;
 
   /** Moves the known times after {@code historyFrontier} to at least {@code earliestTime}. */
   Deferral(long historyFrontier, long earliestTime) {
@@ -48,54 +46,28 @@ final class Deferral {
     return knownTime > historyFrontier;
   }
 
-  boolean isDeferred(long knownTime) {
-    return covers(knownTime) && knownTime < earliestTime;
-  }
-
-  /**
-   * Moves the imported {@code versions} of one record past the stored ones that an earlier import
-   * deferred to the same {@code earliestTime}. Their ranks add less than a second to that time.
-   */
-  void deferVersions(List<RowVersion> versions) {
-    long firstTime =
-        versions.stream()
-            .filter(RowVersion::isStored)
-            .mapToLong(version -> version.getKnownTime() + 1)
-            .filter(time -> time <= earliestTime + Times.SECOND)
-            .reduce(earliestTime, Math::max);
-    List<RowVersion> imported = versions.stream().filter(version -> !version.isStored()).toList();
-    long[] knownTimes = imported.stream().mapToLong(RowVersion::getKnownTime).toArray();
-    deferTimes(knownTimes, knownTimes.length, firstTime);
-    for (int index = 0; index < knownTimes.length; index++) {
-      RowVersion version = imported.get(index);
-      version.batch().knownTimes()[version.row()] = knownTimes[index];
-    }
-  }
-
   /** Keeps distinct known times distinct and in order, so that revisions keep theirs. */
   void deferRows(RecordBatch rows) {
-    if (isActive()) {
-      deferTimes(rows.knownTimes(), rows.rowCount(), earliestTime);
+    if (!isActive()) {
+      return;
     }
-  }
-
-  private void deferTimes(long[] knownTimes, int rowCount, long firstTime) {
+    long[] knownTimes = rows.knownTimes();
+    int rowCount = rows.rowCount();
     long[] oldTimes =
         Arrays.stream(knownTimes, 0, rowCount).filter(this::covers).sorted().distinct().toArray();
     for (int row = 0; row < rowCount; row++) {
       int rank = Arrays.binarySearch(oldTimes, knownTimes[row]);
-      if (rank >= 0 && knownTimes[row] < firstTime + rank) {
-        knownTimes[row] = firstTime + rank;
-        isUsed = true;
+      if (rank >= 0 && knownTimes[row] < earliestTime + rank) {
+        knownTimes[row] = earliestTime + rank;
       }
     }
   }
 
-  Optional<String> describeDeferral() {
-    return isUsed
-        ? Optional.of(
-            "Live streams have read the dataset beyond the known times of these rows, so the rows are known from %s. With --backfill, an import keeps its known times in a new generation"
-                .formatted(Times.format(earliestTime)))
-        : Optional.empty();
+  /** Returns the note for an import that has moved known times. */
+  String describeDeferral() {
+    return isActive()
+        ? "Live streams have read the dataset beyond the known times of these rows, so the rows are known from %s. With --backfill, an import keeps its known times in a new generation"
+            .formatted(Times.format(earliestTime))
+        : "Some rows revise rows that live streams made known later than their files did, so they are known just after those";
   }
 }

@@ -20,6 +20,7 @@ import java.util.OptionalInt;
  *
  * @param typesByIndex the types of the value columns, if the chunk decides them
  * @param rowCount present if the file has no second chunk
+ * @param hasOptionalFields whether a row can omit a column of the file
  */
 record FileSample(
     SourceFile file,
@@ -27,7 +28,8 @@ record FileSample(
     FileTimes times,
     Map<Integer, ColumnType> typesByIndex,
     List<String> notes,
-    OptionalInt rowCount) {
+    OptionalInt rowCount,
+    boolean hasOptionalFields) {
 
   /** Does not change {@code resolver}, so files can be read in parallel. */
   static FileSample read(SourceFile file, ImportRules rules, SchemaResolver resolver) {
@@ -36,7 +38,7 @@ record FileSample(
       FileTimes times = rules.createFileTimes(file, mapping);
       SourceChunk chunk = table.readChunk(mapping.listSelectedIndexes());
       if (chunk == null) {
-        return new FileSample(file, mapping, times, Map.of(), List.of(), OptionalInt.of(0));
+        return new FileSample(file, mapping, times, Map.of(), List.of(), OptionalInt.of(0), false);
       }
       List<String> notes =
           new ArrayList<>(TimeSampleChecks.checkChunk(rules.times(), mapping, chunk));
@@ -52,7 +54,8 @@ record FileSample(
           times,
           inferTypes(mapping, chunk, resolver),
           notes,
-          isWholeFile ? OptionalInt.of(chunk.rowCount()) : OptionalInt.empty());
+          isWholeFile ? OptionalInt.of(chunk.rowCount()) : OptionalInt.empty(),
+          chunk.fieldSets() != null);
     }
   }
 

@@ -9,12 +9,13 @@ import io.fenceline.protocol.catalog.CatalogQuery;
 import io.fenceline.protocol.catalog.ImportDetails;
 import io.fenceline.protocol.catalog.ImportedFile;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Separates an import's new files from those that its dataset already has. Not thread-safe. */
@@ -46,7 +47,7 @@ final class FileSelection {
   }
 
   List<ContentHash> listNewFileIds() {
-    return listFileIds(newUploads);
+    return newUploads.stream().map(rules::computeFileId).toList();
   }
 
   /** Assumes that a file is new while it is still arriving. */
@@ -56,14 +57,13 @@ final class FileSelection {
       hasUnconfirmedFiles = true;
       return;
     }
-    Map<ContentHash, ImportedFile> filesById = new HashMap<>();
-    findImportedFiles(uploads).forEach(file -> filesById.put(file.fileId(), file));
+    Map<ContentHash, ImportedFile> filesById = findImportedFiles(uploads);
     Set<ContentHash> newIds = new HashSet<>();
     for (Upload upload : uploads) {
       ContentHash fileId = rules.computeFileId(upload);
-      ImportedFile earlier = filesById.get(fileId);
+      ImportedFile earlier = findEarlierImport(upload, filesById);
       if (earlier != null) {
-        checkSameFlags(upload.file().name(), earlier.details());
+        checkSameFlags(upload.file().name(), earlier);
       }
       if (earlier == null && newIds.add(fileId)) {
         newUploads.add(upload);
@@ -73,29 +73,51 @@ final class FileSelection {
     }
   }
 
-  private void checkSameFlags(String fileName, @Nullable ImportDetails earlier) {
+  /** Under the id of another {@code --repeats}, only the same vintage is the same file. */
+  private @Nullable ImportedFile findEarlierImport(
+      Upload upload, Map<ContentHash, ImportedFile> filesById) {
+    ImportedFile file = filesById.get(rules.computeFileId(upload));
+    ImportedFile alternate = filesById.get(rules.computeAlternateFileId(upload));
+    return file == null
+            && alternate != null
+            && ImportFlags.of(request).hasSameKnownAt(alternate.details())
+        ? alternate
+        : file;
+  }
+
+  private void checkSameFlags(String fileName, ImportedFile file) {
+    ImportDetails earlier = file.details();
     if (earlier == null) {
       notes.add(
           "A skipped file was imported by a release that recorded no flags. If they were wrong,"
               + " run `dataset revert` and import it again");
     } else {
-      ImportFlags.of(request).checkSameFlags(earlier.flags(), request.dataset(), fileName);
+      ImportFlags.of(request)
+          .checkSameFlags(
+              ImportFlags.addDatasetRule(earlier.flags(), file.datasetRule()),
+              request.dataset(),
+              fileName);
     }
   }
 
   void confirmNewFiles() {
-    if (hasUnconfirmedFiles && !findImportedFiles(newUploads).isEmpty()) {
-      throw new FencelineException(ErrorCode.SEQUENCE_CONFLICT, "The file is already imported");
+    if (hasUnconfirmedFiles) {
+      Map<ContentHash, ImportedFile> filesById = findImportedFiles(newUploads);
+      if (newUploads.stream().anyMatch(upload -> findEarlierImport(upload, filesById) != null)) {
+        throw new FencelineException(ErrorCode.SEQUENCE_CONFLICT, "The file is already imported");
+      }
     }
     hasUnconfirmedFiles = false;
   }
 
-  private List<ImportedFile> findImportedFiles(List<Upload> uploads) {
-    return catalog.call(
-        new CatalogQuery.FindImportedFiles(request.dataset(), listFileIds(uploads)));
-  }
-
-  private List<ContentHash> listFileIds(List<Upload> uploads) {
-    return uploads.stream().map(rules::computeFileId).toList();
+  private Map<ContentHash, ImportedFile> findImportedFiles(List<Upload> uploads) {
+    List<ContentHash> fileIds =
+        uploads.stream()
+            .flatMap(upload ->
+                Stream.of(rules.computeFileId(upload), rules.computeAlternateFileId(upload)))
+            .distinct()
+            .toList();
+    return catalog.call(new CatalogQuery.FindImportedFiles(request.dataset(), fileIds)).stream()
+        .collect(Collectors.toMap(ImportedFile::fileId, file -> file));
   }
 }

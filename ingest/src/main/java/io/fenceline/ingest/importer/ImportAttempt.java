@@ -2,7 +2,6 @@ package io.fenceline.ingest.importer;
 
 import io.fenceline.client.ingest.ImportApi.ImportRequest;
 import io.fenceline.client.ingest.ImportApi.ImportResult;
-import io.fenceline.client.ingest.ImportApi.Repeats;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Times;
@@ -16,6 +15,7 @@ import io.fenceline.ingest.sort.ScratchSpace;
 import io.fenceline.ingest.sort.TaskGroup;
 import io.fenceline.ingest.sort.Workspace;
 import io.fenceline.protocol.catalog.CatalogCommand;
+import io.fenceline.protocol.catalog.CatalogCommand.FeedConflicts;
 import io.fenceline.protocol.catalog.CatalogQuery;
 import io.fenceline.protocol.catalog.DatasetInfo;
 import io.fenceline.protocol.catalog.ImportDetails;
@@ -24,7 +24,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,8 +31,8 @@ import org.slf4j.LoggerFactory;
  * One attempt to import received files, against the dataset as it is when the attempt starts.
  *
  * <p>Invariant: the commit succeeds only if every stored row with a key and event time of the
- * import was checked, unless it adds revisions to a live dataset. Otherwise the attempt fails with
- * {@code SEQUENCE_CONFLICT}.
+ * import was checked, except for a feed's rows that a complete revision replaces whole. Otherwise
+ * the attempt fails with {@code SEQUENCE_CONFLICT}.
  */
 final class ImportAttempt {
   private static final Logger LOGGER = LoggerFactory.getLogger(ImportAttempt.class);
@@ -59,8 +58,9 @@ final class ImportAttempt {
     this.authority = authority;
     this.context = context;
     this.request = request;
-    rules = ImportRules.of(request, timeContext);
+
     dataset = context.findDataset(request.dataset());
+    rules = ImportRules.of(request, context.findRepeats(request.dataset(), null), timeContext);
     files = new FileSelection(context.catalog(), request, rules);
     Duration margin =
         Duration.ofSeconds(1L << Math.min(attemptCount - 1, MAX_MARGIN_DOUBLING_COUNT));
@@ -107,17 +107,20 @@ final class ImportAttempt {
               datasetSchema,
               tasks);
     }
-    Repeats meaning =
-        request.repeats() == null
-            ? context.findRepeats(request.dataset(), null)
-            : request.repeats();
+
     var repeats =
         new RepeatResolver(
-            RepeatPolicy.select(rules, meaning, sources.hasRecordIds()),
+            RepeatPolicy.select(rules, sources.hasRecordIds()),
             request,
             sources,
             new StoredRecords(
-                datasetSchema, frontier, storedSegments, context::loadSegment, deferral));
+                datasetSchema,
+                frontier,
+                storedSegments,
+                context::loadSegment,
+                deferral,
+                context.workspace()::createScratchSpace),
+            dataset.filter(DatasetInfo::isLive).isPresent());
     Workspace workspace = context.workspace();
     try (var sorter =
         new ImportSorter(sources, workspace.createScratchSpace(), workspace.createTaskGroup())) {
@@ -136,7 +139,7 @@ final class ImportAttempt {
           readRowCount,
           (readNanos - startNanos) / Times.MILLISECOND,
           (System.nanoTime() - readNanos) / Times.MILLISECOND);
-      deferral.describeDeferral().ifPresent(notes::add);
+      notes.addAll(repeats.getNotes());
       long rowCount = readRowCount - repeats.getSkippedRowCount();
       context.addToCounter("imported_row_count", rowCount);
       return createResult(rowCount, repeats.getSkippedRowCount(), sources.getSchema());
@@ -160,12 +163,7 @@ final class ImportAttempt {
         return true;
       }
       authority.sizeCheck().accept(session.getStagedByteCount());
-      // A feed's late rows would make an import of revisions start again without end.
-      if (repeats.acceptsRevisions() && dataset.filter(DatasetInfo::isLive).isPresent()) {
-        commitImport(session, schema, null);
-      } else {
-        commitUnlessOverlapped(session, repeats, schema, checkedRowCount);
-      }
+      commitUnlessOverlapped(session, repeats, schema, checkedRowCount);
       return true;
     }
   }
@@ -174,9 +172,10 @@ final class ImportAttempt {
   private void commitUnlessOverlapped(
       StagingSession session, RepeatResolver repeats, Schema schema, long checkedRowCount) {
     long expectedRowCount = checkedRowCount;
+    FeedConflicts feedConflicts = selectFeedConflicts(repeats);
     for (int commitCount = 1; ; commitCount++) {
       try {
-        commitImport(session, schema, expectedRowCount);
+        commitImport(session, schema, expectedRowCount, feedConflicts);
         return;
       } catch (FencelineException e) {
         if (e.getErrorCode() != ErrorCode.SEQUENCE_CONFLICT || commitCount == MAX_COMMIT_COUNT) {
@@ -187,7 +186,7 @@ final class ImportAttempt {
         if (countRows(segments) == expectedRowCount
             || segments.stream()
                 .filter(segment -> segment.statistics().maxOrdinal() >= firstUncheckedOrdinal)
-                .anyMatch(repeats::overlapsSegment)) {
+                .anyMatch(segment -> repeats.overlapsSegment(segment, firstUncheckedOrdinal))) {
           throw e;
         }
         expectedRowCount = countRows(segments);
@@ -195,10 +194,21 @@ final class ImportAttempt {
     }
   }
 
+  /** A feed's late rows would make an import of revisions start again without end. */
+  private FeedConflicts selectFeedConflicts(RepeatResolver repeats) {
+    boolean replacesWholeRows =
+        repeats.acceptsRevisions()
+            && repeats.hasCompleteRows()
+            && dataset.filter(DatasetInfo::isLive).isPresent()
+            && (repeats.hasRecordIds()
+                || !context.catalog().call(new CatalogQuery.HasRecordIds(request.dataset())));
+    return replacesWholeRows ? FeedConflicts.OVERLAPPING_IF_INCOMPLETE : FeedConflicts.OVERLAPPING;
+  }
+
   private void commitImport(
-      StagingSession session, Schema schema, @Nullable Long expectedRowCount) {
+      StagingSession session, Schema schema, long expectedRowCount, FeedConflicts feedConflicts) {
     try {
-      commitImport(session, schema, expectedRowCount, false);
+      commitImport(session, schema, expectedRowCount, feedConflicts, false);
     } catch (FencelineException e) {
       if (e.getErrorCode() == ErrorCode.BEHIND_FRONTIER && deferral.isActive()) {
         throw new FencelineException(
@@ -208,28 +218,39 @@ final class ImportAttempt {
         throw e;
       }
       authority.beforeBackfill().run();
-      commitImport(session, schema, expectedRowCount, true);
+      commitImport(session, schema, expectedRowCount, feedConflicts, true);
     }
   }
 
   private void commitImport(
-      StagingSession session, Schema schema, @Nullable Long expectedRowCount, boolean isBackfill) {
-    session.commitSegments(segments ->
-        new CatalogCommand.CommitImport(
-            session.getLease(),
-            request.dataset(),
-            schema,
-            segments,
-            files.listNewFileIds(),
-            isBackfill,
-            rules.knownDelayNanos(),
-            expectedRowCount,
-            new ImportDetails(
-                ImportFlags.of(request).valuesByName(), TimeZoneRules.getDatabaseVersion()),
-            IngestContext.toRepeatRule(request.repeats()),
-            authority.author(),
-            dataset.map(DatasetInfo::generation).orElse(null),
-            dataset.map(DatasetInfo::schema).orElse(Schema.of())));
+      StagingSession session,
+      Schema schema,
+      long expectedRowCount,
+      FeedConflicts feedConflicts,
+      boolean isBackfill) {
+    CatalogCommand.ImportResult result =
+        session.commitSegments(segments ->
+            new CatalogCommand.CommitImport(
+                session.getLease(),
+                request.dataset(),
+                schema,
+                segments,
+                files.listNewFileIds(),
+                isBackfill,
+                rules.knownDelayNanos(),
+                expectedRowCount,
+                new ImportDetails(
+                    ImportFlags.of(request).valuesByName(), TimeZoneRules.getDatabaseVersion()),
+                IngestContext.toRepeatRule(request.repeats()),
+                authority.author(),
+                dataset.map(DatasetInfo::generation).orElse(null),
+                dataset.map(DatasetInfo::schema).orElse(Schema.of()),
+                feedConflicts));
+    if (result.isRepeat()) {
+      // Only the next attempt can tell whether the other import had the same flags.
+      throw new FencelineException(
+          ErrorCode.SEQUENCE_CONFLICT, "A concurrent import has added the same files");
+    }
   }
 
   private List<SegmentRef> listSegments(Optional<DatasetInfo> info) {

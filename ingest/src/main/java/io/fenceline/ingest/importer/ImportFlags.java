@@ -4,13 +4,17 @@ import io.fenceline.client.ingest.ImportApi.ImportRequest;
 import io.fenceline.core.Codec;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
+import io.fenceline.protocol.catalog.ImportDetails;
+import io.fenceline.protocol.catalog.RepeatRule;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.cfg.JsonNodeFeature;
 
@@ -32,6 +36,22 @@ record ImportFlags(SortedMap<String, String> valuesByName) {
     flags.addFlag("known_delay", tree.path("known_delay"));
     RESOLVING_NAMES.forEach(name -> flags.addFlag(name, tree.path(name)));
     return flags;
+  }
+
+  /**
+   * Returns the {@code flags} of an earlier import, with the rule that it took from its dataset.
+   */
+  static Map<String, String> addDatasetRule(Map<String, String> flags, @Nullable RepeatRule rule) {
+    Map<String, String> effectiveFlags = new TreeMap<>(flags);
+    if (rule != null) {
+      effectiveFlags.putIfAbsent("repeats", rule.name().toLowerCase(Locale.ROOT));
+    }
+    return effectiveFlags;
+  }
+
+  boolean hasSameKnownAt(@Nullable ImportDetails earlier) {
+    return earlier != null
+        && Objects.equals(earlier.flags().get("known_at"), valuesByName.get("known_at"));
   }
 
   /** Refuses to skip a file that was imported with other flags. */

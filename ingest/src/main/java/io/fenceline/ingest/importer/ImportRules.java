@@ -15,13 +15,19 @@ import io.fenceline.ingest.mapping.TimeRules;
 import io.fenceline.ingest.table.SourceFile;
 import org.jspecify.annotations.Nullable;
 
-/** The validated options of one import. */
+/**
+ * The validated options of one import.
+ *
+ * @param repeats that of the request, or else of the dataset
+ */
 record ImportRules(
     ReadOptions options,
     TimeRules times,
     @Nullable Long knownDelayNanos,
-    @Nullable Repeats repeats) {
-  static ImportRules of(ImportRequest request, TimeContext context) {
+    @Nullable Repeats repeats,
+    boolean isRepeatsStated) {
+  static ImportRules of(
+      ImportRequest request, @Nullable Repeats datasetRepeats, TimeContext context) {
     String knownDelay = request.knownDelay();
     if (knownDelay != null && request.repeats() == Repeats.REVISIONS) {
       throw new FencelineException(
@@ -35,7 +41,8 @@ record ImportRules(
         options,
         new TimeRules(options, context),
         knownDelay == null ? null : TimeOptions.parseDuration("--known-delay", knownDelay, false),
-        request.repeats());
+        request.repeats() == null ? datasetRepeats : request.repeats(),
+        request.repeats() != null);
   }
 
   FileTimes createFileTimes(SourceFile file, ColumnMapping mapping) {
@@ -47,9 +54,18 @@ record ImportRules(
    * time. Among revisions, equal content with another {@code --known-at} is another vintage.
    */
   ContentHash computeFileId(Upload upload) {
+    return computeFileId(upload, repeats == Repeats.REVISIONS);
+  }
+
+  /** Returns the id that an import under another {@code --repeats} gave the file. */
+  ContentHash computeAlternateFileId(Upload upload) {
+    return computeFileId(upload, repeats != Repeats.REVISIONS);
+  }
+
+  private ContentHash computeFileId(Upload upload, boolean isVintage) {
     ContentHash contentHash = Futures.await(upload.contentHash());
     String name = upload.file().name();
-    if (options.knownAt() != null && repeats == Repeats.REVISIONS) {
+    if (options.knownAt() != null && isVintage) {
       contentHash = ContentHash.of(contentHash + "@" + options.knownAt());
     }
     if (options.knownTimeFromFilename() != null) {

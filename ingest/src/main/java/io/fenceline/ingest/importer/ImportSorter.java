@@ -27,7 +27,7 @@ final class ImportSorter implements AutoCloseable {
     this.sources = sources;
     this.space = space;
     this.tasks = tasks;
-    partitioner = new EventTimePartitioner(sources.getSchema(), space);
+    partitioner = new EventTimePartitioner(sources.getBatchSchema(), space);
   }
 
   /** Converts and spills every row. Returns the row count. */
@@ -39,7 +39,8 @@ final class ImportSorter implements AutoCloseable {
   void writeSegments(RepeatResolver repeats, int maxRowCount, Consumer<EncodedSegment> consumer) {
     try {
       for (Supplier<RecordBatch> partition :
-          partitioner.listPartitions(maxRowCount, repeats.canSplitEventTime())) {
+          partitioner.listPartitions(
+              repeats.limitPartitionRowCount(maxRowCount), repeats.canSplitEventTime())) {
         tasks.submitTask(() -> encodePartition(partition.get(), repeats).forEach(consumer));
       }
       tasks.awaitTasks();

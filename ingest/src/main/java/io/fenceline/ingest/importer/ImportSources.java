@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.fenceline.core.record.ColumnType;
 import io.fenceline.core.record.RecordBatch;
 import io.fenceline.core.record.Schema;
+import io.fenceline.ingest.SourceMetadata;
 import io.fenceline.ingest.mapping.ColumnMapping;
 import io.fenceline.ingest.mapping.FileTimes;
 import io.fenceline.ingest.mapping.RecordConverter;
@@ -35,6 +36,9 @@ final class ImportSources {
   private final Set<String> notes = new LinkedHashSet<>();
   private final NavigableMap<Long, Source> sourcesByFirstOrdinal = new TreeMap<>();
   private final Schema schema;
+  private final Schema batchSchema;
+  private volatile boolean hasPartialRows;
+  private long readRowCount;
 
   /** Reads the start of each file. */
   ImportSources(List<SourceFile> files, ImportRules rules, Schema datasetSchema, TaskGroup tasks) {
@@ -52,13 +56,22 @@ final class ImportSources {
       }
     }
     schema = resolver.buildSchema(ColumnType.FLOAT64);
-    if (hasRecordIds() && rules.repeats() != null) {
+    batchSchema =
+        sources.stream().anyMatch(this::canOmitColumns)
+            ? SourceMetadata.appendColumns(schema, SourceMetadata.COLUMN_NAMES)
+            : schema;
+    if (hasRecordIds() && rules.isRepeatsStated()) {
       notes.add("--repeats has no effect, because the record id column identifies the records");
     }
   }
 
   Schema getSchema() {
     return schema;
+  }
+
+  /** Returns the schema of the batches of {@link #readRows}. */
+  Schema getBatchSchema() {
+    return batchSchema;
   }
 
   List<String> getNotes() {
@@ -69,24 +82,33 @@ final class ImportSources {
     return sources.getFirst().sample().mapping().recordIdIndex() >= 0;
   }
 
+  /** Returns the result of {@link #readRows}. */
+  long getRowCount() {
+    return readRowCount;
+  }
+
   int getFileCount() {
     return sources.size();
   }
 
+  /** Tells whether each row that {@link #readRows} gave has every column of {@link #getSchema}. */
   boolean hasUniformColumns() {
-    return sources.stream()
-        .allMatch(source -> source.valueIndexesByName().size() == schema.columns().size());
+    return !hasPartialRows;
+  }
+
+  private boolean canOmitColumns(Source source) {
+    return source.valueIndexesByName().size() < schema.columns().size()
+        || (source.sample().hasOptionalFields() && !hasNumberedRows());
+  }
+
+  /** Such a row revises nothing, so a field that it omits is a null. */
+  private boolean hasNumberedRows() {
+    return RepeatPolicy.select(rules, hasRecordIds()) == RepeatPolicy.NUMBER_AS_RECORD;
   }
 
   /** Returns the first ordinal of the file of a row that {@link #readRows} gave. */
   long findFileStart(long ordinal) {
     return requireNonNull(sourcesByFirstOrdinal.floorKey(ordinal));
-  }
-
-  /** Tells whether the file of a row that {@link #readRows} gave has a value column. */
-  boolean hasColumn(long ordinal, String name) {
-    Source source = requireNonNull(sourcesByFirstOrdinal.floorEntry(ordinal)).getValue();
-    return source.valueIndexesByName().containsKey(name);
   }
 
   /** Converts every row, passing batches to {@code consumer} in parallel. Returns the row count. */
@@ -103,6 +125,7 @@ final class ImportSources {
     }
     FileTimes.checkOutliers(sources.stream().map(source -> source.sample().times()).toList());
     rules.times().findNote().ifPresent(notes::add);
+    readRowCount = rowCount;
     return rowCount;
   }
 
@@ -143,14 +166,20 @@ final class ImportSources {
         new RecordConverter(
             source.sample().mapping(),
             source.valueIndexesByName(),
-            schema,
+            batchSchema,
             source.sample().times(),
             rules.options());
     return visitChunks(
         source,
         (chunk, firstRow) -> {
-          executor.execute(
-              () -> consumer.accept(converter.convertChunk(chunk, firstOrdinal + firstRow)));
+          SourceChunk rows = hasNumberedRows() ? chunk.withoutFieldSets() : chunk;
+          executor.execute(() -> {
+            RecordBatch batch = converter.convertChunk(rows, firstOrdinal + firstRow);
+            if (SourceMetadata.hasPartialRows(batch)) {
+              hasPartialRows = true;
+            }
+            consumer.accept(batch);
+          });
           return true;
         });
   }

@@ -1,22 +1,36 @@
 package io.fenceline.ingest.importer;
 
+import static java.util.Objects.requireNonNull;
+
 import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
 import io.fenceline.core.Times;
+import io.fenceline.core.record.ColumnType;
 import io.fenceline.core.record.RecordBatch;
 import io.fenceline.core.record.RecordBatchBuilder;
+import io.fenceline.core.record.Schema;
+import io.fenceline.core.record.ValueColumn;
 import io.fenceline.core.segment.LongRange;
+import io.fenceline.ingest.SourceMetadata;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntComparator;
+import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.IntFunction;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,24 +44,56 @@ final class PartitionResolver implements RepeatRules.Outcomes {
 
   private final RepeatRules rules;
   private final RecordBatch partition;
+  private final long[] sourceKnownTimes;
+  private final IntFunction<RowVersion> importedReader;
+  private final @Nullable ValueColumn sourceColumnNames;
   private final SkippedRows skippedRows;
+  private final Set<String> notes;
+  private final LongSupplier extraOrdinals;
+  private final Schema wideSchema;
+  private final RecordBatchBuilder restatedRows;
   private final BitSet skipped = new BitSet();
   private final Int2ObjectMap<RowVersion> filledVersionsByRow = new Int2ObjectOpenHashMap<>();
   private @Nullable Refusal refusal;
 
-  PartitionResolver(RepeatRules rules, RecordBatch partition, SkippedRows skippedRows) {
+  /**
+   * Takes over the known times of {@code rows}, and adds to the import's {@code notes}.
+   *
+   * @param extraOrdinals gives the ordinals after those of the files' rows
+   */
+  PartitionResolver(
+      RepeatRules rules,
+      RecordBatch rows,
+      SkippedRows skippedRows,
+      Set<String> notes,
+      LongSupplier extraOrdinals) {
+    this.extraOrdinals = extraOrdinals;
+    wideSchema =
+        SourceMetadata.appendColumns(
+            rules.schema(), SourceMetadata.KNOWN_TIME, SourceMetadata.COLUMN_NAMES);
+    restatedRows = new RecordBatchBuilder(wideSchema, 1);
     this.rules = rules;
-    this.partition = partition;
     this.skippedRows = skippedRows;
+    this.notes = notes;
+    sourceKnownTimes = rows.knownTimes().clone();
+    partition =
+        SourceMetadata.setColumn(
+            rows,
+            SourceMetadata.KNOWN_TIME,
+            new ValueColumn(ColumnType.INT64, sourceKnownTimes, null));
+    sourceColumnNames = SourceMetadata.findColumn(rows, SourceMetadata.COLUMN_NAMES);
+    importedReader = RowVersion.createReader(partition, false, rules.schema());
   }
 
   /** Returns the rows to store, or refuses the first invalid row in append order. */
   RecordBatch resolveRows(StoredRecords storedRecords) {
+    rules.deferral().deferRows(partition);
     StoredRecords candidates =
         storedRecords.selectRange(LongRange.of(partition.eventTimes(), 0, partition.rowCount()));
     if (!candidates.segments().isEmpty()
         || rules.policy() != RepeatPolicy.REVISE_BY_RECORD_ID
-        || rules.sources().getFileCount() > 1) {
+        || rules.sources().getFileCount() > 1
+        || !rules.sources().hasUniformColumns()) {
       resolveKeys(candidates);
     }
     for (int row = 0; row < partition.rowCount(); row++) {
@@ -56,7 +102,54 @@ final class PartitionResolver implements RepeatRules.Outcomes {
     if (refusal != null) {
       throw rules.createError(refusal.code(), partition, refusal.row(), refusal.reason().get());
     }
-    return skipped.isEmpty() && filledVersionsByRow.isEmpty() ? partition : copyRows();
+    return removeUnusedMetadata(skipped.isEmpty() && !needsWideSchema() ? partition : copyRows());
+  }
+
+  private RecordBatch removeUnusedMetadata(RecordBatch rows) {
+    long[] sourceTimes =
+        requireNonNull(SourceMetadata.findColumn(rows, SourceMetadata.KNOWN_TIME)).values();
+    if (Arrays.equals(sourceTimes, 0, rows.rowCount(), rows.knownTimes(), 0, rows.rowCount())) {
+      return SourceMetadata.removeUnusedNames(
+          SourceMetadata.setColumn(rows, SourceMetadata.KNOWN_TIME, null));
+    }
+    notes.add(rules.deferral().describeDeferral());
+    return SourceMetadata.removeUnusedNames(rows);
+  }
+
+  @Override
+  public void restateRow(RowVersion version, long knownTime) {
+    if (restatedRows.getRowCount() == 2 * rules.getMaxFilledRowCount()) {
+      throw new FencelineException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "--missing-columns keep would change more than %d later revisions of the dataset in one range of event times. Import fewer keys at a time, or run `dataset revert` and import the files in the order of their known times"
+              .formatted(restatedRows.getRowCount()));
+    }
+    RecordBatch stored = version.batch();
+    restatedRows
+        .addRow(
+            stored.getKey(version.row()),
+            version.getEventTime(),
+            version.getRecordId(),
+            knownTime,
+            false)
+        .setOrdinal(extraOrdinals.getAsLong());
+    setValues(restatedRows, version.values());
+    ValueColumn names =
+        requireNonNull(SourceMetadata.findColumn(stored, SourceMetadata.COLUMN_NAMES));
+    restatedRows
+        .setLong(version.values().size(), version.sourceKnownTime())
+        .setString(version.values().size() + 1, String.valueOf(names.getValue(version.row())));
+    notes.add(
+        "Later revisions of the dataset that omitted columns were stored again, with the values that they keep from the imported rows");
+  }
+
+  private boolean needsWideSchema() {
+    return !filledVersionsByRow.isEmpty() || restatedRows.getRowCount() > 0;
+  }
+
+  @Override
+  public void addNote(String note) {
+    notes.add(note);
   }
 
   @Override
@@ -89,54 +182,93 @@ final class PartitionResolver implements RepeatRules.Outcomes {
           () ->
               "is a deletion, but with --repeats records no record id says which record it cancels");
     }
-    if (partition.knownTimes()[row] <= frontier
+    if (sourceKnownTimes[row] <= frontier
         && !skipped.get(row)
-        && !rules.deferral().covers(partition.knownTimes()[row])) {
+        && !rules.deferral().covers(sourceKnownTimes[row])) {
       refuseRow(
           row,
           ErrorCode.BEHIND_FRONTIER,
           () ->
               ("has known_time %s, at or before the dataset's frontier %s. Sealed history cannot"
                       + " change; pass --backfill to import into a new generation of the dataset")
-                  .formatted(Times.format(partition.knownTimes()[row]), Times.format(frontier)));
+                  .formatted(Times.format(sourceKnownTimes[row]), Times.format(frontier)));
     }
   }
 
   private void resolveKeys(StoredRecords candidates) {
-    List<KeyRange> ranges = listKeyRanges();
+
     Map<String, LongSet> eventTimesByKey = new HashMap<>();
     if (!candidates.segments().isEmpty()) {
-      for (KeyRange range : ranges) {
+      for (KeyRange range : listKeyRanges()) {
         int rowCount = range.toRow() - range.fromRow();
         eventTimesByKey.put(
             range.key(), new LongOpenHashSet(partition.eventTimes(), range.fromRow(), rowCount));
       }
     }
-    RecordBatch stored = candidates.findRows(eventTimesByKey, rules.schema());
+
+    try (var groups = new StoredRowGroups(candidates, eventTimesByKey, rules.schema())) {
+      List<IntArrayList> rowsByGroup = groupRows(groups.loadGroups());
+      try {
+        for (int index = 0; index < rowsByGroup.size(); index++) {
+          resolveGroup(rowsByGroup.get(index), groups.readGroup(index));
+        }
+      } finally {
+        // Damage is also the real cause of a failure.
+        groups.verifyGroups();
+      }
+    }
+  }
+
+  private List<IntArrayList> groupRows(int groupCount) {
+    List<IntArrayList> rowsByGroup =
+        Stream.generate(() -> new IntArrayList(partition.rowCount() / groupCount))
+            .limit(groupCount)
+            .toList();
+    for (int row = 0; row < partition.rowCount(); row++) {
+      rowsByGroup
+          .get(
+              StoredRowGroups.findGroup(
+                  partition.getKey(row), partition.eventTimes()[row], groupCount))
+          .add(row);
+    }
+    return rowsByGroup;
+  }
+
+  private void resolveGroup(IntArrayList groupRows, RecordBatch stored) {
+    IntFunction<RowVersion> storedReader = RowVersion.createReader(stored, true, rules.schema());
     Map<String, IntArrayList> storedRowsByKey = new HashMap<>();
     for (int row = 0; row < stored.rowCount(); row++) {
       storedRowsByKey.computeIfAbsent(stored.getKey(row), _ -> new IntArrayList()).add(row);
     }
-    for (KeyRange range : ranges) {
-      var rows = new IntArrayList(range.toRow() - range.fromRow());
-      for (int row = range.fromRow(); row < range.toRow(); row++) {
-        rows.add(row);
+    int[] keyCodes = partition.keyCodes();
+    for (int from = 0; from < groupRows.size(); ) {
+      int firstRow = groupRows.getInt(from);
+      int to = from + 1;
+      while (to < groupRows.size() && keyCodes[groupRows.getInt(to)] == keyCodes[firstRow]) {
+        to++;
       }
-      IntArrayList storedRows = storedRowsByKey.getOrDefault(range.key(), new IntArrayList());
-      resolveKey(sortRows(partition, rows), stored, sortRows(stored, storedRows));
+      var rows = new IntArrayList(groupRows.elements(), from, to - from);
+      IntArrayList storedRows =
+          storedRowsByKey.getOrDefault(partition.getKey(firstRow), new IntArrayList());
+      resolveKey(sortRows(partition, rows), stored, sortRows(stored, storedRows), storedReader);
+      from = to;
     }
   }
 
   /** Each of {@code storedRows} has the event time of one of {@code rows}. */
-  private void resolveKey(IntArrayList rows, RecordBatch stored, IntArrayList storedRows) {
+  private void resolveKey(
+      IntArrayList rows,
+      RecordBatch stored,
+      IntArrayList storedRows,
+      IntFunction<RowVersion> storedReader) {
     for (int from = 0, storedFrom = 0; from < rows.size(); ) {
       long eventTime = partition.eventTimes()[rows.getInt(from)];
       int to = findEnd(partition, rows, from, eventTime);
       int storedTo = findEnd(stored, storedRows, storedFrom, eventTime);
       if (storedTo > storedFrom || (to - from > 1 && !resolveWithoutValues(rows, from, to))) {
         rules.resolveRows(
-            readVersions(stored, storedRows.subList(storedFrom, storedTo), true),
-            readVersions(partition, rows.subList(from, to), false),
+            storedRows.subList(storedFrom, storedTo).intStream().mapToObj(storedReader).toList(),
+            rows.subList(from, to).intStream().mapToObj(importedReader).toList(),
             this);
       }
       from = to;
@@ -149,8 +281,8 @@ final class PartitionResolver implements RepeatRules.Outcomes {
    */
   private boolean resolveWithoutValues(IntArrayList rows, int from, int to) {
     long[] ordinals = partition.ordinals();
-    if (rules.sources().findFileStart(ordinals[rows.getInt(to - 1)])
-        > ordinals[rows.getInt(from)]) {
+    if (rules.sources().findFileStart(ordinals[rows.getInt(to - 1)]) > ordinals[rows.getInt(from)]
+        || !haveSameColumns(rows.subList(from, to))) {
       return false;
     }
     return switch (rules.policy()) {
@@ -174,8 +306,11 @@ final class PartitionResolver implements RepeatRules.Outcomes {
     };
   }
 
-  private List<RowVersion> readVersions(RecordBatch batch, List<Integer> rows, boolean isStored) {
-    return rows.stream().map(row -> RowVersion.read(batch, row, isStored, rules.schema())).toList();
+  private boolean haveSameColumns(IntList rows) {
+    ValueColumn names = sourceColumnNames;
+    return names == null
+        || rows.intStream()
+            .allMatch(row -> Objects.equals(names.getValue(row), names.getValue(rows.getInt(0))));
   }
 
   private static int findEnd(RecordBatch batch, IntArrayList rows, int from, long eventTime) {
@@ -211,23 +346,33 @@ final class PartitionResolver implements RepeatRules.Outcomes {
   }
 
   private RecordBatch copyRows() {
+    boolean isWidened = needsWideSchema();
+    RecordBatch source = isWidened ? SourceMetadata.resolveColumnNames(partition) : partition;
     var builder =
-        new RecordBatchBuilder(filledVersionsByRow.isEmpty() ? partition.schema() : rules.schema());
+        new RecordBatchBuilder(
+            isWidened ? wideSchema : partition.schema(),
+            partition.rowCount() - skipped.cardinality() + restatedRows.getRowCount());
     for (int row = skipped.nextClearBit(0);
         row < partition.rowCount();
         row = skipped.nextClearBit(row + 1)) {
-      builder.addRows(partition, row, row + 1);
+      builder.addRows(source, row, row + 1);
       RowVersion filled = filledVersionsByRow.get(row);
-      for (int index = 0; filled != null && index < filled.values().size(); index++) {
-        switch (filled.values().get(index)) {
-          case Double value -> builder.setDouble(index, value);
-          case Long value -> builder.setLong(index, value);
-          case Boolean value -> builder.setBoolean(index, value);
-          case String value -> builder.setString(index, value);
-          case null, default -> {}
-        }
+      if (filled != null) {
+        setValues(builder, filled.values());
       }
     }
-    return builder.build();
+    return builder.addBatch(restatedRows.build()).build();
+  }
+
+  private static void setValues(RecordBatchBuilder builder, List<@Nullable Object> values) {
+    for (int index = 0; index < values.size(); index++) {
+      switch (values.get(index)) {
+        case Double value -> builder.setDouble(index, value);
+        case Long value -> builder.setLong(index, value);
+        case Boolean value -> builder.setBoolean(index, value);
+        case String value -> builder.setString(index, value);
+        case null, default -> {}
+      }
+    }
   }
 }

@@ -1,7 +1,6 @@
 package io.fenceline.ingest.importer;
 
 import io.fenceline.client.ingest.ImportApi.Repeats;
-import org.jspecify.annotations.Nullable;
 
 /** What an import does with a new row that has the key and event time of another. */
 enum RepeatPolicy {
@@ -14,7 +13,8 @@ enum RepeatPolicy {
   /** Refused if it has the other's record id, because its known time is only assumed. */
   REFUSE_DELAYED_REVISION;
 
-  static RepeatPolicy select(ImportRules rules, @Nullable Repeats repeats, boolean hasRecordIds) {
+  static RepeatPolicy select(ImportRules rules, boolean hasRecordIds) {
+    Repeats repeats = rules.repeats();
     if (!hasRecordIds && repeats != Repeats.REVISIONS) {
       return repeats == null ? REFUSE_AS_AMBIGUOUS : NUMBER_AS_RECORD;
     }

@@ -1,18 +1,24 @@
 package io.fenceline.ingest.importer;
 
 import io.fenceline.client.ingest.ImportApi.ImportRequest;
+import io.fenceline.client.ingest.ImportApi.MissingColumns;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Times;
 import io.fenceline.core.record.RecordBatch;
 import io.fenceline.core.record.Schema;
 import io.fenceline.core.segment.LongRange;
+import io.fenceline.core.segment.Segment;
 import io.fenceline.core.segment.SegmentRef;
 import java.util.Arrays;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Turns an import's partitions into the rows to store. Thread-safe.
@@ -21,11 +27,18 @@ import java.util.stream.Stream;
  * partitions. So an import that skips rows takes a second pass, and discards its first.
  */
 final class RepeatResolver {
+
   private final RepeatRules rules;
   private final StoredRecords storedRecords;
   private final SkippedRows skippedRows = new SkippedRows();
   private final Set<String> keys = ConcurrentHashMap.newKeySet();
   private final Set<LongRange> eventTimeRanges = ConcurrentHashMap.newKeySet();
+  private final Set<String> notes = new ConcurrentSkipListSet<>();
+  private final AtomicLong restatedRowCount = new AtomicLong();
+
+  /** Only for a live dataset, whose feeds keep appending rows of the import's keys. */
+  private final @Nullable RecordFilter records;
+
   private volatile boolean isSecondPass;
   private volatile boolean hasNewRows;
 
@@ -33,7 +46,9 @@ final class RepeatResolver {
       RepeatPolicy policy,
       ImportRequest request,
       ImportSources sources,
-      StoredRecords storedRecords) {
+      StoredRecords storedRecords,
+      boolean isLive) {
+    records = isLive ? new RecordFilter() : null;
     Schema imported = sources.getSchema();
     Stream<Schema.Column> omitted =
         storedRecords.schema().columns().stream()
@@ -46,16 +61,46 @@ final class RepeatResolver {
   /** Tells whether the rows of one event time may be resolved in separate partitions. */
   boolean canSplitEventTime() {
     return rules.sources().hasUniformColumns()
+        && !rules.deferral().isActive()
+        && !(keepsValues() && !storedRecords.segments().isEmpty())
         && (rules.policy() == RepeatPolicy.REVISE_BY_RECORD_ID
             || (rules.policy() == RepeatPolicy.REVISE && rules.request().ties() != null));
+  }
+
+  /** Limits a partition whose rows can gain the values of all the dataset's columns. */
+  int limitPartitionRowCount(int maxRowCount) {
+    return keepsValues() ? Math.min(maxRowCount, rules.getMaxFilledRowCount()) : maxRowCount;
+  }
+
+  private boolean keepsValues() {
+    return acceptsRevisions() && rules.request().missingColumns() == MissingColumns.KEEP;
+  }
+
+  /** Tells whether every imported row has every column of the dataset. */
+  boolean hasCompleteRows() {
+    return rules.sources().hasUniformColumns()
+        && rules.schema().equals(rules.sources().getSchema());
+  }
+
+  Set<String> getNotes() {
+    return notes;
   }
 
   /** Returns the rows to store, or nothing if there are none or this pass will be discarded. */
   Optional<RecordBatch> resolveRepeats(RecordBatch partition) {
     keys.addAll(Arrays.asList(partition.keys()));
+    if (records != null) {
+      records.addRows(partition);
+    }
     eventTimeRanges.add(LongRange.of(partition.eventTimes(), 0, partition.rowCount()));
     RecordBatch rows =
-        new PartitionResolver(rules, partition, skippedRows).resolveRows(storedRecords);
+        new PartitionResolver(
+                rules,
+                partition,
+                skippedRows,
+                notes,
+                () -> rules.sources().getRowCount() + restatedRowCount.getAndIncrement())
+            .resolveRows(storedRecords);
     if (isSecondPass) {
       skippedRows.renumberRows(rows);
     }
@@ -63,7 +108,7 @@ final class RepeatResolver {
       return Optional.empty();
     }
     hasNewRows = true;
-    rules.deferral().deferRows(rows);
+
     return needsSecondPass() ? Optional.empty() : Optional.of(rows);
   }
 
@@ -75,17 +120,37 @@ final class RepeatResolver {
     return rules.policy().acceptsRevisions();
   }
 
+  boolean hasRecordIds() {
+    return rules.sources().hasRecordIds();
+  }
+
   boolean needsSecondPass() {
     return !isSecondPass && getSkippedRowCount() > 0;
   }
 
-  /** Tells whether a segment can hold a row with the key and event time of an imported one. */
-  boolean overlapsSegment(SegmentRef segment) {
-    return eventTimeRanges.stream()
-            .anyMatch(
-                range -> segment.statistics().overlapsEventTimes(range.min() - 1, range.max()))
-        && Arrays.stream(storedRecords.loader().load(segment).getKeys().toArray())
-            .anyMatch(keys::contains);
+  /**
+   * Tells whether a row from {@code minOrdinal} on can have the key and event time of an imported
+   * one.
+   */
+  boolean overlapsSegment(SegmentRef reference, long minOrdinal) {
+    if (eventTimeRanges.stream()
+        .noneMatch(
+            range -> reference.statistics().overlapsEventTimes(range.min() - 1, range.max()))) {
+      return false;
+    }
+    Segment segment = storedRecords.loader().load(reference);
+    for (int keyIndex = 0; keyIndex < segment.getKeys().size(); keyIndex++) {
+      String key = segment.getKeys().getString(keyIndex);
+      if (keys.contains(key)
+          && IntStream.range(segment.getKeyStart(keyIndex), segment.getKeyStart(keyIndex + 1))
+              .anyMatch(row ->
+                  segment.getOrdinal(row) >= minOrdinal
+                      && (records == null
+                          || records.mayContain(key, segment.getEventTimes().get(row))))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   long getSkippedRowCount() {
@@ -107,5 +172,6 @@ final class RepeatResolver {
                   getSkippedRowCount(), Times.format(range.min()), Times.format(range.max())));
     }
     isSecondPass = true;
+    restatedRowCount.set(0);
   }
 }

@@ -8,15 +8,13 @@ import io.fenceline.core.FencelineException;
 import io.fenceline.core.Times;
 import io.fenceline.core.record.RecordBatch;
 import io.fenceline.core.record.Schema;
+import io.fenceline.ingest.importer.VersionMatcher.Match;
 import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +29,13 @@ record RepeatRules(
     ImportSources sources,
     Schema schema,
     Deferral deferral) {
+  private static final int FILLED_BYTE_COUNT = 64 << 20;
+
+  /** A filled cell is held as a boxed value, and then in a batch. */
+  private static final int BYTES_PER_FILLED_CELL = 40;
+
+  private static final int FIXED_FIELD_COUNT = 6;
+
   /** Receives the rows that are not stored as they are. */
   interface Outcomes {
     void skipRow(RowVersion version);
@@ -38,12 +43,14 @@ record RepeatRules(
     /** The row takes the values of {@code version}. */
     void fillRow(RowVersion version);
 
+    /** The stored {@code version} is appended again, with its new values. */
+    void restateRow(RowVersion version, long knownTime);
+
+    void addNote(String note);
+
     /** {@code reason} is computed for the first refused row only, because it reads a file. */
     void refuseRow(RowVersion version, Supplier<String> reason);
   }
-
-  /** What two equal rows share. */
-  private record Content(long knownTime, boolean isDeleted, List<@Nullable Object> values) {}
 
   /** Both lists are in append order. */
   void resolveRows(List<RowVersion> stored, List<RowVersion> imported, Outcomes outcomes) {
@@ -60,10 +67,13 @@ record RepeatRules(
           .computeIfAbsent(getIdentity(version), _ -> new History())
           .resolveRow(version, needsRecordId, outcomes);
     }
-    for (History history : histories.values()) {
-      history.finalizeVersions(outcomes);
-      history.fillColumns(outcomes);
-    }
+    histories.values().forEach(history -> history.finalizeVersions(outcomes));
+  }
+
+  /** Returns how many rows with kept values a partition can hold in memory. */
+  int getMaxFilledRowCount() {
+    return Math.ceilDiv(
+        FILLED_BYTE_COUNT, BYTES_PER_FILLED_CELL * (FIXED_FIELD_COUNT + schema.columns().size()));
   }
 
   FencelineException createError(ErrorCode code, RecordBatch batch, int row, String reason) {
@@ -81,37 +91,38 @@ record RepeatRules(
     return policy.comparesRecordIds() ? version.getRecordId() : 0;
   }
 
-  private String locateRow(RowVersion version) {
+  String locateRow(RowVersion version) {
     return version.isStored() ? "a row of the dataset" : sources.locateRow(version.getOrdinal());
   }
 
-  private List<Integer> listOmittedColumns(RowVersion version) {
-    return IntStream.range(0, schema.columns().size())
-        .filter(index -> !sources.hasColumn(version.getOrdinal(), getColumnName(index)))
-        .boxed()
-        .toList();
+  /** The columns in which an imported row equals any value. */
+  private BitSet getIgnoredColumns(RowVersion version) {
+    return request.missingColumns() == MissingColumns.NULL
+        ? new BitSet()
+        : version.omittedColumns();
   }
 
-  private String getColumnName(int index) {
-    return schema.columns().get(index).name();
+  /** Without revisions, the rows that a release before 0.5.0 deferred are found by their values. */
+  private long getMatchedTime(RowVersion version) {
+    long time = version.sourceKnownTime();
+    return !policy.acceptsRevisions() && deferral.covers(time) ? Long.MAX_VALUE : time;
   }
 
   /** The versions of one record, or under {@code --repeats records}, the records. */
   private final class History {
     private final List<RowVersion> versions = new ArrayList<>();
     private final List<RowVersion> matchedVersions = new ArrayList<>();
-    private final NavigableMap<Long, RowVersion> lastByKnownTime = new TreeMap<>();
+    private final Map<Long, RowVersion> lastByKnownTime = new HashMap<>();
 
-    /** Counts the versions before the current file that none of its rows has matched yet. */
-    private final Map<Content, Integer> unmatchedCounts = new HashMap<>();
+    /** Holds the versions before the current file. */
+    private @Nullable VersionMatcher matcher;
 
-    private List<Integer> ignoredColumns = List.of();
     private long fileStart = -1;
     private long nextRecordId;
 
     void addVersion(RowVersion version) {
       versions.add(version);
-      lastByKnownTime.put(version.getKnownTime(), version);
+      lastByKnownTime.put(version.sourceKnownTime(), version);
       nextRecordId = Math.max(nextRecordId, version.getRecordId() + 1);
     }
 
@@ -119,7 +130,7 @@ record RepeatRules(
       if (sources.findFileStart(version.getOrdinal()) != fileStart) {
         startFile(version);
       }
-      if (matchEarlierVersion(version)) {
+      if (matchEarlierVersion(version, outcomes)) {
         matchedVersions.add(version);
         return;
       }
@@ -139,113 +150,62 @@ record RepeatRules(
     }
 
     /**
-     * Skips the matched rows, and defers the new revisions. A matched row that supersedes a
-     * deferred one is stored again, because the deferral would otherwise reverse their order.
+     * Skips the matched rows. One that supersedes a deferred row is stored again, because the
+     * deferral would otherwise reverse their order.
      */
     void finalizeVersions(Outcomes outcomes) {
       long minDeferredTime = Long.MAX_VALUE;
       for (RowVersion version : versions) {
-        if (policy.acceptsRevisions()
-            && !version.isStored()
-            && deferral.isDeferred(version.getKnownTime())) {
-          minDeferredTime = Math.min(minDeferredTime, version.getKnownTime());
+        if (policy.acceptsRevisions() && !version.isStored() && version.isDeferred()) {
+          minDeferredTime = Math.min(minDeferredTime, version.sourceKnownTime());
         }
       }
       for (RowVersion version : matchedVersions) {
-        if (version.getKnownTime() > minDeferredTime) {
+        if (version.sourceKnownTime() > minDeferredTime
+            && version.isDeferred()
+            && !differsFromTie(version)) {
           versions.add(version);
         } else {
           outcomes.skipRow(version);
         }
       }
-      if (minDeferredTime != Long.MAX_VALUE) {
-        // Restores the append order, which breaks ties of known time.
-        versions.sort(
-            Comparator.comparing((RowVersion version) -> !version.isStored())
-                .thenComparingLong(RowVersion::getOrdinal));
-        deferral.deferVersions(versions);
+      if (policy.acceptsRevisions() && versions.size() > 1) {
+        new RevisionChain(RepeatRules.this, versions, outcomes).resolveVersions();
       }
-    }
-
-    /** Goes by known time, so that a revision takes no value that was known after it. */
-    void fillColumns(Outcomes outcomes) {
-      if (policy == RepeatPolicy.NUMBER_AS_RECORD
-          || request.missingColumns() == MissingColumns.NULL) {
-        return;
-      }
-      versions.sort((left, right) -> Long.compare(left.getKnownTime(), right.getKnownTime()));
-      for (int index = 1; index < versions.size(); index++) {
-        RowVersion previous = versions.get(index - 1);
-        RowVersion version = versions.get(index);
-        if (!version.isStored() && !version.isDeleted() && !previous.isDeleted()) {
-          fillColumns(previous, version, outcomes);
-        }
-      }
-    }
-
-    private void fillColumns(RowVersion previous, RowVersion version, Outcomes outcomes) {
-      List<Integer> lostColumns =
-          listOmittedColumns(version).stream()
-              .filter(index -> previous.values().get(index) != null)
-              .toList();
-      if (lostColumns.isEmpty()) {
-        return;
-      }
-      if (request.missingColumns() == null) {
-        outcomes.refuseRow(
-            version,
-            () ->
-                ("revises %s, but the file omits its columns %s. Pass --missing-columns keep to"
-                        + " keep their values, or --missing-columns null to make them null")
-                    .formatted(
-                        locateRow(previous),
-                        lostColumns.stream().map(RepeatRules.this::getColumnName).toList()));
-        return;
-      }
-      lostColumns.forEach(index -> version.values().set(index, previous.values().get(index)));
-      outcomes.fillRow(version);
     }
 
     private void startFile(RowVersion first) {
       fileStart = sources.findFileStart(first.getOrdinal());
-      unmatchedCounts.clear();
-      if (versions.isEmpty()) {
-        return;
-      }
-      ignoredColumns =
-          request.missingColumns() == MissingColumns.NULL ? List.of() : listOmittedColumns(first);
-      if (policy != RepeatPolicy.NUMBER_AS_RECORD || request.overlap() != Overlap.KEEP) {
-        versions.forEach(version -> unmatchedCounts.merge(getContent(version), 1, Integer::sum));
-      }
+      boolean isNumbered = policy == RepeatPolicy.NUMBER_AS_RECORD;
+      matcher =
+          versions.isEmpty() || (isNumbered && request.overlap() == Overlap.KEEP)
+              ? null
+              : new VersionMatcher(versions, RepeatRules.this::getMatchedTime, isNumbered);
     }
 
-    private boolean matchEarlierVersion(RowVersion version) {
-      if (unmatchedCounts.isEmpty()) {
-        return false;
+    private boolean matchEarlierVersion(RowVersion version, Outcomes outcomes) {
+      Match match =
+          matcher == null ? Match.NONE : matcher.matchRow(version, getIgnoredColumns(version));
+      if (match == Match.EQUAL_WITH_ADDED_COLUMNS) {
+        outcomes.addNote(
+            "Some skipped rows have values in columns that the rows which they repeat lack. To store those values, run `dataset revert` and import the wider file first");
       }
-      Content content = getContent(version);
-      Integer remainingCount = unmatchedCounts.computeIfPresent(content, (_, count) -> count - 1);
-      if (remainingCount == null) {
-        return false;
-      }
-      if (!policy.comparesRecordIds()) {
-        return remainingCount >= 0;
-      }
-      RowVersion last = lastByKnownTime.get(version.getKnownTime());
-      if (remainingCount < 0 && last != null && !getContent(last).equals(content)) {
+      if (match == Match.NONE
+          || (match == Match.SURPLUS && (!policy.comparesRecordIds() || differsFromTie(version)))) {
         return false;
       }
       // After a new version of this file with the same known time, the row is needed to hide it.
-      return last == null || last.isStored() || last.getOrdinal() < fileStart;
+      RowVersion last = lastByKnownTime.get(version.sourceKnownTime());
+      return !policy.comparesRecordIds()
+          || last == null
+          || last.isStored()
+          || last.getOrdinal() < fileStart;
     }
 
-    private Content getContent(RowVersion version) {
-      List<@Nullable Object> values = new ArrayList<>(version.values());
-      ignoredColumns.forEach(index -> values.set(index, null));
-      // A deferred row has lost its known time. Repeated revisions are stored again, in order.
-      boolean ignoresTime = !policy.acceptsRevisions() && deferral.covers(version.getKnownTime());
-      return new Content(
-          ignoresTime ? Long.MAX_VALUE : version.getKnownTime(), version.isDeleted(), values);
+    /** Compares with the last version that has the same known time, if there is one. */
+    private boolean differsFromTie(RowVersion version) {
+      RowVersion tied = lastByKnownTime.get(version.sourceKnownTime());
+      return tied != null && !version.hasEqualContent(tied, getIgnoredColumns(version));
     }
 
     private void checkRepeat(RowVersion version, Outcomes outcomes) {
@@ -272,15 +232,15 @@ record RepeatRules(
     }
 
     private void checkTie(RowVersion version, Outcomes outcomes) {
-      RowVersion tied = lastByKnownTime.get(version.getKnownTime());
-      if (tied != null && request.ties() == null && !getContent(tied).equals(getContent(version))) {
+      RowVersion tied = lastByKnownTime.get(version.sourceKnownTime());
+      if (tied != null && request.ties() == null && differsFromTie(version)) {
         outcomes.refuseRow(
             version,
             () ->
                 ("has the known_time %s of %s, but other values, so it would hide that row at every"
                         + " as-of time. Add the column that tells them apart to --key, or pass"
                         + " --ties last to keep the last")
-                    .formatted(Times.format(version.getKnownTime()), locateRow(tied)));
+                    .formatted(Times.format(version.sourceKnownTime()), locateRow(tied)));
       }
     }
   }

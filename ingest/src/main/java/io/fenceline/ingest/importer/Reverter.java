@@ -10,6 +10,7 @@ import io.fenceline.core.record.Schema;
 import io.fenceline.core.record.ValueColumn;
 import io.fenceline.core.segment.SegmentRef;
 import io.fenceline.ingest.IngestContext;
+import io.fenceline.ingest.SourceMetadata;
 import io.fenceline.ingest.StagingSession;
 import io.fenceline.protocol.catalog.CatalogCommand;
 import io.fenceline.protocol.catalog.CatalogQuery;
@@ -89,7 +90,9 @@ public final class Reverter {
   private static RecordBatch restoreTypes(RecordBatch rows, Schema schema) {
     List<ValueColumn> columns = new ArrayList<>();
     List<Schema.Column> keptColumns = new ArrayList<>();
-    for (Schema.Column column : schema.columns()) {
+    for (Schema.Column column :
+        SourceMetadata.appendColumns(schema, SourceMetadata.KNOWN_TIME, SourceMetadata.COLUMN_NAMES)
+            .columns()) {
       int index = rows.schema().indexOf(column.name());
       if (index >= 0) {
         ValueColumn values = rows.columns().get(index);

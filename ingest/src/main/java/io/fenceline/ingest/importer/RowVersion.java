@@ -2,26 +2,50 @@ package io.fenceline.ingest.importer;
 
 import io.fenceline.core.record.RecordBatch;
 import io.fenceline.core.record.Schema;
+import io.fenceline.core.record.ValueColumn;
+import io.fenceline.ingest.SourceMetadata;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A stored or imported row, decoded for comparison with the others of its key and event time.
  *
  * @param row its index in {@code batch}
+ * @param sourceKnownTime the known time in its file, which orders the versions of a record
  * @param values by the columns of the dataset after the import
+ * @param omittedColumns the indexes in {@code values} of the columns that its source lacks
  */
-record RowVersion(RecordBatch batch, int row, boolean isStored, List<@Nullable Object> values) {
-  /** The columns of {@code batch} are the first columns of {@code schema}. */
-  static RowVersion read(RecordBatch batch, int row, boolean isStored, Schema schema) {
-    @Nullable Object[] values = new Object[schema.columns().size()];
-    for (int index = 0; index < batch.columns().size(); index++) {
-      Object value = batch.columns().get(index).getValue(row);
-      // Segments can hold NaN and infinities, which are null to flows.
-      values[index] = value instanceof Double number && !Double.isFinite(number) ? null : value;
-    }
-    return new RowVersion(batch, row, isStored, Arrays.asList(values));
+record RowVersion(
+    RecordBatch batch,
+    int row,
+    boolean isStored,
+    long sourceKnownTime,
+    List<@Nullable Object> values,
+    BitSet omittedColumns) {
+
+  /** The value columns of {@code batch} are the first columns of {@code schema}. */
+  static IntFunction<RowVersion> createReader(RecordBatch batch, boolean isStored, Schema schema) {
+    int columnCount = SourceMetadata.getValueSchema(batch.schema()).columns().size();
+    ValueColumn sourceTimes = SourceMetadata.findColumn(batch, SourceMetadata.KNOWN_TIME);
+    IntFunction<BitSet> omissions = SourceMetadata.createOmissionReader(batch, schema);
+    return row -> {
+      @Nullable Object[] values = new Object[schema.columns().size()];
+      for (int index = 0; index < columnCount; index++) {
+        Object value = batch.columns().get(index).getValue(row);
+        // Segments can hold NaN and infinities, which are null to flows.
+        values[index] = value instanceof Double number && !Double.isFinite(number) ? null : value;
+      }
+      long sourceTime =
+          sourceTimes == null || sourceTimes.isNull(row)
+              ? batch.knownTimes()[row]
+              : sourceTimes.values()[row];
+      return new RowVersion(
+          batch, row, isStored, sourceTime, Arrays.asList(values), omissions.apply(row));
+    };
   }
 
   long getOrdinal() {
@@ -42,5 +66,21 @@ record RowVersion(RecordBatch batch, int row, boolean isStored, List<@Nullable O
 
   boolean isDeleted() {
     return batch.deleted()[row];
+  }
+
+  boolean isDeferred() {
+    return getKnownTime() != sourceKnownTime;
+  }
+
+  /** Returns what two equal rows share, apart from their times and {@code ignoredColumns}. */
+  List<@Nullable Object> getContent(BitSet ignoredColumns) {
+    List<@Nullable Object> content = new ArrayList<>(values);
+    ignoredColumns.stream().forEach(index -> content.set(index, null));
+    content.add(isDeleted());
+    return content;
+  }
+
+  boolean hasEqualContent(RowVersion other, BitSet ignoredColumns) {
+    return getContent(ignoredColumns).equals(other.getContent(ignoredColumns));
   }
 }

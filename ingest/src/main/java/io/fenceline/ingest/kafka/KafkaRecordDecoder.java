@@ -8,6 +8,7 @@ import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.record.RecordBatch;
 import io.fenceline.core.record.Schema;
+import io.fenceline.ingest.SourceMetadata;
 import io.fenceline.ingest.feed.FeedDecoder;
 import io.fenceline.ingest.table.ColumnNames;
 import io.fenceline.ingest.table.SourceFile;
@@ -75,9 +76,15 @@ final class KafkaRecordDecoder {
           countsByField.keySet(),
           isSingle ? Stream.concat(seenNames.stream(), presentNames.stream()).toList() : seenNames);
       var file = SourceFile.of(name, joinValues(records, countsByField.keySet()));
-      RecordBatch batch = new FeedDecoder(schema, options).decodeBatch(file);
+      RecordBatch batch =
+          omitAddedNames(
+              new FeedDecoder(schema, options).decodeBatch(file),
+              optionalFields.listAbsentNames(countsByField.keySet()));
       // A new column takes its type and spelling from its first value alone.
-      return isSingle || schema.columns().containsAll(batch.schema().columns())
+      return isSingle
+              || schema
+                  .columns()
+                  .containsAll(SourceMetadata.getValueSchema(batch.schema()).columns())
           ? Optional.of(new DecodedRecords(batch, presentNames))
           : Optional.empty();
     } catch (FencelineException e) {
@@ -115,6 +122,14 @@ final class KafkaRecordDecoder {
         .filter(group -> group.getValue().size() > 1 && optionalFields.isSelected(group.getKey()))
         .flatMap(group -> group.getValue().stream())
         .anyMatch(field -> countsByField.getOrDefault(field, 0) < recordCount);
+  }
+
+  /** No record has stated the nulls that {@link #joinValues} adds for {@code addedNames}. */
+  private static RecordBatch omitAddedNames(RecordBatch batch, List<String> addedNames) {
+    return addedNames.isEmpty()
+        ? batch
+        : SourceMetadata.omitColumns(
+            batch, name -> !ColumnNames.findMatches(addedNames, name).isEmpty());
   }
 
   /** Returns JSON Lines whose first object has a null for each optional field that all omit. */

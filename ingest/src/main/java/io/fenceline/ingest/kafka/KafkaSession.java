@@ -8,8 +8,10 @@ import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Futures;
 import io.fenceline.core.Times;
+import io.fenceline.core.record.RecordBatch;
 import io.fenceline.ingest.IngestContext;
 import io.fenceline.ingest.feed.FeedAppender;
+import io.fenceline.ingest.feed.RevisionChecks;
 import io.fenceline.protocol.catalog.CatalogCommand;
 import io.fenceline.protocol.catalog.CatalogQuery;
 import io.fenceline.protocol.catalog.DatasetInfo;
@@ -39,6 +41,7 @@ final class KafkaSession {
   private static final long MAX_BATCH_BYTE_COUNT = 2 * TopicReader.TARGET_POLL_BYTE_COUNT;
 
   private final IngestContext context;
+  private final RevisionChecks revisionChecks;
   private final KafkaRegistry registry;
   private final KafkaSource source;
   private final KafkaRecordDecoder decoder;
@@ -51,8 +54,13 @@ final class KafkaSession {
 
   private @Nullable List<String> reportedPartitionNames;
 
-  KafkaSession(IngestContext context, KafkaRegistry registry, KafkaSource source) {
+  KafkaSession(
+      IngestContext context,
+      RevisionChecks revisionChecks,
+      KafkaRegistry registry,
+      KafkaSource source) {
     this.context = context;
+    this.revisionChecks = revisionChecks;
     this.registry = registry;
     this.source = source;
     decoder = new KafkaRecordDecoder(ReadOptions.orDefault(source.options()));
@@ -165,8 +173,11 @@ final class KafkaSession {
             () -> decoder.sampleEventTimes(pollRecords, dataset.schema()));
     Optional<FencelineException> rowError =
         decoded.flatMap(each ->
-            checks.findError(
-                each.batch(), () -> context.findRepeats(source.dataset(), producer.producerId())));
+            checks
+                .findError(
+                    each.batch(),
+                    () -> context.findRepeats(source.dataset(), producer.producerId()))
+                .or(() -> findRevisionError(dataset, each.batch())));
     if (rowError.isPresent() && records.size() == 1) {
       String name = KafkaRecordDecoder.describeRecord(records.getFirst());
       skipRecord(
@@ -180,6 +191,17 @@ final class KafkaSession {
     } else {
       appendHalves(records, endPositions, pollRecords);
     }
+  }
+
+  /** Skipping would drop a valid correction, so this is a fault of the source's options. */
+  private Optional<FencelineException> findRevisionError(DatasetInfo dataset, RecordBatch batch) {
+    return revisionChecks
+        .findError(dataset, producer.producerId(), batch, source.absentAsNull())
+        .map(reason ->
+            new FencelineException(
+                ErrorCode.INVALID_ARGUMENT,
+                reason
+                    + ". If the topic omits the fields that are null, add the source again with --absent-as-null"));
   }
 
   private void appendHalves(

@@ -5,6 +5,7 @@ import io.fenceline.cluster.PeriodicTask;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Futures;
 import io.fenceline.ingest.IngestContext;
+import io.fenceline.ingest.feed.RevisionChecks;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -24,12 +25,14 @@ public final class KafkaSupervisor implements AutoCloseable {
   private static final Duration REPEATED_FAILURE_DELAY = Duration.ofSeconds(30);
 
   private final IngestContext context;
+  private final RevisionChecks revisionChecks;
   private final KafkaRegistry registry;
   private final Map<KafkaSource, SourceTask> tasks = new HashMap<>();
   private final PeriodicTask assignments;
   private boolean isClosed;
 
-  public KafkaSupervisor(IngestContext context) {
+  public KafkaSupervisor(IngestContext context, RevisionChecks revisionChecks) {
+    this.revisionChecks = revisionChecks;
     this.context = context;
     registry = new KafkaRegistry(context.catalog());
     assignments =
@@ -84,7 +87,7 @@ public final class KafkaSupervisor implements AutoCloseable {
       try {
         // Without a session, results report a source at a discontinuity as silent.
         if (registry.readPosition(source).findDiscontinuity().isEmpty()) {
-          new KafkaSession(context, registry, source).consumeUntil(() -> isStopped);
+          new KafkaSession(context, revisionChecks, registry, source).consumeUntil(() -> isStopped);
         }
       } catch (RuntimeException e) {
         FencelineException failure = FencelineException.from(e);

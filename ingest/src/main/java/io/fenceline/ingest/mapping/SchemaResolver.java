@@ -5,6 +5,7 @@ import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.record.ColumnType;
 import io.fenceline.core.record.Schema;
+import io.fenceline.ingest.SourceMetadata;
 import io.fenceline.ingest.table.ColumnNames;
 import io.fenceline.ingest.table.SourceChunk;
 import io.fenceline.ingest.table.SourceFile;
@@ -132,7 +133,9 @@ public final class SchemaResolver {
 
   /** Reuses the dataset's spelling, and avoids the names that an export gives to other columns. */
   private String resolveName(String sourceName, List<String> sourceNames) {
-    boolean isReserved = ReadOptions.DEFAULT_NAMES.contains(ColumnNames.normalizeName(sourceName));
+    boolean isReserved =
+        ReadOptions.DEFAULT_NAMES.contains(ColumnNames.normalizeName(sourceName))
+            || SourceMetadata.isMetadataName(sourceName);
     String name = isReserved ? sourceName + "_value" : sourceName;
     List<Integer> matches = ColumnNames.findMatches(knownNames, name);
     if (matches.size() != 1) {

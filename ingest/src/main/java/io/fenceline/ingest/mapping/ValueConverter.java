@@ -42,7 +42,7 @@ final class ValueConverter {
     if (isNumeric(type) && !isUnchanged && spelling.findDeclaredType(cells.name()) == null) {
       Identifiers.refuseIdentifiers(cells, column);
     }
-    return column;
+    return column.withNonFiniteAsNull(cells.chunk().rowCount());
   }
 
   private static boolean isNumeric(ColumnType type) {

@@ -6,6 +6,8 @@ import io.fenceline.core.Codec;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.record.StringDictionary;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -58,7 +60,7 @@ final class JsonLinesBlock {
   /** Returns the rows of a validated block, which are parsed at their first use. */
   SourceChunk toChunk(Map<String, Integer> indexesByName, List<Integer> columnIndexes) {
     var rows = new Rows(indexesByName, columnIndexes);
-    return new SourceChunk(block.rowCount(), rows::getColumn, rows::describeRow);
+    return new SourceChunk(block.rowCount(), rows::getColumn, rows::describeRow, rows::getFieldSet);
   }
 
   /** Tells whether the value is an object, or a null object, whose fields are columns. */
@@ -130,6 +132,7 @@ final class JsonLinesBlock {
     private final Map<String, Integer> indexesByName;
     private final List<Integer> columnIndexes;
     private final IntArrayList lineNumbers = new IntArrayList();
+    private final List<BitSet> fieldSets = new ArrayList<>();
     private @Nullable TextColumnBuilder @Nullable [] columns;
 
     Rows(Map<String, Integer> indexesByName, List<Integer> columnIndexes) {
@@ -139,6 +142,11 @@ final class JsonLinesBlock {
 
     synchronized SourceColumn getColumn(int index) {
       return requireNonNull(parseRows()[index]).build(block.rowCount());
+    }
+
+    synchronized BitSet getFieldSet(int row) {
+      parseRows();
+      return fieldSets.get(row);
     }
 
     synchronized String describeRow(int row) {
@@ -153,9 +161,11 @@ final class JsonLinesBlock {
       @Nullable TextColumnBuilder[] builders =
           TextColumnBuilder.createBuilders(indexesByName.size(), columnIndexes, block.rowCount());
       lineNumbers.clear();
+      fieldSets.clear();
       try (JsonParser parser = JSON.createParser(block.text())) {
         while (parser.nextToken() != null) {
           lineNumbers.add(parser.currentTokenLocation().getLineNr());
+          fieldSets.add(new BitSet(indexesByName.size()));
           readFields(parser, "", builders);
         }
       } catch (JacksonException e) {
@@ -165,6 +175,15 @@ final class JsonLinesBlock {
       }
       columns = builders;
       return builders;
+    }
+
+    /** A null object states that each of its fields is null. */
+    private void addNestedFields(String prefix) {
+      indexesByName.forEach((name, index) -> {
+        if (name.startsWith(prefix)) {
+          fieldSets.getLast().set(index);
+        }
+      });
     }
 
     /** Reads the rest of an object of the last row. */
@@ -178,10 +197,14 @@ final class JsonLinesBlock {
         if (isExpanded(path, token)) {
           if (token.isStructStart()) {
             readFields(parser, path + ".", builders);
+          } else {
+            addNestedFields(path + ".");
           }
           continue;
         }
-        TextColumnBuilder builder = builders[requireNonNull(indexesByName.get(path), path)];
+        int index = requireNonNull(indexesByName.get(path), path);
+        fieldSets.getLast().set(index);
+        TextColumnBuilder builder = builders[index];
         if (builder == null || token == JsonToken.VALUE_NULL) {
           parser.skipChildren();
         } else {

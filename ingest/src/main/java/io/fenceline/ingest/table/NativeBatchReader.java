@@ -2,12 +2,18 @@ package io.fenceline.ingest.table;
 
 import io.fenceline.client.ingest.FeedApi;
 import io.fenceline.client.ingest.NativeBatch;
+import io.fenceline.core.record.ColumnType;
 import io.fenceline.core.record.ValueColumn;
+import io.fenceline.ingest.SourceMetadata;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.channels.Channels;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -36,7 +42,31 @@ final class NativeBatchReader implements FormatReader {
 
   @Override
   public List<String> getColumnNames() {
-    return batch.names();
+    return batch.names().subList(0, batch.names().size() - (hasSourceColumns() ? 1 : 0));
+  }
+
+  /** {@code feed send} passes on which fields each of its JSON lines had, in the last column. */
+  private boolean hasSourceColumns() {
+    return !batch.names().isEmpty()
+        && batch.names().getLast().equals(SourceMetadata.COLUMN_NAMES.name())
+        && batch.columns().getLast().type() == ColumnType.STRING;
+  }
+
+  private IntFunction<BitSet> decodeFieldSets(ValueColumn sourceColumns) {
+    List<String> names = getColumnNames();
+    var allFields = new BitSet();
+    allFields.set(0, names.size());
+    List<BitSet> fieldSets = new ArrayList<>();
+    for (String cell : sourceColumns.dictionary()) {
+      Set<String> presentNames = SourceMetadata.decodeNames(cell);
+      var fields = new BitSet();
+      IntStream.range(0, names.size())
+          .filter(index -> presentNames.contains(names.get(index)))
+          .forEach(fields::set);
+      fieldSets.add(fields);
+    }
+    return row ->
+        sourceColumns.isNull(row) ? allFields : fieldSets.get((int) sourceColumns.values()[row]);
   }
 
   @Override
@@ -48,7 +78,8 @@ final class NativeBatchReader implements FormatReader {
     return new SourceChunk(
         batch.rowCount(),
         index -> new SourceColumn.Typed(batch.columns().get(index)),
-        file::describeRow);
+        file::describeRow,
+        hasSourceColumns() ? decodeFieldSets(batch.columns().getLast()) : null);
   }
 
   @Override

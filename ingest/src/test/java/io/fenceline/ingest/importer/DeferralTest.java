@@ -24,13 +24,11 @@ class DeferralTest {
   void keepsTheOrderOfRevisionsWhateverTheirOrderInTheFile() {
     assertThat(deferTimes(300, 1_001, 200, 300, 5_000))
         .containsExactly(1_001, 1_002, 1_000, 1_001, 5_000);
-    assertThat(deferral.describeDeferral()).isPresent();
   }
 
   @Test
   void leavesSealedHistoryAndTimelyRowsAsTheyAre() {
     assertThat(deferTimes(100, 1_000, 2_000)).containsExactly(100, 1_000, 2_000);
     assertThat(deferral.covers(100)).isFalse();
-    assertThat(deferral.describeDeferral()).isEmpty();
   }
 }

@@ -12,10 +12,12 @@ import io.fenceline.core.ContentHash;
 import io.fenceline.core.GroupId;
 import io.fenceline.core.Times;
 import io.fenceline.core.record.RecordBatch;
+import io.fenceline.core.record.RecordBatchBuilder;
 import io.fenceline.core.record.Schema;
 import io.fenceline.core.segment.EncodedSegment;
 import io.fenceline.core.segment.Segment;
 import io.fenceline.core.segment.SegmentRef;
+import io.fenceline.ingest.SourceMetadata;
 import io.fenceline.ingest.TestRows;
 import io.fenceline.ingest.mapping.TimeContext;
 import io.fenceline.ingest.sort.ScratchSpace;
@@ -94,13 +96,23 @@ final class ImportFixture {
     return this;
   }
 
+  ImportFixture withoutDeferral() {
+    deferral = Deferral.NONE;
+    return this;
+  }
+
   List<String> getNotes() {
     return notes;
   }
 
   StoredRecords getStoredRecords() {
     return new StoredRecords(
-        schema, frontier, List.copyOf(segments.keySet()), segments::get, deferral);
+        schema,
+        frontier,
+        List.copyOf(segments.keySet()),
+        segments::get,
+        deferral,
+        this::createScratchSpace);
   }
 
   Schema getSchema() {
@@ -125,18 +137,19 @@ final class ImportFixture {
     ImportRequest request =
         requestEditor.apply(
             new ImportRequest("d", null, true, options, knownDelay, repeats, false));
-    var rules = ImportRules.of(request, timeContext);
+    var rules = ImportRules.of(request, null, timeContext);
     var tasks = new TaskGroup(new Semaphore(2));
     var sources = new ImportSources(files, rules, schema, tasks);
     var resolver =
         new RepeatResolver(
-            RepeatPolicy.select(rules, repeats, sources.hasRecordIds()),
+            RepeatPolicy.select(rules, sources.hasRecordIds()),
             request,
             sources,
-            getStoredRecords());
+            getStoredRecords(),
+            false);
     Map<Long, String> rowsByOrdinal = new ConcurrentSkipListMap<>();
     Queue<EncodedSegment> staged = new ConcurrentLinkedQueue<>();
-    var space = new ScratchSpace(Path.of(System.getProperty("java.io.tmpdir")));
+    ScratchSpace space = createScratchSpace();
     try (var sorter = new ImportSorter(sources, space, tasks)) {
       sorter.readRows();
       sorter.writeSegments(resolver, 5_000, staged::add);
@@ -147,7 +160,11 @@ final class ImportFixture {
       }
     }
     for (EncodedSegment segment : staged) {
-      RecordBatch stored = storeSegment(segment).readBatch();
+      RecordBatch batch = storeSegment(segment).readBatch();
+      RecordBatch stored =
+          new RecordBatchBuilder(SourceMetadata.getValueSchema(batch.schema()))
+              .addBatch(batch)
+              .build();
       List<String> rows = TestRows.formatRows(stored);
       for (int row = 0; row < rows.size(); row++) {
         rowsByOrdinal.put(stored.ordinals()[row], rows.get(row));
@@ -161,8 +178,12 @@ final class ImportFixture {
     Stream.concat(schema.columns().stream(), sources.getSchema().columns().stream())
         .forEach(column -> columns.put(column.name(), column));
     schema = new Schema(List.copyOf(columns.values()));
-    notes = sources.getNotes();
+    notes = Stream.concat(sources.getNotes().stream(), resolver.getNotes().stream()).toList();
     return List.copyOf(rowsByOrdinal.values());
+  }
+
+  private ScratchSpace createScratchSpace() {
+    return new ScratchSpace(Path.of(System.getProperty("java.io.tmpdir")));
   }
 
   private synchronized Segment storeSegment(EncodedSegment encoded) {

@@ -7,7 +7,6 @@ import io.fenceline.client.ingest.ImportApi.Overlap;
 import io.fenceline.client.ingest.ImportApi.Repeats;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.Times;
-import io.fenceline.core.record.RecordBatch;
 import io.fenceline.core.record.Schema;
 import io.fenceline.ingest.TestRows;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -60,13 +59,17 @@ class ImportRulesTest {
     fixture.importText(
         "symbol,event_time,known_time,record_id\nA,1,9,1\nA,2,9,2\nA,3,9,3\nB,1,9,4");
 
-    RecordBatch rows =
-        fixture
-            .getStoredRecords()
-            .findRows(Map.of("A", LongSet.of(Times.SECOND, Times.DAY)), Schema.of());
-
-    assertThat(TestRows.formatRows(rows))
-        .containsExactly("A|1970-01-01T00:00:01Z|1970-01-01T00:00:09Z|1|false");
+    try (var groups =
+        new StoredRowGroups(
+            fixture.getStoredRecords(),
+            Map.of("A", LongSet.of(Times.SECOND, Times.DAY)),
+            Schema.of())) {
+      assertThat(groups.loadGroups()).isEqualTo(1);
+      assertThat(TestRows.formatRows(groups.readGroup(0)))
+          .singleElement()
+          .asString()
+          .startsWith("A|1970-01-01T00:00:01Z|1970-01-01T00:00:09Z|1|false");
+    }
   }
 
   @Test

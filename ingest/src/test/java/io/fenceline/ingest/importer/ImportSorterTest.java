@@ -34,7 +34,7 @@ class ImportSorterTest {
     var sources =
         new ImportSources(
             List.of(generateFile()),
-            ImportRules.of(ImportRequest.of("d"), TimeContext.createLocal()),
+            ImportRules.of(ImportRequest.of("d"), null, TimeContext.createLocal()),
             Schema.of(),
             tasks);
     try (var sorter = new ImportSorter(sources, new ScratchSpace(directory), tasks)) {
@@ -56,7 +56,8 @@ class ImportSorterTest {
             RepeatPolicy.REVISE_BY_RECORD_ID,
             ImportRequest.of("d"),
             sources,
-            new StoredRecords(Schema.of(), Long.MIN_VALUE, List.of(), null));
+            new StoredRecords(Schema.of(), Long.MIN_VALUE, List.of(), null, Deferral.NONE, null),
+            false);
     var rowCount = new AtomicLong();
     sorter.writeSegments(
         repeats, ROW_COUNT, segment -> rowCount.addAndGet(segment.statistics().rowCount()));

@@ -124,7 +124,7 @@ class RepeatRulesTest {
     fixture.withRequest(request -> request.withMissingColumns(MissingColumns.KEEP));
 
     assertThat(getValues(fixture.importText(VWAP + "A,1,7,3\nA,1,5,2\nA,1,4,1")))
-        .containsExactly("3.0|11.0|'Y'", "2.0|10.0|'X'", "1.0|10.0|'X'");
+        .containsExactly("3.0|11.0|'Y'", "2.0|10.0|'X'", "1.0|10.0|'X'", "2.0|11.0|'Y'");
   }
 
   @Test
@@ -186,14 +186,164 @@ class RepeatRulesTest {
   }
 
   @Test
-  void storesACorrectionAgainAfterTheRepeatOfItsDeferredRow() {
+  void skipsTheRepeatsOfDeferredRows() {
     fixture.withRepeats(Repeats.REVISIONS).withDeferral(10).importText(CLOSE + "B,1,2,999");
+    assertThat(fixture.getNotes()).anyMatch(note -> note.contains("Live streams"));
     fixture.importText(CLOSE + "B,1,15,0.4");
+
+    assertThat(fixture.withDeferral(20).importText(CLOSE + "B,1,15,0.4\nB,1,2,999")).isEmpty();
+    assertThat(fixture.getNotes()).noneMatch(note -> note.contains("Live streams"));
+  }
+
+  @Test
+  void storesACorrectionAgainAfterALateRowThatItSupersedes() {
+    fixture.withRepeats(Repeats.REVISIONS).withDeferral(10).importText(CLOSE + "B,1,15,0.4");
 
     assertThat(fixture.withDeferral(20).importText(CLOSE + "B,1,15,0.4\nB,1,2,999"))
         .containsExactly(
             "B|1970-01-01T00:00:01Z|1970-01-01T00:00:20.000000001Z|0|false|0.4",
             "B|1970-01-01T00:00:01Z|1970-01-01T00:00:20Z|0|false|999.0");
+  }
+
+  @Test
+  void defersACorrectionPastARowThatASlowImportDeferredFurther() {
+    fixture.withRepeats(Repeats.REVISIONS).withDeferral(18).importText(CLOSE + "B,1,3,999");
+
+    assertThat(fixture.withDeferral(11).importText(CLOSE + "B,1,4,0.4"))
+        .containsExactly("B|1970-01-01T00:00:01Z|1970-01-01T00:00:18.000000001Z|0|false|0.4");
+  }
+
+  @Test
+  void defersABackfilledCorrectionPastADeferredRow() {
+    fixture.withRepeats(Repeats.REVISIONS).withDeferral(10).importText(CLOSE + "B,1,3,999");
+
+    assertThat(fixture.withoutDeferral().importText(CLOSE + "B,1,4,0.4\nB,1,2,7"))
+        .containsExactly(
+            "B|1970-01-01T00:00:01Z|1970-01-01T00:00:10.000000001Z|0|false|0.4",
+            "B|1970-01-01T00:00:01Z|1970-01-01T00:00:02Z|0|false|7.0");
+    assertThat(fixture.getNotes()).anyMatch(note -> note.contains("known just after"));
+  }
+
+  @Test
+  void refusesOnlyTheLateVintageThatWouldReplaceANewerValue() {
+    fixture.withRepeats(Repeats.REVISIONS).withDeferral(10).importText(CLOSE + "B,1,5,0.4");
+    fixture.withDeferral(20);
+
+    assertThatThrownBy(() -> fixture.importText(CLOSE + "A,1,3,1\nB,1,3,999"))
+        .hasMessageContainingAll("line 3", "newer version", "00:00:05Z", "--backfill");
+    assertThat(fixture.importText(CLOSE + "B,1,3,0.4")).hasSize(1);
+    assertThatThrownBy(() -> fixture.importText(CLOSE + "B,1,4,999"))
+        .hasMessageContaining("newer version");
+    assertThat(fixture.importText(CLOSE + "B,1,4,999\nB,1,6,0.5")).hasSize(2);
+  }
+
+  @Test
+  void refusesATieWithADeferredRow() {
+    fixture.withRepeats(Repeats.REVISIONS).withDeferral(10).importText(CLOSE + "B,1,5,0.4");
+
+    assertThatThrownBy(() -> fixture.withDeferral(20).importText(CLOSE + "B,1,5,999"))
+        .hasMessageContaining("--ties last");
+  }
+
+  @Test
+  void refusesARowThatAStoredPartialRevisionWouldHide() {
+    fixture.withRepeats(Repeats.REVISIONS).importText(CLOSE + "A,1,4,101");
+    String original = HEADER + "close,vwap\nA,1,2,100,10";
+
+    assertThatThrownBy(() -> fixture.importText(original))
+        .hasMessageContainingAll("line 2", "00:00:04Z", "[vwap]", "--missing-columns");
+    fixture.withRequest(request -> request.withMissingColumns(MissingColumns.KEEP));
+    assertThat(getValues(fixture.importText(original))).containsExactly("100.0|10.0", "101.0|10.0");
+  }
+
+  @Test
+  void carriesALateValueIntoTheStoredRevisionsThatKeptItsColumn() {
+    fixture
+        .withRepeats(Repeats.REVISIONS)
+        .withRequest(request -> request.withMissingColumns(MissingColumns.KEEP));
+    fixture.importText(HEADER + "close,vwap\nA,1,2,100,10\nA,1,9,104,40");
+    fixture.importText(CLOSE + "A,1,6,101\nA,1,7,102");
+
+    assertThat(fixture.importText(VWAP + "A,1,2,10\nA,1,3,20"))
+        .containsExactly(
+            "A|1970-01-01T00:00:01Z|1970-01-01T00:00:03Z|0|false|20.0|100.0",
+            "A|1970-01-01T00:00:01Z|1970-01-01T00:00:06Z|0|false|20.0|101.0",
+            "A|1970-01-01T00:00:01Z|1970-01-01T00:00:07Z|0|false|20.0|102.0");
+    assertThat(getValues(fixture.importText(VWAP + "A,1,4,")))
+        .containsExactly("null|100.0", "null|101.0", "null|102.0");
+    assertThat(fixture.importText(CLOSE + "A,1,5,99")).hasSize(1);
+  }
+
+  @Test
+  void leavesAColumnThatAStoredRevisionDropped() {
+    fixture.withRepeats(Repeats.REVISIONS).importText(HEADER + "close,vwap\nA,1,2,100,10");
+    fixture.withRequest(request -> request.withMissingColumns(MissingColumns.NULL));
+    fixture.importText(CLOSE + "A,1,6,101");
+    fixture.withRequest(request -> request.withMissingColumns(MissingColumns.KEEP));
+
+    assertThat(fixture.importText(VWAP + "A,1,3,20")).hasSize(1);
+  }
+
+  @Test
+  void acceptsCompleteVintagesInAnyOrder() {
+    fixture.withRepeats(Repeats.REVISIONS).importText(HEADER + "close,vwap\nA,1,2,1,10\nA,1,6,1,");
+
+    assertThat(fixture.importText(HEADER + "close,vwap\nA,1,4,2,20")).hasSize(1);
+  }
+
+  @Test
+  void refusesAJsonRevisionThatOmitsAFieldOfAnotherLine() {
+    String original = createJsonLine("A", 2, ", 'price': 1, 'size': 300");
+    String text = original + createJsonLine("A", 3, ", 'price': 2");
+
+    assertThatThrownBy(() -> fixture.importText(text))
+        .hasMessageContainingAll("line 2", "[size]", "--missing-columns");
+    fixture.withRequest(request -> request.withMissingColumns(MissingColumns.KEEP));
+    assertThat(getValues(fixture.importText(text))).containsExactly("1.0|300.0", "2.0|300.0");
+    assertThat(fixture.importText(text)).isEmpty();
+  }
+
+  @Test
+  void acceptsAJsonRevisionThatStatesANull() {
+    fixture.withOptions("'time_unit': 's', 'columns': ['price', 'quote.size']");
+    String text =
+        createJsonLine("A", 2, ", 'price': 1, 'quote': {'size': 300}")
+            + createJsonLine("B", 2, "")
+            + createJsonLine("A", 3, ", 'price': null, 'quote': null");
+
+    assertThat(getValues(fixture.importText(text)))
+        .containsExactly("1.0|300.0", "null|null", "null|null");
+  }
+
+  @Test
+  void findsTheOverlapOfAFileThatAddsAColumn() {
+    fixture.withRepeats(Repeats.RECORDS).importText(CLOSE + "A,1,1,5");
+    String text = HEADER + "close,vwap\nA,1,1,5,7\nA,1,1,5,8";
+
+    assertThatThrownBy(() -> fixture.importText(text))
+        .hasMessageContainingAll("1 rows", "--overlap");
+    fixture.withRequest(request -> request.withOverlap(Overlap.SKIP));
+    assertThat(getValues(fixture.importText(text))).containsExactly("5.0|8.0");
+    assertThat(fixture.getNotes()).anyMatch(note -> note.contains("skipped rows have values"));
+  }
+
+  @Test
+  void findsNoOverlapBetweenRecordsWithoutACommonColumn() {
+    fixture.withRepeats(Repeats.RECORDS).importText(CLOSE + "A,1,1,5");
+
+    assertThat(fixture.importText(VWAP + "A,1,1,7")).hasSize(1);
+  }
+
+  @Test
+  void storesNonFiniteValuesAsNull() {
+    assertThat(getValues(fixture.importText(CLOSE + "A,1,2,inf\nB,1,2,1\nC,1,2,2")))
+        .containsExactly("null", "1.0", "2.0");
+  }
+
+  private static String createJsonLine(String key, int knownTime, String fields) {
+    return "{'symbol': '%s', 'event_time': 1, 'known_time': %d, 'record_id': 1%s}\n"
+        .formatted(key, knownTime, fields)
+        .replace('\'', '"');
   }
 
   private static List<SourceFile> createFiles(String first, String second) {

@@ -9,6 +9,7 @@ import io.fenceline.core.ErrorCode;
 import io.fenceline.core.record.ColumnType;
 import io.fenceline.core.record.RecordBatch;
 import io.fenceline.core.record.Schema;
+import io.fenceline.ingest.SourceMetadata;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -37,16 +38,18 @@ class KafkaRecordDecoderTest {
 
     RecordBatch batch = decodeRecords(options, "'price': 1, 'venue': 'X'").orElseThrow();
 
-    assertThat(batch.schema().columns())
+    assertThat(SourceMetadata.getValueSchema(batch.schema()).columns())
         .extracting(Schema.Column::name)
         .containsExactly("price", "size");
-    assertThat(batch.columns().getLast().isNull(0)).isTrue();
+    assertThat(batch.columns().get(1).isNull(0)).isTrue();
   }
 
   @Test
   void doesNotLetLaterRecordsDecideTheTypeOfANewColumn() {
     assertThat(decodeRecords("{}", "'code': 1.5", "'code': 'x'", "'code': 'y'")).isEmpty();
-    assertThat(decodeRecords("{}", "'code': 1.5").orElseThrow().schema().columns())
+    assertThat(
+            SourceMetadata.getValueSchema(decodeRecords("{}", "'code': 1.5").orElseThrow().schema())
+                .columns())
         .containsExactly(new Schema.Column("code", ColumnType.FLOAT64));
   }
 

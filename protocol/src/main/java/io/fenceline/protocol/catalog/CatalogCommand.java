@@ -45,6 +45,8 @@ public sealed interface CatalogCommand {
    *     conflict
    * @param readSchema the dataset's schema that decided {@code schema}; a later change is a
    *     conflict, unless the dataset now has all of {@code schema}
+   * @param feedConflicts which feed batches after {@code expectedRowCount} are a conflict; null for
+   *     all
    */
   @TypeTag(3)
   record CommitImport(
@@ -60,7 +62,8 @@ public sealed interface CatalogCommand {
       @Nullable RepeatRule repeatRule,
       @Nullable Author author,
       @Nullable Integer readGeneration,
-      @Nullable Schema readSchema)
+      @Nullable Schema readSchema,
+      @Nullable FeedConflicts feedConflicts)
       implements CatalogCommand, CatalogRequest<ImportResult>, BlobCommit {
     /** Creates a commit that records nothing about how its files were read. */
     public CommitImport(
@@ -85,6 +88,7 @@ public sealed interface CatalogCommand {
           null,
           null,
           null,
+          null,
           null);
     }
 
@@ -92,6 +96,14 @@ public sealed interface CatalogCommand {
     public List<StagedBlob> listBlobs() {
       return segments.stream().map(StagedSegment::blob).toList();
     }
+  }
+
+  /** The feed batches that an import must have been compared with. */
+  enum FeedConflicts {
+    /** Those that overlap its event times. */
+    OVERLAPPING,
+    /** None if the import has all the dataset's columns, and otherwise as {@link #OVERLAPPING}. */
+    OVERLAPPING_IF_INCOMPLETE
   }
 
   /** The dataset after an import. {@code isRepeat} means that it already had all the files. */

@@ -48,6 +48,9 @@ public sealed interface CatalogQuery {
   record GetRepeatRule(String datasetName, @Nullable String producerId)
       implements CatalogQuery, CatalogRequest<RepeatRule> {}
 
+  /** Tells whether a dataset can have a record id other than 0. */
+  record HasRecordIds(String datasetName) implements CatalogQuery, CatalogRequest<Boolean> {}
+
   /** Reads the attachment whose content has a hash, or fails with {@code NOT_FOUND}. */
   record GetAttachment(ContentHash contentHash)
       implements CatalogQuery, CatalogRequest<StoredAttachment> {}

@@ -5,9 +5,21 @@ import io.fenceline.core.segment.SegmentStatistics;
 import io.fenceline.protocol.blob.StagedBlob;
 import org.jspecify.annotations.Nullable;
 
-/** A segment that is staged but not yet committed. */
+/**
+ * A segment that is staged but not yet committed.
+ *
+ * @param hasRecordIds whether a row has a record id other than 0; false before release 0.5.0
+ */
 public record StagedSegment(
-    StagedBlob blob, SegmentStatistics statistics, @Nullable KeySketch keySketch) {
+    StagedBlob blob,
+    SegmentStatistics statistics,
+    @Nullable KeySketch keySketch,
+    boolean hasRecordIds) {
+  public StagedSegment(
+      StagedBlob blob, SegmentStatistics statistics, @Nullable KeySketch keySketch) {
+    this(blob, statistics, keySketch, false);
+  }
+
   /** Describes a segment without a sketch of its keys, as releases before 0.4.0 did. */
   public StagedSegment(StagedBlob blob, SegmentStatistics statistics) {
     this(blob, statistics, null);

@@ -209,6 +209,24 @@ class KafkaIT {
     assertThat(getStatus("retyped").skippedRecordCount()).isZero();
   }
 
+  @Test
+  void stopsBeforeARevisionThatOmitsAFieldUntilToldThatItIsNull() {
+    sendRecord("partial", 0, formatRecord(1).replace("}", ", \"size\": 300}"));
+    sendRecord("partial", 0, formatRecord(2));
+    sendRecord("partial", 0, formatRecord(1));
+
+    addSource("partial", "--type=size=int64", "--skip-invalid");
+    Recordings.waitUntil(() ->
+        getStatus("partial").nextOffsets().containsValue(3L)
+            || String.valueOf(getStatus("partial").error()).contains("offset 2"));
+    assertThat(getStatus("partial").error()).contains("column 'size'", "--absent-as-null");
+    addSource("partial", "--absent-as-null");
+    waitUntilReadOrStopped("partial", 3);
+
+    assertThat(Recordings.exportColumn(cluster, "partial", "record_id"))
+        .containsExactly("1", "2", "1");
+  }
+
   private static void assertSecondRecordSkipped(
       String topic, String validValue, String invalidValue, String... flags) {
     Stream.of(validValue, invalidValue, validValue).forEach(value -> sendRecord(topic, 0, value));

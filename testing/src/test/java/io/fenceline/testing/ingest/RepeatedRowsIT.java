@@ -1,15 +1,34 @@
 package io.fenceline.testing.ingest;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.fenceline.client.ingest.ImportApi.ImportRequest;
+import io.fenceline.client.ingest.ReadOptions;
+import io.fenceline.cluster.catalog.CatalogClient;
+import io.fenceline.core.schedule.BuiltInCalendars;
+import io.fenceline.ingest.IngestContext;
+import io.fenceline.ingest.importer.ImportAuthority;
+import io.fenceline.ingest.importer.Importer;
+import io.fenceline.protocol.catalog.Author;
+import io.fenceline.protocol.catalog.CatalogCommand;
+import io.fenceline.protocol.catalog.CatalogQuery;
 import io.fenceline.testing.cluster.CliResult;
 import io.fenceline.testing.cluster.TestCluster;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiFunction;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RepeatedRowsIT {
   private static final String HEADER = "symbol,event_time,known_time,size\n";
@@ -93,6 +112,255 @@ class RepeatedRowsIT {
     assertThat(result.path("row_count").asInt()).isEqualTo(1);
     assertThat(result.path("skipped_row_count").asInt()).isEqualTo(1);
     assertThat(readSizes("daily")).containsExactly(1, 2);
+  }
+
+  @Test
+  void refusesToSkipAFileThatTookAnotherRuleFromItsDataset() {
+    Path unruled = writeRows(SECOND_DAY + 9);
+    Path correction = writeRows(FIRST_DAY + 2);
+    cluster.runCli("import", "ruled", unruled).requireOutput();
+    cluster
+        .runCli("import", "ruled", writeRows(FIRST_DAY + 1), "--repeats=records")
+        .requireOutput();
+    cluster.runCli("import", "ruled", correction).requireOutput();
+
+    assertThat(cluster.runCli("import", "ruled", correction, "--repeats=revisions").stderr())
+        .contains("--repeats was records and is now revisions");
+    assertThat(cluster.runCli("import", "ruled", correction, "--repeats=records").exitCode())
+        .isZero();
+    assertThat(cluster.runCli("import", "ruled", unruled, "--repeats=revisions").exitCode())
+        .isZero();
+  }
+
+  @Test
+  void importsAnEqualVintageUnderTheRememberedRepeats() {
+    Path file = cluster.writeFile("vintage.csv", "symbol,event_time,size\nA,2024-01-02T10:00Z,1");
+    BiFunction<Integer, String, Integer> countImportedFiles =
+        (day, flag) ->
+            cluster
+                .runCli(
+                    "import",
+                    "vintages",
+                    file,
+                    "--known-at=2024-01-0%dT00:00Z".formatted(day),
+                    flag,
+                    "--json")
+                .requireJson()
+                .path("file_count")
+                .asInt();
+
+    assertThat(countImportedFiles.apply(3, "--ties=last")).isEqualTo(1);
+    assertThat(countImportedFiles.apply(4, "--repeats=revisions")).isEqualTo(1);
+    assertThat(countImportedFiles.apply(5, "--ties=last")).isEqualTo(1);
+    for (int day = 3; day <= 5; day++) {
+      assertThat(countImportedFiles.apply(day, "--ties=last")).isZero();
+    }
+  }
+
+  @Test
+  void undoneRevertRestoresTheRepeatsAndSparseOfItsSnapshot() {
+    cluster
+        .runCli("import", "undone", writeRows(FIRST_DAY + 500), "--repeats=revisions", "--sparse")
+        .requireOutput();
+    String snapshotId = cluster.runCli("snapshot", "seal", "undone").requireOutput().strip();
+    cluster.runCli("dataset", "revert", "undone", "--to=empty").requireOutput();
+    cluster
+        .runCli("import", "undone", writeRows(FIRST_DAY + 1), "--repeats=records")
+        .requireOutput();
+    cluster.runCli("dataset", "revert", "undone", "--to", snapshotId).requireOutput();
+
+    cluster
+        .runCli("import", "undone", writeRows("A,2024-01-02T10:00Z,2024-01-05T10:00Z,50"))
+        .requireOutput();
+
+    assertThat(readSizes("undone")).containsExactly(50);
+    assertThat(new CatalogClient(cluster.getContext()).call(new CatalogQuery.ListSeals()))
+        .anyMatch(seal -> seal.isSparse() && seal.current().name().equals("undone"));
+  }
+
+  @Test
+  void refusesAFileThatAConcurrentImportAddedWithOtherFlags() {
+    String text = "symbol,event_time,record_id,size\nA,2024-01-02T10:00Z,1,5";
+    Path file = cluster.writeFile("raced.csv", text);
+    var request =
+        new ImportRequest(
+            "raced",
+            "raced.csv",
+            false,
+            ReadOptions.fromJson("{\"known_at\": \"2024-01-05T00:00Z\"}"),
+            null,
+            null,
+            false);
+
+    assertThatThrownBy(() ->
+            importWithRace(
+                request,
+                text,
+                () ->
+                    cluster
+                        .runCli("import", "raced", file, "--known-at=2024-01-03T00:00Z")
+                        .requireOutput()))
+        .hasMessageContaining("already imported with other flags");
+  }
+
+  @Test
+  void refusesAPartialRevisionOfARowThatAFeedAppendedDuringTheImport() throws IOException {
+    sendJsonLines("fed", "B", "'price': 1, 'size': 1").requireOutput();
+    String text =
+        "symbol,event_time,known_time,price\n%s,2024-01-02T10:00Z,"
+            + Instant.now().plusSeconds(3_600)
+            + ",2";
+    var request = new ImportRequest("fed", "t.csv", false, null, null, null, false);
+
+    assertThatThrownBy(() ->
+            importWithRace(
+                request,
+                text.formatted("A"),
+                () -> sendJsonLines("fed", "A", "'price': 1, 'size': 300").requireOutput()))
+        .hasMessageContainingAll("[size]", "--missing-columns");
+    importWithRace(
+        request,
+        text.formatted("C"),
+        () -> sendJsonLines("fed", "D", "'price': 1, 'size': 300").requireOutput());
+    assertThat(cluster.getClient().getDataset("fed").rowCount()).isEqualTo(4);
+  }
+
+  @Test
+  void refusesATieWithAConcurrentImportIntoALiveDataset() {
+    sendJsonLines("tied", "B", "'size': 1").requireOutput();
+    String row = "A,2024-01-02T10:00Z," + Instant.now().plusSeconds(3_600) + ",";
+    var request = new ImportRequest("tied", "t.csv", false, null, null, null, false);
+
+    assertThatThrownBy(() ->
+            importWithRace(
+                request,
+                HEADER + row + 1,
+                () -> cluster.runCli("import", "tied", writeRows(row + 2)).requireOutput()))
+        .hasMessageContaining("--ties last");
+  }
+
+  @Test
+  void refusesAFedJsonRevisionThatOmitsAFieldOfAnotherLine() {
+    String complete = "'price': 1, 'size': 300";
+    sendJsonLines("lines", "A", complete).requireOutput();
+
+    assertThat(sendJsonLines("lines", "A", "'price': 2", "B", complete).stderr())
+        .contains("Key 'A'", "column 'size'");
+    assertThat(sendJsonLines("lines", "B", complete, "B", "'price': 2").stderr())
+        .contains("Key 'B'", "column 'size'");
+    sendJsonLines("lines", "A", "'price': 2, 'size': null", "B", "'price': 3", "C", complete)
+        .requireOutput();
+
+    assertThat(cluster.getClient().getDataset("lines").rowCount()).isEqualTo(4);
+    assertThat(cluster.getClient().getDataset("lines").columns()).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesAFedRevisionWithoutIdOnlyBesideNumberedRecords(boolean remembersRevisions) {
+    String dataset = "numbered_" + remembersRevisions;
+    cluster
+        .runCli(
+            "feed",
+            "send",
+            dataset,
+            writeRows(FIRST_DAY + 100),
+            remembersRevisions ? "--repeats=revisions" : "--repeats=records")
+        .requireOutput();
+    Path numbered = writeRows("B" + FIRST_DAY.substring(1) + 200);
+    cluster.runCli("feed", "send", dataset, numbered, "--repeats=records").requireOutput();
+
+    assertThat(cluster.runCli("feed", "send", dataset, numbered, "--repeats=revisions").stderr())
+        .contains("Key 'B'", "--record-id");
+    cluster
+        .runCli("feed", "send", dataset, writeRows(FIRST_DAY + 150), "--repeats=revisions")
+        .requireOutput();
+    assertThat(readSizes(dataset)).containsExactly(150, 200);
+  }
+
+  @Test
+  void compactionAndRevertKeepWhichColumnsARowOmitted() {
+    String header = HEADER.strip() + ",price\n";
+    cluster
+        .runCli(
+            "import",
+            "merged",
+            writeRows("A,2024-01-02T10:00Z,2024-01-05T10:00Z,2"),
+            "--repeats=revisions")
+        .requireOutput();
+    cluster
+        .runCli(
+            "import",
+            "merged",
+            cluster.writeFile("wide.csv", header + "B,2024-01-02T10:00Z,2024-01-05T10:00Z,2,"))
+        .requireOutput();
+    String snapshotId =
+        cluster
+            .runCli("snapshot", "seal", "merged", "--frontier=2024-01-01")
+            .requireOutput()
+            .strip();
+    cluster.runCli("import", "merged", writeRows(SECOND_DAY + 3)).requireOutput();
+    cluster.runCli("dataset", "compact", "merged").requireOutput();
+    cluster.runCli("dataset", "revert", "merged", "--to", snapshotId).requireOutput();
+
+    String original = ",2024-01-02T10:00Z,2024-01-02T10:00Z,1,7";
+    assertThat(
+            cluster
+                .runCli("import", "merged", cluster.writeFile("a.csv", header + "A" + original))
+                .stderr())
+        .contains("omitted the columns [price]");
+    cluster
+        .runCli("import", "merged", cluster.writeFile("b.csv", header + "B" + original))
+        .requireOutput();
+  }
+
+  @Test
+  void compactionKeepsTheKnownTimesOfDeferredRows() {
+    cluster
+        .runCli("import", "held", writeRows(FIRST_DAY + 1), "--repeats=revisions")
+        .requireOutput();
+    new CatalogClient(cluster.getContext()).call(new CatalogCommand.HoldLive("held"));
+    cluster
+        .runCli("import", "held", writeRows("A,2024-01-02T10:00Z,2024-01-05T10:00Z,3"))
+        .requireOutput();
+    cluster.runCli("dataset", "compact", "held").requireOutput();
+
+    cluster
+        .runCli("import", "held", writeRows("A,2024-01-02T10:00Z,2024-01-06T10:00Z,4"))
+        .requireOutput();
+    assertThat(cluster.getClient().getDataset("held").rowCount()).isEqualTo(3);
+  }
+
+  /** Sends a revision for each pair of a key and its fields, which have single quotes. */
+  private static CliResult sendJsonLines(String dataset, String... keysAndFields) {
+    var text = new StringBuilder();
+    for (int index = 0; index < keysAndFields.length; index += 2) {
+      text.append(
+          "{'symbol': '%s', 'event_time': '2024-01-02T10:00Z', %s}\n"
+              .formatted(keysAndFields[index], keysAndFields[index + 1]));
+    }
+    Path file =
+        cluster.writeFile("rows-" + fileCount++ + ".jsonl", text.toString().replace('\'', '"'));
+    return cluster.runCli("feed", "send", dataset, file, "--repeats=revisions");
+  }
+
+  /** Runs {@code concurrentChange} once, between the import's checks and its commit. */
+  private static void importWithRace(ImportRequest request, String text, Runnable concurrentChange)
+      throws IOException {
+    var hasRun = new AtomicBoolean();
+    var authority =
+        new ImportAuthority(
+            new Author("admin", true, false),
+            _ -> {
+              if (!hasRun.getAndSet(true)) {
+                concurrentChange.run();
+              }
+            },
+            () -> {});
+    try (var context = IngestContext.open(cluster.getContext())) {
+      new Importer(context, BuiltInCalendars::find)
+          .importFiles(request, authority, new ByteArrayInputStream(text.getBytes(UTF_8)));
+    }
   }
 
   private static Path writeRows(String... rows) {

@@ -1,0 +1,127 @@
+package io.fenceline.ingest.feed;
+
+import com.github.benmanes.caffeine.cache.AsyncCache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
+import io.fenceline.core.Futures;
+import io.fenceline.core.record.RecordBatch;
+import io.fenceline.core.segment.BinarySearch;
+import io.fenceline.core.segment.Segment;
+import io.fenceline.core.segment.SegmentLoader;
+import io.fenceline.core.segment.SegmentRef;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the stored rows with the keys and event times of a feed's rows. Thread-safe. */
+final class StoredRecordReader {
+  private static final int MAX_CACHED_BYTE_COUNT = 128 << 20;
+  private static final int SEGMENT_OVERHEAD_BYTE_COUNT = 4 << 10;
+  private static final int MAX_MANIFEST_COUNT = 10;
+
+  /** Shorter than a client's read timeout, so that it gets the cause. The load continues. */
+  private static final Duration LOAD_TIMEOUT = Duration.ofSeconds(2);
+
+  interface RowCheck {
+    /** Compares the batch's {@code row} with the segment's rows [fromRow, toRow), at least one. */
+    @Nullable String findError(int row, Segment segment, int fromRow, int toRow);
+  }
+
+  private final SegmentLoader loader;
+  private final AsyncCache<SegmentRef, Segment> segments =
+      Caffeine.newBuilder()
+          .maximumWeight(MAX_CACHED_BYTE_COUNT)
+          .weigher((SegmentRef reference, Segment _) ->
+              SEGMENT_OVERHEAD_BYTE_COUNT + reference.blob().byteCount())
+          .executor(Thread::startVirtualThread)
+          .buildAsync();
+
+  StoredRecordReader(SegmentLoader loader) {
+    this.loader = loader;
+  }
+
+  /** Returns an error of {@code check}. Starts again if a compaction retires a segment. */
+  @Nullable String findError(
+      Supplier<List<SegmentRef>> listSegments, RecordBatch batch, IntStream rows, RowCheck check) {
+    int[] sortedRows =
+        rows.boxed()
+            .sorted(Comparator.comparingLong(row -> batch.eventTimes()[row]))
+            .mapToInt(Integer::intValue)
+            .toArray();
+    for (int manifestCount = 1; ; manifestCount++) {
+      try {
+        for (SegmentRef reference : listSegments.get()) {
+          String error = checkSegment(reference, batch, sortedRows, check);
+          if (error != null) {
+            return error;
+          }
+        }
+        return null;
+      } catch (FencelineException e) {
+        if (!e.getErrorCode().isMissingBlob() || manifestCount == MAX_MANIFEST_COUNT) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  private @Nullable String checkSegment(
+      SegmentRef reference, RecordBatch batch, int[] sortedRows, RowCheck check) {
+    long[] times = batch.eventTimes();
+    long minTime = reference.statistics().minEventTime();
+    long maxTime = reference.statistics().maxEventTime();
+    int from =
+        BinarySearch.findFirst(0, sortedRows.length, index -> times[sortedRows[index]] >= minTime);
+    int to =
+        BinarySearch.findFirst(
+            from, sortedRows.length, index -> times[sortedRows[index]] > maxTime);
+    if (from == to) {
+      return null;
+    }
+
+    Segment segment = loadSegment(reference);
+    for (int index = from; index < to; index++) {
+      int row = sortedRows[index];
+      int keyIndex = segment.getKeys().findIndex(batch.getKey(row));
+      if (keyIndex < 0) {
+        continue;
+      }
+      int fromRow = segment.findFirstRowAfter(keyIndex, times[row] - 1);
+      int toRow = segment.findFirstRowAfter(keyIndex, times[row]);
+      String error = fromRow == toRow ? null : check.findError(row, segment, fromRow, toRow);
+      if (error != null) {
+        return error;
+      }
+    }
+    return null;
+  }
+
+  private Segment loadSegment(SegmentRef reference) {
+    CompletableFuture<Segment> load = segments.get(reference, loader::load);
+    String cause = "no store or bucket returned it in %d s".formatted(LOAD_TIMEOUT.toSeconds());
+    Futures.await(
+        load.handle((_, _) -> true)
+            .completeOnTimeout(false, LOAD_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS));
+    try {
+      if (load.isDone()) {
+        return Futures.await(load);
+      }
+    } catch (FencelineException e) {
+      if (e.getErrorCode() != ErrorCode.UNAVAILABLE) {
+        throw e;
+      }
+      cause = e.getMessage();
+    }
+    throw new FencelineException(
+        ErrorCode.UNAVAILABLE,
+        ("A late row omits a column or a record id, so it must be compared with an unavailable segment."
+                + " Rows with a record id and all the dataset's columns need no segment. Segment %s: %s")
+            .formatted(reference.blob().blobId(), cause));
+  }
+}

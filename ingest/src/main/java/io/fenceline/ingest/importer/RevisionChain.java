@@ -1,0 +1,230 @@
+package io.fenceline.ingest.importer;
+
+import static java.util.Objects.requireNonNull;
+
+import io.fenceline.client.ingest.ImportApi.MissingColumns;
+import io.fenceline.core.Times;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The stored and imported versions of one record, in the order of their files' known times.
+ *
+ * <p>Invariant: unless a row is refused, readers see the versions' values in that order, whatever
+ * the order of their imports and whichever of them were deferred. Not thread-safe.
+ */
+final class RevisionChain {
+  private static final Comparator<RowVersion> SOURCE_ORDER =
+      Comparator.comparingLong(RowVersion::sourceKnownTime)
+          .thenComparing(version -> !version.isStored())
+          .thenComparingLong(RowVersion::getOrdinal);
+
+  private final RepeatRules rules;
+  private final List<RowVersion> versions;
+  private final RepeatRules.Outcomes outcomes;
+  private final List<RowVersion> restatedVersions = new ArrayList<>();
+
+  RevisionChain(RepeatRules rules, List<RowVersion> versions, RepeatRules.Outcomes outcomes) {
+    this.rules = rules;
+    this.versions = versions.stream().sorted(SOURCE_ORDER).toList();
+    this.outcomes = outcomes;
+  }
+
+  /** Decides the known times and the omitted values of the imported versions. */
+  void resolveVersions() {
+    deferPastPredecessors();
+    if (rules.request().missingColumns() != MissingColumns.NULL) {
+      resolveOmittedColumns();
+    }
+    refuseReversedVersions();
+  }
+
+  private void deferPastPredecessors() {
+    long minKnownTime = Long.MIN_VALUE;
+    long maxKnownTime = Long.MIN_VALUE;
+    for (int index = 0; index < versions.size(); index++) {
+      RowVersion version = versions.get(index);
+      if (!version.isStored()) {
+        version.batch().knownTimes()[version.row()] =
+            Math.max(version.getKnownTime(), Math.max(minKnownTime, maxKnownTime));
+      }
+      maxKnownTime = Math.max(maxKnownTime, version.getKnownTime());
+      // The append order decides only between versions that tie in their files.
+      if (!hasTiedSuccessor(index)) {
+        minKnownTime = maxKnownTime + 1;
+      }
+    }
+  }
+
+  private void resolveOmittedColumns() {
+    RowVersion imported = null;
+    long newKnownTime = Long.MIN_VALUE;
+    // The previous version, if its values are new, and the previous stored version's old values.
+    RowVersion changed = null;
+    List<@Nullable Object> storedValues = null;
+    for (int index = 0; index < versions.size(); index++) {
+      RowVersion version = versions.get(index);
+      if (!version.isStored()) {
+        if (index > 0 && !version.isDeleted() && !versions.get(index - 1).isDeleted()) {
+          fillColumns(versions.get(index - 1), version);
+        }
+        imported = version;
+        changed = version;
+        newKnownTime = version.getKnownTime();
+        continue;
+      }
+
+      // Of tied stored versions, the last is visible, and has the columns of all.
+      BitSet omittedColumns = version.omittedColumns();
+      while (hasTiedSuccessor(index) && versions.get(index + 1).isStored()) {
+        version = versions.get(++index);
+        omittedColumns = (BitSet) omittedColumns.clone();
+        omittedColumns.and(version.omittedColumns());
+      }
+      List<Integer> staleColumns =
+          changed == null
+              ? List.of()
+              : listStaleColumns(changed, version, omittedColumns, storedValues);
+      storedValues = version.isDeleted() ? null : version.values();
+      if (staleColumns.isEmpty()) {
+        changed = null;
+        continue;
+      }
+      storedValues = new ArrayList<>(version.values());
+      copyValues(requireNonNull(changed), version, staleColumns);
+      changed = version;
+      if (!hasTiedSuccessor(index)) {
+        newKnownTime = Math.max(newKnownTime, version.getKnownTime());
+        restateVersion(requireNonNull(imported), version, staleColumns, newKnownTime);
+      }
+    }
+  }
+
+  private boolean hasTiedSuccessor(int index) {
+    return index + 1 < versions.size()
+        && versions.get(index + 1).sourceKnownTime() == versions.get(index).sourceKnownTime();
+  }
+
+  /**
+   * Lists the columns in which {@code stored} has the {@code oldValues} of its former predecessor,
+   * if it had one, and not those of {@code previous}.
+   */
+  private static List<Integer> listStaleColumns(
+      RowVersion previous,
+      RowVersion stored,
+      BitSet omittedColumns,
+      @Nullable List<@Nullable Object> oldValues) {
+    if (previous.isDeleted() || stored.isDeleted()) {
+      return List.of();
+    }
+    return listChangedColumns(previous, stored, omittedColumns).stream()
+        .filter(index ->
+            Objects.equals(
+                stored.values().get(index), oldValues == null ? null : oldValues.get(index)))
+        .toList();
+  }
+
+  private void fillColumns(RowVersion previous, RowVersion version) {
+    List<Integer> lostColumns = listChangedColumns(previous, version, version.omittedColumns());
+    if (lostColumns.isEmpty()) {
+      return;
+    }
+    if (rules.request().missingColumns() == null) {
+      outcomes.refuseRow(
+          version,
+          () ->
+              ("revises %s, but omits its columns %s. Pass --missing-columns keep to keep their"
+                      + " values, or --missing-columns null to make them null")
+                  .formatted(rules.locateRow(previous), listNames(lostColumns)));
+      return;
+    }
+    copyValues(previous, version, lostColumns);
+    outcomes.fillRow(version);
+  }
+
+  /** Stores {@code stored} again, with the values that it has taken from {@code imported}. */
+  private void restateVersion(
+      RowVersion imported, RowVersion stored, List<Integer> columns, long knownTime) {
+    if (rules.request().missingColumns() == MissingColumns.KEEP) {
+      outcomes.restateRow(stored, knownTime);
+      restatedVersions.add(stored);
+      return;
+    }
+    long storedTime = stored.sourceKnownTime();
+    List<String> names = listNames(columns);
+    outcomes.refuseRow(
+        imported,
+        () ->
+            ("precedes the dataset's revision with known_time %s, which omitted the columns %s. Pass"
+                    + " --missing-columns keep to carry this row's values into it, or --missing-columns null to leave it as it is")
+                .formatted(Times.format(storedTime), names));
+  }
+
+  private static void copyValues(RowVersion source, RowVersion target, List<Integer> columns) {
+    columns.forEach(index -> target.values().set(index, source.values().get(index)));
+  }
+
+  /**
+   * Refuses a new version that would hide a newer stored one with other values, unless a still
+   * newer version is appended at the same moment.
+   */
+  private void refuseReversedVersions() {
+    RowVersion imported = null;
+    RowVersion appended = null;
+    long appendedTime = Long.MIN_VALUE;
+    RowVersion hidden = null;
+    for (RowVersion version : versions) {
+      boolean isSimultaneous =
+          version.isStored() ? version.getKnownTime() <= appendedTime : version.isDeferred();
+      if (!isSimultaneous) {
+        refuseReversal(imported, appended, hidden);
+      }
+      boolean isAppended = !version.isStored() || restatedVersions.contains(version);
+      hidden = isSimultaneous && !isAppended ? version : null;
+      if (isAppended) {
+        imported = version.isStored() ? imported : version;
+        appended = version;
+        appendedTime = Math.max(appendedTime, version.getKnownTime());
+      }
+    }
+    refuseReversal(imported, appended, hidden);
+  }
+
+  private void refuseReversal(
+      @Nullable RowVersion imported, @Nullable RowVersion appended, @Nullable RowVersion hidden) {
+    if (imported == null
+        || appended == null
+        || hidden == null
+        || appended.hasEqualContent(hidden, new BitSet())) {
+      return;
+    }
+    outcomes.refuseRow(
+        imported,
+        () ->
+            ("has known_time %s, but live streams have read past the dataset's newer version with"
+                    + " known_time %s, which this row would replace. Leave the row out, or pass"
+                    + " --backfill to store it at its own known time in a new generation")
+                .formatted(
+                    Times.format(imported.sourceKnownTime()),
+                    Times.format(hidden.sourceKnownTime())));
+  }
+
+  private static List<Integer> listChangedColumns(
+      RowVersion previous, RowVersion version, BitSet columns) {
+    return columns.isEmpty()
+        ? List.of()
+        : columns.stream()
+            .filter(
+                index -> !Objects.equals(previous.values().get(index), version.values().get(index)))
+            .boxed()
+            .toList();
+  }
+
+  private List<String> listNames(List<Integer> columnIndexes) {
+    return columnIndexes.stream().map(index -> rules.schema().columns().get(index).name()).toList();
+  }
+}

@@ -1,0 +1,10 @@
+# While the bucket is down, one late row stops a feed
+
+Open. The error now names the cause and the remedy, but the feed still waits.
+
+- **Found by:** the operator tester, a model.
+- **Symptom:** A feed that lacks a column of the history stopped at a late row, with a read timeout.
+- **Cause:** Whether the row erases a value depends on a segment that only the bucket has.
+- **Attempt:** The catalog knows a segment's ranges and a sketch of the dataset's keys, which cannot tell a new record from a revision. Accepting the row unchecked could erase a value, which is worse. A fix needs an index of every moved record on the stores, which is a new format. `StoredRecordReader` now gives up on a segment after 2 seconds, with a retryable error that names the bucket, while the load continues. Rows after all stored event times, and complete rows with ids, never wait.
+- **Test:** `StoredRecordReaderTest.namesTheCauseWhileASegmentIsUnavailable` covers the error.
+- **Cost:** A segment that takes over 2 seconds to load costs the producer a retry.
