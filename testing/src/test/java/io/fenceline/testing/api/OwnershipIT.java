@@ -147,6 +147,10 @@ class OwnershipIT {
     String before = cluster.runCli("snapshot", "seal", "undone").requireOutput();
     Dataset original = cluster.getClient().getDataset("undone");
     String originalRows = cluster.runCli("dataset", "export", "undone").requireOutput();
+    // A compaction merges this file with the first, and stops before the one that widens a column.
+    String addedColumn =
+        "symbol,event_time,known_time,size\nB,2024-01-01T00:00Z,2024-01-02T00:00Z,7";
+    cluster.runCli("import", "undone", cluster.writeFile("sized.csv", addedColumn)).requireOutput();
     cluster.runCli("import", "undone", second, "--type=price=float64").requireOutput();
     String after =
         cluster.runCli("snapshot", "seal", "undone", "--frontier=2025-01-01").requireOutput();
@@ -157,7 +161,7 @@ class OwnershipIT {
                 .getConnection()
                 .call(ImportApi.COMPACT, new ImportApi.CompactRequest("undone"))
                 .segmentCount())
-        .isEqualTo(1);
+        .isEqualTo(2);
 
     cluster.runCli("dataset", "revert", "undone", "--to", before).requireOutput();
 
