@@ -16,6 +16,7 @@ import io.fenceline.flow.operator.Options;
 import io.fenceline.flow.plan.Node;
 import io.fenceline.flow.plan.Plan;
 import io.fenceline.flow.plan.RecordExpression;
+import java.time.Instant;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -144,11 +145,30 @@ class LanguageVersionTest {
           bar 1h; window 1d; calendar XNYS; start 2024-01-01; state s = c; output x = s        | true
           bar 1h; window 1d; calendar FX; start 1970-01-01; state s = c; output x = s          | false
           bar 1d; input "f@1" as f; output x = coalesce(latest(f.price, 9d), 0) + c            | true
+          bar 1d; calendar XNYS; output x = c * sessions_left_in_month()                       | true
+          bar 1d; calendar "XNYS-2000"; output x = c * sessions_left_in_month()                | false
           bar 1d; output x = sum(t.price, where = t.in_session)                                | true
           """)
   void version4ChangesOnlyTheIdsOfAffectedFlows(String body, boolean isIdKept) {
     assertThat(compileBody(body, 3).getFlowId().equals(compileBody(body, 4).getFlowId()))
         .isEqualTo(isIdKept);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "2001-09-10, 14, 10", "2001-09-17, 9, 9", "2004-06-04, 18, 17", "2004-06-08, 15, 15",
+    "2012-09-04, 18, 18", "2012-10-01, 22, 20", "2012-10-26, 3, 1", "2012-10-31, 0, 0"
+  })
+  void countsTheSessionsThatWereScheduledAtTheTime(
+      String date, int expectedCount, int version3Count) {
+    String body = "calendar \"XNYS-2000\"; bar 1d; output x = sessions_left_in_month()";
+    for (int version : List.of(3, FlowDefinition.FORMAT_VERSION)) {
+      Plan plan = compileBody(body, version);
+      var node = (Node.BarDate) plan.getNodes().get(plan.getOutputs().getFirst().node());
+      long bar = plan.getSchedule().findBar(Times.toNanos(Instant.parse(date + "T18:00:00Z")));
+      assertThat(node.field().computeValue(plan.getSchedule(), bar))
+          .isEqualTo(version == 3 ? version3Count : expectedCount);
+    }
   }
 
   @Test

@@ -43,9 +43,12 @@ public final class BuiltInCalendars {
 
   /** Calendars with one id give the same flow ids, so they must have the same changes. */
   public static ContentHash getChangeKey(Calendar calendar) {
-    ContentHash id = calendar.getId();
-    return calendar.opens()[0] < Recent.CALENDAR.opens()[0] && id.equals(Whole.CALENDAR.getId())
-        ? Recent.CALENDAR.getId()
-        : id;
+    return (isXnys2000(calendar) ? Recent.CALENDAR : calendar).getId();
+  }
+
+  /** Tells whether the original sessions of {@code calendar} are those of {@link #XNYS_2000}. */
+  public static boolean isXnys2000(Calendar calendar) {
+    return calendar.opens()[0] < Recent.CALENDAR.opens()[0]
+        && calendar.getId().equals(Whole.CALENDAR.getId());
   }
 }

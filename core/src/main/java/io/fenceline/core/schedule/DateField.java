@@ -16,7 +16,9 @@ public enum DateField {
   /** From 1 for Monday to 7. */
   DAY_OF_WEEK,
   /** Needs a calendar, and is NaN if that ends before the month does. */
-  SESSIONS_LEFT_IN_MONTH;
+  SESSIONS_LEFT_IN_MONTH,
+  /** The same in {@code XNYS-2000}, with the closures that had not been announced yet. */
+  SCHEDULED_SESSIONS_LEFT_IN_MONTH;
 
   public double computeValue(Schedule schedule, long bar) {
     Calendar calendar = schedule.getCalendar();
@@ -29,6 +31,9 @@ public enum DateField {
       case DAY_OF_WEEK -> date.getDayOfWeek().getValue();
       case SESSIONS_LEFT_IN_MONTH ->
           requireNonNull(calendar).getOutlook(schedule.getSession(bar)).sessionsLeftInMonth();
+      case SCHEDULED_SESSIONS_LEFT_IN_MONTH ->
+          SESSIONS_LEFT_IN_MONTH.computeValue(schedule, bar)
+              + NewYorkCalendar.countUnannouncedClosures(date);
     };
   }
 }

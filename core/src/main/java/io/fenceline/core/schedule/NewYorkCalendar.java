@@ -9,6 +9,7 @@ import java.io.UncheckedIOException;
 import java.time.DayOfWeek;
 import java.time.LocalDate;
 import java.time.LocalTime;
+import java.time.YearMonth;
 import java.time.ZoneOffset;
 import java.time.temporal.TemporalAdjusters;
 import java.util.Map;
@@ -27,7 +28,24 @@ final class NewYorkCalendar {
   private static final LocalTime OPEN = LocalTime.of(9, 30);
   private static final LocalTime CLOSE = LocalTime.of(16, 0);
 
+  /**
+   * The closures that were announced after the first session of their month, by the last session
+   * that opened before the announcement.
+   */
+  private static final Map<LocalDate, Integer> LATE_CLOSURE_COUNTS =
+      Map.of(
+          LocalDate.of(2001, 9, 10), 4, LocalDate.of(2004, 6, 7), 1, LocalDate.of(2012, 10, 26), 2);
+
   private NewYorkCalendar() {}
+
+  /** Counts the closures in the month of {@code date} that were announced after its open. */
+  static int countUnannouncedClosures(LocalDate date) {
+    return LATE_CLOSURE_COUNTS.entrySet().stream()
+        .filter(entry -> YearMonth.from(entry.getKey()).equals(YearMonth.from(date)))
+        .filter(entry -> !date.isAfter(entry.getKey()))
+        .mapToInt(Map.Entry::getValue)
+        .sum();
+  }
 
   static Calendar buildCalendar(int firstYear) {
     Map<String, String> exceptions = readExceptions();

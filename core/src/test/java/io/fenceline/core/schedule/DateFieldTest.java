@@ -3,7 +3,7 @@ package io.fenceline.core.schedule;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fenceline.core.Times;
-import java.util.Arrays;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -47,7 +47,7 @@ class DateFieldTest {
   }
 
   private static double[] computeFields(Schedule schedule, String time) {
-    return Arrays.stream(DateField.values())
+    return Stream.of(DateField.MONTH, DateField.DAY_OF_WEEK, DateField.SESSIONS_LEFT_IN_MONTH)
         .mapToDouble(field -> field.computeValue(schedule, schedule.findBar(Times.parse(time))))
         .toArray();
   }

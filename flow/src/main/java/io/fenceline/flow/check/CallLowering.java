@@ -1,5 +1,8 @@
 package io.fenceline.flow.check;
 
+import static java.util.Objects.requireNonNull;
+
+import io.fenceline.core.schedule.BuiltInCalendars;
 import io.fenceline.core.schedule.DateField;
 import io.fenceline.flow.model.FeatureNames;
 import io.fenceline.flow.model.ModelDataset;
@@ -222,7 +225,13 @@ final class CallLowering {
       case "day_of_week" -> createTerm(call, _ -> new Node.BarDate(DateField.DAY_OF_WEEK));
       case "sessions_left_in_month" -> {
         requireCalendar(call.getPosition(), "sessions_left_in_month");
-        yield createTerm(call, _ -> new Node.BarDate(DateField.SESSIONS_LEFT_IN_MONTH));
+        DateField field =
+            declarations.getVersion().isAtLeast(LanguageVersion.V4)
+                    && BuiltInCalendars.isXnys2000(
+                        requireNonNull(builder.getSchedule().getCalendar()))
+                ? DateField.SCHEDULED_SESSIONS_LEFT_IN_MONTH
+                : DateField.SESSIONS_LEFT_IN_MONTH;
+        yield createTerm(call, _ -> new Node.BarDate(field));
       }
       case "predict" -> lowerPrediction(call);
       default -> throw new IllegalStateException("No lowering for operator " + call.getOperator());
