@@ -28,6 +28,10 @@ import java.util.function.Predicate;
  */
 public final class BlobClient {
   private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(10);
+
+  /** Shorter than the time without progress after which a task loses its lease. */
+  private static final Duration CORRUPTION_RETRY_TIMEOUT = Duration.ofSeconds(5);
+
   private static final Duration RETRY_BACKOFF = Duration.ofMillis(200);
 
   private final NodeContext context;
@@ -146,9 +150,11 @@ public final class BlobClient {
     return switch (errorCode) {
       case UNAVAILABLE -> !isRetry || elapsedNanos <= RETRY_TIMEOUT.toNanos();
       case BLOB_NOT_FOUND, BLOB_UNAVAILABLE -> !isRetry;
-      // A copy that moves during its read arrives as zeros.
+      // A copy that moves during its read arrives as zeros, and a download can be damaged in
+      // transit.
       case CORRUPT_DATA ->
-          !isRetry && stores.stream().anyMatch(store -> TierMetrics.hasBucket(store.metrics()));
+          (!isRetry || elapsedNanos <= CORRUPTION_RETRY_TIMEOUT.toNanos())
+              && stores.stream().anyMatch(store -> TierMetrics.hasBucket(store.metrics()));
       case DISK_FULL -> TierMetrics.canAwaitSpace(stores, elapsedNanos);
       default -> false;
     };

@@ -3,9 +3,14 @@ package io.fenceline.testing.operations;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.fenceline.cluster.blob.BlobClient;
+import io.fenceline.cluster.catalog.CatalogClient;
+import io.fenceline.core.BlobRef;
 import io.fenceline.core.GroupId;
 import io.fenceline.core.NodeId;
 import io.fenceline.node.launcher.NodeProcess;
+import io.fenceline.protocol.catalog.CatalogQuery;
+import io.fenceline.protocol.catalog.DatasetInfo;
 import io.fenceline.protocol.cluster.NodeRole;
 import io.fenceline.protocol.tier.Move;
 import io.fenceline.protocol.tier.TierCommand;
@@ -27,6 +32,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -141,6 +147,33 @@ class ObjectStoreFaultIT {
     if (step != Step.TIER_DROP) {
       await().atMost(TieredCluster.TIMEOUT).until(() -> countFailedMoves(paused) > failureCount);
     }
+  }
+
+  /** The fault outlasts two reads from each of the 4 stores. */
+  @Test
+  void repeatsAReadWhileDownloadsAreDamaged() {
+    cluster
+        .runCli(
+            "import",
+            "flaky",
+            cluster.writeFile(
+                "flaky.csv",
+                "symbol,event_time,known_time,price\nA,2024-01-01T00:00Z,2024-01-01T00:00Z,1\n"))
+        .requireOutput();
+    tier.awaitAllMoved();
+    var catalog = new CatalogClient(cluster.getContext());
+    DatasetInfo dataset = catalog.call(new CatalogQuery.GetDataset("flaky"));
+    BlobRef blob = catalog.getManifest(dataset.datasetId()).segments().getFirst().blob();
+    long minFaultCount = bucket.getProxy().getFaultCount() + 20;
+    bucket.getProxy().setFault(Fault.DAMAGED_DOWNLOADS);
+
+    var read = CompletableFuture.supplyAsync(() -> new BlobClient(cluster.getContext()).read(blob));
+    await()
+        .atMost(TieredCluster.TIMEOUT)
+        .until(() -> read.isDone() || bucket.getProxy().getFaultCount() >= minFaultCount);
+    bucket.getProxy().setFault(Fault.NONE);
+
+    assertThat(blob.hasContent(read.join())).isTrue();
   }
 
   @Test
