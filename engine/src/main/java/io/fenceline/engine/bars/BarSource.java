@@ -44,6 +44,11 @@ public interface BarSource {
 
   StringDictionary getStrings();
 
+  /** Estimates the heap that reading all its bars adds to {@link #getStrings}. */
+  default long estimateStringBytes() {
+    return 0;
+  }
+
   /** Returns the code of a string in this source's rows. Codes have equality, but no order. */
   default double internString(String string) {
     return getStrings().intern(string);

@@ -9,6 +9,7 @@ import io.fenceline.engine.bars.block.BarBlockPlanner;
 import io.fenceline.engine.bars.block.BlockBarSource;
 import io.fenceline.engine.bars.block.FragmentBlocks;
 import io.fenceline.engine.bars.block.KeyBucket;
+import io.fenceline.engine.bars.block.LongStrings;
 import io.fenceline.flow.fragment.Column;
 import io.fenceline.flow.fragment.Fragment;
 import io.fenceline.flow.plan.Plan;
@@ -20,6 +21,12 @@ import java.util.function.Supplier;
 
 /** Collects the blocks that a fragment reads. Confined to one thread. */
 public final class FragmentLoader {
+  /** Bounds the blocks that are planned at once, after those of the first window. */
+  private static final int MAX_PREFIX_BAR_COUNT = 1 << 20;
+
+  /** Bounds the versions of models in those blocks, which a source keeps on the heap. */
+  private static final long MAX_PREFIX_STRING_BYTE_COUNT = Runtime.getRuntime().maxMemory() / 16;
+
   /** The steps for which a column that is not shared is computed: those that a run can read. */
   public record Bounds(long firstBar, long lastBar) {
     public static final Bounds NONE = new Bounds(Long.MIN_VALUE / 2, Long.MAX_VALUE / 2);
@@ -42,11 +49,16 @@ public final class FragmentLoader {
     this.frontier = frontier;
   }
 
-  /** Loads from {@code firstWindow} to {@code maxLastWindow}, or as far as the provider goes. */
+  /** Loads the windows from {@code firstWindow} to at most {@code maxLastWindow}. */
   public LoadedSource loadPrefix(
       Fragment fragment, long firstWindow, long maxLastWindow, Bounds bounds) {
-    return loadSource(
-        fragment, new ColumnRange(firstWindow, maxLastWindow, KeyBucket.ALL), firstWindow, bounds);
+    Schedule schedule = fragment.plan().getSchedule();
+    long maxLastBar =
+        Math.min(
+            schedule.getLastBarOfWindow(maxLastWindow),
+            schedule.getLastBarOfWindow(firstWindow) + MAX_PREFIX_BAR_COUNT);
+    var range = new ColumnRange(firstWindow, findWindow(schedule, maxLastBar), KeyBucket.ALL);
+    return loadSource(fragment, range, firstWindow, bounds);
   }
 
   /** Loads what a block of {@code column} is computed from. */
@@ -78,8 +90,9 @@ public final class FragmentLoader {
     List<BarBlockGroup> groups =
         BarBlockPlanner.planGroups(
             plan, segments, range.bucket(), range.firstWindow(), range.lastWindow());
+    long lastRequiredBar = schedule.getLastBarOfWindow(minLastWindow);
     List<List<BarBlock>> barBlocks =
-        provider.loadBarBlocks(groups, schedule.getLastBarOfWindow(minLastWindow));
+        provider.loadBarBlocks(limitStrings(groups, lastRequiredBar), lastRequiredBar);
     long lastWindow =
         barBlocks.size() == groups.size()
             ? range.lastWindow()
@@ -93,6 +106,23 @@ public final class FragmentLoader {
                 .map(column -> column.apply(schedule.getLastBarOfWindow(lastWindow)))
                 .toList());
     return new LoadedSource(new BlockBarSource(plan, blocks, range.bucket()), lastWindow);
+  }
+
+  /**
+   * Returns the prefix of {@code groups} whose strings fit {@link #MAX_PREFIX_STRING_BYTE_COUNT}.
+   */
+  private static List<BarBlockGroup> limitStrings(
+      List<BarBlockGroup> groups, long lastRequiredBar) {
+    long byteCount = 0;
+    for (int index = 0; index < groups.size(); index++) {
+      if (groups.get(index).extent().firstBar() > lastRequiredBar) {
+        byteCount += LongStrings.estimateByteCount(groups.get(index));
+        if (byteCount > MAX_PREFIX_STRING_BYTE_COUNT) {
+          return groups.subList(0, index);
+        }
+      }
+    }
+    return groups;
   }
 
   /** Returns what waits for the blocks of each bucket, up to a given bar. */

@@ -7,6 +7,7 @@ import static io.fenceline.engine.bars.AggregatorFixture.createTrade;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.record.RecordBatchBuilder;
@@ -24,14 +25,22 @@ import io.fenceline.engine.bars.live.LiveAggregator;
 import io.fenceline.engine.bars.live.PrivateAggregator;
 import io.fenceline.engine.bars.live.Recording;
 import io.fenceline.engine.bars.live.Series;
+import io.fenceline.engine.bars.live.StepEvaluator;
 import io.fenceline.engine.graph.NodeGraph;
+import io.fenceline.engine.state.StateCursor;
+import io.fenceline.flow.DatasetBinding;
+import io.fenceline.flow.FlowCompiler;
+import io.fenceline.flow.FlowSource;
+import io.fenceline.flow.UpstreamBinding;
 import io.fenceline.flow.plan.Plan;
+import io.fenceline.flow.plan.Upstream;
 import io.fenceline.reference.generator.TestSegments;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
@@ -69,6 +78,58 @@ class LiveAggregatorTest {
     }
 
     assertThat(fixture.readCells(100).values()).containsExactly(2000.0, 2000.0, 2000.0);
+    assertThat(allocationCount).isEqualTo(1);
+  }
+
+  @Test
+  void keepsOnlyTheWindowsOfAnInputFlowThatLatestReads() {
+    var upstream =
+        new UpstreamBinding(
+            "alice:f@1",
+            null,
+            "run",
+            null,
+            null,
+            SECOND,
+            SECOND,
+            0,
+            true,
+            false,
+            8,
+            1,
+            List.of(),
+            null);
+    var binding =
+        new DatasetBinding(ContentHash.of("f"), Upstream.createSchema(List.of("x")), upstream);
+    String text = "input \"f@1\" as f\nbar 10s\ndelay 0s\noutput x = cs_sum(latest(f.x, 1d))";
+    Plan plan =
+        FlowCompiler.compile(FlowSource.of(text), Map.of(), _ -> Optional.of(binding)).plan();
+    var context = AggregatorContext.forCallingThread(new TestSegments(), this::allocateMemory);
+    var aggregator = new PrivateAggregator(plan, 1, context, Map.of());
+    StepEvaluator evaluator = aggregator.createEvaluator(new StateCursor(), _ -> {});
+
+    for (long second = 1; second <= 4000; second++) {
+      RecordBatchBuilder rows = Upstream.createBuilder(List.of("x"));
+      long time = second * SECOND;
+      rows.addRow(Upstream.WINDOW_KEY, time, 0, time, false).setBoolean(1, false);
+      int keyCount = second < 1000 ? 101 : 100;
+      for (int key = 0; key < keyCount; key++) {
+        rows.addRow("K" + key, time, 0, time, false)
+            .setDouble(0, (double) second)
+            .setBoolean(1, true);
+      }
+      EncodedSegment encoded = SegmentWriter.write(rows.build());
+      aggregator
+          .getAggregator()
+          .append(
+              plan.getInputs().getFirst().name(),
+              Segment.open(encoded.bytes(), encoded.statistics()));
+      if (second % 10 == 0) {
+        assertThat(evaluator.evaluateWindow(second / 10, _ -> {}).columns()[0])
+            .containsExactly((double) keyCount * second);
+      }
+    }
+
     assertThat(allocationCount).isEqualTo(1);
   }
 
@@ -323,11 +384,11 @@ class LiveAggregatorTest {
   }
 
   private AggregatorFixture createFixture(String expression) {
-    return new AggregatorFixture(
-        compileOutput(expression),
-        (byteCount, _) -> {
-          allocationCount++;
-          return MemorySegment.ofArray(new byte[(int) byteCount]);
-        });
+    return new AggregatorFixture(compileOutput(expression), this::allocateMemory);
+  }
+
+  private MemorySegment allocateMemory(long byteCount, long byteAlignment) {
+    allocationCount++;
+    return MemorySegment.ofArray(new byte[(int) byteCount]);
   }
 }

@@ -2,14 +2,19 @@ package io.fenceline.testing.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fenceline.client.extensions.ExtensionApi;
 import io.fenceline.client.runs.Run;
 import io.fenceline.client.runs.RunRequest;
 import io.fenceline.node.launcher.NodeProcess;
 import io.fenceline.protocol.cluster.NodeRole;
 import io.fenceline.testing.cluster.TestCluster;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -18,6 +23,8 @@ import org.junit.jupiter.api.Timeout;
 /** The workers' heaps are so small that a few thousand keys exceed them. */
 @Timeout(300)
 class WorkerMemoryIT {
+  private static final Instant END = Instant.parse("2024-01-03T00:00:00Z");
+
   private static TestCluster cluster;
 
   @BeforeAll
@@ -69,6 +76,76 @@ class WorkerMemoryIT {
     assertThat(runFlow(flow.formatted("sum"))).isEqualTo(60 * 4_999 * 5_000 / 2.0);
   }
 
+  @Test
+  void computesLongWindowsOfShortBars() {
+    importRows(
+        "sparse", 30, row -> "%1$s,%1$s,%2$d".formatted(END.minus(Duration.ofDays(29 - row)), row));
+
+    assertThat(runFlow("input sparse\nbar 1ms\nwindow 1d\noutput x = last(sparse.price)"))
+        .isEqualTo(29);
+  }
+
+  /** Each {@code max_age} has its own scan, which searches all records of the key. */
+  @Test
+  void replaysSeveralScansOfABusyKey() {
+    int rowCount = 300_000;
+    importRows(
+        "busy",
+        rowCount,
+        row -> "%1$s,%1$s,%2$d".formatted(END.minusSeconds(10).minusMillis(row), row));
+    String terms =
+        IntStream.rangeClosed(1, 8)
+            .mapToObj(hours ->
+                "latest(busy.price, %dh, where = busy.price == %d)".formatted(hours, rowCount - 1))
+            .collect(Collectors.joining(" + "));
+
+    double total =
+        runFlow(
+            RunRequest.builder("input busy\nbar 1s\noutput x = " + terms)
+                .setMode(Run.Mode.REPLAY)
+                .setFrom(END.minusSeconds(3)));
+
+    assertThat(total).isEqualTo(8.0 * (rowCount - 1));
+  }
+
+  /** Each version's record has all its trees, which take about 0.9 MB. */
+  @Test
+  void scoresDailyVersionsOfAModel() {
+    int versionCount = 80;
+    String treePrefix =
+        "Tree=0\nsplit_feature=0\nthreshold=1.5\ndecision_type=2\nleft_child=-1\nright_child=-2\nleaf_value=0 ";
+    IntStream.rangeClosed(1, versionCount)
+        .parallel()
+        .forEach(version -> {
+          String text =
+              "tree\nnum_class=1\nmax_feature_idx=0\nobjective=regression\n%send of trees\n"
+                  .formatted((treePrefix + version + "\n\n").repeat(8_000));
+          Instant knownTime = END.minus(Duration.ofDays(versionCount - version));
+          cluster
+              .getClient()
+              .addModel(
+                  new ExtensionApi.AddModelRequest("ranker", knownTime, false),
+                  cluster.writeFile("model-%d.txt".formatted(version), text));
+        });
+    importRows(
+        "features", versionCount, row -> "%1$s,%1$s,2".formatted(END.minus(Duration.ofDays(row))));
+
+    double score =
+        runFlow(
+            "input features\ninput ranker\nbar 1d\noutput x = predict(ranker, [last(features.price)])");
+
+    assertThat(score).isEqualTo(8_000.0 * versionCount);
+  }
+
+  /** {@code formatRow} returns the event time, known time and price of a row of one key. */
+  private static void importRows(String name, int rowCount, IntFunction<String> formatRow) {
+    String text =
+        IntStream.range(0, rowCount)
+            .mapToObj(row -> "A," + formatRow.apply(row))
+            .collect(Collectors.joining("\n", "symbol,event_time,known_time,price\n", "\n"));
+    cluster.runCli("import", name, cluster.writeFile(name + ".csv", text)).requireOutput();
+  }
+
   /** Gives key k {@code rowCount} records on one day, each with the price k. */
   private static void importPrices(String name, int keyCount, int rowCount) {
     var random = new SplittableRandom(1);
@@ -86,8 +163,13 @@ class WorkerMemoryIT {
 
   /** Returns the run's last value. */
   private static double runFlow(String flow) {
-    cluster.getClient().sealSnapshot(List.of(), Instant.parse("2024-01-03T00:00:00Z"));
-    Run run = cluster.getClient().runFlow(RunRequest.builder(flow).build()).checkNotFailed();
+    return runFlow(RunRequest.builder(flow));
+  }
+
+  private static double runFlow(RunRequest.Builder request) {
+    cluster.getClient().sealSnapshot(List.of(), END);
+    Run run = cluster.getClient().runFlow(request.build()).checkNotFailed();
+    assertThat(cluster.listNodes(NodeRole.WORKER)).allMatch(NodeProcess::isRunning);
     String rows = cluster.runCli("results", "get", run.runId()).requireOutput();
     return Double.parseDouble(rows.substring(rows.lastIndexOf(',') + 1));
   }

@@ -126,7 +126,8 @@ final class BlockFetcher implements BlockProvider, AutoCloseable {
         CorePool.Permit core = service.getCorePool().openPermit(priority::getCoreUse, waiter)) {
       waiter.accept(
           reservation.requestGrowth(
-              ColumnComputer.estimateMemoryBytes(column, range, source.getKeyCount())));
+              ColumnComputer.estimateMemoryBytes(column, range, source.getKeyCount())
+                  + source.estimateStringBytes()));
       core.acquireCore();
       return ColumnComputer.computeBlock(
           column,

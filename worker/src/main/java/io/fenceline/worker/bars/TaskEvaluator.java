@@ -2,11 +2,13 @@ package io.fenceline.worker.bars;
 
 import static java.util.Objects.requireNonNull;
 
+import io.fenceline.core.record.StringDictionary;
 import io.fenceline.core.result.WindowResult;
 import io.fenceline.engine.Evaluator;
 import io.fenceline.engine.bars.BarSource;
 import io.fenceline.flow.plan.Plan;
 import io.fenceline.worker.task.TaskContext;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,7 +16,11 @@ import org.jspecify.annotations.Nullable;
  * windows, so that a long lookback is computed once. Confined to the task's thread.
  */
 public final class TaskEvaluator implements AutoCloseable {
+  private static final long MAX_UNRESERVED_STRING_BYTE_COUNT = 4 << 20;
+
   private final TaskContext task;
+  private StringDictionary strings = new StringDictionary();
+  private long reservedStringByteCount;
   private @Nullable Plan plan;
   private @Nullable Evaluator evaluator;
 
@@ -24,12 +30,22 @@ public final class TaskEvaluator implements AutoCloseable {
 
   /** Waits for the memory of a new evaluator, unless the current one can continue. */
   void setSource(Plan nextPlan, BarSource source) {
-    if (evaluator == null || !nextPlan.equals(plan) || !evaluator.continueWith(source)) {
+    long stringByteCount = source.estimateStringBytes();
+    // An evaluator that continues keeps the strings of its earlier sources.
+    boolean fitsStrings =
+        Arrays.stream(strings.toArray()).mapToLong(String::length).sum() + stringByteCount
+            <= reservedStringByteCount + MAX_UNRESERVED_STRING_BYTE_COUNT;
+    if (evaluator == null
+        || !nextPlan.equals(plan)
+        || !fitsStrings
+        || !evaluator.continueWith(source)) {
       close();
-      task.reserveState(nextPlan, source.getKeyCount());
+      task.reserveState(nextPlan, source.getKeyCount(), stringByteCount);
+      reservedStringByteCount = stringByteCount;
       evaluator = new Evaluator(nextPlan, source, task.getStates());
       plan = nextPlan;
     }
+    strings = source.getStrings();
   }
 
   boolean holdsMemory() {
@@ -49,6 +65,7 @@ public final class TaskEvaluator implements AutoCloseable {
       }
     } finally {
       evaluator = null;
+      strings = new StringDictionary();
       task.releaseState();
     }
   }

@@ -85,7 +85,7 @@ public final class TaskContext {
    * Waits for the memory of an evaluator of {@code evaluatedPlan}. Call it again before each step
    * that can have new keys, and {@link #releaseState} before evaluating another plan.
    */
-  public void reserveState(Plan evaluatedPlan, int keyCount) {
+  public void reserveState(Plan evaluatedPlan, int keyCount, long stringByteCount) {
     if (keyCount > reservedKeyCount) {
       // Rows that grow get an eighth more slots than there are keys.
       int slotCount =
@@ -98,7 +98,7 @@ public final class TaskContext {
               evaluatedPlan.estimateMemoryBytes(keyCount), getRun().flow().cost().memoryBytes());
       long byteCount = evaluatedPlan.estimateMemoryBytes(slotCount);
       awaitWork(
-          reservation.requestGrowth(Math.min(byteCount, maxByteCount)),
+          reservation.requestGrowth(Math.min(byteCount, maxByteCount) + stringByteCount),
           () -> System.nanoTime() / Times.MILLISECOND);
       reservedKeyCount = byteCount <= maxByteCount ? slotCount : keyCount;
     }
@@ -106,7 +106,7 @@ public final class TaskContext {
 
   /** Waits for the memory of an evaluator of the task's whole plan. */
   public void reserveState(int keyCount) {
-    reserveState(getPlan(), keyCount);
+    reserveState(getPlan(), keyCount, 0);
   }
 
   public void releaseState() {

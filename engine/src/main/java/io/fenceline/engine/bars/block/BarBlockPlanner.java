@@ -1,5 +1,7 @@
 package io.fenceline.engine.bars.block;
 
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
 import io.fenceline.core.schedule.Schedule;
 import io.fenceline.core.segment.SegmentRef;
 import io.fenceline.core.segment.SegmentStatistics;
@@ -34,6 +36,9 @@ public final class BarBlockPlanner {
   /** Bounds the blocks of all of a plan's aggregates in one range. */
   private static final long TARGET_BYTE_COUNT = 64 << 20;
 
+  /** Bounds the heap of one scan's groups, which take about 300 bytes each. */
+  private static final int MAX_GROUP_COUNT = 1 << 18;
+
   /** A scan holds 16 bytes for a revision, so this allows for one in every 16 rows. */
   private static final int REVISION_BYTES_PER_ROW = 1;
 
@@ -50,6 +55,7 @@ public final class BarBlockPlanner {
   private final Map<Input, Long> reaches;
   private final long firstNeededBar;
   private final long lastNeededBar;
+  private final int maxLookback;
   private final int horizon;
   private final int keyCount;
   private final KeyBucket bucket;
@@ -60,18 +66,22 @@ public final class BarBlockPlanner {
   /** Whether a bar can have cells without having records. */
   private final boolean hasAges;
 
+  /** Whether a revision is so large that blocks hold only those that the lookback reads. */
+  private final boolean hasLongStrings;
+
   private final List<BarBlockGroup> groups = new ArrayList<>();
 
   private BarBlockPlanner(
       Plan plan,
       List<Node.Aggregate> aggregates,
-      int keyCount,
+      Map<String, List<SegmentRef>> manifests,
       KeyBucket bucket,
       long firstWindow,
       long lastWindow) {
     this.bucket = bucket;
     this.aggregates = aggregates;
-    this.keyCount = keyCount;
+    keyCount = findMaxKeyCount(manifests, aggregates);
+    hasLongStrings = LongStrings.areRead(aggregates, manifests);
     schedule = plan.getSchedule();
     planAggregates = plan.getAggregates();
     reaches = new InputUsage(aggregates).getReaches();
@@ -82,18 +92,19 @@ public final class BarBlockPlanner {
     sharesLookback = unreadBarCount * keyCount <= TARGET_BYTE_COUNT / Double.BYTES;
     long firstStep = schedule.getLastBarOfWindow(firstWindow);
     firstNeededBars = aggregate -> firstStep - lookbacks.applyAsInt(aggregate);
-    firstNeededBar = firstStep - statistics.getMax();
+    maxLookback = statistics.getMax();
+    firstNeededBar = firstStep - maxLookback;
     lastNeededBar = schedule.getLastBarOfWindow(lastWindow);
     int roundedLookback = MIN_HORIZON;
     while (roundedLookback < statistics.getMax()) {
       roundedLookback = Math.multiplyExact(roundedLookback, HORIZON_GROWTH_FACTOR);
     }
-    horizon = roundedLookback;
+    horizon = hasLongStrings ? maxLookback : roundedLookback;
   }
 
   /**
    * Lists the groups for the windows [firstWindow, lastWindow] with their lookback, ordered by
-   * their first bar. A range without segments has no group.
+   * their first bar. A range without segments, or that no window reads, has no group.
    *
    * @param manifests the segments by dataset name, complete up to the last window's as-of time
    */
@@ -108,12 +119,13 @@ public final class BarBlockPlanner {
     // Without a calendar, bar 1 starts at the epoch, so ranges end at round times like segments.
     int origin = plan.getSchedule().getCalendar() == null ? 1 : 0;
     for (List<Node.Aggregate> aggregates : InputUsage.groupByScan(plan.getAggregates())) {
-      int keyCount = findMaxKeyCount(manifests, aggregates);
       var planner =
-          new BarBlockPlanner(plan, aggregates, keyCount, bucket, firstWindow, lastWindow);
+          new BarBlockPlanner(plan, aggregates, manifests, bucket, firstWindow, lastWindow);
       long start = Math.floorDiv(planner.firstNeededBar - origin, size) * size + origin;
-      for (; start <= planner.lastNeededBar; start += size) {
+      while (start <= planner.lastNeededBar) {
         planner.planRange(start, size, manifests);
+        start =
+            Math.floorDiv(planner.findNextNeededBar(start + size) - origin, size) * size + origin;
       }
       groups.addAll(planner.groups);
     }
@@ -125,6 +137,15 @@ public final class BarBlockPlanner {
   public static List<BarBlockGroup> planGroups(
       Plan plan, Map<String, List<SegmentRef>> manifests, long firstWindow, long lastWindow) {
     return planGroups(plan, manifests, KeyBucket.ALL, firstWindow, lastWindow);
+  }
+
+  /** Skips the bars from {@code bar} on that lie between the lookbacks of two windows. */
+  private long findNextNeededBar(long bar) {
+    if (bar > lastNeededBar || bar <= schedule.getFirstBar()) {
+      return bar;
+    }
+    long window = schedule.findWindowAtOrBefore(schedule.getBarStart(bar)) + 1;
+    return Math.max(bar, schedule.getLastBarOfWindow(window) - maxLookback);
   }
 
   private void planRange(long start, int size, Map<String, List<SegmentRef>> candidates) {
@@ -151,6 +172,12 @@ public final class BarBlockPlanner {
               schedule,
               extent));
     }
+    if (groups.size() > MAX_GROUP_COUNT) {
+      throw new FencelineException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "One evaluation reads more than %d blocks of '%s'; use longer bars or shorter windows"
+              .formatted(MAX_GROUP_COUNT, aggregates.getFirst().input().getLabel()));
+    }
   }
 
   /**
@@ -164,6 +191,10 @@ public final class BarBlockPlanner {
             .mapToLong(segment -> segment.statistics().maxKnownTime())
             .max()
             .orElseThrow();
+    if (hasLongStrings
+        && new BarRange(schedule, lastBar, 1, horizon).getLastAsOfTime() < maxKnownTime) {
+      return horizon;
+    }
     for (int candidate = MIN_HORIZON;
         candidate <= MAX_COVERING_HORIZON;
         candidate *= HORIZON_GROWTH_FACTOR) {
@@ -179,7 +210,9 @@ public final class BarBlockPlanner {
     int blockCount =
         (sharesLookback ? planAggregates : selectNeededAggregates(planAggregates, range)).size();
     double byteCount = blockCount * estimateBlockBytes(keyCount, range, rowCount, hasAges);
-    return rowCount > TARGET_ROW_COUNT || byteCount > TARGET_BYTE_COUNT;
+    return rowCount > TARGET_ROW_COUNT
+        || byteCount > TARGET_BYTE_COUNT
+        || (hasLongStrings && LongStrings.needsShorterRange(range, segments, TARGET_BYTE_COUNT));
   }
 
   /** Estimates the size of the blocks that {@code group} would have for all keys. */
@@ -207,11 +240,12 @@ public final class BarBlockPlanner {
     double rowCount =
         estimateRowCount(range, group.extent().segments()) / group.extent().bucket().count();
     return group.aggregates().stream()
-        .mapToLong(aggregate ->
-            keys.memory().byteSize()
-                + (long) keys.size() * range.getBarCount() / Byte.SIZE
-                + (long) estimateBlockBytes(keys.size(), range, rowCount, isAge(aggregate)))
-        .sum();
+            .mapToLong(aggregate ->
+                keys.memory().byteSize()
+                    + (long) keys.size() * range.getBarCount() / Byte.SIZE
+                    + (long) estimateBlockBytes(keys.size(), range, rowCount, isAge(aggregate)))
+            .sum()
+        + LongStrings.SCAN_COPY_COUNT * LongStrings.estimateByteCount(group);
   }
 
   private static double estimateBlockBytes(

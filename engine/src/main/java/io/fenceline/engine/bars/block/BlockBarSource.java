@@ -113,6 +113,15 @@ public final class BlockBarSource implements BarSource {
   }
 
   @Override
+  public long estimateStringBytes() {
+    return seriesByIndex.stream()
+        .flatMap(List::stream)
+        .distinct()
+        .mapToLong(BlockSeries::estimateStringBytes)
+        .sum();
+  }
+
+  @Override
   public void readBar(int aggregateIndex, long bar, double[] row) {
     long rowIndex =
         windowColumns.get(aggregateIndex)

@@ -4,6 +4,7 @@ import io.fenceline.core.record.StringDictionary;
 import io.fenceline.core.segment.BinarySearch;
 import io.fenceline.engine.bars.BarSource.RevisionSink;
 import io.fenceline.engine.bars.fold.StringCodes;
+import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -65,6 +66,18 @@ final class BlockSeries {
     if (block.isCumulative() && currentRow.length < slotCount) {
       currentRow = new double[slotCount];
     }
+  }
+
+  /** Counts the strings of consecutive blocks once if they are equal, as for an unchanged model. */
+  long estimateStringBytes() {
+    long byteCount = 0;
+    MemorySegment previous = MemorySegment.NULL;
+    for (MappedBlock mapped : blocks) {
+      MemorySegment strings = mapped.block.getStrings().memory();
+      byteCount += strings.mismatch(previous) < 0 ? 0 : strings.byteSize();
+      previous = strings;
+    }
+    return byteCount;
   }
 
   /** Overwrites {@code row} with the first release of {@code bar}. */

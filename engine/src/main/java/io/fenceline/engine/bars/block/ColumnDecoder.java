@@ -1,5 +1,7 @@
 package io.fenceline.engine.bars.block;
 
+import static java.util.Objects.requireNonNull;
+
 import io.fenceline.core.record.StringDictionary;
 import io.fenceline.core.segment.NumberReader;
 import io.fenceline.core.segment.Segment;
@@ -24,8 +26,20 @@ final class ColumnDecoder {
             : new StringCodes(column.getDictionary(), strings::intern);
   }
 
-  /** May overwrite elements after its rows, so runs must be read in the order of their offsets. */
-  void read(int fromRow, int toRow, double[] target, int offset) {
+  boolean hasStrings() {
+    return stringCodes != null;
+  }
+
+  /** Returns the scan's code for an index of the segment's dictionary. */
+  double translateIndex(double index) {
+    return requireNonNull(stringCodes).translate(index);
+  }
+
+  /**
+   * Reads a string as {@code stringBase} plus its index in the segment's dictionary. May overwrite
+   * elements after its rows, so runs must be read in the order of their offsets.
+   */
+  void read(int fromRow, int toRow, double[] target, int offset, double stringBase) {
     int end = offset + toRow - fromRow;
     if (numbers == null) {
       Arrays.fill(target, offset, end, Double.NaN);
@@ -33,7 +47,7 @@ final class ColumnDecoder {
     }
     numbers.readNumbers(fromRow, toRow, target, offset);
     for (int index = offset; stringCodes != null && index < end; index++) {
-      target[index] = stringCodes.translate(target[index]);
+      target[index] += stringBase;
     }
   }
 }

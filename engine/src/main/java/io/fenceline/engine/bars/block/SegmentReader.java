@@ -95,15 +95,39 @@ final class SegmentReader extends RecordReader {
   protected void readColumn(String name, double[] values) {
     ColumnDecoder[] decoders =
         decodersByColumn.computeIfAbsent(name, _ -> new ColumnDecoder[cursors.length]);
+    boolean hasStrings = false;
     for (int index = 0; index < runs.size(); index++) {
       Run run = runs.get(index);
       int cursorIndex = runCursorIndexes.getInt(index);
       if (decoders[cursorIndex] == null) {
         decoders[cursorIndex] = new ColumnDecoder(run.getSegment(), name, strings);
       }
-      decoders[cursorIndex].read(run.fromRow(), run.toRow(), values, run.offset());
+      decoders[cursorIndex].read(
+          run.fromRow(),
+          run.toRow(),
+          values,
+          run.offset(),
+          (double) ((long) cursorIndex << Integer.SIZE));
+      hasStrings |= decoders[cursorIndex].hasStrings();
     }
     merger.reorderValues(values);
+    if (hasStrings) {
+      translateStrings(decoders, values);
+    }
+  }
+
+  /**
+   * Replaces each pair of a cursor and a dictionary index by its code. The strings of superseded
+   * versions are not read, because each can be a whole model.
+   */
+  private void translateStrings(ColumnDecoder[] decoders, double[] values) {
+    getTable().clearInvisibleValues(values);
+    for (int row = 0; row < rowCount; row++) {
+      if (!Double.isNaN(values[row])) {
+        long pair = (long) values[row];
+        values[row] = decoders[(int) (pair >>> Integer.SIZE)].translateIndex((int) pair);
+      }
+    }
   }
 
   private void clearRows() {

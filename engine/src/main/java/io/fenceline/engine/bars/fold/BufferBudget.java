@@ -6,11 +6,13 @@ import io.fenceline.flow.plan.Node;
 import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 
 /**
  * Bounds the heap of a {@link KeyAggregator}, whose every term has a buffer as long as the loaded
  * table. Up to a fixed size the aggregator reuses them. Above it, one aggregate at a time gets
- * temporary buffers, from a budget that all threads share. Thread-safe.
+ * temporary buffers, from a budget that all threads share. So do the large tables of a reader that
+ * copies its rows. Not thread-safe.
  */
 final class BufferBudget {
   static final long MAX_REUSED_BYTE_COUNT = 32 << 20;
@@ -28,11 +30,12 @@ final class BufferBudget {
   /** The output row of a {@link RecordJoin}, and the value that it reads. */
   private static final int BYTES_PER_JOINED_ROW = 40;
 
-  private final int aggregateCount;
+  private final List<Node.Aggregate> aggregates;
   private final long bytesPerRow;
+  private int reservedMibCount;
 
-  BufferBudget(int aggregateCount, InputUsage usage) {
-    this.aggregateCount = aggregateCount;
+  BufferBudget(List<Node.Aggregate> aggregates, InputUsage usage) {
+    this.aggregates = aggregates;
     bytesPerRow = (long) Double.BYTES * usage.getTermCount() + getJoinBytesPerRow(usage);
   }
 
@@ -41,28 +44,78 @@ final class BufferBudget {
     long resultByteCount =
         (long) BYTES_PER_CELL * table.cellCount
             + (long) BYTES_PER_IRREGULAR_ROW * table.irregularCount;
-    return maxRowCount * bytesPerRow + aggregateCount * resultByteCount <= MAX_REUSED_BYTE_COUNT;
+    return !hasReservedTables()
+        && maxRowCount * bytesPerRow + aggregates.size() * resultByteCount <= MAX_REUSED_BYTE_COUNT;
+  }
+
+  /** Tells whether the loaded tables are reserved, together with the buffers of any aggregate. */
+  boolean hasReservedTables() {
+    return reservedMibCount > 0;
+  }
+
+  /**
+   * Waits for the memory of the tables that {@code readers} have asked for. They must have released
+   * their buffers, because a thread that waits must hold none of the budget.
+   */
+  void reserveTables(RecordReader[] readers) {
+    releaseTables();
+    long maxTemporaryBytesPerRow =
+        aggregates.stream().mapToLong(BufferBudget::countTemporaryBytesPerRow).max().orElseThrow();
+    long tableByteCount = 0;
+    long temporaryByteCount = 0;
+    for (RecordReader reader : readers) {
+      long rowCount = reader.getAllowedRowCount();
+      tableByteCount += rowCount * (reader.getRowByteCount() + Long.BYTES);
+      // A load holds its rows twice, and frees one copy before the first aggregate is folded.
+      temporaryByteCount =
+          Math.max(
+              temporaryByteCount,
+              rowCount * Math.max(reader.getRowByteCount(), maxTemporaryBytesPerRow));
+    }
+    reservedMibCount =
+        acquireMibs(
+            aggregates.getFirst(),
+            Stream.of(readers).mapToInt(RecordReader::getAllowedRowCount).max().orElseThrow(),
+            tableByteCount + temporaryByteCount);
+  }
+
+  void releaseTables() {
+    FREE_MIBS.release(reservedMibCount);
+    reservedMibCount = 0;
   }
 
   /** Calls {@code fold} once the temporary buffers of {@code aggregate} fit the shared budget. */
-  static boolean callWithinBudget(Node.Aggregate aggregate, int rowCount, BooleanSupplier fold) {
-    var usage = new InputUsage(List.of(aggregate));
-    // Only columns and the result are as long as the table. Other terms are evaluated in chunks.
-    long arrayCount = Math.min(usage.getTermCount(), usage.getColumnCount() + 1);
-    long mibCount = (rowCount * (Double.BYTES * arrayCount + getJoinBytesPerRow(usage))) >> 20;
+  boolean callWithinBudget(Node.Aggregate aggregate, int rowCount, BooleanSupplier fold) {
+    if (hasReservedTables()) {
+      return fold.getAsBoolean();
+    }
+    int mibCount =
+        acquireMibs(aggregate, rowCount, rowCount * countTemporaryBytesPerRow(aggregate));
+    try {
+      return fold.getAsBoolean();
+    } finally {
+      FREE_MIBS.release(mibCount);
+    }
+  }
+
+  private static int acquireMibs(Node.Aggregate aggregate, int rowCount, long byteCount) {
+    long mibCount = Math.ceilDiv(byteCount, 1 << 20);
     if (mibCount > SHARED_MIB_COUNT) {
       throw new FencelineException(
           ErrorCode.LIMIT_EXCEEDED,
           ("An aggregate of '%s' needs %d MiB for %d record versions of one key, above the limit of"
-                  + " %d MiB; use a shorter bar, fewer columns or joins, or a larger worker heap")
+                  + " %d MiB; use a shorter bar or max_age, fewer columns or joins, or a larger worker heap")
               .formatted(aggregate.input().name(), mibCount, rowCount, SHARED_MIB_COUNT));
     }
     FREE_MIBS.acquireUninterruptibly((int) mibCount);
-    try {
-      return fold.getAsBoolean();
-    } finally {
-      FREE_MIBS.release((int) mibCount);
-    }
+    return (int) mibCount;
+  }
+
+  private static long countTemporaryBytesPerRow(Node.Aggregate aggregate) {
+    var usage = new InputUsage(List.of(aggregate));
+    // Only columns and the result are as long as the table. Other terms are evaluated in chunks.
+    long arrayCount = Math.min(usage.getTermCount(), usage.getColumnCount() + 1);
+    return Double.BYTES * arrayCount + getJoinBytesPerRow(usage);
   }
 
   private static long getJoinBytesPerRow(InputUsage usage) {

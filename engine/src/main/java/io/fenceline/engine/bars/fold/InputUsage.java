@@ -93,7 +93,7 @@ public final class InputUsage {
   /**
    * Returns the number of {@code previous} and {@code asof}. An aggregate's equal ones count once.
    */
-  int getJoinCount() {
+  public int getJoinCount() {
     return joinCount;
   }
 

@@ -7,6 +7,7 @@ import io.fenceline.flow.kernel.aggregate.AggregateKernel;
 import io.fenceline.flow.operator.Options;
 import io.fenceline.flow.plan.Input;
 import io.fenceline.flow.plan.Node;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -46,6 +47,9 @@ public final class KeyAggregator {
   /** Whether the loaded tables are too large for the buffers of {@link #aggregators}. */
   private boolean isOversized;
 
+  /** The dependency bounds of the last key's aggregates that had temporary buffers. */
+  private final LongArrayList oversizedBounds = new LongArrayList();
+
   /**
    * Compiles aggregates that have the same input.
    *
@@ -61,7 +65,7 @@ public final class KeyAggregator {
     this.aggregates = aggregates;
     this.sinks = sinks;
     var usage = new InputUsage(aggregates);
-    budget = new BufferBudget(aggregates.size(), usage);
+    budget = new BufferBudget(aggregates, usage);
     Map<Input, Long> reachByInput = usage.getReaches();
     List<Input> inputs = List.copyOf(reachByInput.keySet());
     readers = inputs.stream().map(readerFactory).toArray(RecordReader[]::new);
@@ -111,13 +115,20 @@ public final class KeyAggregator {
   void foldBatches(BitSet slots, BarRange range, ObjIntConsumer<RecordTable> observer) {
     currentRange = range;
     for (int slot = slots.nextSetBit(0); slot >= 0; ) {
-      int lastSlot = readers[0].loadBatch(slot, range);
-      checkTableSize();
-      for (int index = 0; index < aggregators.length; index++) {
-        tryFoldAggregate(index, slot, range, null);
+      try {
+        int lastSlot;
+        do {
+          lastSlot = readers[0].loadBatch(slot, range);
+        } while (reserveRequestedRows(readers[0]));
+        checkTableSize();
+        for (int index = 0; index < aggregators.length; index++) {
+          tryFoldAggregate(index, slot, range, null);
+        }
+        observer.accept(readers[0].getTable(), slot);
+        slot = slots.nextSetBit(lastSlot + 1);
+      } finally {
+        releaseLargeTables();
       }
-      observer.accept(readers[0].getTable(), slot);
-      slot = slots.nextSetBit(lastSlot + 1);
     }
   }
 
@@ -132,8 +143,18 @@ public final class KeyAggregator {
    */
   @Nullable CellParts foldKey(
       int slot, BarRange range, Function<RecordTable, @Nullable CellParts> splitter) {
+    try {
+      return loadAndFoldKey(slot, range, splitter);
+    } finally {
+      releaseLargeTables();
+    }
+  }
+
+  private @Nullable CellParts loadAndFoldKey(
+      int slot, BarRange range, Function<RecordTable, @Nullable CellParts> splitter) {
     currentRange = range;
     hasStaleTimelines = false;
+    oversizedBounds.clear();
     int earlierRowCount = INITIAL_EARLIER_ROW_COUNT;
     if (!loadKey(slot, range, earlierRowCount)) {
       return null;
@@ -164,12 +185,19 @@ public final class KeyAggregator {
    * no record at or before it.
    */
   long findDependencyBound() {
+    return oversizedBounds.size() == aggregators.length
+        ? oversizedBounds.longStream().min().orElseThrow()
+        : computeDependencyBound(timelines, !isOversized, hasStaleTimelines);
+  }
+
+  private long computeDependencyBound(
+      List<LatestTimeline> usedTimelines, boolean isEvaluated, boolean isStale) {
     long endTime = requireNonNull(currentRange).getEndTime();
-    boolean isResolved = !isOversized && readers[0].getTable().rowCount > 0;
+    boolean isResolved = isEvaluated && readers[0].getTable().rowCount > 0;
     long timelineBound = endTime;
-    for (int index = 0; isResolved && index < timelines.size(); index++) {
-      LatestTimeline timeline = timelines.get(index);
-      if (hasStaleTimelines) {
+    for (int index = 0; isResolved && index < usedTimelines.size(); index++) {
+      LatestTimeline timeline = usedTimelines.get(index);
+      if (isStale) {
         timeline.restart();
       }
       timeline.sweepThroughTime(endTime);
@@ -189,12 +217,35 @@ public final class KeyAggregator {
   private boolean loadKey(int slot, BarRange range, int earlierRowCount) {
     for (int index = 0; index < readers.length; index++) {
       readers[index].loadKey(slot, range, reaches[index], earlierRowCount);
+      if (reserveRequestedRows(readers[index])) {
+        return loadKey(slot, range, earlierRowCount);
+      }
       if (readers[0].getTable().rowCount == 0) {
         return false;
       }
     }
     checkTableSize();
     return true;
+  }
+
+  /** Returns true if {@code reader} needed a reservation. All tables must then be loaded again. */
+  private boolean reserveRequestedRows(RecordReader reader) {
+    if (!reader.takeReservationRequest()) {
+      return false;
+    }
+    Arrays.stream(readers).forEach(RecordReader::releaseBuffers);
+    budget.reserveTables(readers);
+    return true;
+  }
+
+  private void releaseLargeTables() {
+    if (budget.hasReservedTables()) {
+      Arrays.stream(readers).forEach(RecordReader::releaseBuffers);
+      budget.releaseTables();
+    }
+    for (RecordReader reader : readers) {
+      reader.resetAllowedRowCount();
+    }
   }
 
   private void checkTableSize() {
@@ -214,17 +265,21 @@ public final class KeyAggregator {
       return tryFold(aggregators[index], index, slot, range, parts);
     }
     Node.Aggregate aggregate = aggregates.get(index);
-    return BufferBudget.callWithinBudget(
+    return budget.callWithinBudget(
         aggregate,
         findLargestTable().rowCount,
         () -> {
+          RecordValues.Context ownContext = context.withOwnTimelines();
           boolean isFolded =
               tryFold(
-                  createAggregator(context.withOwnTimelines(), aggregate, sinks.get(index)),
+                  createAggregator(ownContext, aggregate, sinks.get(index)),
                   index,
                   slot,
                   range,
                   parts);
+          if (isFolded && hasTimelines()) {
+            oversizedBounds.add(computeDependencyBound(ownContext.timelines(), true, false));
+          }
           for (RecordReader reader : readers) {
             reader.trimColumns(BufferBudget.MAX_REUSED_BYTE_COUNT / readers.length);
           }

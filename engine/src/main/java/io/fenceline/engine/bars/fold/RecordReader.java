@@ -9,11 +9,16 @@ import java.util.function.Supplier;
 
 /** Loads one key's records of one input at a time, into buffers that it reuses. Not thread-safe. */
 public abstract class RecordReader {
+  /** A reader that copies more rows needs a reservation, and frees them after the fold. */
+  private static final int MAX_UNRESERVED_ROW_COUNT = 8192;
+
   private final IntPredicate isIncludedSlot;
   private final RecordTable table = new RecordTable();
   private final Map<String, ColumnBuffer> columns = new HashMap<>();
   private long loadCount;
   private boolean needsEventTimes;
+  private int allowedRowCount = MAX_UNRESERVED_ROW_COUNT;
+  private boolean needsReservation;
 
   /** Creates a reader to which the keys that fail {@code isIncludedSlot} have no records. */
   protected RecordReader(IntPredicate isIncludedSlot) {
@@ -41,6 +46,54 @@ public abstract class RecordReader {
 
   /** Decodes a column of the loaded rows. A string is its code, and null is NaN. */
   protected abstract void readColumn(String name, double[] values);
+
+  /** Returns the size of its copy of a row, or 0 if it reads rows in place. */
+  protected int getRowByteCount() {
+    return 0;
+  }
+
+  /** Frees its copies of rows. */
+  protected void releaseRows() {}
+
+  /**
+   * Tells whether a load may copy {@code rowCount} rows. If not, the load may omit them, and is
+   * repeated once their memory is reserved.
+   */
+  protected final boolean requestRows(long rowCount) {
+    if (rowCount > allowedRowCount) {
+      allowedRowCount = RecordTable.checkRowCount(rowCount);
+      needsReservation = true;
+    }
+    return !needsReservation;
+  }
+
+  /** Tells whether {@link #requestRows} has allowed more rows than a reader keeps. */
+  protected final boolean isLargeLoad() {
+    return allowedRowCount > MAX_UNRESERVED_ROW_COUNT;
+  }
+
+  final int getAllowedRowCount() {
+    return allowedRowCount;
+  }
+
+  /** Tells whether the last load was incomplete, and lets the next one copy its rows. */
+  final boolean takeReservationRequest() {
+    boolean isRequested = needsReservation;
+    needsReservation = false;
+    return isRequested;
+  }
+
+  /** Frees what grows with the rows. Only the table's counts and cells stay valid. */
+  final void releaseBuffers() {
+    releaseRows();
+    table.releaseRows();
+    columns.values().forEach(ColumnBuffer::releaseValues);
+  }
+
+  final void resetAllowedRowCount() {
+    allowedRowCount = MAX_UNRESERVED_ROW_COUNT;
+    needsReservation = false;
+  }
 
   /** Returns the loaded rows. It is the same object after every load. */
   protected final RecordTable getTable() {

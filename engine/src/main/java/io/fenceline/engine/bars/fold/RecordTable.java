@@ -5,6 +5,7 @@ import static io.fenceline.engine.bars.fold.BarRange.NEVER;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 
 /**
@@ -50,7 +51,7 @@ public final class RecordTable {
   int[] fromSteps = {};
   int[] untilSteps = {};
 
-  private final ChangeIndex changeIndex = new ChangeIndex();
+  private ChangeIndex changeIndex = new ChangeIndex();
   private boolean hasChangeIndex;
   private int lastSlotOffset;
 
@@ -93,6 +94,17 @@ public final class RecordTable {
     cellCount = 0;
     irregularCount = 0;
     nextCell = 0;
+    hasChangeIndex = false;
+  }
+
+  /** Frees the buffers that grow with the rows. The counts and cells stay valid. */
+  void releaseRows() {
+    eventTimes = LongArrays.EMPTY_ARRAY;
+    irregularRows = IntArrays.EMPTY_ARRAY;
+    irregularCells = IntArrays.EMPTY_ARRAY;
+    fromSteps = IntArrays.EMPTY_ARRAY;
+    untilSteps = IntArrays.EMPTY_ARRAY;
+    changeIndex = new ChangeIndex();
     hasChangeIndex = false;
   }
 
@@ -186,6 +198,15 @@ public final class RecordTable {
     irregularCells = Arrays.copyOf(irregularCells, irregularRows.length);
     fromSteps = Arrays.copyOf(fromSteps, irregularRows.length);
     untilSteps = Arrays.copyOf(untilSteps, irregularRows.length);
+  }
+
+  /** Sets the values of the rows that no step sees to null. */
+  public void clearInvisibleValues(double[] values) {
+    for (int index = 0; index < irregularCount; index++) {
+      if (fromSteps[index] >= untilSteps[index]) {
+        values[irregularRows[index]] = Double.NaN;
+      }
+    }
   }
 
   /** Tells whether {@code row} is the irregular row at {@code index}, which may be the count. */

@@ -21,6 +21,12 @@ import org.jspecify.annotations.Nullable;
 final class ArchiveReader {
   private static final int CHUNK_ROW_COUNT = 256;
 
+  /** Receives one key's rows [fromRow, toRow) of a segment. */
+  @FunctionalInterface
+  private interface RunVisitor {
+    void visitRun(ArchivedSegment source, int fromRow, int toRow);
+  }
+
   private final DatasetView view;
   private final List<String> columnNames;
   private final int fieldCount;
@@ -58,17 +64,33 @@ final class ArchiveReader {
 
   /** Adds the key's known versions with an event time in (afterTime, throughTime]. */
   void readRuns(int slot, long afterTime, long throughTime, VersionRuns runs) {
+    visitRuns(
+        slot,
+        afterTime,
+        throughTime,
+        (source, fromRow, toRow) -> readRun(source, fromRow, toRow, runs));
+  }
+
+  /** Returns the most rows that {@link #readRuns} needs room for. */
+  long countRows(int slot, long afterTime, long throughTime) {
+    return visitRuns(slot, afterTime, throughTime, (_, _, _) -> {});
+  }
+
+  /** Returns the row count of the runs. */
+  private long visitRuns(int slot, long afterTime, long throughTime, RunVisitor visitor) {
+    long rowCount = 0;
     for (RecordArchive.Level level : view.getArchive().getLevels()) {
       if (level.getCompleteAfterTime(slot) <= afterTime) {
         for (ArchivedSegment source : level.segments()) {
           if (source.statistics.maxEventTime() <= afterTime) {
             break;
           }
-          readRun(source, slot, afterTime, throughTime, runs);
+          rowCount += visitRun(source, slot, afterTime, throughTime, visitor);
         }
-        return;
+        break;
       }
     }
+    return rowCount;
   }
 
   private void collectLatestTimes(
@@ -111,17 +133,23 @@ final class ArchiveReader {
         : source.getContent().findKeyIndex(slot);
   }
 
-  private void readRun(
-      ArchivedSegment source, int slot, long afterTime, long throughTime, VersionRuns runs) {
+  private int visitRun(
+      ArchivedSegment source, int slot, long afterTime, long throughTime, RunVisitor visitor) {
     int keyIndex = findKeyIndex(source, slot, throughTime);
     if (keyIndex < 0) {
-      return;
+      return 0;
     }
     Segment segment = source.getContent().segment();
     int keyEnd = segment.getKeyStart(keyIndex + 1);
     int fromRow = segment.findFirstRowAfter(segment.getKeyStart(keyIndex), keyEnd, afterTime);
     int toRow =
         fromRow == keyEnd ? keyEnd : segment.findFirstRowAfter(fromRow, keyEnd, throughTime);
+    visitor.visitRun(source, fromRow, toRow);
+    return toRow - fromRow;
+  }
+
+  private void readRun(ArchivedSegment source, int fromRow, int toRow, VersionRuns runs) {
+    Segment segment = source.getContent().segment();
     for (int row = fromRow; row < toRow; row += CHUNK_ROW_COUNT) {
       int count = Math.min(CHUNK_ROW_COUNT, toRow - row);
       long[] fields = runs.reserveRows(count);

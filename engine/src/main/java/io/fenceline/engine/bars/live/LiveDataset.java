@@ -122,9 +122,8 @@ final class LiveDataset {
     long expiryTime = Long.MAX_VALUE;
     foldedTime = Long.MIN_VALUE;
     for (Map.Entry<LiveScan, Long> reach : reaches.entrySet()) {
-      long lookbackStart = reach.getKey().getLookbackStart();
       expiryTime =
-          Math.min(expiryTime, Schedule.subtractSaturating(lookbackStart, reach.getValue()));
+          Math.min(expiryTime, reach.getKey().findExpiryTime(reach.getValue(), view.getTime()));
       foldedTime = Math.max(foldedTime, reach.getKey().getFoldedTime());
     }
     view.expireThrough(expiryTime);

@@ -5,11 +5,14 @@ import static java.util.Objects.requireNonNull;
 import io.fenceline.core.Times;
 import io.fenceline.core.schedule.Schedule;
 import io.fenceline.engine.bars.fold.BarRange;
+import io.fenceline.engine.bars.fold.InputUsage;
+import io.fenceline.flow.plan.Upstream;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Computes series that read the same rows, step by step from the current views. A step folds the
@@ -35,6 +38,10 @@ final class LiveScan {
   private final int shardCount;
   private final OpenBar openBar;
   private final CellReviser reviser;
+  private final long firstStep;
+
+  /** Set if it reads a flow without joins. A bar then needs only the newest window before it. */
+  private final @Nullable Schedule upstreamSchedule;
 
   /** The slots that changed just before the last as-of time, which are not worth folding ahead. */
   private BitSet busySlots = new BitSet();
@@ -68,7 +75,11 @@ final class LiveScan {
     selection = views.context().keys().selectKeys(requireNonNull(demands.get(first)).keys());
     openBar = new OpenBar(group, views);
     reviser = new CellReviser(group, views);
-    moveToStep(first.findNextStep(time));
+    Upstream upstream = first.aggregate().input().upstream();
+    var usage = new InputUsage(group.stream().map(Series::aggregate).toList());
+    upstreamSchedule = upstream == null || usage.getJoinCount() > 0 ? null : upstream.getSchedule();
+    firstStep = first.findNextStep(time);
+    moveToStep(firstStep);
   }
 
   List<Series> getGroup() {
@@ -89,9 +100,24 @@ final class LiveScan {
     return first.getBarStart(nextStep);
   }
 
-  /** Returns the start of the oldest bar that the next step can revise. */
-  long getLookbackStart() {
-    return first.getBarStart(nextStep - maxHorizon);
+  /**
+   * Returns the event time through which the next step needs no row of an input with {@code reach}.
+   * The views are as of {@code time}.
+   */
+  long findExpiryTime(long reach, long time) {
+    long lookbackStart = first.getBarStart(nextStep - maxHorizon);
+    long expiryTime = Schedule.subtractSaturating(lookbackStart, reach);
+    // In the first step, older rows can activate the states of language versions before 4.
+    if (upstreamSchedule == null || nextStep == firstStep) {
+      return expiryTime;
+    }
+    long newestWindow =
+        Math.min(
+            upstreamSchedule.findWindowAtOrBefore(lookbackStart),
+            upstreamSchedule.findLastSealedWindow(time));
+    return newestWindow < upstreamSchedule.getFirstWindow()
+        ? expiryTime
+        : Math.max(expiryTime, upstreamSchedule.getWindowEnd(newestWindow) - 1);
   }
 
   /** Returns the time from a bar's start to its first release. */

@@ -25,7 +25,7 @@ final class ViewReader extends RecordReader {
   private final DatasetView view;
   private final PagePool pool;
   private final int fieldCount;
-  private final VersionRuns runs;
+  private final VersionRuns reusedRuns;
   private @Nullable ArchiveReader archiveReader;
   private final BitSet batchSlots;
   private final boolean readsPastSteps;
@@ -47,7 +47,7 @@ final class ViewReader extends RecordReader {
     this.view = view;
     pool = view.getPool();
     fieldCount = pool.getFieldCount();
-    runs = new VersionRuns(fieldCount);
+    reusedRuns = new VersionRuns(fieldCount);
     this.batchSlots = batchSlots;
     this.readsPastSteps = readsPastSteps;
   }
@@ -105,8 +105,18 @@ final class ViewReader extends RecordReader {
     }
   }
 
-  private void clearRows() {
+  @Override
+  protected int getRowByteCount() {
+    return fieldCount * Long.BYTES;
+  }
 
+  @Override
+  protected void releaseRows() {
+    fields = LongArrays.EMPTY_ARRAY;
+    eventTimes = LongArrays.EMPTY_ARRAY;
+  }
+
+  private void clearRows() {
     rowCount = 0;
     getTable().clear();
   }
@@ -115,8 +125,9 @@ final class ViewReader extends RecordReader {
     int firstRow = rowCount;
     if (afterTime < view.getCompleteAfterTime(slot)) {
       mergeRows(slot, afterTime, range.getEndTime());
-    } else if (view.getLastEventTime(slot) > afterTime) {
-      copyRows(slot, afterTime, range.getEndTime());
+    } else if (view.getLastEventTime(slot) > afterTime
+        && reserveRows(listPages(slot, afterTime, range.getEndTime()))) {
+      copyRows(afterTime, range.getEndTime());
     }
     RecordTable table = getTable();
     table.addKey(slotOffset, rowCount - firstRow, range);
@@ -145,37 +156,54 @@ final class ViewReader extends RecordReader {
   /** As {@link #copyRows}, with the rows of the archive. */
   private void mergeRows(int slot, long afterTime, long throughTime) {
     int firstRow = rowCount;
-    copyRows(slot, afterTime, throughTime);
+    long archivedTime = Math.min(throughTime, view.getCompleteAfterTime(slot));
+    long maxRowCount =
+        listPages(slot, afterTime, throughTime)
+            + getArchiveReader().countRows(slot, afterTime, archivedTime);
+    if (!reserveRows(maxRowCount)) {
+      return;
+    }
+    copyRows(afterTime, throughTime);
     int copiedCount = rowCount - firstRow;
+    VersionRuns runs = isLargeLoad() ? new VersionRuns(fieldCount) : reusedRuns;
     runs.clear();
+    runs.reserveRows((int) maxRowCount);
     System.arraycopy(
         fields, firstRow * fieldCount, runs.reserveRows(copiedCount), 0, copiedCount * fieldCount);
     runs.addRows(copiedCount, true);
-    getArchiveReader()
-        .readRuns(slot, afterTime, Math.min(throughTime, view.getCompleteAfterTime(slot)), runs);
-    fields = LongArrays.grow(fields, Math.multiplyExact(firstRow + runs.getRowCount(), fieldCount));
+    getArchiveReader().readRuns(slot, afterTime, archivedTime, runs);
     rowCount = firstRow + runs.mergeInto(fields, firstRow);
   }
 
   /**
-   * Appends a key's pages' rows with an event time in (afterTime, throughTime] to {@link #fields}.
+   * Sets {@link #pageStack} to a key's pages with event times in (afterTime, throughTime], and
+   * returns their capacity in rows.
    */
-  private void copyRows(int slot, long afterTime, long throughTime) {
+  private long listPages(int slot, long afterTime, long throughTime) {
     pageStack.clear();
     int page = view.findPage(slot, throughTime);
     while (page != NO_PAGE) {
       pageStack.push(page);
       page = pool.getFirstEventTime(page) <= afterTime ? NO_PAGE : pool.getPreviousPage(page);
     }
-    int firstRow = rowCount;
+    return (long) pageStack.size() * PagePool.ROWS_PER_PAGE;
+  }
+
+  /** Makes room in {@link #fields} for {@code count} more rows, unless they need a reservation. */
+  private boolean reserveRows(long count) {
+    if (!requestRows(rowCount + count)) {
+      return false;
+    }
+    fields = LongArrays.grow(fields, Math.multiplyExact(rowCount + (int) count, fieldCount));
+    return true;
+  }
+
+  /** Appends the rows of {@link #pageStack} in (afterTime, throughTime] to {@link #fields}. */
+  private void copyRows(long afterTime, long throughTime) {
     while (!pageStack.isEmpty()) {
-      fields =
-          LongArrays.grow(
-              fields, Math.multiplyExact(rowCount + PagePool.ROWS_PER_PAGE, fieldCount));
-      page = pageStack.popInt();
+      int page = pageStack.popInt();
       long maxTime = pageStack.isEmpty() ? throughTime : Long.MAX_VALUE;
       rowCount += pool.readRows(page, afterTime, maxTime, fields, rowCount * fieldCount);
-      RecordTable.checkRowCount(rowCount - firstRow);
     }
   }
 
