@@ -32,7 +32,7 @@ record ActiveFlow(ContentHash flowId, WindowSet publishedWindows, NavigableSet<R
     return claimedWindows;
   }
 
-  /** Returns the windows that need a new task. One that several runs need is the shortest run's. */
+  /** Returns the windows that need a new task. Each run that needs a window lists it. */
   List<PendingChanged> listPendingWindows(TaskTable tasks) {
     List<PendingChanged> pending = new ArrayList<>();
     WindowSet sharedClaims = null;
@@ -46,7 +46,6 @@ record ActiveFlow(ContentHash flowId, WindowSet publishedWindows, NavigableSet<R
               : findClaimedWindows(run, tasks);
       pending.add(new PendingChanged(run.spec.runId(), claims.listGaps(run.windows)));
       if (run.spec.reusesPublications()) {
-        claims.add(run.windows);
         sharedClaims = claims;
       }
     }

@@ -22,7 +22,8 @@ import java.util.Optional;
  * Starts attempts and recovers from those that end without completing.
  *
  * <p>Invariant: the first entry logged after a task's recovery deadline marks it failed, unless it
- * has made progress. That fails a batch run, whereas a stream starts again from its cursor.
+ * has made progress. That fails a run without states. Any other run, and a stream, gets a new
+ * attempt.
  */
 final class AttemptCommands {
 
@@ -126,13 +127,23 @@ final class AttemptCommands {
           "were not published within %d s of an interruption"
               .formatted(time.policy().recovery().timeoutNanos() / Times.SECOND);
       RunFailure failure = describeFailure(ErrorCode.TASK_DEADLINE_EXCEEDED, task.get(), problem);
-      if (task.get().kind() == TaskKind.STREAM
-          && time.policy().isAtLeast(FeatureLevel.RELEASE_0_4)) {
+      if (restartsAtDeadline(task.get(), time)) {
         transitions.restartOverdueTask(task.get(), failure.message(), time);
       } else {
         failTask(task.get(), failure, time);
       }
     }
+  }
+
+  /** A task with states can need any time to compute them up to its next window. */
+  private boolean restartsAtDeadline(Task task, LogTime time) {
+    return switch (task.kind()) {
+      case STREAM -> time.policy().isAtLeast(FeatureLevel.RELEASE_0_4);
+      case RANGE ->
+          time.policy().isAtLeast(FeatureLevel.RELEASE_0_5)
+              && state.runs.requireRun(task.runId()).spec.flow().cost().isSequential();
+      case ROLL_UP -> false;
+    };
   }
 
   /** A worker gets at most one copy, so that a repeated grant has no effect. */

@@ -40,7 +40,7 @@ record CheckpointCommands(GateState state, TaskTransitions transitions) {
     }
     // Each attempt of a recomputation begins at the start, so a checkpoint is no progress for it.
     if (!run.spec.recompute()) {
-      transitions.advanceTask(task, task.windows().start(), time);
+      transitions.recordCheckpoint(task, time);
     }
     return Ack.INSTANCE;
   }

@@ -169,7 +169,7 @@ final class CommitCommands {
       rollUpCommands.addToBacklog(run, part);
       if (time.policy().isAtLeast(FeatureLevel.RELEASE_0_4)) {
         state.counters.resultBytesByOwner.merge(
-            run.spec.owner(), (long) part.blob().byteCount(), Long::sum);
+            run.spec.owner(), countNewBytes(part, gaps, time), Long::sum);
       }
     }
     List<WindowRange> overlaps = WindowSet.of(gaps).listGaps(part.windows());
@@ -178,6 +178,16 @@ final class CommitCommands {
     }
     state.counters.verifiedWindowCount += WindowSet.of(overlaps).countWindows(part.windows());
     return List.of();
+  }
+
+  /** Returns the share of the part's bytes that its newly published {@code gaps} have. */
+  private static long countNewBytes(OutputPart part, List<WindowRange> gaps, LogTime time) {
+    if (!time.policy().isAtLeast(FeatureLevel.RELEASE_0_5)) {
+      return part.blob().byteCount();
+    }
+    double newWindowCount = gaps.stream().mapToLong(WindowRange::getWindowCount).sum();
+    return (long)
+        Math.ceil(part.blob().byteCount() * (newWindowCount / part.windows().getWindowCount()));
   }
 
   private boolean isPublishedFromEqualBlob(ActiveFlow flow, OutputPart part, LogTime time) {

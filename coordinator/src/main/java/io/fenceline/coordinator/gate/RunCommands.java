@@ -13,15 +13,21 @@ import io.fenceline.protocol.gate.RunSpec;
 import io.fenceline.protocol.gate.RunState;
 import io.fenceline.protocol.gate.RunStatus;
 import io.fenceline.protocol.gate.TaskKind;
+import io.fenceline.raft.state.FeatureLevel;
+import io.fenceline.raft.state.LogPolicy;
 import io.fenceline.raft.state.LogPolicy.GateLimits;
 import io.fenceline.raft.state.LogTime;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Starts and ends runs. Invariant: only a running run has tasks. */
 final class RunCommands {
+  /** The reserve above each limit of a shard is this part of it. */
+  private static final int RESERVE_DIVISOR = 4;
 
   private final GateState state;
   private final TaskTransitions transitions;
@@ -42,7 +48,7 @@ final class RunCommands {
           ErrorCode.INVALID_ARGUMENT,
           "Windows %s are outside %s".formatted(spec.windows(), WindowRange.ALL));
     }
-    requireCapacity(spec, time.policy().gate());
+    requireCapacity(spec, time.policy());
     return startRun(state.runs.insertRun(spec, time), time);
   }
 
@@ -51,7 +57,7 @@ final class RunCommands {
     if (run.state != RunState.FAILED && run.state != RunState.CANCELLED) {
       return run.toStatus();
     }
-    requireCapacity(run.spec, time.policy().gate());
+    requireCapacity(run.spec, time.policy());
     run.isReleased = false;
     run.retryCount += run.spec.supervision() == null ? 0 : 1;
     state.runs.markRunning(run);
@@ -141,10 +147,13 @@ final class RunCommands {
     state.observer.onFlowChanged(run.getFlowId());
   }
 
-  private void requireCapacity(RunSpec spec, GateLimits limits) {
+  private void requireCapacity(RunSpec spec, LogPolicy policy) {
+    GateLimits limits = policy.gate();
     long byteCount = state.runs.getOpaqueByteCount() + RunTable.countOpaqueBytes(spec);
-    if (state.runs.getRunningCount() >= limits.maxRunningRunCount()
-        || byteCount > limits.maxOpaqueByteCount()) {
+    boolean isFull =
+        state.runs.getRunningCount() >= limits.maxRunningRunCount()
+            || byteCount > limits.maxOpaqueByteCount();
+    if (isFull && !(policy.isAtLeast(FeatureLevel.RELEASE_0_5) && fitsReserve(spec, limits))) {
       throw new FencelineException(
           ErrorCode.QUOTA_EXCEEDED,
           "Shard %s would have %d running runs with %d bytes of definitions; the limits are %d and %d"
@@ -155,6 +164,27 @@ final class RunCommands {
                   limits.maxRunningRunCount(),
                   limits.maxOpaqueByteCount()));
     }
+  }
+
+  private boolean fitsReserve(RunSpec spec, GateLimits limits) {
+    List<RunSpec> specs =
+        Stream.concat(state.runs.listRunningRuns().stream().map(run -> run.spec), Stream.of(spec))
+            .toList();
+    return fitsReserve(specs, spec.owner(), _ -> 1, limits.maxRunningRunCount())
+        && fitsReserve(
+            specs, spec.owner(), RunTable::countOpaqueBytes, limits.maxOpaqueByteCount());
+  }
+
+  /**
+   * Above {@code limit}, an owner may use only as much as it leaves of the reserve. So one owner's
+   * runs never exclude another's.
+   */
+  private static boolean fitsReserve(
+      List<RunSpec> specs, String owner, ToLongFunction<RunSpec> getUsage, long limit) {
+    long totalUsage = specs.stream().mapToLong(getUsage).sum();
+    long ownerUsage =
+        specs.stream().filter(spec -> spec.owner().equals(owner)).mapToLong(getUsage).sum();
+    return totalUsage <= limit || ownerUsage <= limit + limit / RESERVE_DIVISOR - totalUsage;
   }
 
   /** The default start of a live run is the current time, which differs between repeats. */

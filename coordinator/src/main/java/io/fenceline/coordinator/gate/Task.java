@@ -64,6 +64,11 @@ public record Task(
           true);
     }
 
+    Recovery resetFailureCounts() {
+      return new Recovery(
+          startNanos, startWallNanos, attemptCount, 0, 0, lastAttempt, lastMessage, isOverdue);
+    }
+
     long getDurationNanos(LogTime time) {
       return Math.max(time.elapsedNanos() - startNanos, time.wallNanos() - startWallNanos);
     }
@@ -91,6 +96,10 @@ public record Task(
 
   Task withAttempt(@Nullable Attempt newAttempt, @Nullable Recovery newRecovery) {
     return new Task(taskId, runId, kind, windows, newAttempt, newRecovery);
+  }
+
+  Task withRecovery(@Nullable Recovery newRecovery) {
+    return new Task(taskId, runId, kind, windows, attempt, newRecovery, isReleasing);
   }
 
   Task markReleasing() {

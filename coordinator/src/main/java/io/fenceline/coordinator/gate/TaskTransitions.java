@@ -94,8 +94,20 @@ final class TaskTransitions {
   }
 
   /**
+   * A checkpoint publishes nothing, so a running deadline stays. The task is then not released
+   * either, which would discard that deadline.
+   */
+  void recordCheckpoint(Task task, LogTime time) {
+    if (task.hasDeadline() && time.policy().isAtLeast(FeatureLevel.RELEASE_0_5)) {
+      state.tasks.putTask(task.withRecovery(requireNonNull(task.recovery()).resetFailureCounts()));
+    } else {
+      advanceTask(task, task.windows().start(), time);
+    }
+  }
+
+  /**
    * Marks the task failed, and lets it wait for a new attempt. Its counts of errors and lost leases
-   * stay, so that a stream that causes them still ends.
+   * stay, so that a run that causes them still ends.
    */
   void restartOverdueTask(Task task, String reason, LogTime time) {
     endAttempt(task, AttemptEvent.Type.FAILED, reason, time);
@@ -141,8 +153,7 @@ final class TaskTransitions {
     for (Task copy : state.tasks.listCopies(task)) {
       if (copy.recovery() != null && start > copy.windows().start()) {
         endRecovery(copy, AttemptEvent.Type.RECOVERED, "", time);
-        Task recovered = copy.withAttempt(copy.attempt(), null);
-        putChangedTask(copy.isReleasing() ? recovered.markReleasing() : recovered);
+        putChangedTask(copy.withRecovery(null));
       }
     }
   }

@@ -31,7 +31,7 @@ final class RunDemand {
 
   private final long startNanos;
   private final Set<Placement> placements = new LinkedHashSet<>();
-  private final Set<Placement> reservations = new LinkedHashSet<>();
+  private SharedWindows sharedWindows = new SharedWindows();
   private List<WindowRange> pendingWindows = List.of();
   private @Nullable WindowSet unreservedWindows;
   private long unreservedWindowCount;
@@ -47,15 +47,20 @@ final class RunDemand {
 
   void setPendingWindows(List<WindowRange> windows) {
     pendingWindows = windows;
-    unreservedWindows = null;
-    queue.markChanged(this);
+    invalidateUnreservedWindows();
+  }
+
+  /** Must precede its first placement. */
+  void joinSharedWindows(SharedWindows newSharedWindows) {
+    sharedWindows = newSharedWindows;
+    sharedWindows.runs.add(this);
   }
 
   /** Returns the pending windows that no grant in flight covers. */
   WindowSet getUnreservedWindows() {
     if (unreservedWindows == null) {
       WindowSet windows = WindowSet.of(pendingWindows);
-      reservations.forEach(reservation -> windows.remove(reservation.windows));
+      sharedWindows.reservations.forEach(reservation -> windows.remove(reservation.windows));
       unreservedWindows = windows;
       unreservedWindowCount = windows.countWindows(WindowRange.ALL);
     }
@@ -97,8 +102,9 @@ final class RunDemand {
 
   /** Returns the reservation whose grant has given {@code task} to {@code worker}. */
   @Nullable Placement findReservation(Task task, WorkerState worker) {
-    for (Placement reservation : reservations) {
-      if (reservation.worker.equals(worker)
+    for (Placement reservation : sharedWindows.reservations) {
+      if (reservation.run.equals(this)
+          && reservation.worker.equals(worker)
           && reservation.kind == task.kind()
           && reservation.windows.end() == task.windows().end()) {
         return reservation;
@@ -125,7 +131,8 @@ final class RunDemand {
   void addPlacement(Placement placement) {
     placements.add(placement);
     if (placement.attempt == null) {
-      reservations.add(placement);
+      sharedWindows.reservations.add(placement);
+      invalidateOtherRuns();
     }
     if (placement.taskId == Grant.NEW_TASK && unreservedWindows != null) {
       unreservedWindows.remove(placement.windows);
@@ -136,8 +143,9 @@ final class RunDemand {
 
   /** Returns false if it does not have {@code placement}. */
   boolean removePlacement(Placement placement) {
-    if (reservations.remove(placement)) {
+    if (sharedWindows.reservations.remove(placement)) {
       unreservedWindows = null;
+      invalidateOtherRuns();
     }
     queue.markChanged(this);
     return placements.remove(placement);
@@ -149,5 +157,18 @@ final class RunDemand {
     double ratio =
         Math.max(1, workNanos) / Math.max(1, spec.flow().cost().estimateTaskNanos(windows));
     queue.costScale.addSample(burst, ratio);
+  }
+
+  private void invalidateOtherRuns() {
+    for (RunDemand run : sharedWindows.runs) {
+      if (!run.equals(this)) {
+        run.invalidateUnreservedWindows();
+      }
+    }
+  }
+
+  private void invalidateUnreservedWindows() {
+    unreservedWindows = null;
+    queue.markChanged(this);
   }
 }

@@ -15,6 +15,7 @@ import io.fenceline.coordinator.gate.WorkProtocol.Grant;
 import io.fenceline.coordinator.gate.WorkProtocol.Revocation;
 import io.fenceline.coordinator.gate.WorkProtocol.WorkCursor;
 import io.fenceline.coordinator.gate.WorkProtocol.WorkUpdate;
+import io.fenceline.core.ContentHash;
 import io.fenceline.core.GroupId;
 import io.fenceline.protocol.gate.RunId;
 import io.fenceline.protocol.gate.RunSpec;
@@ -22,6 +23,7 @@ import io.fenceline.protocol.gate.TaskKind;
 import io.fenceline.protocol.gate.TaskTimes;
 import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -57,6 +59,7 @@ final class ShardView {
   private final GrantLatency grantLatency;
   private final Consumer<WorkerState> onDirective;
   private final Map<RunId, RunDemand> runs = new LinkedHashMap<>();
+  private final Map<ContentHash, SharedWindows> sharedWindowsByFlowId = new HashMap<>();
   private final Map<Long, Placement> attemptsByTaskId = new LinkedHashMap<>();
   private final Map<TaskKind, Map<Long, WaitingTask>> waitingTasks = new EnumMap<>(TaskKind.class);
   private final Set<Long> reservedTaskIds = new HashSet<>();
@@ -213,16 +216,34 @@ final class ShardView {
   private void applyEvent(WorkEvent event, long nowNanos) {
     switch (event) {
       case RunStarted(RunSpec spec) ->
-          runs.computeIfAbsent(spec.runId(), _ -> queue.addRun(spec, nowNanos));
+          runs.computeIfAbsent(spec.runId(), _ -> addRun(spec, nowNanos));
       case PendingChanged(RunId runId, var windows) ->
           requireNonNull(runs.get(runId)).setPendingWindows(windows);
-      case RunEnded(RunId runId) -> queue.removeRun(requireNonNull(runs.remove(runId)));
+      case RunEnded(RunId runId) -> removeRun(requireNonNull(runs.remove(runId)));
       case TaskMeasured(long taskId, TaskTimes times) ->
           Optional.ofNullable(attemptsByTaskId.get(taskId))
               .ifPresent(attempt -> attempt.times = times.addTimes(attempt.times));
       case TaskChanged(Task task) -> putTask(task, nowNanos);
       case TaskRemoved(long taskId, boolean isCompleted) ->
           removeTask(taskId, isCompleted, nowNanos);
+    }
+  }
+
+  private RunDemand addRun(RunSpec spec, long nowNanos) {
+    RunDemand run = queue.addRun(spec, nowNanos);
+    if (spec.reusesPublications() && !spec.isStream()) {
+      run.joinSharedWindows(
+          sharedWindowsByFlowId.computeIfAbsent(spec.flow().flowId(), _ -> new SharedWindows()));
+    }
+    return run;
+  }
+
+  private void removeRun(RunDemand run) {
+    queue.removeRun(run);
+    ContentHash flowId = run.spec.flow().flowId();
+    SharedWindows shared = sharedWindowsByFlowId.get(flowId);
+    if (shared != null && shared.runs.remove(run) && shared.runs.isEmpty()) {
+      sharedWindowsByFlowId.remove(flowId);
     }
   }
 

@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.schedule.WindowRange;
+import io.fenceline.protocol.gate.AttemptEvent;
+import io.fenceline.protocol.gate.CostEstimate;
+import io.fenceline.protocol.gate.FlowDescriptor;
 import io.fenceline.protocol.gate.GateCommand;
 import io.fenceline.protocol.gate.GateCommand.CommitCheckpoint;
 import io.fenceline.protocol.gate.GateQuery;
@@ -13,11 +16,13 @@ import io.fenceline.protocol.gate.RunSpec;
 import io.fenceline.protocol.gate.RunState;
 import io.fenceline.protocol.gate.StoredCheckpoint;
 import io.fenceline.protocol.lease.Lease;
+import io.fenceline.protocol.lease.RenewLeases;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CheckpointTest {
   private final GateFixture gate = new GateFixture();
@@ -64,14 +69,59 @@ class CheckpointTest {
   }
 
   @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void marksATaskThatOnlyCheckpointsFailedAtItsDeadlineAndContinuesItsRun(boolean recompute) {
+    RunId runId = submitStateRun(recompute);
+    gate.revokeLease(gate.grantRange(runId, 200, 300, GateFixture.WORKER_A));
+    gate.advanceTime(Duration.ofSeconds(50));
+    Lease retry = gate.grantWaitingTask(GateFixture.WORKER_B);
+
+    commitCheckpoint(retry, 7);
+    gate.group.restartReplica();
+    gate.advanceTime(Duration.ofSeconds(6));
+
+    assertThat(gate.getStatistics().getEventCount(AttemptEvent.Type.RECOVERED)).isZero();
+    assertThat(gate.getStatistics().getEventCount(AttemptEvent.Type.FAILED)).isEqualTo(1);
+    assertThat(gate.getStatistics().getEventCount(AttemptEvent.Type.ABANDONED)).isEqualTo(1);
+    Lease last = gate.grantWaitingTask(GateFixture.WORKER_B);
+    for (int round = 0; round < 30; round++) {
+      gate.advanceTime(Duration.ofSeconds(5));
+      gate.call(new RenewLeases(GateFixture.GROUP_ID, last.holder(), List.of(last.fenceToken())));
+    }
+    gate.commitWindows(last, 200, 300);
+    assertThat(gate.getRun(runId).state()).isEqualTo(RunState.SUCCEEDED);
+  }
+
+  @ParameterizedTest
   @CsvSource({"false, RUNNING", "true, FAILED"})
-  void endsARecoveryUnlessTheRunIsARecomputation(boolean recompute, RunState expectedState) {
+  void resetsTheCountOfLostLeasesUnlessTheRunIsARecomputation(
+      boolean recompute, RunState expectedState) {
+    RunId runId = submitStateRun(recompute);
+    gate.revokeLease(gate.grantRange(runId, 200, 300, GateFixture.WORKER_A));
+
+    for (int window = 1; window < 10; window++) {
+      Lease retry = gate.grantWaitingTask(GateFixture.WORKER_B);
+      commitCheckpoint(retry, window);
+      gate.revokeLease(retry);
+    }
+
+    assertThat(gate.getRun(runId).state()).isEqualTo(expectedState);
+  }
+
+  private void commitCheckpoint(Lease holder, long window) {
+    gate.call(
+        new CommitCheckpoint(
+            holder, window, GateFixture.stageBlob(holder.getBlobId(0), "states"), 4, true));
+  }
+
+  private RunId submitStateRun(boolean recompute) {
     RunSpec base = gate.createSpec("alice", RunMode.BATCH, new WindowRange(200, 300));
+    var cost = new CostEstimate(0, 1, 0, true, 0, 0);
     var spec =
         new RunSpec(
             base.runId(),
             base.owner(),
-            base.flow(),
+            new FlowDescriptor(GateFixture.FLOW_ID, new byte[0], 1, GateFixture.FLOW_ID, cost),
             base.snapshotId(),
             base.mode(),
             base.windows(),
@@ -81,17 +131,7 @@ class CheckpointTest {
             null,
             null);
     gate.call(new GateCommand.CancelRun(firstRunId));
-    gate.call(new GateCommand.SubmitRun(spec));
-    gate.revokeLease(gate.grantRange(spec.runId(), 200, 300, GateFixture.WORKER_A));
-    gate.advanceTime(Duration.ofSeconds(50));
-    Lease retry = gate.grantWaitingTask(GateFixture.WORKER_B);
-
-    gate.call(
-        new CommitCheckpoint(
-            retry, 7, GateFixture.stageBlob(retry.getBlobId(0), "states"), 4, true));
-    gate.advanceTime(Duration.ofSeconds(6));
-
-    assertThat(gate.getRun(spec.runId()).state()).isEqualTo(expectedState);
+    return gate.call(new GateCommand.SubmitRun(spec)).runId();
   }
 
   @Test

@@ -10,6 +10,7 @@ import io.fenceline.coordinator.gate.WorkProtocol.Grant;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.protocol.blob.FencingProtocol.Verdict;
+import io.fenceline.protocol.gate.FlowDescriptor;
 import io.fenceline.protocol.gate.GateCommand.CancelRun;
 import io.fenceline.protocol.gate.GateCommand.CommitResult;
 import io.fenceline.protocol.gate.GateCommand.ConfirmWindows;
@@ -65,6 +66,43 @@ class RunSharingTest {
 
     gate.assertRejected(GateFixture.createCommit(lease, 0, 10, "x"), ErrorCode.STALE_FENCE_TOKEN);
     assertThat(gate.readWorkSnapshot()).contains(new PendingChanged(second, List.of(WINDOWS)));
+  }
+
+  @Test
+  void chargesAnOverlappingCommitOnlyForItsNewWindows() {
+    publishWindows(0, 9);
+    RunId replay =
+        gate.call(new SubmitRun(gate.createSpec("bob", RunMode.REPLAY, WINDOWS))).runId();
+
+    gate.call(
+        GateFixture.createCommit(
+            gate.grantRange(replay, 0, 10, WORKER_B), 0, 10, "x".repeat(1000)));
+
+    assertThat(gate.getStatistics().resultBytesByOwner()).containsEntry("bob", 100L);
+  }
+
+  @Test
+  void fullShardAdmitsOnlyOwnersWithFewRuns() {
+    for (int index = 0; index < 32; index++) {
+      gate.call(createLargeSubmission("alice"));
+    }
+    gate.assertRejected(createLargeSubmission("alice"), ErrorCode.QUOTA_EXCEEDED);
+
+    for (int index = 0; index < 4; index++) {
+      gate.call(createLargeSubmission("bob"));
+    }
+
+    gate.assertRejected(createLargeSubmission("bob"), ErrorCode.QUOTA_EXCEEDED);
+    assertThat(gate.call(createLargeSubmission("carol")).state()).isEqualTo(RunState.RUNNING);
+  }
+
+  /** Its definition has 1 MiB. */
+  private SubmitRun createLargeSubmission(String owner) {
+    RunSpec spec = gate.createSpec(owner, RunMode.BATCH, WINDOWS);
+    FlowDescriptor flow = spec.flow();
+    return new SubmitRun(
+        spec.withFlow(
+            new FlowDescriptor(flow.flowId(), new byte[1 << 20], 1, flow.flowId(), flow.cost())));
   }
 
   @Test

@@ -2,6 +2,8 @@ package io.fenceline.coordinator.scheduler;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fenceline.coordinator.gate.WindowSet;
+import io.fenceline.coordinator.gate.WorkProtocol.Grant;
 import io.fenceline.core.Times;
 import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.protocol.gate.Assignment;
@@ -10,6 +12,7 @@ import io.fenceline.protocol.gate.CostEstimate;
 import io.fenceline.protocol.gate.RunId;
 import io.fenceline.protocol.gate.RunMode;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class FairnessTest {
@@ -43,6 +46,38 @@ class FairnessTest {
 
     assertThat(listTasks("light")).hasSize(8).noneMatch(Assignment::isLong);
     assertThat(cluster.listAssignments()).filteredOn(Assignment::isLong).hasSize(8);
+  }
+
+  @Test
+  void runGetsASlotAlthoughASweepHasQueuedItsFlow() {
+    cluster.addWorkers(1, 2);
+    List<RunId> sweep =
+        Stream.generate(() -> cluster.submitBatch("sweeper", 900)).limit(50).toList();
+
+    cluster.submitEqualRun("single", sweep.getLast());
+    cluster.advanceMillis(100);
+    cluster.finishTask(
+        listTasks("sweeper").stream().filter(task -> !task.isLong()).findFirst().orElseThrow());
+
+    assertThat(listTasks("single")).isNotEmpty();
+  }
+
+  @Test
+  void grantsOfEqualRunsDoNotOverlap() {
+    cluster.addWorkers(1, 8);
+    cluster.workers.getFirst().isDraining = true;
+    RunId first = cluster.submitBatch("first", 800);
+    cluster.workers.getFirst().isDraining = false;
+    RunId second = cluster.submitEqualRun("second", first);
+    cluster.pollWorkers();
+
+    List<Grant> grants = cluster.scheduler.dispatchWork().getFirst().grants();
+
+    assertThat(grants).extracting(Grant::runId).contains(first, second);
+    assertThat(grants.stream().mapToLong(grant -> grant.windows().getWindowCount()).sum())
+        .isEqualTo(
+            WindowSet.of(grants.stream().map(Grant::windows).toList())
+                .countWindows(WindowRange.ALL));
   }
 
   @Test

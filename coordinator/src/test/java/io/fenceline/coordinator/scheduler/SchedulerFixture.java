@@ -14,6 +14,7 @@ import io.fenceline.protocol.gate.CostEstimate;
 import io.fenceline.protocol.gate.FlowDescriptor;
 import io.fenceline.protocol.gate.GateCommand.CommitOutput;
 import io.fenceline.protocol.gate.GateCommand.SubmitRun;
+import io.fenceline.protocol.gate.GateQuery;
 import io.fenceline.protocol.gate.RunId;
 import io.fenceline.protocol.gate.RunMode;
 import io.fenceline.protocol.gate.RunSpec;
@@ -132,6 +133,29 @@ final class SchedulerFixture {
     return runId;
   }
 
+  /** Submits the flow and windows of {@code original} again, and dispatches nothing yet. */
+  RunId submitEqualRun(String owner, RunId original) {
+    GateFixture shard = getShard(original.getGroupId());
+    RunSpec spec = shard.call(new GateQuery.GetRunSpec(original));
+    RunId runId = RunId.derive(original.getGroupId(), spec.flow().flowId(), owner, "equal");
+    shard.call(
+        new SubmitRun(
+            new RunSpec(
+                runId,
+                owner,
+                spec.flow(),
+                spec.snapshotId(),
+                spec.mode(),
+                spec.windows(),
+                false,
+                0,
+                new byte[0],
+                null,
+                null)));
+    watchShard(shard);
+    return runId;
+  }
+
   List<Assignment> listAssignments() {
     return workers.stream()
         .filter(worker -> !worker.isPaused)
@@ -234,7 +258,7 @@ final class SchedulerFixture {
     }
   }
 
-  private void pollWorkers() {
+  void pollWorkers() {
     for (Worker worker : workers) {
       if (!worker.isPaused && worker.isPolling) {
         scheduler.recordPoll(

@@ -53,7 +53,7 @@ public record BoundFlow(
             : isRecomputed
                 ? FragmentPlanner.planIsolatedFlow(plan, keyCount, "")
                 : FragmentPlanner.planFlow(plan, keyCount, sharedNodeIds);
-    return new PlannedFlow(this, mode, fragment, sharedNodeIds);
+    return new PlannedFlow(this, mode, isRecomputed, fragment, sharedNodeIds);
   }
 
   /** Forbids the changes of its calendars that would move the bounded range {@code windows}. */

@@ -1,32 +1,49 @@
 package io.fenceline.gateway.flows;
 
+import io.fenceline.cluster.gate.FlowClient;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.schedule.Schedule;
+import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.flow.fragment.Fragment;
 import io.fenceline.flow.plan.Input;
 import io.fenceline.flow.plan.Plan;
+import io.fenceline.gateway.ClusterClients;
 import io.fenceline.protocol.catalog.DatasetStatistics;
 import io.fenceline.protocol.gate.ColumnChoice;
 import io.fenceline.protocol.gate.CostEstimate;
 import io.fenceline.protocol.gate.FlowDescriptor;
 import io.fenceline.protocol.gate.RunMode;
+import io.fenceline.protocol.gate.StoredCheckpoint;
 import java.util.List;
 import java.util.Set;
 
 /** A flow that is cut into fragments for one run, and what that run is estimated to cost. */
 public record PlannedFlow(
-    BoundFlow flow, RunMode mode, Fragment fragment, List<Integer> sharedNodeIds) {
+    BoundFlow flow,
+    RunMode mode,
+    boolean isRecomputed,
+    Fragment fragment,
+    List<Integer> sharedNodeIds) {
   private static final long BATCH_NANOS_PER_RECORD = 15;
   private static final long REPLAY_NANOS_PER_RECORD = 300;
   private static final long REPLAY_LOOKBACK_NANOS_PER_RECORD = 100;
 
-  public FlowDescriptor createDescriptor() {
-    return describeRun(flow.plan().getFlowId(), flow.definition().encode(), Plan.KERNEL_VERSION);
+  public FlowDescriptor createDescriptor(ClusterClients cluster, WindowRange windows) {
+    return describeRun(
+        flow.plan().getFlowId(),
+        flow.definition().encode(),
+        Plan.KERNEL_VERSION,
+        countCatchUpWindows(cluster, windows));
   }
 
   /** Returns the descriptor of an earlier run of the flow, with this run's cuts and cost. */
-  public FlowDescriptor reviseDescriptor(FlowDescriptor original) {
-    return describeRun(original.flowId(), original.definition(), original.kernelVersion());
+  public FlowDescriptor reviseDescriptor(
+      FlowDescriptor original, ClusterClients cluster, WindowRange windows) {
+    return describeRun(
+        original.flowId(),
+        original.definition(),
+        original.kernelVersion(),
+        countCatchUpWindows(cluster, windows));
   }
 
   /** Describes the expressions that the run reads as shared columns. */
@@ -38,17 +55,34 @@ public record PlannedFlow(
         .toList();
   }
 
-  private FlowDescriptor describeRun(ContentHash flowId, byte[] definition, int kernelVersion) {
+  /** Counts the windows before {@code windows} that a task computes only for the flow's states. */
+  private long countCatchUpWindows(ClusterClients cluster, WindowRange windows) {
+    Plan plan = flow.plan();
+    if (!plan.hasStates() || mode == RunMode.LIVE || windows.start() <= plan.getStartWindow()) {
+      return 0;
+    }
+    List<StoredCheckpoint> checkpoints =
+        isRecomputed ? List.of() : new FlowClient(cluster.node()).listCheckpoints(plan.getFlowId());
+    return windows.start()
+        - checkpoints.stream()
+            .mapToLong(checkpoint -> checkpoint.window() + 1)
+            .filter(window -> window <= windows.start())
+            .max()
+            .orElse(plan.getStartWindow());
+  }
+
+  private FlowDescriptor describeRun(
+      ContentHash flowId, byte[] definition, int kernelVersion, long catchUpWindowCount) {
     return new FlowDescriptor(
         flowId,
         definition,
         kernelVersion,
         computeInputKey(),
-        estimateCost(),
+        estimateCost(catchUpWindowCount),
         new ColumnChoice(flow.keyCount(), sharedNodeIds));
   }
 
-  private CostEstimate estimateCost() {
+  private CostEstimate estimateCost(long catchUpWindowCount) {
     Plan plan = flow.plan();
     Schedule schedule = plan.getSchedule();
     long evaluationNanos = fragment.estimateWindowCost();
@@ -70,7 +104,7 @@ public record PlannedFlow(
                 ? (long) (lookbackWindowCount * recordCount * REPLAY_LOOKBACK_NANOS_PER_RECORD)
                 : 0);
     return new CostEstimate(
-        setupNanos,
+        (long) (setupNanos + (double) catchUpWindowCount * (evaluationNanos + scanNanos)),
         evaluationNanos + scanNanos,
         fragment.estimateMemoryBytes(),
         plan.hasStates(),

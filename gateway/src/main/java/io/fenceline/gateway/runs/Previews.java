@@ -183,7 +183,7 @@ public final class Previews {
             : storedFlows
                 .bindCurrentInputs(link.sourceRunId())
                 .planRun(RunMode.BATCH, false, List.of())
-                .createDescriptor(),
+                .createDescriptor(cluster, windows),
         preview.snapshotId(),
         RunMode.BATCH,
         windows,

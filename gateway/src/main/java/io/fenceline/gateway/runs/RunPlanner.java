@@ -187,7 +187,7 @@ final class RunPlanner {
     return new RunSpec(
         runId,
         owner,
-        planned.createDescriptor(),
+        planned.createDescriptor(cluster, windows),
         sealed == null ? null : sealed.resolveSnapshot(flow.sources()),
         mode,
         request.preview() ? new WindowRange(windows.start(), windows.start()) : windows,

@@ -36,6 +36,7 @@ import io.fenceline.protocol.gate.RunState;
 import io.fenceline.protocol.gate.RunStatus;
 import io.fenceline.protocol.gate.TaskTimes;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -253,7 +254,8 @@ public final class RunRoutes implements RouteGroup {
 
   /** Also says why runs wait, which a run that was just submitted or changed has no answer to. */
   private RunApi.RunList explainRuns(List<RunStatus> runs) {
-    Map<RunId, String> reasons = gate.listWaitReasons(runs);
+    Map<RunId, String> reasons = new HashMap<>(gate.listWaitReasons(runs));
+    runs.forEach(run -> reasons.computeIfAbsent(run.runId(), _ -> supervisor.findHoldReason(run)));
     return new RunApi.RunList(
         runs.stream().map(run -> describeRun(run, reasons.get(run.runId()))).toList());
   }

@@ -76,6 +76,22 @@ final class RunSupervisor implements AutoCloseable {
         : upstreams.findAwaitedInput(run, schedule);
   }
 
+  /** Returns why {@code run} waits if it is held, in which case the scheduler does not know it. */
+  @Nullable String findHoldReason(RunStatus run) {
+    if (run.state() != RunState.RUNNING || run.mode() == RunMode.LIVE) {
+      return null;
+    }
+    if (SealFollower.isOnSeal(run)) {
+      return "It needs a later seal of its inputs, or the run that computes the sealed windows";
+    }
+    List<String> references =
+        RunLinks.of(run).upstreams().stream().map(UpstreamLink::reference).toList();
+    return !references.isEmpty() && findRunningRun(run).filter(RunningRun::isHeld).isPresent()
+        ? "It needs windows of %s, which another run must compute first"
+            .formatted(String.join(", ", references))
+        : null;
+  }
+
   DatasetHolds getHolds() {
     return holds;
   }

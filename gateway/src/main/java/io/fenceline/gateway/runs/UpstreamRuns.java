@@ -223,7 +223,7 @@ final class UpstreamRuns {
     return new RunSpec(
         runId,
         reader.owner(),
-        flow.planRun(mode, recomputes, List.of()).createDescriptor(),
+        flow.planRun(mode, recomputes, List.of()).createDescriptor(cluster, windows),
         snapshotId,
         mode,
         windows,

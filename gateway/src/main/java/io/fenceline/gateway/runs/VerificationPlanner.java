@@ -50,7 +50,8 @@ record VerificationPlanner(ClusterClients cluster, FlowBinder binder) {
     return new RunSpec(
         runId,
         owner,
-        flow.planRun(RunMode.BATCH, true, List.of()).reviseDescriptor(original.flow()),
+        flow.planRun(RunMode.BATCH, true, List.of())
+            .reviseDescriptor(original.flow(), cluster, finishedWindows),
         snapshotId,
         RunMode.BATCH,
         finishedWindows,

@@ -36,7 +36,7 @@ public record AttemptEvent(
     EXPIRED,
     /** Ends the attempt: the scheduler ended its lease early. */
     REVOKED,
-    /** Ends the attempt: its worker reported an error, or its stream missed the deadline. */
+    /** Ends the attempt: its worker reported an error, or its task missed the deadline. */
     FAILED,
     /** Ends the attempt: its run ended. */
     CANCELLED,

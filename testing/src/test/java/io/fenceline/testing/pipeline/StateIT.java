@@ -8,7 +8,11 @@ import io.fenceline.client.runs.Run;
 import io.fenceline.client.runs.RunRequest;
 import io.fenceline.cluster.gate.FlowClient;
 import io.fenceline.core.Times;
+import io.fenceline.node.launcher.NodeProcess;
 import io.fenceline.protocol.cluster.NodeRole;
+import io.fenceline.protocol.gate.CostEstimate;
+import io.fenceline.protocol.gate.GateQuery;
+import io.fenceline.protocol.gate.RunId;
 import io.fenceline.protocol.gate.StoredCheckpoint;
 import io.fenceline.testing.cluster.TestCluster;
 import java.nio.file.Path;
@@ -172,5 +176,47 @@ class StateIT {
             """);
 
     assertThat(pipelines.readRows(run.runId())).containsExactly(",6.0,6.0", ",13.0,7.0");
+  }
+
+  @Test
+  void estimatesTheWindowsBetweenTheUsableCheckpointAndTheRun() {
+    pipelines.importDays("estimated", 1, 28);
+    String text = TOTAL.formatted("estimated");
+    client.runFlow(RunRequest.builder(text).setTo(getDay(20)).build());
+
+    CostEstimate resumed = readCost(RunRequest.builder(text).setFrom(getDay(25)));
+    CostEstimate fromStart = readCost(RunRequest.builder(text).setRecompute(true));
+    CostEstimate recomputed =
+        readCost(RunRequest.builder(text).setRecompute(true).setFrom(getDay(25)));
+
+    assertThat(resumed.setupNanos() - fromStart.setupNanos()).isEqualTo(5 * resumed.windowNanos());
+    assertThat(recomputed.setupNanos() - fromStart.setupNanos())
+        .isEqualTo(23 * recomputed.windowNanos());
+  }
+
+  private static CostEstimate readCost(RunRequest.Builder request) {
+    RunId runId = RunId.parse(client.runFlow(request.build()).runId());
+    return cluster
+        .getContext()
+        .getGroupClient()
+        .call(new GateQuery.GetRunSpec(runId))
+        .flow()
+        .cost();
+  }
+
+  @Test
+  void readerShowsThatItWaitsForItsInputFlow() {
+    pipelines.importDays("awaited", 1, 6);
+    client.runFlow(RunRequest.builder(TOTAL.formatted("awaited")).setTo(getDay(3)).build());
+    String reader = "input \"awaited@1\" as up\nbar 1d\noutput x = last(up.total)";
+    cluster.listNodes(NodeRole.WORKER).forEach(NodeProcess::pause);
+    try {
+      Run run = client.submitRun(RunRequest.builder(reader).build());
+
+      assertThat(client.getRun(run.runId()).waitReason())
+          .contains("It needs windows of", "awaited@1");
+    } finally {
+      cluster.listNodes(NodeRole.WORKER).forEach(NodeProcess::resume);
+    }
   }
 }
