@@ -1,6 +1,7 @@
 package io.fenceline.coordinator;
 
 import io.fenceline.cluster.NodeContext;
+import io.fenceline.coordinator.admin.GroupStatuses;
 import io.fenceline.coordinator.admin.MembershipChanges;
 import io.fenceline.coordinator.admin.QuorumRecovery;
 import io.fenceline.coordinator.admin.StateExports;
@@ -53,6 +54,7 @@ public final class CoordinatorNode implements AutoCloseable {
     fencedGroups.addFirst(catalog);
     FencedGroup.registerRoutes(context.getRouter(), fencedGroups);
     MembershipChanges.registerRoutes(context, host, host.getGroup(catalogDefinition));
+    GroupStatuses.registerRoutes(context.getRouter(), host, fencedGroups);
     QuorumRecovery.registerRoutes(context, host);
     StateExports.registerRoutes(context, host);
   }

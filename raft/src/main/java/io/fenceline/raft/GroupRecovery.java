@@ -1,7 +1,10 @@
 package io.fenceline.raft;
 
 import io.fenceline.core.Times;
+import io.fenceline.transport.Address;
 import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * Brings a replica that is catching up, or has no leader, back into its group: it opens the vote
@@ -18,12 +21,18 @@ final class GroupRecovery {
 
   private final LocalReplica replica;
   private final LogCopier logCopier;
+  private final Function<List<ReplicaState>, List<Address>> awaitedPeers;
   private long roundCount;
   private int leaderlessRoundCount;
   private long electionTerm;
   private long electionStartRound;
 
-  GroupRecovery(LocalReplica replica, LogCopier logCopier) {
+  /** {@code awaitedPeers} gives the coordinators beyond the members that must still report. */
+  GroupRecovery(
+      LocalReplica replica,
+      LogCopier logCopier,
+      Function<List<ReplicaState>, List<Address>> awaitedPeers) {
+    this.awaitedPeers = awaitedPeers;
     this.replica = replica;
     this.logCopier = logCopier;
   }
@@ -39,7 +48,8 @@ final class GroupRecovery {
       replica.advanceElapsedTime(member.elapsedNanos());
     }
     // Recovering without a member's report costs an election, so slow first replies are awaited.
-    if (roundCount > ROUNDS_PER_SECOND || replicas.size() >= newest.members().size()) {
+    if ((roundCount > ROUNDS_PER_SECOND || replicas.size() >= newest.members().size())
+        && awaitedPeers.apply(replicas).isEmpty()) {
       replica.getGate().updatePhase(self, replicas, replica::adoptTerm);
     }
     copyLogIfLeaderless(self, newest, replicas);
@@ -50,6 +60,15 @@ final class GroupRecovery {
             self.addTo(reports.listReplicas(replica.getGroupId(), MAX_REPORT_AGE_NANOS)))) {
       replica.startElection();
     }
+  }
+
+  /** Returns the coordinators whose reports are missing from {@code replicas}. Thread-safe. */
+  List<Address> listAbsentPeers(List<ReplicaState> replicas) {
+    return Stream.concat(
+            ReplicaState.listAbsentMembers(replicas).stream(),
+            awaitedPeers.apply(replicas).stream())
+        .distinct()
+        .toList();
   }
 
   /** Makes a candidate that has not won in time a follower, so that a split vote ends early. */

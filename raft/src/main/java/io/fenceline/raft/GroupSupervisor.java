@@ -60,6 +60,15 @@ final class GroupSupervisor {
     if (isProbeDue) {
       peers.probePeers();
     }
+    if (roundCount % ROUNDS_PER_WARNING == 0) {
+      peers
+          .getReports()
+          .listForeignPeers()
+          .forEach(peer ->
+              LOGGER.error(
+                  "The coordinator at {} has the data of another founding or restore, and is ignored. Correct the data directory of the coordinator that has the wrong one",
+                  peer));
+    }
     if (roundCount % ROUNDS_PER_ANNOUNCEMENT == 0) {
       announceLeadership();
     }
@@ -89,7 +98,7 @@ final class GroupSupervisor {
       LOGGER.warn(
           "Group {} is waiting for the coordinators at {}; last entries so far: {}. See docs/operations.md",
           groupId,
-          ReplicaState.listAbsentMembers(replicas),
+          member.getRecovery().listAbsentPeers(replicas),
           replicas.stream()
               .map(replica -> replica.address() + "=" + replica.lastPosition().index())
               .toList());

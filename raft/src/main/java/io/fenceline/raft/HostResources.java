@@ -3,6 +3,7 @@ package io.fenceline.raft;
 import io.fenceline.core.TimeSource;
 import io.fenceline.raft.storage.LogDatabase;
 import io.fenceline.raft.storage.RaftDirectory;
+import io.fenceline.raft.storage.StoredHistoryId;
 import io.fenceline.transport.Address;
 import io.fenceline.transport.Transport;
 import java.util.List;
@@ -15,4 +16,6 @@ record HostResources(
     LogDatabase logDatabase,
     Transport transport,
     LeadershipCheck leadershipCheck,
+    SoleVoterCheck soleVoterCheck,
+    StoredHistoryId historyId,
     TimeSource clock) {}

@@ -22,9 +22,16 @@ final class PeerMonitor {
   /** Asks a coordinator for its state. */
   record ProbeHost() implements Request<HostState> {}
 
-  /** A coordinator's own wall clock, its cluster clock, and its replicas by group index. */
+  /**
+   * A coordinator's own wall clock, its cluster clock, its replicas by group index, and its history
+   * id or 0.
+   */
   record HostState(
-      long wallNanos, @Nullable Long clusterNanos, long uptimeNanos, List<ReplicaState> replicas) {}
+      long wallNanos,
+      @Nullable Long clusterNanos,
+      long uptimeNanos,
+      List<ReplicaState> replicas,
+      long historyId) {}
 
   /** One heartbeat for all the groups that the sender leads. */
   record AnnounceLeadership(List<GroupId> groupIds) implements Request<Ack> {}
@@ -32,13 +39,14 @@ final class PeerMonitor {
   private final HostResources host;
   private final ClusterClock clock;
   private final Supplier<List<Address>> memberSupplier;
-  private final PeerReports reports = new PeerReports(System::nanoTime);
+  private final PeerReports reports;
   private final Set<Address> probedPeers = ConcurrentHashMap.newKeySet();
 
   PeerMonitor(HostResources host, ClusterClock clock, Supplier<List<Address>> memberSupplier) {
     this.host = host;
     this.clock = clock;
     this.memberSupplier = memberSupplier;
+    reports = new PeerReports(System::nanoTime, host.historyId()::get);
   }
 
   /** Probes the peers that have no periodic probe in flight. */

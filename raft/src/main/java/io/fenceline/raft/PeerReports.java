@@ -20,9 +20,12 @@ final class PeerReports {
   private record Report(PeerMonitor.HostState state, long probeNanos, long startNanos) {}
 
   private final LongSupplier monotonicNanos;
+  private final LongSupplier ownHistoryId;
   private final Map<Address, Report> reports = new LinkedHashMap<>();
 
-  PeerReports(LongSupplier monotonicNanos) {
+  /** {@code ownHistoryId} gives 0 while this coordinator has no history. */
+  PeerReports(LongSupplier monotonicNanos, LongSupplier ownHistoryId) {
+    this.ownHistoryId = ownHistoryId;
     this.monotonicNanos = monotonicNanos;
   }
 
@@ -41,8 +44,17 @@ final class PeerReports {
   synchronized List<ReplicaState> listReplicas(GroupId groupId, long maxAgeNanos) {
     long nowNanos = monotonicNanos.getAsLong();
     return reports.values().stream()
+        .filter(this::isOfOwnHistory)
         .filter(report -> nowNanos - report.probeNanos() <= maxAgeNanos && followsAllStarts(report))
         .map(report -> report.state().replicas().get(groupId.index()))
+        .toList();
+  }
+
+  /** Returns the peers whose reports are ignored because of their history. */
+  synchronized List<Address> listForeignPeers() {
+    return reports.entrySet().stream()
+        .filter(entry -> !isOfOwnHistory(entry.getValue()))
+        .map(Map.Entry::getKey)
         .toList();
   }
 
@@ -58,6 +70,21 @@ final class PeerReports {
         .flatMap(report -> report.state().replicas().stream())
         .flatMap(replica -> replica.members().stream())
         .toList();
+  }
+
+  /**
+   * Raft would take the entries of another founding or restore for its own. A coordinator without a
+   * history cannot choose between two.
+   */
+  private boolean isOfOwnHistory(Report report) {
+    long historyId = report.state().historyId();
+    long ownId = ownHistoryId.getAsLong();
+    if (historyId == 0 || ownId != 0) {
+      return historyId == 0 || historyId == ownId;
+    }
+    return reports.values().stream()
+        .mapToLong(other -> other.state().historyId())
+        .allMatch(otherId -> otherId == 0 || otherId == historyId);
   }
 
   private boolean followsAllStarts(Report report) {

@@ -99,6 +99,11 @@ public final class RaftGroup<C, M extends StateMachine<C>> implements Replicated
     applier.runExclusively(() -> replica.addListener(listener));
   }
 
+  /** Returns the id of the applied state's history, or 0 if it has none yet. */
+  long getHistoryId() {
+    return replica.getLineage().getHistoryId();
+  }
+
   private CompletableFuture<Object> logCommand(@Nullable C command) {
     return replica.proposeCommand(
         command, bytes -> proposals.addCommand(bytes, applier.getLeaderTerm()));
@@ -121,9 +126,12 @@ public final class RaftGroup<C, M extends StateMachine<C>> implements Replicated
     return host.leadershipCheck().confirmTerm(groupId, term, peers, requiredCount);
   }
 
-  /** After a forced recovery, the new token epoch is committed before any request is served. */
+  /**
+   * After a forced recovery or restore, a token epoch is committed before any request is served.
+   */
   private void handleElection(long term) {
-    if (!member.getMetaStorage().isTokenEpochPending()) {
+    if (!member.getMetaStorage().isTokenEpochPending()
+        && !replica.getLineage().isTokenEpochPending()) {
       applier.startLeading(term);
       return;
     }

@@ -15,6 +15,7 @@ import io.fenceline.raft.state.StateMachine;
 import io.fenceline.raft.storage.LogDatabase;
 import io.fenceline.raft.storage.RaftDirectory;
 import io.fenceline.raft.storage.StorageException;
+import io.fenceline.raft.storage.StoredHistoryId;
 import io.fenceline.raft.storage.StoredShardCount;
 import io.fenceline.transport.Ack;
 import io.fenceline.transport.Address;
@@ -56,7 +57,7 @@ public final class RaftHost implements AutoCloseable {
   private boolean isClosed;
   private boolean isSoleVoter;
 
-  private RaftHost(NodeContext context, RaftDirectory directory) {
+  private RaftHost(NodeContext context, RaftSettings settings, RaftDirectory directory) {
     List<Address> founders =
         context.getConfig().coordinators().stream()
             .map(ClusterConfig.Coordinator::address)
@@ -78,6 +79,8 @@ public final class RaftHost implements AutoCloseable {
             logDatabase,
             transport,
             leadershipCheck,
+            new SoleVoterCheck(founders, settings.storeAddresses(), transport),
+            new StoredHistoryId(logDatabase),
             clock);
     peers = new PeerMonitor(resources, clock, this::listMembers);
     isSoleVoter = directory.isSoleVoter();
@@ -92,7 +95,7 @@ public final class RaftHost implements AutoCloseable {
     var directory = new RaftDirectory(context.getDataDirectory());
     try {
       directory.checkFormatVersion();
-      return new RaftHost(context, directory).startGroups(context, settings, definitions);
+      return new RaftHost(context, settings, directory).startGroups(context, settings, definitions);
     } catch (StorageException e) {
       if (!e.isCorruption() || settings.trustsDisk() || !isReplicated(context, directory)) {
         throw new FencelineException(
@@ -101,7 +104,7 @@ public final class RaftHost implements AutoCloseable {
             e);
       }
       LOGGER.error("Moved corrupt state to {}: {}", directory.quarantineState(), e.getMessage());
-      return new RaftHost(context, new RaftDirectory(context.getDataDirectory()))
+      return new RaftHost(context, settings, new RaftDirectory(context.getDataDirectory()))
           .startGroups(context, settings, definitions);
     }
   }
@@ -158,7 +161,7 @@ public final class RaftHost implements AutoCloseable {
     isClosed = true;
     if (supervisor != null) {
       supervisor.close();
-      recordSoleVoter();
+      recordIdentity();
     }
     runInParallel(List.copyOf(groups.values()), group -> group.getMember().stopNode());
     transport.close();
@@ -199,11 +202,13 @@ public final class RaftHost implements AutoCloseable {
   private synchronized void superviseGroups(GroupSupervisor groupSupervisor) {
     if (!isClosed) {
       groupSupervisor.runRound();
-      recordSoleVoter();
+      recordIdentity();
     }
   }
 
-  private void recordSoleVoter() {
+  /** Stores what the next start must know before it has applied the log. */
+  private void recordIdentity() {
+    resources.historyId().update(getGroup(GroupId.CATALOG).getHistoryId());
     boolean hasSoleGroup =
         listLocalMembers().stream()
             .anyMatch(member -> member.listMembers().equals(List.of(resources.address())));
@@ -240,7 +245,8 @@ public final class RaftHost implements AutoCloseable {
                 context.getLocalTimeSource().getWallNanos(),
                 clock.findEstablishedNanos(),
                 System.nanoTime() - startNanos,
-                members.stream().map(RaftMember::getState).toList()));
+                members.stream().map(RaftMember::getState).toList(),
+                resources.historyId().get()));
     router.registerAsync(
         PeerMonitor.AnnounceLeadership.class,
         (announcement, caller) -> {
@@ -266,7 +272,7 @@ public final class RaftHost implements AutoCloseable {
       Address leader = member.findLeader();
       if (leader == null) {
         awaitedAddresses.addAll(
-            ReplicaState.listAbsentMembers(listReachableReplicas(member.getGroupId())));
+            member.getRecovery().listAbsentPeers(listReachableReplicas(member.getGroupId())));
       } else if (!leader.equals(resources.address()) && transport.isResponsive(leader)) {
         followedLeaders.put(member.getGroupId(), leader);
       }

@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 /** One replica's JRaft node: its life cycle, elections and membership. Thread-safe. */
 public final class RaftMember implements LocalReplica {
   /** Exceeds the number of elections that lost members can have held without a survivor. */
-  private static final long RECOVERY_TERM_STEP = 1_000_000;
+  static final long RECOVERY_TERM_STEP = 1_000_000;
 
   private final GroupId groupId;
   private final HostResources host;
@@ -47,10 +47,17 @@ public final class RaftMember implements LocalReplica {
     this.host = host;
     this.applier = applier;
     logStorage = new GroupLogStorage(host.logDatabase(), groupId);
-    metaStorage = new GroupMetaStorage(host.logDatabase(), groupId);
     gate = new VoteGate(host.directory().hasQuarantinedState());
+    // JRaft elects a sole voter without any message that the gate could refuse.
+    metaStorage =
+        new GroupMetaStorage(
+            host.logDatabase(),
+            groupId,
+            () -> host.founders().size() == 1 || gate.getPhase() == VoteGate.Phase.OPEN);
     var logCopier = new LogCopier(this, host.transport()::send, Thread::startVirtualThread);
-    recovery = new GroupRecovery(this, logCopier);
+    recovery =
+        new GroupRecovery(
+            this, logCopier, replicas -> host.soleVoterCheck().listAwaitedPeers(groupId, replicas));
     node =
         new NodeImpl(groupId.toString(), toPeerId(host.address())) {
           @Override

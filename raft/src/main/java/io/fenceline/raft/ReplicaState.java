@@ -45,6 +45,11 @@ public record ReplicaState(
     return replicas;
   }
 
+  /** Returns whether the log has an entry from after a forced recovery. */
+  boolean hasForcedRecovery() {
+    return lastPosition.term() >= RaftMember.RECOVERY_TERM_STEP;
+  }
+
   public int getQuorumSize() {
     return members.size() / 2 + 1;
   }

@@ -3,6 +3,7 @@ package io.fenceline.raft;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
 import com.google.protobuf.Message;
+import io.fenceline.raft.storage.GroupSeeder;
 import io.fenceline.raft.storage.LogPosition;
 import java.util.List;
 import java.util.function.LongConsumer;
@@ -126,8 +127,14 @@ public final class VoteGate {
 
   /** Returns whether so many disks are empty that every copy of a committed entry can be lost. */
   private boolean isQuorumErased(ReplicaState newest, List<ReplicaState> members) {
-    // Until a group's first commit, each term adds at most one entry.
-    boolean isNewGroup = !hadState && newest.lastPosition().index() <= newest.lastPosition().term();
+    LogPosition position = newest.lastPosition();
+    // Until a group's first commit, each term adds at most one entry. Beyond the seeded entries,
+    // that takes elections, whose voters have a term unless they were erased.
+    boolean isNewGroup =
+        !hadState
+            && !newest.hasForcedRecovery()
+            && position.index() <= position.term()
+            && (position.index() <= GroupSeeder.LAST_INDEX || newest.findQuorumTerm(members) > 0);
     long emptyCount = members.stream().filter(member -> member.lastPosition().index() == 0).count();
     return !isNewGroup && emptyCount >= newest.getQuorumSize();
   }

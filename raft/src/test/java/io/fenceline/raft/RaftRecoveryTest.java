@@ -7,20 +7,20 @@ import static org.awaitility.Awaitility.await;
 import io.fenceline.core.Directories;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Futures;
+import io.fenceline.core.GroupId;
 import io.fenceline.core.TimeSource;
 import io.fenceline.core.Times;
 import io.fenceline.raft.state.ListMachine;
 import io.fenceline.raft.state.LogTime;
+import io.fenceline.raft.storage.GroupSeeder;
+import io.fenceline.raft.storage.RaftDirectory;
+import io.fenceline.transport.Address;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
-import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import jdk.jfr.Recording;
-import jdk.jfr.consumer.RecordedEvent;
 import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -196,26 +196,94 @@ class RaftRecoveryTest {
   }
 
   @Test
+  void ignoresMemberWhoseDiskIsFromAnotherFounding() throws IOException {
+    try (var raft = new RaftFixture(directory, 3)) {
+      raft.commitValues(5);
+      IntStream.range(0, 3).forEach(raft::awaitAcknowledgedValues);
+      raft.stopAllNodes();
+      raft.saveDisks("original");
+      for (int index = 0; index < 3; index++) {
+        Directories.deleteRecursively(raft.getDataDirectory(index));
+        raft.startNode(index, false);
+      }
+      await()
+          .ignoreExceptions()
+          .until(() -> Futures.await(raft.getGroup(raft.awaitLeader()).propose("other")) != null);
+      await()
+          .until(() ->
+              raft.getGroup(2).readLocal((machine, _) -> machine.listValues().contains("other")));
+      raft.stopAllNodes();
+      raft.restoreDisk("original", 0);
+      raft.restoreDisk("original", 1);
+
+      IntStream.range(0, 3).forEach(index -> raft.startNode(index, false));
+      await().during(OBSERVATION_TIME).until(() -> raft.findLeader().isEmpty());
+
+      raft.stopNode(2);
+      Directories.deleteRecursively(raft.getDataDirectory(2));
+      raft.startNode(2, false);
+      IntStream.range(0, 3).forEach(raft::awaitAcknowledgedValues);
+    }
+  }
+
+  @Test
+  void agreesOnOneTokenEpochAfterEachMemberWasSeededSeparately() throws IOException {
+    try (var raft = new RaftFixture(directory, 3)) {
+      Path checkpoint = directory.resolve("checkpoint");
+      raft.commitValues(1);
+      raft.getGroup(raft.awaitLeader()).createCheckpoint(checkpoint);
+      List<Address> members = raft.getGroup(0).getMember().listMembers();
+      raft.stopAllNodes();
+
+      for (int index = 0; index < 3; index++) {
+        Directories.deleteRecursively(raft.getDataDirectory(index));
+        GroupSeeder.seedGroup(
+            new RaftDirectory(raft.getDataDirectory(index)),
+            GroupId.CATALOG,
+            checkpoint,
+            _ -> {},
+            members,
+            /* historyId= */ 7);
+        raft.startNode(index, false);
+      }
+
+      for (int index = 0; index < 3; index++) {
+        RaftGroup<String, ListMachine> group = raft.getGroup(index);
+        await()
+            .atMost(Duration.ofMinutes(1))
+            .untilAsserted(() ->
+                assertThat(group.<List<String>>readLocal((machine, _) -> machine.listValues()))
+                    .containsExactly("value-0", ListMachine.EPOCH_MARKER));
+      }
+      assertThat(
+              IntStream.range(0, 3)
+                  .mapToObj(index ->
+                      raft.getGroup(index).readLocal((machine, _) -> machine.getEpochTime()))
+                  .distinct())
+          .hasSize(1);
+    }
+  }
+
+  @Test
   void syncsParentOfLogAndSnapshotDirectoriesAfterCreatingThem() throws IOException {
     Path recordingFile = directory.resolve("syncs.jfr");
-    Path root;
-    try (var recording = new Recording()) {
+    try (var raft = new RaftFixture(directory, 3);
+        var recording = new Recording()) {
+      raft.stopNode(0);
+      // The version file stays, because writing it would sync the parent too.
+      Path root = raft.getDataDirectory(0).resolve("raft");
+      Directories.deleteRecursively(root.resolve("log"));
+      Directories.deleteRecursively(root.resolve("catalog.snapshots"));
       recording.enable("jdk.FileForce").withoutThreshold();
       recording.start();
-      try (var raft = new RaftFixture(directory, 1)) {
-        root = raft.getDataDirectory(0).resolve("raft");
-        recording.dump(recordingFile);
-      }
-    }
 
-    List<Instant> syncTimes =
-        RecordingFile.readAllEvents(recordingFile).stream()
-            .filter(event -> root.toString().equals(event.getString("path")))
-            .map(RecordedEvent::getStartTime)
-            .toList();
-    // A directory's modification time is that of its last new entry.
-    assertThat(Collections.max(syncTimes))
-        .isAfterOrEqualTo(Files.getLastModifiedTime(root).toInstant());
+      raft.startNode(0, false);
+
+      recording.dump(recordingFile);
+      assertThat(RecordingFile.readAllEvents(recordingFile))
+          .extracting(event -> event.getString("path"))
+          .contains(root.toString());
+    }
   }
 
   /** Leaves 110 values on node 2. Node 0 missed the last 100, and node 1's disk is an old copy. */

@@ -52,10 +52,10 @@ final class SimulatedMember implements LocalReplica, Executor {
     committedCountAtStart = invariants.getCommittedCount();
     timerStartMillis = network.getMillis();
     startNanos = network.getNanos();
-    reports = new PeerReports(network::getNanos);
+    reports = new PeerReports(network::getNanos, () -> 0);
     node = new SimulatedNode(this, disk, invariants);
     logCopier = new LogCopier(this, this::fetchLog, this);
-    recovery = new GroupRecovery(this, logCopier);
+    recovery = new GroupRecovery(this, logCopier, _ -> List.of());
     // After a failed query, LeadershipCheck would wait on the real clock.
     leadershipCheck =
         new LeadershipCheck(peer ->
@@ -253,7 +253,8 @@ final class SimulatedMember implements LocalReplica, Executor {
   }
 
   private PeerMonitor.HostState describeHost() {
-    return new PeerMonitor.HostState(0, null, network.getNanos() - startNanos, List.of(getState()));
+    return new PeerMonitor.HostState(
+        0, null, network.getNanos() - startNanos, List.of(getState()), 0);
   }
 
   private <R> CompletableFuture<R> askPeer(Address peer, Function<SimulatedMember, R> query) {

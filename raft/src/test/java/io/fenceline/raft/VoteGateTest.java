@@ -9,6 +9,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class VoteGateTest {
   private static final List<Address> MEMBERS =
@@ -87,6 +89,18 @@ class VoteGateTest {
         createReplica(0, LogPosition.EMPTY),
         createReplica(1, LogPosition.EMPTY),
         createReplica(2, OLD_LOG));
+
+    assertThat(gate.getPhase()).isEqualTo(Phase.CLOSED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1000003, 500", "1000003, 2", "40, 30"})
+  void staysClosedWhenQuorumIsEmptyAndTermExceedsIndex(long term, long index) {
+    updateGate(
+        gate,
+        createReplica(0, LogPosition.EMPTY),
+        createReplica(1, LogPosition.EMPTY),
+        createReplica(2, new LogPosition(term, index)));
 
     assertThat(gate.getPhase()).isEqualTo(Phase.CLOSED);
   }

@@ -32,7 +32,6 @@ final class GarbageCollector {
   }
 
   void collectGarbage(GroupId groupId) {
-    inventory.deleteRetiredBlobs(groupId);
     collectStagedBlobs(groupId);
     Stream.generate(() -> inventory.pollBlobsDueForRecheck(groupId, BATCH_SIZE))
         .takeWhile(blobIds -> !blobIds.isEmpty())

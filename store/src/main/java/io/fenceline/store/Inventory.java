@@ -4,10 +4,10 @@ import io.fenceline.core.BlobId;
 import io.fenceline.core.GroupId;
 import io.fenceline.core.TimeSource;
 import io.fenceline.core.Times;
+import io.fenceline.protocol.blob.FencingProtocol.GroupStatus;
 import io.fenceline.protocol.blob.FencingProtocol.Verdict;
 import io.fenceline.store.disk.BlobDisk;
 import io.fenceline.transport.Ack;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -42,14 +42,12 @@ final class Inventory {
 
   private record Recheck(BlobId blobId, long dueNanos, long ageNanos) {}
 
-  private record Retirement(BlobId blobId, long dueNanos) {}
-
   /** The queues are confined to the thread that collects the group's garbage. */
   private record GroupBlobs(
       NavigableMap<BlobId, Integer> stagedByteCounts,
       Set<BlobId> committed,
       Queue<Recheck> rechecks,
-      Queue<Retirement> retirements) {}
+      DeadBlobQueue deadBlobs) {}
 
   private final BlobDisk disk;
   private final TimeSource timeSource;
@@ -78,13 +76,20 @@ final class Inventory {
     deleteBlob(blobId, !isCommitted(blobId));
   }
 
-  /** Deletes the blobs that have been known to be retired for long enough. */
-  void deleteRetiredBlobs(GroupId groupId) {
-    Queue<Retirement> retirements = getGroup(groupId).retirements();
-    long nowNanos = timeSource.getMonotonicNanos();
-    while (!retirements.isEmpty() && nowNanos - retirements.element().dueNanos() >= 0) {
-      disk.deleteBlob(retirements.remove().blobId(), false);
+  /**
+   * Deletes the dead blobs that are due. After a forced recovery, which can have undone their
+   * verdicts, they count as staged again.
+   *
+   * @param status requested after the last verdict was applied
+   */
+  void deleteDeadBlobs(GroupId groupId, GroupStatus status, boolean isSpaceLow) {
+    DeadBlobQueue deadBlobs = getGroup(groupId).deadBlobs();
+    for (BlobId blobId : deadBlobs.pollOutdatedBlobs(status)) {
+      if (disk.getBlobIds().contains(blobId)) {
+        markStaged(blobId, disk.getByteCount(blobId));
+      }
     }
+    deadBlobs.deleteDueBlobs(status, timeSource.getMonotonicNanos(), isSpaceLow, disk::deleteBlob);
   }
 
   boolean isCommitted(BlobId blobId) {
@@ -174,14 +179,11 @@ final class Inventory {
 
   private void discardBlob(BlobId blobId) {
     GroupBlobs group = getGroup(blobId.groupId());
-    if (group.committed().remove(blobId)) {
-      removalListener.accept(blobId);
-      group
-          .retirements()
-          .add(new Retirement(blobId, timeSource.getMonotonicNanos() + RETIREMENT_DELAY_NANOS));
-    } else {
-      deleteBlob(blobId);
-    }
+    boolean isOrphan = !group.committed().remove(blobId);
+    unmarkStaged(blobId);
+    removalListener.accept(blobId);
+    long delayNanos = isOrphan ? 0 : RETIREMENT_DELAY_NANOS;
+    group.deadBlobs().addBlob(blobId, isOrphan, timeSource.getMonotonicNanos() + delayNanos);
   }
 
   private boolean retainBlob(BlobId blobId) {
@@ -201,6 +203,6 @@ final class Inventory {
                 new ConcurrentSkipListMap<>(STAGING_ORDER),
                 ConcurrentHashMap.newKeySet(),
                 new PriorityQueue<>(Comparator.comparingLong(Recheck::dueNanos)),
-                new ArrayDeque<>()));
+                new DeadBlobQueue()));
   }
 }

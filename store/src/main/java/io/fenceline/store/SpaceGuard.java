@@ -4,6 +4,7 @@ import io.fenceline.core.BlobId;
 import io.fenceline.core.ByteSizes;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
+import io.fenceline.core.Times;
 import io.fenceline.protocol.blob.SpacePriority;
 import io.fenceline.store.disk.BlobDisk;
 import io.fenceline.transport.Ack;
@@ -12,9 +13,15 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /** Admits writes by their {@link SpacePriority}, counting those in progress. Thread-safe. */
 final class SpaceGuard {
+  /** Space is low within this multiple of the reserve that bulk writes must leave. */
+  private static final double LOW_SPACE_FACTOR = 2.5;
+
+  private static final long REFUSAL_MEMORY_NANOS = 10 * Times.SECOND;
+
   private final BlobDisk disk;
   private final Inventory inventory;
   private final AtomicLong pendingByteCount = new AtomicLong();
+  private volatile long refusalNanos = System.nanoTime() - REFUSAL_MEMORY_NANOS;
 
   SpaceGuard(BlobDisk disk, Inventory inventory) {
     this.disk = disk;
@@ -38,10 +45,21 @@ final class SpaceGuard {
     }
   }
 
+  /** Returns whether writes are about to be refused, or one was refused recently. */
+  boolean isSpaceLow() {
+    long freeByteCount = disk.getFreeByteCount();
+    long reservedByteCount =
+        freeByteCount
+            - SpacePriority.BULK.getUsableByteCount(disk.getStoredByteCount(), freeByteCount);
+    return freeByteCount <= LOW_SPACE_FACTOR * reservedByteCount
+        || System.nanoTime() - refusalNanos < REFUSAL_MEMORY_NANOS;
+  }
+
   private void checkSpace(int byteCount, long earlierByteCount, SpacePriority priority) {
     long freeByteCount = disk.getFreeByteCount();
     long usableByteCount = priority.getUsableByteCount(disk.getStoredByteCount(), freeByteCount);
     if (byteCount + earlierByteCount > usableByteCount) {
+      refusalNanos = System.nanoTime();
       throw new FencelineException(
           ErrorCode.DISK_FULL,
           "The disk is full: the write has %s, and may use %s of the %s that are free"

@@ -1,5 +1,7 @@
 package io.fenceline.store;
 
+import static java.util.Objects.requireNonNull;
+
 import io.fenceline.cluster.NodeContext;
 import io.fenceline.cluster.NodeMetrics;
 import io.fenceline.cluster.PeriodicTask;
@@ -8,12 +10,15 @@ import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.GroupId;
 import io.fenceline.core.Times;
+import io.fenceline.protocol.blob.FencingProtocol.GetGroupStatus;
+import io.fenceline.protocol.blob.FencingProtocol.GroupStatus;
 import io.fenceline.protocol.blob.SpacePriority;
 import io.fenceline.protocol.blob.StoreProtocol.CopyBlob;
 import io.fenceline.protocol.blob.StoreProtocol.DiskStall;
 import io.fenceline.protocol.blob.StoreProtocol.FindBlobs;
 import io.fenceline.protocol.blob.StoreProtocol.GetDiskStall;
 import io.fenceline.protocol.blob.StoreProtocol.IsRepaired;
+import io.fenceline.protocol.blob.StoreProtocol.ListWitnessedPositions;
 import io.fenceline.protocol.blob.StoreProtocol.ReadBlob;
 import io.fenceline.protocol.blob.StoreProtocol.ReadBlobs;
 import io.fenceline.protocol.blob.StoreProtocol.ScrubBlob;
@@ -34,10 +39,12 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Assembles a store: its disk, request handlers and background tasks. */
 public final class StoreNode implements AutoCloseable {
+  private static final int HALT_EXIT_CODE = 70;
   private static final int DISK_THREAD_COUNT = 32;
   private static final long MAX_REPAIR_STALL_MILLIS = 500;
   private static final Duration TASK_INTERVAL = Duration.ofSeconds(1);
@@ -53,6 +60,7 @@ public final class StoreNode implements AutoCloseable {
   private final SpaceGuard space;
   private final @Nullable ObjectTier tier;
   private final Map<GroupId, TokenChecker> tokenCheckers = new HashMap<>();
+  private final Map<GroupId, GroupBinding> bindings = new HashMap<>();
   private final List<PeriodicTask> tasks = new ArrayList<>();
   private final ExecutorService diskExecutor =
       Executors.newFixedThreadPool(
@@ -73,7 +81,14 @@ public final class StoreNode implements AutoCloseable {
     replicator = new Replicator(context, disk, inventory, scrubber);
     var copies = new StoreCopies(context.getGroupClient(), inventory, scrubber, space);
     tier = options.tier() == null ? null : new ObjectTier(context, options.tier(), disk, copies);
+    Map<GroupId, Long> maxFenceTokens =
+        disk.getBlobIds().stream()
+            .collect(Collectors.toMap(BlobId::groupId, BlobId::fenceToken, Math::max));
     for (GroupId groupId : context.getConfig().listGroupIds()) {
+      bindings.put(
+          groupId,
+          new GroupBinding(
+              context.getDataDirectory(), groupId, maxFenceTokens.getOrDefault(groupId, 0L)));
       tokenCheckers.put(
           groupId, new TokenChecker(context.getGroupClient(), groupId, context.getNodeInfo()));
     }
@@ -117,6 +132,9 @@ public final class StoreNode implements AutoCloseable {
     router.registerAsync(ReadBlobs.class, (request, _) -> reads.readContents(request));
     router.registerAsync(
         GetDiskStall.class, (_, _) -> CompletableFuture.completedFuture(measureStagingStall()));
+    router.register(
+        ListWitnessedPositions.class,
+        _ -> bindings.values().stream().map(GroupBinding::getWitnessedPosition).toList());
     router.register(IsRepaired.class, _ -> replicator.isRepaired());
     router.register(FindBlobs.class, this::findBlobs);
     router.register(
@@ -185,6 +203,9 @@ public final class StoreNode implements AutoCloseable {
     metrics.registerGauge("stored_bytes", disk::getStoredByteCount);
     metrics.registerGauge("free_bytes", disk::getFreeByteCount);
     metrics.registerGauge("blob_count", () -> disk.getBlobIds().size());
+    metrics.registerGauge(
+        "unverified_group_count",
+        () -> bindings.values().stream().filter(binding -> !binding.isVerified()).count());
     metrics.registerGauge("file_count", disk::getFileCount);
     metrics.registerGauge(Replicator.STALL_METRIC, this::getStallMillis);
     metrics.registerGauge("repair_pending_count", replicator::countPendingBlobs);
@@ -201,6 +222,7 @@ public final class StoreNode implements AutoCloseable {
             TASK_INTERVAL,
             () -> {
               tokenChecker.renewSupersededEpoch();
+              inventory.deleteDeadBlobs(groupId, fetchVerifiedStatus(groupId), space.isSpaceLow());
               collector.collectGarbage(groupId);
               replicator.markCollected(groupId);
             }));
@@ -213,6 +235,15 @@ public final class StoreNode implements AutoCloseable {
     if (tier != null) {
       tier.startTasks();
     }
+  }
+
+  /** Halts the process if the group has another history, under which no blob is safe. */
+  private GroupStatus fetchVerifiedStatus(GroupId groupId) {
+    GroupStatus status = context.getGroupClient().call(new GetGroupStatus(groupId));
+    if (!requireNonNull(bindings.get(groupId)).acceptStatus(status)) {
+      Runtime.getRuntime().halt(HALT_EXIT_CODE);
+    }
+    return status;
   }
 
   private void startTask(String name, Duration interval, Runnable action) {

@@ -6,7 +6,9 @@ import io.fenceline.core.BlobId;
 import io.fenceline.core.Futures;
 import io.fenceline.core.GroupId;
 import io.fenceline.core.Times;
+import io.fenceline.protocol.blob.FencingProtocol.GroupStatus;
 import io.fenceline.protocol.blob.FencingProtocol.Verdict;
+import io.fenceline.protocol.blob.GroupHistory;
 import io.fenceline.store.disk.BlobDisk;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -14,6 +16,8 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class InventoryTest {
   @Test
@@ -32,12 +36,62 @@ class InventoryTest {
 
       inventory.applyVerdict(retiredId, Verdict.DEAD);
       inventory.applyVerdict(orphanId, Verdict.DEAD);
-      inventory.deleteRetiredBlobs(GroupId.CATALOG);
+      inventory.deleteDeadBlobs(GroupId.CATALOG, createStatus(10, 10), false);
       assertThat(disk.getBlobIds()).containsExactly(retiredId);
 
       clock.nowNanos().addAndGet(20 * Times.SECOND);
-      inventory.deleteRetiredBlobs(GroupId.CATALOG);
+      inventory.deleteDeadBlobs(GroupId.CATALOG, createStatus(10, 10), false);
       assertThat(disk.getBlobIds()).isEmpty();
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsDeadBlobUntilEveryVoterHasItsEntryOrSpaceIsLow(
+      boolean isSpaceLow, @TempDir Path directory) throws IOException {
+    var clock = new ManualTimeSource(new AtomicLong());
+    try (BlobDisk disk = BlobDisk.open(directory, Long.MAX_VALUE, Runnable::run, clock)) {
+      Inventory inventory = createInventoryWithRetiredBlob(disk, clock);
+
+      inventory.deleteDeadBlobs(GroupId.CATALOG, createStatus(10, 0), false);
+      clock.nowNanos().addAndGet(Times.DAY);
+      inventory.deleteDeadBlobs(GroupId.CATALOG, createStatus(50, 9), false);
+      assertThat(disk.getBlobIds()).hasSize(1);
+
+      inventory.deleteDeadBlobs(GroupId.CATALOG, createStatus(60, isSpaceLow ? 0 : 10), isSpaceLow);
+      assertThat(disk.getBlobIds()).isEmpty();
+    }
+  }
+
+  @Test
+  void asksAboutDeadBlobAgainAfterForcedRecovery(@TempDir Path directory) throws IOException {
+    var clock = new ManualTimeSource(new AtomicLong());
+    try (BlobDisk disk = BlobDisk.open(directory, Long.MAX_VALUE, Runnable::run, clock)) {
+      Inventory inventory = createInventoryWithRetiredBlob(disk, clock);
+      clock.nowNanos().addAndGet(Times.DAY);
+      var history = new GroupHistory(List.of(1L), List.of(2L, 900L), List.of(900L));
+
+      inventory.deleteDeadBlobs(GroupId.CATALOG, new GroupStatus(history, 1, 9, 20, 20), true);
+
+      assertThat(inventory.getStagedBlobs(GroupId.CATALOG)).hasSize(1).isEqualTo(disk.getBlobIds());
+    }
+  }
+
+  private static Inventory createInventoryWithRetiredBlob(BlobDisk disk, ManualTimeSource clock) {
+    var blobId = new BlobId(GroupId.CATALOG, "import", 1, 0);
+    var inventory = new Inventory(disk, clock, _ -> {});
+    Futures.await(inventory.addBlob(blobId, new byte[1], BlobDisk.WriteKind.STAGING));
+    inventory.applyVerdict(blobId, Verdict.COMMITTED);
+    inventory.applyVerdict(blobId, Verdict.DEAD);
+    return inventory;
+  }
+
+  private static GroupStatus createStatus(long committedIndex, long replicatedIndex) {
+    return new GroupStatus(
+        new GroupHistory(List.of(1L), List.of(2L), List.of()),
+        3,
+        1,
+        committedIndex,
+        replicatedIndex);
   }
 }

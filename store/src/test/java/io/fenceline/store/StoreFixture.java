@@ -7,11 +7,14 @@ import io.fenceline.core.NodeId;
 import io.fenceline.core.TimeSource;
 import io.fenceline.protocol.blob.FencingProtocol.CheckTokens;
 import io.fenceline.protocol.blob.FencingProtocol.FindCommittedBlobs;
+import io.fenceline.protocol.blob.FencingProtocol.GetGroupStatus;
 import io.fenceline.protocol.blob.FencingProtocol.GetStoreEpoch;
 import io.fenceline.protocol.blob.FencingProtocol.GetVerdicts;
+import io.fenceline.protocol.blob.FencingProtocol.GroupStatus;
 import io.fenceline.protocol.blob.FencingProtocol.RaiseStoreEpoch;
 import io.fenceline.protocol.blob.FencingProtocol.StoreEpoch;
 import io.fenceline.protocol.blob.FencingProtocol.Verdict;
+import io.fenceline.protocol.blob.GroupHistory;
 import io.fenceline.protocol.blob.StoreProtocol.FindBlobs;
 import io.fenceline.protocol.cluster.ClusterConfig;
 import io.fenceline.protocol.cluster.MembershipProtocol.GetLeadership;
@@ -91,6 +94,11 @@ final class StoreFixture implements AutoCloseable {
     router.register(
         GetStoreEpoch.class,
         request -> epochs.getOrDefault(request.storeId(), new StoreEpoch(0, 0)));
+    router.register(
+        GetGroupStatus.class,
+        _ ->
+            new GroupStatus(
+                new GroupHistory(List.of(1L), List.of(Long.MAX_VALUE), List.of()), 1, 1, 1, 1));
     router.registerAsync(
         CheckTokens.class,
         (request, sender) ->

@@ -12,6 +12,7 @@ import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Futures;
 import io.fenceline.core.GroupId;
+import io.fenceline.protocol.blob.GroupHistory;
 import io.fenceline.raft.storage.RaftDirectory;
 import io.fenceline.raft.storage.RocksKeyValueStore;
 import java.io.IOException;
@@ -23,6 +24,7 @@ import java.util.Optional;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
 
 /** The layout of a backup; see docs/formats/coordinator.md. */
 public record BackupDirectory(Path path) {
@@ -31,9 +33,18 @@ public record BackupDirectory(Path path) {
   private static final int BLOB_PAGE_SIZE = 10_000;
   private static final int CONCURRENT_BLOB_COUNT = 4;
 
-  /** The content of {@code backup.json}, which is written last. */
+  /**
+   * The content of {@code backup.json}, which is written last.
+   *
+   * @param history the catalog's; null before release 0.5.0
+   */
   public record Summary(
-      int formatVersion, long startTime, int gateShardCount, long blobCount, long blobByteCount) {}
+      int formatVersion,
+      long startTime,
+      int gateShardCount,
+      long blobCount,
+      long blobByteCount,
+      @Nullable GroupHistory history) {}
 
   /** Copies one blob. */
   interface BlobAction {
@@ -54,6 +65,25 @@ public record BackupDirectory(Path path) {
               .formatted(path, summary.formatVersion(), FORMAT_VERSION));
     }
     return summary;
+  }
+
+  /** Returns the catalog's history, from its checkpoint if {@code summary} has none. */
+  GroupHistory readHistory(Summary summary) {
+    if (summary.history() != null) {
+      return summary.history();
+    }
+    try (var store =
+        new RocksKeyValueStore(
+            new RaftDirectory(getWorkDirectory()).getStateDirectory(GroupId.CATALOG),
+            getCheckpoint(summary.startTime(), GroupId.CATALOG))) {
+      return new LeaseTable(GroupId.CATALOG, store).getHistory();
+    } finally {
+      Directories.deleteRecursively(getWorkDirectory());
+    }
+  }
+
+  Path getWorkDirectory() {
+    return path.resolve("work");
   }
 
   Path getSummaryFile() {

@@ -10,7 +10,6 @@ import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Futures;
 import io.fenceline.core.GroupId;
-import io.fenceline.core.TimeSource;
 import io.fenceline.protocol.blob.StoreProtocol.CopyBlob;
 import io.fenceline.protocol.cluster.ClusterConfig;
 import io.fenceline.protocol.cluster.MembershipProtocol.ListNodes;
@@ -86,7 +85,7 @@ public final class BackupRestorer {
             getCheckpoint(groupId),
             TierKeys::deleteTables,
             members,
-            TimeSource.SYSTEM.getWallNanos());
+            summary.startTime());
       } catch (StorageException e) {
         throw new FencelineException(
             e.isCorruption() ? ErrorCode.CORRUPT_DATA : ErrorCode.UNAVAILABLE,

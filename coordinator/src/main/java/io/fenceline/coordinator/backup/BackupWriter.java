@@ -13,6 +13,8 @@ import io.fenceline.protocol.admin.AdminProtocol.DeleteExport;
 import io.fenceline.protocol.admin.AdminProtocol.ExportState;
 import io.fenceline.protocol.admin.AdminProtocol.ReadExport;
 import io.fenceline.protocol.admin.AdminProtocol.StateExport;
+import io.fenceline.protocol.blob.FencingProtocol.GetGroupStatus;
+import io.fenceline.protocol.blob.GroupHistory;
 import io.fenceline.raft.storage.RaftDirectory;
 import io.fenceline.transport.Payload;
 import java.io.IOException;
@@ -50,6 +52,9 @@ public final class BackupWriter {
 
   public BackupDirectory.Summary writeBackup() throws IOException {
     try (FileChannel _ = lockDirectory()) {
+      GroupHistory history =
+          context.getGroupClient().call(new GetGroupStatus(GroupId.CATALOG)).history();
+      checkReplaceable(history);
       Files.createDirectories(backup.getBlobDirectory());
       for (GroupId groupId : context.getConfig().listGroupIds().reversed()) {
         copyGroup(groupId);
@@ -61,11 +66,24 @@ public final class BackupWriter {
               startTime,
               context.getConfig().gateShardCount(),
               blobByteCounts.size(),
-              blobByteCounts.values().stream().mapToLong(Integer::longValue).sum());
+              blobByteCounts.values().stream().mapToLong(Integer::longValue).sum(),
+              history);
       DurableFiles.writeAtomically(
           backup.getSummaryFile(), Codec.toJson(summary).getBytes(StandardCharsets.UTF_8));
       deleteUnusedFiles();
       return summary;
+    }
+  }
+
+  private void checkReplaceable(GroupHistory history) throws IOException {
+    if (Files.exists(backup.getSummaryFile())) {
+      BackupDirectory.Summary summary = backup.readSummary();
+      if (!history.isDescendantOf(backup.readHistory(summary), summary.startTime())) {
+        throw new FencelineException(
+            ErrorCode.ALREADY_EXISTS,
+            "%s holds a backup of another cluster, or of writes that this cluster has lost. Back up into another directory, or delete that backup first"
+                .formatted(backup.path()));
+      }
     }
   }
 
@@ -91,7 +109,7 @@ public final class BackupWriter {
       try {
         downloadCheckpoint(groupId, checkpoint);
         BackupDirectory.processBlobs(
-            checkpoint, backup.path().resolve("work"), context, groupId, this::copyBlob);
+            checkpoint, backup.getWorkDirectory(), context, groupId, this::copyBlob);
         return;
       } catch (FencelineException e) {
         boolean isTransient =

@@ -8,6 +8,7 @@ import io.fenceline.core.NodeId;
 import io.fenceline.protocol.blob.FencingProtocol.RaiseStoreEpoch;
 import io.fenceline.protocol.blob.FencingProtocol.StoreEpoch;
 import io.fenceline.protocol.blob.FencingProtocol.Verdict;
+import io.fenceline.protocol.blob.GroupHistory;
 import io.fenceline.protocol.blob.StagedBlob;
 import io.fenceline.protocol.lease.Lease;
 import io.fenceline.raft.state.FeatureLevel;
@@ -45,6 +46,10 @@ public final class BlobLedger {
     storeEpochs = new StoreEpochs(store);
     this.policy = policy;
     tier = new TierLedger(leases.getGroupId(), store, this::findBlob);
+  }
+
+  public GroupHistory getHistory() {
+    return leases.getHistory();
   }
 
   public TierLedger getTier() {

@@ -7,11 +7,13 @@ import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.GroupId;
 import io.fenceline.core.NodeId;
+import io.fenceline.protocol.blob.GroupHistory;
 import io.fenceline.protocol.lease.Lease;
 import io.fenceline.protocol.lease.RenewLeases;
 import io.fenceline.raft.state.FeatureLevel;
 import io.fenceline.raft.state.Key;
 import io.fenceline.raft.state.KeyValueStore;
+import io.fenceline.raft.state.Lineage;
 import io.fenceline.raft.state.LogTime;
 import io.fenceline.raft.state.RecordStore;
 import java.util.ArrayList;
@@ -204,6 +206,22 @@ public final class LeaseTable {
     List<SkippedTokens> skippedTokens = new ArrayList<>(tokens.skippedTokens());
     skippedTokens.add(new SkippedTokens(tokens.nextToken(), nextToken));
     tokens = new TokenState(nextToken, skippedTokens);
+  }
+
+  /** Returns the group's history. {@code this} must be the table of the staging leases. */
+  public GroupHistory getHistory() {
+    List<Long> nextTokens = new ArrayList<>();
+    tokens.skippedTokens().forEach(skipped -> nextTokens.add(skipped.start()));
+    nextTokens.add(tokens.nextToken());
+    return new GroupHistory(
+        Lineage.read(records).historyIds(),
+        nextTokens,
+        tokens.skippedTokens().stream().map(SkippedTokens::end).toList());
+  }
+
+  /** Returns whether a token epoch has started since {@code fenceToken} was issued. */
+  boolean precedesTokenEpoch(long fenceToken) {
+    return !tokens.skippedTokens().isEmpty() && fenceToken < tokens.skippedTokens().getLast().end();
   }
 
   /**

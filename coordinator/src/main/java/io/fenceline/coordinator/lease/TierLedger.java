@@ -17,6 +17,7 @@ import io.fenceline.protocol.tier.TierCommand.BeginMove;
 import io.fenceline.protocol.tier.TierCommand.CommitMove;
 import io.fenceline.protocol.tier.TierCommand.RenewMoves;
 import io.fenceline.protocol.tier.TierQuery;
+import io.fenceline.raft.state.FeatureLevel;
 import io.fenceline.raft.state.KeyValueStore;
 import io.fenceline.raft.state.LogTime;
 import io.fenceline.raft.state.RecordStore;
@@ -55,7 +56,7 @@ public final class TierLedger {
   }
 
   public Object applyCommand(TierCommand command, LogTime time) {
-    leases.expireLeases(time, (lease, _) -> removeClaim(lease));
+    leases.expireLeases(time, (lease, _) -> expireMove(lease, time));
     Object reply =
         switch (command) {
           case BeginMove request -> beginMove(request, time);
@@ -100,6 +101,17 @@ public final class TierLedger {
   /** Must be called while the blob is still committed. */
   void retireBlob(BlobId blobId) {
     findLocation(blobId).ifPresent(objects::removeLocation);
+  }
+
+  /**
+   * A forced recovery can keep a paused leader's uncommitted entry that expires a move, and lose
+   * the commit of that move. A later token epoch therefore keeps the object.
+   */
+  private void expireMove(Lease lease, LogTime time) {
+    if (time.policy().isAtLeast(FeatureLevel.RELEASE_0_5)) {
+      records.put(TierKeys.INTERRUPTED_MOVES.add(lease.fenceToken()), lease);
+    }
+    removeClaim(lease);
   }
 
   private Optional<BlobLocation> findLocation(BlobId blobId) {
@@ -171,7 +183,8 @@ public final class TierLedger {
       return Verdict.COMMITTED;
     }
     boolean isInterrupted =
-        records.find(TierKeys.INTERRUPTED_MOVES.add(fenceToken), Lease.class).isPresent();
+        leases.precedesTokenEpoch(fenceToken)
+            && records.find(TierKeys.INTERRUPTED_MOVES.add(fenceToken), Lease.class).isPresent();
     return leases.wasIssued(fenceToken) && !isInterrupted ? Verdict.DEAD : Verdict.UNKNOWN;
   }
 

@@ -137,6 +137,25 @@ class TierLedgerTest {
     assertThat(query(new TierQuery.FindMovableBlobs(GROUP, blobIds))).isEqualTo(blobIds);
   }
 
+  /** A paused leader's last entry expires a move that its successor's lost entries committed. */
+  @Test
+  void keepsTheObjectOfAMoveThatExpiredBeforeATokenEpoch() {
+    Move move = beginMove("move", blobIds);
+    catalog.clock.advanceTime(Lease.DURATION.toNanos());
+    apply(new RenewMoves(new RenewLeases(GROUP, STORE, List.of())));
+
+    catalog.group.readLocal((machine, now) -> {
+      machine.startTokenEpoch(now);
+      return Ack.INSTANCE;
+    });
+    Move laterMove = beginMove("later", blobIds);
+    catalog.clock.advanceTime(Lease.DURATION.toNanos());
+    apply(new RenewMoves(new RenewLeases(GROUP, STORE, List.of())));
+
+    assertThat(getVerdict(move)).isEqualTo(Verdict.UNKNOWN);
+    assertThat(getVerdict(laterMove)).isEqualTo(Verdict.DEAD);
+  }
+
   private BlobId importBlob(String fileName, long knownTime) {
     return catalog
         .readManifest(catalog.importFile(fileName, knownTime))

@@ -30,8 +30,7 @@ public final class ClusterRecoverCommand implements Callable<Integer> {
   private static final String LOSS_NOTICE =
       """
       Whatever was acknowledged after these entries is lost: imports, feed batches, snapshots, runs,
-      published windows and changes to users. If a lost entry was a compaction, the data that it
-      replaced may be unreadable. Make sure that the unreachable coordinators never run again.\
+      published windows and changes to users. Make sure that the unreachable coordinators never run again.\
       """;
 
   @Mixin private DirectoryOption directoryOption;

@@ -170,8 +170,7 @@ public final class NodeCommand implements Callable<Integer> {
 
   private AutoCloseable startRole(NodeContext context, NodeSpec spec) {
     return switch (role) {
-      case COORDINATOR ->
-          CoordinatorNode.start(context, new RaftSettings(snapshotEntryCount, trustsDisk));
+      case COORDINATOR -> CoordinatorNode.start(context, createRaftSettings());
       case WORKER -> WorkerNode.start(context, createWorkerOptions(spec));
       case STORE -> StoreNode.start(context, createStoreOptions());
       case GATEWAY ->
@@ -181,6 +180,12 @@ public final class NodeCommand implements Callable<Integer> {
                   requireNonNull(spec.httpAddress()),
                   directoryOption.getDirectory().getAdminTokenFile()));
     };
+  }
+
+  private RaftSettings createRaftSettings() {
+    List<NodeSpec> stores = directoryOption.getDirectory().readTopology().listNodes(NodeRole.STORE);
+    return new RaftSettings(
+        snapshotEntryCount, trustsDisk, stores.stream().map(NodeSpec::address).toList());
   }
 
   private StoreOptions createStoreOptions() {

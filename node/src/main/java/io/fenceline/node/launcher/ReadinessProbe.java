@@ -14,7 +14,6 @@ import io.fenceline.protocol.cluster.MembershipProtocol.Leadership;
 import io.fenceline.protocol.cluster.MembershipProtocol.ListNodes;
 import io.fenceline.protocol.cluster.MembershipProtocol.NodeStatus;
 import io.fenceline.protocol.cluster.NodeInfo;
-import io.fenceline.protocol.cluster.NodeRole;
 import io.fenceline.transport.Address;
 import io.fenceline.transport.SocketTransport;
 import java.time.Duration;
@@ -93,11 +92,14 @@ final class ReadinessProbe implements AutoCloseable {
   }
 
   private boolean isRecovering(NodeInfo node) {
-    return node.role() == NodeRole.COORDINATOR
-        && transport
-                .call(node.address(), new GetMetrics())
-                .getOrDefault("recovering_group_count", 0L)
-            > 0;
+    String metric =
+        switch (node.role()) {
+          case COORDINATOR -> "recovering_group_count";
+          case STORE -> "unverified_group_count";
+          case WORKER, GATEWAY -> null;
+        };
+    return metric != null
+        && transport.call(node.address(), new GetMetrics()).getOrDefault(metric, 0L) > 0;
   }
 
   private List<GroupId> listLedGroups(Address address) {

@@ -29,6 +29,17 @@ public final class FencingProtocol {
   public record CheckTokens(GroupId groupId, List<BlobId> blobIds)
       implements GroupRequest<List<Boolean>> {}
 
+  /** Asks for the group's history and replication. */
+  public record GetGroupStatus(GroupId groupId) implements GroupRequest<GroupStatus> {}
+
+  /**
+   * A group as its leader of {@code term} sees it.
+   *
+   * @param replicatedIndex the index up to which every voter has the log; 0 if one is unreachable
+   */
+  public record GroupStatus(
+      GroupHistory history, int voterCount, long term, long committedIndex, long replicatedIndex) {}
+
   /** Asks for each blob's verdict. */
   public record GetVerdicts(GroupId groupId, List<BlobId> blobIds)
       implements GroupRequest<List<Verdict>> {}

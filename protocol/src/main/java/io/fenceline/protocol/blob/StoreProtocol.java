@@ -2,6 +2,7 @@ package io.fenceline.protocol.blob;
 
 import io.fenceline.core.BlobId;
 import io.fenceline.core.ByteRange;
+import io.fenceline.core.GroupId;
 import io.fenceline.core.NodeId;
 import io.fenceline.transport.Ack;
 import io.fenceline.transport.Payload;
@@ -102,4 +103,10 @@ public final class StoreProtocol {
 
   /** Asks whether every blob of a store has all its copies, on stores that answer. */
   public record IsRepaired() implements Request<Boolean> {}
+
+  /** Asks for the store's witnessed position in each group. */
+  public record ListWitnessedPositions() implements Request<List<WitnessedPosition>> {}
+
+  /** A committed log position at which the group had several voters, or zeros if none is known. */
+  public record WitnessedPosition(GroupId groupId, long term, long index) {}
 }

@@ -24,6 +24,7 @@ public final class Replica<C, M extends StateMachine<C>> {
   private final List<GroupListener<M>> listeners = new ArrayList<>();
   private RecordStore records;
   private volatile M machine;
+  private volatile Lineage lineage;
   private volatile LogTime appliedTime;
   private volatile long elapsedOffsetNanos;
   private volatile boolean isLeader;
@@ -40,8 +41,14 @@ public final class Replica<C, M extends StateMachine<C>> {
   public void loadState(KeyValueStore store) {
     records = new RecordStore(store);
     machine = machineFactory.apply(store);
+    lineage = Lineage.read(records);
     appliedTime = records.find(TIME_KEY, LogTime.class).orElse(LogTime.ZERO);
     advanceElapsedTime(appliedTime.elapsedNanos());
+  }
+
+  /** Thread-safe. */
+  public Lineage getLineage() {
+    return lineage;
   }
 
   /** Returns the time with which to stamp an entry that is proposed now. */
@@ -73,9 +80,15 @@ public final class Replica<C, M extends StateMachine<C>> {
     LogTime time = appliedTime.advanceTo(entry.time());
     appliedTime = time;
     advanceElapsedTime(time.elapsedNanos());
+    if (lineage.historyIds().isEmpty() && time.policy().isAtLeast(FeatureLevel.RELEASE_0_5)) {
+      lineage = new Lineage(List.of(time.wallNanos()), false).write(records);
+    }
     C command = entry.command();
     if (command == null) {
       machine.startTokenEpoch(time);
+      if (lineage.isTokenEpochPending()) {
+        lineage = new Lineage(lineage.historyIds(), false).write(records);
+      }
       return time;
     }
     return machine.applyCommand(command, time);

@@ -6,6 +6,7 @@ import com.alipay.sofa.jraft.storage.RaftMetaStorage;
 import io.fenceline.core.Codec;
 import io.fenceline.core.GroupId;
 import io.fenceline.raft.state.Key;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** One replica's term, vote and recovery marker in the {@link LogDatabase}. Thread-safe. */
@@ -13,11 +14,14 @@ public final class GroupMetaStorage implements RaftMetaStorage {
   private record Vote(long term, @Nullable String candidate) {}
 
   private final LogDatabase database;
+  private final BooleanSupplier canVote;
   private final Key voteKey;
   private final Key epochMarkerKey;
   private volatile Vote vote;
 
-  public GroupMetaStorage(LogDatabase database, GroupId groupId) {
+  /** While {@code canVote} gives false, a vote fails and only its term is stored. */
+  public GroupMetaStorage(LogDatabase database, GroupId groupId, BooleanSupplier canVote) {
+    this.canVote = canVote;
     this.database = database;
     voteKey = Key.of(4).add(groupId.index());
     epochMarkerKey = Key.of(5).add(groupId.index());
@@ -71,9 +75,10 @@ public final class GroupMetaStorage implements RaftMetaStorage {
 
   @Override
   public synchronized boolean setTermAndVotedFor(long term, PeerId candidate) {
-    var newVote = new Vote(term, candidate.isEmpty() ? null : candidate.toString());
+    boolean isRefused = !candidate.isEmpty() && !canVote.getAsBoolean();
+    var newVote = new Vote(term, candidate.isEmpty() || isRefused ? null : candidate.toString());
     database.writeDurably(batch -> batch.put(voteKey.getBytes(), Codec.encode(newVote)));
     vote = newVote;
-    return true;
+    return !isRefused;
   }
 }

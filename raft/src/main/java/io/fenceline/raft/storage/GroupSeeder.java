@@ -8,10 +8,9 @@ import com.alipay.sofa.jraft.option.RaftOptions;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
 import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotStorage;
 import io.fenceline.core.GroupId;
-import io.fenceline.raft.state.EntryCodec;
 import io.fenceline.raft.state.KeyValueStore;
-import io.fenceline.raft.state.LogTime;
-import io.fenceline.raft.state.LoggedCommand;
+import io.fenceline.raft.state.Lineage;
+import io.fenceline.raft.state.RecordStore;
 import io.fenceline.transport.Address;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -23,12 +22,16 @@ public final class GroupSeeder {
   /** Not below the last index, so that the empty peers' vote gates recognize a new group. */
   private static final long TERM = 2;
 
+  public static final long LAST_INDEX = 2;
+
   private GroupSeeder() {}
 
   /**
-   * Writes a snapshot at index 1, and the start of a token epoch at index 2.
+   * Writes a snapshot at index 1, and an empty entry at index 2. Both depend only on the arguments,
+   * so replicas that are seeded separately are equal. The first leader starts a token epoch.
    *
    * @param editor changes the checkpoint's state before it becomes the snapshot
+   * @param historyId the start time of the checkpoint's backup
    */
   public static void seedGroup(
       RaftDirectory directory,
@@ -36,7 +39,7 @@ public final class GroupSeeder {
       Path checkpoint,
       Consumer<KeyValueStore> editor,
       List<Address> members,
-      long wallNanos)
+      long historyId)
       throws IOException {
     var snapshots =
         new LocalSnapshotStorage(
@@ -47,6 +50,7 @@ public final class GroupSeeder {
     try (var store = new RocksKeyValueStore(directory.getStateDirectory(groupId), checkpoint);
         SnapshotWriter writer = snapshots.create()) {
       editor.accept(store);
+      Lineage.markRestored(new RecordStore(store), historyId);
       RaftOutter.SnapshotMeta meta =
           RaftOutter.SnapshotMeta.newBuilder()
               .setLastIncludedIndex(1)
@@ -57,14 +61,13 @@ public final class GroupSeeder {
       writer.saveMeta(meta);
     }
     try (var database = new LogDatabase(directory.getLogDirectory(), false)) {
-      var entry = new LogEntry(EnumOutter.EntryType.ENTRY_TYPE_DATA);
-      entry.setId(new LogId(2, TERM));
-      byte[] epochStart = new LoggedCommand<>(new LogTime(0, wallNanos), null).encode();
-      entry.setData(EntryCodec.encodeEntry(List.of(epochStart)));
+      var entry = new LogEntry(EnumOutter.EntryType.ENTRY_TYPE_NO_OP);
+      entry.setId(new LogId(LAST_INDEX, TERM));
       var log = new GroupLogStorage(database, groupId);
-      log.reset(2);
+      log.reset(LAST_INDEX);
       log.appendEntry(entry);
-      new GroupMetaStorage(database, groupId).setTerm(TERM);
+      new GroupMetaStorage(database, groupId, () -> false).setTerm(TERM);
+      new StoredHistoryId(database).update(historyId);
     }
   }
 }

@@ -9,6 +9,7 @@ public final class ListMachine implements StateMachine<String> {
   private static final Key VALUES = Key.of(1);
 
   private final RecordStore records;
+  private LogTime epochTime = LogTime.ZERO;
 
   public ListMachine(KeyValueStore store) {
     records = new RecordStore(store);
@@ -26,6 +27,12 @@ public final class ListMachine implements StateMachine<String> {
 
   @Override
   public void startTokenEpoch(LogTime time) {
+    epochTime = time;
     applyCommand(EPOCH_MARKER, time);
+  }
+
+  /** Returns the time of the last token epoch that this instance has applied. */
+  public LogTime getEpochTime() {
+    return epochTime;
   }
 }

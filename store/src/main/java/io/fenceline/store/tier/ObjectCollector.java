@@ -8,9 +8,12 @@ import io.fenceline.cluster.Rendezvous;
 import io.fenceline.core.BlobId;
 import io.fenceline.core.BlobRef;
 import io.fenceline.core.ByteRange;
+import io.fenceline.core.Futures;
 import io.fenceline.core.GroupId;
 import io.fenceline.protocol.blob.FencingProtocol;
+import io.fenceline.protocol.blob.FencingProtocol.GroupStatus;
 import io.fenceline.protocol.blob.FencingProtocol.Verdict;
+import io.fenceline.protocol.blob.GroupHistory;
 import io.fenceline.protocol.cluster.MembershipProtocol.NodeStatus;
 import io.fenceline.protocol.cluster.NodeInfo;
 import io.fenceline.protocol.cluster.NodeRole;
@@ -21,6 +24,7 @@ import io.fenceline.protocol.tier.TierMetrics;
 import io.fenceline.protocol.tier.TierQuery;
 import io.fenceline.store.disk.PackImage;
 import java.io.InputStream;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -37,6 +41,8 @@ import org.slf4j.LoggerFactory;
  */
 final class ObjectCollector {
   private static final Logger LOGGER = LoggerFactory.getLogger(ObjectCollector.class);
+  private static final Duration REPLICATION_POLL_INTERVAL = Duration.ofMillis(500);
+  private static final int MAX_REPLICATION_POLL_COUNT = 6;
 
   private final NodeContext context;
   private final GroupId groupId;
@@ -89,9 +95,11 @@ final class ObjectCollector {
         keys.stream()
             .flatMap(key -> ObjectKeys.parseKey(groupId, namespace, key).stream())
             .toList();
+    GroupHistory history = fetchStatus().history();
     List<Verdict> verdicts = groupClient.call(new TierQuery.GetObjectVerdicts(groupId, objectIds));
+    boolean canDelete = verdicts.contains(Verdict.DEAD) && awaitReplication(history);
     for (int index = 0; index < objectIds.size(); index++) {
-      if (verdicts.get(index) == Verdict.DEAD) {
+      if (verdicts.get(index) == Verdict.DEAD && canDelete) {
         deleteObject(objectIds.get(index));
       } else if (verdicts.get(index) == Verdict.UNKNOWN) {
         salvageObject(objectIds.get(index));
@@ -102,6 +110,27 @@ final class ObjectCollector {
       groupClient.call(
           new TierCommand.RenewMoves(new RenewLeases(groupId, context.getNodeId(), List.of())));
     }
+  }
+
+  /**
+   * Returns whether every voter has the entries behind the verdicts that followed {@code history}.
+   * A forced recovery could otherwise undo them.
+   */
+  private boolean awaitReplication(GroupHistory history) {
+    GroupStatus status = fetchStatus();
+    long verdictIndex = status.committedIndex();
+    for (int pollCount = 0;
+        pollCount < MAX_REPLICATION_POLL_COUNT && status.replicatedIndex() < verdictIndex;
+        pollCount++) {
+      Futures.sleep(REPLICATION_POLL_INTERVAL);
+      status = fetchStatus();
+    }
+    return status.replicatedIndex() >= verdictIndex
+        && status.history().firstTokens().equals(history.firstTokens());
+  }
+
+  private GroupStatus fetchStatus() {
+    return context.getGroupClient().call(new FencingProtocol.GetGroupStatus(groupId));
   }
 
   /** One store collects for a group. A second one during a change of stores does no harm. */

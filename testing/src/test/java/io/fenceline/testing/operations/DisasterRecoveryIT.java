@@ -1,6 +1,7 @@
 package io.fenceline.testing.operations;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.fenceline.cluster.catalog.CatalogClient;
@@ -13,8 +14,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.stream.Stream;
+import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -65,6 +68,43 @@ class DisasterRecoveryIT {
   }
 
   @Test
+  void keepsCompactedSegmentsThatTheSurvivorStillReferences() {
+    try (TestCluster cluster = TestCluster.builder().stores(1).workers(1).start()) {
+      for (int price = 0; price < 3; price++) {
+        Path rows =
+            cluster.writeFile(
+                "ticks.csv", "symbol,event_time,price\nA,%s,%d\n".formatted(Instant.now(), price));
+        cluster.runCli("feed", "send", "ticks", rows, "--repeats=records").requireOutput();
+      }
+      String snapshotId = cluster.runCli("snapshot", "seal", "ticks").requireOutput();
+      Object[] export = {"dataset", "export", "ticks", "--snapshot", snapshotId};
+      String expected = cluster.runCli(export).requireOutput();
+      NodeProcess survivor = cluster.getNode("coordinator-3");
+      cluster.restartNode(survivor);
+      survivor.kill();
+      cluster.runCli("dataset", "compact", "ticks").requireOutput();
+      // A restarted store has no delay for readers, so only the survivor's absence keeps the blobs.
+      NodeProcess store = cluster.getNode("store-1");
+      cluster.restartNode(store);
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .until(() -> cluster.readMetric(store, "staged_bytes") == 0);
+      cluster.getNode("coordinator-1").kill();
+      cluster.getNode("coordinator-2").kill();
+      cluster.getNode("gateway-1").kill();
+      cluster.getLauncher().startNodes(List.of(survivor));
+
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .untilAsserted(
+              () -> runOnDirectory(cluster, "recover", "--accept-data-loss").requireOutput());
+
+      cluster.startNode(cluster.getNode("gateway-1"));
+      assertThat(cluster.runCli(export).requireOutput()).isEqualTo(expected);
+    }
+  }
+
+  @Test
   void restoresBackupIntoNewCluster(@TempDir Path backup) {
     try (TestCluster original =
         TestCluster.builder().coordinators(1).stores(1).workers(1).start()) {
@@ -102,6 +142,49 @@ class DisasterRecoveryIT {
       history.verifyAndExtend(restored);
 
       assertThat(runOnDirectory(restored, "restore", backup).stderr()).contains("already has data");
+    }
+  }
+
+  @Test
+  void replacesOnlyBackupOfItsOwnHistory(@TempDir Path backup) throws IOException {
+    try (TestCluster original = createSmallCluster().start()) {
+      history.publishNextDay(original);
+      runOnDirectory(original, "backup", backup).requireOutput();
+    }
+    String summary = Files.readString(backup.resolve("backup.json"));
+    try (TestCluster other = createSmallCluster().start()) {
+      var otherHistory = new RecordedHistory();
+      otherHistory.publishNextDay(other);
+      otherHistory.publishNextDay(other);
+
+      assertThat(runOnDirectory(other, "backup", backup).stderr()).contains("another cluster");
+      assertThat(backup.resolve("backup.json")).hasContent(summary);
+    }
+    try (TestCluster restored = createSmallCluster().create()) {
+      runOnDirectory(restored, "restore", backup).requireOutput();
+      history.verifyAndExtend(restored);
+
+      runOnDirectory(restored, "backup", backup).requireOutput();
+    }
+  }
+
+  @Test
+  void storesRefuseCoordinatorsThatStartedWithoutTheirData(@TempDir Path volume)
+      throws IOException {
+    try (TestCluster cluster = createSmallCluster().start()) {
+      history.publishNextDay(cluster);
+      cluster.killAllNodes();
+      NodeProcess coordinator = cluster.getNode("coordinator-1");
+      FileUtils.copyDirectory(coordinator.getDataDirectory().toFile(), volume.toFile());
+      cluster.wipeNode(coordinator);
+
+      assertThatThrownBy(cluster::startAllNodes).hasMessageContaining("another history");
+
+      cluster.killAllNodes();
+      cluster.wipeNode(coordinator);
+      FileUtils.copyDirectory(volume.toFile(), coordinator.getDataDirectory().toFile());
+      cluster.startAllNodes();
+      history.verifyAndExtend(cluster);
     }
   }
 

@@ -3,15 +3,23 @@ package io.fenceline.testing.operations;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.fenceline.core.Codec;
 import io.fenceline.node.config.ClusterDirectory;
 import io.fenceline.node.config.NodeCounts;
 import io.fenceline.node.config.Topology;
 import io.fenceline.node.launcher.LocalCluster;
+import io.fenceline.node.launcher.NodeProcess;
+import io.fenceline.protocol.cluster.ClusterConfig;
+import io.fenceline.protocol.cluster.NodeRole;
 import io.fenceline.testing.cluster.TestCluster;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class NodeReplacementIT {
   private final RecordedHistory history = new RecordedHistory();
@@ -61,6 +69,56 @@ class NodeReplacementIT {
       history.verifyAndExtend(cluster);
       assertThat(cluster.runCli("cluster", "status").requireOutput())
           .doesNotContain("coordinator-1", "coordinator-2", "store-1", "worker-1");
+    }
+  }
+
+  @Test
+  void growsFromOneCoordinatorWhoseEarlierDiskThenWaitsForItsPeers(@TempDir Path oldDisk)
+      throws IOException {
+    try (TestCluster cluster = TestCluster.builder().coordinators(1).stores(1).workers(1).start()) {
+      ClusterDirectory directory = cluster.getDirectory();
+      NodeProcess founder = cluster.getNode("coordinator-1");
+      history.publishNextDay(cluster);
+      cluster.killAllNodes();
+      FileUtils.copyDirectory(founder.getDataDirectory().toFile(), oldDisk.toFile());
+      Topology grown =
+          LocalCluster.growTopology(
+              directory.readTopology(), LocalCluster.LOOPBACK_HOST, new NodeCounts(3, 0, 0, 0));
+      ClusterConfig config = directory.readConfig();
+      Files.writeString(
+          directory.path().resolve("cluster.json"),
+          Codec.toJson(
+              new ClusterConfig(
+                  config.formatVersion(),
+                  grown.listNodes(NodeRole.COORDINATOR).stream()
+                      .map(node -> new ClusterConfig.Coordinator(node.nodeId(), node.address()))
+                      .toList(),
+                  config.gateShardCount(),
+                  config.copyCount())));
+      cluster.startAllNodes();
+      directory.writeTopology(grown);
+      for (String name : List.of("coordinator-2", "coordinator-3")) {
+        cluster.startNode(cluster.getNode(name));
+        cluster.runCli("cluster", "add", name).requireOutput();
+      }
+      cluster.restartNode(cluster.getNode("store-1"));
+      history.verifyAndExtend(cluster);
+      cluster.killAllNodes();
+      cluster.wipeNode(founder);
+      FileUtils.copyDirectory(oldDisk.toFile(), founder.getDataDirectory().toFile());
+      Files.delete(founder.getLogFile());
+
+      cluster.getLauncher().startNodes(List.of(founder, cluster.getNode("store-1")));
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .untilAsserted(() ->
+              assertThat(founder.getLogFile())
+                  .content()
+                  .containsAnyOf("has had several voters", "Elected leader"));
+
+      assertThat(founder.getLogFile()).content().doesNotContain("Elected leader");
+      cluster.startAllNodes();
+      history.verifyAndExtend(cluster);
     }
   }
 

@@ -1,0 +1,34 @@
+package io.fenceline.protocol.blob;
+
+import java.util.List;
+
+/**
+ * Identifies a group's state across restarts, recoveries and restores.
+ *
+ * @param historyIds the id of the founding, and then the start time of each restored backup; empty
+ *     until the group has applied a command of release 0.5.0
+ * @param nextTokens the first unissued fence token of each token epoch, oldest first
+ * @param firstTokens the first fence token of each token epoch after the initial one
+ */
+public record GroupHistory(List<Long> historyIds, List<Long> nextTokens, List<Long> firstTokens) {
+  /** Returns the current history's id, or 0 if it has none yet. */
+  public long getHistoryId() {
+    return historyIds.isEmpty() ? 0 : historyIds.getLast();
+  }
+
+  /** Returns whether this state derives from {@code backup}, the state at {@code backupTime}. */
+  public boolean isDescendantOf(GroupHistory backup, long backupTime) {
+    int restoreIndex = backup.historyIds.size();
+    int epochIndex = backup.firstTokens.size();
+    return startsWith(historyIds, backup.historyIds)
+        && (restoreIndex == 0
+            || restoreIndex == historyIds.size()
+            || historyIds.get(restoreIndex) >= backupTime)
+        && startsWith(firstTokens, backup.firstTokens)
+        && nextTokens.get(epochIndex) >= backup.nextTokens.get(epochIndex);
+  }
+
+  private static boolean startsWith(List<Long> values, List<Long> prefix) {
+    return prefix.size() <= values.size() && values.subList(0, prefix.size()).equals(prefix);
+  }
+}

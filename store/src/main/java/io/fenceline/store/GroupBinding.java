@@ -1,0 +1,104 @@
+package io.fenceline.store;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import io.fenceline.core.DurableFiles;
+import io.fenceline.core.GroupId;
+import io.fenceline.protocol.blob.FencingProtocol.GroupStatus;
+import io.fenceline.protocol.blob.StoreProtocol.WitnessedPosition;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * What a store remembers of one group: the history that its blobs belong to, and a position at
+ * which the group had several voters. Another history reissues the blobs' fence tokens, and would
+ * declare them dead. Only the getters are thread-safe.
+ */
+final class GroupBinding {
+  private static final Logger LOGGER = LoggerFactory.getLogger(GroupBinding.class);
+  private static final Pattern CONTENT =
+      Pattern.compile("((\\d{1,19}) (\\d{1,18}) (\\d{1,18})\n)\\1");
+
+  private final GroupId groupId;
+  private final Path file;
+  private final long maxFenceToken;
+  private long historyId;
+  private boolean hadSeveralVoters;
+  private boolean isSaved = true;
+  private volatile WitnessedPosition position;
+  private volatile boolean isVerified;
+
+  /**
+   * Reads the group's file, which holds its line twice. A corrupt one counts as missing.
+   *
+   * @param maxFenceToken the greatest token of the group's blobs on the disk, or 0
+   */
+  GroupBinding(Path dataDirectory, GroupId groupId, long maxFenceToken) throws IOException {
+    this.groupId = groupId;
+    this.maxFenceToken = maxFenceToken;
+    file = dataDirectory.resolve(groupId + ".history");
+    position = new WitnessedPosition(groupId, 0, 0);
+    Matcher fields = CONTENT.matcher(Files.exists(file) ? Files.readString(file, ISO_8859_1) : "");
+    if (fields.matches()) {
+      historyId = Long.parseUnsignedLong(fields.group(2));
+      position =
+          new WitnessedPosition(
+              groupId, Long.parseLong(fields.group(3)), Long.parseLong(fields.group(4)));
+    }
+  }
+
+  WitnessedPosition getWitnessedPosition() {
+    return position;
+  }
+
+  /** Returns whether this process has accepted a status. */
+  boolean isVerified() {
+    return isVerified;
+  }
+
+  /** Records {@code status} and returns true, unless it is from another history. */
+  boolean acceptStatus(GroupStatus status) {
+    long actualId = status.history().getHistoryId();
+    long nextToken = status.history().nextTokens().getLast();
+    if ((historyId != 0 && actualId != historyId) || maxFenceToken >= nextToken) {
+      LOGGER.error(
+          "The coordinators have another history of {} than this store: historyId={} and nextToken={}, but {} has historyId={}, and a blob has fenceToken={}. Start the coordinators with their current data directories, or restore a backup into a new cluster",
+          groupId,
+          actualId,
+          nextToken,
+          file,
+          historyId,
+          maxFenceToken);
+      return false;
+    }
+    boolean hasSeveralVoters = status.voterCount() > 1;
+    if (hasSeveralVoters && (!hadSeveralVoters || status.term() != position.term())) {
+      position = new WitnessedPosition(groupId, status.term(), status.committedIndex());
+      isSaved = false;
+    }
+    hadSeveralVoters = hasSeveralVoters;
+    if (!isSaved || actualId != historyId) {
+      historyId = actualId;
+      writeFile();
+    }
+    isVerified = true;
+    return true;
+  }
+
+  private void writeFile() {
+    String line = historyId + " " + position.term() + " " + position.index() + "\n";
+    try {
+      DurableFiles.writeAtomically(file, line.repeat(2).getBytes(ISO_8859_1));
+      isSaved = true;
+    } catch (IOException e) {
+      // A full disk must not stop garbage collection. The next status repeats the write.
+      LOGGER.warn("Cannot write {}: {}", file, e.toString());
+      isSaved = false;
+    }
+  }
+}

@@ -1,0 +1,65 @@
+package io.fenceline.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fenceline.core.GroupId;
+import io.fenceline.protocol.blob.FencingProtocol.GroupStatus;
+import io.fenceline.protocol.blob.GroupHistory;
+import io.fenceline.protocol.blob.StoreProtocol.WitnessedPosition;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class GroupBindingTest {
+  private static final long HISTORY_ID = 1_800_000_000_000_000_000L;
+
+  @TempDir Path directory;
+
+  @Test
+  void refusesAnotherHistoryEvenIfItHasIssuedMoreTokens() throws IOException {
+    assertThat(openBinding(5).acceptStatus(createStatus(HISTORY_ID, 6, 1, 10))).isTrue();
+
+    assertThat(openBinding(5).acceptStatus(createStatus(HISTORY_ID + 1, 99, 1, 10))).isFalse();
+    assertThat(openBinding(5).acceptStatus(createStatus(HISTORY_ID, 6, 1, 10))).isTrue();
+  }
+
+  @Test
+  void refusesGroupThatHasNotIssuedTheTokensOfItsBlobs() throws IOException {
+    assertThat(openBinding(5).acceptStatus(createStatus(HISTORY_ID, 5, 1, 10))).isFalse();
+
+    assertThat(directory).isEmptyDirectory();
+  }
+
+  @Test
+  void replacesCorruptFile() throws IOException {
+    Path file = Files.writeString(directory.resolve("catalog.history"), "7 0 0\n8 0 0\n");
+
+    assertThat(openBinding(5).acceptStatus(createStatus(9, 6, 1, 10))).isTrue();
+    assertThat(file).hasContent("9 0 0\n9 0 0\n");
+  }
+
+  @Test
+  void recordsPositionOfEachGrowth() throws IOException {
+    GroupBinding binding = openBinding(0);
+    long committedIndex = 0;
+    for (int voterCount : List.of(1, 2, 1, 2, 3, 1)) {
+      binding.acceptStatus(createStatus(HISTORY_ID, 1, voterCount, ++committedIndex));
+    }
+
+    assertThat(openBinding(0).getWitnessedPosition())
+        .isEqualTo(new WitnessedPosition(GroupId.CATALOG, 1, 4));
+  }
+
+  private GroupBinding openBinding(long maxFenceToken) throws IOException {
+    return new GroupBinding(directory, GroupId.CATALOG, maxFenceToken);
+  }
+
+  private static GroupStatus createStatus(
+      long historyId, long nextToken, int voterCount, long committedIndex) {
+    var history = new GroupHistory(List.of(historyId), List.of(nextToken), List.of());
+    return new GroupStatus(history, voterCount, 1, committedIndex, 0);
+  }
+}
