@@ -1,12 +1,14 @@
 package io.fenceline.flow.plan;
 
 import io.fenceline.core.ContentHash;
+import io.fenceline.core.schedule.Calendar;
 import io.fenceline.core.schedule.Schedule;
 import io.fenceline.flow.operator.Typing;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.TreeMap;
@@ -221,6 +223,23 @@ public final class Plan {
   /** Returns whether an input is another flow. */
   public boolean hasUpstream() {
     return getInputs().stream().anyMatch(input -> input.upstream() != null);
+  }
+
+  /**
+   * Returns the earliest last close of its calendar and those of its input flows, or the maximum.
+   */
+  public long findLastClose() {
+    return Stream.concat(
+            Stream.of(getSchedule()),
+            getInputs().stream()
+                .map(Input::upstream)
+                .filter(Objects::nonNull)
+                .map(Upstream::getSchedule))
+        .map(Schedule::getCalendar)
+        .filter(Objects::nonNull)
+        .mapToLong(Calendar::getLastClose)
+        .min()
+        .orElse(Long.MAX_VALUE);
   }
 
   /** Returns the value of every {@code param} after overrides, in declaration order. */

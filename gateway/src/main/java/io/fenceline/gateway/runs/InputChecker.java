@@ -32,6 +32,7 @@ final class InputChecker {
   private final DelayChecker delays;
   private final RangeChecker ranges;
   private final Set<String> notes = new LinkedHashSet<>();
+  private @Nullable Long startTime;
 
   InputChecker(BoundFlow flow, InputTimes inputTimes) {
     this.flow = flow;
@@ -47,10 +48,15 @@ final class InputChecker {
     return List.copyOf(notes);
   }
 
-  WindowRange resolveLiveWindows(@Nullable Instant from, long now) {
-    WindowRange windows =
-        WindowResolver.resolveLiveWindows(
-            schedule, limitToStart(requireNonNullElse(from, Times.toInstant(now))), now);
+  /** Returns the time after which the resolved windows of a live or on-seal run end. */
+  @Nullable Long getStartTime() {
+    return startTime;
+  }
+
+  WindowRange resolveLiveWindows(@Nullable Instant requestedFrom, long now) {
+    Instant from = limitToStart(requireNonNullElse(requestedFrom, Times.toInstant(now)));
+    WindowRange windows = WindowResolver.resolveLiveWindows(schedule, from, now);
+    startTime = Arguments.toNanos(from, now);
     runCheck(delays::checkDefaultDelay);
     noteHindsight(windows);
     return windows;
@@ -86,6 +92,7 @@ final class InputChecker {
     Arguments.checkArgument(
         from != null || !reads.listRangeDatasets().isEmpty(),
         "The inputs have no sealed records from which the run could start; pass --from");
+    startTime = Arguments.toNanos(from, WindowResolver.findStartTime(reads.listRangeDatasets()));
     return WindowRange.startingAt(
         from == null
             ? WindowResolver.findFirstWindow(schedule, reads.listRangeDatasets())

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param estimatedWindowBytes 0 in a run of release 0.3.0 or earlier
  * @param sweepId null outside a sweep, and in a run of release 0.3.0 or earlier
  * @param startTime the time after which the windows of a live or on-seal run must end. Null if the
- *     run starts with its data, if the cluster started it, and in a run of release 0.4.0 or earlier
+ *     cluster started it, and in a run of release 0.4.0 or earlier
  */
 public record RunMetadata(
     String flowName,

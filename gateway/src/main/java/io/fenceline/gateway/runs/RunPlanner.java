@@ -143,10 +143,9 @@ final class RunPlanner {
         "A flow needs an input, whose frontier decides which windows can run");
     List<String> heldDatasets = sealed == null ? holds.selectImportedDatasets(flow) : List.of();
     var checker = new InputChecker(flow, inputTimes);
-    long now = cluster.getWallNanos();
     WindowRange windows =
         sealed == null
-            ? checker.resolveLiveWindows(request.from(), now)
+            ? checker.resolveLiveWindows(request.from(), cluster.getWallNanos())
             : request.onSeal()
                 ? checker.resolveOnSealWindows(sealed, request.from())
                 : checker.resolveSealedWindows(sealed, request.from(), request.to());
@@ -201,22 +200,9 @@ final class RunPlanner {
                 links,
                 planned.describeSharedColumns(),
                 sweepId,
-                findStartTime(flow, request, now))),
+                checker.getStartTime())),
         null,
         request.onSeal() ? Supervision.HELD : links.getSupervision(mode));
-  }
-
-  /** Returns {@link RunMetadata#startTime}. */
-  private static @Nullable Long findStartTime(BoundFlow flow, RunRequest request, long now) {
-    boolean hasStartTime =
-        request.mode() == Run.Mode.LIVE
-            || (request.onSeal() && (request.from() != null || flow.plan().hasStates()));
-    if (!hasStartTime) {
-      return null;
-    }
-    return Math.max(
-        Arguments.toNanos(request.from(), request.onSeal() ? Long.MIN_VALUE : now),
-        flow.plan().getStartTime().orElse(Long.MIN_VALUE));
   }
 
   private static void checkOptions(RunRequest request) {

@@ -114,11 +114,16 @@ public final class WindowResolver {
 
   /** Returns the window of the earliest record of {@code inputs}. */
   public static long findFirstWindow(Schedule schedule, List<DatasetInfo> inputs) {
-    return findWindowOf(
-        schedule,
+    return schedule.findWindowAtOrBefore(findStartTime(inputs)) + 1;
+  }
+
+  /** Returns the time just before the first record of {@code inputs}. */
+  static long findStartTime(List<DatasetInfo> inputs) {
+    return Schedule.subtractSaturating(
         inputs.stream()
             .mapToLong(input -> input.statistics().minEventTime())
-            .reduce(Long.MAX_VALUE, Math::min));
+            .reduce(Long.MAX_VALUE, Math::min),
+        1);
   }
 
   private static void requireCovered(Schedule schedule, String name, @Nullable Instant time) {

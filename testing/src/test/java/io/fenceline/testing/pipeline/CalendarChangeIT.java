@@ -200,6 +200,66 @@ class CalendarChangeIT {
   }
 
   @Test
+  void streamEndsWithItsUpstreamCalendarAndContinuesOnAnExtension() {
+    String feed = "symbol,event_time,price\nA,%s,3\n".formatted(Instant.now());
+    cluster
+        .runCli(
+            "feed",
+            "send",
+            "expired",
+            cluster.writeFile("expired.csv", feed),
+            "--repeats",
+            "records")
+        .requireOutput();
+    Instant start = Instant.now().truncatedTo(ChronoUnit.SECONDS).minusSeconds(200);
+    Instant lastClose = start.plusSeconds(140);
+    client.addCalendar("expired", formatSessions(start, 2, 70));
+    Run upstream =
+        pipelines.startStream(
+            "flow expired\ninput expired\ncalendar expired\nbar 1s\ndelay 0s\noutput x = latest(expired.price, 1h)",
+            start.plusSeconds(100));
+    waitUntil(() -> client.getRun(upstream.runId()).state() == Run.State.FAILED);
+
+    String readerId =
+        pipelines
+            .startStream(
+                "input \"expired@1\" as up\nbar 1s\ndelay 0s\noutput x = latest(up.x, 5s)",
+                start.plusSeconds(120))
+            .runId();
+    waitUntil(() ->
+        client.getRun(readerId).state() == Run.State.FAILED
+            || hasPublishedAfter(readerId, lastClose));
+
+    assertThat(hasPublishedAfter(readerId, lastClose)).isFalse();
+    client.updateCalendar("expired", formatSessions(start, 20, 70));
+    cluster.runCli("runs", "retry", readerId).requireOutput();
+    waitUntil(() -> hasPublishedAfter(readerId, lastClose));
+    client.stopStream(readerId);
+  }
+
+  private static boolean hasPublishedAfter(String runId, Instant time) {
+    Instant publishedThrough = client.getRun(runId).publishedThrough();
+    return publishedThrough != null && publishedThrough.isAfter(time);
+  }
+
+  @Test
+  void refusesARetryAfterAClosureHasMovedTheDefaultStart() {
+    client.addCalendar(
+        "defaulted", formatSessions(Instant.parse("2024-01-01T00:00:00Z"), 14, 86_400));
+    pipelines.importRows("defaulted", List.of("A,2024-01-07T12:00Z,2024-01-07T12:00Z,1"));
+    cluster.runCli("snapshot", "seal", "defaulted").requireOutput();
+    String text = "input defaulted\ncalendar defaulted\nbar 1d\noutput x = last(defaulted.price)";
+    String runId = client.runFlow(RunRequest.builder(text).setOnSeal(true).build()).runId();
+    client.cancelRun(runId);
+    cluster.runCli("runs", "retry", runId).requireOutput();
+    client.cancelRun(runId);
+
+    cluster.runCli("calendar", "close", "defaulted", "2024-01-05").requireOutput();
+
+    assertThat(cluster.runCli("runs", "retry", runId).stderr()).contains("has moved the start");
+  }
+
+  @Test
   void readerOfLongWindowsFixesNoFutureSession() {
     Instant today = Instant.now().truncatedTo(ChronoUnit.DAYS);
     long epochDay = Duration.between(Instant.EPOCH, today).toDays();

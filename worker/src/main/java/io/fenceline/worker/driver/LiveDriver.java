@@ -200,11 +200,14 @@ public record LiveDriver(LiveInputs liveInputs, BatchDriver batchDriver, ReplayD
   }
 
   static void checkCalendar(TaskContext task) {
-    if (task.getOutput().getNextWindow() > task.getPlan().getSchedule().getLastWindow()) {
+    Plan plan = task.getPlan();
+    long window = task.getOutput().getNextNewWindow();
+    if (window > plan.getSchedule().getLastWindow()
+        || (plan.hasUpstream() && plan.getSchedule().getWindowEnd(window) > plan.findLastClose())) {
       task.getOutput().commitWindows();
       throw new FencelineException(
           ErrorCode.OUTSIDE_CALENDAR,
-          "The stream has passed the last session of its calendar. Extend that with 'fenceline calendar update', then use 'fenceline runs retry'");
+          "The stream has passed the last session of its calendar or of an input flow's. Extend that with 'fenceline calendar update', then use 'fenceline runs retry'");
     }
   }
 }

@@ -4,7 +4,6 @@ import io.fenceline.cluster.catalog.CalendarClient;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.TimeSource;
 import io.fenceline.core.Times;
-import io.fenceline.core.schedule.Calendar;
 import io.fenceline.core.schedule.Schedule;
 import io.fenceline.flow.CompiledFlow;
 import io.fenceline.flow.FlowDefinition;
@@ -121,11 +120,10 @@ public final class TaskFlow {
     });
   }
 
-  /** It stays within the calendar, which can then still be extended. */
+  /** It stays within the calendars, which can then still be extended. */
   private long findLeadTime(long windowEnd) {
-    Calendar calendar = plan.getSchedule().getCalendar();
     long leadTime = Math.max(windowEnd, clock.getWallNanos()) + LEAD_NANOS;
-    return calendar == null ? leadTime : Math.min(leadTime, calendar.getLastClose());
+    return Math.min(leadTime, plan.findLastClose());
   }
 
   private boolean fixCalendars(long time) {
