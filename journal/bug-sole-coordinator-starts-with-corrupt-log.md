@@ -5,4 +5,4 @@
 - **Cause:** RocksDB takes a length beyond the end of the file, or a zeroed header, for the end of the log. A sole voter whose `cluster.json` lists other coordinators, as after a forced recovery, even dropped everything after any damage.
 - **Fix:** `WriteAheadLogs` refuses the log if a complete write is at or after the first invalid record. Each write is synced before the next, so a torn write has none. The file `sole_voter` extends the check to every sole voter.
 - **Test:** `LogDatabaseTest` and `RaftDamageTest.soleSurvivorRefusesCorruptLogAndKeepsIt`.
-- **Cost:** A sole voter reads its write-ahead log twice at each start. A log that is truncated still looks like a torn write.
+- **Cost:** A sole voter reads its write-ahead log twice at each start.

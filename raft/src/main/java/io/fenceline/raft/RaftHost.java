@@ -214,6 +214,7 @@ public final class RaftHost implements AutoCloseable {
             .anyMatch(member -> member.listMembers().equals(List.of(resources.address())));
     if (hasSoleGroup != isSoleVoter) {
       resources.directory().setSoleVoter(hasSoleGroup);
+      resources.logDatabase().setReplicated(!hasSoleGroup);
       isSoleVoter = hasSoleGroup;
     }
   }

@@ -46,6 +46,8 @@ public final class LogDatabase implements AutoCloseable {
   private final WriteOptions writeOptions = new WriteOptions().setSync(true);
   private final ReentrantReadWriteLock closeLock = new ReentrantReadWriteLock();
   private final RocksDB database;
+  private final SyncedSequenceFile syncedSequence;
+  private volatile boolean isReplicated;
   private volatile Consumer<Throwable> failureHandler = _ -> {};
 
   /**
@@ -64,6 +66,24 @@ public final class LogDatabase implements AutoCloseable {
             ? WALRecoveryMode.PointInTimeRecovery
             : WALRecoveryMode.TolerateCorruptedTailRecords);
     database = RocksDatabases.openVerified(options, directory);
+    this.isReplicated = isReplicated;
+    syncedSequence = new SyncedSequenceFile(directory);
+    try {
+      if (!isReplicated) {
+        syncedSequence.verifySequence(database.getLatestSequenceNumber());
+      }
+      syncedSequence.writeSequence(database.getLatestSequenceNumber());
+    } catch (StorageException e) {
+      close();
+      throw e;
+    }
+  }
+
+  /**
+   * Sets whether peers have the later writes. If not, the next start verifies that none is lost.
+   */
+  public void setReplicated(boolean isReplicated) {
+    this.isReplicated = isReplicated;
   }
 
   /** Sets what runs when a read or write fails, before the caller gets the exception. */
@@ -115,6 +135,9 @@ public final class LogDatabase implements AutoCloseable {
       try (var batch = new WriteBatch()) {
         writer.addWrites(batch);
         database.write(writeOptions, batch);
+        if (!isReplicated) {
+          syncedSequence.writeSequence(database.getLatestSequenceNumber());
+        }
         return true;
       }
     });
@@ -127,6 +150,7 @@ public final class LogDatabase implements AutoCloseable {
       database.close();
       writeOptions.close();
       options.close();
+      syncedSequence.close();
     } finally {
       closeLock.writeLock().unlock();
     }
@@ -156,6 +180,9 @@ public final class LogDatabase implements AutoCloseable {
     } catch (RocksDBException e) {
       failureHandler.accept(e);
       throw RocksDatabases.describeFailure(directory, e);
+    } catch (StorageException e) {
+      failureHandler.accept(e);
+      throw e;
     } finally {
       closeLock.readLock().unlock();
     }

@@ -23,6 +23,7 @@ class LogDatabaseTest {
   private static final List<Integer> VALUE_BYTE_COUNTS = List.of(40_000, 100, 100, 100);
 
   private final List<Integer> recordOffsets = new ArrayList<>();
+  private final List<byte[]> sequencesBeforeWrites = new ArrayList<>();
   @TempDir Path directory;
   private Path logDirectory;
   private Path logFile;
@@ -39,6 +40,7 @@ class LogDatabaseTest {
               .orElseThrow();
       for (int byteCount : VALUE_BYTE_COUNTS) {
         recordOffsets.add((int) Files.size(logFile));
+        sequencesBeforeWrites.add(Files.readAllBytes(getSequenceFile()));
         database.writeDurably(
             batch -> batch.put(TABLE.add(recordOffsets.size()).getBytes(), new byte[byteCount]));
       }
@@ -65,6 +67,7 @@ class LogDatabaseTest {
   @ValueSource(ints = {0, 3, 7, 50})
   void acceptsTornLastWrite(int writtenByteCount) throws IOException {
     Files.write(logFile, Arrays.copyOf(content, recordOffsets.getLast() + writtenByteCount));
+    Files.write(getSequenceFile(), sequencesBeforeWrites.getLast());
 
     assertThat(countKeys()).isEqualTo(3);
   }
@@ -72,6 +75,7 @@ class LogDatabaseTest {
   @Test
   void acceptsTornWriteThatSpansBlocks() throws IOException {
     Files.write(logFile, Arrays.copyOf(content, 35_000));
+    Files.write(getSequenceFile(), sequencesBeforeWrites.getFirst());
 
     assertThat(countKeys()).isZero();
   }
@@ -81,6 +85,27 @@ class LogDatabaseTest {
     Files.write(logFile, Arrays.copyOf(content, content.length + 4_096));
 
     assertThat(countKeys()).isEqualTo(4);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3})
+  void refusesLogWithoutAcknowledgedWriteAtEachStart(int recordCount) throws IOException {
+    Files.write(logFile, Arrays.copyOf(content, recordOffsets.get(recordCount)));
+
+    assertThatThrownBy(this::countKeys).hasFieldOrPropertyWithValue("corruption", true);
+    assertThatThrownBy(this::countKeys).hasMessageContaining("has lost acknowledged writes");
+  }
+
+  @Test
+  void acceptsTruncatedLogThatPeersHaveReplaced() throws IOException {
+    Files.write(logFile, Arrays.copyOf(content, recordOffsets.get(2)));
+    new LogDatabase(logDirectory, true).close();
+
+    assertThat(countKeys()).isEqualTo(2);
+  }
+
+  private Path getSequenceFile() {
+    return logDirectory.resolve("synced_sequence");
   }
 
   private void assertRefusedAsCorrupt() throws IOException {
