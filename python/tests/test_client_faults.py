@@ -1,12 +1,20 @@
 """The client against a stub gateway: forks, interrupts and truncated responses."""
 
+import ctypes
+import itertools
 import json
 import multiprocessing
+import socket
+import struct
+import sys
 import threading
+import time
 from collections.abc import Callable, Iterator
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from types import FrameType
 from unittest import mock
 
+import pandas as pd
 import pyarrow as pa
 import pytest
 
@@ -99,6 +107,131 @@ def test_flush_finishes_interrupted_encoding(gateway: StubGateway, function_name
         producer.append_frame({"price": [2]})
 
     assert gateway.batches == [{"price": [1]}, {"price": [2]}]
+
+
+def call_with_interrupt(function: Callable[[], object], event_index: int) -> bool:
+    """Interrupt at one of the points where Python handles signals: a call's start or return.
+
+    The start of `append_frame` itself precedes its first instruction, so it is no such point.
+    """
+    event_indexes = itertools.count()
+
+    def raise_interrupt(frame: FrameType, event: str, _: object) -> None:
+        is_start = event == "call" and frame.f_code.co_name in ("append_frame", "<lambda>")
+        if event in ("call", "c_return") and not is_start and next(event_indexes) == event_index:
+            raise KeyboardInterrupt
+
+    try:
+        sys.setprofile(raise_interrupt)
+        function()
+    except KeyboardInterrupt:
+        return True
+    finally:
+        sys.setprofile(None)
+    return False
+
+
+def test_flush_finishes_an_append_that_is_interrupted_early(gateway: StubGateway) -> None:
+    with Producer(gateway.transport, "ticks", "vendor", {}, {}) as producer:
+        for index in range(10):
+            assert call_with_interrupt(lambda: producer.append_frame({"price": [1]}), index)
+            producer.flush()
+            assert len(gateway.batches) == index + 1
+
+
+def test_interrupt_leaves_the_connection_pool_unlocked(gateway: StubGateway) -> None:
+    pool = gateway.transport._get_pool().connection_from_host("127.0.0.1", gateway.server_port)
+    for index in itertools.count():
+        if not call_with_interrupt(lambda: pool._put_conn(pool._get_conn()), index):
+            break
+        thread = threading.Thread(target=pool._get_conn, daemon=True)
+        thread.start()
+        thread.join(20)
+        assert not thread.is_alive()
+    assert index > 0
+
+
+def test_producer_works_after_an_argument_that_is_no_frame(gateway: StubGateway) -> None:
+    frame = pd.DataFrame({"price": [1]})
+    with Producer(gateway.transport, "ticks", "vendor", {}, {}) as producer:
+        with pytest.raises(TypeError):
+            producer.append_frame(frame.groupby("price"))
+        producer.append_frame(frame)
+
+    assert gateway.batches == [{"price": [1]}]
+
+
+def test_batches_omit_unused_categories(gateway: StubGateway) -> None:
+    headlines = [f"{index:0100}" for index in range(1_000)]
+    frame = pd.DataFrame({"headline": pd.Categorical(headlines)})
+    with (
+        mock.patch("fenceline.producer._MAX_BATCH_BYTE_COUNT", 80_000),
+        Producer(gateway.transport, "news", "vendor", {}, {}) as producer,
+    ):
+        with pytest.raises(fenceline.InvalidRequestError, match="LIMIT_EXCEEDED"):
+            producer.append_frame({"headline": ["short", "x" * 80_000]})
+        producer.append_frame(frame)
+
+    assert gateway.batches == [{"headline": headlines[:500]}, {"headline": headlines[500:]}]
+
+
+def test_retry_timeout_starts_at_the_first_failure() -> None:
+    transport = Transport(ClientConfig(["http://127.0.0.1"], "token", None), 30)
+    transport._has_connected = True
+    failure_times: list[float] = []
+
+    def fail_call(*_: object) -> None:
+        clock.monotonic.return_value += 10 if failure_times else 100
+        failure_times.append(clock.monotonic())
+        raise fenceline.UnavailableError("UNAVAILABLE", "The connection broke")
+
+    with (
+        mock.patch("fenceline.transport.time") as clock,
+        mock.patch.object(transport, "_call_gateway", fail_call),
+    ):
+        clock.monotonic.return_value = 0
+        with pytest.raises(fenceline.UnavailableError):
+            transport.fetch_text(Request("/"))
+
+    assert failure_times == [100, 110, 120, 130]
+
+
+def drop_packets(connection: socket.socket) -> None:
+    """Attach the socket filter `ret #0` with SO_ATTACH_FILTER."""
+    program = ctypes.create_string_buffer(struct.pack("HBBI", 6, 0, 0, 0))
+    connection.setsockopt(socket.SOL_SOCKET, 26, struct.pack("HP", 1, ctypes.addressof(program)))
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="needs Linux's socket filters")
+@pytest.mark.parametrize("stall_seconds", [0, 2])
+def test_upload_ends_only_when_packets_are_dropped(stall_seconds: int) -> None:
+    """During `stall_seconds` the peer is alive, but its receive buffer is full."""
+    is_dropping = threading.Event()
+    connections: list[socket.socket] = []
+
+    def accept_upload() -> None:
+        connections.append(listener.accept()[0])
+        time.sleep(stall_seconds)
+        is_dropping.set()
+        drop_packets(connections[0])
+
+    def create_body() -> Iterator[bytes]:
+        if not stall_seconds:
+            is_dropping.wait()
+        yield from itertools.repeat(bytes(1 << 20))
+
+    with (
+        socket.create_server(("127.0.0.1", 0)) as listener,
+        mock.patch("fenceline.connections._SILENCE_TIMEOUT_MILLIS", 500),
+    ):
+        threading.Thread(target=accept_upload, daemon=True).start()
+        config = ClientConfig([f"http://127.0.0.1:{listener.getsockname()[1]}"], "token", None)
+        with pytest.raises(fenceline.UnavailableError) as error:
+            Transport(config, 0).fetch_text(Request("/", {}, create_body))
+        connections[0].close()
+
+    assert is_dropping.is_set()
+    assert "timed out" not in str(error.value)
 
 
 @pytest.mark.parametrize(

@@ -1,8 +1,11 @@
+from datetime import UTC, date, datetime, time
+
 import pandas as pd
 import polars as pl
 import pyarrow as pa
 import pytest
 
+from fenceline import InvalidRequestError
 from fenceline.frames import Rows, convert_to_table
 from fenceline.producer import _encode_batches, _parse_time_ceiling
 
@@ -26,6 +29,7 @@ def test_to_pandas_keeps_integers_beside_nulls() -> None:
         pl.col("text"),
         pl.col("text").cast(pl.Binary),
         pl.col("text").cast(pl.Categorical),
+        pl.col("text").cast(pl.Enum([f"{index:040}" for index in range(10_000)])),
         pl.struct("text"),
         pl.struct(pl.col("text").cast(pl.Categorical)),
         pl.concat_list("text"),
@@ -53,3 +57,33 @@ def test_slice_of_pandas_category_encodes_only_its_rows() -> None:
 @pytest.mark.parametrize(("fraction", "expected"), [("", 0), (".000001", 1), (".000001001", 2)])
 def test_last_known_time_is_rounded_up(fraction: str, expected: int) -> None:
     assert _parse_time_ceiling(f"2024-01-02T10:00:00{fraction}Z").microsecond == expected
+
+
+TICK_TIME = pd.Timestamp("2024-01-02T14:30:00.000000100Z")
+
+
+@pytest.mark.parametrize(
+    ("values", "expected"),
+    [
+        ([TICK_TIME, None], [TICK_TIME, None]),
+        ([TICK_TIME.tz_convert("Asia/Tokyo"), TICK_TIME], [TICK_TIME, TICK_TIME]),
+        ([TICK_TIME.tz_localize(None)], [TICK_TIME.tz_localize(None)]),
+        ([date(2024, 1, 1), date(2024, 1, 2)], [date(2024, 1, 1), date(2024, 1, 2)]),
+        ([date(2024, 1, 1), TICK_TIME], ["2024-01-01", TICK_TIME.isoformat()]),
+        ([time(9, tzinfo=UTC), None], ["09:00:00+00:00", None]),
+    ],
+)
+def test_object_times_are_unchanged(values: list[object], expected: list[object]) -> None:
+    column = pd.Series(values, dtype=object)
+    for frame in ({"time": values}, {"time": iter(values)}, pd.DataFrame({"time": column})):
+        assert convert_to_table(frame)["time"].to_pylist() == expected
+
+
+def test_number_among_times_is_refused() -> None:
+    with pytest.raises(InvalidRequestError, match="'time' mixes times with the int 1704153600"):
+        convert_to_table({"time": [datetime(2024, 1, 1, tzinfo=UTC), 1_704_153_600]})
+
+
+def test_dict_of_dicts_is_refused() -> None:
+    with pytest.raises(TypeError, match="'price' is a dict"):
+        convert_to_table(pd.DataFrame({"price": [10.5, 11.5]}).to_dict())

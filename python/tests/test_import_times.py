@@ -25,6 +25,18 @@ def test_timestamps_without_a_zone_need_a_timezone(client):
     assert export_times(client, "local_times", "known_time") == expected
 
 
+def test_object_times_keep_their_zones_and_nanoseconds(client):
+    times = [pd.Timestamp("2024-01-03T04:00"), pd.Timestamp("2024-01-02T21:00:00.000000001Z")]
+    frame = pd.DataFrame({"symbol": ["A", "B"], "event_time": times, "known_time": times})
+
+    with pytest.raises(fenceline.InvalidRequestError, match="timezone"):
+        client.import_frame("object_times", frame[::-1])
+    client.import_frame("object_times", frame, timezone="Asia/Tokyo")
+
+    expected = [pd.Timestamp("2024-01-02T19:00Z"), times[1]]
+    assert export_times(client, "object_times", "known_time") == expected
+
+
 def test_known_dates_in_a_timestamp_column_need_a_time_of_day(client):
     dates = pd.to_datetime(["2024-01-05"])
     frame = pd.DataFrame({"symbol": ["A"], "event_time": dates, "known_time": dates})

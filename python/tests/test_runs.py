@@ -57,6 +57,8 @@ def test_warns_about_the_results_of_an_unfinished_run(client, flow, snapshot):
 
     with pytest.warns(UserWarning, match="incomplete"):
         client.get_results(run.run_id).to_pandas()
+    with pytest.warns(UserWarning, match="incomplete"):
+        run.get_hashes()
 
 
 def test_local_mistakes_are_typed_errors(client, tmp_path):

@@ -1,5 +1,6 @@
 """HTTP connections that soon notice a host that drops packets."""
 
+import queue
 import socket
 import ssl
 from collections.abc import Iterator
@@ -11,6 +12,7 @@ from urllib3.connection import HTTPConnection, HTTPSConnection
 
 from fenceline.config import ClientConfig
 from fenceline.packed_windows import CONTENT_CODING
+from fenceline.upload_watchdog import UploadWatchdog
 
 _MAX_IDLE_CONNECTION_COUNT = 16
 _CONNECT_TIMEOUT_SECONDS = 3
@@ -35,6 +37,8 @@ def create_pool(config: ClientConfig) -> urllib3.PoolManager:
 class _PromptConnection(HTTPConnection):
     """Limits the time to connect, including a TLS handshake, separately from that of a write."""
 
+    _upload_watchdog: UploadWatchdog | None = None
+
     def connect(self) -> None:
         write_timeout = self.timeout
         self.timeout = _CONNECT_TIMEOUT_SECONDS
@@ -46,11 +50,23 @@ class _PromptConnection(HTTPConnection):
             self.sock.settimeout(Timeout.resolve_default_timeout(write_timeout))
 
     def request(self, method: str, url: str, body: Any = None, *args: Any, **kwargs: Any) -> None:
-        """Limit how long sent bytes stay unacknowledged, unless an upload can make them wait."""
+        """Limit how long sent bytes stay unacknowledged. A gateway can make an upload wait."""
+        if self.sock is None:
+            self.connect()
         if self.sock and hasattr(socket, "TCP_USER_TIMEOUT"):
-            millis = 0 if isinstance(body, Iterator) else _SILENCE_TIMEOUT_MILLIS
+            is_upload = isinstance(body, Iterator)
+            millis = 0 if is_upload else _SILENCE_TIMEOUT_MILLIS
             self.sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, millis)
+            if is_upload:
+                self._upload_watchdog = UploadWatchdog(self.sock, _SILENCE_TIMEOUT_MILLIS)
         super().request(method, url, body, *args, **kwargs)
+
+    def getresponse(self) -> urllib3.HTTPResponse:  # type: ignore[override]
+        try:
+            return super().getresponse()
+        finally:
+            if self._upload_watchdog:
+                self._upload_watchdog.stop()
 
     def send(self, data: Any) -> None:
         """Write `data` in slices, because the socket's timeout covers one whole `sendall`."""
@@ -63,11 +79,38 @@ class _PromptTlsConnection(_PromptConnection, HTTPSConnection):
     pass
 
 
+class _ConnectionStack:
+    """The idle connections. An interrupt can leave the lock of a `queue.LifoQueue` held for ever.
+
+    Each list operation is atomic. Concurrent calls of `put` can exceed `maxsize` slightly.
+    """
+
+    def __init__(self, maxsize: int) -> None:
+        self._max_size = maxsize
+        self._connections: list[HTTPConnection | None] = []
+
+    def put(self, connection: HTTPConnection | None, block: bool = False) -> None:
+        if len(self._connections) >= self._max_size:
+            raise queue.Full
+        self._connections.append(connection)
+
+    def get(self, block: bool = False, timeout: float | None = None) -> HTTPConnection | None:
+        try:
+            return self._connections.pop()
+        except IndexError:
+            raise queue.Empty from None
+
+    def qsize(self) -> int:
+        return len(self._connections)
+
+
 class _Pool(urllib3.HTTPConnectionPool):
+    QueueCls = _ConnectionStack  # type: ignore[assignment]
     ConnectionCls = _PromptConnection
 
 
 class _TlsPool(urllib3.HTTPSConnectionPool):
+    QueueCls = _ConnectionStack  # type: ignore[assignment]
     ConnectionCls = _PromptTlsConnection
 
 

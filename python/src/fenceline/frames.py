@@ -1,11 +1,14 @@
 """Conversions between Arrow and data frames. pandas and Polars are optional."""
 
 import io
+import sys
 from abc import ABC, abstractmethod
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Mapping
 from typing import TYPE_CHECKING, Any, TypeAlias
 
 import pyarrow as pa
+
+from fenceline.object_times import convert_object_times
 
 if TYPE_CHECKING:
     import pandas as pd
@@ -55,9 +58,18 @@ def convert_to_polars(reader: pa.RecordBatchReader) -> "pl.DataFrame":
 
 def convert_to_table(frame: Frame) -> pa.Table:
     """Convert `frame`. The named levels of a pandas index become columns."""
-    if type(frame).__module__.partition(".")[0] == "pandas":
+    pandas = sys.modules.get("pandas")
+    if pandas and isinstance(frame, pandas.Series):
+        frame = frame.to_frame()
+    if pandas and isinstance(frame, pandas.DataFrame):
         levels = [name for name in frame.index.names if name and name not in frame.columns]
-        table = pa.Table.from_pandas(frame.reset_index(levels), preserve_index=False)
+        frame = frame.reset_index(levels)
+        table = pa.Table.from_pandas(frame, preserve_index=False)
+        table = _correct_object_times(table, lambda index: frame.iloc[:, index])
+    elif isinstance(frame, Mapping):
+        columns = [_check_column(name, column) for name, column in frame.items()]
+        table = pa.table(dict(zip(frame, columns, strict=True)))
+        table = _correct_object_times(table, columns.__getitem__)
     else:
         table = pa.table(frame)
     return _cast_columns(table, _replace_view_type)
@@ -68,6 +80,37 @@ def decode_dictionaries(table: pa.Table) -> pa.Table:
     return _cast_columns(_cast_columns(table, _widen_dictionary_type), _get_value_type)
 
 
+def _check_column(name: str, column: Any) -> Any:
+    """Refuse what Arrow would read as a dict's keys, as characters or in an arbitrary order."""
+    if isinstance(column, Mapping | set | frozenset | str | bytes):
+        raise TypeError(
+            f"Column {name!r} is a {type(column).__name__}; expected a list or an array."
+            ' For a pandas frame, pass the frame itself or to_dict("list")'
+        )
+    return list(column) if isinstance(column, Iterator) else column
+
+
+def _correct_object_times(table: pa.Table, get_source: Callable[[int], Any]) -> pa.Table:
+    """`get_source` returns the column from which Arrow converted the one at an index."""
+    for index, field in enumerate(table.schema):
+        value_type = _get_value_type(field.type)
+        if pa.types.is_temporal(value_type):
+            source = get_source(index)
+            if _holds_objects(source):
+                column = convert_object_times(field.name, source, table[index].cast(value_type))
+                table = table.set_column(index, field.name, column)
+    return table
+
+
+def _holds_objects(column: Any) -> bool:
+    if isinstance(column, pa.Array | pa.ChunkedArray):
+        return False
+    dtype: Any = getattr(column, "dtype", "object")
+    if hasattr(dtype, "ordered") and hasattr(dtype, "kind"):  # pandas' CategoricalDtype.
+        dtype = dtype.categories.dtype
+    return str(dtype) == "object"
+
+
 def _cast_columns(table: pa.Table, map_type: Callable[[pa.DataType], pa.DataType]) -> pa.Table:
     """Cast each column, or each nested value, to `map_type` of its type."""
 
@@ -76,7 +119,9 @@ def _cast_columns(table: pa.Table, map_type: Callable[[pa.DataType], pa.DataType
             return field.with_type(pa.struct(map(map_field, field.type)))
         if pa.types.is_large_list(field.type):
             return field.with_type(pa.large_list(map_field(field.type.value_field)))
-        return field.with_type(map_type(field.type))
+        data_type = map_type(field.type)
+        # The metadata describes the old type. That of a Polars Enum lists all its categories.
+        return field if data_type == field.type else field.with_type(data_type).remove_metadata()
 
     schema = pa.schema(map(map_field, table.schema), table.schema.metadata)
     return table if schema == table.schema else table.cast(schema)

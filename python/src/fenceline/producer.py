@@ -3,6 +3,7 @@
 import contextlib
 import os
 import threading
+import time
 import uuid
 from collections import deque
 from collections.abc import Iterator
@@ -24,6 +25,17 @@ _MAX_RESUME_COUNT = 5
 _RENEWAL_INTERVAL_SECONDS = 2
 # Short, so that the producer leaves a stalled gateway before its lease expires.
 _TIMEOUT_SECONDS = 4
+# Not every Exception, because a signal handler can raise one, such as TimeoutError.
+_INVALID_FRAME_ERRORS = (
+    AttributeError,
+    InvalidRequestError,
+    LookupError,
+    NotImplementedError,
+    OverflowError,
+    TypeError,
+    ValueError,
+    pa.ArrowException,
+)
 
 
 class Producer:
@@ -50,7 +62,7 @@ class Producer:
         self._unencoded_frames: list[Frame] = []  # At most one.
         self._pending_batches: deque[tuple[int, bytes]] = deque()
         self._lease_lock = threading.Lock()
-        self._close_event = threading.Event()
+        self._is_closed = False
         self._fence_token = 0
         self._next_sequence: int = self._acquire_lease(is_resume=False)["next_sequence"]
         # A renewal must not undo a later change of privacy.
@@ -64,12 +76,12 @@ class Producer:
 
         After `UnavailableError` or an interrupt, call `flush` instead of appending them again.
         """
-        self._check_process()
-        if self._close_event.is_set():
+        # Python handles signals at calls, so none may precede the assignment of `frame`.
+        if self._is_closed:
             raise ConflictError("INVALID_STATE", "The producer is closed")
         if self._unencoded_frames or self._pending_batches:
             raise ConflictError("INVALID_STATE", "An earlier append is unfinished: call flush()")
-        self._unencoded_frames.append(frame)
+        self._unencoded_frames = [frame]
         self.flush()
 
     def flush(self) -> None:
@@ -86,14 +98,14 @@ class Producer:
                 self._pending_batches.clear()
                 error.add_note(f"{appended_row_count} rows before the refused batch were appended")
                 raise
+            self.last_known_time = _parse_time_ceiling(result["known_time"])
             self._next_sequence = sequence + 1
             self._pending_batches.popleft()
-            self.last_known_time = _parse_time_ceiling(result["known_time"])
             appended_row_count += result["row_count"]
 
     def close(self) -> None:
         """Flush, and release the lease."""
-        self._close_event.set()
+        self._is_closed = True
         self.flush()
         # Every batch is committed, and an unreleased lease expires by itself.
         with self._lease_lock, contextlib.suppress(UnavailableError, ConflictError):
@@ -119,7 +131,7 @@ class Producer:
         try:
             batches = _encode_batches(convert_to_table(self._unencoded_frames[0]))
             self._pending_batches = deque(enumerate(batches, self._next_sequence))
-        except (TypeError, ValueError, LookupError, OverflowError, pa.ArrowException):
+        except _INVALID_FRAME_ERRORS:
             self._unencoded_frames.clear()  # The frame is invalid, so a repeat would fail too.
             raise
         self._unencoded_frames.clear()
@@ -147,10 +159,11 @@ class Producer:
         return state
 
     def _renew_until_closed(self) -> None:
-        while not self._close_event.wait(_RENEWAL_INTERVAL_SECONDS):
+        while not self._is_closed:
+            time.sleep(_RENEWAL_INTERVAL_SECONDS)
             # The next append reports any failure that persists.
             with self._lease_lock, contextlib.suppress(FencelineError):
-                if not self._close_event.is_set():
+                if not self._is_closed:
                     self._acquire_lease(is_resume=True)
 
 
@@ -167,9 +180,16 @@ def _encode_batches(table: pa.Table) -> Iterator[bytes]:
     if table.num_rows * (table.num_columns + _SYSTEM_COLUMN_COUNT) <= _MAX_BATCH_CELL_COUNT:
         table = decode_dictionaries(table)
         batch = b"".join(encode_table(table))
-        if len(batch) <= _MAX_BATCH_BYTE_COUNT or table.num_rows == 1:
+        if len(batch) <= _MAX_BATCH_BYTE_COUNT:
             yield batch
             return
+        if table.num_rows == 1:
+            raise InvalidRequestError(
+                "LIMIT_EXCEEDED",
+                f"One row with the frame's schema has {len(batch)} bytes; the limit is"
+                f" {_MAX_BATCH_BYTE_COUNT}. No row of the frame was appended",
+            )
+        del batch
     middle_index = table.num_rows // 2
     yield from _encode_batches(table.slice(0, middle_index))
     yield from _encode_batches(table.slice(middle_index))

@@ -85,11 +85,13 @@ class Run(Results):
         end: Time | None = None,
     ) -> Rows:
         """See `Results.select_rows`. Warn if the run has not published all its windows."""
-        status = self.status if self.status.state == "succeeded" else self.refresh_status()
-        is_incomplete = status.published_window_count < status.window_count and not status.preview
-        if is_incomplete or status.state == "failed":
-            warnings.warn(f"The results are incomplete: {self!r}", stacklevel=2)
+        self._warn_if_incomplete()
         return super().select_rows(keys=keys, start=start, end=end)
+
+    def get_hashes(self) -> dict[str, str]:
+        """See `Results.get_hashes`. Warn if the run has not published all its windows."""
+        self._warn_if_incomplete()
+        return super().get_hashes()
 
     def wait(self, *, show_progress: bool = True) -> Self:
         """Wait for the end, and raise `RunFailedError` unless the run succeeded."""
@@ -115,6 +117,12 @@ class Run(Results):
         verification = Run(self._transport, response)
         with cancel_on_interrupt([verification]):
             return verification.wait()
+
+    def _warn_if_incomplete(self) -> None:
+        status = self.status if self.status.state == "succeeded" else self.refresh_status()
+        is_incomplete = status.published_window_count < status.window_count and not status.preview
+        if is_incomplete or status.state == "failed":
+            warnings.warn(f"The results are incomplete: {self!r}", stacklevel=3)
 
     def _post_action(self, action: str) -> None:
         path = build_path("runs", self.run_id, action)

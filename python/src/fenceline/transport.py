@@ -93,7 +93,7 @@ class Transport:
         return self._pool
 
     def _call_with_failover(self, request: Request, consume: Callable[[BaseHTTPResponse], T]) -> T:
-        deadline = time.monotonic() + self._retry_timeout_seconds
+        outage_start_time = time.monotonic()
         first_index = self._gateway_index
         attempt_count = 0
         while True:
@@ -103,6 +103,12 @@ class Transport:
             try:
                 return self._call_gateway(self._gateways[index], request, consume)
             except UnavailableError as error:
+                if attempt_count == 1:
+                    # The time that the first attempt spent in a transfer is no part of the outage.
+                    is_timeout = isinstance(error.__context__, ReadTimeoutError)
+                    silence_seconds = request.timeout_seconds if is_timeout else 0
+                    outage_start_time = max(outage_start_time, time.monotonic() - silence_seconds)
+                deadline = outage_start_time + self._retry_timeout_seconds
                 # Before the first contact, a stopped cluster is reported after one round.
                 has_time_left = self._has_connected and time.monotonic() < deadline
                 is_exhausted = attempt_count >= len(self._gateways) and not has_time_left

@@ -13,6 +13,7 @@ import io.fenceline.client.flows.AliasApi;
 import io.fenceline.client.flows.CalendarApi;
 import io.fenceline.client.flows.FlowApi;
 import io.fenceline.client.flows.FlowFiles;
+import io.fenceline.client.http.ByteStream;
 import io.fenceline.client.http.Empty;
 import io.fenceline.client.http.Endpoint;
 import io.fenceline.client.http.GatewayConnection;
@@ -59,6 +60,9 @@ public final class FencelineClient {
   /** Polls are short, so they can leave a paused gateway sooner than the longest wait allows. */
   private static final Endpoint<RunApi.GetRunRequest, Run> POLL_RUN =
       RunApi.GET_RUN.withReadTimeout(Duration.ofSeconds(3));
+
+  /** A gateway computes a whole preview before it sends the first byte of a download. */
+  private static final Duration PREVIEW_TIMEOUT = Duration.ofHours(1);
 
   private final GatewayConnection connection;
 
@@ -245,18 +249,30 @@ public final class FencelineClient {
    * Streams the rows published so far by {@code source}: a run id or {@code [OWNER:]NAME@VERSION}.
    */
   public InputStream downloadResults(String source, TableFormat format) {
+    return downloadResults(ResultApi.DownloadRequest.of(source, format));
+  }
+
+  public InputStream downloadResults(ResultApi.DownloadRequest request) {
+    return openDownload(ResultApi.DOWNLOAD_RESULTS, request.source(), request);
+  }
+
+  /** Streams one line for each window, with its end and its content hash. */
+  public InputStream downloadHashes(ResultApi.HashesRequest request) {
+    return openDownload(ResultApi.DOWNLOAD_HASHES, request.source(), request);
+  }
+
+  <Q extends Record> InputStream openDownload(
+      Endpoint<Q, ByteStream> endpoint, String source, Q request) {
+    boolean isPreview = ResultApi.isRunId(source) && getRun(source).preview();
     return connection.openStream(
-        ResultApi.DOWNLOAD_RESULTS, ResultApi.DownloadRequest.of(source, format));
+        isPreview ? endpoint.withReadTimeout(PREVIEW_TIMEOUT) : endpoint, request);
   }
 
   /** Returns the content hash of each window published so far, by its end. */
   public SortedMap<Instant, ContentHash> readHashes(String source) {
     var request = new ResultApi.HashesRequest(source, null, null);
     var hashes = new TreeMap<Instant, ContentHash>();
-    try (var lines =
-        new BufferedReader(
-            new InputStreamReader(
-                connection.openStream(ResultApi.DOWNLOAD_HASHES, request), UTF_8))) {
+    try (var lines = new BufferedReader(new InputStreamReader(downloadHashes(request), UTF_8))) {
       for (String line = lines.readLine(); line != null; line = lines.readLine()) {
         String[] fields = line.split(" ", 2);
         hashes.put(Instant.parse(fields[0]), ContentHash.parse(fields[1]));

@@ -121,4 +121,8 @@ public final class ResultApi {
           .withReadTimeout(Duration.ofMinutes(5));
 
   private ResultApi() {}
+
+  public static boolean isRunId(String source) {
+    return source.matches("r[0-9]+-[0-9a-f]+");
+  }
 }

@@ -2,8 +2,11 @@ package io.fenceline.cli.results;
 
 import io.fenceline.cli.OutputOptions;
 import io.fenceline.cli.WindowOptions;
+import io.fenceline.client.FencelineClient;
 import io.fenceline.client.TableFormat;
 import io.fenceline.client.results.ResultApi;
+import io.fenceline.client.results.Subscription;
+import io.fenceline.client.runs.Run;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,17 +31,32 @@ public final class GetResultsCommand extends ResultCommand {
   protected void execute() throws IOException {
     if (follow && output.getFormat() == TableFormat.PARQUET && isRunId()) {
       // A Parquet file is readable only when it is complete.
-      createClient().awaitRun(source).checkNotFailed();
+      awaitWindows();
     } else if (follow) {
       followWindows();
       return;
+    } else {
+      warnIfIncomplete();
     }
-    warnIfIncomplete();
-    downloadResponse(
-        ResultApi.DOWNLOAD_RESULTS,
+    var request =
         new ResultApi.DownloadRequest(
-            source, output.getFormat(), windows.getFrom(), windows.getTo(), keys),
-        output);
+            source, output.getFormat(), windows.getFrom(), windows.getTo(), keys);
+    output.saveDownload(createClient().downloadResults(request), getTerminal());
+  }
+
+  /** Waits until the windows up to {@code --to} are published, or the run has ended. */
+  private void awaitWindows() {
+    FencelineClient client = createClient();
+    if (windows.getTo() == null || client.getRun(source).state() == Run.State.SUCCEEDED) {
+      client.awaitRun(source).checkNotFailed();
+      return;
+    }
+    var request =
+        new ResultApi.SubscribeRequest(
+            source, windows.getFrom(), windows.getTo(), keys, false, null, null);
+    try (var subscription = new Subscription(client.getConnection(), request)) {
+      subscription.forEachRemaining(_ -> {});
+    }
   }
 
   private void followWindows() throws IOException {

@@ -24,10 +24,8 @@ public final class HashesCommand extends ResultCommand {
   protected void execute() throws IOException {
     if (!follow) {
       warnIfIncomplete();
-      downloadResponse(
-          ResultApi.DOWNLOAD_HASHES,
-          new ResultApi.HashesRequest(source, windows.getFrom(), windows.getTo()),
-          new OutputOptions());
+      var request = new ResultApi.HashesRequest(source, windows.getFrom(), windows.getTo());
+      new OutputOptions().saveDownload(createClient().downloadHashes(request), getTerminal());
       return;
     }
     var request =

@@ -2,6 +2,7 @@ package io.fenceline.cli.results;
 
 import io.fenceline.cli.ClientCommand;
 import io.fenceline.cli.TerminalText;
+import io.fenceline.client.results.ResultApi;
 import io.fenceline.client.runs.Run;
 import picocli.CommandLine.Parameters;
 
@@ -11,7 +12,7 @@ abstract class ResultCommand extends ClientCommand {
   String source;
 
   final boolean isRunId() {
-    return source.matches("r[0-9]+-[0-9a-f]+");
+    return ResultApi.isRunId(source);
   }
 
   /** Warns if the source is a run that has not published all its windows. */

@@ -68,6 +68,7 @@ public final class GatewayConnection {
     call(ClusterApi.PING, new Empty());
     String target = EncodedRequest.encode(endpoint, request).target();
     return runWithFailover(
+        endpoint,
         gateway -> parseResponse(endpoint, exchanges.sendStream(gateway + target, endpoint, body)));
   }
 
@@ -77,11 +78,13 @@ public final class GatewayConnection {
    */
   public <Q extends Record> ResponseStream openStream(Endpoint<Q, ByteStream> endpoint, Q request) {
     EncodedRequest encoded = EncodedRequest.encode(endpoint, request);
-    return runWithFailover(gateway ->
-        new ResponseStream(
-            exchanges.sendBytes(gateway + encoded.target(), endpoint, encoded.jsonBody()),
-            gateway,
-            () -> avoidGateway(gateway)));
+    return runWithFailover(
+        endpoint,
+        gateway ->
+            new ResponseStream(
+                exchanges.sendBytes(gateway + encoded.target(), endpoint, encoded.jsonBody()),
+                gateway,
+                () -> avoidGateway(gateway)));
   }
 
   /** Moves on to the next gateway, unless another thread has already left {@code gateway}. */
@@ -92,18 +95,25 @@ public final class GatewayConnection {
 
   private <R> R sendBytes(Endpoint<?, R> endpoint, String target, byte[] body) {
     return runWithFailover(
+        endpoint,
         gateway -> parseResponse(endpoint, exchanges.sendBytes(gateway + target, endpoint, body)));
   }
 
-  private <T> T runWithFailover(Attempt<T> attempt) {
-    long startNanos = System.nanoTime();
+  private <T> T runWithFailover(Endpoint<?, ?> endpoint, Attempt<T> attempt) {
+    long outageStartNanos = System.nanoTime();
     for (int attemptCount = 1; ; attemptCount++) {
       String gateway = gateways.get(gatewayIndex.get());
       try {
         return runAttempt(attempt, gateway);
       } catch (FencelineException e) {
+        if (attemptCount == 1) {
+          // The time that the first attempt spent in a transfer is no part of the outage.
+          long silenceNanos =
+              e.getCause() instanceof SocketTimeoutException ? endpoint.readTimeout().toNanos() : 0;
+          outageStartNanos += Math.max(0, System.nanoTime() - outageStartNanos - silenceNanos);
+        }
         boolean hasTimeLeft =
-            hasConnected && System.nanoTime() - startNanos < retryTimeout.toNanos();
+            hasConnected && System.nanoTime() - outageStartNanos < retryTimeout.toNanos();
         if (!isTransient(e.getErrorCode()) || (attemptCount >= gateways.size() && !hasTimeLeft)) {
           throw e;
         }

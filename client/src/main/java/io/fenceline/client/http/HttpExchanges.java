@@ -36,8 +36,8 @@ final class HttpExchanges {
   private static final int CONNECT_TIMEOUT_MILLIS = 2_000;
   private static final int UPLOAD_CHUNK_BYTES = 256 << 10;
 
-  /** Such a body fits in a socket's send buffer, so writing it needs no timeout. */
-  private static final int MAX_BUFFERED_BODY_BYTES = 8 << 10;
+  /** Such a URL and body fit in a socket's send buffer, so writing them needs no timeout. */
+  private static final int MAX_BUFFERED_REQUEST_BYTES = 8 << 10;
 
   private static final Duration MAX_WRITE_TIMEOUT = Duration.ofMinutes(2);
   private static final int MAX_ERROR_BYTES = 1 << 20;
@@ -53,12 +53,19 @@ final class HttpExchanges {
 
   /** Sends a request and returns the body of its successful response. */
   InputStream sendBytes(String url, Endpoint<?, ?> endpoint, byte[] body) throws IOException {
-    if (body.length > MAX_BUFFERED_BODY_BYTES) {
+    boolean canBlock = url.length() + body.length > MAX_BUFFERED_REQUEST_BYTES;
+    if (canBlock && endpoint.method().equals("POST")) {
       return sendStream(url, endpoint, output -> output.write(body));
     }
     HttpURLConnection connection = openConnection(url, endpoint);
     if (connection.getDoOutput()) {
       connection.getOutputStream().write(body);
+    } else if (canBlock) {
+      // One call of the JDK writes such a request and reads the response's headers.
+      var watchdog =
+          new WriteWatchdog(connection, getWriteTimeout(endpoint).plus(endpoint.readTimeout()));
+      connection.connect();
+      watchdog.runWrite(connection::getResponseCode);
     }
     return readResponse(connection);
   }
@@ -67,10 +74,12 @@ final class HttpExchanges {
   InputStream sendStream(String url, Endpoint<?, ?> endpoint, BodyWriter body) throws IOException {
     HttpURLConnection connection = openConnection(url, endpoint);
     connection.setChunkedStreamingMode(UPLOAD_CHUNK_BYTES);
-    var watchdog =
-        new WriteWatchdog(
-            connection, Collections.min(List.of(endpoint.readTimeout(), MAX_WRITE_TIMEOUT)));
+    var watchdog = new WriteWatchdog(connection, getWriteTimeout(endpoint));
     try {
+      if (url.length() > MAX_BUFFERED_REQUEST_BYTES) {
+        connection.connect();
+        watchdog.runWrite(connection::getOutputStream); // Writes the request line.
+      }
       OutputStream output = connection.getOutputStream();
       var buffer = new BufferedOutputStream(watchdog.guardStream(output), UPLOAD_CHUNK_BYTES);
       body.writeTo(buffer);
@@ -82,6 +91,10 @@ final class HttpExchanges {
       throw e;
     }
     return readResponse(connection);
+  }
+
+  private static Duration getWriteTimeout(Endpoint<?, ?> endpoint) {
+    return Collections.min(List.of(endpoint.readTimeout(), MAX_WRITE_TIMEOUT));
   }
 
   private HttpURLConnection openConnection(String url, Endpoint<?, ?> endpoint) throws IOException {

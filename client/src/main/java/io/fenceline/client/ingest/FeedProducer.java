@@ -7,7 +7,6 @@ import io.fenceline.core.Futures;
 import io.fenceline.core.Times;
 import io.fenceline.core.record.RecordBatch;
 import io.fenceline.core.record.RecordBatchBuilder;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -22,9 +21,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class FeedProducer implements AutoCloseable {
   private static final int MAX_UNACKNOWLEDGED_ROW_COUNT = 1 << 20;
-  private static final Duration RENEWAL_INTERVAL = Duration.ofSeconds(2);
 
-  /** A larger batch must take under a second at the previous batch's rate, to keep its lease. */
+  /** A larger batch must take under a second at the previous batch's rate. */
   private static final int MIN_BATCH_ROW_LIMIT = 1 << 16;
 
   private final ProducerSession session;
@@ -135,7 +133,7 @@ public final class FeedProducer implements AutoCloseable {
   /** Returns the next batch's slices, none if the lease needs a renewal, or null when closed. */
   private synchronized @Nullable List<Slice> awaitSlices(long rowLimit)
       throws InterruptedException {
-    long deadline = System.nanoTime() + RENEWAL_INTERVAL.toNanos();
+    long deadline = System.nanoTime() + ProducerSession.RENEWAL_INTERVAL.toNanos();
     while (unacknowledgedRows.isEmpty() && !isClosed && deadline - System.nanoTime() > 0) {
       TimeUnit.NANOSECONDS.timedWait(this, deadline - System.nanoTime());
     }

@@ -7,7 +7,11 @@ import io.fenceline.client.ingest.FeedApi.ProducerLease;
 import io.fenceline.client.ingest.FeedApi.ProducerState;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
+import java.time.Duration;
 import java.util.UUID;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * The exactly-once protocol of one producer, with one batch in flight. Not thread-safe.
@@ -15,6 +19,8 @@ import java.util.UUID;
  * <p>Invariant: a batch keeps its sequence number until the catalog is known to have committed it.
  */
 final class ProducerSession {
+  static final Duration RENEWAL_INTERVAL = Duration.ofSeconds(2);
+
   private static final int MAX_RESUME_COUNT = 5;
 
   private final GatewayConnection connection;
@@ -22,7 +28,7 @@ final class ProducerSession {
   private final String producerId;
   private final ProducerOptions options;
   private final String sessionId = UUID.randomUUID().toString();
-  private ProducerState state;
+  private final AtomicLong fenceToken = new AtomicLong();
   private long nextSequence;
 
   ProducerSession(
@@ -31,18 +37,41 @@ final class ProducerSession {
     this.connection = connection;
     this.dataset = dataset;
     this.producerId = producerId;
-    state = openProducer(false);
-    nextSequence = state.nextSequence();
+    nextSequence = openProducer(false).nextSequence();
   }
 
+  /** Renews the lease meanwhile, because an upload over a slow link can outlast it. */
   void appendBatch(byte[] nativeBatch) {
-    long sequence = nextSequence++;
+    var completion = new CountDownLatch(1);
+    Thread.startVirtualThread(() -> renewLeaseUntil(completion));
+    try {
+      commitBatch(nextSequence++, nativeBatch);
+    } finally {
+      completion.countDown();
+    }
+  }
+
+  private void renewLeaseUntil(CountDownLatch completion) {
+    try {
+      while (!completion.await(RENEWAL_INTERVAL.toMillis(), TimeUnit.MILLISECONDS)) {
+        synchronized (this) { // A renewal must not follow the release.
+          if (completion.getCount() > 0) {
+            renewLease();
+          }
+        }
+      }
+    } catch (FencelineException | InterruptedException _) {
+      // The append reports a failure that persists.
+    }
+  }
+
+  private void commitBatch(long sequence, byte[] nativeBatch) {
     for (int resumeCount = 0; ; resumeCount++) {
       try {
         connection.upload(
             FeedApi.APPEND,
             new AppendRequest(
-                dataset, producerId, state.fenceToken(), sequence, NativeBatch.READ_OPTIONS),
+                dataset, producerId, fenceToken.get(), sequence, NativeBatch.READ_OPTIONS),
             nativeBatch);
         return;
       } catch (FencelineException e) {
@@ -51,23 +80,23 @@ final class ProducerSession {
         }
       }
       // Replaces an expired lease, and fails if another session has taken the producer id.
-      state = openProducer(true);
+      openProducer(true);
     }
   }
 
   /** Ignores an outage, because an idle producer has nothing to lose and can resume later. */
   void renewLease() {
     try {
-      state = openProducer(true);
+      openProducer(true);
     } catch (FencelineException e) {
       throwUnlessTransient(e);
     }
   }
 
   /** Ignores an outage, because every batch is committed and the lease expires by itself. */
-  void releaseLease() {
+  synchronized void releaseLease() {
     try {
-      connection.call(FeedApi.CLOSE, new ProducerLease(dataset, producerId, state.fenceToken()));
+      connection.call(FeedApi.CLOSE, new ProducerLease(dataset, producerId, fenceToken.get()));
     } catch (FencelineException e) {
       throwUnlessTransient(e);
     }
@@ -80,14 +109,17 @@ final class ProducerSession {
   }
 
   private ProducerState openProducer(boolean isResume) {
-    return connection.call(
-        FeedApi.OPEN,
-        new OpenProducerRequest(
-            dataset,
-            producerId,
-            sessionId,
-            isResume,
-            options.repeats(),
-            options.isPrivate() && !isResume));
+    ProducerState state =
+        connection.call(
+            FeedApi.OPEN,
+            new OpenProducerRequest(
+                dataset,
+                producerId,
+                sessionId,
+                isResume,
+                options.repeats(),
+                options.isPrivate() && !isResume));
+    fenceToken.accumulateAndGet(state.fenceToken(), Math::max);
+    return state;
   }
 }

@@ -43,6 +43,23 @@ class HttpExchangesTest {
   }
 
   @Test
+  void timesOutOnAUrlThatThePeerDoesNotRead() throws IOException {
+    Endpoint<Empty, Empty> download =
+        Endpoint.get("/download", Permission.READ, "", Empty.class, Empty.class)
+            .withReadTimeout(UPLOAD.readTimeout());
+    try (var listener = new ServerSocket(0, 16, InetAddress.ofLiteral("127.0.0.1"))) {
+      String url = "http://127.0.0.1:" + listener.getLocalPort();
+      var exchanges = new HttpExchanges(ClientConfig.of(List.of(url), "token", null));
+      String longUrl = url + "/?key=" + "A".repeat(16 << 20);
+
+      for (Endpoint<Empty, Empty> endpoint : List.of(download, UPLOAD)) {
+        assertThatThrownBy(() -> exchanges.sendBytes(longUrl, endpoint, new byte[0]))
+            .isInstanceOf(SocketTimeoutException.class);
+      }
+    }
+  }
+
+  @Test
   void refusesTruncatedResponse() throws IOException {
     for (String framing :
         List.of(

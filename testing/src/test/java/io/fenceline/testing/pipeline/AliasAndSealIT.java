@@ -243,6 +243,25 @@ class AliasAndSealIT {
   }
 
   @Test
+  void followsIntoParquetUntilTheRequestedWindow() {
+    pipelines.importDays("bounded", 1, 3);
+    String runId =
+        client
+            .submitRun(RunRequest.builder(SCALED.formatted("bounded", 1)).setOnSeal(true).build())
+            .runId();
+    Path followed = cluster.writeFile("followed.parquet", "");
+    Path downloaded = cluster.writeFile("downloaded.parquet", "");
+
+    cluster
+        .runCli("results", "get", runId, "--follow", "--to", getDay(3), "-o", followed)
+        .requireOutput();
+
+    cluster.runCli("results", "get", runId, "--to", getDay(3), "-o", downloaded).requireOutput();
+    assertThat(client.getRun(runId).publishedThrough()).isAfterOrEqualTo(getDay(3));
+    assertThat(followed).isNotEmptyFile().hasSameBinaryContentAs(downloaded);
+  }
+
+  @Test
   void onSealRunFailsOnceABackfillIsSealed() {
     pipelines.importDays("history", 2, 2);
     Run run =
