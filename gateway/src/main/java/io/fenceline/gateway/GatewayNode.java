@@ -46,7 +46,7 @@ public final class GatewayNode implements AutoCloseable {
 
   private GatewayNode(NodeContext context, GatewayOptions options) {
     ClusterClients cluster = ClusterClients.create(context);
-    var users = new UserRoutes(cluster, Tokens.readTokenFile(options.adminTokenFile()));
+    var users = new UserRoutes(cluster, Tokens.readTokenFile(options.adminTokenFile()), new PluginRegistry(cluster.catalog())::ownsPlugin);
     routeGroups.add(users);
     routeGroups.add(new StatusRoutes(cluster));
 
@@ -64,7 +64,12 @@ public final class GatewayNode implements AutoCloseable {
     addAnalystRoutes(context, cluster, guard, inputTimes, usage);
 
     routeGroups.add(
-        new IngestRoutes(context, guard, new LiveStreams(cluster.gate(), audit), usage));
+        new IngestRoutes(
+            context,
+            guard,
+            new LiveStreams(cluster.gate(), audit),
+            usage,
+            new RecordScanner(cluster)));
 
     var router = new Router(guard, audit);
     routeGroups.forEach(group -> group.registerRoutes(router));

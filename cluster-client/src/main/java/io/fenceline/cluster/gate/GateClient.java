@@ -143,6 +143,13 @@ public final class GateClient {
     return RunPages.selectNewest(runs, Math.min(limit, GateQuery.MAX_PAGE_SIZE));
   }
 
+  /** Lists the streams that failed after {@code afterTime}, and were not retried. */
+  public List<RunStatus> listFailedStreams(long afterTime) {
+    return callAllShards(groupId -> new GateQuery.ListFailedStreams(groupId, afterTime))
+        .flatMap(List::stream)
+        .toList();
+  }
+
   /** Returns one page of a run's results, waiting up to {@code wait} for its first window. */
   public RunPage readRun(RunId runId, WindowRange windows, int limit, Duration wait) {
     return callShard(new ReadRun(runId, windows, limit, wait.toMillis()));

@@ -79,6 +79,7 @@ public final class CatalogMachine implements StateMachine<CatalogEntry> {
   private final SnapshotTable snapshots;
   private final LiveHoldTable holds;
   private final Registry registry;
+  private final UserTokenTable userTokens;
   private final NodeTable nodes;
 
   public CatalogMachine(KeyValueStore store, ReceiptPolicy receiptPolicy) {
@@ -99,6 +100,7 @@ public final class CatalogMachine implements StateMachine<CatalogEntry> {
     holds = new LiveHoldTable(records, datasets);
     reverts = new Reverts(records, holds, datasets, snapshots, producers, repeatRules, blobs);
     registry = new Registry(records);
+    userTokens = new UserTokenTable(records);
     nodes = new NodeTable(records);
   }
 
@@ -138,6 +140,7 @@ public final class CatalogMachine implements StateMachine<CatalogEntry> {
   @Override
   public void startTokenEpoch(LogTime time) {
     leases.startTokenEpoch(time);
+    userTokens.startEpoch(time);
     blobs.getTier().startTokenEpoch(time);
     // The nodes that still exist register again with their next heartbeats.
     nodes.listNodes().forEach(registration -> nodes.unregisterNode(registration.node().nodeId()));
@@ -156,14 +159,15 @@ public final class CatalogMachine implements StateMachine<CatalogEntry> {
     long now = datasets.getTime();
     return switch (query) {
       case GetDataset request -> datasets.getDataset(request.name()).toInfo(now);
-      case ListDatasets _ ->
-          datasets.listDatasets().stream().map(dataset -> dataset.toInfo(now)).toList();
+      case ListDatasets request -> datasets.listPage(request.afterName());
       case GetSnapshot request -> snapshots.getSnapshot(request.snapshotId());
       case ListSnapshots request ->
           snapshots.listSnapshots(
               request.maxCount(), request.beforeTime(), request.maxColumnCount());
       case CatalogQuery.ListLiveHolds _ -> holds.listHolds();
-      case CatalogQuery.ListSeals _ -> snapshots.listSeals();
+      case CatalogQuery.ListSeals request -> snapshots.listSeals(request.names(), holds::isHeld);
+      case CatalogQuery.GetSealedDataset request ->
+          snapshots.getSealedDataset(request.snapshotId(), request.name());
       case FindImportedFiles request ->
           datasets
               .findDataset(request.datasetName())
@@ -192,6 +196,7 @@ public final class CatalogMachine implements StateMachine<CatalogEntry> {
       case GetAppendResult request ->
           producers.getAppendResult(
               request.datasetName(), request.producerId(), request.sequence());
+      case CatalogQuery.GetUserTokenEpochs _ -> userTokens.getEpochs();
       case GetEntry request -> registry.getEntry(request.namespace(), request.key());
       case ListEntries request -> registry.listEntries(request);
     };
@@ -265,6 +270,7 @@ public final class CatalogMachine implements StateMachine<CatalogEntry> {
                       request.datasetName(), time, producers.openProducer(request, time)));
       case AppendBatch request -> producers.appendBatch(request, time);
       case CloseProducer request -> producers.closeProducer(request);
+      case CatalogCommand.KeepUserTokens _ -> userTokens.keepTokens();
       case PutEntry request -> registry.putEntry(request, time.policy().catalog());
       case DeleteEntry request -> registry.deleteEntry(request.namespace(), request.key());
     };

@@ -8,6 +8,7 @@ import io.fenceline.protocol.catalog.DatasetInfo;
 import io.fenceline.raft.state.Key;
 import io.fenceline.raft.state.LogTime;
 import io.fenceline.raft.state.RecordStore;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -24,6 +25,8 @@ import java.util.stream.Collectors;
  * segment's greatest ordinal identifies it. Confined to its state machine.
  */
 final class DatasetTable {
+  /** A page of a listing ends once it has this many datasets and columns. */
+  static final int PAGE_ELEMENT_COUNT = 20_000;
 
   /** {@code isInherited} means that an earlier generation references the blob too. */
   record SegmentEntry(SegmentRef segment, boolean isInherited) {}
@@ -53,6 +56,19 @@ final class DatasetTable {
   void setTime(long wallNanos) {
     now = wallNanos;
     records.put(CatalogKeys.CLOCK, now);
+  }
+
+  List<DatasetInfo> listPage(String afterName) {
+    List<DatasetInfo> page = new ArrayList<>();
+    int elementCount = 0;
+    for (Dataset dataset : datasetsByName.tailMap(afterName, false).values()) {
+      page.add(dataset.toInfo(getTime()));
+      elementCount += 1 + page.getLast().schema().columns().size();
+      if (elementCount >= PAGE_ELEMENT_COUNT) {
+        break;
+      }
+    }
+    return page;
   }
 
   Collection<Dataset> listDatasets() {

@@ -35,6 +35,10 @@ final class LiveHoldTable {
     return records.listPrefix(CatalogKeys.LIVE_HOLDS, LiveHold.class);
   }
 
+  boolean isHeld(String name) {
+    return findHold(name).map(LiveHold::holdTime).isPresent();
+  }
+
   Ack holdDatasets(List<DatasetAccess> accesses, Author author) {
     for (DatasetAccess access : accesses) {
       if (!author.isAdmin() && !access.canWrite(author.user()) && !canReaderHold(access.name())) {

@@ -8,10 +8,11 @@ import io.fenceline.raft.state.Key;
 import io.fenceline.raft.state.RecordStore;
 import java.util.HashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Indexes each dataset's newest seal. Derived from the snapshots; confined to its machine. */
 final class NewestSeals {
-  private record Seal(DatasetInfo dataset, ContentHash snapshotId) {}
+  private record Seal(DatasetInfo dataset, ContentHash snapshotId, long sealTime) {}
 
   private final Map<String, Seal> sealsByName = new HashMap<>();
 
@@ -26,14 +27,31 @@ final class NewestSeals {
 
   void addSnapshot(Snapshot snapshot) {
     for (DatasetInfo dataset : snapshot.datasets()) {
-      sealsByName.put(dataset.name(), new Seal(dataset, snapshot.snapshotId()));
+      sealsByName.put(
+          dataset.name(), new Seal(dataset, snapshot.snapshotId(), snapshot.sealTime()));
     }
   }
 
-  DatasetSeal getSeal(DatasetInfo current, boolean isSparse) {
+  /**
+   * Returns null unless the newest seal of {@code name} is {@code snapshotId}; null matches any.
+   */
+  @Nullable DatasetInfo findDataset(@Nullable ContentHash snapshotId, String name) {
+    Seal seal = sealsByName.get(name);
+    return seal != null && (snapshotId == null || snapshotId.equals(seal.snapshotId()))
+        ? seal.dataset()
+        : null;
+  }
+
+  DatasetSeal getSeal(DatasetInfo current, boolean isSparse, boolean isHeld) {
     Seal seal = sealsByName.get(current.name());
     return seal == null
-        ? new DatasetSeal(current, isSparse, null, null)
-        : new DatasetSeal(current, isSparse, seal.dataset(), seal.snapshotId());
+        ? new DatasetSeal(current.withoutSchema(), isSparse, null, null, isHeld, 0)
+        : new DatasetSeal(
+            current.withoutSchema(),
+            isSparse,
+            seal.dataset().withoutSchema(),
+            seal.snapshotId(),
+            isHeld,
+            seal.sealTime());
   }
 }

@@ -21,14 +21,13 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Seals datasets and keeps the snapshots. Confined to its state machine. */
 final class SnapshotTable {
   private static final int MAX_LISTED_COUNT = 1_000;
-
-  /** A page ends once this many datasets and columns have been decoded for it. */
-  private static final int PAGE_ELEMENT_COUNT = 20_000;
 
   private final RecordStore records;
   private final DatasetTable datasets;
@@ -92,10 +91,24 @@ final class SnapshotTable {
     records.delete(CatalogKeys.SPARSE_DATASETS.add(datasetName));
   }
 
-  List<DatasetSeal> listSeals() {
-    return datasets.listDatasets().stream()
-        .map(dataset -> newestSeals.getSeal(dataset.toInfo(datasets.getTime()), isSparse(dataset)))
+  List<DatasetSeal> listSeals(@Nullable List<String> names, Predicate<String> isHeld) {
+    Stream<Dataset> selected =
+        names == null
+            ? datasets.listDatasets().stream()
+            : names.stream().distinct().flatMap(name -> datasets.findDataset(name).stream());
+    return selected
+        .map(dataset ->
+            newestSeals.getSeal(
+                dataset.toInfo(datasets.getTime()), isSparse(dataset), isHeld.test(dataset.name())))
         .toList();
+  }
+
+  DatasetInfo getSealedDataset(@Nullable ContentHash snapshotId, String name) {
+    return Optional.ofNullable(newestSeals.findDataset(snapshotId, name))
+        .or(() -> Optional.ofNullable(snapshotId).flatMap(id -> getSnapshot(id).findDataset(name)))
+        .orElseThrow(() ->
+            new FencelineException(
+                ErrorCode.NOT_FOUND, "Dataset '%s' is not sealed".formatted(name)));
   }
 
   /** Returns a snapshot, or the newest if {@code snapshotId} is null. */
@@ -123,7 +136,7 @@ final class SnapshotTable {
           snapshot.countColumns() <= remainingColumnCount ? snapshot : snapshot.withoutSchemas());
       remainingColumnCount -= page.getLast().countColumns();
       elementCount += snapshot.datasets().size() + snapshot.countColumns();
-      if (elementCount >= PAGE_ELEMENT_COUNT) {
+      if (elementCount >= DatasetTable.PAGE_ELEMENT_COUNT) {
         break;
       }
     }

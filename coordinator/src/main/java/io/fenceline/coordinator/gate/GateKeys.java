@@ -19,6 +19,7 @@ final class GateKeys {
   static final Key EVENTS = Key.of(26);
   static final Key FENCED_ATTEMPTS = Key.of(27);
   static final Key REQUEST_FENCES = Key.of(47);
+  static final Key FAILED_STREAMS = Key.of(75);
   static final Key CHECKPOINTS = Key.of(80);
 
   private GateKeys() {}

@@ -5,9 +5,11 @@ import static java.util.Objects.requireNonNull;
 import io.fenceline.core.ContentHash;
 import io.fenceline.protocol.gate.RunFailure;
 import io.fenceline.protocol.gate.RunId;
+import io.fenceline.protocol.gate.RunMode;
 import io.fenceline.protocol.gate.RunSpec;
 import io.fenceline.protocol.gate.RunState;
 import io.fenceline.protocol.gate.RunStatus;
+import io.fenceline.raft.state.FeatureLevel;
 import io.fenceline.raft.state.Key;
 import io.fenceline.raft.state.LogTime;
 import io.fenceline.raft.state.RecordStore;
@@ -24,6 +26,8 @@ import org.jspecify.annotations.Nullable;
  * heap, and are stored when they end and by {@link #flushState}.
  */
 final class RunTable {
+  private static final int MAX_LISTED_FAILURE_COUNT = 10_000;
+
   private final RecordStore records;
   private final PublicationIndex publications;
   private final Map<RunId, Run> runningRuns = new HashMap<>();
@@ -112,6 +116,15 @@ final class RunTable {
         .toList();
   }
 
+  List<RunStatus> listFailedStreams(long afterTime) {
+    Key prefix = GateKeys.FAILED_STREAMS;
+    return records
+        .listRange(prefix, prefix.add(~afterTime), MAX_LISTED_FAILURE_COUNT, RunId.class)
+        .stream()
+        .map(runId -> requireRun(runId).toStatus())
+        .toList();
+  }
+
   Run insertRun(RunSpec spec, LogTime time) {
     records.put(GateKeys.RUN_SPECS.add(spec.runId().text()), spec);
     var run = new Run(spec, time.wallNanos());
@@ -141,10 +154,14 @@ final class RunTable {
     records.delete(GateKeys.RUNNING_RUNS.add(runId.text()));
     records.put(GateKeys.ENDED_RUNS.add(runId.text()), run.toStored());
     listIndexKeys(run).forEach(key -> records.put(key, runId));
+    if (time.policy().isAtLeast(FeatureLevel.RELEASE_0_5)) {
+      findFailureKey(run).ifPresent(key -> records.put(key, runId));
+    }
   }
 
   void markRunning(Run run) {
     listIndexKeys(run).forEach(records::delete);
+    findFailureKey(run).ifPresent(records::delete);
     records.delete(GateKeys.ENDED_RUNS.add(run.spec.runId().text()));
     run.state = RunState.RUNNING;
     run.failure = null;
@@ -178,6 +195,12 @@ final class RunTable {
             createIndexPrefix(null, run.state), createIndexPrefix(run.spec.owner(), run.state))
         .map(prefix -> prefix.add(~run.submitTime))
         .toList();
+  }
+
+  private static Optional<Key> findFailureKey(Run run) {
+    return Optional.ofNullable(run.finishTime)
+        .filter(_ -> run.state == RunState.FAILED && run.spec.mode() == RunMode.LIVE)
+        .map(finishTime -> GateKeys.FAILED_STREAMS.add(~finishTime).add(run.spec.runId().text()));
   }
 
   private static Key createIndexPrefix(@Nullable String owner, @Nullable RunState state) {

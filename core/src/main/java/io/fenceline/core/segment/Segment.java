@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -269,6 +270,13 @@ public final class Segment {
   /** Decodes the rows [fromRow, toRow), at least one, in segment order. */
   public RecordBatch readBatch(int fromRow, int toRow) {
     return SegmentRows.decodeBatch(this, fromRow, toRow);
+  }
+
+  /** Returns the UTF-8 bytes of the string values in {@code rows}, counting each use. */
+  public long countStringBytes(int[] rows) {
+    return IntStream.range(0, columns.size())
+        .mapToLong(index -> getColumn(index).countStringBytes(rows))
+        .sum();
   }
 
   /** Decodes the ascending {@code rows}. */

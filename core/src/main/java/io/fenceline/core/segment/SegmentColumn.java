@@ -5,7 +5,9 @@ import static java.lang.foreign.ValueLayout.JAVA_DOUBLE_UNALIGNED;
 import io.fenceline.core.record.ColumnType;
 import io.fenceline.core.record.ValueColumn;
 import java.lang.foreign.MemorySegment;
+import java.util.Arrays;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** One value column of a {@link Segment}. Immutable and thread-safe. */
@@ -15,6 +17,9 @@ public final class SegmentColumn {
 
   /** The scale of a FLOAT64 column that stores IEEE 754 bits instead of scaled integers. */
   static final double RAW_BITS_SCALE = 0;
+
+  /** Of a larger dictionary, a batch with fewer rows gets only the strings that it uses. */
+  private static final int MAX_SHARED_DICTIONARY_BYTES = 1 << 20;
 
   private final ColumnType type;
   private final double scale;
@@ -71,11 +76,47 @@ public final class SegmentColumn {
     return createColumn(bits, nulls.memory().byteSize() == 0 ? null : nulls.gather(rows));
   }
 
+  /** Returns the UTF-8 bytes of the strings in {@code rows}, counting each use. */
+  long countStringBytes(int[] rows) {
+    if (type != ColumnType.STRING) {
+      return 0;
+    }
+    long[] codes = new long[rows.length];
+    values.gather(rows, rows.length, codes);
+    boolean hasNulls = nulls.memory().byteSize() > 0;
+    long byteCount = 0;
+    for (int index = 0; index < rows.length; index++) {
+      if (!hasNulls || !nulls.contains(rows[index])) {
+        byteCount += dictionary.getByteCount((int) codes[index]);
+      }
+    }
+    return byteCount;
+  }
+
+  /** Replaces {@code codes} with indexes of the result, which keeps the dictionary's order. */
+  private String[] decodeUsedStrings(long[] codes, boolean @Nullable [] nullFlags) {
+    long[] usedCodes =
+        IntStream.range(0, codes.length)
+            .filter(row -> nullFlags == null || !nullFlags[row])
+            .mapToLong(row -> codes[row])
+            .sorted()
+            .distinct()
+            .toArray();
+    Arrays.setAll(codes, row -> Math.max(0, Arrays.binarySearch(usedCodes, codes[row])));
+    return Arrays.stream(usedCodes)
+        .mapToObj(code -> dictionary.getString((int) code))
+        .toArray(String[]::new);
+  }
+
   private ValueColumn createColumn(long[] bits, boolean @Nullable [] nullFlags) {
     if (type == ColumnType.FLOAT64 && scale != RAW_BITS_SCALE) {
       for (int index = 0; index < bits.length; index++) {
         bits[index] = Double.doubleToRawLongBits(bits[index] / scale);
       }
+    }
+    if (dictionary.memory().byteSize() > MAX_SHARED_DICTIONARY_BYTES
+        && bits.length < dictionary.size()) {
+      return new ValueColumn(type, bits, nullFlags, decodeUsedStrings(bits, nullFlags));
     }
     String[] strings = decodedDictionary;
     if (strings == null) {

@@ -56,6 +56,10 @@ public record StringTable(MemorySegment memory) {
     return (word & ~(-1L >>> (Byte.SIZE * length))) | length;
   }
 
+  int getByteCount(int index) {
+    return getOffset(index + 1) - getOffset(index);
+  }
+
   public String[] toArray() {
     String[] strings = new String[size()];
     Arrays.setAll(strings, this::getString);

@@ -21,6 +21,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -97,6 +100,40 @@ class DatasetReaderTest {
 
     assertThat(recordIds.toLongArray()).isEqualTo(expectedRecordIds.toLongArray());
     assertThat(directory.resolve("scratch")).isEmptyDirectory();
+  }
+
+  @Test
+  void boundsEachBatchByTheLengthOfItsStrings() {
+    int column =
+        IntStream.range(0, SCHEMA.columns().size())
+            .filter(index -> SCHEMA.columns().get(index).type() == ColumnType.STRING)
+            .findFirst()
+            .orElseThrow();
+    var builder = new RecordBatchBuilder(SCHEMA);
+    for (int row = 0; row < 30_000; row++) {
+      builder.addRow("K" + row % 7, row, 0, row, false).setOrdinal(row);
+      // The long strings are adjacent, so an average does not predict them.
+      if (row >= 10_000 && row < 14_000 && row % 10 != 0) {
+        builder.setString(column, row + "x".repeat(8_000));
+      }
+    }
+    RecordBatch batch = builder.build();
+    List<Row> versions = new ArrayList<>();
+    Consumer<RecordBatch> consumer =
+        rows -> {
+          assertThat(
+                  Stream.of(rows.columns().get(column).dictionary()).mapToInt(String::length).sum())
+              .isLessThan(5 << 20);
+          versions.addAll(listRows(rows));
+        };
+
+    createReader(batch).readInAppendOrder(Long.MAX_VALUE, consumer);
+    assertThat(versions.equals(listRows(batch))).isTrue();
+    versions.clear();
+    createReader(batch)
+        .readVersions(new RecordQuery(null, -1, Long.MAX_VALUE, Long.MAX_VALUE), consumer);
+    assertThat(versions.equals(listRows(batch).stream().sorted(TestRows.SEGMENT_ORDER).toList()))
+        .isTrue();
   }
 
   private DatasetReader createReader(RecordBatch batch) {

@@ -8,6 +8,7 @@ import io.fenceline.client.users.UserApi;
 import io.fenceline.client.users.UserRole;
 import io.fenceline.core.ContentHash;
 import io.fenceline.gateway.http.Principal;
+import io.fenceline.protocol.catalog.UserTokenEpochs;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * A user as the catalog stores it.
  *
  * @param replacementHashes identify the last requests that replaced the token, oldest first
+ * @param tokenEpoch the {@link UserTokenEpochs#current} in which the token was issued
  */
 record UserAccount(
     String name,
@@ -25,7 +27,8 @@ record UserAccount(
     Quota quota,
     ContentHash tokenHash,
     @Nullable String tokenSalt,
-    List<ContentHash> replacementHashes) {
+    List<ContentHash> replacementHashes,
+    long tokenEpoch) {
   private static final int RETAINED_REPLACEMENT_COUNT = 100;
 
   UserAccount {
@@ -33,20 +36,25 @@ record UserAccount(
   }
 
   UserAccount(String name, List<UserRole> roles, Quota quota, ContentHash tokenHash) {
-    this(name, roles, quota, tokenHash, null, List.of());
+    this(name, roles, quota, tokenHash, null, List.of(), 0);
   }
 
   UserAccount withSettings(List<UserRole> newRoles, Quota newQuota) {
-    return new UserAccount(name, newRoles, newQuota, tokenHash, tokenSalt, replacementHashes);
+    return new UserAccount(
+        name, newRoles, newQuota, tokenHash, tokenSalt, replacementHashes, tokenEpoch);
   }
 
-  UserAccount withReplacement(UserToken token, ContentHash requestHash) {
+  UserAccount withReplacement(UserToken token, ContentHash requestHash, long epoch) {
     List<ContentHash> hashes = new ArrayList<>(replacementHashes);
     hashes.add(requestHash);
     if (hashes.size() > RETAINED_REPLACEMENT_COUNT) {
       hashes.removeFirst();
     }
-    return new UserAccount(name, roles, quota, token.computeHash(), token.salt(), hashes);
+    return new UserAccount(name, roles, quota, token.computeHash(), token.salt(), hashes, epoch);
+  }
+
+  boolean hasValidToken(UserTokenEpochs epochs) {
+    return tokenEpoch >= epochs.minValid();
   }
 
   UserApi.User toUser() {

@@ -1,5 +1,6 @@
 package io.fenceline.gateway.access;
 
+import java.util.function.Predicate;
 import static io.fenceline.gateway.http.Arguments.checkArgument;
 
 import io.fenceline.client.http.Empty;
@@ -10,6 +11,7 @@ import io.fenceline.client.users.UserApi.Credential;
 import io.fenceline.client.users.UserApi.User;
 import io.fenceline.client.users.UserRole;
 import io.fenceline.cluster.catalog.CatalogClient;
+import io.fenceline.cluster.gate.GateClient;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
@@ -21,7 +23,10 @@ import io.fenceline.gateway.http.HttpCall;
 import io.fenceline.gateway.http.RouteGroup;
 import io.fenceline.gateway.http.Router;
 import io.fenceline.protocol.catalog.CatalogCommand;
+import io.fenceline.protocol.catalog.CatalogQuery;
+import io.fenceline.protocol.catalog.DatasetAccess;
 import io.fenceline.protocol.catalog.RegistryEntry;
+import io.fenceline.protocol.catalog.UserTokenEpochs;
 import io.fenceline.transport.ClusterSecret;
 import java.util.EnumSet;
 import java.util.List;
@@ -43,17 +48,21 @@ public final class UserRoutes implements RouteGroup {
   private static final Quota DEFAULT_QUOTA = new Quota(1_000, 100, 1_000, 256);
 
   private final CatalogClient catalog;
+  private final GateClient gate;
+private final Predicate<String> ownsPlugin;
   private final ClusterSecret secret;
   private final UserAccount admin;
   private final Authenticator authenticator;
 
-  public UserRoutes(ClusterClients cluster, String adminToken) {
+  public UserRoutes(ClusterClients cluster, String adminToken, Predicate<String> ownsPlugin) {
+this.ownsPlugin = ownsPlugin;
     catalog = cluster.catalog();
+    gate = cluster.gate();
     secret = cluster.node().getCredentials().secret();
     admin =
         new UserAccount("admin", List.of(UserRole.ADMIN), Quota.UNSET, ContentHash.of(adminToken));
     authenticator =
-        new TokenAuthenticator(admin, this::listAccounts, cluster.node().getTimeSource());
+        new TokenAuthenticator(admin, this::listValidAccounts, cluster.node().getTimeSource());
   }
 
   public Authenticator getAuthenticator() {
@@ -94,6 +103,17 @@ public final class UserRoutes implements RouteGroup {
     return catalog.listEntries(NAMESPACE, "").stream().map(UserRoutes::decodeAccount).toList();
   }
 
+  /** Reads the epochs last, so that they are at least as new as the accounts. */
+  private List<UserAccount> listValidAccounts() {
+    List<UserAccount> accounts = listAccounts();
+    UserTokenEpochs epochs = getTokenEpochs();
+    return accounts.stream().filter(account -> account.hasValidToken(epochs)).toList();
+  }
+
+  private UserTokenEpochs getTokenEpochs() {
+    return catalog.call(new CatalogQuery.GetUserTokenEpochs());
+  }
+
   private User getUser(String name) {
     return (name.equals(admin.name()) ? admin : decodeAccount(getEntry(name))).toUser();
   }
@@ -111,7 +131,11 @@ public final class UserRoutes implements RouteGroup {
             mergeQuota(DEFAULT_QUOTA, request.quota()),
             token.computeHash(),
             token.salt(),
-            List.of());
+            List.of(),
+            getTokenEpochs().current());
+    if (catalog.findEntry(NAMESPACE, name).isEmpty()) {
+      checkNameIsUnused(name);
+    }
     if (VersionedRecords.putIfAbsent(catalog, NAMESPACE, name, account)) {
       LOGGER.info("User {} added {}", call.getPrincipal().name(), account.toUser());
       return new Credential(name, token.text());
@@ -122,6 +146,27 @@ public final class UserRoutes implements RouteGroup {
         .orElseThrow(() ->
             new FencelineException(
                 ErrorCode.ALREADY_EXISTS, "User %s already exists".formatted(name)));
+  }
+
+  /** Owners and grants are names, so a new user would get those of a removed one. */
+  private void checkNameIsUnused(String name) {
+    if (!gate.listRuns(name, null, Long.MAX_VALUE, 1).isEmpty() || ownsPlugin.test(name)) {
+      throw new FencelineException(
+          ErrorCode.ALREADY_EXISTS,
+          "A removed user named %s owns runs, flow names or plug-ins. Choose another name"
+              .formatted(name));
+    }
+    List<String> datasetNames =
+        catalog.call(new CatalogQuery.ListAccess(false)).stream()
+            .filter(access -> access.canWrite(name) || access.readers().contains(name))
+            .map(DatasetAccess::name)
+            .toList();
+    if (!datasetNames.isEmpty()) {
+      throw new FencelineException(
+          ErrorCode.ALREADY_EXISTS,
+          "A removed user named %s owns or has grants on the datasets %s. Choose another name, or first run `dataset update --owner` or `dataset revoke` on them"
+              .formatted(name, datasetNames));
+    }
   }
 
   private User updateUser(HttpCall call, UserApi.UpdateUserRequest request) {
@@ -149,7 +194,10 @@ public final class UserRoutes implements RouteGroup {
               .formatted(current.name()));
     }
     UserToken token = tokenRequest.issueToken(secret);
-    saveAccount(call, current.withReplacement(token, tokenRequest.computeHash()), entry.version());
+    saveAccount(
+        call,
+        current.withReplacement(token, tokenRequest.computeHash(), getTokenEpochs().current()),
+        entry.version());
     return new Credential(current.name(), token.text());
   }
 
@@ -169,6 +217,7 @@ public final class UserRoutes implements RouteGroup {
   private Optional<Credential> findFirstResult(UserAccount account, UserToken.Request request) {
     return Optional.of(request.deriveToken(secret, account.tokenSalt()))
         .filter(token -> token.computeHash().equals(account.tokenHash()))
+        .filter(_ -> account.hasValidToken(getTokenEpochs()))
         .map(token -> new Credential(account.name(), token.text()));
   }
 

@@ -8,6 +8,7 @@ import io.fenceline.cluster.catalog.CatalogClient;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Times;
+import io.fenceline.core.record.Schema;
 import io.fenceline.gateway.access.AuditLog;
 import io.fenceline.gateway.access.DatasetGuard;
 import io.fenceline.gateway.http.Arguments;
@@ -36,6 +37,10 @@ import org.jspecify.annotations.Nullable;
 /** Lists, opens, seals and shares datasets. */
 public final class DatasetRoutes implements RouteGroup {
   private static final int MAX_LISTED_DATASET_COUNT = 200_000;
+  private static final long MAX_UNRESERVED_BYTE_COUNT = 4 << 20;
+
+  /** A listed schema is decoded, encoded and copied into the response. */
+  private static final long LISTED_SCHEMA_COPY_COUNT = 3;
 
   private final CatalogClient catalog;
   private final DatasetGuard guard;
@@ -59,7 +64,7 @@ public final class DatasetRoutes implements RouteGroup {
 
   @Override
   public void registerRoutes(Router router) {
-    router.add(DatasetApi.LIST_DATASETS, (call, _) -> listDatasets(call.getPrincipal()));
+    router.add(DatasetApi.LIST_DATASETS, (call, _) -> listDatasets(call));
     router.add(
         DatasetApi.GET_DATASET,
         (_, request) ->
@@ -88,17 +93,34 @@ public final class DatasetRoutes implements RouteGroup {
             listSnapshots(call.getPrincipal(), Arguments.resolveLimit(request.limit())));
   }
 
-  private DatasetApi.DatasetList listDatasets(Principal user) {
-    List<DatasetInfo> datasets = catalog.call(new CatalogQuery.ListDatasets());
+  private DatasetApi.DatasetList listDatasets(HttpCall call) {
+    Principal user = call.getPrincipal();
     Map<String, DatasetAccess> readable =
         catalog.call(new CatalogQuery.ListAccess(false)).stream()
             .filter(access -> user.isAdmin() || access.canRead(user.name()))
             .collect(Collectors.toMap(DatasetAccess::name, Function.identity()));
-    return new DatasetApi.DatasetList(
-        datasets.stream()
-            .filter(dataset -> readable.containsKey(dataset.name()))
-            .map(dataset -> describeDataset(dataset, readable.get(dataset.name())))
-            .toList());
+    List<Dataset> datasets = new ArrayList<>();
+    long byteCount = 0;
+    List<DatasetInfo> page = catalog.call(new CatalogQuery.ListDatasets());
+    while (!page.isEmpty()) {
+      for (DatasetInfo dataset : page) {
+        if (readable.containsKey(dataset.name())) {
+          datasets.add(describeDataset(dataset, readable.get(dataset.name())));
+          byteCount += LISTED_SCHEMA_COPY_COUNT * estimateSchemaBytes(dataset.schema());
+        }
+      }
+      // A small listing does not wait for downloads.
+      if (byteCount > MAX_UNRESERVED_BYTE_COUNT) {
+        call.getMemory().reserveAtLeast(byteCount);
+      }
+      page = catalog.call(new CatalogQuery.ListDatasets(page.getLast().name()));
+    }
+    return new DatasetApi.DatasetList(datasets);
+  }
+
+  /** Returns an upper bound of the bytes of {@code schema}, on the heap or encoded. */
+  public static int estimateSchemaBytes(Schema schema) {
+    return schema.columns().stream().mapToInt(column -> 100 + 3 * column.name().length()).sum();
   }
 
   private DatasetApi.Access changeAccess(HttpCall call, DatasetApi.AccessChange change) {

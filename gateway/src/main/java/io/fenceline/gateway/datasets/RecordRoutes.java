@@ -82,7 +82,7 @@ public final class RecordRoutes implements RouteGroup {
                 dataset, query, batch -> table.accept(selectRecordId(batch, request.recordId()))));
   }
 
-  private static void sendDownload(
+  private void sendDownload(
       HttpCall call,
       @Nullable TableFormat format,
       DatasetInfo dataset,
@@ -92,15 +92,14 @@ public final class RecordRoutes implements RouteGroup {
     RecordTables.sendTable(call, format, dataset.schema(), source);
   }
 
-  private static void reserveMemory(
+  private void reserveMemory(
       HttpCall call,
       @Nullable TableFormat format,
       DatasetInfo dataset,
       MemoryBudget.Priority priority) {
     call.getMemory()
         .reserveBytes(
-            RecordScanner.estimateScanBytes(dataset) + TableWriter.getBufferByteCount(format),
-            priority);
+            scanner.estimateScanBytes(dataset) + TableWriter.getBufferByteCount(format), priority);
   }
 
   /** Sends the records of one key, with memory that downloads cannot take. */

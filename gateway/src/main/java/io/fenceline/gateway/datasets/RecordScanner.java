@@ -2,6 +2,7 @@ package io.fenceline.gateway.datasets;
 
 import io.fenceline.core.BlobRef;
 import io.fenceline.core.FencelineException;
+import io.fenceline.core.record.ColumnType;
 import io.fenceline.core.record.RecordBatch;
 import io.fenceline.core.record.RecordBatchBuilder;
 import io.fenceline.core.segment.ScratchMemory;
@@ -27,6 +28,9 @@ public final class RecordScanner {
 
   private static final int MAX_MANIFEST_COUNT = 10;
 
+  /** A stored string is also decoded, quoted and encoded. */
+  private static final int STRING_EXPANSION = 8;
+
   private final ClusterClients cluster;
 
   public RecordScanner(ClusterClients cluster) {
@@ -34,10 +38,20 @@ public final class RecordScanner {
   }
 
   /** Returns the memory that the caller of a scan must reserve. */
-  public static long estimateScanBytes(DatasetInfo dataset) {
+  public long estimateScanBytes(DatasetInfo dataset) {
     long fieldCount = (long) FIXED_FIELD_COUNT + dataset.schema().columns().size();
-    return Math.min(
-        MAX_SCAN_BYTE_COUNT, 2 * Long.BYTES * fieldCount * dataset.statistics().rowCount());
+    long byteCount = 2 * Long.BYTES * fieldCount * dataset.statistics().rowCount();
+    if (byteCount < MAX_SCAN_BYTE_COUNT
+        && dataset.schema().columns().stream()
+            .anyMatch(column -> column.type() == ColumnType.STRING)) {
+      byteCount +=
+          STRING_EXPANSION
+              * readSegments(
+                  dataset,
+                  segments ->
+                      segments.stream().mapToLong(segment -> segment.blob().byteCount()).sum());
+    }
+    return Math.min(MAX_SCAN_BYTE_COUNT, byteCount);
   }
 
   /** Reads the selected versions, by key, event time, record id and known time. */

@@ -6,7 +6,6 @@ import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.protocol.catalog.CatalogQuery;
 import io.fenceline.protocol.catalog.DatasetInfo;
-import io.fenceline.protocol.catalog.DatasetSeal;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -19,10 +18,7 @@ public final class Snapshots {
       CatalogClient catalog, @Nullable ContentHash snapshotId, String name) {
     Optional<DatasetInfo> dataset =
         snapshotId == null
-            ? catalog.call(new CatalogQuery.ListSeals()).stream()
-                .filter(seal -> seal.current().name().equals(name))
-                .findFirst()
-                .map(DatasetSeal::sealed)
+            ? catalog.find(new CatalogQuery.GetSealedDataset(null, name))
             : catalog.call(new CatalogQuery.GetSnapshot(snapshotId)).findDataset(name);
     return dataset.orElseThrow(() -> createUnsealedError(snapshotId, name));
   }

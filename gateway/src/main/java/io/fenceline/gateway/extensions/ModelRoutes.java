@@ -10,12 +10,16 @@ import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Times;
+import io.fenceline.core.segment.Segment;
+import io.fenceline.core.segment.SegmentRef;
+import io.fenceline.core.segment.SegmentStatistics;
 import io.fenceline.core.segment.SegmentWriter;
 import io.fenceline.flow.model.FeatureNames;
 import io.fenceline.flow.model.ModelDataset;
 import io.fenceline.flow.model.TreeModel;
 import io.fenceline.gateway.access.DatasetGuard;
 import io.fenceline.gateway.access.StorageUsage;
+import io.fenceline.gateway.datasets.RecordScanner;
 import io.fenceline.gateway.http.Arguments;
 import io.fenceline.gateway.http.HttpCall;
 import io.fenceline.gateway.http.Principal;
@@ -34,6 +38,7 @@ import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -48,9 +53,12 @@ public final class ModelRoutes implements RouteGroup {
   private final IngestContext context;
   private final DatasetGuard guard;
   private final StorageUsage usage;
+  private final RecordScanner scanner;
   private final ModelFeatures modelFeatures;
 
-  public ModelRoutes(IngestContext context, DatasetGuard guard, StorageUsage usage) {
+  public ModelRoutes(
+      IngestContext context, DatasetGuard guard, StorageUsage usage, RecordScanner scanner) {
+    this.scanner = scanner;
     this.usage = usage;
     this.guard = guard;
     this.context = context;
@@ -143,11 +151,49 @@ public final class ModelRoutes implements RouteGroup {
     }
   }
 
+  /** A repeat stores nothing, unless another file with {@code knownTime} has replaced the model. */
   private void importVersion(Author author, String name, String model, long knownTime) {
-    List<ContentHash> fileHashes = List.of(ContentHash.of(knownTime + model));
+    var result = commitVersion(author, name, model, knownTime, "");
+    if (result.isRepeat() && !model.equals(findLastVersion(result.dataset(), knownTime))) {
+      commitVersion(author, name, model, knownTime, "after " + result.dataset().chainHead());
+    }
+  }
+
+  /** Returns the text of the last appended version that has {@code knownTime}. */
+  private @Nullable String findLastVersion(DatasetInfo dataset, long knownTime) {
+    return scanner
+        .readSegments(
+            dataset,
+            segments -> {
+              String text = null;
+              long lastOrdinal = -1;
+              for (SegmentRef reference : segments) {
+                SegmentStatistics statistics = reference.statistics();
+                if (knownTime < statistics.minKnownTime()
+                    || knownTime > statistics.maxKnownTime()) {
+                  continue;
+                }
+                Segment segment = scanner.loadSegment(reference);
+                for (int row = 0; row < statistics.rowCount(); row++) {
+                  if (segment.getKnownTime(row) == knownTime
+                      && segment.getOrdinal(row) > lastOrdinal) {
+                    lastOrdinal = segment.getOrdinal(row);
+                    text =
+                        (String) segment.readBatch(row, row + 1).columns().getFirst().getValue(0);
+                  }
+                }
+              }
+              return Optional.ofNullable(text);
+            })
+        .orElse(null);
+  }
+
+  private CatalogCommand.ImportResult commitVersion(
+      Author author, String name, String model, long knownTime, String fileIdSuffix) {
+    List<ContentHash> fileHashes = List.of(ContentHash.of(knownTime + model + fileIdSuffix));
     try (var session = new StagingSession(context)) {
       session.stageSegment(SegmentWriter.write(ModelDataset.createVersion(model, knownTime)));
-      session.commitSegments(segments ->
+      return session.commitSegments(segments ->
           new CatalogCommand.CommitImport(
               session.getLease(),
               name,

@@ -68,7 +68,11 @@ public final class PluginRegistry implements RouteGroup {
     return summary;
   }
 
-  private ExtensionApi.PluginList listPlugins() {
+  public boolean ownsPlugin(String user) {
+return listPlugins().plugins().stream().anyMatch(plugin -> plugin.owner().equals(user));
+}
+
+private ExtensionApi.PluginList listPlugins() {
     return new ExtensionApi.PluginList(
         catalog.listEntries(NAMESPACE, "").stream()
             .map(entry -> decodePlugin(entry).summary())

@@ -14,6 +14,7 @@ import io.fenceline.flow.FlowSource;
 import io.fenceline.gateway.extensions.ModelFeatures;
 import io.fenceline.gateway.http.Arguments;
 import io.fenceline.protocol.catalog.DatasetInfo;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -21,7 +22,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 
 /** Compiles submitted flows against the catalog. Thread-safe. */
 public final class FlowBinder {
@@ -58,38 +58,36 @@ public final class FlowBinder {
    *
    * @param user owns the input flows that name no owner
    * @param readCheck throws for a dataset that the flow's user may not read
-   * @param onMissingDataset can throw a better error than the compiler's for a name not among them
    */
   public BoundFlow compileFlow(
       String user,
       FlowFiles files,
       Map<String, Double> params,
-      List<DatasetInfo> datasets,
-      Consumer<String> readCheck,
-      Consumer<String> onMissingDataset) {
+      DatasetLookup datasets,
+      Consumer<String> readCheck) {
     params.forEach((name, value) ->
         Arguments.checkArgument(
             Double.isFinite(value), "Param " + name + "=" + value + " must be finite"));
-    Map<String, DatasetInfo> datasetsByName =
-        datasets.stream().collect(Collectors.toMap(DatasetInfo::name, dataset -> dataset));
+
     var environment =
         new FlowEnvironment() {
           @Override
           public Optional<DatasetBinding> findDataset(String name) {
-            Optional<DatasetBinding> flow = findFlow(name, user, datasetsByName.containsKey(name));
+            Optional<DatasetBinding> flow =
+                findFlow(name, user, datasets.findDataset(name).isPresent());
             if (flow.isPresent()) {
               for (var source : Objects.requireNonNull(flow.get().upstream()).datasets()) {
                 readCheck.accept(source.name());
-                if (!datasetsByName.containsKey(source.name())) {
-                  onMissingDataset.accept(source.name());
+                if (datasets.findDataset(source.name()).isEmpty()) {
+                  datasets.checkMissingDataset(source.name());
                 }
               }
               return flow;
             }
             readCheck.accept(name);
-            DatasetInfo dataset = datasetsByName.get(name);
+            DatasetInfo dataset = datasets.findDataset(name).orElse(null);
             if (dataset == null) {
-              onMissingDataset.accept(name);
+              datasets.checkMissingDataset(name);
               return Optional.empty();
             }
             return Optional.of(new DatasetBinding(dataset.datasetId(), dataset.schema()));
@@ -112,13 +110,12 @@ public final class FlowBinder {
 
           @Override
           public Set<List<String>> listFeatureNames(String model) {
-            return modelFeatures.listFeatureNames(
-                Objects.requireNonNull(datasetsByName.get(model)));
+            return modelFeatures.listFeatureNames(datasets.findDataset(model).orElseThrow());
           }
 
           @Override
-          public Set<String> listDatasetNames() {
-            return datasetsByName.keySet();
+          public Collection<String> listDatasetNames() {
+            return datasets.listNames();
           }
         };
     var source =

@@ -10,7 +10,6 @@ import io.fenceline.gateway.http.Arguments;
 import io.fenceline.gateway.http.Principal;
 import io.fenceline.gateway.http.RouteGroup;
 import io.fenceline.gateway.http.Router;
-import io.fenceline.protocol.catalog.CatalogQuery;
 import io.fenceline.protocol.gate.RunMode;
 import java.time.Duration;
 import java.util.Objects;
@@ -45,9 +44,8 @@ public final class FlowRoutes implements RouteGroup {
             user.name(),
             request.flow(),
             request.params(),
-            catalog.call(new CatalogQuery.ListDatasets()),
-            guard.createReadCheck(user),
-            _ -> {});
+            new CurrentDatasets(catalog),
+            guard.createReadCheck(user));
     Plan plan = flow.plan();
     Schedule schedule = plan.getSchedule();
     long keyCount = flow.keyCount();

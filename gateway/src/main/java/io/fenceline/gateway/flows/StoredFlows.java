@@ -16,7 +16,6 @@ import io.fenceline.flow.plan.Plan;
 import io.fenceline.flow.plan.Upstream;
 import io.fenceline.gateway.ClusterClients;
 import io.fenceline.gateway.runs.WindowResolver;
-import io.fenceline.protocol.catalog.CatalogQuery;
 import io.fenceline.protocol.catalog.DatasetInfo;
 import io.fenceline.protocol.catalog.DatasetStatistics;
 import io.fenceline.protocol.catalog.ReadManifest;
@@ -33,7 +32,9 @@ import java.util.function.Supplier;
 /** Loads the flows that earlier runs define, and describes them as inputs. Thread-safe. */
 public final class StoredFlows {
   private static final long CACHE_BYTE_COUNT = 64 << 20;
-  private static final int BYTES_PER_NODE = 1_000;
+
+  /** The estimated heap of a plan for each of its nodes. */
+  public static final int BYTES_PER_NODE = 1_000;
 
   public record StoredFlow(FlowDefinition definition, Plan plan, long keyCount) {
     /** Returns 1 if it reads only datasets, and otherwise one more than its highest input. */
@@ -125,17 +126,18 @@ public final class StoredFlows {
   }
 
   /** Adds the state of a flow's inputs, of which {@code datasets} has the preferred states. */
-  public BoundFlow bindInputs(FlowDefinition definition, Plan plan, List<DatasetInfo> datasets) {
+  public BoundFlow bindInputs(FlowDefinition definition, Plan plan, DatasetLookup datasets) {
     Map<ContentHash, DatasetInfo> infosById = new HashMap<>();
-    datasets.forEach(dataset -> infosById.put(dataset.datasetId(), dataset));
+    for (String name : definition.listSourceNames()) {
+      datasets.findDataset(name).ifPresent(dataset -> infosById.put(dataset.datasetId(), dataset));
+    }
     return bindInputs(definition, plan, infosById, new LinkedHashMap<>());
   }
 
   /** Returns the flow of a run, with the present state of the generations that it reads. */
   public BoundFlow bindCurrentInputs(String runId) {
     StoredFlow flow = getFlow(runId);
-    return bindInputs(
-        flow.definition(), flow.plan(), cluster.catalog().call(new CatalogQuery.ListDatasets()));
+    return bindInputs(flow.definition(), flow.plan(), new CurrentDatasets(cluster.catalog()));
   }
 
   private BoundFlow bindInputs(

@@ -25,6 +25,8 @@ public final class MemoryBudget {
     DOWNLOAD(50),
     /** The blobs that a download is sending, lookups of single keys, and request bodies. */
     REQUEST(80),
+    /** A large window that a subscription is sending, while it holds that window's blob. */
+    LARGE_WINDOW(90),
     /** Feed batches and live windows. */
     LIVE(100);
 

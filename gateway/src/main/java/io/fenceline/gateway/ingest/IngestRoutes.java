@@ -7,6 +7,7 @@ import io.fenceline.cluster.NodeContext;
 import io.fenceline.gateway.access.DatasetGuard;
 import io.fenceline.gateway.access.StorageUsage;
 import io.fenceline.gateway.datasets.LiveStreams;
+import io.fenceline.gateway.datasets.RecordScanner;
 import io.fenceline.gateway.extensions.ModelRoutes;
 import io.fenceline.gateway.http.RouteGroup;
 import io.fenceline.gateway.http.Router;
@@ -24,10 +25,16 @@ public final class IngestRoutes implements RouteGroup {
   private final StorageUsage usage;
   private final RevisionChecks revisionChecks;
   private final Compactor compactor;
+  private final RecordScanner scanner;
   private final KafkaSupervisor kafkaSupervisor;
 
   public IngestRoutes(
-      NodeContext node, DatasetGuard guard, LiveStreams streams, StorageUsage usage) {
+      NodeContext node,
+      DatasetGuard guard,
+      LiveStreams streams,
+      StorageUsage usage,
+      RecordScanner scanner) {
+    this.scanner = scanner;
     this.usage = usage;
     this.guard = guard;
     this.streams = streams;
@@ -44,7 +51,7 @@ public final class IngestRoutes implements RouteGroup {
         ImportApi.COMPACT,
         (_, request) -> new ImportApi.CompactResult(compactor.compactDataset(request.dataset())));
     new FeedRoutes(context, revisionChecks).registerRoutes(router);
-    new ModelRoutes(context, guard, usage).registerRoutes(router);
+    new ModelRoutes(context, guard, usage, scanner).registerRoutes(router);
     registerKafkaRoutes(router);
   }
 

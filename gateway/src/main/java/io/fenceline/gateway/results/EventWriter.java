@@ -23,7 +23,10 @@ import java.util.Map;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.StreamWriteFeature;
+import tools.jackson.core.exc.JacksonIOException;
 import tools.jackson.databind.ObjectMapper;
+import tools.jackson.databind.ObjectWriter;
 import tools.jackson.databind.SerializationContext;
 import tools.jackson.databind.ValueSerializer;
 import tools.jackson.databind.module.SimpleModule;
@@ -38,14 +41,34 @@ final class EventWriter implements AutoCloseable {
           .addModule(new SimpleModule().addSerializer(double[].class, new ValuesSerializer()))
           .build();
 
+  private static final ObjectWriter JSON_WRITER = createWriter(JSON_MAPPER);
+  private static final ObjectWriter BINARY_WRITER = createWriter(Codec.getBinaryMapper());
+
+  /** The text of a number or a time, with its punctuation. */
+  private static final int MAX_CELL_BYTE_COUNT = 32;
+
+  private final long bytesPerRow;
   private final boolean isBinary;
   private final boolean isPacked;
   private final OutputStream output;
   private final TimeSource timeSource;
-  private final ByteArrayOutputStream tableBytes = new ByteArrayOutputStream();
+  private final ByteArrayOutputStream tableBytes = new TableBuffer();
   private final @Nullable TableWriter tableWriter;
   private long lastFlushNanos;
   private ResultKeys lastKeys = PackedRows.INITIAL_KEYS;
+
+  /** Does not keep the capacity that a large window needed. */
+  private static final class TableBuffer extends ByteArrayOutputStream {
+    private static final int MAX_RETAINED_BYTE_COUNT = 256 << 10;
+
+    @Override
+    public synchronized void reset() {
+      super.reset();
+      if (buf.length > MAX_RETAINED_BYTE_COUNT) {
+        buf = new byte[0];
+      }
+    }
+  }
 
   /** Writes NaN as null. */
   private static final class ValuesSerializer extends ValueSerializer<double[]> {
@@ -75,12 +98,43 @@ final class EventWriter implements AutoCloseable {
         "Parquet is readable only when complete: follow in arrow, csv or jsonl, or download after the run has ended");
     isBinary = isBinary(request);
     isPacked = request.encoding() == ResultApi.EventEncoding.PACKED;
+    bytesPerRow = estimateBytesPerRow(rowFormat, isPacked, columns);
     this.output = output;
     this.timeSource = timeSource;
     tableWriter =
         rowFormat == null
             ? null
             : TableWriter.create(rowFormat, ResultTable.listColumns(columns), tableBytes);
+  }
+
+  private static ObjectWriter createWriter(ObjectMapper mapper) {
+    return mapper
+        .writer()
+        .without(StreamWriteFeature.AUTO_CLOSE_TARGET)
+        .without(StreamWriteFeature.FLUSH_PASSED_TO_STREAM);
+  }
+
+  private static long estimateBytesPerRow(
+      @Nullable TableFormat rowFormat, boolean isPacked, List<String> columns) {
+    long valueByteCount = (long) Double.BYTES * columns.size();
+    if (rowFormat == null) {
+      return isPacked ? 2 * valueByteCount : valueByteCount;
+    }
+    long encodedByteCount =
+        ResultTable.listColumns(columns).stream()
+            .mapToLong(column ->
+                rowFormat == TableFormat.ARROW
+                    ? Double.BYTES
+                    : MAX_CELL_BYTE_COUNT
+                        + (rowFormat == TableFormat.JSONL ? column.name().length() : 0))
+            .sum();
+    // The values are copied into a batch. The buffer grows by doubling, and is copied once.
+    return 2 * valueByteCount + 3 * encodedByteCount;
+  }
+
+  /** Returns the heap that {@link #writeWindow} needs for each row, with its decoded values. */
+  long getBytesPerRow() {
+    return bytesPerRow;
   }
 
   static String getMediaType(ResultApi.SubscribeRequest request) {
@@ -108,7 +162,11 @@ final class EventWriter implements AutoCloseable {
   }
 
   void writeEvent(SubscriptionEvent event) throws IOException {
-    output.write(isBinary ? Codec.encode(event) : JSON_MAPPER.writeValueAsBytes(event));
+    try {
+      (isBinary ? BINARY_WRITER : JSON_WRITER).writeValue(output, event);
+    } catch (JacksonIOException e) {
+      throw e.getCause();
+    }
     if (!isBinary) {
       output.write('\n');
     }

@@ -29,6 +29,7 @@ import io.fenceline.gateway.table.TableWriter;
 import io.fenceline.protocol.gate.Publication;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -164,14 +165,41 @@ public final class ResultRoutes implements RouteGroup {
 
   private void sendRows(HttpCall call, ResultApi.DownloadRequest request) throws IOException {
     List<ResultSource> versions = resolvePublishedVersions(call, request.source());
-    try (WindowScan scan =
-        openScan(
-            versions,
-            version ->
-                version.selectLatestWindows(
-                    request.from(), request.to(), request.latestWindowCount()))) {
+    Function<ResultSource, WindowRange> requested =
+        version ->
+            version.selectLatestWindows(request.from(), request.to(), request.latestWindowCount());
+    WindowRange published =
+        versions.getFirst().isFlowVersion()
+            ? findPublishedRange(versions, requested)
+            : WindowRange.ALL;
+    try (WindowScan scan = openScan(versions, requested.andThen(published::intersect))) {
       writeRows(call, request, scan, versions.getFirst());
     }
+  }
+
+  /**
+   * Refuses a gap between the requested windows, which a table would show as windows without rows.
+   */
+  private WindowRange findPublishedRange(
+      List<ResultSource> versions, Function<ResultSource, WindowRange> requested) {
+    var published = new WindowRange(0, 0);
+    for (ResultSource version : versions) {
+      WindowRange windows = requested.apply(version);
+      var gaps = new ArrayList<>(flows.getFlowState(version.getFlowId(), windows).gaps());
+      gaps.add(new WindowRange(windows.end(), windows.end()));
+      long start = windows.start();
+      for (WindowRange gap : gaps) {
+        if (start < gap.start()) {
+          if (!published.isEmpty() && published.end() < start) {
+            throw ResultSource.findVersion(versions, published.end())
+                .createGapError(published.end(), start - 1);
+          }
+          published = new WindowRange(published.isEmpty() ? start : published.start(), gap.start());
+        }
+        start = gap.end();
+      }
+    }
+    return published;
   }
 
   private static void writeRows(

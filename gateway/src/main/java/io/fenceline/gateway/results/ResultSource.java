@@ -70,7 +70,7 @@ record ResultSource(
   FencelineException createGapError(long firstWindow, long lastWindow) {
     return new FencelineException(
         ErrorCode.INVALID_STATE,
-        "No run has published the windows of %s that end from %s to %s. Run the flow over them, or subscribe after them"
+        "No run has published the windows of %s that end from %s to %s. Run the flow over them, or read the windows before or after them"
             .formatted(reference, getWindowEnd(firstWindow), getWindowEnd(lastWindow)));
   }
 

@@ -10,6 +10,7 @@ import io.fenceline.core.TimeSource;
 import io.fenceline.core.result.ResultBlob;
 import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.gateway.http.HttpCall;
+import io.fenceline.gateway.http.MemoryBudget;
 import io.fenceline.gateway.runs.WindowResolver;
 import io.fenceline.protocol.gate.GateQuery.ReadRun;
 import io.fenceline.protocol.gate.GateQuery.RunPage;
@@ -24,6 +25,7 @@ import java.io.OutputStream;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +39,11 @@ final class SubscriptionSession {
 
   private static final int PAGE_SIZE = 64;
   private static final int BUFFER_BYTE_COUNT = 128 << 10;
+
+  /** The limit on open requests covers a decoded window up to this size. */
+  private static final int MAX_UNRESERVED_BYTE_COUNT = 256 << 10;
+
+  private static final int MAX_LIVE_BYTE_COUNT = 4 << 20;
 
   private final GateClient gate;
   private final WindowReader reader;
@@ -173,7 +180,14 @@ final class SubscriptionSession {
             || firstWindowEnd == null
             || nextWindow >= endWindow
         ? request.after()
-        : firstWindowEnd.minusNanos(1);
+        : findTimeBefore(firstWindowEnd);
+  }
+
+  /** Returns the previous window's end, because an early close can move {@code firstWindowEnd}. */
+  private Instant findTimeBefore(Instant firstWindowEnd) {
+    return Objects.requireNonNullElseGet(
+        WindowResolver.findWindowEnd(source.schedule(), nextWindow - 1),
+        () -> firstWindowEnd.minusNanos(source.schedule().getWindowDuration()));
   }
 
   /** Bridges from a subscriber's last window to the start of the flow's current stream. */
@@ -279,10 +293,32 @@ final class SubscriptionSession {
   private void sendWindow(EventWriter events, ResultSource version, ResultBlob blob, long window)
       throws IOException {
     accessCheck.run();
-    events.writeWindow(
-        keySelector.selectRows(blob.readWindow(window)),
-        blob.getEntry(window).contentHash(),
-        alias == null ? null : version.reference());
+    ResultBlob.Entry entry = blob.getEntry(window);
+    int rowCount =
+        request.key().isEmpty()
+            ? entry.rowCount()
+            : Math.min(entry.rowCount(), request.key().size());
+    long byteCount = rowCount * events.getBytesPerRow();
+    boolean isReserved = byteCount > MAX_UNRESERVED_BYTE_COUNT;
+    if (isReserved) {
+      reader
+          .getMemory()
+          .acquireBytes(
+              byteCount,
+              byteCount > MAX_LIVE_BYTE_COUNT
+                  ? MemoryBudget.Priority.LARGE_WINDOW
+                  : MemoryBudget.Priority.LIVE);
+    }
+    try {
+      events.writeWindow(
+          keySelector.selectRows(blob.readWindow(window)),
+          entry.contentHash(),
+          alias == null ? null : version.reference());
+    } finally {
+      if (isReserved) {
+        reader.getMemory().releaseBytes(byteCount);
+      }
+    }
   }
 
   private void checkNoGapBefore(long window) {

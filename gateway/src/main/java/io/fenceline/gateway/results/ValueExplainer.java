@@ -168,7 +168,7 @@ final class ValueExplainer {
       var query = new RecordQuery(List.of(key), from, to, Long.MAX_VALUE);
       long scanByteCount =
           Math.max(
-              RecordScanner.estimateScanBytes(dataset), RecordScanner.estimateScanBytes(current));
+              scanner.estimateScanBytes(dataset), scanner.estimateScanBytes(current));
       memory.reserveAtLeast(scanByteCount);
       scanner.readVersions(
           dataset,

@@ -65,6 +65,10 @@ final class WindowReader {
     this.memory = memory;
   }
 
+  MemoryBudget getMemory() {
+    return memory;
+  }
+
   ResultFetcher getFetcher() {
     return fetcher;
   }

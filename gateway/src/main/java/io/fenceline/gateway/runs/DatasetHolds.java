@@ -1,5 +1,6 @@
 package io.fenceline.gateway.runs;
 
+import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Times;
@@ -11,10 +12,13 @@ import io.fenceline.protocol.catalog.Author;
 import io.fenceline.protocol.catalog.CatalogCommand;
 import io.fenceline.protocol.catalog.CatalogQuery;
 import io.fenceline.protocol.catalog.DatasetInfo;
+import io.fenceline.protocol.catalog.DatasetSeal;
 import io.fenceline.protocol.catalog.LiveHold;
 import io.fenceline.protocol.gate.RunSpec;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 
@@ -36,18 +40,30 @@ final class DatasetHolds {
   /** Returns the imported datasets of a live run, and refuses a run without a feed. */
   List<String> selectImportedDatasets(BoundFlow flow) {
     List<DatasetInfo> sources = flow.sources();
-    for (DatasetInfo source : flow.upstreams().isEmpty() ? List.<DatasetInfo>of() : sources) {
-      DatasetInfo current = cluster.catalog().call(new CatalogQuery.GetDataset(source.name()));
-      if (!current.datasetId().equals(source.datasetId())) {
+    return selectImportedDatasets(
+        sources,
+        cluster
+            .catalog()
+            .call(new CatalogQuery.ListSeals(sources.stream().map(DatasetInfo::name).toList())));
+  }
+
+  /**
+   * Judges only by {@code seals}, because a hold can have ended since {@code sources} were read.
+   */
+  static List<String> selectImportedDatasets(List<DatasetInfo> sources, List<DatasetSeal> seals) {
+    Map<ContentHash, DatasetSeal> sealsById =
+        seals.stream().collect(Collectors.toMap(seal -> seal.current().datasetId(), seal -> seal));
+    List<DatasetInfo> imported = new ArrayList<>();
+    for (DatasetInfo source : sources) {
+      DatasetSeal seal = sealsById.get(source.datasetId());
+      if (seal == null) {
         throw new FencelineException(
             ErrorCode.DATASET_NOT_LIVE, InputChecker.describeSuperseded(source));
       }
+      if (!seal.current().isLive() || seal.isHeld()) {
+        imported.add(source);
+      }
     }
-    Set<String> heldNames = listHeldNames(listHolds());
-    List<DatasetInfo> imported =
-        sources.stream()
-            .filter(dataset -> !dataset.isLive() || heldNames.contains(dataset.name()))
-            .toList();
     if (imported.size() == sources.size()) {
       String name = sources.getFirst().name();
       throw new FencelineException(
@@ -94,12 +110,5 @@ final class DatasetHolds {
             .filter(hold -> hold.holdTime() == null && neededNames.contains(hold.datasetName()))
             .map(LiveHold::datasetName)
             .toList());
-  }
-
-  private static Set<String> listHeldNames(List<LiveHold> holds) {
-    return holds.stream()
-        .filter(hold -> hold.holdTime() != null)
-        .map(LiveHold::datasetName)
-        .collect(Collectors.toSet());
   }
 }

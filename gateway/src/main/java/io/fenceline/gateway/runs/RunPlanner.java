@@ -6,6 +6,7 @@ import io.fenceline.client.http.IdempotencyKeys;
 import io.fenceline.client.runs.Run;
 import io.fenceline.client.runs.RunApi;
 import io.fenceline.client.runs.RunRequest;
+import io.fenceline.cluster.gate.FlowClient;
 import io.fenceline.core.Codec;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.Futures;
@@ -13,14 +14,16 @@ import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.gateway.ClusterClients;
 import io.fenceline.gateway.VersionedRecords;
 import io.fenceline.gateway.flows.BoundFlow;
+import io.fenceline.gateway.flows.CurrentDatasets;
+import io.fenceline.gateway.flows.DatasetLookup;
 import io.fenceline.gateway.flows.FlowBinder;
 import io.fenceline.gateway.flows.PlannedFlow;
+import io.fenceline.gateway.flows.StoredFlows;
 import io.fenceline.gateway.http.Arguments;
-import io.fenceline.protocol.catalog.CatalogQuery;
-import io.fenceline.protocol.catalog.DatasetInfo;
 import io.fenceline.protocol.gate.RunId;
 import io.fenceline.protocol.gate.RunMode;
 import io.fenceline.protocol.gate.RunSpec;
+import io.fenceline.protocol.gate.RunStatus;
 import io.fenceline.protocol.gate.Supervision;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -28,6 +31,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -40,51 +44,54 @@ import org.jspecify.annotations.Nullable;
 final class RunPlanner {
   private static final long MAX_SWEEP_DEFINITION_BYTES = 64 << 20;
   private static final int PLANNING_THREAD_COUNT = 4;
+  private static final long MAX_RETAINED_PLAN_BYTES = 64 << 20;
 
   private final ClusterClients cluster;
   private final FlowBinder binder;
   private final InputTimes inputTimes;
   private final DatasetHolds holds;
+  private final SealReader sealReader;
+  private final FlowClient flows;
 
-  RunPlanner(ClusterClients cluster, FlowBinder binder, InputTimes inputTimes, DatasetHolds holds) {
+  RunPlanner(
+      ClusterClients cluster,
+      FlowBinder binder,
+      InputTimes inputTimes,
+      DatasetHolds holds,
+      SealReader sealReader) {
     this.cluster = cluster;
     this.binder = binder;
     this.inputTimes = inputTimes;
     this.holds = holds;
+    this.sealReader = sealReader;
+    flows = new FlowClient(cluster.node());
   }
 
   /**
    * Plans one run for each combination of {@code grid}; an empty grid has one combination. By
    * default a run reads each input's newest seal.
    */
-  List<RunSpec> planRuns(
+  List<Submission> planRuns(
       String owner,
       Consumer<String> readCheck,
       RunRequest request,
       Map<String, List<Double>> grid) {
     checkOptions(request);
     SealedInputs sealed =
-        request.mode() == Run.Mode.LIVE
-            ? null
-            : new SealedInputs(cluster.catalog(), request.snapshotId());
-    List<DatasetInfo> datasets =
-        sealed == null
-            ? cluster.catalog().call(new CatalogQuery.ListDatasets())
-            : sealed.listDatasets();
+        request.mode() == Run.Mode.LIVE ? null : sealReader.readSeals(request.snapshotId(), null);
+    DatasetLookup datasets = sealed == null ? new CurrentDatasets(cluster.catalog()) : sealed;
     String idempotencyKey = IdempotencyKeys.getOrGenerate(request.idempotencyKey());
     List<Map<String, Double>> combinations = expandGrid(request.params(), grid);
-    List<BoundFlow> flows =
+    IntFunction<BoundFlow> compiler =
+        index ->
+            binder.compileFlow(owner, request.flow(), combinations.get(index), datasets, readCheck);
+    // Shared columns are chosen after all flows are counted. Large plans are compiled again for
+    // that.
+    List<Optional<BoundFlow>> retainedFlows =
         mapConcurrently(
             combinations.size(),
             index -> {
-              BoundFlow flow =
-                  binder.compileFlow(
-                      owner,
-                      request.flow(),
-                      combinations.get(index),
-                      datasets,
-                      readCheck,
-                      sealed == null ? _ -> {} : sealed::checkMissingDataset);
+              BoundFlow flow = compiler.apply(index);
               checkArgument(
                   index > 0
                       || (long) flow.definition().encode().length * combinations.size()
@@ -92,22 +99,47 @@ final class RunPlanner {
                   "The sweep's flow definitions exceed "
                       + MAX_SWEEP_DEFINITION_BYTES
                       + " bytes; split it");
-              return flow;
+              if (sharesColumns(request)) {
+                binder.getNodeUses().addFlow(flow.plan());
+              }
+              long planBytes = (long) StoredFlows.BYTES_PER_NODE * flow.plan().getNodes().size();
+              return Optional.of(flow)
+                  .filter(_ -> planBytes <= MAX_RETAINED_PLAN_BYTES / combinations.size());
             });
-    if (sharesColumns(request)) {
-      flows.forEach(flow -> binder.getNodeUses().addFlow(flow.plan()));
-    }
     ContentHash sweepId = grid.isEmpty() ? null : ContentHash.of(owner + "\n" + idempotencyKey);
     return mapConcurrently(
-        flows.size(),
+        combinations.size(),
         index -> {
-          BoundFlow flow = flows.get(index);
+          BoundFlow flow = retainedFlows.get(index).orElseGet(() -> compiler.apply(index));
           RunId runId =
               cluster
                   .gate()
                   .createRunId(flow.plan().getFlowId(), owner, idempotencyKey + "/" + index);
-          return createSpec(runId, owner, flow, sealed, request, sweepId);
+          Optional<RunStatus> existing =
+              request.idempotencyKey() == null ? Optional.empty() : flows.findRun(runId);
+          if (existing.isPresent()) {
+            RunSubmitter.checkRepeat(existing.get(), hashRequest(request), request.preview());
+            return new Submission.Repeat(existing.get());
+          }
+          return new Submission.NewRun(createSpec(runId, owner, flow, sealed, request, sweepId));
         });
+  }
+
+  private static RunMode resolveMode(RunRequest request) {
+    return request.mode() == null ? RunMode.BATCH : RunMode.valueOf(request.mode().name());
+  }
+
+  private static ContentHash hashRequest(RunRequest request) {
+    return ContentHash.of(
+        Codec.toJson(
+                Arrays.asList(
+                    request.snapshotId(),
+                    request.from(),
+                    request.to(),
+                    resolveMode(request),
+                    request.recompute(),
+                    request.speed()))
+            + (request.onSeal() ? " on seal" : ""));
   }
 
   /** Maps index 0 first and on this thread: it fills the caches, and meets most errors. */
@@ -152,19 +184,7 @@ final class RunPlanner {
     if (sealed != null && !request.onSeal()) {
       flow.fixCalendars(cluster.calendars(), windows);
     }
-    RunMode mode = request.mode() == null ? RunMode.BATCH : RunMode.valueOf(request.mode().name());
-
-    ContentHash requestHash =
-        ContentHash.of(
-            Codec.toJson(
-                    Arrays.asList(
-                        request.snapshotId(),
-                        request.from(),
-                        request.to(),
-                        mode,
-                        request.recompute(),
-                        request.speed()))
-                + (request.onSeal() ? " on seal" : ""));
+    RunMode mode = resolveMode(request);
     List<Integer> sharedNodeIds =
         sharesColumns(request) && !request.onSeal()
             ? binder
@@ -195,7 +215,7 @@ final class RunPlanner {
         VersionedRecords.encode(
             RunMetadata.of(
                 flow,
-                requestHash,
+                hashRequest(request),
                 checker.getNotes(),
                 links,
                 planned.describeSharedColumns(),

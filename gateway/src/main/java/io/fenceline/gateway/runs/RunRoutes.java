@@ -44,6 +44,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Submits, describes and controls runs. */
@@ -77,8 +78,9 @@ public final class RunRoutes implements RouteGroup {
     this.flowRegistry = flowRegistry;
     gate = cluster.gate();
     var admission = new OutputAdmission(cluster, usage);
-    supervisor = new RunSupervisor(cluster, binder.getStoredFlows(), admission);
-    planner = new RunPlanner(cluster, binder, inputTimes, supervisor.getHolds());
+    var sealReader = new SealReader(cluster.catalog());
+    supervisor = new RunSupervisor(cluster, binder.getStoredFlows(), admission, sealReader);
+    planner = new RunPlanner(cluster, binder, inputTimes, supervisor.getHolds(), sealReader);
     verifications = new VerificationPlanner(cluster, binder);
     submitter = new RunSubmitter(gate, admission);
   }
@@ -168,18 +170,32 @@ public final class RunRoutes implements RouteGroup {
   private List<RunStatus> submitRuns(
       Principal user, RunRequest request, Map<String, List<Double>> grid) {
     var load = CompletableFuture.supplyAsync(gate::getClusterLoad, Thread::startVirtualThread);
-    List<RunSpec> specs = planner.planRuns(user.name(), guard.createReadCheck(user), request, grid);
-    submitter.checkAdmission(user, specs, Futures.await(load));
-    if (request.preview() && grid.isEmpty()) {
-      previews.startEarlySession(specs.getFirst());
+    List<Submission> submissions =
+        planner.planRuns(user.name(), guard.createReadCheck(user), request, grid);
+    List<RunSpec> specs =
+        submissions.stream()
+            .flatMap(each ->
+                each instanceof Submission.NewRun(RunSpec spec) ? Stream.of(spec) : Stream.empty())
+            .toList();
+    if (!specs.isEmpty()) {
+      submitter.checkAdmission(user, specs, Futures.await(load));
+      if (request.preview() && grid.isEmpty()) {
+        previews.startEarlySession(specs.getFirst());
+      }
     }
-    return specs.stream()
-        .gather(Gatherers.mapConcurrent(SUBMISSION_CONCURRENCY, spec -> submitRun(user, spec)))
+    return submissions.stream()
+        .gather(
+            Gatherers.mapConcurrent(
+                SUBMISSION_CONCURRENCY, submission -> submitRun(user, submission)))
         .toList();
   }
 
-  private RunStatus submitRun(Principal user, RunSpec spec) {
-    return supervisor.startRun(user, spec, () -> submitter.submitRun(spec));
+  private RunStatus submitRun(Principal user, Submission submission) {
+    return switch (submission) {
+      case Submission.Repeat(RunStatus run) -> run;
+      case Submission.NewRun(RunSpec spec) ->
+          supervisor.startRun(user, spec, () -> submitter.submitRun(spec));
+    };
   }
 
   private void registerVersion(RunStatus run) {
@@ -212,11 +228,13 @@ public final class RunRoutes implements RouteGroup {
     Previews.checkNotPreview(run);
     WindowRange windows =
         WindowResolver.selectWindows(getSchedule(run), request.from(), request.to());
-    RunSpec spec =
+    Submission submission =
         verifications.planVerification(
             user.name(), run, windows, IdempotencyKeys.getOrGenerate(request.idempotencyKey()));
-    submitter.checkAdmission(user, List.of(spec), gate.getClusterLoad());
-    return submitRun(user, spec);
+    if (submission instanceof Submission.NewRun(RunSpec spec)) {
+      submitter.checkAdmission(user, List.of(spec), gate.getClusterLoad());
+    }
+    return submitRun(user, submission);
   }
 
   private List<RunStatus> listRuns(RunApi.ListRunsRequest request) {

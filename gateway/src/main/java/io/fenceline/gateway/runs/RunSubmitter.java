@@ -1,6 +1,7 @@
 package io.fenceline.gateway.runs;
 
 import io.fenceline.cluster.gate.GateClient;
+import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.gateway.http.Principal;
@@ -63,12 +64,22 @@ final class RunSubmitter {
         throw e;
       }
       RunStatus existing = gate.getRun(spec.runId());
-      if (!RunMetadata.decode(existing.metadata())
-          .requestHash()
-          .equals(RunMetadata.decode(spec.metadata()).requestHash())) {
-        throw e;
-      }
+      checkRepeat(
+          existing,
+          RunMetadata.decode(spec.metadata()).requestHash(),
+          RunLinks.decode(spec.metadata()).previewWindows() != null);
       return existing;
+    }
+  }
+
+  /** Refuses a request that has the idempotency key of {@code existing}, but other options. */
+  static void checkRepeat(RunStatus existing, ContentHash requestHash, boolean isPreview) {
+    if (!RunMetadata.decode(existing.metadata()).requestHash().equals(requestHash)
+        || isPreview != (Previews.findPreviewWindows(existing) != null)) {
+      throw new FencelineException(
+          ErrorCode.ALREADY_EXISTS,
+          "This idempotency_key started run %s with other options; use a new key"
+              .formatted(existing.runId()));
     }
   }
 

@@ -57,11 +57,15 @@ final class RunSupervisor implements AutoCloseable {
   /** Confined to the thread of {@link #scans}. */
   private Map<RunId, Long> lastCursors = Map.of();
 
-  RunSupervisor(ClusterClients cluster, StoredFlows storedFlows, OutputAdmission admission) {
+  RunSupervisor(
+      ClusterClients cluster,
+      StoredFlows storedFlows,
+      OutputAdmission admission,
+      SealReader sealReader) {
     this.cluster = cluster;
     flows = new FlowClient(cluster.node());
     upstreams = new UpstreamRuns(cluster, flows, storedFlows, admission, this::superviseRun);
-    sealFollower = new SealFollower(cluster, storedFlows, upstreams);
+    sealFollower = new SealFollower(cluster, storedFlows, upstreams, sealReader);
     holds = new DatasetHolds(cluster);
     scans = PeriodicTask.start("run-supervisor", INTERVAL, this::scanRuns);
   }

@@ -9,13 +9,18 @@ import io.fenceline.protocol.catalog.DatasetInfo;
 import io.fenceline.protocol.gate.GateQuery.RunningRun;
 import io.fenceline.protocol.gate.RunMode;
 import io.fenceline.protocol.gate.RunStatus;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Advances on-seal runs. Such a run has no last window and is held for good. Batch runs publish its
  * windows, over which its cursor moves. Thread-safe.
  */
-record SealFollower(ClusterClients cluster, StoredFlows storedFlows, UpstreamRuns upstreams) {
+record SealFollower(
+    ClusterClients cluster,
+    StoredFlows storedFlows,
+    UpstreamRuns upstreams,
+    SealReader sealReader) {
   static boolean isOnSeal(RunStatus run) {
     return run.mode() == RunMode.BATCH && run.windows().end() == WindowRange.UNBOUNDED_END;
   }
@@ -23,7 +28,7 @@ record SealFollower(ClusterClients cluster, StoredFlows storedFlows, UpstreamRun
   /** Starts the publication of the newly sealed windows, and throws if it cannot succeed. */
   void publishSealedWindows(RunningRun run) {
     RunStatus status = run.status();
-    var sealed = new SealedInputs(cluster.catalog(), null);
+    SealedInputs sealed = readSeals(status);
     BoundFlow flow = bindInputs(status, sealed);
     long end = flow.plan().getSchedule().findLastSealedWindow(flow.getFrontier()) + 1;
     if (status.cursor() < end) {
@@ -49,14 +54,19 @@ record SealFollower(ClusterClients cluster, StoredFlows storedFlows, UpstreamRun
 
   /** Returns the input that must be sealed further for the next window, if one must. */
   @Nullable String findAwaitedInput(RunStatus run) {
-    BoundFlow flow = bindInputs(run, new SealedInputs(cluster.catalog(), null));
+    BoundFlow flow = bindInputs(run, readSeals(run));
     return run.cursor() > flow.plan().getSchedule().findLastSealedWindow(flow.getFrontier())
         ? WindowResolver.findLimitingInput(flow.listInputDatasets()).name()
         : null;
   }
 
+  private SealedInputs readSeals(RunStatus run) {
+    return sealReader.readSeals(
+        null, List.copyOf(storedFlows.getFlow(run.runId().text()).definition().listSourceNames()));
+  }
+
   private BoundFlow bindInputs(RunStatus run, SealedInputs sealed) {
     StoredFlows.StoredFlow stored = storedFlows.getFlow(run.runId().text());
-    return storedFlows.bindInputs(stored.definition(), stored.plan(), sealed.listDatasets());
+    return storedFlows.bindInputs(stored.definition(), stored.plan(), sealed);
   }
 }

@@ -3,7 +3,9 @@ package io.fenceline.gateway.runs;
 import io.fenceline.cluster.catalog.CatalogClient;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.Times;
+import io.fenceline.core.record.Schema;
 import io.fenceline.gateway.datasets.Snapshots;
+import io.fenceline.gateway.flows.DatasetLookup;
 import io.fenceline.protocol.catalog.CatalogCommand;
 import io.fenceline.protocol.catalog.CatalogQuery;
 import io.fenceline.protocol.catalog.DatasetInfo;
@@ -14,29 +16,45 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The datasets that one request can read: those of its snapshot, or each one's newest seal. */
-final class SealedInputs {
+final class SealedInputs implements DatasetLookup {
   private final CatalogClient catalog;
   private final Map<String, DatasetSeal> seals;
   private final @Nullable Snapshot snapshot;
+  private final Function<DatasetSeal, Schema> schemaReader;
 
-  SealedInputs(CatalogClient catalog, @Nullable ContentHash snapshotId) {
+  SealedInputs(
+      CatalogClient catalog,
+      @Nullable ContentHash snapshotId,
+      @Nullable List<String> names,
+      Function<DatasetSeal, Schema> schemaReader) {
+    this.schemaReader = schemaReader;
     this.catalog = catalog;
     snapshot = snapshotId == null ? null : catalog.call(new CatalogQuery.GetSnapshot(snapshotId));
     seals =
-        catalog.call(new CatalogQuery.ListSeals()).stream()
+        catalog.call(new CatalogQuery.ListSeals(names)).stream()
             .collect(Collectors.toMap(seal -> seal.current().name(), seal -> seal));
   }
 
-  List<DatasetInfo> listDatasets() {
+  @Override
+  public Optional<DatasetInfo> findDataset(String name) {
     return snapshot != null
-        ? snapshot.datasets()
-        : seals.values().stream().map(DatasetSeal::sealed).filter(Objects::nonNull).toList();
+        ? snapshot.findDataset(name)
+        : Optional.ofNullable(seals.get(name))
+            .map(DatasetSeal::sealed)
+            .map(sealed -> sealed.withSchema(schemaReader.apply(getSeal(name))));
+  }
+
+  @Override
+  public Set<String> listNames() {
+    return seals.keySet();
   }
 
   Set<String> listSparseNames() {
@@ -45,18 +63,16 @@ final class SealedInputs {
         .collect(Collectors.toSet());
   }
 
-  /** Tells a dataset that exists, but is not among {@link #listDatasets}, from a misspelling. */
-  void checkMissingDataset(String name) {
+  /** Tells a dataset that exists, but is not sealed, from a misspelling. */
+  @Override
+  public void checkMissingDataset(String name) {
     if (seals.containsKey(name)) {
       throw Snapshots.createUnsealedError(snapshot == null ? null : snapshot.snapshotId(), name);
     }
   }
 
-  /** Returns one of {@link #listDatasets}. */
   DatasetInfo getDataset(String name) {
-    return snapshot != null
-        ? snapshot.findDataset(name).orElseThrow()
-        : Objects.requireNonNull(getSeal(name).sealed());
+    return findDataset(name).orElseThrow();
   }
 
   /** Returns a snapshot that holds {@code inputs}, which is created if they were sealed apart. */

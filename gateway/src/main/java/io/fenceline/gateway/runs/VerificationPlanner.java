@@ -1,5 +1,6 @@
 package io.fenceline.gateway.runs;
 
+import io.fenceline.cluster.gate.FlowClient;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
@@ -23,14 +24,8 @@ import java.util.List;
 /** Plans the runs that verify other runs. Thread-safe. */
 record VerificationPlanner(ClusterClients cluster, FlowBinder binder) {
   /** Plans a batch run that recomputes those of {@code windows} that {@code run} has finished. */
-  RunSpec planVerification(
+  Submission planVerification(
       String owner, RunStatus run, WindowRange windows, String idempotencyKey) {
-    RunSpec original = cluster.gate().getRunSpec(run.runId());
-    ContentHash snapshotId = original.snapshotId();
-    BoundFlow flow = binder.getStoredFlows().bindCurrentInputs(run.runId().text());
-    if (snapshotId == null) {
-      snapshotId = sealLiveInputs(flow.definition()).snapshotId();
-    }
     RunId runId =
         cluster
             .gate()
@@ -38,6 +33,20 @@ record VerificationPlanner(ClusterClients cluster, FlowBinder binder) {
                 run.flowId(),
                 owner,
                 String.join("/", idempotencyKey, run.runId().text(), windows.toString()));
+    return new FlowClient(cluster.node())
+        .findRun(runId)
+        .<Submission>map(Submission.Repeat::new)
+        .orElseGet(() -> new Submission.NewRun(createSpec(runId, owner, run, windows)));
+  }
+
+  private RunSpec createSpec(RunId runId, String owner, RunStatus run, WindowRange windows) {
+    RunSpec original = cluster.gate().getRunSpec(run.runId());
+    ContentHash snapshotId = original.snapshotId();
+    BoundFlow flow = binder.getStoredFlows().bindCurrentInputs(run.runId().text());
+    if (snapshotId == null) {
+      snapshotId = sealLiveInputs(flow.definition()).snapshotId();
+    }
+
     WindowRange finishedWindows =
         new WindowRange(run.windows().start(), run.cursor()).intersect(windows);
     var links =

@@ -1,7 +1,9 @@
 package io.fenceline.gateway.status;
 
+import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
+import io.fenceline.core.ContentHash;
 import io.fenceline.core.Times;
 import io.fenceline.core.schedule.Calendar;
 import io.fenceline.core.schedule.Schedule;
@@ -13,7 +15,6 @@ import io.fenceline.gateway.runs.RunMetadata;
 import io.fenceline.protocol.catalog.CatalogQuery;
 import io.fenceline.protocol.catalog.DatasetInfo;
 import io.fenceline.protocol.catalog.DatasetSeal;
-import io.fenceline.protocol.gate.GateQuery;
 import io.fenceline.protocol.gate.RunId;
 import io.fenceline.protocol.gate.RunMode;
 import io.fenceline.protocol.gate.RunState;
@@ -77,6 +78,8 @@ final class LiveMonitor {
   private final ClusterClients cluster;
   private final CalendarRegistry calendars;
   private final LoadingCache<RunId, Set<String>> inputsByRun;
+  private final Cache<ContentHash, Boolean> isModelByDatasetId =
+      Caffeine.newBuilder().maximumSize(100_000).build();
 
   LiveMonitor(ClusterClients cluster) {
     this.cluster = cluster;
@@ -129,12 +132,21 @@ final class LiveMonitor {
     streams.removeIf(run -> run.mode() != RunMode.LIVE);
     Set<String> runningNames =
         streams.stream().map(LiveMonitor::getName).collect(Collectors.toSet());
-    cluster.gate().listRuns(null, RunState.FAILED, Long.MAX_VALUE, GateQuery.MAX_PAGE_SIZE).stream()
-        .filter(run -> run.mode() == RunMode.LIVE && !runningNames.contains(getName(run)))
-        .filter(run ->
-            run.finishTime() != null && now - run.finishTime() < FAILURE_REPORT_DURATION.toNanos())
+    cluster.gate().listFailedStreams(now - FAILURE_REPORT_DURATION.toNanos()).stream()
+        .filter(run -> !runningNames.contains(getName(run)))
         .forEach(streams::add);
     return streams;
+  }
+
+  private boolean isModel(DatasetInfo dataset) {
+    return isModelByDatasetId.get(
+        dataset.datasetId(),
+        _ ->
+            cluster
+                .catalog()
+                .call(new CatalogQuery.GetDataset(dataset.name()))
+                .schema()
+                .equals(ModelDataset.SCHEMA));
   }
 
   private static String getName(RunStatus run) {
@@ -153,7 +165,7 @@ final class LiveMonitor {
                 Duration.ofNanos(
                     Math.max(0, dataset.frontier() - dataset.statistics().maxKnownTime())),
                 !seal.isSparse()
-                    && !dataset.schema().equals(ModelDataset.SCHEMA)
+                    && !isModel(dataset)
                     && isReadInSession.getOrDefault(dataset.name(), true)));
       }
     }

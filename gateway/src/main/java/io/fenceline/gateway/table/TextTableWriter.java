@@ -19,12 +19,16 @@ import java.util.concurrent.ForkJoinTask;
 abstract class TextTableWriter implements TableWriter {
   private static final int SLICE_CELL_COUNT = 16_384;
   private static final int MAX_PENDING_SLICE_COUNT = 24;
+  private static final int MAX_PENDING_CHAR_COUNT = 2 << 20;
 
   private final List<TableColumn> columns;
   private final OutputStream output;
   private final Syntax syntax;
   private final DictionaryCache<String> dictionaries = new DictionaryCache<>();
   private final Deque<ForkJoinTask<byte[]>> pendingSlices = new ArrayDeque<>();
+
+  /** The length of the strings since the last flush, which slices do not bound. */
+  private long pendingCharCount;
 
   /**
    * The punctuation of a row.
@@ -54,11 +58,26 @@ abstract class TextTableWriter implements TableWriter {
       pendingSlices.add(
           ForkJoinTask.adapt(() -> formatRows(batch, strings, fromRow, toRow)).fork());
     }
+    pendingCharCount += countStringChars(batch);
+    if (pendingCharCount > MAX_PENDING_CHAR_COUNT) {
+      flushRows();
+    }
+  }
+
+  private static long countStringChars(TableBatch batch) {
+    long charCount = 0;
+    for (ValueColumn cells : batch.columns()) {
+      for (int row = 0; cells.dictionary().length > 0 && row < batch.rowCount(); row++) {
+        charCount += cells.isNull(row) ? 0 : cells.dictionary()[(int) cells.values()[row]].length();
+      }
+    }
+    return charCount;
   }
 
   @Override
   public final void flushRows() throws IOException {
     writeSlicesUntil(0);
+    pendingCharCount = 0;
   }
 
   private void writeSlicesUntil(int pendingCount) throws IOException {

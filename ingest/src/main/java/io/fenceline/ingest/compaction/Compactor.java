@@ -11,6 +11,7 @@ import io.fenceline.ingest.sort.TaskGroup;
 import io.fenceline.protocol.blob.SpacePriority;
 import io.fenceline.protocol.catalog.CatalogQuery;
 import io.fenceline.protocol.catalog.DatasetInfo;
+import io.fenceline.protocol.catalog.DatasetSeal;
 import io.fenceline.protocol.catalog.Manifest;
 import io.fenceline.protocol.lease.Lease;
 import java.time.Duration;
@@ -73,7 +74,8 @@ public final class Compactor implements AutoCloseable {
 
   private void runPass() {
     try (TaskGroup tasks = context.workspace().createTaskGroup()) {
-      for (DatasetInfo dataset : context.catalog().call(new CatalogQuery.ListDatasets())) {
+      for (DatasetSeal seal : context.catalog().call(new CatalogQuery.ListSeals())) {
+        DatasetInfo dataset = seal.current();
         if (context.isAssigned(dataset.name())) {
           tasks.submitTask(() -> compactObservedRows(dataset));
         }

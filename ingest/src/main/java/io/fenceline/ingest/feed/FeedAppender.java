@@ -1,5 +1,6 @@
 package io.fenceline.ingest.feed;
 
+import com.github.benmanes.caffeine.cache.Caffeine;
 import io.fenceline.client.ingest.FeedApi.ProducerLease;
 import io.fenceline.cluster.blob.BlobWriter;
 import io.fenceline.cluster.catalog.CatalogClient;
@@ -14,18 +15,21 @@ import io.fenceline.ingest.SourceMetadata;
 import io.fenceline.protocol.blob.StagedBlob;
 import io.fenceline.protocol.catalog.CatalogCommand.AppendBatch;
 import io.fenceline.protocol.catalog.CatalogCommand.AppendResult;
+import io.fenceline.protocol.catalog.CatalogQuery;
 import io.fenceline.protocol.catalog.CatalogQuery.GetAppendResult;
 import io.fenceline.protocol.catalog.StagedSegment;
 import io.fenceline.protocol.lease.Lease;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Stores and commits feed batches. It keeps no state about producers, so any gateway can take any
+ * Stores and commits feed batches. It needs no state about producers, so any gateway can take any
  * attempt. Thread-safe.
  */
 public final class FeedAppender {
@@ -33,6 +37,11 @@ public final class FeedAppender {
   public record DecodedBatch(RecordBatch batch, Schema readSchema) {}
 
   private final IngestContext context;
+
+  /** The leases that the catalog has confirmed, and under which no batch has failed since. */
+  private final Set<ProducerLease> issuedLeases =
+      Collections.newSetFromMap(
+          Caffeine.newBuilder().maximumSize(10_000).<ProducerLease, Boolean>build().asMap());
 
   public FeedAppender(IngestContext context) {
     this.context = context;
@@ -116,16 +125,43 @@ public final class FeedAppender {
                         requestHash,
                         decoded.readSchema().hasColumns(schema) ? null : decoded.readSchema()));
     try {
+      checkLeaseWasIssued(producer);
       AppendResult result = writer.commitBlobs(List.of(writer.stageBlob(segment.bytes())), commit);
       context.addToCounter("feed_row_count", batch.rowCount());
       return result;
     } catch (FencelineException e) {
+      issuedLeases.remove(producer);
       // The stores can refuse a repeat, for its old token or retired blob, that was committed.
       return findResult(producer, sequence, e)
           .orElseThrow(() -> e)
           .requireSameBatch(
               producer.producerId(), sequence, ContentHash.of(segment.bytes()), requestHash);
     }
+  }
+
+  /** Stores write before they check a token, and cannot collect the blobs of an unissued one. */
+  private void checkLeaseWasIssued(ProducerLease producer) {
+    if (issuedLeases.contains(producer)) {
+      return;
+    }
+    Optional<Long> currentToken =
+        context
+            .catalog()
+            .find(new CatalogQuery.GetProducer(producer.dataset(), producer.producerId()))
+            .map(info -> info.lease().fenceToken());
+    if (!currentToken.equals(Optional.of(producer.fenceToken()))) {
+      throw new FencelineException(
+          ErrorCode.STALE_FENCE_TOKEN,
+          "Producer '%s' of dataset '%s' does not hold fenceToken=%d; %s"
+              .formatted(
+                  producer.producerId(),
+                  producer.dataset(),
+                  producer.fenceToken(),
+                  currentToken
+                      .map("its last session got fenceToken=%d"::formatted)
+                      .orElse("open it first")));
+    }
+    issuedLeases.add(producer);
   }
 
   /** Returns the first result of {@code sequence}, unless the producer will retry anyway. */

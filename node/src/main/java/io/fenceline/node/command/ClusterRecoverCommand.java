@@ -3,6 +3,7 @@ package io.fenceline.node.command;
 import io.fenceline.cluster.NodeContext;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
+import io.fenceline.core.GroupId;
 import io.fenceline.protocol.admin.AdminProtocol.GroupRecovery;
 import io.fenceline.protocol.admin.AdminProtocol.RecoverQuorum;
 import io.fenceline.protocol.cluster.MembershipProtocol.GetLeadership;
@@ -34,6 +35,7 @@ public final class ClusterRecoverCommand implements Callable<Integer> {
       """;
 
   @Mixin private DirectoryOption directoryOption;
+  @Mixin private UserTokenOption userTokenOption;
   @Spec private CommandSpec command;
 
   @Option(names = "--accept-data-loss", description = "Perform the recovery.")
@@ -45,6 +47,9 @@ public final class ClusterRecoverCommand implements Callable<Integer> {
     try (NodeContext context = OperatorContext.open(directoryOption.getDirectory())) {
       recoveries =
           context.getTransport().call(findSurvivor(context), new RecoverQuorum(isConfirmed));
+      if (isConfirmed && includesCatalog(recoveries)) {
+        userTokenOption.applyOption(context);
+      }
     }
     PrintWriter output = command.commandLine().getErr();
     if (recoveries.isEmpty()) {
@@ -61,11 +66,18 @@ public final class ClusterRecoverCommand implements Callable<Integer> {
           recovery.lostMembers());
     }
     output.println(LOSS_NOTICE);
+    if (includesCatalog(recoveries)) {
+      output.println(userTokenOption.describeEffect());
+    }
     output.println(
         isConfirmed
             ? "The groups are recovered. Restart the stores. " + NEW_GENERATION_NOTICE
             : "Nothing was changed. To recover, repeat with --accept-data-loss.");
     return isConfirmed ? 0 : 1;
+  }
+
+  private static boolean includesCatalog(List<GroupRecovery> recoveries) {
+    return recoveries.stream().anyMatch(recovery -> recovery.groupId().equals(GroupId.CATALOG));
   }
 
   private static Address findSurvivor(NodeContext context) {

@@ -37,6 +37,7 @@ import picocli.CommandLine.Spec;
 public final class ClusterRestoreCommand implements Callable<Integer> {
   @Mixin private DirectoryOption directoryOption;
   @Mixin private ObjectStoreOptions objectStoreOptions;
+  @Mixin private UserTokenOption userTokenOption;
   @Spec private CommandSpec command;
 
   @Parameters(paramLabel = "BACKUP", description = "A directory that 'cluster backup' wrote.")
@@ -71,6 +72,7 @@ public final class ClusterRestoreCommand implements Callable<Integer> {
       cluster.startNodes(storageNodes);
       cluster.awaitReady(storageNodes);
       try (NodeContext context = OperatorContext.open(directory)) {
+        userTokenOption.applyOption(context);
         restorer.restoreBlobs(context);
       }
       cluster.start();
@@ -79,6 +81,7 @@ public final class ClusterRestoreCommand implements Callable<Integer> {
         "The cluster in %s is ready, with the backup of %s.%n",
         directory.path(), Times.format(summary.startTime()));
     output.println(ClusterRecoverCommand.NEW_GENERATION_NOTICE);
+    output.println(userTokenOption.describeEffect());
     return 0;
   }
 

@@ -247,6 +247,10 @@ public sealed interface CatalogCommand {
   record CaptureSnapshot(List<String> datasetNames)
       implements CatalogCommand, CatalogRequest<Snapshot> {}
 
+  /** Applies {@link UserTokenEpochs#keepTokens}. */
+  @TypeTag(75)
+  record KeepUserTokens() implements CatalogCommand, CatalogRequest<Ack> {}
+
   /** Makes each later seal with a default frontier give the dataset that seal's greatest one. */
   @TypeTag(31)
   record MarkSparse(String datasetName) implements CatalogCommand, CatalogRequest<Ack> {}

@@ -11,8 +11,12 @@ public sealed interface CatalogQuery {
   /** Reads a dataset's current generation. */
   record GetDataset(String name) implements CatalogQuery, CatalogRequest<DatasetInfo> {}
 
-  /** Lists each dataset's current generation, by name. */
-  record ListDatasets() implements CatalogQuery, CatalogRequest<List<DatasetInfo>> {}
+  /** Lists a page of the datasets' current generations, by name. Only an empty page is the last. */
+  record ListDatasets(String afterName) implements CatalogQuery, CatalogRequest<List<DatasetInfo>> {
+    public ListDatasets() {
+      this("");
+    }
+  }
 
   /** Reads a snapshot, or the newest if {@code snapshotId} is null. */
   record GetSnapshot(@Nullable ContentHash snapshotId)
@@ -37,8 +41,20 @@ public sealed interface CatalogQuery {
   /** Lists the imported datasets that live streams read or have read. */
   record ListLiveHolds() implements CatalogQuery, CatalogRequest<List<LiveHold>> {}
 
-  /** Lists each dataset with its newest seal, by name. */
-  record ListSeals() implements CatalogQuery, CatalogRequest<List<DatasetSeal>> {}
+  /** Lists those of {@code names} that exist, or all datasets if it is null, with empty schemas. */
+  record ListSeals(@Nullable List<String> names)
+      implements CatalogQuery, CatalogRequest<List<DatasetSeal>> {
+    public ListSeals() {
+      this(null);
+    }
+  }
+
+  /**
+   * Reads a dataset as a snapshot sealed it, or as its newest seal did if {@code snapshotId} is
+   * null.
+   */
+  record GetSealedDataset(@Nullable ContentHash snapshotId, String name)
+      implements CatalogQuery, CatalogRequest<DatasetInfo> {}
 
   /** Returns those of {@code fileHashes} that the dataset has imported. */
   record FindImportedFiles(String datasetName, List<ContentHash> fileHashes)
@@ -57,6 +73,9 @@ public sealed interface CatalogQuery {
 
   /** Reads the wall time of the last log entry. */
   record GetLogTime() implements CatalogQuery, CatalogRequest<Long> {}
+
+  /** Reads which users' tokens are valid. */
+  record GetUserTokenEpochs() implements CatalogQuery, CatalogRequest<UserTokenEpochs> {}
 
   /** Reads who may use a dataset. */
   record GetAccess(String datasetName) implements CatalogQuery, CatalogRequest<DatasetAccess> {}

@@ -28,11 +28,15 @@ public record DatasetInfo(
   public static final long NO_FRONTIER = Long.MIN_VALUE;
 
   public DatasetInfo withoutSchema() {
+    return withSchema(Schema.of());
+  }
+
+  public DatasetInfo withSchema(Schema newSchema) {
     return new DatasetInfo(
         name,
         datasetId,
         generation,
-        Schema.of(),
+        newSchema,
         frontier,
         isLive,
         chainHead,

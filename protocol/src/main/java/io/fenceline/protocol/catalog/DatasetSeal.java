@@ -7,9 +7,13 @@ import org.jspecify.annotations.Nullable;
  * A dataset now, and as its newest seal left it.
  *
  * @param sealed null, as is {@code snapshotId}, if it was never sealed
+ * @param isHeld whether it is live only because streams read it
+ * @param sealTime the time of that seal, or 0
  */
 public record DatasetSeal(
     DatasetInfo current,
     boolean isSparse,
     @Nullable DatasetInfo sealed,
-    @Nullable ContentHash snapshotId) {}
+    @Nullable ContentHash snapshotId,
+    boolean isHeld,
+    long sealTime) {}

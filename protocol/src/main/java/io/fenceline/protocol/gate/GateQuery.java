@@ -32,6 +32,10 @@ public sealed interface GateQuery {
       GroupId groupId, @Nullable String owner, @Nullable RunState state, long beforeTime, int limit)
       implements GateQuery, GroupRequest<List<RunStatus>> {}
 
+  /** Lists up to 10,000 streams that failed after {@code afterTime}, newest failure first. */
+  record ListFailedStreams(GroupId groupId, long afterTime)
+      implements GateQuery, GroupRequest<List<RunStatus>> {}
+
   /** Lists a flow's checkpoints in window order. */
   record ListCheckpoints(GroupId groupId, ContentHash flowId)
       implements GateQuery, GroupRequest<List<StoredCheckpoint>> {}

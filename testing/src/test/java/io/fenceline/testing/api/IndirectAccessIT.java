@@ -11,6 +11,7 @@ import io.fenceline.client.FencelineClient;
 import io.fenceline.client.runs.Run;
 import io.fenceline.client.runs.RunRequest;
 import io.fenceline.core.Futures;
+import io.fenceline.node.launcher.NodeProcess;
 import io.fenceline.testing.cluster.TestCluster;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -18,6 +19,7 @@ import java.net.Socket;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
@@ -198,6 +200,69 @@ class IndirectAccessIT {
         .atMost(Duration.ofSeconds(30))
         .until(() -> client.getRun(runId).publishedWindowCount() > upstreamWindowCount + 2);
     client.stopStream(runId);
+  }
+
+  @Test
+  void newUserInheritsNothingFromARemovedOne() {
+    runCliAs(
+            ApiCluster.addUser(cluster, "erin", "analyst"),
+            "import",
+            "owned",
+            writeRows(1),
+            "--private")
+        .requireOutput();
+    runCliAs(alice, "import", "granted", writeRows(1), "--private").requireOutput();
+    runCliAs(alice, "dataset", "grant", "granted", "erin", "--read").requireOutput();
+    cluster.runCli("user", "remove", "erin").requireOutput();
+
+    assertFailure(cluster.runCli("user", "add", "erin", "--role=reader"), 2, "[granted, owned]");
+    cluster.runCli("dataset", "update", "owned", "--owner=alice").requireOutput();
+    runCliAs(alice, "dataset", "revoke", "granted", "erin").requireOutput();
+    Path user = ApiCluster.addUser(cluster, "erin", "analyst");
+    assertFailure(runCliAs(user, "dataset", "show", "owned"), 1, "PERMISSION_DENIED");
+
+    String runId =
+        runCliAs(
+                user,
+                "live",
+                "start",
+                cluster.writeFile("own.flow", "input ticks\nbar 1s\noutput x = last(ticks.price)"))
+            .requireOutput();
+    cluster.getClient().stopStream(runId);
+    cluster.runCli("user", "remove", "erin").requireOutput();
+    assertFailure(cluster.runCli("user", "add", "erin", "--role=analyst"), 2, "owns runs");
+  }
+
+  @Test
+  void batchWithAnUnissuedTokenReachesNoStore() {
+    String token = ClientConfig.read(alice).token();
+    String path = "/v1/datasets/forged/producers/feed/";
+    ApiCluster.sendRequest(
+        cluster,
+        token,
+        "POST",
+        path + "open",
+        "{\"session_id\": \"a\", \"repeats\": \"revisions\"}");
+    NodeProcess store = cluster.getNode("store-1");
+    long byteCount = cluster.readMetric(store, "stored_bytes");
+    var random = new Random(1);
+    String rows =
+        IntStream.range(0, 200_000)
+            .mapToObj(key -> "K%d,2024-01-01T00:00Z,%s\n".formatted(key, random.nextDouble()))
+            .collect(Collectors.joining("", "symbol,event_time,price\n", ""));
+
+    assertThat(
+            ApiCluster.sendRequest(
+                    cluster,
+                    token,
+                    "POST",
+                    path + "batches?fence_token=1000000000000&sequence=0",
+                    rows)
+                .body())
+        .contains("STALE_FENCE_TOKEN");
+    await()
+        .during(Duration.ofSeconds(2))
+        .until(() -> cluster.readMetric(store, "stored_bytes") < byteCount + 1_500_000);
   }
 
   private static Path writeRows(int keyCount) {

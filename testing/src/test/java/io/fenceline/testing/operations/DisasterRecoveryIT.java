@@ -4,7 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import io.fenceline.client.ClientConfig;
+import io.fenceline.client.FencelineClient;
 import io.fenceline.cluster.catalog.CatalogClient;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
 import io.fenceline.node.config.NodeCounts;
 import io.fenceline.node.launcher.NodeProcess;
 import io.fenceline.protocol.lease.Lease;
@@ -20,6 +24,8 @@ import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DisasterRecoveryIT {
   private final RecordedHistory history = new RecordedHistory();
@@ -29,6 +35,7 @@ class DisasterRecoveryIT {
     try (TestCluster cluster = TestCluster.builder().stores(1).workers(1).start()) {
       Path directory = cluster.getDirectory().path();
       var catalog = new CatalogClient(cluster.getContext());
+      String token = cluster.runCli("user", "add", "bob", "--role=reader").requireOutput();
       history.publishNextDay(cluster);
       assertThat(
               cluster
@@ -57,6 +64,9 @@ class DisasterRecoveryIT {
           .requireOutput();
 
       assertThat(catalog.acquireImportLease().fenceToken()).isGreaterThan(lostLease.fenceToken());
+      await().atMost(Duration.ofSeconds(30)).until(() -> !isTokenValid(cluster, token));
+      assertThat(isTokenValid(cluster, cluster.runCli("user", "token", "bob").requireOutput()))
+          .isTrue();
       history.verifyAndExtend(cluster);
 
       NodeReplacementIT.startNewNodes(cluster, new NodeCounts(5, 0, 0, 0));
@@ -198,5 +208,45 @@ class DisasterRecoveryIT {
                 Stream.concat(Stream.of("cluster"), Stream.of(arguments)),
                 Stream.of("--dir", cluster.getDirectory().path()))
             .toArray());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restoreVoidsTokensUnlessTheOperatorKeepsThem(boolean keepsTokens, @TempDir Path backup) {
+    TestCluster.Builder builder = createSmallCluster();
+    String token;
+    try (TestCluster original = builder.start()) {
+      token = original.runCli("user", "add", "bob", "--role=reader").requireOutput();
+      original
+          .runCli("cluster", "backup", backup, "--dir", original.getDirectory().path())
+          .requireOutput();
+    }
+
+    try (TestCluster restored = builder.create()) {
+      restored
+          .runCli(
+              "cluster",
+              "restore",
+              backup,
+              "--dir",
+              restored.getDirectory().path(),
+              "--keep-tokens=" + keepsTokens)
+          .requireOutput();
+
+      assertThat(isTokenValid(restored, token)).isEqualTo(keepsTokens);
+      assertThat(isTokenValid(restored, restored.runCli("user", "token", "bob").requireOutput()))
+          .isTrue();
+    }
+  }
+
+  private static boolean isTokenValid(TestCluster cluster, String token) {
+    ClientConfig admin = ClientConfig.read(cluster.getDirectory().getClientConfigFile());
+    try {
+      var _ = new FencelineClient(admin.withToken(token)).listDatasets();
+      return true;
+    } catch (FencelineException e) {
+      assertThat(e.getErrorCode()).isEqualTo(ErrorCode.UNAUTHENTICATED);
+      return false;
+    }
   }
 }

@@ -147,6 +147,27 @@ class AliasAndSealIT {
   }
 
   @Test
+  void refusesADownloadAcrossUnpublishedWindows() {
+    pipelines.importDays("gaps", 1, 5);
+    String text = SCALED.formatted("gaps", 1);
+    client.runFlow(RunRequest.builder(text).setTo(Instant.parse("2024-01-02T00:00:00Z")).build());
+    client.runFlow(RunRequest.builder(text).setFrom(Instant.parse("2024-01-03T00:00:00Z")).build());
+    client.setAlias("gaps@1", "production", null);
+
+    for (String source : List.of("gaps@1", "gaps@production")) {
+      CliResult refused = cluster.runCli("results", "get", source);
+      assertThat(refused.stderr())
+          .contains("INVALID_STATE", "from 2024-01-03T00:00:00Z to 2024-01-03T00:00:00Z");
+      assertThat(refused.stdout()).isEmpty();
+      assertThat(
+              cluster.runCli("results", "get", source, "--from=2024-01-02").requireOutput().lines())
+          .hasSize(3);
+    }
+    pipelines.runFlow(text);
+    assertThat(pipelines.readRows("gaps@1")).hasSize(5);
+  }
+
+  @Test
   void refusesMovesThatWouldBreakSubscribers() {
     pipelines.importDays("shape", 1, 3);
     pipelines.runFlow(SCALED.formatted("shape", 1));

@@ -6,13 +6,22 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.fenceline.client.ClientConfig;
 import io.fenceline.client.FencelineClient;
+import io.fenceline.client.results.Subscription;
+import io.fenceline.client.results.SubscriptionEvent;
 import io.fenceline.client.runs.Run;
 import io.fenceline.client.runs.RunRequest;
+import io.fenceline.core.Codec;
 import io.fenceline.node.launcher.NodeProcess;
 import io.fenceline.protocol.cluster.NodeRole;
 import io.fenceline.testing.cluster.TestCluster;
 import java.time.Duration;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.net.URI;
+import java.net.URLConnection;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.temporal.ChronoUnit;
@@ -185,6 +194,28 @@ class CalendarChangeIT {
   }
 
   @Test
+  void resumeTimePrecedesAFirstWindowThatClosesEarly() throws IOException {
+    pipelines.importDays("early", 1, 1);
+    client.addCalendar("EARLY", formatSessions(Instant.parse("2024-01-01T00:00:00Z"), 5, 86_400));
+    Run run =
+        client.submitRun(
+            RunRequest.builder(
+                    "input early\ncalendar EARLY\nbar 1d\noutput x = latest(early.price, 9d)")
+                .setOnSeal(true)
+                .setFrom(Instant.parse("2024-01-03T00:00:00Z"))
+                .build());
+    Instant after = readResumeTime(run.runId());
+
+    cluster.runCli("calendar", "close", "EARLY", "2024-01-03T12:00Z").requireOutput();
+    pipelines.importDays("early", 2, 6);
+
+    try (Subscription resumed = client.subscribeResults(run.runId(), after)) {
+      assertThat(resumed.next().windowEnd()).isEqualTo("2024-01-03T12:00:00Z");
+    }
+    client.cancelRun(run.runId());
+  }
+
+  @Test
   void readerEndsWithItsUpstreamCalendar() {
     pipelines.importDays("ended", 1, 20);
     Instant start = Instant.parse("2024-01-01T00:00:00Z");
@@ -285,6 +316,19 @@ class CalendarChangeIT {
     cluster
         .runCli("calendar", "close", "future", LocalDate.ofEpochDay(epochDay + 7))
         .requireOutput();
+  }
+
+  private static Instant readResumeTime(String runId) throws IOException {
+    ClientConfig config = ClientConfig.read(cluster.getDirectory().getClientConfigFile());
+    URLConnection connection =
+        URI.create(config.gateways().getFirst() + "/v1/results/" + runId + "/subscription")
+            .toURL()
+            .openConnection();
+    connection.setRequestProperty("Authorization", "Bearer " + config.token());
+    try (var events =
+        new BufferedReader(new InputStreamReader(connection.getInputStream(), UTF_8))) {
+      return Codec.fromJson(events.readLine(), SubscriptionEvent.class).start().after();
+    }
   }
 
   /** The streams wait for a close tomorrow, which moves to the present and is followed by more. */

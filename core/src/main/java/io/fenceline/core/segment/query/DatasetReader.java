@@ -1,8 +1,10 @@
 package io.fenceline.core.segment.query;
 
+import io.fenceline.core.record.ColumnType;
 import io.fenceline.core.record.RecordBatch;
 import io.fenceline.core.record.RecordBatchBuilder;
 import io.fenceline.core.record.Schema;
+import io.fenceline.core.record.ValueColumn;
 import io.fenceline.core.segment.ScratchMemory;
 import io.fenceline.core.segment.Segment;
 import io.fenceline.core.segment.SegmentLoader;
@@ -10,10 +12,14 @@ import io.fenceline.core.segment.SegmentRef;
 import io.fenceline.core.segment.SegmentStatistics;
 import io.fenceline.core.segment.query.VersionCursor.Version;
 import java.lang.foreign.ValueLayout;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -30,6 +36,9 @@ public final class DatasetReader {
   private static final int FIXED_FIELD_COUNT = 6;
   private static final long MAX_HEAP_BYTES = 32 << 20;
 
+  /** Bounds the strings of the rows that are sorted, or passed on, together. */
+  private static final long MAX_STRING_BYTES = 4 << 20;
+
   private final Schema schema;
   private final List<SegmentRef> segments;
   private final SegmentLoader loader;
@@ -37,6 +46,7 @@ public final class DatasetReader {
   private final List<Segment> cursorSegments = new ArrayList<>();
   private RecordBatchBuilder output;
   private long heapBytes;
+  private long outputStringBytes;
 
   // The rows that are not copied to the output yet.
   private final RecordBatch[] pendingBatches = new RecordBatch[PENDING_ROW_COUNT];
@@ -81,50 +91,86 @@ public final class DatasetReader {
 
   /** Reads the versions before {@code endOrdinal} in append order. */
   public void readInAppendOrder(long endOrdinal, Consumer<RecordBatch> consumer) {
-    var unopened =
-        new PriorityQueue<SegmentRef>(
-            Comparator.comparingLong(each -> each.statistics().minOrdinal()));
-    unopened.addAll(segments);
-    List<Segment> open = new ArrayList<>();
-    long rangeSize = SORTED_FIELD_COUNT / (FIXED_FIELD_COUNT + schema.columns().size());
-    for (long start = 0;
-        start < endOrdinal && !(unopened.isEmpty() && open.isEmpty());
-        start += rangeSize) {
+    List<SegmentRef> sorted =
+        segments.stream()
+            .filter(each -> each.statistics().minOrdinal() < endOrdinal)
+            .sorted(Comparator.comparingLong(each -> each.statistics().minOrdinal()))
+            .toList();
+    var unfinished = new ArrayDeque<>(sorted);
+    Map<SegmentRef, Segment> retained = new HashMap<>();
+    long maxRangeSize = SORTED_FIELD_COUNT / (FIXED_FIELD_COUNT + schema.columns().size());
+    long rangeSize = maxRangeSize;
+    long start = 0;
+    while (start < endOrdinal && !unfinished.isEmpty()) {
+      start = Math.max(start, unfinished.getFirst().statistics().minOrdinal());
       var range =
           new OrdinalRange(
               start, Math.min(endOrdinal, start + rangeSize), new RecordBatchBuilder(schema));
-      open.forEach(range::collectRows);
-      open.stream().filter(range::includesEnd).forEach(Segment::verifyReads);
-      open.removeIf(range::includesEnd);
-      while (!unopened.isEmpty() && unopened.element().statistics().minOrdinal() < range.end) {
-        Segment segment = loader.load(unopened.remove());
-        range.collectRows(segment);
-        if (!range.includesEnd(segment)) {
-          open.add(retainSegment(segment));
+      List<SegmentRef> overlapping =
+          unfinished.stream()
+              .takeWhile(each -> each.statistics().minOrdinal() < range.end)
+              .toList();
+      long stringBytes = collectRows(range, overlapping, retained);
+      if (range.isOversized(stringBytes)) {
+        rangeSize = Math.ceilDiv(rangeSize, 4);
+        continue;
+      }
+      overlapping.forEach(_ -> unfinished.removeFirst());
+      for (SegmentRef reference : overlapping.reversed()) {
+        if (!range.includesEnd(reference)) {
+          unfinished.addFirst(reference);
+        } else if (retained.containsKey(reference)) {
+          retained.remove(reference).verifyReads();
         }
       }
       if (range.end == endOrdinal) {
-        open.forEach(Segment::verifyReads);
+        retained.values().forEach(Segment::verifyReads);
       }
       range.emitRows(consumer);
+      start = range.end;
+      if (stringBytes < MAX_STRING_BYTES / 4) {
+        rangeSize = Math.min(maxRangeSize, 2 * rangeSize);
+      }
     }
+  }
+
+  /** Returns the bytes of the range's strings, and stops before it decodes too many. */
+  private long collectRows(
+      OrdinalRange range, List<SegmentRef> references, Map<SegmentRef, Segment> retained) {
+    long stringBytes = 0;
+    for (SegmentRef reference : references) {
+      Segment segment =
+          Objects.requireNonNullElseGet(retained.get(reference), () -> loader.load(reference));
+      int[] rows = range.selectRows(segment);
+      stringBytes += segment.countStringBytes(rows);
+      if (range.isOversized(stringBytes) || !range.includesEnd(reference)) {
+        retained.computeIfAbsent(reference, _ -> retainSegment(segment));
+      }
+      if (range.isOversized(stringBytes)) {
+        break;
+      }
+      range.rows.addBatch(segment.gatherBatch(rows));
+    }
+    return stringBytes;
   }
 
   /** Collects the rows with an ordinal in [start, end). */
   private record OrdinalRange(long start, long end, RecordBatchBuilder rows) {
-    boolean includesEnd(Segment segment) {
-      return segment.getStatistics().maxOrdinal() < end;
+    boolean includesEnd(SegmentRef segment) {
+      return segment.statistics().maxOrdinal() < end;
     }
 
-    void collectRows(Segment segment) {
-      int[] selected =
-          IntStream.range(0, segment.getStatistics().rowCount())
-              .filter(row -> {
-                long ordinal = segment.getOrdinal(row);
-                return ordinal >= start && ordinal < end;
-              })
-              .toArray();
-      rows.addBatch(segment.gatherBatch(selected));
+    boolean isOversized(long stringBytes) {
+      return stringBytes > MAX_STRING_BYTES && end - start > 1;
+    }
+
+    int[] selectRows(Segment segment) {
+      return IntStream.range(0, segment.getStatistics().rowCount())
+          .filter(row -> {
+            long ordinal = segment.getOrdinal(row);
+            return ordinal >= start && ordinal < end;
+          })
+          .toArray();
     }
 
     void emitRows(Consumer<RecordBatch> consumer) {
@@ -196,7 +242,13 @@ public final class DatasetReader {
   private void emitRow(RecordBatch batch, int row, Consumer<RecordBatch> consumer) {
     pendingBatches[pendingCount] = batch;
     pendingRows[pendingCount++] = row;
-    if (pendingCount == PENDING_ROW_COUNT && copyPendingRows() == OUTPUT_ROW_COUNT) {
+    for (ValueColumn column : batch.columns()) {
+      if (column.type() == ColumnType.STRING && column.getValue(row) instanceof String text) {
+        outputStringBytes += text.length();
+      }
+    }
+    if (outputStringBytes >= MAX_STRING_BYTES
+        || (pendingCount == PENDING_ROW_COUNT && copyPendingRows() == OUTPUT_ROW_COUNT)) {
       flushOutput(consumer);
     }
   }
@@ -210,6 +262,7 @@ public final class DatasetReader {
 
   private void flushOutput(Consumer<RecordBatch> consumer) {
     copyPendingRows();
+    outputStringBytes = 0;
     RecordBatch batch = output.build();
     output = new RecordBatchBuilder(schema, batch.rowCount());
     if (batch.rowCount() > 0) {

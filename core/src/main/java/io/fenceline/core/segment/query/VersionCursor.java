@@ -23,6 +23,7 @@ final class VersionCursor {
   }
 
   private static final int CHUNK_ROW_COUNT = 128;
+  private static final int CHUNK_STRING_BYTES = 64 << 10;
 
   private final Segment segment;
   private final RecordQuery query;
@@ -81,9 +82,14 @@ final class VersionCursor {
     if (nextSegmentRow >= endSegmentRow) {
       return false;
     }
-    chunk =
-        segment.readBatch(
-            nextSegmentRow, Math.min(endSegmentRow, nextSegmentRow + CHUNK_ROW_COUNT));
+    int rowCount = Math.min(endSegmentRow - nextSegmentRow, CHUNK_ROW_COUNT);
+    while (rowCount > 1
+        && segment.countStringBytes(
+                IntStream.range(nextSegmentRow, nextSegmentRow + rowCount).toArray())
+            > CHUNK_STRING_BYTES) {
+      rowCount /= 2;
+    }
+    chunk = segment.readBatch(nextSegmentRow, nextSegmentRow + rowCount);
     nextSegmentRow += chunk.rowCount();
     nextChunkRow = 0;
     return true;

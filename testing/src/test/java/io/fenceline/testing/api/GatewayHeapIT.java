@@ -1,0 +1,101 @@
+package io.fenceline.testing.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fenceline.client.ClientConfig;
+import io.fenceline.client.runs.Run;
+import io.fenceline.client.runs.RunRequest;
+import io.fenceline.node.launcher.LocalCluster.ExtraOptions;
+import io.fenceline.protocol.cluster.NodeRole;
+import io.fenceline.testing.cluster.TestCluster;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.net.URI;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** Requests within the limits, whose data would not fit a small gateway all at once. */
+@Timeout(300)
+class GatewayHeapIT {
+  @AutoClose
+  private final TestCluster cluster =
+      ApiCluster.createSmallCluster()
+          .extraOptions(node ->
+              node.role() == NodeRole.GATEWAY
+                  ? new ExtraOptions(List.of("-Xmx256m"), List.of())
+                  : ExtraOptions.NONE)
+          .start();
+
+  @Test
+  void plansASweepOfLargeFlows() {
+    importPrices(1);
+    String text =
+        "input prices\nbar 1d\nparam k = 1\nlet close = last(prices.price)\nfor n in %s\noutput z_{n} = (close * n - k) / (k * n + close) * sign(close - n - k)\nend"
+            .formatted(IntStream.range(2, 500).boxed().toList());
+    List<Double> values = IntStream.range(0, 400).asDoubleStream().boxed().toList();
+
+    List<Run> runs =
+        cluster
+            .getClient()
+            .submitSweep(RunRequest.builder(text).setPreview(true).build(), Map.of("k", values));
+
+    assertThat(runs.stream().map(run -> run.params().get("k"))).containsExactlyElementsOf(values);
+  }
+
+  @Test
+  void survivesStalledSubscribersOfWideWindows() throws IOException {
+    importPrices(8_000);
+    String text =
+        "input prices\nbar 1d\nfor n in %s\noutput x_{n} = sqrt(last(prices.price) + n)\nend"
+            .formatted(IntStream.range(0, 100).boxed().toList());
+    String runId = cluster.getClient().runFlow(RunRequest.builder(text).build()).runId();
+    ClientConfig config = ApiCluster.readConfig(cluster);
+    URI gateway = URI.create(config.gateways().getFirst());
+    List<Socket> sockets = new ArrayList<>();
+    int servedCount = 0;
+
+    try {
+      for (int index = 0; index < 12; index++) {
+        var socket = new Socket();
+        sockets.add(socket);
+        socket.setReceiveBufferSize(64 << 10);
+        socket.connect(new InetSocketAddress(gateway.getHost(), gateway.getPort()));
+        socket
+            .getOutputStream()
+            .write(
+                "GET /v1/results/%s/subscription%s HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\nAuthorization: Bearer %s\r\n\r\n"
+                    .formatted(runId, index % 3 == 2 ? "?row_format=csv" : "", config.token())
+                    .getBytes(UTF_8));
+      }
+      for (Socket socket : sockets) {
+        String start = new String(socket.getInputStream().readNBytes(20_000), UTF_8);
+        assertThat(start).containsAnyOf("\"content_hash\"", "OVERLOADED");
+        servedCount += start.contains("OVERLOADED") ? 0 : 1;
+      }
+    } finally {
+      for (Socket socket : sockets) {
+        socket.close();
+      }
+    }
+
+    assertThat(servedCount).isPositive();
+    assertThat(cluster.getNode("gateway-1").isRunning()).isTrue();
+  }
+
+  private void importPrices(int keyCount) {
+    String rows =
+        IntStream.range(0, keyCount)
+            .mapToObj("K%1$d,2024-01-01T00:00Z,2024-01-01T00:00Z,%1$d\n"::formatted)
+            .collect(Collectors.joining("", "symbol,event_time,known_time,price\n", ""));
+    cluster.runCli("import", "prices", cluster.writeFile("prices.csv", rows)).requireOutput();
+    cluster.runCli("snapshot", "seal", "prices").requireOutput();
+  }
+}

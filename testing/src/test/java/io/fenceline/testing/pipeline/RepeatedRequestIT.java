@@ -1,0 +1,80 @@
+package io.fenceline.testing.pipeline;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.fenceline.client.FencelineClient;
+import io.fenceline.client.runs.Run;
+import io.fenceline.client.runs.RunRequest;
+import io.fenceline.testing.cluster.TestCluster;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** Requests that resemble an earlier one. */
+@Timeout(180)
+class RepeatedRequestIT {
+  @AutoClose private static TestCluster cluster;
+  private static Pipelines pipelines;
+  private static FencelineClient client;
+
+  @BeforeAll
+  static void startCluster() {
+    cluster = TestCluster.builder().coordinators(1).stores(1).workers(1).start();
+    pipelines = new Pipelines(cluster);
+    client = cluster.getClient();
+  }
+
+  @Test
+  void repeatReturnsItsRunAlthoughANewRequestIsRefused() {
+    pipelines.importDays("left", 1, 3);
+    pipelines.importDays("right", 1, 3);
+    String text =
+        "input left\ninput right\nbar 1d\noutput x = last(left.price) + last(right.price)";
+    RunRequest request = RunRequest.builder(text).setIdempotencyKey("first").build();
+    Run expected = client.runFlow(request);
+    pipelines.importDays("left", 4, 28);
+
+    assertThatThrownBy(() -> pipelines.runFlow(text)).hasMessageContaining("right");
+    assertThat(client.submitRun(request).runId()).isEqualTo(expected.runId());
+  }
+
+  @Test
+  void refusesARunWithTheKeyOfAPreview() {
+    pipelines.importDays("previewed", 1, 3);
+    RunRequest.Builder request =
+        RunRequest.builder("input previewed\nbar 1d\noutput x = last(previewed.price)")
+            .setIdempotencyKey("key");
+    Run preview = client.submitRun(request.setPreview(true).build());
+
+    assertThat(client.submitRun(request.build()).runId()).isEqualTo(preview.runId());
+    assertThatThrownBy(() -> client.submitRun(request.setPreview(false).build()))
+        .hasMessageContaining("use a new key");
+  }
+
+  @Test
+  void modelThatIsAddedAgainReplacesTheOneBetween() {
+    pipelines.importDays("scored", 2, 2);
+    List.of(1, 2, 1, 1).forEach(RepeatedRequestIT::addModel);
+    cluster.runCli("snapshot", "seal", "signal", "--frontier=2024-01-02").requireOutput();
+    addModel(1);
+
+    assertThat(client.getDataset("signal").rowCount()).isEqualTo(3);
+    Run run =
+        pipelines.runFlow(
+            "input scored\ninput signal\nbar 1d\noutput x = predict(signal, last(scored.price))");
+    assertThat(pipelines.readRows(run.runId())).containsExactly("A,1.0");
+  }
+
+  private static void addModel(int score) {
+    Path file =
+        cluster.writeFile(
+            "model.txt",
+            "tree\nnum_class=1\nmax_feature_idx=0\nobjective=regression\nTree=0\nsplit_feature=0\nthreshold=0.5\ndecision_type=2\nleft_child=-1\nright_child=-2\nleaf_value=0 %d\n\nend of trees\n"
+                .formatted(score));
+    cluster.runCli("model", "add", "signal", file, "--known-time=2024-01-01").requireOutput();
+  }
+}
