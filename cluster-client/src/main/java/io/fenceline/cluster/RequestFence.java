@@ -32,12 +32,13 @@ public final class RequestFence {
    * Call it after logging the request's audit entry.
    *
    * @param connectionCheck throws if the client has disconnected
+   * @param arrivalNanos the {@link System#nanoTime} at which the request reached this node
    */
-  public RequestFence(GroupClient groups, Runnable connectionCheck) {
+  public RequestFence(GroupClient groups, Runnable connectionCheck, long arrivalNanos) {
     this.groups = groups;
     this.connectionCheck = connectionCheck;
     long startTime = groups.call(new CatalogQuery.GetLogTime());
-    token = new RequestToken(startTime, startTime);
+    token = new RequestToken(startTime, startTime, startTime - (System.nanoTime() - arrivalNanos));
   }
 
   /** Fences the commands that {@code action} sends on this thread through {@link #callGroup}. */
@@ -80,7 +81,9 @@ public final class RequestFence {
           throw new FencelineException(ErrorCode.TIMEOUT, e.getMessage(), e);
         }
       }
-      token = new RequestToken(token.startTime(), groups.call(new CatalogQuery.GetLogTime()));
+      token =
+          new RequestToken(
+              token.startTime(), groups.call(new CatalogQuery.GetLogTime()), token.arrivalTime());
     }
   }
 }

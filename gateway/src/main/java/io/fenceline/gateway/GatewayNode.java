@@ -46,7 +46,11 @@ public final class GatewayNode implements AutoCloseable {
 
   private GatewayNode(NodeContext context, GatewayOptions options) {
     ClusterClients cluster = ClusterClients.create(context);
-    var users = new UserRoutes(cluster, Tokens.readTokenFile(options.adminTokenFile()), new PluginRegistry(cluster.catalog())::ownsPlugin);
+    var users =
+        new UserRoutes(
+            cluster,
+            Tokens.readTokenFile(options.adminTokenFile()),
+            new PluginRegistry(cluster.catalog())::ownsPlugin);
     routeGroups.add(users);
     routeGroups.add(new StatusRoutes(cluster));
 

@@ -11,20 +11,26 @@ import io.fenceline.core.Times;
 import io.fenceline.core.segment.SegmentRef;
 import io.fenceline.protocol.catalog.CatalogCommand.AcquireCatalogLease;
 import io.fenceline.protocol.catalog.CatalogCommand.PutEntry;
+import io.fenceline.protocol.catalog.CatalogQuery;
 import io.fenceline.protocol.catalog.CatalogQuery.GetEntry;
 import io.fenceline.protocol.catalog.CatalogQuery.ListEntries;
 import io.fenceline.protocol.catalog.CatalogRequest;
 import io.fenceline.protocol.catalog.DatasetInfo;
+import io.fenceline.protocol.catalog.ImportDetails;
+import io.fenceline.protocol.catalog.ImportedFile;
 import io.fenceline.protocol.catalog.Manifest;
 import io.fenceline.protocol.catalog.ReadManifest;
 import io.fenceline.protocol.catalog.RegistryEntry;
 import io.fenceline.protocol.lease.Lease;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Gatherers;
 
 /** The blocking client of the catalog. See each request's record for its rules. Thread-safe. */
 public final class CatalogClient {
@@ -121,6 +127,24 @@ public final class CatalogClient {
   /** Writes an entry, or fails with {@code SEQUENCE_CONFLICT} if it has another version. */
   public RegistryEntry putEntry(String namespace, String key, byte[] value, long expectedVersion) {
     return call(new PutEntry(namespace, key, value, expectedVersion, createRequestId()));
+  }
+
+  /**
+   * Returns those of {@code fileIds} that a dataset has. The files of one import share their
+   * details.
+   */
+  public List<ImportedFile> findImportedFiles(String datasetName, List<ContentHash> fileIds) {
+    Map<ImportDetails, ImportDetails> distinctDetails = new HashMap<>();
+    return fileIds.stream()
+        .gather(Gatherers.windowFixed(CatalogQuery.FindImportedFiles.MAX_FILE_COUNT))
+        .flatMap(page -> call(new CatalogQuery.FindImportedFiles(datasetName, page)).stream())
+        .map(file ->
+            file.details() == null
+                ? file
+                : new ImportedFile(
+                    file.fileId(),
+                    distinctDetails.computeIfAbsent(file.details(), details -> details)))
+        .toList();
   }
 
   private Lease acquireLease(String resource) {

@@ -2,6 +2,7 @@ package io.fenceline.coordinator.catalog;
 
 import io.fenceline.core.ContentHash;
 import io.fenceline.protocol.catalog.CatalogCommand.CommitImport;
+import io.fenceline.protocol.catalog.CatalogQuery.FindImportedFiles;
 import io.fenceline.protocol.catalog.ImportedFile;
 import io.fenceline.raft.state.FeatureLevel;
 import io.fenceline.raft.state.Key;
@@ -15,8 +16,8 @@ import java.util.stream.Stream;
 
 /** The files that each generation has imported. Confined to its state machine. */
 final class FileTable {
-  /** Each entry has a copy of its import's flags, which can have 256 KiB. */
-  private static final int PAGE_SIZE = 128;
+
+  private static final int PAGE_SIZE = FindImportedFiles.MAX_FILE_COUNT;
 
   private record FileEntry(ImportedFile file, long firstOrdinal) {}
 
@@ -30,6 +31,11 @@ final class FileTable {
 
   List<ImportedFile> findFiles(Dataset dataset, List<ContentHash> fileIds) {
     return fileIds.stream().flatMap(fileId -> findFile(dataset, fileId).stream()).toList();
+  }
+
+  /** Holds one entry at a time. */
+  long countFiles(Dataset dataset, List<ContentHash> fileIds) {
+    return fileIds.stream().filter(fileId -> findFile(dataset, fileId).isPresent()).count();
   }
 
   /** Adds the files of an import whose rows follow those of {@code dataset}. */

@@ -76,7 +76,7 @@ final class SegmentCommits {
 
   private ImportResult applyImport(CommitImport commit, LogTime time) {
     Dataset dataset = datasets.getOrCreateDataset(commit.datasetName(), time);
-    int repeatedFileCount = files.findFiles(dataset, commit.fileHashes()).size();
+    long repeatedFileCount = files.countFiles(dataset, commit.fileHashes());
     if (repeatedFileCount > 0 && repeatedFileCount == commit.fileHashes().size()) {
       return new ImportResult(dataset.toInfo(datasets.getTime()), true);
     }

@@ -11,7 +11,7 @@ import io.fenceline.raft.state.RecordStore;
 import java.util.List;
 import java.util.function.Supplier;
 
-/** The start time of the newest request that changed each target. Confined to its state machine. */
+/** The times of the newest request that changed each target. Confined to its state machine. */
 public record RequestFenceTable(RecordStore records, Key table) {
   /**
    * Requests that start within this interval are concurrent: it is below every timeout of the
@@ -19,14 +19,26 @@ public record RequestFenceTable(RecordStore records, Key table) {
    */
   private static final long CONCURRENCY_INTERVAL_NANOS = 2 * Times.SECOND;
 
+  private record Stamp(long startTime, long arrivalTime) {
+    static final Stamp NONE = new Stamp(Long.MIN_VALUE, Long.MIN_VALUE);
+
+    Stamp merge(Stamp other) {
+      return new Stamp(
+          Math.max(startTime, other.startTime), Math.max(arrivalTime, other.arrivalTime));
+    }
+  }
+
   /** Runs {@code change}, unless it would override a request that began after its own. */
   public <R> R applyChange(RequestToken token, FenceTargets targets, Supplier<R> change) {
-    if (findLastStartTime(targets.superseding()) > token.startTime() + CONCURRENCY_INTERVAL_NANOS) {
+    Stamp superseding = findLastStamp(targets.superseding());
+    // A request that a partition kept from the catalog has a late start, but an early arrival.
+    if (superseding.startTime() > token.startTime() + CONCURRENCY_INTERVAL_NANOS
+        || superseding.arrivalTime() > token.arrivalTime() + CONCURRENCY_INTERVAL_NANOS) {
       throw new FencelineException(
           ErrorCode.CANCELLED,
           "The request was delayed, and a later request has changed its target. Check the target's state, and repeat the request if it still applies");
     }
-    if (findLastStartTime(targets.changed()) > token.checkTime()) {
+    if (findLastStamp(targets.changed()).startTime() > token.checkTime()) {
       throw new FencelineException(
           ErrorCode.OUT_OF_ORDER,
           "Concurrent requests are changing the same target; repeat the request");
@@ -34,15 +46,16 @@ public record RequestFenceTable(RecordStore records, Key table) {
     R result = change.get();
     for (String target : targets.changed()) {
       records.put(
-          createKey(target), Math.max(token.startTime(), findLastStartTime(List.of(target))));
+          createKey(target),
+          new Stamp(token.startTime(), token.arrivalTime()).merge(findLastStamp(List.of(target))));
     }
     return result;
   }
 
-  private long findLastStartTime(List<String> targets) {
+  private Stamp findLastStamp(List<String> targets) {
     return targets.stream()
-        .flatMap(target -> records.find(createKey(target), Long.class).stream())
-        .reduce(Long.MIN_VALUE, Math::max);
+        .flatMap(target -> records.find(createKey(target), Stamp.class).stream())
+        .reduce(Stamp.NONE, Stamp::merge);
   }
 
   private Key createKey(String target) {

@@ -44,6 +44,23 @@ class RequestFenceTest {
   }
 
   @Test
+  void refusesARequestThatArrivedEarlierButReachedTheCatalogLater() {
+    var seal = new CatalogCommand.SealSnapshot(List.of(DATASET), null);
+    applyCommand(CatalogFixture.createImport(catalog.acquireLease(), "a", 100, false), 15, 15);
+
+    assertRejected(ErrorCode.CANCELLED, () -> applyCommand(seal, 16, 16, 10));
+    assertThat(catalog.getDataset().frontier()).isEqualTo(DatasetInfo.NO_FRONTIER);
+  }
+
+  @Test
+  void acceptsRequestsThatWaitedTogetherForAnElection() {
+    applyCommand(CatalogFixture.createImport(catalog.acquireLease(), "a", 100, false), 20, 20, 11);
+
+    applyCommand(new CatalogCommand.SealSnapshot(List.of(DATASET), null), 20, 20, 10);
+    assertThat(catalog.getDataset().frontier()).isNotEqualTo(DatasetInfo.NO_FRONTIER);
+  }
+
+  @Test
   void acceptsAnOvertakenImportOnlyWithANewCheckTime() {
     var commit = CatalogFixture.createImport(catalog.acquireLease(), "a", 100, false);
     applyCommand(CatalogFixture.createImport(catalog.acquireLease(), "b", 100, false), 20, 20);
@@ -80,7 +97,14 @@ class RequestFenceTest {
   }
 
   private void applyCommand(CatalogCommand command, long startSecond, long checkSecond) {
-    var token = new RequestToken(startSecond * Times.SECOND, checkSecond * Times.SECOND);
+    applyCommand(command, startSecond, checkSecond, startSecond);
+  }
+
+  private void applyCommand(
+      CatalogCommand command, long startSecond, long checkSecond, long arrivalSecond) {
+    var token =
+        new RequestToken(
+            startSecond * Times.SECOND, checkSecond * Times.SECOND, arrivalSecond * Times.SECOND);
     Futures.await(catalog.group.propose(new CatalogEntry.FencedCommand(command, token)));
     catalog.group.restartReplica();
   }

@@ -27,6 +27,7 @@ class RunFenceTest {
   private static GateCommand.FencedRunCommand createCommand(
       RunId runId, GateCommand command, long startSecond) {
     long startTime = startSecond * Times.SECOND;
-    return new GateCommand.FencedRunCommand(runId, command, new RequestToken(startTime, startTime));
+    return new GateCommand.FencedRunCommand(
+        runId, command, new RequestToken(startTime, startTime, startTime));
   }
 }

@@ -121,7 +121,7 @@ public final class AuditLog implements RouteFilter {
             List.of(limitText(target)),
             fields.isEmpty() ? "" : fields.toString());
     try {
-      new RequestFence(groups, call::checkConnection)
+      createFence(call)
           .runAction(() -> {
             chain.proceed();
             return call;
@@ -146,7 +146,7 @@ public final class AuditLog implements RouteFilter {
         action,
         targets,
         request,
-        () -> new RequestFence(groups, call::checkConnection).runAction(change::get),
+        () -> createFence(call).runAction(change::get),
         describeOutcome);
   }
 
@@ -167,6 +167,10 @@ public final class AuditLog implements RouteFilter {
     }
     finishEntry(requestId, describeOutcome.apply(result));
     return result;
+  }
+
+  private RequestFence createFence(HttpCall call) {
+    return new RequestFence(groups, call::checkConnection, call.getArrivalNanos());
   }
 
   private long startEntry(Principal user, String action, List<String> targets, String request) {

@@ -1,6 +1,5 @@
 package io.fenceline.gateway.access;
 
-import java.util.function.Predicate;
 import static io.fenceline.gateway.http.Arguments.checkArgument;
 
 import io.fenceline.client.http.Empty;
@@ -31,6 +30,7 @@ import io.fenceline.transport.ClusterSecret;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -49,13 +49,13 @@ public final class UserRoutes implements RouteGroup {
 
   private final CatalogClient catalog;
   private final GateClient gate;
-private final Predicate<String> ownsPlugin;
+  private final Predicate<String> ownsPlugin;
   private final ClusterSecret secret;
   private final UserAccount admin;
   private final Authenticator authenticator;
 
   public UserRoutes(ClusterClients cluster, String adminToken, Predicate<String> ownsPlugin) {
-this.ownsPlugin = ownsPlugin;
+    this.ownsPlugin = ownsPlugin;
     catalog = cluster.catalog();
     gate = cluster.gate();
     secret = cluster.node().getCredentials().secret();

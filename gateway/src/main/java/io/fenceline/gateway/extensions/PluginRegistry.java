@@ -69,10 +69,10 @@ public final class PluginRegistry implements RouteGroup {
   }
 
   public boolean ownsPlugin(String user) {
-return listPlugins().plugins().stream().anyMatch(plugin -> plugin.owner().equals(user));
-}
+    return listPlugins().plugins().stream().anyMatch(plugin -> plugin.owner().equals(user));
+  }
 
-private ExtensionApi.PluginList listPlugins() {
+  private ExtensionApi.PluginList listPlugins() {
     return new ExtensionApi.PluginList(
         catalog.listEntries(NAMESPACE, "").stream()
             .map(entry -> decodePlugin(entry).summary())

@@ -29,6 +29,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -160,16 +161,19 @@ public final class FlowRegistry {
     Optional<RunStatus> lastStream = streamId.flatMap(flows::findRun);
     return lastStream
         .filter(FlowRegistry::isRunningStream)
-        .or(() -> streamId.flatMap(_ -> findRunningStream(flow, version.flowId())))
+        .or(() -> streamId.flatMap(_ -> findRunningStream(flow, version.flowId(), _ -> true)))
         .or(() -> lastStream)
         .or(() -> flows.findRun(version.runId()));
   }
 
-  private Optional<RunStatus> findRunningStream(NamedFlow flow, ContentHash flowId) {
+  /** Returns the newest running stream of a version whose windows pass {@code windowFilter}. */
+  public Optional<RunStatus> findRunningStream(
+      NamedFlow flow, ContentHash flowId, Predicate<WindowRange> windowFilter) {
     return flows.getFlowState(flowId, new WindowRange(0, 0)).runs().stream()
         .map(RunningRun::status)
         .filter(run -> isRunningStream(run) && run.owner().equals(flow.owner()))
         .filter(run -> RunMetadata.decode(run.metadata()).isSubmittedAs(flow.name()))
+        .filter(run -> windowFilter.test(run.windows()))
         .max(Comparator.comparingLong(RunStatus::submitTime));
   }
 

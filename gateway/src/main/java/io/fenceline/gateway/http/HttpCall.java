@@ -84,6 +84,11 @@ public final class HttpCall {
     }
   }
 
+  /** Returns the {@link System#nanoTime} at which the server began to read the request. */
+  public long getArrivalNanos() {
+    return ServletContextRequest.getServletContextRequest(context.req()).getBeginNanoTime();
+  }
+
   /** Adds to what {@link #recheckAccess} repeats. */
   public void addAccessCheck(Runnable check) {
     furtherChecks.add(check);

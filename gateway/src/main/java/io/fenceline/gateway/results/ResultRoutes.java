@@ -91,13 +91,15 @@ public final class ResultRoutes implements RouteGroup {
       var session =
           new SubscriptionSession(
               gate,
+              flows,
               reader,
               poller,
               source.reference(),
               source,
               null,
               request,
-              sources.createCalendarCheck(source, request));
+              sources.createCalendarCheck(source, request),
+              sources.createStreamFinder(source));
       if (source.isPreview()) {
         try (var preview =
             openPreview(source, source.selectReadableWindows(request.after(), request.to()))) {
@@ -113,13 +115,15 @@ public final class ResultRoutes implements RouteGroup {
         ResultSource.findVersion(follower.getVersions(), Times.toInstant(cluster.getWallNanos()));
     new SubscriptionSession(
             gate,
+            flows,
             reader,
             poller,
             alias.toString(),
             current,
             follower,
             request,
-            sources.createCalendarCheck(current, request))
+            sources.createCalendarCheck(current, request),
+            sources.createStreamFinder(current))
         .serveSubscriber(call);
   }
 

@@ -25,6 +25,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -81,6 +82,19 @@ final class SourceResolver {
       }
       checkedVersion.set(calendar.getVersion());
     };
+  }
+
+  /** Returns a lookup of the running stream that publishes a window of a flow version. */
+  LongFunction<Optional<RunStatus>> createStreamFinder(ResultSource source) {
+    if (!source.isFlowVersion()) {
+      return _ -> Optional.empty();
+    }
+    var flow =
+        new FlowApi.NamedFlow(
+            source.run().owner(), RunMetadata.decode(source.run().metadata()).flowName());
+    return window ->
+        flowRegistry.findRunningStream(
+            flow, source.getFlowId(), windows -> windows.contains(window));
   }
 
   /** Returns the alias that {@code reference} names, if it names one. */

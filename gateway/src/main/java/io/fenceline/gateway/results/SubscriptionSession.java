@@ -4,6 +4,7 @@ import io.fenceline.client.http.ErrorResponse;
 import io.fenceline.client.results.ResultApi;
 import io.fenceline.client.results.SubscriptionEvent;
 import io.fenceline.client.runs.Run;
+import io.fenceline.cluster.gate.FlowClient;
 import io.fenceline.cluster.gate.GateClient;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.TimeSource;
@@ -19,6 +20,7 @@ import io.fenceline.protocol.gate.RunFailure;
 import io.fenceline.protocol.gate.RunId;
 import io.fenceline.protocol.gate.RunMode;
 import io.fenceline.protocol.gate.RunState;
+import io.fenceline.protocol.gate.RunStatus;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -26,6 +28,8 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.function.LongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +50,7 @@ final class SubscriptionSession {
   private static final int MAX_LIVE_BYTE_COUNT = 4 << 20;
 
   private final GateClient gate;
+  private final FlowClient flows;
   private final WindowReader reader;
   private final StreamPoller poller;
   private final String reference;
@@ -55,24 +60,31 @@ final class SubscriptionSession {
   private final RowSelection selection;
   private final KeySelector keySelector;
   private final Runnable calendarCheck;
+  private final LongFunction<Optional<RunStatus>> streamFinder;
   private final long endWindow;
+  private RunStatus followedRun;
   private long nextWindow;
   private Runnable accessCheck = () -> {};
 
   /** With an {@code alias}, {@code source} is the version from which a subscription starts. */
   SubscriptionSession(
       GateClient gate,
+      FlowClient flows,
       WindowReader reader,
       StreamPoller poller,
       String reference,
       ResultSource source,
       @Nullable AliasFollower alias,
       ResultApi.SubscribeRequest request,
-      Runnable calendarCheck) {
+      Runnable calendarCheck,
+      LongFunction<Optional<RunStatus>> streamFinder) {
+    this.streamFinder = streamFinder;
+    followedRun = source.run();
     this.calendarCheck = calendarCheck;
     this.reference = reference;
     this.alias = alias;
     this.gate = gate;
+    this.flows = flows;
     this.reader = reader;
     this.poller = poller;
     this.source = source;
@@ -193,10 +205,37 @@ final class SubscriptionSession {
   /** Bridges from a subscriber's last window to the start of the flow's current stream. */
   private void sendEarlierRuns(EventWriter events) throws IOException {
     long runStart = Math.min(endWindow, source.run().windows().start());
-    if (nextWindow < runStart) {
+    if (nextWindow < runStart && !followRunningStream()) {
       sendPublishedWindows(events, runStart);
-      checkNoGapBefore(runStart);
+      if (nextWindow == runStart || !followRunningStream()) {
+        checkNoGapBefore(runStart);
+      }
     }
+  }
+
+  /** Returns whether a stream of the version is publishing the next window, and then follows it. */
+  private boolean followRunningStream() {
+    Optional<RunStatus> stream = streamFinder.apply(nextWindow);
+    followedRun = stream.orElse(followedRun);
+    return stream.isPresent();
+  }
+
+  /** Returns whether other runs of the version continue where the followed one has ended. */
+  private boolean continueWithOtherRuns(EventWriter events) throws IOException {
+    if (followRunningStream()) {
+      return true;
+    }
+    if (!source.isFlowVersion() || coversAllRuns()) {
+      return false;
+    }
+    long end =
+        flows
+            .getFlowState(source.getFlowId(), WindowRange.startingAt(nextWindow))
+            .gaps()
+            .getFirst()
+            .start();
+    sendPublishedWindows(events, Math.min(end, endWindow));
+    return followRunningStream();
   }
 
   private void followRun(HttpCall call, EventWriter events) throws IOException {
@@ -205,7 +244,8 @@ final class SubscriptionSession {
       sendContiguousWindows(events, source, page.publications().stream());
       if (page.state() != RunState.RUNNING
           && nextWindow >= page.cursor()
-          && nextWindow < endWindow) {
+          && nextWindow < endWindow
+          && !continueWithOtherRuns(events)) {
         finishRun(events, page);
         return;
       }
@@ -244,13 +284,13 @@ final class SubscriptionSession {
     }
     RunFailure failure = lastPage.failure();
     Run.checkOutcome(
-        source.run().runId().text(),
+        followedRun.runId().text(),
         Run.State.valueOf(lastPage.state().name()),
         failure == null ? null : ErrorResponse.of(failure.errorCode(), failure.message()));
   }
 
   private RunPage readNextPage() {
-    RunId runId = source.run().runId();
+    RunId runId = followedRun.runId();
     var windows = new WindowRange(nextWindow, endWindow);
     if (!canJoinPoll()) {
       return gate.readRun(runId, windows, PAGE_SIZE, EventWriter.HEARTBEAT_INTERVAL);
@@ -263,7 +303,7 @@ final class SubscriptionSession {
 
   /** A stream publishes only after an as-of time, so until then a later poll costs no lag. */
   private boolean canJoinPoll() {
-    return source.run().mode() == RunMode.LIVE
+    return followedRun.mode() == RunMode.LIVE
         && nextWindow < source.schedule().getLastWindow()
         && (double) source.schedule().getAsOfTime(nextWindow) - TimeSource.SYSTEM.getWallNanos()
             > 2 * StreamPoller.JOIN_DELAY.toNanos();

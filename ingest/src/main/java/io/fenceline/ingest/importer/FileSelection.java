@@ -5,7 +5,6 @@ import io.fenceline.cluster.catalog.CatalogClient;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
-import io.fenceline.protocol.catalog.CatalogQuery;
 import io.fenceline.protocol.catalog.ImportDetails;
 import io.fenceline.protocol.catalog.ImportedFile;
 import java.util.ArrayList;
@@ -117,7 +116,7 @@ final class FileSelection {
                 Stream.of(rules.computeFileId(upload), rules.computeAlternateFileId(upload)))
             .distinct()
             .toList();
-    return catalog.call(new CatalogQuery.FindImportedFiles(request.dataset(), fileIds)).stream()
+    return catalog.findImportedFiles(request.dataset(), fileIds).stream()
         .collect(Collectors.toMap(ImportedFile::fileId, file -> file));
   }
 }

@@ -58,7 +58,10 @@ public sealed interface CatalogQuery {
 
   /** Returns those of {@code fileHashes} that the dataset has imported. */
   record FindImportedFiles(String datasetName, List<ContentHash> fileHashes)
-      implements CatalogQuery, CatalogRequest<List<ImportedFile>> {}
+      implements CatalogQuery, CatalogRequest<List<ImportedFile>> {
+    /** The most that a caller passes: each file has its import's flags, which can have 256 KiB. */
+    public static final int MAX_FILE_COUNT = 128;
+  }
 
   /** Reads the rule of a producer, or else of its dataset, which need not exist. */
   record GetRepeatRule(String datasetName, @Nullable String producerId)

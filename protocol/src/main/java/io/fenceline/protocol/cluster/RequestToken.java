@@ -1,11 +1,13 @@
 package io.fenceline.protocol.cluster;
 
 /**
- * Orders a user's request against those that began after its client abandoned it. Both times are
- * the catalog's log times.
+ * Orders a user's request against those that began after its client abandoned it. All times are the
+ * catalog's log times.
  *
  * @param startTime not before the request's audit entry, so it exceeds the times of all tokens that
  *     were read before the request began
  * @param checkTime a time after which the client's connection was still open
+ * @param arrivalTime {@code startTime} less the time for which the request had waited at its
+ *     gateway
  */
-public record RequestToken(long startTime, long checkTime) {}
+public record RequestToken(long startTime, long checkTime, long arrivalTime) {}

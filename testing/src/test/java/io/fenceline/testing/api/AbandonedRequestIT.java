@@ -60,6 +60,22 @@ class AbandonedRequestIT {
   }
 
   @Test
+  void datesARequestFromItsArrivalAndNotFromItsAuditEntry() throws IOException {
+    importDay("late", 1);
+    String body = "{\"datasets\": [\"late\"]}";
+    // The body delays the audit entry, as a partition from the catalog would.
+    try (Socket socket = sendHeaders("/v1/snapshots", body)) {
+      Futures.sleep(Duration.ofSeconds(5));
+      importDay("late", 2);
+      socket.getOutputStream().write(body.getBytes(UTF_8));
+
+      assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
+          .contains("a later request has changed");
+    }
+    assertThat(cluster.getClient().getDataset("late").frontier()).isNull();
+  }
+
+  @Test
   void acceptsConcurrentImportsOfConnectedClients() {
     assertThat(
             IntStream.rangeClosed(1, 9)

@@ -90,6 +90,19 @@ class GatewayHeapIT {
     assertThat(cluster.getNode("gateway-1").isRunning()).isTrue();
   }
 
+  @Test
+  void repeatsAnImportOfManyFilesWithLongFlags() {
+    List<Object> arguments = new ArrayList<>(List.of("import", "prices", "--known-delay=0s", "--null-value=" + "x".repeat(100_000)));
+    for (int index = 0; index < 1_500; index++) {
+      arguments.add(cluster.writeFile(index + ".csv", "symbol,event_time,price\nK%d,2024-01-01T00:00Z,1\n".formatted(index)));
+    }
+    cluster.runCli(arguments.toArray()).requireOutput();
+
+    cluster.runCli(arguments.toArray()).requireOutput();
+
+    assertThat(cluster.getClient().getDataset("prices").rowCount()).isEqualTo(1_500);
+  }
+
   private void importPrices(int keyCount) {
     String rows =
         IntStream.range(0, keyCount)

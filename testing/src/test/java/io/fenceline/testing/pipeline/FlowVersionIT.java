@@ -2,6 +2,7 @@ package io.fenceline.testing.pipeline;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fenceline.client.FencelineClient;
 import io.fenceline.client.flows.FlowApi;
 import io.fenceline.client.runs.Run;
 import io.fenceline.client.runs.RunRequest;
@@ -12,6 +13,7 @@ import io.fenceline.protocol.catalog.RegistryEntry;
 import io.fenceline.testing.cluster.TestCluster;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -100,6 +102,32 @@ class FlowVersionIT {
     cluster.getClient().cancelRun(startOnSealRun("duplicated", 6).runId());
 
     assertThat(listVersions("duplicated").getFirst().runId()).isEqualTo(first.runId());
+  }
+
+  @Test
+  void subscriberOutlastsADuplicateOfItsStream() {
+    pipelines.importDays("growing", 1, 1);
+    RunRequest.Builder request =
+        RunRequest.builder("flow outlasting\ninput growing\nbar 1d\noutput x = last(growing.price)")
+            .setOnSeal(true);
+    FencelineClient client = cluster.getClient();
+    Run first = client.submitRun(request.build());
+    Run duplicate = client.submitRun(request.build());
+
+    try (var subscription = client.subscribeResults("outlasting@1", null)) {
+      assertThat(subscription.next().windowEnd()).isEqualTo("2024-01-01T00:00:00Z");
+      client.cancelRun(duplicate.runId());
+      pipelines.importDays("growing", 2, 2);
+      assertThat(subscription.next().windowEnd()).isEqualTo("2024-01-02T00:00:00Z");
+    }
+
+    Run later = client.submitRun(request.setFrom(Instant.parse("2024-01-20T00:00:00Z")).build());
+    try (var resumed =
+        client.subscribeResults("outlasting@1", Instant.parse("2024-01-02T00:00:00Z"))) {
+      pipelines.importDays("growing", 3, 3);
+      assertThat(resumed.next().windowEnd()).isEqualTo("2024-01-03T00:00:00Z");
+    }
+    List.of(first, later).forEach(run -> client.cancelRun(run.runId()));
   }
 
   @Test
