@@ -92,9 +92,14 @@ class GatewayHeapIT {
 
   @Test
   void repeatsAnImportOfManyFilesWithLongFlags() {
-    List<Object> arguments = new ArrayList<>(List.of("import", "prices", "--known-delay=0s", "--null-value=" + "x".repeat(100_000)));
+    List<Object> arguments =
+        new ArrayList<>(
+            List.of("import", "prices", "--known-delay=0s", "--null-value=" + "x".repeat(100_000)));
     for (int index = 0; index < 1_500; index++) {
-      arguments.add(cluster.writeFile(index + ".csv", "symbol,event_time,price\nK%d,2024-01-01T00:00Z,1\n".formatted(index)));
+      arguments.add(
+          cluster.writeFile(
+              index + ".csv",
+              "symbol,event_time,price\nK%d,2024-01-01T00:00Z,1\n".formatted(index)));
     }
     cluster.runCli(arguments.toArray()).requireOutput();
 

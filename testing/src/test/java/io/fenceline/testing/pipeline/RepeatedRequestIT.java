@@ -65,7 +65,7 @@ class RepeatedRequestIT {
     assertThat(client.getDataset("signal").rowCount()).isEqualTo(3);
     Run run =
         pipelines.runFlow(
-            "input scored\ninput signal\nbar 1d\noutput x = predict(signal, last(scored.price))");
+            "input scored\ninput signal\nbar 1d\noutput x = predict(signal, [last(scored.price)])");
     assertThat(pipelines.readRows(run.runId())).containsExactly("A,1.0");
   }
 
