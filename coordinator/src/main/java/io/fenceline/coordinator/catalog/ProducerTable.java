@@ -101,7 +101,8 @@ final class ProducerTable {
         .toList();
   }
 
-  ProducerInfo openProducer(OpenProducer request, LogTime time) {
+  /** {@code isHeld} tells that the dataset is live only because streams read it. */
+  ProducerInfo openProducer(OpenProducer request, boolean isHeld, LogTime time) {
     CatalogKeys.checkName("producer id", request.producerId());
     if (request.isResume()
         && time.policy().isAtLeast(FeatureLevel.RELEASE_0_5)
@@ -121,6 +122,14 @@ final class ProducerTable {
           ErrorCode.STALE_FENCE_TOKEN,
           "Producer '%s' was taken over by another session with fenceToken=%d"
               .formatted(request.producerId(), previous.lease().fenceToken()));
+    }
+    if (request.isResume()
+        && time.policy().isAtLeast(FeatureLevel.RELEASE_0_5)
+        && (isHeld || !dataset.isLive())) {
+      throw new FencelineException(
+          ErrorCode.STALE_FENCE_TOKEN,
+          "A revert of dataset '%s' has ended the session of producer '%s'; open it with resume=false to make the dataset live again"
+              .formatted(dataset.name(), request.producerId()));
     }
     Lease lease = previous.lease();
     if (!isSameSession || !leases.isCurrent(lease, time)) {

@@ -61,6 +61,23 @@ class RequestFenceTest {
   }
 
   @Test
+  void refusesAProducersRenewalAfterARevert() {
+    catalog.call(
+        new CatalogCommand.OpenProducer(DATASET, CatalogFixture.SCHEMA, "feed", "session", false));
+    var renewal =
+        new CatalogCommand.OpenProducer(DATASET, CatalogFixture.SCHEMA, "feed", "session", true);
+    catalog.call(renewal);
+    catalog.call(
+        new CatalogCommand.RevertDataset(
+            catalog.acquireLease(), DATASET, null, 0, List.of(), "key"));
+
+    assertRejected(ErrorCode.STALE_FENCE_TOKEN, () -> catalog.call(renewal));
+    assertThat(catalog.getDataset().isLive()).isFalse();
+    catalog.call(new CatalogCommand.HoldLive(DATASET));
+    assertRejected(ErrorCode.STALE_FENCE_TOKEN, () -> catalog.call(renewal));
+  }
+
+  @Test
   void acceptsAnOvertakenImportOnlyWithANewCheckTime() {
     var commit = CatalogFixture.createImport(catalog.acquireLease(), "a", 100, false);
     applyCommand(CatalogFixture.createImport(catalog.acquireLease(), "b", 100, false), 20, 20);

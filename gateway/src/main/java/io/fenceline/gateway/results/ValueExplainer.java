@@ -167,8 +167,7 @@ final class ValueExplainer {
     if (input.keys() == null || input.keys().contains(key)) {
       var query = new RecordQuery(List.of(key), from, to, Long.MAX_VALUE);
       long scanByteCount =
-          Math.max(
-              scanner.estimateScanBytes(dataset), scanner.estimateScanBytes(current));
+          Math.max(scanner.estimateScanBytes(dataset), scanner.estimateScanBytes(current));
       memory.reserveAtLeast(scanByteCount);
       scanner.readVersions(
           dataset,

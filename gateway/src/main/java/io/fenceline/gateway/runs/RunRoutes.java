@@ -217,6 +217,11 @@ public final class RunRoutes implements RouteGroup {
     }
     RunSpec spec = gate.getRunSpec(runId);
     guard.checkResultReader(call, () -> spec);
+    if (run.state() == RunState.SUCCEEDED) {
+      // Nothing resumes, so a stopped stream must not move the frontiers of its imported datasets.
+      call.setChangeOutcome(null);
+      return run;
+    }
     submitter.checkAdmission(user, List.of(spec), gate.getClusterLoad());
     return supervisor.startRun(user, spec, () -> gate.retryRun(runId));
   }

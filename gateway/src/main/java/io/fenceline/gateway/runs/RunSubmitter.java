@@ -78,7 +78,7 @@ final class RunSubmitter {
         || isPreview != (Previews.findPreviewWindows(existing) != null)) {
       throw new FencelineException(
           ErrorCode.ALREADY_EXISTS,
-          "This idempotency_key started run %s with other options; use a new key"
+          "The idempotency key was already used for run %s, with other options; use a new key"
               .formatted(existing.runId()));
     }
   }

@@ -64,6 +64,21 @@ class IndirectAccessIT {
   }
 
   @Test
+  void retryOfAStoppedStreamMovesNoFrontier() {
+    runCliAs(alice, "import", "stopped", writeRows(1)).requireOutput();
+    String runId = runCliAs(alice, "live", "start", writeLiveFlow("stopped")).requireOutput();
+    FencelineClient client = cluster.getClient();
+    client.stopStream(runId);
+    var expected =
+        await()
+            .atMost(Duration.ofSeconds(60))
+            .until(() -> client.getDataset("stopped"), dataset -> !dataset.isLive());
+
+    assertThat(client.retryRun(runId).state()).isEqualTo(Run.State.SUCCEEDED);
+    assertThat(client.getDataset("stopped")).isEqualTo(expected);
+  }
+
+  @Test
   void verificationOfAStreamSealsNothing() {
     runCliAs(alice, "import", "verified", writeRows(1)).requireOutput();
     runCliAs(alice, "snapshot", "seal", "verified").requireOutput();

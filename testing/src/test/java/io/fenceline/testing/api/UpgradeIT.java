@@ -79,7 +79,13 @@ class UpgradeIT {
       extractArchive(release + "-backup", directory);
 
       cluster
-          .runCli("cluster", "restore", directory.resolve("backup"), "--dir", directory)
+          .runCli(
+              "cluster",
+              "restore",
+              directory.resolve("backup"),
+              "--dir",
+              directory,
+              "--keep-tokens")
           .requireOutput();
 
       assertRecordedData(cluster);
