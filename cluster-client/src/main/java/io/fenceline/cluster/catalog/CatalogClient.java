@@ -143,7 +143,8 @@ public final class CatalogClient {
                 ? file
                 : new ImportedFile(
                     file.fileId(),
-                    distinctDetails.computeIfAbsent(file.details(), details -> details)))
+                    distinctDetails.computeIfAbsent(file.details(), details -> details),
+                    file.datasetRule()))
         .toList();
   }
 

@@ -267,7 +267,9 @@ public final class CatalogMachine implements StateMachine<CatalogEntry> {
               request.author(),
               () ->
                   holds.endHold(
-                      request.datasetName(), time, producers.openProducer(request, holds.isHeld(request.datasetName()), time)));
+                      request.datasetName(),
+                      time,
+                      producers.openProducer(request, holds.isHeld(request.datasetName()), time)));
       case AppendBatch request -> producers.appendBatch(request, time);
       case CloseProducer request -> producers.closeProducer(request);
       case CatalogCommand.KeepUserTokens _ -> userTokens.keepTokens();
