@@ -10,4 +10,4 @@
 
 **Test:** `LanguageVersionTest.countsTheSessionsThatWereScheduledAtTheTime`.
 
-**Cost:** Flows that use the operator on `XNYS-2000` get new ids. A `window week` still ends on 10 September 2001, because removing it would renumber all later windows.
+**Cost:** Flows that use the operator on `XNYS-2000` get new ids. [Weeks](bug-week-ends-before-closure-is-known.md) have their own fix.

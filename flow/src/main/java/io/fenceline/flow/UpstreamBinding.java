@@ -33,7 +33,8 @@ public record UpstreamBinding(
     long windowByteCount,
     int level,
     List<SourceDataset> datasets,
-    @Nullable Long startTime) {
+    @Nullable Long startTime,
+    boolean hasScheduledWeeks) {
 
   /** One generation of a dataset. */
   public record SourceDataset(String name, ContentHash datasetId) {}
@@ -47,6 +48,7 @@ public record UpstreamBinding(
         barDuration,
         windowDuration,
         delay,
-        hasWholeSessionDays);
+        hasWholeSessionDays,
+        hasScheduledWeeks);
   }
 }

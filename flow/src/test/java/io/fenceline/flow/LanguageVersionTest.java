@@ -147,6 +147,9 @@ class LanguageVersionTest {
           bar 1d; input "f@1" as f; output x = coalesce(latest(f.price, 9d), 0) + c            | true
           bar 1d; calendar XNYS; output x = c * sessions_left_in_month()                       | true
           bar 1d; calendar "XNYS-2000"; output x = c * sessions_left_in_month()                | false
+          bar 1d; window week; calendar XNYS; output x = c                                     | true
+          bar 1d; window month; calendar "XNYS-2000"; output x = c                             | true
+          bar 1d; window week; calendar "XNYS-2000"; output x = c                              | false
           bar 1d; output x = sum(t.price, where = t.in_session)                                | true
           """)
   void version4ChangesOnlyTheIdsOfAffectedFlows(String body, boolean isIdKept) {
@@ -218,6 +221,24 @@ class LanguageVersionTest {
     assertThat(keys.stream()).containsExactly(0, 1, 2);
   }
 
+  @Test
+  void endsNoWeekBeforeItsClosureWasKnown() {
+    String body = "calendar \"XNYS-2000\"; bar 1d; window week; output x = c";
+    Schedule stored = compileBody(body, 3).getSchedule();
+    Schedule current = compileBody(body, FlowDefinition.FORMAT_VERSION).getSchedule();
+    long earlyEnd = Times.parse("2001-09-10T20:00:00Z");
+    long movedWindow = stored.findWindowAtOrBefore(earlyEnd);
+
+    assertThat(stored.getWindowEnd(movedWindow)).isEqualTo(earlyEnd);
+    assertThat(current.getWindowEnd(movedWindow))
+        .isEqualTo(Times.parse("2001-09-17T20:00:00Z"))
+        .isEqualTo(current.withDelay(Times.SECOND).getWindowEnd(movedWindow));
+    assertThat(current.getLastWindow()).isEqualTo(stored.getLastWindow());
+    assertThat(LongStream.rangeClosed(0, stored.getLastWindow()))
+        .filteredOn(window -> current.getWindowEnd(window) != stored.getWindowEnd(window))
+        .containsExactly(movedWindow);
+  }
+
   private static Plan compileBody(String body, int version) {
     var dataset =
         new DatasetBinding(
@@ -241,7 +262,8 @@ class LanguageVersionTest {
             8,
             1,
             List.of(),
-            null);
+            null,
+            true);
     var definition =
         new FlowDefinition(
             version,

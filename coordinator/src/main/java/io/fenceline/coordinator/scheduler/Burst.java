@@ -9,6 +9,7 @@ final class Burst {
 
   final RunOwner owner;
   final Set<RunDemand> runs = new LinkedHashSet<>();
+  final long firstArrivalNanos;
   long lastArrivalNanos;
   int slotCount;
 
@@ -22,7 +23,8 @@ final class Burst {
 
   int sampleCount;
 
-  Burst(RunOwner owner, double costScale) {
+  Burst(RunOwner owner, double costScale, long firstArrivalNanos) {
+    this.firstArrivalNanos = firstArrivalNanos;
     this.owner = owner;
     this.costScale = costScale;
   }

@@ -24,6 +24,11 @@ final class FairQueue {
   /** A run joins the burst of its owner's previous run if it follows within this time. */
   private static final long BURST_GAP_NANOS = 500 * Times.MILLISECOND;
 
+  /**
+   * A burst takes new runs for this time, so that its past work cannot make all later ones long.
+   */
+  private static final long MAX_BURST_SPAN_NANOS = 5 * Times.SECOND;
+
   /** Younger tasks mostly end before a release could take effect. */
   private static final long MIN_RELEASE_AGE_NANOS = Times.SECOND;
 
@@ -42,7 +47,7 @@ final class FairQueue {
 
   RunDemand addRun(RunSpec spec, long nowNanos) {
     RunOwner owner = owners.computeIfAbsent(spec.owner(), _ -> new RunOwner());
-    Burst burst = spec.isStream() ? new Burst(owner, 1) : joinBurst(owner, nowNanos);
+    Burst burst = spec.isStream() ? new Burst(owner, 1, nowNanos) : joinBurst(owner, nowNanos);
     var run = new RunDemand(spec, this, burst, nextSequence++, nowNanos);
     owner.runCount++;
     burst.runs.add(run);
@@ -199,8 +204,9 @@ final class FairQueue {
       contendedUntilNanos = nowNanos + CONTENTION_NANOS;
     }
     if (owner.bursts.isEmpty()
-        || nowNanos - owner.bursts.getLast().lastArrivalNanos > BURST_GAP_NANOS) {
-      owner.bursts.add(new Burst(owner, costScale.getScale()));
+        || nowNanos - owner.bursts.getLast().lastArrivalNanos > BURST_GAP_NANOS
+        || nowNanos - owner.bursts.getLast().firstArrivalNanos > MAX_BURST_SPAN_NANOS) {
+      owner.bursts.add(new Burst(owner, costScale.getScale(), nowNanos));
       shortRuns.addBursts(owner, 1);
     }
     Burst burst = owner.bursts.getLast();

@@ -78,8 +78,12 @@ class CheckpointTest {
 
     commitCheckpoint(retry, 7);
     gate.group.restartReplica();
+    assertThat(gate.getStatistics().getEventCount(AttemptEvent.Type.FAILED)).isZero();
     gate.advanceTime(Duration.ofSeconds(6));
 
+    assertThat(gate.getRun(runId).state()).isEqualTo(RunState.RUNNING);
+    gate.assertRejected(
+        GateFixture.createCommit(retry, 200, 300, "overdue"), ErrorCode.STALE_FENCE_TOKEN);
     assertThat(gate.getStatistics().getEventCount(AttemptEvent.Type.RECOVERED)).isZero();
     assertThat(gate.getStatistics().getEventCount(AttemptEvent.Type.FAILED)).isEqualTo(1);
     assertThat(gate.getStatistics().getEventCount(AttemptEvent.Type.ABANDONED)).isEqualTo(1);

@@ -150,4 +150,22 @@ class FairnessTest {
         .filter(task -> task.run().owner().equals(owner))
         .toList();
   }
+
+  @Test
+  void shortRunsRegainTheirPriorityAlthoughTheirOwnerNeverPauses() {
+    cluster.addWorkers(1, 2);
+    cluster.submitBatch("alice", 10_000_000);
+    for (int index = 0; index < 30; index++) {
+      cluster.advanceMillis(200);
+      cluster.submitBatch("alice", 5);
+      cluster.listAssignments().forEach(cluster::finishTask);
+    }
+
+    RunId runId = cluster.submitBatch("alice", 5);
+
+    assertThat(cluster.listAssignments())
+        .filteredOn(task -> task.run().runId().equals(runId))
+        .isNotEmpty()
+        .noneMatch(Assignment::isLong);
+  }
 }

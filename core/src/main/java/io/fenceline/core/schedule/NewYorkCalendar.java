@@ -36,7 +36,20 @@ final class NewYorkCalendar {
       Map.of(
           LocalDate.of(2001, 9, 10), 4, LocalDate.of(2004, 6, 7), 1, LocalDate.of(2012, 10, 26), 2);
 
+  /** The only session that became the last of its week after it had closed. */
+  private static final LocalDate UNSCHEDULED_WEEK_END = LocalDate.of(2001, 9, 10);
+
   private NewYorkCalendar() {}
+
+  /** Moves that end to the next session's close, so that all windows keep their indexes. */
+  static long[] deferUnscheduledWeekEnd(Calendar calendar, long[] weekEnds) {
+    return LongStream.of(weekEnds)
+        .mapToInt(calendar::findSession)
+        .map(session ->
+            calendar.getDate(session).equals(UNSCHEDULED_WEEK_END) ? session + 1 : session)
+        .mapToLong(session -> calendar.closes()[session])
+        .toArray();
+  }
 
   /** Counts the closures in the month of {@code date} that were announced after its open. */
   static int countUnannouncedClosures(LocalDate date) {

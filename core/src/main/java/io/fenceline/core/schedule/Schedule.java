@@ -24,13 +24,14 @@ public final class Schedule {
   private final long windowDuration;
   private final long delay;
   private final boolean hasWholeSessionDays;
+  private final boolean hasScheduledWeeks;
   private final TimeGrid bars;
   private final TimeGrid windows;
   private final int maxBarsPerSession;
   private final int maxBarsPerWindow;
 
   public Schedule(@Nullable Calendar calendar, long barDuration, long windowDuration, long delay) {
-    this(calendar, barDuration, windowDuration, delay, true);
+    this(calendar, barDuration, windowDuration, delay, true, true);
   }
 
   /**
@@ -38,13 +39,16 @@ public final class Schedule {
    *
    * @param hasWholeSessionDays whether a duration of one day covers a session of any length. It is
    *     false for stored flows that split a longer session after every 24 hours
+   * @param hasScheduledWeeks whether the weeks of {@code XNYS-2000} ignore a closure until it was
+   *     announced. It is false for stored flows whose weeks follow the sessions that took place
    */
   public Schedule(
       @Nullable Calendar calendar,
       long barDuration,
       long windowDuration,
       long delay,
-      boolean hasWholeSessionDays) {
+      boolean hasWholeSessionDays,
+      boolean hasScheduledWeeks) {
     Period period = calendar == null ? null : Period.findByDuration(windowDuration).orElse(null);
     if (barDuration <= 0
         || windowDuration <= 0
@@ -59,9 +63,15 @@ public final class Schedule {
     this.windowDuration = windowDuration;
     this.delay = delay;
     this.hasWholeSessionDays = hasWholeSessionDays;
+    this.hasScheduledWeeks = hasScheduledWeeks;
     this.bars = createGrid(calendar, barDuration, hasWholeSessionDays);
     if (calendar != null && period != null) {
-      this.windows = new TimeGrid.Table(-windowDuration, period.listEnds(calendar));
+      long[] ends = period.listEnds(calendar);
+      this.windows =
+          hasScheduledWeeks && period == Period.WEEK && BuiltInCalendars.isXnys2000(calendar)
+              ? new TimeGrid.Table(
+                  -windowDuration - 1, NewYorkCalendar.deferUnscheduledWeekEnd(calendar, ends))
+              : new TimeGrid.Table(-windowDuration, ends);
     } else {
       this.windows =
           windowDuration == barDuration
@@ -106,15 +116,21 @@ public final class Schedule {
   public Schedule withWindowPerBar() {
     return windowDuration == barDuration
         ? this
-        : new Schedule(calendar, barDuration, barDuration, delay, hasWholeSessionDays);
+        : new Schedule(
+            calendar, barDuration, barDuration, delay, hasWholeSessionDays, hasScheduledWeeks);
   }
 
   public Schedule withDelay(long newDelay) {
-    return new Schedule(calendar, barDuration, windowDuration, newDelay, hasWholeSessionDays);
+    return new Schedule(
+        calendar, barDuration, windowDuration, newDelay, hasWholeSessionDays, hasScheduledWeeks);
   }
 
   public boolean hasWholeSessionDays() {
     return hasWholeSessionDays;
+  }
+
+  public boolean hasScheduledWeeks() {
+    return hasScheduledWeeks;
   }
 
   /**

@@ -98,7 +98,8 @@ class LiveAggregatorTest {
             8,
             1,
             List.of(),
-            null);
+            null,
+            true);
     var binding =
         new DatasetBinding(ContentHash.of("f"), Upstream.createSchema(List.of("x")), upstream);
     String text = "input \"f@1\" as f\nbar 10s\ndelay 0s\noutput x = cs_sum(latest(f.x, 1d))";

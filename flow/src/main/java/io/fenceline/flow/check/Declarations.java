@@ -234,7 +234,8 @@ final class Declarations {
         bar.nanos(),
         resolvePeriod().map(Period::getDuration).orElse(window.nanos()),
         delay == null ? 0 : delay.nanos(),
-        version.isAtLeast(LanguageVersion.V2));
+        version.isAtLeast(LanguageVersion.V2),
+        version.isAtLeast(LanguageVersion.V4));
   }
 
   /**

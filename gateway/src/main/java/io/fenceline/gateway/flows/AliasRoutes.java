@@ -138,7 +138,8 @@ public final class AliasRoutes implements RouteGroup {
     return List.of(
         schedule.getCalendar() == null ? ContentHash.ZERO : schedule.getCalendar().getId(),
         schedule.getBarStep(),
-        schedule.getWindowStep(),
+        // The weeks of all language versions have the same indexes.
+        schedule.getWindowStep() < 0 ? -schedule.getWindowDuration() : schedule.getWindowStep(),
         schedule.getDelay());
   }
 

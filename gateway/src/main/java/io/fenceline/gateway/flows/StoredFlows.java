@@ -122,7 +122,8 @@ public final class StoredFlows {
             (plan.isSummary() ? 1 : flow.keyCount()) * plan.getOutputs().size() * Double.BYTES,
             flow.getLevel(),
             flow.definition().listSourceDatasets(),
-            plan.hasStates() ? plan.getStartTime().orElseThrow() : null));
+            plan.hasStates() ? plan.getStartTime().orElseThrow() : null,
+            schedule.hasScheduledWeeks()));
   }
 
   /** Adds the state of a flow's inputs, of which {@code datasets} has the preferred states. */

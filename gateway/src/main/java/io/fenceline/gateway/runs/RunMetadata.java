@@ -40,7 +40,8 @@ public record RunMetadata(
     long estimatedWindowBytes,
     @Nullable List<String> sharedColumns,
     @Nullable ContentHash sweepId,
-    @Nullable Long startTime) {
+    @Nullable Long startTime,
+    boolean hasScheduledWeeks) {
 
   static RunMetadata of(
       BoundFlow flow,
@@ -67,7 +68,8 @@ public record RunMetadata(
         OutputAdmission.estimateWindowBytes(flow),
         sharedColumns,
         sweepId,
-        startTime);
+        startTime,
+        schedule.hasScheduledWeeks());
   }
 
   RunMetadata withLinks(RunLinks newLinks) {
@@ -86,7 +88,8 @@ public record RunMetadata(
         estimatedWindowBytes,
         List.of(),
         null,
-        null);
+        null,
+        hasScheduledWeeks);
   }
 
   public static RunMetadata decode(byte[] bytes) {
@@ -95,7 +98,8 @@ public record RunMetadata(
 
   public Schedule createSchedule(Function<String, Optional<Calendar>> calendars) {
     Calendar calendar = calendarName == null ? null : calendars.apply(calendarName).orElseThrow();
-    return new Schedule(calendar, barDuration, windowDuration, delay, hasWholeSessionDays);
+    return new Schedule(
+        calendar, barDuration, windowDuration, delay, hasWholeSessionDays, hasScheduledWeeks);
   }
 
   /**

@@ -20,6 +20,11 @@ public record StateDriver(FlowClient flows, BlobClient blobs, Driver driver) imp
   @Override
   public void computeWindows(TaskContext task) {
     if (task.getPlan().hasStates()) {
+      long evaluatedWindow = task.getStates().getCheckpoint(task.getPlan()).window();
+      if (evaluatedWindow >= task.getOutput().getNextNewWindow()) {
+        // The append of evaluatedWindow failed, so it must be evaluated again.
+        task.getStates().reset();
+      }
       if (!task.getRun().recompute()) {
         loadNearestCheckpoint(task);
       }

@@ -14,7 +14,7 @@ import org.slf4j.LoggerFactory;
 final class CheckpointWriter {
   private static final Logger LOGGER = LoggerFactory.getLogger(CheckpointWriter.class);
 
-  /** Bounds the work that a fault loses, and renews the gate's deadline during a long catch-up. */
+  /** Bounds the work that a fault loses. */
   private static final long INTERVAL_NANOS = 2 * Times.SECOND;
 
   /** A stream that is current computes for only a small part of its time. */

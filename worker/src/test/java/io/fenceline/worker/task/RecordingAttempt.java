@@ -34,7 +34,7 @@ public final class RecordingAttempt implements TaskAttempt {
     run = null;
   }
 
-  RecordingAttempt(CompiledFlow flow, long start, long end) {
+  public RecordingAttempt(CompiledFlow flow, long start, long end, boolean recompute) {
     windows = new WindowRange(start, end);
     var descriptor =
         new FlowDescriptor(
@@ -47,7 +47,7 @@ public final class RecordingAttempt implements TaskAttempt {
             ContentHash.ZERO,
             RunMode.BATCH,
             windows,
-            false,
+            recompute,
             0,
             new byte[0],
             null,

@@ -40,7 +40,7 @@ class TaskContextTest {
                   new DatasetBinding(
                       ContentHash.ZERO, Schema.of(new Schema.Column("size", ColumnType.INT64)))));
 
-  private final RecordingAttempt attempt = new RecordingAttempt(FLOW, 1, 1_000);
+  private final RecordingAttempt attempt = new RecordingAttempt(FLOW, 1, 1_000, false);
   private final TaskContext task =
       new TaskContext(
           attempt,
