@@ -218,9 +218,8 @@ final class ProducerTable {
       boolean isAfterAllRows = statistics.minEventTime() > content.statistics().maxEventTime();
       statistics = statistics.withRecordIdOffset(isAfterAllRows ? 0 : statistics.minOrdinal());
     }
-    if (staged.hasRecordIds() || statistics.recordIdOffset() != 0) {
-      repeatRules.markRecordIds(dataset, time);
-    }
+    repeatRules.trackRecordIds(
+        dataset, staged.hasRecordIds() || statistics.recordIdOffset() != 0, time);
     datasets.appendSegments(
         dataset.withContent(content),
         List.of(new SegmentRef(staged.blob().toBlobRef(), statistics)));

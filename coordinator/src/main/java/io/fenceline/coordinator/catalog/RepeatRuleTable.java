@@ -72,19 +72,27 @@ final class RepeatRuleTable {
     }
   }
 
-  /** Records that the dataset has a record id other than 0. */
-  void markRecordIds(Dataset dataset, LogTime time) {
-    if (time.policy().isAtLeast(FeatureLevel.RELEASE_0_5)) {
+  /** Records, before rows are appended, whether one of them has a record id other than 0. */
+  void trackRecordIds(Dataset dataset, boolean hasRecordIds, LogTime time) {
+    if (!time.policy().isAtLeast(FeatureLevel.RELEASE_0_5)) {
+      return;
+    }
+    if (hasRecordIds) {
       records.put(CatalogKeys.DATASETS_WITH_RECORD_IDS.add(dataset.name()), Ack.INSTANCE);
+    } else if (dataset.getRowCount() == 0) {
+      records.put(CatalogKeys.DATASETS_WITH_TRACKED_RECORD_IDS.add(dataset.name()), Ack.INSTANCE);
     }
   }
 
-  /** Only the rule tells of the ids that a release before 0.5.0 stored. */
+  /** Any row that a release before 0.5.0 stored can have an id. */
   boolean hasRecordIds(Dataset dataset) {
     return getRule(dataset, null) == RepeatRule.RECORDS
-        || records
-            .find(CatalogKeys.DATASETS_WITH_RECORD_IDS.add(dataset.name()), Ack.class)
-            .isPresent();
+        || hasMark(CatalogKeys.DATASETS_WITH_RECORD_IDS, dataset)
+        || !hasMark(CatalogKeys.DATASETS_WITH_TRACKED_RECORD_IDS, dataset);
+  }
+
+  private boolean hasMark(Key table, Dataset dataset) {
+    return records.find(table.add(dataset.name()), Ack.class).isPresent();
   }
 
   void setProducerRule(Dataset dataset, String producerId, @Nullable RepeatRule statedRule) {

@@ -109,9 +109,8 @@ final class SegmentCommits {
     Dataset target =
         needsGeneration ? datasets.startGeneration(dataset.name(), time.wallNanos()) : dataset;
     files.addFiles(target, commit, time);
-    if (commit.segments().stream().anyMatch(StagedSegment::hasRecordIds)) {
-      repeatRules.markRecordIds(dataset, time);
-    }
+    repeatRules.trackRecordIds(
+        dataset, commit.segments().stream().anyMatch(StagedSegment::hasRecordIds), time);
     if (time.policy().isAtLeast(FeatureLevel.RELEASE_0_5)) {
       records.put(
           CatalogKeys.LAST_IMPORT_ROW_COUNTS.add(target.datasetId()),

@@ -48,7 +48,7 @@ final class CatalogFixture {
   static final String DATASET = "ticks";
   static final Schema SCHEMA = Schema.of(new Schema.Column("price", ColumnType.INT64));
 
-  private static final ClusterSecret SECRET = new ClusterSecret(ClusterSecret.generateText());
+  static final ClusterSecret SECRET = new ClusterSecret(ClusterSecret.generateText());
 
   final ManualClock clock = new ManualClock();
   final InMemoryGroup<CatalogEntry, CatalogMachine> group =

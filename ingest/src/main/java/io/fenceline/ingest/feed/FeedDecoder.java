@@ -31,7 +31,7 @@ import java.util.stream.IntStream;
 /**
  * Decodes the files of one feed into batches without known times. A column's type is that of the
  * dataset, or else of its first values; until it has one, batches omit it. If a row can omit a
- * field, the batch has {@link SourceMetadata#COLUMN_NAMES}. Not thread-safe.
+ * field or has an untyped one, the batch has {@link SourceMetadata#COLUMN_NAMES}. Not thread-safe.
  */
 public final class FeedDecoder {
   private final ReadOptions options;
@@ -51,9 +51,11 @@ public final class FeedDecoder {
       Map<String, Integer> valueIndexes = resolver.addFile(file, mapping);
       List<Integer> selectedIndexes = mapping.listSelectedIndexes();
       // A native batch has no text to misread.
-      boolean needsSampleCheck =
+      boolean hasNewTextColumns =
           options.format() != InputFormat.NATIVE
               && !knownColumns.keySet().containsAll(valueIndexes.keySet());
+      boolean needsSampleCheck = hasNewTextColumns;
+      boolean hasUntypedColumns = false;
       for (SourceChunk chunk = table.readChunk(selectedIndexes);
           chunk != null;
           chunk = table.readChunk(selectedIndexes)) {
@@ -61,11 +63,13 @@ public final class FeedDecoder {
         untypedIndexes.keySet().removeAll(knownColumns.keySet());
         resolver.inferTypes(untypedIndexes, chunk);
         Schema schema = resolver.buildSchema(null);
+        hasUntypedColumns |=
+            valueIndexes.keySet().stream().anyMatch(name -> schema.indexOf(name) < 0);
         var converter =
             new RecordConverter(
                 mapping,
                 valueIndexes,
-                chunk.fieldSets() == null
+                chunk.fieldSets() == null && !(hasNewTextColumns && hasUntypedColumns)
                     ? schema
                     : SourceMetadata.appendColumns(schema, SourceMetadata.COLUMN_NAMES),
                 new KnownTimeRule.Arrival(),

@@ -108,11 +108,12 @@ final class PartitionResolver implements RepeatRules.Outcomes {
   private RecordBatch removeUnusedMetadata(RecordBatch rows) {
     long[] sourceTimes =
         requireNonNull(SourceMetadata.findColumn(rows, SourceMetadata.KNOWN_TIME)).values();
-    if (Arrays.equals(sourceTimes, 0, rows.rowCount(), rows.knownTimes(), 0, rows.rowCount())) {
+    if (!Arrays.equals(sourceTimes, 0, rows.rowCount(), rows.knownTimes(), 0, rows.rowCount())) {
+      notes.add(rules.deferral().describeDeferral());
+    } else if (Arrays.stream(sourceTimes, 0, rows.rowCount()).noneMatch(rules.deferral()::covers)) {
       return SourceMetadata.removeUnusedNames(
           SourceMetadata.setColumn(rows, SourceMetadata.KNOWN_TIME, null));
     }
-    notes.add(rules.deferral().describeDeferral());
     return SourceMetadata.removeUnusedNames(rows);
   }
 

@@ -11,6 +11,8 @@ import io.fenceline.core.record.Schema;
 import io.fenceline.ingest.importer.VersionMatcher.Match;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -102,10 +104,11 @@ record RepeatRules(
         : version.omittedColumns();
   }
 
-  /** Without revisions, the rows that a release before 0.5.0 deferred are found by their values. */
-  private long getMatchedTime(RowVersion version) {
-    long time = version.sourceKnownTime();
-    return !policy.acceptsRevisions() && deferral.covers(time) ? Long.MAX_VALUE : time;
+  /**
+   * Tells whether a release before 0.5.0 may have deferred {@code version} from an unknown time.
+   */
+  boolean hasUnknownSourceTime(RowVersion version) {
+    return deferral.covers(version.getKnownTime()) && !version.hasSourceKnownTime();
   }
 
   /** The versions of one record, or under {@code --repeats records}, the records. */
@@ -160,10 +163,12 @@ record RepeatRules(
           minDeferredTime = Math.min(minDeferredTime, version.sourceKnownTime());
         }
       }
+      RowVersion ambiguous = findAmbiguousMatch();
       for (RowVersion version : matchedVersions) {
-        if (version.sourceKnownTime() > minDeferredTime
-            && version.isDeferred()
-            && !differsFromTie(version)) {
+        if ((ambiguous != null && version.row() == ambiguous.row())
+            || (version.sourceKnownTime() > minDeferredTime
+                && version.isDeferred()
+                && !differsFromTie(version))) {
           versions.add(version);
         } else {
           outcomes.skipRow(version);
@@ -174,13 +179,35 @@ record RepeatRules(
       }
     }
 
+    /**
+     * Returns the newest matched row if it matched only the values of a superseded version. It may
+     * be a new correction that restores them.
+     */
+    private @Nullable RowVersion findAmbiguousMatch() {
+      if (!policy.acceptsRevisions() || matchedVersions.isEmpty()) {
+        return null;
+      }
+      Comparator<RowVersion> order =
+          Comparator.comparingLong(RowVersion::sourceKnownTime)
+              .thenComparingLong(RowVersion::getOrdinal);
+      RowVersion newest = Collections.max(matchedVersions, order);
+      boolean isSuperseded =
+          !lastByKnownTime.containsKey(newest.sourceKnownTime())
+              && versions.stream()
+                  .filter(RepeatRules.this::hasUnknownSourceTime)
+                  .max(order)
+                  .filter(last -> !newest.hasEqualContent(last, getIgnoredColumns(newest)))
+                  .isPresent();
+      return isSuperseded ? newest : null;
+    }
+
     private void startFile(RowVersion first) {
       fileStart = sources.findFileStart(first.getOrdinal());
       boolean isNumbered = policy == RepeatPolicy.NUMBER_AS_RECORD;
       matcher =
           versions.isEmpty() || (isNumbered && request.overlap() == Overlap.KEEP)
               ? null
-              : new VersionMatcher(versions, RepeatRules.this::getMatchedTime, isNumbered);
+              : new VersionMatcher(versions, RepeatRules.this::hasUnknownSourceTime, isNumbered);
     }
 
     private boolean matchEarlierVersion(RowVersion version, Outcomes outcomes) {

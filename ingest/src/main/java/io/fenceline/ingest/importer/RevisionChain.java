@@ -9,6 +9,8 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,13 +46,20 @@ final class RevisionChain {
   }
 
   private void deferPastPredecessors() {
+    Set<Long> storedTimes =
+        versions.stream()
+            .filter(RowVersion::isStored)
+            .map(RowVersion::getKnownTime)
+            .collect(Collectors.toSet());
     long minKnownTime = Long.MIN_VALUE;
     long maxKnownTime = Long.MIN_VALUE;
     for (int index = 0; index < versions.size(); index++) {
       RowVersion version = versions.get(index);
       if (!version.isStored()) {
+        long time = Math.max(minKnownTime, maxKnownTime);
+        // Without a free time before its successor, a version takes that of its predecessor.
         version.batch().knownTimes()[version.row()] =
-            Math.max(version.getKnownTime(), Math.max(minKnownTime, maxKnownTime));
+            Math.max(version.getKnownTime(), storedTimes.contains(time) ? maxKnownTime : time);
       }
       maxKnownTime = Math.max(maxKnownTime, version.getKnownTime());
       // The append order decides only between versions that tie in their files.
@@ -200,6 +209,18 @@ final class RevisionChain {
         || appended == null
         || hidden == null
         || appended.hasEqualContent(hidden, new BitSet())) {
+      return;
+    }
+    if (rules.hasUnknownSourceTime(hidden)) {
+      outcomes.refuseRow(
+          imported,
+          () ->
+              ("has known_time %1$s, and the dataset has a version with known_time %2$s that a release"
+                      + " before 0.5.0 may have made known later than its file did. Leave the row out if it is the"
+                      + " older one, or else give it a known_time after %2$s")
+                  .formatted(
+                      Times.format(imported.sourceKnownTime()),
+                      Times.format(hidden.getKnownTime())));
       return;
     }
     outcomes.refuseRow(

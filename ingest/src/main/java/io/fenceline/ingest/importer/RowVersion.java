@@ -68,6 +68,12 @@ record RowVersion(
     return batch.deleted()[row];
   }
 
+  /** Tells whether the row records its file's known time. */
+  boolean hasSourceKnownTime() {
+    ValueColumn sourceTimes = SourceMetadata.findColumn(batch, SourceMetadata.KNOWN_TIME);
+    return sourceTimes != null && !sourceTimes.isNull(row);
+  }
+
   boolean isDeferred() {
     return getKnownTime() != sourceKnownTime;
   }

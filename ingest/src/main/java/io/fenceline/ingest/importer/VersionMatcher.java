@@ -12,7 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.ToLongFunction;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Pairs the rows of one file with equal earlier versions, each at most once. Not thread-safe. */
@@ -26,27 +26,40 @@ final class VersionMatcher {
     SURPLUS
   }
 
-  private final ToLongFunction<RowVersion> getTime;
+  private static final long UNKNOWN_TIME = Long.MAX_VALUE;
+
+  private final long maxUnknownTime;
   private final Map<Long, List<Group>> groupsByTime = new HashMap<>();
   private final Set<RowVersion> matchedVersions =
       Collections.newSetFromMap(new IdentityHashMap<>());
 
-  /** With {@code acceptsAddedColumns}, a column that an earlier version omits equals any value. */
+  /**
+   * @param hasUnknownTime selects the versions that also match rows with an earlier known time
+   * @param acceptsAddedColumns whether a column that an earlier version omits equals any value
+   */
   VersionMatcher(
       List<RowVersion> earlierVersions,
-      ToLongFunction<RowVersion> getTime,
+      Predicate<RowVersion> hasUnknownTime,
       boolean acceptsAddedColumns) {
-    this.getTime = getTime;
+    maxUnknownTime =
+        earlierVersions.stream()
+            .filter(hasUnknownTime)
+            .mapToLong(RowVersion::getKnownTime)
+            .max()
+            .orElse(Long.MIN_VALUE);
     record GroupKey(long time, BitSet omittedColumns) {}
     Map<GroupKey, Group> groups = new LinkedHashMap<>();
     var noColumns = new BitSet();
     for (RowVersion version : earlierVersions) {
       BitSet omitted = acceptsAddedColumns ? version.omittedColumns() : noColumns;
-      groups
-          .computeIfAbsent(
-              new GroupKey(getTime.applyAsLong(version), omitted), _ -> new Group(omitted))
-          .versions
-          .add(version);
+      long knownTime = version.sourceKnownTime();
+      for (long time :
+          hasUnknownTime.test(version) ? List.of(knownTime, UNKNOWN_TIME) : List.of(knownTime)) {
+        groups
+            .computeIfAbsent(new GroupKey(time, omitted), _ -> new Group(omitted))
+            .versions
+            .add(version);
+      }
     }
     groups.forEach(
         (key, group) -> groupsByTime.computeIfAbsent(key.time, _ -> new ArrayList<>()).add(group));
@@ -57,8 +70,15 @@ final class VersionMatcher {
 
   /** Does not compare {@code ignoredColumns}. */
   Match matchRow(RowVersion row, BitSet ignoredColumns) {
+    Match match = matchRow(row, row.sourceKnownTime(), ignoredColumns);
+    return match == Match.NONE && row.sourceKnownTime() < maxUnknownTime
+        ? matchRow(row, UNKNOWN_TIME, ignoredColumns)
+        : match;
+  }
+
+  private Match matchRow(RowVersion row, long time, BitSet ignoredColumns) {
     Match match = Match.NONE;
-    for (Group group : groupsByTime.getOrDefault(getTime.applyAsLong(row), List.of())) {
+    for (Group group : groupsByTime.getOrDefault(time, List.of())) {
       Deque<RowVersion> candidates = group.findEqualVersions(row, ignoredColumns);
       if (candidates == null) {
         continue;

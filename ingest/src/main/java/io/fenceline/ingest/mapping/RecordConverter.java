@@ -223,7 +223,7 @@ public final class RecordConverter {
                   .filter(entry -> fields.get(entry.getValue()))
                   .map(Map.Entry::getKey)
                   .toList();
-          return Set.copyOf(names).containsAll(valueNames)
+          return Set.copyOf(names).equals(Set.copyOf(valueNames))
               ? -1
               : cells.intern(SourceMetadata.encodeNames(names));
         };

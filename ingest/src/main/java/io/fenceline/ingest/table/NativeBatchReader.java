@@ -13,6 +13,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 final class NativeBatchReader implements FormatReader {
   private final SourceFile file;
   private final NativeBatch batch;
+  private final List<Set<String>> sourceNameSets;
   private boolean isConsumed;
 
   NativeBatchReader(SourceFile file) throws IOException {
@@ -38,11 +40,29 @@ final class NativeBatchReader implements FormatReader {
                 .formatted(batch.names().get(index), batch.rowCount()));
       }
     }
+    sourceNameSets =
+        hasSourceColumns()
+            ? Arrays.stream(batch.columns().getLast().dictionary())
+                .map(SourceMetadata::decodeNames)
+                .toList()
+            : List.of();
   }
 
   @Override
   public List<String> getColumnNames() {
-    return batch.names().subList(0, batch.names().size() - (hasSourceColumns() ? 1 : 0));
+    List<String> names = new ArrayList<>(batch.names().subList(0, getTypedColumnCount()));
+    if (hasSourceColumns()) {
+      // A field that has had only nulls has no type, and thus no column.
+      Set<String> untypedNames = new TreeSet<>();
+      sourceNameSets.forEach(untypedNames::addAll);
+      names.forEach(untypedNames::remove);
+      names.addAll(untypedNames);
+    }
+    return names;
+  }
+
+  private int getTypedColumnCount() {
+    return batch.names().size() - (hasSourceColumns() ? 1 : 0);
   }
 
   /** {@code feed send} passes on which fields each of its JSON lines had, in the last column. */
@@ -57,8 +77,7 @@ final class NativeBatchReader implements FormatReader {
     var allFields = new BitSet();
     allFields.set(0, names.size());
     List<BitSet> fieldSets = new ArrayList<>();
-    for (String cell : sourceColumns.dictionary()) {
-      Set<String> presentNames = SourceMetadata.decodeNames(cell);
+    for (Set<String> presentNames : sourceNameSets) {
       var fields = new BitSet();
       IntStream.range(0, names.size())
           .filter(index -> presentNames.contains(names.get(index)))
@@ -77,7 +96,10 @@ final class NativeBatchReader implements FormatReader {
     isConsumed = true;
     return new SourceChunk(
         batch.rowCount(),
-        index -> new SourceColumn.Typed(batch.columns().get(index)),
+        index ->
+            index < getTypedColumnCount()
+                ? new SourceColumn.Typed(batch.columns().get(index))
+                : SourceColumn.Text.ofNulls(batch.rowCount()),
         file::describeRow,
         hasSourceColumns() ? decodeFieldSets(batch.columns().getLast()) : null);
   }

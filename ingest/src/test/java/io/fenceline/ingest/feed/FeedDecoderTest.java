@@ -8,10 +8,12 @@ import io.fenceline.client.ingest.InputFormat;
 import io.fenceline.client.ingest.NativeBatch;
 import io.fenceline.client.ingest.ReadOptions;
 import io.fenceline.core.Times;
+import io.fenceline.core.record.ColumnType;
 import io.fenceline.core.record.RecordBatch;
 import io.fenceline.core.record.RecordBatchBuilder;
 import io.fenceline.core.record.Schema;
 import io.fenceline.core.segment.SegmentWriter;
+import io.fenceline.ingest.SourceMetadata;
 import io.fenceline.ingest.TestRows;
 import io.fenceline.ingest.table.SourceFile;
 import io.fenceline.market.MarketGenerator;
@@ -45,13 +47,36 @@ class FeedDecoderTest {
   }
 
   @Test
+  void recordsThatARowStatedTheNullOfAnUntypedColumn() {
+    Schema schema =
+        Schema.of(
+            new Schema.Column("limit", ColumnType.FLOAT64),
+            new Schema.Column("venue", ColumnType.STRING));
+    for (String text :
+        List.of(
+            "symbol,event_time,price,limit\nA,0,2,",
+            "{\"symbol\": \"A\", \"event_time\": 0, \"price\": 2, \"limit\": null}")) {
+      RecordBatch batch =
+          new FeedDecoder(Schema.of(), EPOCH_SECONDS)
+              .decodeBatch(SourceFile.of("b", text.getBytes(UTF_8)));
+
+      RecordBatch received = decodeNative(NativeBatch.encode(batch));
+
+      assertThat(SourceMetadata.listValueNames(received.schema())).containsExactly("price");
+      assertThat(SourceMetadata.createOmissionReader(received, schema).apply(0).stream())
+          .containsExactly(1);
+    }
+  }
+
+  @Test
   void ignoresKnownTimesAndKeepsAColumnsFirstType() {
     var decoder = new FeedDecoder(Schema.of(), EPOCH_SECONDS);
     List<String> rows = new ArrayList<>();
     for (String venue : List.of("", "Q", "4")) {
       String text = "symbol,event_time,known_time,venue\nA,0,unparsed," + venue;
+      RecordBatch batch = decoder.decodeBatch(SourceFile.of("b", text.getBytes(UTF_8)));
       rows.addAll(
-          TestRows.formatRows(decoder.decodeBatch(SourceFile.of("b", text.getBytes(UTF_8)))));
+          TestRows.formatRows(SourceMetadata.setColumn(batch, SourceMetadata.COLUMN_NAMES, null)));
     }
 
     assertThat(rows)

@@ -238,6 +238,39 @@ class RepeatRulesTest {
   }
 
   @Test
+  void keepsAnEqualRecordWithAnotherKnownTimeUnderAStream() {
+    fixture.withRepeats(Repeats.RECORDS).withRequest(request -> request.withOverlap(Overlap.SKIP));
+    fixture.withDeferral(10).importText(CLOSE + "B,1,15,100");
+    fixture.withDeferral(20);
+
+    assertThat(fixture.importText(CLOSE + "B,1,3,100")).hasSize(1);
+    assertThat(fixture.importText(CLOSE + "B,1,3,100\nB,1,4,100\nB,1,15,100")).hasSize(1);
+  }
+
+  @Test
+  void matchesVersionsWithoutSourceTimesByTheirValues() {
+    // Release 0.4.0 stored the versions of the times 2 and 3 like this.
+    fixture.withRepeats(Repeats.REVISIONS).importText(CLOSE + "B,1,10,999\nB,1,11,0.4");
+    fixture.withDeferral(20);
+
+    assertThat(fixture.importText(CLOSE + "B,1,2,999\nB,1,3,0.4")).isEmpty();
+    for (String rows : List.of("B,1,4,5", "B,1,4,999", "B,1,3,0.4\nB,1,4,999")) {
+      assertThatThrownBy(() -> fixture.importText(CLOSE + rows))
+          .hasMessageContainingAll("before 0.5.0", "known_time after 1970-01-01T00:00:11Z")
+          .hasMessageNotContaining("--backfill");
+    }
+    assertThat(fixture.importText(CLOSE + "B,1,12,999")).hasSize(1);
+  }
+
+  @Test
+  void backfillsAVersionBetweenTwoThatOneImportDeferred() {
+    fixture.withRepeats(Repeats.REVISIONS).withDeferral(10).importText(CLOSE + "B,1,2,2\nB,1,4,4");
+
+    assertThat(fixture.withoutDeferral().importText(CLOSE + "B,1,3,3"))
+        .containsExactly("B|1970-01-01T00:00:01Z|1970-01-01T00:00:10Z|0|false|3.0");
+  }
+
+  @Test
   void refusesATieWithADeferredRow() {
     fixture.withRepeats(Repeats.REVISIONS).withDeferral(10).importText(CLOSE + "B,1,5,0.4");
 
