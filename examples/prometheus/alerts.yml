@@ -48,6 +48,10 @@ groups:
         expr: fenceline_calendar_remaining_seconds > 0 < 90 * 86400
         labels: {severity: warning}
         annotations: {summary: "Calendar {{ $labels.calendar }} ends within 90 days"}
+      - alert: FencelineCertificateExpiring
+        expr: min(fenceline_node_certificate_remaining_seconds) < 90 * 86400
+        labels: {severity: warning}
+        annotations: {summary: "The nodes' certificate expires within 90 days"}
       - alert: FencelineObjectStoreFailing
         expr: fenceline_object_store_failing_seconds >= 60
         labels: {severity: warning}

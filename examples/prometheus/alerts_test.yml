@@ -151,6 +151,16 @@ tests:
       - {eval_time: 8m, alertname: FencelineCalendarEnding, exp_alerts: []}
   - interval: 1m
     input_series:
+      - {series: fenceline_node_certificate_remaining_seconds, values: 7776000x4 7775999x4}
+    alert_rule_test:
+      - {eval_time: 3m, alertname: FencelineCertificateExpiring, exp_alerts: []}
+      - eval_time: 8m
+        alertname: FencelineCertificateExpiring
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "The nodes' certificate expires within 90 days"}
+  - interval: 1m
+    input_series:
       - {series: fenceline_object_store_failing_seconds, values: 59x4 60x4}
     alert_rule_test:
       - {eval_time: 3m, alertname: FencelineObjectStoreFailing, exp_alerts: []}

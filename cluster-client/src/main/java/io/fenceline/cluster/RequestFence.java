@@ -2,6 +2,7 @@ package io.fenceline.cluster;
 
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
+import io.fenceline.core.Futures;
 import io.fenceline.protocol.catalog.CatalogCommand;
 import io.fenceline.protocol.catalog.CatalogQuery;
 import io.fenceline.protocol.catalog.FenceTargets;
@@ -11,7 +12,9 @@ import io.fenceline.protocol.cluster.RequestToken;
 import io.fenceline.protocol.gate.GateCommand;
 import io.fenceline.protocol.gate.RunRequest;
 import io.fenceline.transport.NestedReplies;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * Keeps a request that its client has abandoned from overriding a later request.
@@ -44,6 +47,15 @@ public final class RequestFence {
   /** Fences the commands that {@code action} sends on this thread through {@link #callGroup}. */
   public <R, X extends Throwable> R runAction(ScopedValue.CallableOp<R, X> action) throws X {
     return ScopedValue.where(CURRENT, this).call(action);
+  }
+
+  /**
+   * Calls {@code action} outside this thread's fence, for writes that no request's order affects.
+   */
+  public static <R> R callUnfenced(Supplier<R> action) {
+    return CURRENT.isBound()
+        ? Futures.await(CompletableFuture.supplyAsync(action, Thread::startVirtualThread))
+        : action.get();
   }
 
   /** Calls a group, with the token of this thread's request if {@code request} needs one. */

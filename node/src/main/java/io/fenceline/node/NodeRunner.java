@@ -14,11 +14,13 @@ import io.fenceline.protocol.cluster.NodeRole;
 import io.fenceline.transport.Address;
 import io.fenceline.transport.NodeCredentials;
 import io.fenceline.transport.RpcServer;
+import io.fenceline.transport.TlsFiles;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ServiceLoader;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -74,13 +76,23 @@ public record NodeRunner(
       new ClusterFingerprint(credentials.secret(), config.copyCount())
           .claimDirectory(dataDirectory);
     }
-    return new NodeContext(
-        config,
-        NodeInfo.create(
-            spec.nodeId(), spec.role(), spec.address(), spec.failureDomain(), dataDirectory),
-        credentials,
-        RpcServer.start(listenAddress, credentials),
-        ServiceLoader.load(TimeSource.class).findFirst().orElse(TimeSource.SYSTEM));
+    var context =
+        new NodeContext(
+            config,
+            NodeInfo.create(
+                spec.nodeId(), spec.role(), spec.address(), spec.failureDomain(), dataDirectory),
+            credentials,
+            RpcServer.start(listenAddress, credentials),
+            ServiceLoader.load(TimeSource.class).findFirst().orElse(TimeSource.SYSTEM));
+    if (credentials.tlsContext() != null) {
+      Instant expiryTime = directory.getTlsFiles().readExpiryTime();
+      context
+          .getMetrics()
+          .registerGauge(
+              TlsFiles.EXPIRY_METRIC,
+              () -> Duration.between(Instant.now(), expiryTime).toSeconds());
+    }
+    return context;
   }
 
   /** Waits briefly, because a killed predecessor holds the lock until the kernel has freed it. */

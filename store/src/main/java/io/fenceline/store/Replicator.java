@@ -315,8 +315,9 @@ final class Replicator {
   }
 
   /**
-   * Reports each blob that {@code target} holds or accepts. Returns false if its disk is full.
-   * After any other failure, the remaining blobs wait for the next round.
+   * Reports each blob that {@code target} holds or accepts. Returns false if its disk is full or
+   * fails, which it reports as an internal error. After any other failure, the remaining blobs wait
+   * for the next round.
    */
   private boolean ensureCopies(
       NodeInfo target, List<BlobId> blobIds, Consumer<BlobId> copyListener) {
@@ -333,7 +334,7 @@ final class Replicator {
         }
       } catch (FencelineException e) {
         LOGGER.warn("Cannot repair the copies on {}: {}", target.nodeId(), e.getMessage());
-        return e.getErrorCode() != ErrorCode.DISK_FULL;
+        return e.getErrorCode() != ErrorCode.DISK_FULL && e.getErrorCode() != ErrorCode.INTERNAL;
       }
     }
     return true;

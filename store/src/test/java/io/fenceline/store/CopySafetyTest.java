@@ -76,6 +76,22 @@ class CopySafetyTest {
   }
 
   @Test
+  void repairSkipsStoreWhoseWritesFail() throws IOException {
+    for (String name : List.of("b", "c", "broken")) {
+      fixture.startStore(name, name);
+    }
+    // Without its directory, the store cannot create a pack, as on a read-only disk.
+    Files.move(
+        fixture.getContext("broken").getDataDirectory().resolve("blobs"),
+        directory.resolve("moved"));
+
+    commitBlobsOnFirstStore();
+
+    waitUntil(() ->
+        assertThat(BLOB_IDS).extracting(fixture::listHolders).containsOnly(List.of("a", "b", "c")));
+  }
+
+  @Test
   void storeDoesNotConfirmItsOwnCopiesUnderFormerNames() {
     List.of("x", "y", "z").forEach(formerName -> fixture.registerFormerName("a", formerName));
 

@@ -9,6 +9,10 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import java.time.Instant;
+import java.util.Collections;
+import java.util.List;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
@@ -22,12 +26,32 @@ public record TlsFiles(Path directory) {
   /** PKCS #12 requires a password. File permissions are what protect the key. */
   public static final String KEY_STORE_PASSWORD = "fenceline";
 
+  /** The node metric that counts down to {@link #readExpiryTime}. */
+  public static final String EXPIRY_METRIC = "certificate_remaining_seconds";
+
   public Path getCaCertificateFile() {
     return directory.resolve("ca.crt");
   }
 
   public Path getNodeKeyStoreFile() {
     return directory.resolve("node.p12");
+  }
+
+  /** Returns when the nodes' certificate expires. The key store must exist. */
+  public Instant readExpiryTime() {
+    try {
+      var keyStore =
+          KeyStore.getInstance(getNodeKeyStoreFile().toFile(), KEY_STORE_PASSWORD.toCharArray());
+      Instant expiryTime = Instant.MAX;
+      for (String alias : Collections.list(keyStore.aliases())) {
+        if (keyStore.getCertificate(alias) instanceof X509Certificate certificate) {
+          expiryTime = Collections.min(List.of(expiryTime, certificate.getNotAfter().toInstant()));
+        }
+      }
+      return expiryTime;
+    } catch (IOException | GeneralSecurityException e) {
+      throw createLoadError(e);
+    }
   }
 
   /** Returns a context that trusts only the cluster's CA, or null if there is no key store. */
@@ -50,10 +74,14 @@ public record TlsFiles(Path directory) {
       context.init(keyManagers.getKeyManagers(), trustManagers.getTrustManagers(), null);
       return context;
     } catch (IOException | GeneralSecurityException e) {
-      throw new FencelineException(
-          ErrorCode.INVALID_ARGUMENT,
-          "Cannot load the TLS files in %s: %s".formatted(directory, e),
-          e);
+      throw createLoadError(e);
     }
+  }
+
+  private FencelineException createLoadError(Exception cause) {
+    return new FencelineException(
+        ErrorCode.INVALID_ARGUMENT,
+        "Cannot load the TLS files in %s: %s".formatted(directory, cause),
+        cause);
   }
 }

@@ -181,4 +181,14 @@ public record ReadOptions(
         ErrorCode.INVALID_ARGUMENT,
         "Invalid %s '%s': expected %s".formatted(flag, value, expected));
   }
+
+  /** Refuses {@code keyFromFilename} for {@code source}, which has no file name. */
+  public void checkUnnamedSource(String source) {
+    if (keyFromFilename) {
+      throw new FencelineException(
+          ErrorCode.INVALID_ARGUMENT,
+          "%s has no file name for --key-from-filename; put the key in a column, and name it with --key"
+              .formatted(source));
+    }
+  }
 }

@@ -97,6 +97,7 @@ public final class FeedSendCommand extends ClientCommand {
       consumer.accept(SourceFile.of(file.toString(), file));
       return;
     }
+    options.checkUnnamedSource("Standard input");
     InputStream input = SourceFile.decompressIfGzip(getTerminal().in());
     input.mark(MAGIC_BYTE_COUNT);
     InputFormat format =

@@ -248,7 +248,7 @@ public final class CatalogMachine implements StateMachine<CatalogEntry> {
       case SealSnapshot request -> snapshots.sealSnapshot(request, time);
       case CatalogCommand.CombineSeals request -> snapshots.combineSeals(request.snapshotIds());
       case CatalogCommand.CaptureSnapshot request ->
-          snapshots.captureSnapshot(request.datasetNames());
+          snapshots.captureSnapshot(request.datasetIds());
       case CatalogCommand.MarkSparse request -> snapshots.markSparse(request.datasetName());
       case OpenDataset request ->
           holds.endHold(

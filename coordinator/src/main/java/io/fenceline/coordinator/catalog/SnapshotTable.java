@@ -15,6 +15,7 @@ import io.fenceline.raft.state.RecordStore;
 import io.fenceline.transport.Ack;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -68,10 +69,13 @@ final class SnapshotTable {
     return saveUnlistedSnapshot(infos);
   }
 
-  Snapshot captureSnapshot(List<String> datasetNames) {
+  Snapshot captureSnapshot(List<ContentHash> datasetIds) {
     return saveUnlistedSnapshot(
-        new TreeSet<>(datasetNames)
-            .stream().map(name -> datasets.getDataset(name).toInfo(datasets.getTime())).toList());
+        datasetIds.stream()
+            .distinct()
+            .map(id -> datasets.getGeneration(id).toInfo(datasets.getTime()))
+            .sorted(Comparator.comparing(DatasetInfo::name))
+            .toList());
   }
 
   private Snapshot saveUnlistedSnapshot(List<DatasetInfo> infos) {

@@ -82,6 +82,14 @@ final class StopCheck {
           "Stores would be in service in %d failure domains, but a write needs %d"
               .formatted(domainCount, minCopyCount));
     }
+    if (context.getConfig().copyCount() == 1
+        && askNode(store, new GetMetrics())
+            .filter(metrics -> metrics.getOrDefault("is_drained", 0L) == 1)
+            .isEmpty()) {
+      reasons.add(
+          "With copy_count=1, %1$s has the only copy of its blobs; run `cluster drain %1$s` first"
+              .formatted(store.nodeId()));
+    }
     List<NodeInfo> holders = new ArrayList<>(List.of(store));
     peers.stream().filter(NodeStatus::isUp).forEach(peer -> holders.add(peer.node()));
     for (NodeInfo holder : holders) {

@@ -113,4 +113,10 @@ public final class CalendarRegistry {
         Times.toInstant(calendar.opens()[0]),
         Times.toInstant(calendar.getLastClose()));
   }
+
+  /** Reads a calendar, and makes each change of it that is under way repeat its checks. */
+  public Optional<Calendar> fenceChanges(String name) {
+    findChangeKey(name).ifPresent(key -> changes.appendChange(key, _ -> Optional.empty()));
+    return readCalendar(name);
+  }
 }

@@ -140,7 +140,6 @@ public record CalendarRoutes(ClusterClients cluster, CalendarRegistry registry)
     // Refreshes the calendar by which the runs' windows get their times.
     var _ = cluster.calendars().readChanges(changeKey);
     long usedTime = findLastUsedTime(changeKey);
-    List<RunStatus> runningRuns = cluster.gate().listRunningRuns(null);
     cluster
         .calendars()
         .appendChange(
@@ -153,7 +152,11 @@ public record CalendarRoutes(ClusterClients cluster, CalendarRegistry registry)
               change.ifPresent(found -> {
                 found.checkApplicable(
                     BuiltInCalendars.getChangeBase(original).applyChanges(state.changes()));
-                runningRuns.forEach(run -> checkRunStart(run, changeKey, state.changes(), found));
+                // Listed after the entry was read, which a later submission writes again.
+                cluster
+                    .gate()
+                    .listRunningRuns(null)
+                    .forEach(run -> checkRunStart(run, changeKey, state.changes(), found));
               });
               if (change.isPresent() && state.changes().size() == MAX_CHANGE_COUNT) {
                 throw new FencelineException(

@@ -1,5 +1,7 @@
 package io.fenceline.gateway.http;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.fenceline.core.Codec;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
@@ -60,6 +62,7 @@ final class RequestBinder {
       query.forEach(
           (name, values) -> fields.set(name, parseQueryValues(getField(type, name), values)));
       pathParameters.forEach(fields::put);
+      checkUnicode("the request", fields);
       completeFields(type, fields);
       return MAPPER.treeToValue(fields, type);
     } catch (JacksonException e) {
@@ -96,6 +99,26 @@ final class RequestBinder {
           "Field '%s' has %d values; expected 1".formatted(field.name(), values.size()));
     }
     return elements.get(0);
+  }
+
+  /** A JSON escape can spell half a surrogate pair, which UTF-8 cannot store. */
+  private static void checkUnicode(String location, JsonNode node) {
+    if (node.isString()) {
+      checkUnicode(location, node.stringValue());
+    } else if (node.isArray()) {
+      node.forEach(element -> checkUnicode(location, element));
+    } else {
+      node.forEachEntry((name, value) -> {
+        checkUnicode(location, name);
+        checkUnicode("field '" + name + "'", value);
+      });
+    }
+  }
+
+  private static void checkUnicode(String location, String text) {
+    if (!UTF_8.newEncoder().canEncode(text)) {
+      throw createError("A string in %s has an unpaired surrogate".formatted(location));
+    }
   }
 
   /** Checks names and required fields at every depth, and makes absent collections empty. */

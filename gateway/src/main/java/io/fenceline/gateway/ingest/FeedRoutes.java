@@ -116,6 +116,7 @@ final class FeedRoutes implements RouteGroup {
 
   private FeedAppender.DecodedBatch decodeBatch(
       AppendRequest request, ReadOptions options, byte[] body) {
+    options.checkUnnamedSource("A feed's batch");
     Optional<DatasetInfo> dataset = context.findDataset(request.dataset());
     Schema datasetSchema = dataset.map(DatasetInfo::schema).orElse(Schema.of());
     var file = SourceFile.of("batch " + request.sequence(), body);

@@ -16,6 +16,8 @@ import io.fenceline.ingest.compaction.Compactor;
 import io.fenceline.ingest.feed.RevisionChecks;
 import io.fenceline.ingest.kafka.KafkaRegistry;
 import io.fenceline.ingest.kafka.KafkaSupervisor;
+import java.util.List;
+import java.util.Set;
 
 /** The routes that bring data in, and their background work: Kafka sources and compaction. */
 public final class IngestRoutes implements RouteGroup {
@@ -57,7 +59,17 @@ public final class IngestRoutes implements RouteGroup {
 
   private void registerKafkaRoutes(Router router) {
     var registry = new KafkaRegistry(context.catalog());
-    router.add(KafkaApi.LIST, (_, _) -> new KafkaApi.KafkaSourceList(registry.listStatuses()));
+    router.add(
+        KafkaApi.LIST,
+        (call, _) -> {
+          // The statuses come first, so that a dataset that has just become private is omitted.
+          List<KafkaApi.KafkaSourceStatus> statuses = registry.listStatuses();
+          Set<String> unreadableNames = guard.findUnreadable(call.getPrincipal()).keySet();
+          return new KafkaApi.KafkaSourceList(
+              statuses.stream()
+                  .filter(status -> !unreadableNames.contains(status.source().dataset()))
+                  .toList());
+        });
     router.add(
         KafkaApi.ADD,
         (_, source) -> {

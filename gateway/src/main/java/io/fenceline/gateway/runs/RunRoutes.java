@@ -6,11 +6,13 @@ import io.fenceline.client.http.IdempotencyKeys;
 import io.fenceline.client.runs.Run;
 import io.fenceline.client.runs.RunApi;
 import io.fenceline.client.runs.RunRequest;
+import io.fenceline.cluster.RequestFence;
 import io.fenceline.cluster.gate.GateClient;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Futures;
 import io.fenceline.core.Times;
+import io.fenceline.core.schedule.Calendar;
 import io.fenceline.core.schedule.Schedule;
 import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.flow.FlowDefinition;
@@ -34,15 +36,18 @@ import io.fenceline.protocol.gate.RunMode;
 import io.fenceline.protocol.gate.RunSpec;
 import io.fenceline.protocol.gate.RunState;
 import io.fenceline.protocol.gate.RunStatus;
+import io.fenceline.protocol.gate.SchedulerRequest.ClusterLoad;
 import io.fenceline.protocol.gate.TaskTimes;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -82,7 +87,7 @@ public final class RunRoutes implements RouteGroup {
     supervisor = new RunSupervisor(cluster, binder.getStoredFlows(), admission, sealReader);
     planner = new RunPlanner(cluster, binder, inputTimes, supervisor.getHolds(), sealReader);
     verifications = new VerificationPlanner(cluster, binder);
-    submitter = new RunSubmitter(gate, admission);
+    submitter = new RunSubmitter(cluster, admission);
   }
 
   @Override
@@ -172,22 +177,71 @@ public final class RunRoutes implements RouteGroup {
     var load = CompletableFuture.supplyAsync(gate::getClusterLoad, Thread::startVirtualThread);
     List<Submission> submissions =
         planner.planRuns(user.name(), guard.createReadCheck(user), request, grid);
+    return confirmStarts(
+        admitRuns(
+            user, submissions, () -> Futures.await(load), request.preview() && grid.isEmpty()));
+  }
+
+  private List<RunStatus> admitRuns(
+      Principal user,
+      List<Submission> submissions,
+      Supplier<ClusterLoad> load,
+      boolean isSinglePreview) {
     List<RunSpec> specs =
         submissions.stream()
             .flatMap(each ->
                 each instanceof Submission.NewRun(RunSpec spec) ? Stream.of(spec) : Stream.empty())
             .toList();
-    if (!specs.isEmpty()) {
-      submitter.checkAdmission(user, specs, Futures.await(load));
-      if (request.preview() && grid.isEmpty()) {
-        previews.startEarlySession(specs.getFirst());
-      }
+    if (specs.isEmpty()) {
+      return submitAll(user, submissions);
     }
+    return submitter.admitRuns(
+        user,
+        specs,
+        load.get(),
+        () -> {
+          if (isSinglePreview) {
+            previews.startEarlySession(specs.getFirst());
+          }
+          return submitAll(user, submissions);
+        });
+  }
+
+  private List<RunStatus> submitAll(Principal user, List<Submission> submissions) {
     return submissions.stream()
         .gather(
             Gatherers.mapConcurrent(
                 SUBMISSION_CONCURRENCY, submission -> submitRun(user, submission)))
         .toList();
+  }
+
+  /**
+   * Cancels and refuses the runs of one request if a simultaneous change of their calendar has
+   * moved a start. Any later change sees the runs, and is refused itself.
+   */
+  private List<RunStatus> confirmStarts(List<RunStatus> runs) {
+    var calendarsByName = new HashMap<String, Optional<Calendar>>();
+    for (RunStatus run : runs) {
+      RunMetadata metadata = RunMetadata.decode(run.metadata());
+      if (run.state() == RunState.RUNNING
+          && metadata.startTime() != null
+          && metadata.isStartMoved(
+              metadata.createSchedule(name ->
+                  calendarsByName.computeIfAbsent(
+                      name, _ -> RequestFence.callUnfenced(() -> calendars.fenceChanges(name)))),
+              run.windows().start())) {
+        runs.forEach(each -> gate.cancelRun(each.runId()));
+        throw createMovedStartError(run.runId());
+      }
+    }
+    return runs;
+  }
+
+  private static FencelineException createMovedStartError(RunId runId) {
+    return new FencelineException(
+        ErrorCode.INVALID_STATE,
+        "A change of its calendar has moved the start of run %s. Submit the run again"
+            .formatted(runId));
   }
 
   private RunStatus submitRun(Principal user, Submission submission) {
@@ -210,10 +264,7 @@ public final class RunRoutes implements RouteGroup {
     RunStatus run = gate.getRun(runId);
     Previews.checkNotPreview(run);
     if (RunMetadata.decode(run.metadata()).isStartMoved(getSchedule(run), run.windows().start())) {
-      throw new FencelineException(
-          ErrorCode.INVALID_STATE,
-          "A change of its calendar has moved the start of run %s. Submit the run again"
-              .formatted(runId));
+      throw createMovedStartError(runId);
     }
     RunSpec spec = gate.getRunSpec(runId);
     guard.checkResultReader(call, () -> spec);
@@ -222,8 +273,13 @@ public final class RunRoutes implements RouteGroup {
       call.setChangeOutcome(null);
       return run;
     }
-    submitter.checkAdmission(user, List.of(spec), gate.getClusterLoad());
-    return supervisor.startRun(user, spec, () -> gate.retryRun(runId));
+    RunStatus retried =
+        submitter.admitRuns(
+            user,
+            List.of(spec),
+            gate.getClusterLoad(),
+            () -> supervisor.startRun(user, spec, () -> gate.retryRun(runId)));
+    return confirmStarts(List.of(retried)).getFirst();
   }
 
   private RunStatus verifyRun(HttpCall call, RunApi.VerifyRequest request) {
@@ -236,10 +292,7 @@ public final class RunRoutes implements RouteGroup {
     Submission submission =
         verifications.planVerification(
             user.name(), run, windows, IdempotencyKeys.getOrGenerate(request.idempotencyKey()));
-    if (submission instanceof Submission.NewRun(RunSpec spec)) {
-      submitter.checkAdmission(user, List.of(spec), gate.getClusterLoad());
-    }
-    return submitRun(user, submission);
+    return admitRuns(user, List.of(submission), gate::getClusterLoad, false).getFirst();
   }
 
   private List<RunStatus> listRuns(RunApi.ListRunsRequest request) {

@@ -4,33 +4,28 @@ import io.fenceline.cluster.gate.GateClient;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
+import io.fenceline.gateway.ClusterClients;
 import io.fenceline.gateway.http.Principal;
-import io.fenceline.protocol.gate.RunId;
-import io.fenceline.protocol.gate.RunMode;
 import io.fenceline.protocol.gate.RunSpec;
 import io.fenceline.protocol.gate.RunStatus;
 import io.fenceline.protocol.gate.SchedulerRequest.ClusterLoad;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
-import java.util.function.Predicate;
-import java.util.stream.Collectors;
+import java.util.function.Supplier;
 
 /** Admits planned runs against capacity and quotas, and submits each at most once. Thread-safe. */
 final class RunSubmitter {
   private final GateClient gate;
   private final OutputAdmission output;
+  private final RunQuotas quotas;
 
-  RunSubmitter(GateClient gate, OutputAdmission output) {
+  RunSubmitter(ClusterClients cluster, OutputAdmission output) {
     this.output = output;
-    this.gate = gate;
+    gate = cluster.gate();
+    quotas = new RunQuotas(cluster);
   }
 
-  /**
-   * Refuses runs that fit no worker or exceed the user's quota. Gateways do not coordinate, so
-   * simultaneous requests can exceed a quota together.
-   */
-  void checkAdmission(Principal user, List<RunSpec> specs, ClusterLoad load) {
+  /** Calls {@code submitter}, unless the runs fit no worker or exceed the user's quota. */
+  <R> R admitRuns(Principal user, List<RunSpec> specs, ClusterLoad load, Supplier<R> submitter) {
     long memoryBytes =
         specs.stream().mapToLong(spec -> spec.flow().cost().memoryBytes()).max().orElse(0);
     if (load.workerCount() > 0 && memoryBytes > load.maxWorkerMemoryBytes()) {
@@ -40,17 +35,8 @@ final class RunSubmitter {
               .formatted(memoryBytes >> 20, load.maxWorkerMemoryBytes() >> 20));
     }
     output.checkOutput(user.name(), user.quota(), specs);
-    long activeRunCount = load.activeRunCountByOwner().getOrDefault(user.name(), 0);
-    Integer maxActiveRuns = user.quota().maxActiveRuns();
-    // The scheduler's count is cheap but can lag, so a refusal rests on the shards' exact one.
-    if (maxActiveRuns != null && activeRunCount + specs.size() > maxActiveRuns / 2) {
-      checkQuota(user, "max_active_runs", maxActiveRuns, specs, _ -> true);
-    }
-    Integer maxLiveStreams = user.quota().maxLiveStreams();
-    if (maxLiveStreams != null && specs.getFirst().mode() == RunMode.LIVE) {
-      checkQuota(
-          user, "max_live_streams", maxLiveStreams, specs, run -> run.mode() == RunMode.LIVE);
-    }
+    return quotas.submitWithinQuota(
+        user, specs, load.activeRunCountByOwner().getOrDefault(user.name(), 0), submitter);
   }
 
   /**
@@ -80,26 +66,6 @@ final class RunSubmitter {
           ErrorCode.ALREADY_EXISTS,
           "The idempotency key was already used for run %s, with other options; use a new key"
               .formatted(existing.runId()));
-    }
-  }
-
-  /** Counts distinct ids, so that the repeat of an admitted request is admitted again. */
-  private void checkQuota(
-      Principal user,
-      String quotaName,
-      int limit,
-      List<RunSpec> specs,
-      Predicate<RunStatus> isCounted) {
-    Set<RunId> runIds =
-        specs.stream().map(RunSpec::runId).collect(Collectors.toCollection(HashSet::new));
-    gate.listRunningRuns(user.name()).stream()
-        .filter(isCounted)
-        .forEach(run -> runIds.add(run.runId()));
-    if (runIds.size() > limit) {
-      throw new FencelineException(
-          ErrorCode.QUOTA_EXCEEDED,
-          "User %s would have %d runs that count toward %s=%d. Wait for some to end, or cancel them"
-              .formatted(user.name(), runIds.size(), quotaName, limit));
     }
   }
 }

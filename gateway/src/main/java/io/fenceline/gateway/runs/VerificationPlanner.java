@@ -4,15 +4,14 @@ import io.fenceline.cluster.gate.FlowClient;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
+import io.fenceline.core.Times;
 import io.fenceline.core.schedule.WindowRange;
-import io.fenceline.flow.FlowDefinition;
 import io.fenceline.flow.UpstreamBinding;
 import io.fenceline.gateway.ClusterClients;
 import io.fenceline.gateway.VersionedRecords;
 import io.fenceline.gateway.flows.BoundFlow;
 import io.fenceline.gateway.flows.FlowBinder;
 import io.fenceline.protocol.catalog.CatalogCommand;
-import io.fenceline.protocol.catalog.CatalogQuery;
 import io.fenceline.protocol.catalog.DatasetInfo;
 import io.fenceline.protocol.catalog.Snapshot;
 import io.fenceline.protocol.gate.RunId;
@@ -43,12 +42,11 @@ record VerificationPlanner(ClusterClients cluster, FlowBinder binder) {
     RunSpec original = cluster.gate().getRunSpec(run.runId());
     ContentHash snapshotId = original.snapshotId();
     BoundFlow flow = binder.getStoredFlows().bindCurrentInputs(run.runId().text());
-    if (snapshotId == null) {
-      snapshotId = sealLiveInputs(flow.definition()).snapshotId();
-    }
-
     WindowRange finishedWindows =
         new WindowRange(run.windows().start(), run.cursor()).intersect(windows);
+    if (snapshotId == null) {
+      snapshotId = captureLiveInputs(flow, finishedWindows).snapshotId();
+    }
     var links =
         new RunLinks(
             List.of(),
@@ -71,19 +69,24 @@ record VerificationPlanner(ClusterClients cluster, FlowBinder binder) {
         links.getSupervision(RunMode.BATCH));
   }
 
-  /** Returns a snapshot of a live run's datasets that is no dataset's newest seal. */
-  private Snapshot sealLiveInputs(FlowDefinition definition) {
-    for (UpstreamBinding.SourceDataset source : definition.listSourceDatasets()) {
-      DatasetInfo current = cluster.catalog().call(new CatalogQuery.GetDataset(source.name()));
-      if (!current.datasetId().equals(source.datasetId())) {
+  /** Returns a snapshot of the generations that a live run read. It is no dataset's newest seal. */
+  private Snapshot captureLiveInputs(BoundFlow flow, WindowRange windows) {
+    List<ContentHash> datasetIds =
+        flow.definition().listSourceDatasets().stream()
+            .map(UpstreamBinding.SourceDataset::datasetId)
+            .toList();
+    Snapshot snapshot = cluster.catalog().call(new CatalogCommand.CaptureSnapshot(datasetIds));
+    for (DatasetInfo dataset : snapshot.datasets()) {
+      // A restore or forced recovery can keep windows whose input it has lost.
+      if (!windows.isEmpty()
+          && !dataset.isLive()
+          && flow.plan().getSchedule().getAsOfTime(windows.end() - 1) > dataset.frontier()) {
         throw new FencelineException(
-            ErrorCode.INVALID_STATE,
-            "A backfill or restore has replaced the generation of dataset '%s' that the live run read"
-                .formatted(source.name()));
+            ErrorCode.BEYOND_FRONTIER,
+            "The generation of dataset '%s' that the live run read ends at %s; verify the windows before then with --to"
+                .formatted(dataset.name(), Times.format(dataset.frontier())));
       }
     }
-    return cluster
-        .catalog()
-        .call(new CatalogCommand.CaptureSnapshot(List.copyOf(definition.listSourceNames())));
+    return snapshot;
   }
 }

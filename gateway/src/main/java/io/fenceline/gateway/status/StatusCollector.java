@@ -24,6 +24,7 @@ import io.fenceline.protocol.tier.TierQuery;
 import io.fenceline.protocol.tier.TierState;
 import io.fenceline.transport.Address;
 import io.fenceline.transport.Request;
+import io.fenceline.transport.TlsFiles;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -46,6 +47,7 @@ final class StatusCollector {
   private static final Duration NODE_REPLY_TIMEOUT = Duration.ofMillis(500);
 
   private static final long MIN_FEED_BYTE_COUNT = 1 << 20;
+  private static final int MIN_CERTIFICATE_DAY_COUNT = 90;
 
   private final NodeContext context;
   private final LiveMonitor monitor;
@@ -133,6 +135,8 @@ final class StatusCollector {
     described.stream()
         .filter(node -> node.state() == ClusterStatus.State.UP)
         .forEach(node -> StoreSpace.findWarning(node).ifPresent(warnings::add));
+    findCertificateWarning(described.stream().map(ClusterStatus.Node::metrics).toList())
+        .ifPresent(warnings::add);
     if (!tierReplies.isEmpty()) {
       warnings.addAll(TierStatus.listWarnings(described));
     }
@@ -150,6 +154,17 @@ final class StatusCollector {
         completeStatistics != null && hasEnoughStores && hasSpace,
         space,
         null);
+  }
+
+  static Optional<String> findCertificateWarning(List<Map<String, Long>> nodeMetrics) {
+    return nodeMetrics.stream()
+        .flatMap(metrics -> Stream.ofNullable(metrics.get(TlsFiles.EXPIRY_METRIC)))
+        .min(Comparator.naturalOrder())
+        .map(seconds -> Duration.ofSeconds(seconds).toDays())
+        .filter(dayCount -> dayCount < MIN_CERTIFICATE_DAY_COUNT)
+        .map(dayCount ->
+            "The nodes' certificate expires in %d days; renew it with `cluster certificates`"
+                .formatted(dayCount));
   }
 
   private static List<NodeStatus> selectRole(List<NodeStatus> nodes, NodeRole role) {

@@ -7,6 +7,7 @@ import com.github.benmanes.caffeine.cache.LoadingCache;
 import io.fenceline.client.cluster.ClusterApi;
 import io.fenceline.client.http.Empty;
 import io.fenceline.client.http.Endpoint;
+import io.fenceline.cluster.NodeContext;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.gateway.ClusterClients;
@@ -19,12 +20,14 @@ import java.time.Duration;
 
 /** Serves the cluster's status, metrics and health checks. */
 public final class StatusRoutes implements RouteGroup {
+  private final NodeContext context;
   private final StatusCollector collector;
 
   /** The readiness check needs no credential, so its cost to the cluster is bounded by a cache. */
   private final LoadingCache<Empty, Boolean> readiness;
 
   public StatusRoutes(ClusterClients cluster) {
+    context = cluster.node();
     collector = new StatusCollector(cluster);
     readiness = Caffeine.newBuilder().expireAfterWrite(Duration.ofSeconds(1)).build(_ -> isReady());
   }
@@ -56,7 +59,7 @@ public final class StatusRoutes implements RouteGroup {
   }
 
   private Empty checkReadiness(Empty request) {
-    if (!readiness.get(request)) {
+    if (context.isDraining() || !readiness.get(request)) {
       throw new FencelineException(
           ErrorCode.UNAVAILABLE, "The gateway is not ready; see 'fenceline cluster status'");
     }

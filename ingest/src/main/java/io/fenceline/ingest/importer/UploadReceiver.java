@@ -8,6 +8,7 @@ import static java.util.Objects.requireNonNullElseGet;
 import io.fenceline.client.ingest.ImportApi;
 import io.fenceline.client.ingest.ImportApi.BundleEntry;
 import io.fenceline.client.ingest.ImportApi.ImportRequest;
+import io.fenceline.client.ingest.ReadOptions;
 import io.fenceline.core.Codec;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
@@ -61,6 +62,9 @@ final class UploadReceiver implements AutoCloseable {
 
   /** Reads the body to its end, but a file that is sent tail first in the background. */
   List<Upload> receiveFiles(ImportRequest request) throws IOException {
+    if (request.fileName() == null && !request.bundle()) {
+      ReadOptions.orDefault(request.options()).checkUnnamedSource("An upload without file_name");
+    }
     String name = requireNonNullElse(request.fileName(), "upload");
     Long byteCount = request.tailFirstByteCount();
     if (byteCount == null) {

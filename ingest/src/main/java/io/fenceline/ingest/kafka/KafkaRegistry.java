@@ -46,7 +46,9 @@ public final class KafkaRegistry {
           ErrorCode.INVALID_ARGUMENT,
           "Invalid source name '%s': expected %s".formatted(source.name(), NAME));
     }
-    RecordConverter.checkOptions(ReadOptions.orDefault(source.options()));
+    ReadOptions options = ReadOptions.orDefault(source.options());
+    options.checkUnnamedSource("A Kafka source");
+    RecordConverter.checkOptions(options);
     KafkaCheckpoint.TopicIdentity identity;
     try (var connection = new TopicConnection(source)) {
       connection.createConsumer().close();

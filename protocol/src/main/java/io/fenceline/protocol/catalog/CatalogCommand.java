@@ -242,9 +242,9 @@ public sealed interface CatalogCommand {
   record CombineSeals(Map<String, ContentHash> snapshotIds)
       implements CatalogCommand, CatalogRequest<Snapshot> {}
 
-  /** Returns a snapshot of the datasets as they are. It moves no frontier, and is not listed. */
+  /** Returns a snapshot of generations as they are. It moves no frontier, and is not listed. */
   @TypeTag(36)
-  record CaptureSnapshot(List<String> datasetNames)
+  record CaptureSnapshot(List<ContentHash> datasetIds)
       implements CatalogCommand, CatalogRequest<Snapshot> {}
 
   /** Applies {@link UserTokenEpochs#keepTokens}. */

@@ -10,6 +10,7 @@ import io.fenceline.client.FencelineClient;
 import io.fenceline.client.http.GatewayConnection;
 import io.fenceline.client.results.Subscription;
 import io.fenceline.client.runs.Run;
+import io.fenceline.client.runs.RunRequest;
 import io.fenceline.client.users.UserApi;
 import io.fenceline.client.users.UserRole;
 import io.fenceline.core.Codec;
@@ -29,11 +30,13 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -143,6 +146,32 @@ class AccessControlIT {
     JsonNode versions = runCliAs(dave, "flow", "versions", "carol:totals", "--json").requireJson();
     assertThat(versions.findValuesAsString("flow_id")).hasSize(10).doesNotHaveDuplicates();
     assertThat(runCliAs(dave, "flow", "versions", "totals", "--json").requireJson()).hasSize(1);
+  }
+
+  @Test
+  void simultaneousSubmissionsGetExactlyTheQuota() throws IOException {
+    Path config = ApiCluster.addUser(cluster, "quinn", "analyst", "--max-live-streams", "3");
+    var client = new FencelineClient(ClientConfig.read(config));
+    RunRequest.Builder request =
+        RunRequest.builder(Files.readString(flowFile)).setMode(Run.Mode.LIVE);
+
+    List<CompletableFuture<String>> outcomes =
+        Stream.generate(request::build)
+            .limit(16)
+            .map(each ->
+                CompletableFuture.supplyAsync(
+                        () -> client.submitRun(each).runId(), Thread::startVirtualThread)
+                    .exceptionally(Throwable::getMessage))
+            .toList();
+
+    List<String> runIds =
+        outcomes.stream()
+            .map(CompletableFuture::join)
+            .filter(outcome -> !outcome.contains("max_live_streams=3"))
+            .toList();
+    runIds.forEach(client::stopStream);
+    assertThat(runIds).hasSize(3);
+    client.stopStream(client.submitRun(request.build()).runId());
   }
 
   @Test

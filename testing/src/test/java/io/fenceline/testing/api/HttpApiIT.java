@@ -1,6 +1,7 @@
 package io.fenceline.testing.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import io.fenceline.core.Codec;
 import io.fenceline.core.Futures;
@@ -22,6 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** Uses plain HTTP, and holds the server's responses and the manual to the OpenAPI description. */
@@ -219,6 +221,34 @@ class HttpApiIT {
         .containsExactly("up", "down", "up", "up");
     cluster.startNode(store);
     awaitReadinessStatus(200);
+  }
+
+  @Test
+  void drainedGatewayIsNotReady() {
+    cluster.runCli("cluster", "drain", "gateway-1").requireOutput();
+    try {
+      await()
+          .atMost(Duration.ofSeconds(30))
+          .until(() -> sendRequest("GET", "/v1/health/ready", "").statusCode() == 503);
+    } finally {
+      cluster.runCli("cluster", "add", "gateway-1").requireOutput();
+    }
+    awaitReadinessStatus(200);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "\"text\": \"# \\ud800\\ninput ticks\\nbar 1m\\noutput x = last(ticks.price)\"",
+        "\"file_name\": \"\\udc00\", \"text\": \"input ticks\\nbar 1m\\noutput x = last(ticks.price)\"",
+        "\"includes\": {\"\\ud800\": \"\"}, \"text\": \"input ticks\\nbar 1m\\noutput x = last(ticks.price)\""
+      })
+  void refusesALoneSurrogate(String flowFields) {
+    HttpResponse<String> response =
+        sendRequest("POST", "/v1/runs", "{\"flow\": {" + flowFields + "}}");
+
+    assertThat(response.statusCode()).isEqualTo(400);
+    assertThat(response.body()).contains("surrogate");
   }
 
   private static void awaitReadinessStatus(int expectedStatus) {

@@ -4,6 +4,7 @@ import static io.fenceline.testing.api.ApiCluster.assertFailure;
 import static io.fenceline.testing.api.ApiCluster.runCliAs;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import io.fenceline.client.ClientConfig;
 import io.fenceline.client.FencelineClient;
@@ -16,9 +17,12 @@ import io.fenceline.core.ErrorCode;
 import io.fenceline.testing.cluster.CliResult;
 import io.fenceline.testing.cluster.TestCluster;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -211,6 +215,49 @@ class OwnershipIT {
     runCliAs(alice, "feed", "send", "fed", writeDays(7)).requireOutput();
     assertThat(cluster.getClient().getDataset("fed").rowCount()).isEqualTo(3);
     assertThat(listChanges(alice, secondRun)).containsExactly("alice stop");
+  }
+
+  @Test
+  void stopsStreamsOnlyAfterTheCommit() {
+    runCliAs(alice, "feed", "send", "stopped", writeDays(5)).requireOutput();
+    String snapshotId = runCliAs(alice, "snapshot", "seal", "stopped").requireOutput();
+    FencelineClient client = cluster.getClient();
+    var oldId = client.getDataset("stopped").datasetId();
+    List<String> runIds =
+        IntStream.rangeClosed(1, 12)
+            .mapToObj(
+                seconds -> runCliAs(bob, "live", "start", writeFlow("stopped", seconds + "s")))
+            .map(CliResult::requireOutput)
+            .toList();
+
+    var revert =
+        CompletableFuture.supplyAsync(() ->
+            runCliAs(alice, "dataset", "revert", "stopped", "--to", snapshotId, "--stop-streams"));
+    client.awaitRun(runIds.getLast());
+
+    assertThat(client.getDataset("stopped").datasetId()).isNotEqualTo(oldId);
+    revert.join().requireOutput();
+    assertThat(runIds)
+        .map(client::getRun)
+        .allMatch(run -> run.state() == Run.State.SUCCEEDED && "alice".equals(run.stoppedBy()));
+  }
+
+  @Test
+  void verifiesALiveRunAfterABackfill() {
+    runCliAs(alice, "feed", "send", "replaced", writeDays(5)).requireOutput();
+    String runId = runCliAs(bob, "live", "start", writeFlow("replaced", "1s")).requireOutput();
+    await()
+        .atMost(Duration.ofSeconds(60))
+        .until(() -> cluster.getClient().getRun(runId).publishedWindowCount() > 0);
+    runCliAs(alice, "import", "replaced", writeDays(1), "--backfill", "--stop-streams")
+        .requireOutput();
+
+    assertThat(
+            runCliAs(bob, "results", "verify", runId, "--json")
+                .requireJson()
+                .get("computed_window_count")
+                .asLong())
+        .isEqualTo(cluster.getClient().getRun(runId).publishedWindowCount());
   }
 
   @Test

@@ -8,6 +8,7 @@ import io.fenceline.protocol.cluster.NodeRole;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -37,6 +38,13 @@ class LauncherIT {
       assertThat(cluster.getDirectory().readTopology().nodes()).containsAll(originalNodes);
       assertThat(cluster.listNodes(NodeRole.WORKER)).hasSize(1);
       assertThat(cluster.getDirectory().getClientConfigFile()).content().contains("https://");
+      assertThat(
+              cluster
+                  .runCli("cluster", "status", "--json")
+                  .requireJson()
+                  .findValues("certificate_remaining_seconds"))
+          .hasSameSizeAs(cluster.listNodes())
+          .allMatch(seconds -> Duration.ofSeconds(seconds.asLong()).toDays() == 817);
       cluster.runCli("snapshot", "seal").requireOutput();
       String runId = cluster.runCli("run", flow, "--json").requireJson().get("run_id").asString();
       assertThat(cluster.runCli("results", "get", runId).requireOutput()).endsWith(",A,3.5");

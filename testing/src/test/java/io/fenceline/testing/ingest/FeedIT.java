@@ -12,6 +12,7 @@ import io.fenceline.client.ingest.FeedProducer;
 import io.fenceline.client.ingest.ImportApi.Repeats;
 import io.fenceline.client.ingest.ProducerOptions;
 import io.fenceline.client.ingest.ReadOptions;
+import io.fenceline.core.Codec;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.Futures;
@@ -91,6 +92,33 @@ class FeedIT {
     }
 
     assertThat(Recordings.exportColumn(cluster, "fenced", "record_id")).containsExactly("2");
+  }
+
+  @Test
+  void refusesKeyFromFilenameWithoutAFileName() {
+    var options = Codec.fromJson("{\"key_from_filename\": true}", ReadOptions.class);
+    byte[] rows = (BATCH + "1").getBytes(UTF_8);
+    var connection = cluster.getClient().getConnection();
+    long token =
+        connection
+            .call(
+                FeedApi.OPEN,
+                new OpenProducerRequest("unnamed", "p", "s", false, Repeats.REVISIONS, false))
+            .fenceToken();
+    Path config = cluster.getDirectory().getClientConfigFile();
+
+    assertThatThrownBy(() ->
+            connection.upload(
+                FeedApi.APPEND, new AppendRequest("unnamed", "p", token, 0, options), rows))
+        .hasMessageContaining("has no file name");
+    assertThat(
+            CliResult.runCommand(
+                    new ByteArrayInputStream(rows),
+                    List.of(
+                        "feed", "send", "unnamed", "-", "--key-from-filename", "--config", config))
+                .stderr())
+        .contains("has no file name");
+    assertThat(cluster.getClient().getDataset("unnamed").rowCount()).isZero();
   }
 
   @Test

@@ -10,6 +10,7 @@ import io.fenceline.node.launcher.NodeProcess;
 import io.fenceline.testing.cluster.CliResult;
 import io.fenceline.testing.cluster.TestCluster;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -296,5 +297,25 @@ class KafkaIT {
         .filter(status -> status.source().topic().equals(topic))
         .findFirst()
         .orElseThrow();
+  }
+
+  @Test
+  void listsTheSourcesOfAPrivateDatasetOnlyToItsReaders() {
+    sendRecord("hidden", 0, formatRecord(1));
+    addSource("hidden");
+    Recordings.waitUntil(() -> !getStatus("hidden").nextOffsets().isEmpty());
+    cluster.runCli("dataset", "update", "hidden", "--private").requireOutput();
+    Path config = cluster.writeFile("carol.json", "");
+    cluster.runCli("user", "add", "carol", "--role=reader", "--output", config).requireOutput();
+
+    assertThat(listSources(config)).doesNotContain("hidden");
+    cluster.runCli("dataset", "grant", "hidden", "carol", "--read").requireOutput();
+    assertThat(listSources(config)).contains("hidden-0=1");
+  }
+
+  private static String listSources(Path config) {
+    return CliResult.runCommand(
+            InputStream.nullInputStream(), List.of("kafka", "list", "--config", config))
+        .requireOutput();
   }
 }

@@ -13,9 +13,11 @@ import io.fenceline.node.launcher.LocalCluster;
 import io.fenceline.protocol.admin.AdminProtocol.DrainNode;
 import io.fenceline.protocol.cluster.MembershipProtocol.GetLeadership;
 import io.fenceline.protocol.cluster.NodeRole;
+import io.fenceline.testing.cluster.CliResult;
 import io.fenceline.testing.cluster.TestCluster;
 import io.fenceline.transport.Address;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -100,6 +102,26 @@ class NodeIdentityIT {
       await()
           .atMost(TIMEOUT)
           .untilAsserted(() -> assertThat(readStatus(cluster)).contains("Too few stores are up"));
+    }
+  }
+
+  @Test
+  void storeWithSoleCopiesIsSafeToStopOnlyOnceDrained() {
+    try (TestCluster cluster = createBuilder().coordinators(1).stores(1).start()) {
+      Path rows = cluster.writeFile("rows.csv", "symbol,event_time,x\nA,2024-01-02T00:00Z,1\n");
+      cluster
+          .runCli("cluster", "up", "--dir", cluster.getDirectory().path(), "--stores=2")
+          .requireOutput();
+      cluster.runCli("import", "sole", rows, "--known-delay=0s").requireOutput();
+
+      CliResult check = cluster.runCli("cluster", "check-stop", "store-1");
+      assertThat(check.stdout() + check.stderr()).contains("only copy");
+      assertThat(check.exitCode()).isNotZero();
+
+      cluster.runCli("cluster", "drain", "store-1").requireOutput();
+      await()
+          .atMost(TIMEOUT)
+          .until(() -> cluster.runCli("cluster", "check-stop", "store-1").exitCode() == 0);
     }
   }
 

@@ -8,13 +8,19 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fenceline.client.ClientConfig;
 import io.fenceline.client.FencelineClient;
+import io.fenceline.client.flows.CalendarApi;
+import io.fenceline.client.http.Empty;
 import io.fenceline.client.results.Subscription;
 import io.fenceline.client.results.SubscriptionEvent;
 import io.fenceline.client.runs.Run;
 import io.fenceline.client.runs.RunRequest;
+import io.fenceline.cluster.gate.GateClient;
 import io.fenceline.core.Codec;
+import io.fenceline.core.FencelineException;
+import io.fenceline.core.Futures;
 import io.fenceline.node.launcher.NodeProcess;
 import io.fenceline.protocol.cluster.NodeRole;
+import io.fenceline.protocol.gate.RunId;
 import io.fenceline.testing.cluster.TestCluster;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -26,6 +32,7 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -157,6 +164,45 @@ class CalendarChangeIT {
     assertThatThrownBy(() -> client.updateCalendar("added", sessions))
         .hasMessageContaining("would move the start of run " + run.runId());
     client.cancelRun(run.runId());
+  }
+
+  @Test
+  void closureAndSimultaneousSubmissionDoNotBothSucceed() {
+    pipelines.importDays("raced", 1, 3);
+    Instant start = Instant.parse("2024-01-01T00:00:00Z");
+    client.addCalendar("raced", formatSessions(start, 40, 86_400));
+    GateClient gate = new GateClient(cluster.getContext());
+    Instant from = Instant.parse("2024-02-05T00:00:00Z");
+    for (int day = 10; day < 22; day++) {
+      String date = "2024-01-" + day;
+      var closure =
+          CompletableFuture.runAsync(
+              () -> cluster.runCli("calendar", "close", "raced", date), Thread::startVirtualThread);
+      // The offset differs in each round, so that some submissions overlap the closure.
+      Futures.sleep(Duration.ofMillis(2L * (day - 10)));
+      Run run;
+      try {
+        run = submitOnSeal("raced", from.toString());
+      } catch (FencelineException e) {
+        assertThat(e).hasMessageContaining("has moved the start");
+        continue;
+      } finally {
+        closure.join();
+      }
+      // The sessions that end by `from` have the windows before the run's first.
+      long laterSessionCount = 5;
+      assertThat(gate.getRun(RunId.parse(run.runId())).windows().start())
+          .isEqualTo(countSessions("raced") - laterSessionCount);
+      client.cancelRun(run.runId());
+    }
+  }
+
+  private static int countSessions(String name) {
+    return client.getConnection().call(CalendarApi.LIST_CALENDARS, new Empty()).calendars().stream()
+        .filter(calendar -> calendar.name().equals(name))
+        .findFirst()
+        .orElseThrow()
+        .sessionCount();
   }
 
   @Test

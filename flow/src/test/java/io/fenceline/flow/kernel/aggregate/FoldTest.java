@@ -22,6 +22,12 @@ class FoldTest {
   }
 
   @Test
+  void sumIsExactIfOnlyAPartialSumOverflows() {
+    assertThat(SumFold.createSum().fold(new double[] {1e308, 1e308, -1e308}, 0, 3))
+        .isEqualTo(1e308);
+  }
+
+  @Test
   void sumsOfManyCellsAndTheirRevisionsAreExact() {
     for (int seed = 0; seed < 200; seed++) {
       var random = new SplittableRandom(seed);

@@ -1,0 +1,24 @@
+package io.fenceline.gateway.status;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fenceline.transport.TlsFiles;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class StatusCollectorTest {
+  private static Map<String, Long> createMetrics(int dayCount) {
+    return Map.of(TlsFiles.EXPIRY_METRIC, Duration.ofDays(dayCount).toSeconds());
+  }
+
+  @Test
+  void warnsOfTheFirstCertificateToExpire() {
+    assertThat(StatusCollector.findCertificateWarning(List.of(Map.of(), createMetrics(90))))
+        .isEmpty();
+    assertThat(
+            StatusCollector.findCertificateWarning(List.of(createMetrics(800), createMetrics(89))))
+        .hasValueSatisfying(warning -> assertThat(warning).contains("expires in 89 days"));
+  }
+}
