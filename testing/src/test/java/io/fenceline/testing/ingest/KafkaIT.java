@@ -303,7 +303,7 @@ class KafkaIT {
   void listsTheSourcesOfAPrivateDatasetOnlyToItsReaders() {
     sendRecord("hidden", 0, formatRecord(1));
     addSource("hidden");
-    Recordings.waitUntil(() -> !getStatus("hidden").nextOffsets().isEmpty());
+    Recordings.waitUntil(() -> getStatus("hidden").nextOffsets().containsValue(1L));
     cluster.runCli("dataset", "update", "hidden", "--private").requireOutput();
     Path config = cluster.writeFile("carol.json", "");
     cluster.runCli("user", "add", "carol", "--role=reader", "--output", config).requireOutput();
