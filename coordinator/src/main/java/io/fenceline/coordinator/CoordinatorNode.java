@@ -5,6 +5,7 @@ import io.fenceline.coordinator.admin.GroupStatuses;
 import io.fenceline.coordinator.admin.MembershipChanges;
 import io.fenceline.coordinator.admin.QuorumRecovery;
 import io.fenceline.coordinator.admin.StateExports;
+import io.fenceline.coordinator.backup.BackupRestorer;
 import io.fenceline.coordinator.catalog.CatalogEntry;
 import io.fenceline.coordinator.catalog.CatalogMachine;
 import io.fenceline.coordinator.catalog.CatalogService;
@@ -31,6 +32,7 @@ public final class CoordinatorNode implements AutoCloseable {
   private final SchedulerService scheduler;
 
   private CoordinatorNode(NodeContext context, RaftSettings settings) {
+    BackupRestorer.registerMetric(context);
     ReceiptPolicy policy = ReceiptPolicy.of(context);
     GroupDefinition<CatalogEntry, CatalogMachine> catalogDefinition =
         new GroupDefinition<>(

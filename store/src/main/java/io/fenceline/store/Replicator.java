@@ -14,7 +14,6 @@ import io.fenceline.core.Times;
 import io.fenceline.protocol.blob.StoreProtocol.CopyBlob;
 import io.fenceline.protocol.blob.StoreProtocol.FindBlobs;
 import io.fenceline.protocol.blob.StoreProtocol.ScrubBlob;
-import io.fenceline.protocol.blob.StoreProtocol.VerifyBlobs;
 import io.fenceline.protocol.cluster.MembershipProtocol.NodeStatus;
 import io.fenceline.protocol.cluster.NodeInfo;
 import io.fenceline.protocol.cluster.NodeRole;
@@ -78,6 +77,7 @@ final class Replicator {
   private final BlobDisk disk;
   private final Inventory inventory;
   private final Scrubber scrubber;
+  private final CopyVerifier verifier;
   private final LongAdder repairedBlobCount;
   private final RateLimiter limiter = new RateLimiter(MAX_COPY_BYTES_PER_SECOND);
   private final Set<BlobId> uncheckedBlobIds = ConcurrentHashMap.newKeySet();
@@ -97,11 +97,17 @@ final class Replicator {
   private volatile Set<StoreState> lastView = Set.of();
   private volatile boolean isOutsideLastView;
 
-  Replicator(NodeContext context, BlobDisk disk, Inventory inventory, Scrubber scrubber) {
+  Replicator(
+      NodeContext context,
+      BlobDisk disk,
+      Inventory inventory,
+      Scrubber scrubber,
+      CopyVerifier verifier) {
     this.context = context;
     this.disk = disk;
     this.inventory = inventory;
     this.scrubber = scrubber;
+    this.verifier = verifier;
     repairedBlobCount = context.getMetrics().getCounter("repaired_blob_count");
   }
 
@@ -258,25 +264,10 @@ final class Replicator {
             holder -> blobIdsByHolder.computeIfAbsent(holder, _ -> new ArrayList<>()).add(blobId));
       }
     });
-    blobIdsByHolder.forEach((holder, blobIds) -> {
-      Set<BlobId> unverifiedBlobIds = new HashSet<>(blobIds);
-      try {
-        for (List<BlobId> batch : BlobBatches.splitBlobs(blobIds, disk::getByteCount)) {
-          List<Long> fingerprints =
-              context
-                  .getTransport()
-                  .call(holder.address(), new VerifyBlobs(new FindBlobs(holder.nodeId(), batch)));
-          for (int index = 0; index < batch.size(); index++) {
-            if (fingerprints.get(index) != FindBlobs.NO_COPY) {
-              unverifiedBlobIds.remove(batch.get(index));
-            }
-          }
-        }
-      } catch (FencelineException e) {
-        LOGGER.warn("Cannot verify the copies on {}: {}", holder.nodeId(), e.getMessage());
-      }
-      unverifiedBlobIds.forEach(blobId -> requireNonNull(holders.get(blobId)).remove(holder));
-    });
+    blobIdsByHolder.forEach((holder, blobIds) ->
+        verifier
+            .findUnverifiedBlobs(holder, blobIds)
+            .forEach(blobId -> requireNonNull(holders.get(blobId)).remove(holder)));
   }
 
   /** Returns each blob's confirmed holders among the best stores that hold or can write a copy. */

@@ -24,6 +24,7 @@ import io.fenceline.protocol.blob.StoreProtocol.ReadBlobs;
 import io.fenceline.protocol.blob.StoreProtocol.ScrubBlob;
 import io.fenceline.protocol.blob.StoreProtocol.StageBlobs;
 import io.fenceline.protocol.blob.StoreProtocol.VerifyBlobs;
+import io.fenceline.protocol.blob.StoreProtocol.VerifyOtherCopies;
 import io.fenceline.store.disk.BlobDisk;
 import io.fenceline.store.disk.PackRewriter;
 import io.fenceline.store.tier.ObjectTier;
@@ -56,6 +57,7 @@ public final class StoreNode implements AutoCloseable {
   private final BlobDisk disk;
   private final Inventory inventory;
   private final Scrubber scrubber;
+  private final CopyVerifier verifier;
   private final Replicator replicator;
   private final SpaceGuard space;
   private final @Nullable ObjectTier tier;
@@ -78,7 +80,8 @@ public final class StoreNode implements AutoCloseable {
     space = new SpaceGuard(disk, inventory);
     scrubber =
         new Scrubber(disk, context.getGroupClient(), context.getTimeSource(), context.getMetrics());
-    replicator = new Replicator(context, disk, inventory, scrubber);
+    verifier = new CopyVerifier(context, disk, inventory);
+    replicator = new Replicator(context, disk, inventory, scrubber, verifier);
     var copies = new StoreCopies(context.getGroupClient(), inventory, scrubber, space);
     tier = options.tier() == null ? null : new ObjectTier(context, options.tier(), disk, copies);
     Map<GroupId, Long> maxFenceTokens =
@@ -136,6 +139,7 @@ public final class StoreNode implements AutoCloseable {
         ListWitnessedPositions.class,
         _ -> bindings.values().stream().map(GroupBinding::getWitnessedPosition).toList());
     router.register(IsRepaired.class, _ -> replicator.isRepaired());
+    router.register(VerifyOtherCopies.class, _ -> verifier.verifyOtherCopies());
     router.register(FindBlobs.class, this::findBlobs);
     router.register(
         VerifyBlobs.class,

@@ -16,9 +16,11 @@ import io.fenceline.protocol.blob.SpacePriority;
 import io.fenceline.protocol.blob.StagedBlob;
 import io.fenceline.protocol.blob.StoreProtocol.CopyBlob;
 import io.fenceline.protocol.blob.StoreProtocol.IsRepaired;
+import io.fenceline.protocol.blob.StoreProtocol.OtherCopies;
 import io.fenceline.protocol.blob.StoreProtocol.ReadBlob;
 import io.fenceline.protocol.blob.StoreProtocol.ScrubBlob;
 import io.fenceline.protocol.blob.StoreProtocol.StageBlobs;
+import io.fenceline.protocol.blob.StoreProtocol.VerifyOtherCopies;
 import io.fenceline.protocol.cluster.MembershipProtocol.GetMetrics;
 import io.fenceline.protocol.cluster.NodeRole;
 import io.fenceline.store.disk.PackDamage;
@@ -194,6 +196,21 @@ class CopySafetyTest {
             .allMatch(name ->
                 fixture.callStore(name, new GetMetrics()).get(Scrubber.CORRUPT_BLOB_METRIC) == 1));
     waitUntil(() -> assertThat(fixture.listHolders(blobId)).containsAll(names));
+  }
+
+  @Test
+  void verificationIgnoresABlobThatOnlyThisStoreHasNotRetired() {
+    commitBlobsOnFirstStore();
+    waitUntil(() ->
+        assertThat(fixture.callStore("a", new VerifyOtherCopies()))
+            .isEqualTo(OtherCopies.UNVERIFIED));
+
+    fixture.verdictBarrier = new CompletableFuture<>();
+    assertThat(fixture.callStore("a", new VerifyOtherCopies())).isEqualTo(OtherCopies.VERIFYING);
+    BLOB_IDS.forEach(blobId -> fixture.verdicts.put(blobId, Verdict.DEAD));
+    fixture.verdictBarrier.complete(null);
+
+    assertThat(fixture.callStore("a", new VerifyOtherCopies())).isEqualTo(OtherCopies.INTACT);
   }
 
   @Test

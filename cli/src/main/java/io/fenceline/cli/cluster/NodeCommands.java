@@ -38,7 +38,14 @@ public final class NodeCommands {
   public static final class CheckStop extends NamedNodeCommand {
     @Override
     protected void execute() {
-      StopSafety safety = callEndpoint(NodeApi.CHECK_STOP, new NodeApi.NodeRequest(node));
+      var request = new NodeApi.NodeRequest(node);
+      StopSafety safety = callEndpoint(NodeApi.CHECK_STOP, request);
+      if (safety.isVerifying()) {
+        printStatus("Reading the other copies of the blobs of %s.".formatted(node));
+      }
+      while (safety.isVerifying()) {
+        safety = callEndpoint(NodeApi.CHECK_STOP, request);
+      }
       if (!safety.isSafe()) {
         throw new FencelineException(
             ErrorCode.INVALID_STATE,

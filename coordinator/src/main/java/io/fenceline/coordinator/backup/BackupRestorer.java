@@ -1,6 +1,7 @@
 package io.fenceline.coordinator.backup;
 
 import io.fenceline.cluster.NodeContext;
+import io.fenceline.cluster.RestoreBarrier;
 import io.fenceline.cluster.blob.BlobPlacement;
 import io.fenceline.coordinator.lease.TierKeys;
 import io.fenceline.core.BlobRef;
@@ -27,6 +28,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 
 /** Loads a backup into a new cluster, through one coordinator's data directory. Safe to repeat. */
 public final class BackupRestorer {
@@ -53,16 +55,30 @@ public final class BackupRestorer {
 
   /** Refuses a coordinator's data directory whose blobs have not all been restored. */
   public static void checkNoUnfinishedRestore(Path dataDirectory) {
-    if (Files.isDirectory(dataDirectory)) {
-      for (Path file : RaftDirectory.listFiles(dataDirectory)) {
-        if (file.getFileName().toString().startsWith(MARKER_PREFIX)) {
-          throw new FencelineException(
-              ErrorCode.INVALID_STATE,
-              "A restore is unfinished. Repeat 'cluster restore', or delete %s to start without the missing blobs"
-                  .formatted(file));
-        }
-      }
+    Optional<Path> file = findMarkerFile(dataDirectory);
+    if (file.isPresent()) {
+      throw new FencelineException(
+          ErrorCode.INVALID_STATE,
+          "A restore is unfinished. Repeat 'cluster restore', or delete %s to start without the missing blobs"
+              .formatted(file.get()));
     }
+  }
+
+  /** Reports an unfinished restore of the coordinator's data directory, for which workers wait. */
+  public static void registerMetric(NodeContext context) {
+    findMarkerFile(context.getDataDirectory())
+        .ifPresent(file ->
+            context
+                .getMetrics()
+                .registerGauge(RestoreBarrier.METRIC, () -> Files.exists(file) ? 1 : 0));
+  }
+
+  private static Optional<Path> findMarkerFile(Path dataDirectory) {
+    return Files.isDirectory(dataDirectory)
+        ? RaftDirectory.listFiles(dataDirectory).stream()
+            .filter(file -> file.getFileName().toString().startsWith(MARKER_PREFIX))
+            .findFirst()
+        : Optional.empty();
   }
 
   /** Returns whether an unfinished restore of this backup has created the data directory. */

@@ -6,10 +6,13 @@ import io.fenceline.core.FencelineException;
 import io.fenceline.core.GroupId;
 import io.fenceline.protocol.admin.AdminProtocol.ListVoters;
 import io.fenceline.protocol.blob.StoreProtocol.IsRepaired;
+import io.fenceline.protocol.blob.StoreProtocol.OtherCopies;
+import io.fenceline.protocol.blob.StoreProtocol.VerifyOtherCopies;
 import io.fenceline.protocol.cluster.MembershipProtocol.GetMetrics;
 import io.fenceline.protocol.cluster.MembershipProtocol.ListNodes;
 import io.fenceline.protocol.cluster.MembershipProtocol.NodeStatus;
 import io.fenceline.protocol.cluster.NodeInfo;
+import io.fenceline.protocol.cluster.NodeRole;
 import io.fenceline.transport.Address;
 import io.fenceline.transport.Request;
 import java.util.ArrayList;
@@ -40,7 +43,23 @@ final class StopCheck {
                   ? List.of()
                   : List.of("No other %s is in service".formatted(node.role()));
         };
-    return new StopSafety(reasons.isEmpty(), reasons);
+    return reasons.isEmpty() && node.role() == NodeRole.STORE
+        ? verifyOtherCopies(node)
+        : new StopSafety(reasons.isEmpty(), reasons, false);
+  }
+
+  private StopSafety verifyOtherCopies(NodeInfo store) {
+    return switch (askNode(store, new VerifyOtherCopies()).orElse(OtherCopies.UNVERIFIED)) {
+      case INTACT -> new StopSafety(true, List.of(), false);
+      case VERIFYING ->
+          new StopSafety(
+              false, List.of("The other copies of its blobs are still being read"), true);
+      case UNVERIFIED ->
+          new StopSafety(
+              false,
+              List.of("No other store has confirmed an intact copy of some of its blobs"),
+              false);
+    };
   }
 
   private List<String> checkQuorum(NodeInfo coordinator, List<NodeStatus> peers) {

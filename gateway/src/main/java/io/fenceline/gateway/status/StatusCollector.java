@@ -2,6 +2,7 @@ package io.fenceline.gateway.status;
 
 import io.fenceline.client.cluster.ClusterStatus;
 import io.fenceline.cluster.NodeContext;
+import io.fenceline.cluster.RestoreBarrier;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Futures;
@@ -117,6 +118,11 @@ final class StatusCollector {
         .forEach(warnings::add);
     if (selectRole(nodes, NodeRole.WORKER).stream().noneMatch(NodeStatus::isInService)) {
       warnings.add("No worker is up, so runs wait");
+    }
+    if (nodes.stream()
+        .anyMatch(node -> node.metrics().getOrDefault(RestoreBarrier.METRIC, 0L) == 1)) {
+      warnings.add(
+          "A restore is unfinished, so runs wait; repeat `cluster restore` if it has ended");
     }
     boolean hasEnoughStores =
         NodeStatus.countFailureDomains(selectRole(nodes, NodeRole.STORE))

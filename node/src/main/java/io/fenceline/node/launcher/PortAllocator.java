@@ -6,25 +6,50 @@ import io.fenceline.node.config.NodeSpec;
 import io.fenceline.node.config.Topology;
 import io.fenceline.transport.Address;
 import java.io.IOException;
+import java.net.DatagramSocket;
 import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 
 /**
- * Finds free ports below the ephemeral range, where no outgoing connection can take the port of a
+ * Finds free ports outside the ephemeral range, where no outgoing connection can take the port of a
  * node that is down. Not thread-safe.
+ *
+ * <p>It binds each port's number in UDP until its node can have started, or this process has ended,
+ * so that no other allocator on the host chooses it.
  */
 final class PortAllocator {
   private static final int FIRST_PORT = 11_000;
   private static final int PORT_COUNT = 21_000;
+  private static final Path EPHEMERAL_RANGE_FILE =
+      Path.of("/proc/sys/net/ipv4/ip_local_port_range");
 
   private final String host;
   private final Set<Integer> reservedPorts = new HashSet<>();
-  private int offset = ThreadLocalRandom.current().nextInt(PORT_COUNT);
+  private final Iterator<Integer> candidatePorts;
 
   PortAllocator(String host, Topology topology) {
+    this(host, topology, EPHEMERAL_RANGE_FILE, ThreadLocalRandom.current().nextInt(PORT_COUNT));
+  }
+
+  /** Begins at {@code offset} from the first port, and tries ephemeral ports last. */
+  PortAllocator(String host, Topology topology, Path ephemeralRangeFile, int offset) {
     this.host = host;
+    IntPredicate isEphemeral = readEphemeralRange(ephemeralRangeFile);
+    candidatePorts =
+        IntStream.range(offset, offset + PORT_COUNT)
+            .mapToObj(index -> FIRST_PORT + index % PORT_COUNT)
+            .sorted(Comparator.comparing(isEphemeral::test))
+            .iterator();
     for (NodeSpec node : topology.nodes()) {
       reservedPorts.add(node.address().port());
       if (node.httpAddress() != null) {
@@ -34,16 +59,39 @@ final class PortAllocator {
   }
 
   int allocatePort() {
-    for (int attempt = 0; attempt < PORT_COUNT; attempt++) {
-      int port = FIRST_PORT + (offset++ % PORT_COUNT);
-      if (reservedPorts.add(port) && isFree(new Address(host, port))) {
-        return port;
+    while (candidatePorts.hasNext()) {
+      var address = new Address(host, candidatePorts.next());
+      if (!reservedPorts.contains(address.port()) && claimPort(address) && isFree(address)) {
+        return address.port();
       }
     }
     throw new FencelineException(
         ErrorCode.UNAVAILABLE,
         "No port from %d to %d is free on %s"
             .formatted(FIRST_PORT, FIRST_PORT + PORT_COUNT - 1, host));
+  }
+
+  /** Systems without this file begin their range at 32768 or later by default. */
+  private static IntPredicate readEphemeralRange(Path file) {
+    try {
+      String[] bounds = Files.readAllLines(file).getFirst().strip().split("\\s+", 2);
+      int firstPort = Integer.parseInt(bounds[0]);
+      int lastPort = Integer.parseInt(bounds[1]);
+      return port -> firstPort <= port && port <= lastPort;
+    } catch (IOException e) {
+      return _ -> false;
+    }
+  }
+
+  private static boolean claimPort(Address address) {
+    try {
+      var socket = new DatagramSocket(address.toSocketAddress());
+      CompletableFuture.delayedExecutor(ReadinessProbe.READY_TIMEOUT.toSeconds(), TimeUnit.SECONDS)
+          .execute(socket::close);
+      return true;
+    } catch (IOException e) {
+      return false;
+    }
   }
 
   private static boolean isFree(Address address) {

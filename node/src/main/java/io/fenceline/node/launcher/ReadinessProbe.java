@@ -26,7 +26,7 @@ import java.util.function.Supplier;
 
 /** Asks the coordinators whether every group has a leader and given processes have registered. */
 final class ReadinessProbe implements AutoCloseable {
-  private static final Duration READY_TIMEOUT = Duration.ofMinutes(5);
+  static final Duration READY_TIMEOUT = Duration.ofMinutes(5);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
 
   private final ClusterConfig config;

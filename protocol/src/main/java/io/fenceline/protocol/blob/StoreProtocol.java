@@ -104,6 +104,19 @@ public final class StoreProtocol {
   /** Asks whether every blob of a store has all its copies, on stores that answer. */
   public record IsRepaired() implements Request<Boolean> {}
 
+  /**
+   * Makes other stores read one copy of each of a store's committed blobs. A repeat waits for the
+   * verification that is under way, and each result is returned once.
+   */
+  public record VerifyOtherCopies() implements Request<OtherCopies> {}
+
+  /** Whether each blob of a store has an intact copy on another one. */
+  public enum OtherCopies {
+    VERIFYING,
+    INTACT,
+    UNVERIFIED
+  }
+
   /** Asks for the store's witnessed position in each group. */
   public record ListWitnessedPositions() implements Request<List<WitnessedPosition>> {}
 

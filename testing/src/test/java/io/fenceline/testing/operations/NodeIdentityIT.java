@@ -10,18 +10,25 @@ import io.fenceline.node.config.NodeCounts;
 import io.fenceline.node.config.NodeSpec;
 import io.fenceline.node.config.Topology;
 import io.fenceline.node.launcher.LocalCluster;
+import io.fenceline.node.launcher.NodeProcess;
 import io.fenceline.protocol.admin.AdminProtocol.DrainNode;
 import io.fenceline.protocol.cluster.MembershipProtocol.GetLeadership;
 import io.fenceline.protocol.cluster.NodeRole;
 import io.fenceline.testing.cluster.CliResult;
 import io.fenceline.testing.cluster.TestCluster;
 import io.fenceline.transport.Address;
+import java.io.File;
 import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
+import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.Test;
 
 /** Votes and failure domains are counted as they are, whatever the nodes' names. */
@@ -123,6 +130,54 @@ class NodeIdentityIT {
           .atMost(TIMEOUT)
           .until(() -> cluster.runCli("cluster", "check-stop", "store-1").exitCode() == 0);
     }
+  }
+
+  @Test
+  void storeIsSafeToStopOnlyOnceAnotherCopyIsIntact() throws IOException {
+    try (TestCluster cluster = createBuilder().coordinators(1).stores(3).start()) {
+      String key = "KEY_THAT_MARKS_THE_SEGMENT";
+      Path rows =
+          cluster.writeFile("rows.csv", "symbol,event_time,x\n" + key + ",2024-01-02T00:00Z,1\n");
+      cluster.runCli("import", "damaged", rows, "--known-delay=0s").requireOutput();
+      cluster.runCli("snapshot", "seal").requireOutput();
+      Callable<Boolean> isSafe =
+          () -> cluster.runCli("cluster", "check-stop", "store-1").exitCode() == 0;
+      for (NodeProcess store : cluster.listNodes(NodeRole.STORE)) {
+        await()
+            .atMost(TIMEOUT)
+            .until(() ->
+                cluster.readMetric(store, "blob_count") > 0
+                    && cluster.readMetric(store, "staged_bytes") == 0);
+      }
+      await().atMost(TIMEOUT).until(isSafe);
+      assertThat(corruptPacks(cluster.getNode("store-2"), key)).isPositive();
+      assertThat(corruptPacks(cluster.getNode("store-3"), key)).isPositive();
+
+      await().atMost(TIMEOUT).until(isSafe);
+      cluster.getNode("store-1").kill();
+      cluster.restartNode(cluster.getNode("gateway-1"));
+
+      assertThat(cluster.runCli("dataset", "export", "damaged").requireOutput()).contains(key);
+    }
+  }
+
+  /**
+   * Overwrites the first byte of {@code text} in each pack that has it, and returns their count.
+   */
+  private static int corruptPacks(NodeProcess store, String text) throws IOException {
+    int packCount = 0;
+    for (File pack :
+        FileUtils.listFiles(store.getDataDirectory().resolve("blobs").toFile(), null, true)) {
+      int offset = Files.readString(pack.toPath(), StandardCharsets.ISO_8859_1).indexOf(text);
+      if (offset >= 0) {
+        try (var file = new RandomAccessFile(pack, "rw")) {
+          file.seek(offset);
+          file.write(0);
+        }
+        packCount++;
+      }
+    }
+    return packCount;
   }
 
   @Test

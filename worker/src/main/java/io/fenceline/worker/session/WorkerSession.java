@@ -2,6 +2,7 @@ package io.fenceline.worker.session;
 
 import io.fenceline.cluster.NodeContext;
 import io.fenceline.cluster.PeriodicTask;
+import io.fenceline.cluster.RestoreBarrier;
 import io.fenceline.cluster.lease.LeaseKeeper;
 import io.fenceline.core.Futures;
 import io.fenceline.protocol.cluster.NodeInfo;
@@ -57,6 +58,7 @@ public final class WorkerSession implements AutoCloseable {
 
   // Confined to the polling thread.
   private final SequencedSet<Lease> startedLeases = new LinkedHashSet<>();
+  private final RestoreBarrier restoreBarrier;
   private long startedAttemptCount;
 
   private WorkerSession(
@@ -72,6 +74,7 @@ public final class WorkerSession implements AutoCloseable {
             executor,
             System::nanoTime);
     warmUps = new WarmUpTasks(capacity.get(), executor);
+    restoreBarrier = new RestoreBarrier(context);
     leaseKeeper = new LeaseKeeper(context.getGroupClient());
   }
 
@@ -110,6 +113,10 @@ public final class WorkerSession implements AutoCloseable {
   }
 
   private void pollDirectives() {
+    // A run that resumed before its blobs are restored would fail.
+    if (!restoreBarrier.isOpen()) {
+      return;
+    }
     NodeInfo node = context.getNodeInfo();
     Directives directives = Directives.NONE;
     while (!isClosed) {
