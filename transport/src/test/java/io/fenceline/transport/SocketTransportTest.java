@@ -41,6 +41,18 @@ class SocketTransportTest {
     }
   }
 
+  record BackgroundEcho() implements Request<List<Payload>> {
+    @Override
+    public boolean isBulk() {
+      return true;
+    }
+
+    @Override
+    public boolean isBackground() {
+      return true;
+    }
+  }
+
   record Append(int value) implements Request<Integer> {}
 
   record Hang(Duration timeout) implements Request<Ack> {
@@ -111,6 +123,28 @@ class SocketTransportTest {
     }
 
     assertFails(() -> transport.call(address, request), ErrorCode.TIMEOUT, "No reply to Echo");
+  }
+
+  @Test
+  void bulkRequestDoesNotWaitBehindBackgroundRequest() {
+    Address address = startServer(PLAIN, 0);
+    var arrivalSignal = new CompletableFuture<Void>();
+    var resumeSignal = new CompletableFuture<List<Payload>>();
+    resources.add(() -> resumeSignal.complete(List.of()));
+    server
+        .getRouter()
+        .registerAsync(
+            BackgroundEcho.class,
+            (_, _) -> {
+              arrivalSignal.complete(null);
+              return CompletableFuture.completedFuture(resumeSignal.join());
+            });
+    server.getRouter().register(BulkEcho.class, request -> List.of(request.payload()));
+    Transport transport = connect(PLAIN, address);
+    transport.send(address, new BackgroundEcho());
+    arrivalSignal.join();
+
+    assertThat(transport.call(address, new BulkEcho(Payload.of(new byte[1])))).hasSize(1);
   }
 
   @Test

@@ -7,11 +7,14 @@ import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.Times;
 import io.fenceline.protocol.catalog.CatalogCommand.AppendResult;
+import io.fenceline.protocol.catalog.DatasetInfo;
+import io.fenceline.protocol.catalog.Manifest;
 import io.fenceline.protocol.catalog.ProducerInfo;
 import io.fenceline.protocol.catalog.ReadManifest;
 import io.fenceline.protocol.lease.Lease;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
 class LiveDatasetTest {
@@ -49,6 +52,29 @@ class LiveDatasetTest {
     assertThat(catalog.appendBatch(successor, 0, 5)).isEqualTo(first);
     assertRejected(ErrorCode.STALE_FENCE_TOKEN, () -> catalog.appendBatch(producer, 1, 5));
     assertRejected(ErrorCode.STALE_FENCE_TOKEN, () -> catalog.openProducer("first", true));
+  }
+
+  @Test
+  void reusesALargeManifestPageUntilTheNextAppend() {
+    int segmentCount = ManifestPages.MIN_LARGE_SEGMENT_COUNT;
+    for (int sequence = 0; sequence < segmentCount; sequence++) {
+      catalog.appendBatch(producer, sequence, 1);
+    }
+    var pages = new ManifestPages();
+    var request =
+        new ReadManifest(catalog.getDataset().datasetId(), 0, DatasetInfo.NO_FRONTIER, false, 0);
+    Supplier<Manifest> reader =
+        () -> catalog.group.read((machine, _) -> pages.readManifest(machine, request)).join();
+
+    Manifest first = reader.get();
+    catalog.clock.advanceTime(Times.SECOND);
+    catalog.sealSnapshot();
+    Manifest second = reader.get();
+    catalog.appendBatch(producer, segmentCount, 1);
+
+    assertThat(second.segments()).isSameAs(first.segments());
+    assertThat(second.dataset().frontier()).isGreaterThan(first.dataset().frontier());
+    assertThat(reader.get().segments()).hasSize(segmentCount + 1);
   }
 
   @Test

@@ -16,6 +16,7 @@ public final class InputReads {
   private final List<Input> dataInputs;
   private final Set<Input> aggregated = new HashSet<>();
   private final Set<Input> readAtCurrentBar = new HashSet<>();
+  private final Set<Input> released = new HashSet<>();
 
   public InputReads(BoundFlow flow) {
     this.flow = flow;
@@ -25,6 +26,7 @@ public final class InputReads {
             .filter(input -> !flow.getDataset(input).schema().equals(ModelDataset.SCHEMA))
             .toList();
     boolean[] isCurrent = new boolean[plan.getNodes().size()];
+    boolean[] isReleased = new boolean[isCurrent.length];
     plan.getOutputs().forEach(output -> isCurrent[output.node()] = true);
     plan.getFilter().ifPresent(node -> isCurrent[node] = true);
     for (int id = isCurrent.length - 1; id >= 0; id--) {
@@ -32,7 +34,13 @@ public final class InputReads {
       if (node instanceof Node.Release || (isCurrent[id] && !isLag(node))) {
         node.arguments().forEach(argument -> isCurrent[argument] = true);
       }
+      if (node instanceof Node.Release || (isReleased[id] && !isLag(node))) {
+        node.arguments().forEach(argument -> isReleased[argument] = true);
+      }
       if (node instanceof Node.Aggregate aggregate) {
+        if (isReleased[id]) {
+          aggregate.streamInputs().forEach(released::add);
+        }
         if (aggregate.maxAge() == 0) {
           aggregated.add(aggregate.input());
         }
@@ -53,6 +61,11 @@ public final class InputReads {
   /** Returns whether an aggregate folds the input bar by bar, unlike {@code latest} and joins. */
   public boolean isAggregated(Input input) {
     return aggregated.contains(input);
+  }
+
+  /** Returns whether a state or {@code first_release} reads each bar of the input as it ends. */
+  public boolean isReleased(Input input) {
+    return released.contains(input);
   }
 
   /** Lists the datasets that set a default range: the aggregated ones, or all if there is none. */

@@ -209,6 +209,12 @@ public final class StoredFlows {
     long firstWindow =
         WindowResolver.findFirstWindow(schedule, new InputReads(flow).listRangeDatasets());
     long lastWindow = schedule.findLastSealedWindow(inputFrontier);
+    if (flow.plan().hasStates()) {
+      long startWindow =
+          schedule.findWindowAtOrBefore(flow.plan().getStartTime().orElseThrow()) + 1;
+      // An on-seal reader needs a default start even if that window is not sealed yet.
+      firstWindow = Math.max(firstWindow, Math.min(startWindow, lastWindow));
+    }
     int keyCount = flow.plan().isSummary() ? 1 : Math.toIntExact(flow.keyCount());
     return new DatasetInfo(
         reference,

@@ -79,11 +79,11 @@ final class DelayChecker {
     }
   }
 
-  /** Describes, for each input, the last bars of {@code windows} whose records were all late. */
+  /** Describes, for each input, the bars of {@code windows} whose records were all late. */
   List<String> describeLateBars(WindowRange windows) {
     var notes = new ArrayList<String>();
     for (Input input : reads.listCurrentBarInputs()) {
-      LateBars bars = inputTimes.findLateBars(flow.getDataset(input), schedule, windows);
+      LateBars bars = findLateBars(input, windows);
       // `latest` finds a late record in a later bar, which is its purpose if most are late.
       if (bars.getLateBarCount() > 0
           && (reads.isAggregated(input) || 2 * bars.getLateBarCount() <= bars.getBarCount())) {
@@ -91,6 +91,19 @@ final class DelayChecker {
       }
     }
     return notes;
+  }
+
+  private LateBars findLateBars(Input input, WindowRange windows) {
+    var bars =
+        new WindowRange(
+            windows.start() == schedule.getFirstWindow()
+                ? schedule.getFirstBar()
+                : schedule.getLastBarOfWindow(windows.start() - 1) + 1,
+            schedule.getLastBarOfWindow(windows.end() - 1) + 1);
+    return reads.isReleased(input) && bars.getWindowCount() <= WindowResolver.MAX_WINDOW_COUNT
+        ? inputTimes.findLateBars(
+            flow.getDataset(input), input.keys(), schedule.withWindowPerBar(), bars)
+        : inputTimes.findLateBars(flow.getDataset(input), input.keys(), schedule, windows);
   }
 
   private static String describeLateBars(Input input, LateBars bars) {

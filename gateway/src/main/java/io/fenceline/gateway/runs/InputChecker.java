@@ -120,6 +120,7 @@ final class InputChecker {
         runCheck(() -> checker.checkDefaultEnd(from, sealed.listSparseNames()));
       }
       runCheck(() -> ranges.checkDefaultEnd(from, sealed.listSparseNames()));
+      notes.addAll(ranges.describeRecordsAfterCalendar());
     }
     if (from == null) {
       runCheck(() -> ranges.checkDefaultStart(windows).ifPresent(notes::add));

@@ -28,6 +28,7 @@ import java.util.function.ToIntFunction;
 import java.util.stream.Gatherers;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Caches summaries of datasets' times for the checks of a submission, so that only the first run
@@ -59,9 +60,10 @@ public final class InputTimes {
     }
   }
 
-  private record SegmentBarsKey(SegmentRef segment, BarsKey bars) {}
+  private record SegmentBarsKey(SegmentRef segment, @Nullable List<String> keys, BarsKey bars) {}
 
-  private record LateBarsKey(ContentKey content, BarsKey bars, long delay) {}
+  private record LateBarsKey(
+      ContentKey content, @Nullable List<String> keys, BarsKey bars, long delay) {}
 
   private final ManifestReader manifests;
   private final SegmentLoader loader;
@@ -132,23 +134,32 @@ public final class InputTimes {
                         .reduce(dataset.statistics().maxEventTime(), Math::min)));
   }
 
-  /** Finds none if that would read more than {@link DatasetTimes} scans. */
-  LateBars findLateBars(DatasetInfo dataset, Schedule schedule, WindowRange windows) {
+  /**
+   * Considers the records of {@code keys}, or all if that is null. Finds none if that would read
+   * more than {@link DatasetTimes} scans.
+   */
+  LateBars findLateBars(
+      DatasetInfo dataset, @Nullable List<String> keys, Schedule schedule, WindowRange windows) {
     return getOrLoad(
         lateBars,
-        new LateBarsKey(ContentKey.of(dataset), BarsKey.of(schedule, windows), schedule.getDelay()),
+        new LateBarsKey(
+            ContentKey.of(dataset), keys, BarsKey.of(schedule, windows), schedule.getDelay()),
         () -> {
           // The summary of a live dataset can lack half of its rows.
           NavigableMap<Long, Long> firstKnownTimes =
-              dataset.isLive() ? null : getTimes(dataset).firstKnownTimes();
+              dataset.isLive() || keys != null ? null : getTimes(dataset).firstKnownTimes();
           return firstKnownTimes == null
-              ? readSegments(dataset, segments -> scanLateBars(segments, schedule, windows))
+              ? readSegments(dataset, segments -> scanLateBars(segments, keys, schedule, windows))
               : countLateBars(
                   schedule, windows, (_, times) -> firstKnownTimes.forEach(times::addRecord));
         });
   }
 
-  private LateBars scanLateBars(List<SegmentRef> segments, Schedule schedule, WindowRange windows) {
+  private LateBars scanLateBars(
+      List<SegmentRef> segments,
+      @Nullable List<String> keys,
+      Schedule schedule,
+      WindowRange windows) {
     LongSummaryStatistics reads =
         listChunks(windows).stream()
             .flatMap(chunk -> selectSegments(segments, schedule, chunk.intersect(windows)))
@@ -166,7 +177,7 @@ public final class InputTimes {
                 .gather(
                     Gatherers.mapConcurrent(
                         MAX_CONCURRENT_READ_COUNT,
-                        segment -> getLastBarTimes(segment, schedule, chunk)))
+                        segment -> getLastBarTimes(segment, keys, schedule, chunk)))
                 .forEach(times::addAll));
   }
 
@@ -208,17 +219,18 @@ public final class InputTimes {
             + 1);
   }
 
-  private LastBarTimes getLastBarTimes(SegmentRef segment, Schedule schedule, WindowRange chunk) {
+  private LastBarTimes getLastBarTimes(
+      SegmentRef segment, @Nullable List<String> keys, Schedule schedule, WindowRange chunk) {
     WindowRange windows = findWindows(segment, schedule).intersect(chunk);
     return getOrLoad(
         segmentBarTimes,
-        new SegmentBarsKey(segment, BarsKey.of(schedule, windows)),
+        new SegmentBarsKey(segment, keys, BarsKey.of(schedule, windows)),
         () ->
             readSegment(
                 segment,
                 loaded -> {
                   var times = new LastBarTimes(schedule, windows);
-                  times.addSegment(loaded);
+                  times.addSegment(loaded, keys);
                   return times;
                 }));
   }

@@ -4,6 +4,8 @@ import io.fenceline.core.schedule.Schedule;
 import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.core.segment.Segment;
 import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The least known time of the records in each window's last bar. Not thread-safe. */
 final class LastBarTimes {
@@ -41,12 +43,21 @@ final class LastBarTimes {
     }
   }
 
-  void addSegment(Segment segment) {
-    int rowCount = segment.getStatistics().rowCount();
-    long[] eventTimes = new long[BUFFER_ROW_COUNT];
-    long[] rowKnownTimes = new long[BUFFER_ROW_COUNT];
-    for (int fromRow = 0; fromRow < rowCount; fromRow += BUFFER_ROW_COUNT) {
-      int count = Math.min(BUFFER_ROW_COUNT, rowCount - fromRow);
+  /** Adds the records of {@code keys}, or all if that is null. */
+  void addSegment(Segment segment, @Nullable List<String> keys) {
+    if (keys == null) {
+      addRows(segment, 0, segment.getStatistics().rowCount());
+    } else {
+      segment.getKeys().findIndexes(keys).stream()
+          .forEach(key -> addRows(segment, segment.getKeyStart(key), segment.getKeyStart(key + 1)));
+    }
+  }
+
+  private void addRows(Segment segment, int startRow, int endRow) {
+    long[] eventTimes = new long[Math.min(BUFFER_ROW_COUNT, endRow - startRow)];
+    long[] rowKnownTimes = new long[eventTimes.length];
+    for (int fromRow = startRow; fromRow < endRow; fromRow += BUFFER_ROW_COUNT) {
+      int count = Math.min(BUFFER_ROW_COUNT, endRow - fromRow);
       segment.getEventTimes().read(fromRow, fromRow + count, eventTimes, 0);
       segment.readKnownTimes(fromRow, fromRow + count, eventTimes, rowKnownTimes, 0);
       for (int index = 0; index < count; index++) {

@@ -86,6 +86,21 @@ final class RangeChecker {
         .toList();
   }
 
+  /** Describes the records that a default end leaves out, because a calendar ends before them. */
+  List<String> describeRecordsAfterCalendar() {
+    long lastClose = flow.plan().findLastClose();
+    return listStoredRangeDatasets().stream()
+        .filter(dataset ->
+            dataset.statistics().maxEventTime() > lastClose && dataset.frontier() > lastClose)
+        .map(dataset ->
+            "Input '%s' has records up to %s, but the run's calendar ends at %s. 'fenceline calendar update' extends it"
+                .formatted(
+                    dataset.name(),
+                    Times.format(dataset.statistics().maxEventTime()),
+                    Times.format(lastClose)))
+        .toList();
+  }
+
   /** Describes a default start that a few stray records set, or refuses it if the run is long. */
   Optional<String> checkDefaultStart(WindowRange windows) {
     long windowCount = windows.end() - windows.start();

@@ -6,6 +6,7 @@ import io.fenceline.client.runs.Run;
 import io.fenceline.client.runs.RunRequest;
 import io.fenceline.testing.cluster.CliResult;
 import io.fenceline.testing.cluster.TestCluster;
+import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -333,5 +334,70 @@ class RunDefaultsIT {
     assertThat(cluster.getClient().submitRun(RunRequest.builder(text).build()).notes())
         .containsExactly(
             "All records of 'many_times' were known too late for the bar that ends at 2024-01-01T00:50:00Z; 'delay 40s' covers them");
+  }
+
+  @Test
+  void notesALateBarOfTheSelectedKeys() {
+    var rows = new ArrayList<>(createDailyRows(2, 5, 16));
+    rows.set(1, "2024-01-03T16:00Z,2024-01-04T02:00Z,3");
+    importRows("selected", rows);
+    String otherKey =
+        "symbol,event_time,known_time,price\nB,2024-01-03T16:00Z,2024-01-03T16:00Z,9\n";
+    cluster.runCli("import", "selected", cluster.writeFile("other.csv", otherKey)).requireOutput();
+    sealSnapshot("selected");
+    String text = "bar 1d\noutput x = last(selected.price)\ninput selected";
+
+    assertThat(runFlow(text + " keys [\"A\"]").stderr())
+        .contains("bar that ends at 2024-01-04T00:00:00Z; 'delay 2h'");
+    assertThat(runFlow(text + " keys [\"B\"]").stderr()).doesNotContain("Note");
+    assertThat(runFlow(text).stderr()).doesNotContain("Note");
+  }
+
+  @Test
+  void notesALateBarThatAStateMissesInsideAWindow() {
+    var rows = new ArrayList<>(createDailyRows(2, 8, 16));
+    rows.set(1, "2024-01-03T16:00Z,2024-01-03T23:00Z,3");
+    importRows("midweek", rows);
+    sealSnapshot("midweek");
+    String header = "input midweek\ncalendar XNYS\nbar 1d\nwindow week\n";
+
+    CliResult state =
+        runFlow(
+            header
+                + "start 2024-01-01\nstate s = coalesce(prior(s), 0) + coalesce(last(midweek.price), 0)\noutput x = s");
+    CliResult restated = runFlow(header + "output x = ts_sum(last(midweek.price), 4)");
+
+    assertThat(readLastColumn(state)).containsExactly(11.0);
+    assertThat(state.stderr()).contains("bar that ends at 2024-01-03T21:00:00Z; 'delay 2h'");
+    assertThat(readLastColumn(restated)).containsExactly(14.0);
+    assertThat(restated.stderr()).doesNotContain("Note");
+  }
+
+  @Test
+  void readerBeginsAtTheStartOfAFlowWithStates() {
+    importRows("history", createDailyRows(1, 9, 16));
+    sealSnapshot("history");
+    runFlow(
+            "flow total\ninput history\nbar 1d\nstart 2024-01-06\nstate s = coalesce(prior(s), 0) + last(history.price)\noutput x = s")
+        .requireOutput();
+
+    CliResult run = runFlow("input \"total@1\" as total\nbar 1d\noutput x = last(total.x)");
+
+    assertThat(readLastColumn(run)).containsExactly(6.0, 13.0, 21.0);
+    assertThat(cluster.getClient().getRun(run.requireOutput()).windowCount()).isEqualTo(3);
+  }
+
+  @Test
+  void notesADefaultRangeThatEndsWithItsCalendar() {
+    importRows("longer", createDailyRows(2, 6, 16));
+    sealSnapshot("longer");
+    String sessions =
+        "open,close\n2024-01-02T09:00Z,2024-01-02T17:00Z\n2024-01-03T09:00Z,2024-01-03T17:00Z\n";
+    cluster.getClient().addCalendar("BRIEF", sessions.getBytes(StandardCharsets.UTF_8));
+
+    CliResult run = runFlow("input longer\ncalendar BRIEF\nbar 1d\noutput x = last(longer.price)");
+
+    assertThat(readLastColumn(run)).containsExactly(2.0, 3.0);
+    assertThat(run.stderr()).contains("calendar ends at 2024-01-03T17:00:00Z");
   }
 }

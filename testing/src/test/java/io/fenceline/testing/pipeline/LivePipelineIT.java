@@ -2,13 +2,18 @@ package io.fenceline.testing.pipeline;
 
 import static io.fenceline.testing.pipeline.Pipelines.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import io.fenceline.client.FencelineClient;
+import io.fenceline.client.ingest.FeedApi;
+import io.fenceline.client.ingest.ImportApi;
+import io.fenceline.client.results.ResultApi;
 import io.fenceline.client.runs.Run;
 import io.fenceline.client.runs.RunRequest;
 import io.fenceline.protocol.cluster.NodeRole;
 import io.fenceline.testing.cluster.TestCluster;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -161,5 +166,32 @@ class LivePipelineIT {
 
     awaitRow(run, "A,-2.0");
     assertThat(pipelines.readRows(run.runId())).startsWith("A,-1.0");
+  }
+
+  @Test
+  void readerNamesTheSilentProducersOfItsInputFlow() {
+    sendPrice("bids", 1);
+    client
+        .getConnection()
+        .call(
+            FeedApi.OPEN,
+            new FeedApi.OpenProducerRequest(
+                "bids", "idle", "s", false, ImportApi.Repeats.RECORDS, false));
+    pipelines.startStream(
+        "flow bid\ninput bids\nbar 200ms\noutput x = latest(bids.price, 1h)", null);
+    Run run =
+        pipelines.startStream("input \"bid@1\" as up\nbar 200ms\noutput x = last(up.x)", null);
+    awaitRow(run, "A,1.0");
+
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .untilAsserted(() -> {
+          var request =
+              new ResultApi.ExplainRequest(
+                  run.runId(), client.getRun(run.runId()).publishedThrough(), "A", null, null);
+          assertThat(
+                  client.getConnection().call(ResultApi.EXPLAIN_VALUE, request).silentProducers())
+              .containsExactly("idle");
+        });
   }
 }

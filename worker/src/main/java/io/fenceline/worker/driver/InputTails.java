@@ -12,6 +12,8 @@ import io.fenceline.flow.plan.Input;
 import io.fenceline.flow.plan.Plan;
 import io.fenceline.flow.plan.Upstream;
 import io.fenceline.protocol.catalog.Manifest;
+import io.fenceline.protocol.gate.InputState;
+import io.fenceline.protocol.gate.Provenance;
 import io.fenceline.protocol.gate.Publication;
 import io.fenceline.worker.input.InputServices;
 import io.fenceline.worker.live.LiveInputs;
@@ -21,7 +23,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +57,9 @@ final class InputTails implements StepInputs {
 
     /** Returns the next segments, after a wait of up to {@link #POLL_TIMEOUT}. */
     List<SegmentRef> pollSegments(long asOfTime);
+
+    /** Returns the producers that were silent at {@code asOfTime}, which must not decrease. */
+    List<String> listSilentProducers(long asOfTime);
 
     default @Nullable Manifest getManifest() {
       return null;
@@ -133,7 +140,14 @@ final class InputTails implements StepInputs {
     }
     List<Manifest> manifests =
         tails.values().stream().map(Tail::getManifest).filter(Objects::nonNull).toList();
-    task.getOutput().setLiveInputs(LiveInputs.describeInputs(manifests));
+    List<String> silentProducers =
+        tails.values().stream()
+            .flatMap(tail -> tail.listSilentProducers(asOfTime).stream())
+            .distinct()
+            .toList();
+    task.getOutput()
+        .setLiveInputs(
+            new InputState(LiveInputs.describeInputs(manifests).snapshotId(), silentProducers));
   }
 
   private final class DatasetTail implements Tail {
@@ -171,6 +185,11 @@ final class InputTails implements StepInputs {
     }
 
     @Override
+    public List<String> listSilentProducers(long asOfTime) {
+      return manifest == null ? List.of() : manifest.silentProducerIds();
+    }
+
+    @Override
     public @Nullable Manifest getManifest() {
       return manifest;
     }
@@ -178,6 +197,7 @@ final class InputTails implements StepInputs {
 
   private final class FlowTail implements Tail {
     private final Upstream upstream;
+    private final NavigableMap<Long, List<String>> silentProducersByWindow = new TreeMap<>();
     private long nextWindow;
     private long lastAsOfTime = Long.MIN_VALUE;
 
@@ -206,7 +226,24 @@ final class InputTails implements StepInputs {
         nextWindow = publications.getLast().windows().end();
         lastAsOfTime = upstream.getSchedule().getAsOfTime(nextWindow - 1);
       }
+      for (Publication publication : publications) {
+        Provenance provenance = publication.provenance();
+        silentProducersByWindow.put(
+            publication.windows().start(),
+            provenance == null ? List.of() : provenance.inputs().silentProducers());
+      }
       return inputs.flowSegments().createSegments(upstream, publications);
+    }
+
+    @Override
+    public List<String> listSilentProducers(long asOfTime) {
+      var entry =
+          silentProducersByWindow.floorEntry(upstream.getSchedule().findLastSealedWindow(asOfTime));
+      if (entry == null) {
+        return List.of();
+      }
+      silentProducersByWindow.headMap(entry.getKey()).clear();
+      return entry.getValue();
     }
   }
 }
