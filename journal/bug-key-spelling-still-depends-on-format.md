@@ -1,8 +1,8 @@
 # A boolean, float32 or JSON float in a key is spelled differently by format
 
-Open.
-
 - **Found by:** the tester of the cell-type fixes, a model.
-- **Symptom:** `A:True` and `A:true`, or `A:10001` and `A:10001.0`, become two instruments.
+- **Symptom:** `A:True` and `A:true`, or `A:10001` and `A:10001.0`, became two instruments.
 - **Cause:** Text keeps its spelling, and typed cells have Java's.
-- **Tried:** Requiring `--type`, as for Parquet's floats, would stop stored Kafka sources with such keys, and would miss two CSV files that differ. Comparing a new key with the stored keys' normalized spellings would cover every format, and is not built.
+- **Fix:** `KeySpellingCheck` refuses a new key with the normalized spelling of a stored one, in imports, feeds and Kafka sources. No key is respelled. Two spellings in one file or batch count as two keys, because an export can have both. An import checks again after a concurrent import. A feed does not, so two spellings can still pass if a feed and another writer store their very first rows at the same moment.
+- **Test:** `KeySpellingIT`, `KeyIndexTest`, `KafkaIT.stopsAtAnotherSpellingOfAKey` and `RepeatedRowsIT.refusesAKeyThatAConcurrentImportSpelledDifferently`.
+- **Cost:** A batch with numbers, booleans or times in its keys makes one more catalog query. If the dataset has spellings like `700.0`, a gateway's first new key reads the keys of every segment, and waits while the bucket is down; beyond 1.5 million hashes, every new key does. A dataset from 0.4.0 is read once.

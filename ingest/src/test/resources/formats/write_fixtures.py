@@ -5,6 +5,7 @@ from datetime import UTC, date, datetime, time
 from decimal import Decimal
 from pathlib import Path
 
+import pandas as pd
 import polars as pl
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -178,7 +179,32 @@ def write_cell_type_fixtures() -> None:
     pl.DataFrame(table).clear().write_ipc(DIRECTORY / "no-rows.arrow")
 
 
+def write_frame_type_fixtures() -> None:
+    columns = {"symbol": ["A", "B"], "event_time": TIMES, "known_time": TIMES, "price": [1.5, 2.5]}
+    frame = pd.DataFrame(columns)
+    frames = {
+        "range-index": frame.set_axis(pd.RangeIndex(5, 7, name="record_id")),
+        "period": frame.assign(quarter=pd.period_range("2024Q1", periods=2, freq="Q")),
+    }
+    for name, each in frames.items():
+        each.to_parquet(DIRECTORY / f"{name}.parquet")
+        each.to_feather(DIRECTORY / f"{name}.arrow")
+    wide_integers = pl.DataFrame(columns).with_columns(total=pl.Series([1, 65], dtype=pl.Int128))
+    wide_integers.write_parquet(DIRECTORY / "int128.parquet")
+
+
+def write_long_page_fixture() -> None:
+    """Each column is one page, which takes 64 MB once it is decoded."""
+    row_count = 8_000_000
+    values = pa.repeat(pa.scalar(7, pa.int8()), row_count)
+    table = pa.table({f"c{index}": values for index in range(40)})
+    path = DIRECTORY / "long-pages.parquet"
+    pq.write_table(table, path, row_group_size=row_count, max_rows_per_page=row_count)
+
+
 def main() -> None:
+    write_long_page_fixture()
+    write_frame_type_fixtures()
     write_cell_type_fixtures()
     write_page_fixtures()
     write_decimal_fixtures()

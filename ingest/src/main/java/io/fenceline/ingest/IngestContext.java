@@ -12,6 +12,7 @@ import io.fenceline.core.segment.Segment;
 import io.fenceline.core.segment.SegmentRef;
 import io.fenceline.ingest.sort.Workspace;
 import io.fenceline.protocol.catalog.CatalogQuery;
+import io.fenceline.protocol.catalog.CatalogRequest;
 import io.fenceline.protocol.catalog.DatasetInfo;
 import io.fenceline.protocol.catalog.RepeatRule;
 import io.fenceline.protocol.cluster.MembershipProtocol;
@@ -56,6 +57,14 @@ public record IngestContext(
 
   public static @Nullable RepeatRule toRepeatRule(@Nullable Repeats repeats) {
     return repeats == null ? null : RepeatRule.valueOf(repeats.name());
+  }
+
+  /**
+   * Sends a command that undoes nothing, and so must not be refused because a later request
+   * overtook its own.
+   */
+  public <R> R callUnfenced(CatalogRequest<R> command) {
+    return node.getGroupClient().call(command);
   }
 
   public Segment loadSegment(SegmentRef segment) {

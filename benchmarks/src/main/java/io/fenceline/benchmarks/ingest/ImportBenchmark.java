@@ -114,7 +114,8 @@ public final class ImportBenchmark implements Runnable {
           resolver.inferTypes(indexes, chunk);
         }
         var converter =
-            new RecordConverter(mapping, indexes, resolver.buildSchema(null), rule, options);
+            new RecordConverter(
+                mapping, indexes, resolver.buildSchema(null), rule, options, () -> false);
         hash += hashRows(converter.convertChunk(chunk, rowCount));
         rowCount += chunk.rowCount();
       }

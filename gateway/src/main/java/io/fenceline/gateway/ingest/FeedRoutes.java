@@ -25,6 +25,8 @@ import io.fenceline.ingest.IngestContext;
 import io.fenceline.ingest.feed.FeedAppender;
 import io.fenceline.ingest.feed.FeedDecoder;
 import io.fenceline.ingest.feed.RevisionChecks;
+import io.fenceline.ingest.keys.IncomingKeys;
+import io.fenceline.ingest.keys.KeySpellingCheck;
 import io.fenceline.ingest.table.SourceFile;
 import io.fenceline.protocol.catalog.CatalogCommand;
 import io.fenceline.protocol.catalog.DatasetInfo;
@@ -119,13 +121,22 @@ final class FeedRoutes implements RouteGroup {
     options.checkUnnamedSource("A feed's batch");
     Optional<DatasetInfo> dataset = context.findDataset(request.dataset());
     Schema datasetSchema = dataset.map(DatasetInfo::schema).orElse(Schema.of());
+    KeySpellingCheck keyCheck = revisionChecks.getKeyCheck();
     var file = SourceFile.of("batch " + request.sequence(), body);
     RecordBatch batch =
         options.format() == InputFormat.NATIVE
             ? FeedDecoder.decodeNativeBatch(datasetSchema, options, file)
-            : new FeedDecoder(datasetSchema, options).decodeBatch(file);
+            : new FeedDecoder(
+                    datasetSchema,
+                    options,
+                    () -> dataset.filter(keyCheck::hasTypedSpelling).isPresent())
+                .decodeBatch(file);
     Optional<String> error =
-        dataset.flatMap(info -> revisionChecks.findError(info, request.producerId(), batch, false));
+        dataset
+            .flatMap(info -> revisionChecks.findError(info, request.producerId(), batch, false))
+            .or(() ->
+                keyCheck.findError(
+                    request.dataset(), new IncomingKeys().addBatch(batch, _ -> 0), options));
     if (error.isPresent()) {
       throw new FencelineException(ErrorCode.INVALID_INPUT, error.get());
     }

@@ -25,6 +25,7 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
@@ -35,9 +36,16 @@ import java.util.stream.IntStream;
  */
 public final class FeedDecoder {
   private final ReadOptions options;
+  private final BooleanSupplier hasTypedKeys;
   private final Map<String, Schema.Column> knownColumns = new LinkedHashMap<>();
 
   public FeedDecoder(Schema datasetSchema, ReadOptions options) {
+    this(datasetSchema, options, () -> false);
+  }
+
+  /** {@code hasTypedKeys} is that of {@link RecordConverter}. */
+  public FeedDecoder(Schema datasetSchema, ReadOptions options, BooleanSupplier hasTypedKeys) {
+    this.hasTypedKeys = hasTypedKeys;
     this.options = options;
     addKnownColumns(datasetSchema);
   }
@@ -54,7 +62,7 @@ public final class FeedDecoder {
       boolean hasNewTextColumns =
           options.format() != InputFormat.NATIVE
               && !knownColumns.keySet().containsAll(valueIndexes.keySet());
-      boolean needsSampleCheck = hasNewTextColumns;
+      boolean needsSampleCheck = hasNewTextColumns || table.suggestsDecimalComma();
       boolean hasUntypedColumns = false;
       for (SourceChunk chunk = table.readChunk(selectedIndexes);
           chunk != null;
@@ -73,7 +81,8 @@ public final class FeedDecoder {
                     ? schema
                     : SourceMetadata.appendColumns(schema, SourceMetadata.COLUMN_NAMES),
                 new KnownTimeRule.Arrival(),
-                options);
+                options,
+                hasTypedKeys);
         RecordBatch batch = converter.convertChunk(chunk, 0);
         if (needsSampleCheck) {
           checkSample(table, mapping, chunk, resolver);
@@ -146,7 +155,7 @@ public final class FeedDecoder {
     schema.columns().forEach(column -> knownColumns.put(column.name(), column));
   }
 
-  /** Applies an import's checks to valid rows with new columns. A failure is the options' fault. */
+  /** Applies an import's checks to valid rows. A failure is the options' fault. */
   private void checkSample(
       TableReader table, ColumnMapping mapping, SourceChunk chunk, SchemaResolver resolver) {
     try {

@@ -5,6 +5,7 @@ import io.fenceline.core.Times;
 import io.fenceline.core.record.RecordBatch;
 import io.fenceline.core.segment.Segment;
 import io.fenceline.ingest.IngestContext;
+import io.fenceline.ingest.keys.KeySpellingCheck;
 import io.fenceline.protocol.catalog.CatalogQuery;
 import io.fenceline.protocol.catalog.DatasetInfo;
 import java.util.Optional;
@@ -20,10 +21,16 @@ import org.jspecify.annotations.Nullable;
 public final class RevisionChecks {
   private final IngestContext context;
   private final StoredRecordReader reader;
+  private final KeySpellingCheck keyCheck;
 
   public RevisionChecks(IngestContext context) {
     this.context = context;
     reader = new StoredRecordReader(context::loadSegment);
+    keyCheck = new KeySpellingCheck(context);
+  }
+
+  public KeySpellingCheck getKeyCheck() {
+    return keyCheck;
   }
 
   /**

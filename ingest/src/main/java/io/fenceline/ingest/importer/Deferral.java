@@ -37,6 +37,10 @@ final class Deferral {
         .orElse(NONE);
   }
 
+  long getEarliestTime() {
+    return earliestTime;
+  }
+
   boolean isActive() {
     return historyFrontier < earliestTime;
   }

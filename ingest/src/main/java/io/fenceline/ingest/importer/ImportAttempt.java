@@ -4,11 +4,13 @@ import io.fenceline.client.ingest.ImportApi.ImportRequest;
 import io.fenceline.client.ingest.ImportApi.ImportResult;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
+import io.fenceline.core.Futures;
 import io.fenceline.core.Times;
 import io.fenceline.core.record.Schema;
 import io.fenceline.core.segment.SegmentRef;
 import io.fenceline.ingest.IngestContext;
 import io.fenceline.ingest.StagingSession;
+import io.fenceline.ingest.keys.KeySpellingCheck;
 import io.fenceline.ingest.mapping.TimeContext;
 import io.fenceline.ingest.mapping.TimeZoneRules;
 import io.fenceline.ingest.sort.ScratchSpace;
@@ -37,10 +39,10 @@ import org.slf4j.LoggerFactory;
 final class ImportAttempt {
   private static final Logger LOGGER = LoggerFactory.getLogger(ImportAttempt.class);
   private static final int MAX_COMMIT_COUNT = 100;
-  private static final int MAX_MARGIN_DOUBLING_COUNT = 12;
   private static final int SEGMENT_ROW_COUNT = 1 << 20;
 
   private final IngestContext context;
+  private final KeySpellingCheck keyCheck;
   private final ImportRequest request;
   private final ImportAuthority authority;
   private final ImportRules rules;
@@ -49,12 +51,15 @@ final class ImportAttempt {
   private final FileSelection files;
   private final Set<String> notes = new LinkedHashSet<>();
 
+  /** {@code margin} is that of {@link Deferral#create}. */
   ImportAttempt(
       IngestContext context,
+      KeySpellingCheck keyCheck,
       ImportRequest request,
       ImportAuthority authority,
       TimeContext timeContext,
-      int attemptCount) {
+      Duration margin) {
+    this.keyCheck = keyCheck;
     this.authority = authority;
     this.context = context;
     this.request = request;
@@ -62,8 +67,6 @@ final class ImportAttempt {
     dataset = context.findDataset(request.dataset());
     rules = ImportRules.of(request, context.findRepeats(request.dataset(), null), timeContext);
     files = new FileSelection(context.catalog(), request, rules);
-    Duration margin =
-        Duration.ofSeconds(1L << Math.min(attemptCount - 1, MAX_MARGIN_DOUBLING_COUNT));
     deferral =
         dataset
             .filter(_ -> !request.backfill())
@@ -105,6 +108,7 @@ final class ImportAttempt {
               files.getNewUploads().stream().map(Upload::file).toList(),
               rules,
               datasetSchema,
+              () -> dataset.filter(keyCheck::hasTypedSpelling).isPresent(),
               tasks);
     }
 
@@ -130,7 +134,7 @@ final class ImportAttempt {
       files.confirmNewFiles();
       long readNanos = System.nanoTime();
       long checkedRowCount = countRows(storedSegments);
-      while (!storeRows(sorter, repeats, sources.getSchema(), checkedRowCount, uploadSpace)) {
+      while (!storeRows(sorter, repeats, sources, checkedRowCount, uploadSpace)) {
         repeats.startSecondPass();
       }
       LOGGER.info(
@@ -150,7 +154,7 @@ final class ImportAttempt {
   private boolean storeRows(
       ImportSorter sorter,
       RepeatResolver repeats,
-      Schema schema,
+      ImportSources sources,
       long checkedRowCount,
       ScratchSpace uploadSpace) {
     try (var session = new StagingSession(context)) {
@@ -163,19 +167,24 @@ final class ImportAttempt {
         return true;
       }
       authority.sizeCheck().accept(session.getStagedByteCount());
-      commitUnlessOverlapped(session, repeats, schema, checkedRowCount);
+      commitUnlessOverlapped(session, repeats, sources, checkedRowCount);
       return true;
     }
   }
 
   /** Commits past concurrent appends, as long as they have other keys or event times. */
   private void commitUnlessOverlapped(
-      StagingSession session, RepeatResolver repeats, Schema schema, long checkedRowCount) {
+      StagingSession session, RepeatResolver repeats, ImportSources sources, long checkedRowCount) {
     long expectedRowCount = checkedRowCount;
     FeedConflicts feedConflicts = selectFeedConflicts(repeats);
     for (int commitCount = 1; ; commitCount++) {
+      Optional<String> keyError =
+          keyCheck.findError(request.dataset(), sources.getKeys(), rules.options());
+      if (keyError.isPresent()) {
+        throw new FencelineException(ErrorCode.INVALID_INPUT, keyError.get());
+      }
       try {
-        commitImport(session, schema, expectedRowCount, feedConflicts);
+        commitImport(session, sources.getSchema(), expectedRowCount, feedConflicts);
         return;
       } catch (FencelineException e) {
         if (e.getErrorCode() != ErrorCode.SEQUENCE_CONFLICT || commitCount == MAX_COMMIT_COUNT) {
@@ -250,6 +259,16 @@ final class ImportAttempt {
       // Only the next attempt can tell whether the other import had the same flags.
       throw new FencelineException(
           ErrorCode.SEQUENCE_CONFLICT, "A concurrent import has added the same files");
+    }
+    awaitDeferredRows(result.dataset());
+  }
+
+  /**
+   * Waits until the deferred rows are known, so that they cannot hide a feed's later correction.
+   */
+  private void awaitDeferredRows(DatasetInfo committed) {
+    if (deferral.isActive() && committed.isLive()) {
+      Futures.sleep(Duration.ofNanos(deferral.getEarliestTime() - committed.frontier()));
     }
   }
 

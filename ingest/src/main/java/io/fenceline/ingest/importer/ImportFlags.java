@@ -78,7 +78,7 @@ record ImportFlags(SortedMap<String, String> valuesByName) {
         ErrorCode.INVALID_ARGUMENT,
         ("%s is already imported with other flags: %s. To replace its rows, run `dataset revert %s"
                 + " --to SNAPSHOT` with a snapshot from before that import, or `--to empty`, and"
-                + " import again")
+                + " import again. To keep its rows, leave the file out")
             .formatted(fileName, String.join("; ", differences), dataset));
   }
 

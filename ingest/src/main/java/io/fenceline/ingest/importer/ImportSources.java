@@ -6,6 +6,7 @@ import io.fenceline.core.record.ColumnType;
 import io.fenceline.core.record.RecordBatch;
 import io.fenceline.core.record.Schema;
 import io.fenceline.ingest.SourceMetadata;
+import io.fenceline.ingest.keys.IncomingKeys;
 import io.fenceline.ingest.mapping.ColumnMapping;
 import io.fenceline.ingest.mapping.FileTimes;
 import io.fenceline.ingest.mapping.RecordConverter;
@@ -23,6 +24,7 @@ import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -32,6 +34,8 @@ final class ImportSources {
   private record Source(FileSample sample, Map<String, Integer> valueIndexesByName) {}
 
   private final ImportRules rules;
+  private final BooleanSupplier hasTypedKeys;
+  private final IncomingKeys keys = new IncomingKeys();
   private final List<Source> sources = new ArrayList<>();
   private final Set<String> notes = new LinkedHashSet<>();
   private final NavigableMap<Long, Source> sourcesByFirstOrdinal = new TreeMap<>();
@@ -40,8 +44,14 @@ final class ImportSources {
   private volatile boolean hasPartialRows;
   private long readRowCount;
 
-  /** Reads the start of each file. */
-  ImportSources(List<SourceFile> files, ImportRules rules, Schema datasetSchema, TaskGroup tasks) {
+  /** Reads the start of each file. {@code hasTypedKeys} is that of {@link RecordConverter}. */
+  ImportSources(
+      List<SourceFile> files,
+      ImportRules rules,
+      Schema datasetSchema,
+      BooleanSupplier hasTypedKeys,
+      TaskGroup tasks) {
+    this.hasTypedKeys = hasTypedKeys;
     this.rules = rules;
     var resolver = new SchemaResolver(datasetSchema, rules.options());
     for (FileSample sample :
@@ -85,6 +95,10 @@ final class ImportSources {
   /** Returns the result of {@link #readRows}. */
   long getRowCount() {
     return readRowCount;
+  }
+
+  IncomingKeys getKeys() {
+    return keys;
   }
 
   int getFileCount() {
@@ -168,7 +182,8 @@ final class ImportSources {
             source.valueIndexesByName(),
             batchSchema,
             source.sample().times(),
-            rules.options());
+            rules.options(),
+            hasTypedKeys);
     return visitChunks(
         source,
         (chunk, firstRow) -> {
@@ -178,6 +193,7 @@ final class ImportSources {
             if (SourceMetadata.hasPartialRows(batch)) {
               hasPartialRows = true;
             }
+            keys.addBatch(batch, _ -> firstOrdinal);
             consumer.accept(batch);
           });
           return true;

@@ -7,6 +7,7 @@ import io.fenceline.core.FencelineException;
 import io.fenceline.core.Futures;
 import io.fenceline.core.schedule.Calendar;
 import io.fenceline.ingest.IngestContext;
+import io.fenceline.ingest.keys.KeySpellingCheck;
 import io.fenceline.ingest.mapping.TimeContext;
 import io.fenceline.ingest.sort.ScratchSpace;
 import java.io.IOException;
@@ -18,6 +19,7 @@ import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,13 +29,17 @@ public final class Importer {
   private static final int MAX_CONCURRENT_IMPORT_COUNT = 6;
   private static final Duration ADMISSION_TIMEOUT = Duration.ofMinutes(5);
   private static final int MAX_ATTEMPT_COUNT = 50;
+  private static final int MAX_MARGIN_DOUBLING_COUNT = 12;
   private static final int MAX_FAULT_COUNT = 3;
+  private static final int MAX_UNLOCKED_CONFLICT_COUNT = 2;
 
   /** Failures after which the received files can be processed again under a new lease. */
   private static final Set<ErrorCode> RECOVERABLE_FAULTS =
       Set.of(ErrorCode.STALE_FENCE_TOKEN, ErrorCode.STALE_STORE_EPOCH);
 
   private final IngestContext context;
+  private final KeySpellingCheck keyCheck;
+  private final ImportLocks locks;
   private final Function<String, Optional<Calendar>> calendars;
   private final Semaphore importPermits = new Semaphore(MAX_CONCURRENT_IMPORT_COUNT, true);
 
@@ -41,6 +47,8 @@ public final class Importer {
   public Importer(IngestContext context, Function<String, Optional<Calendar>> calendars) {
     this.calendars = calendars;
     this.context = context;
+    keyCheck = new KeySpellingCheck(context);
+    locks = new ImportLocks(context);
   }
 
   public ImportResult importFiles(
@@ -68,10 +76,22 @@ public final class Importer {
       ScratchSpace uploadSpace) {
     var timeContext = new TimeContext(context.node().getTimeSource().getWallNanos(), calendars);
     int faultCount = 0;
+    int conflictCount = 0;
+    int frontierMissCount = 0;
     for (int attemptCount = 1; ; attemptCount++) {
+      Duration margin =
+          Duration.ofSeconds(1L << Math.min(frontierMissCount, MAX_MARGIN_DOUBLING_COUNT));
+      Supplier<ImportResult> attempt =
+          () ->
+              new ImportAttempt(context, keyCheck, request, authority, timeContext, margin)
+                  .importFiles(uploads, uploadSpace);
       try {
-        return new ImportAttempt(context, request, authority, timeContext, attemptCount)
-            .importFiles(uploads, uploadSpace);
+        if (conflictCount < MAX_UNLOCKED_CONFLICT_COUNT && !locks.isLocked(request.dataset())) {
+          return attempt.get();
+        }
+        // A slow client must not hold the lock.
+        uploads.forEach(upload -> Futures.await(upload.contentHash()));
+        return locks.runLocked(request.dataset(), attempt);
       } catch (FencelineException e) {
         // A damaged upload is not the user's error, and only sending it again can help.
         uploadSpace.verifyBlocks();
@@ -82,6 +102,12 @@ public final class Importer {
             || faultCount > MAX_FAULT_COUNT
             || attemptCount == MAX_ATTEMPT_COUNT) {
           throw e;
+        }
+        if (e.getCause() instanceof FencelineException cause
+            && cause.getErrorCode() == ErrorCode.BEHIND_FRONTIER) {
+          frontierMissCount++;
+        } else if (!isFault) {
+          conflictCount++;
         }
         LOGGER.info("Restarting the import into {}: {}", request.dataset(), e.getMessage());
       }

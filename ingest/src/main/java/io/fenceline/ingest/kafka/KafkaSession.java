@@ -12,6 +12,7 @@ import io.fenceline.core.record.RecordBatch;
 import io.fenceline.ingest.IngestContext;
 import io.fenceline.ingest.feed.FeedAppender;
 import io.fenceline.ingest.feed.RevisionChecks;
+import io.fenceline.ingest.keys.IncomingKeys;
 import io.fenceline.protocol.catalog.CatalogCommand;
 import io.fenceline.protocol.catalog.CatalogQuery;
 import io.fenceline.protocol.catalog.DatasetInfo;
@@ -177,7 +178,8 @@ final class KafkaSession {
                 .findError(
                     each.batch(),
                     () -> context.findRepeats(source.dataset(), producer.producerId()))
-                .or(() -> findRevisionError(dataset, each.batch())));
+                .or(() -> findRevisionError(dataset, each.batch()))
+                .or(() -> findKeyError(each.batch())));
     if (rowError.isPresent() && records.size() == 1) {
       String name = KafkaRecordDecoder.describeRecord(records.getFirst());
       skipRecord(
@@ -202,6 +204,17 @@ final class KafkaSession {
                 ErrorCode.INVALID_ARGUMENT,
                 reason
                     + ". If the topic omits the fields that are null, add the source again with --absent-as-null"));
+  }
+
+  /** Each record counts as a file, so that the boundaries of polls change nothing. */
+  private Optional<FencelineException> findKeyError(RecordBatch batch) {
+    return revisionChecks
+        .getKeyCheck()
+        .findError(
+            source.dataset(),
+            new IncomingKeys().addBatch(batch, row -> row),
+            ReadOptions.orDefault(source.options()))
+        .map(reason -> new FencelineException(ErrorCode.INVALID_ARGUMENT, reason));
   }
 
   private void appendHalves(

@@ -9,8 +9,8 @@ import java.util.Optional;
 import java.util.regex.Pattern;
 
 /**
- * Finds new columns in which every point could separate thousands. Those that also have integers,
- * as in 165 and 2.055, are refused. The others could be prices with three decimals, and get a note.
+ * Finds columns in which every point could separate thousands. Those that also have integers, as in
+ * 165 and 2.055, are refused. The others could be prices with three decimals, and get a note.
  */
 public final class AmbiguousPoints {
   private static final Pattern GROUPED_INTEGER =
@@ -27,7 +27,7 @@ public final class AmbiguousPoints {
     }
     var spelling = new TextValues(options);
     return mapping.valueIndexes().stream()
-        .filter(index -> !resolver.hasFixedType(mapping.names().get(index)))
+        .filter(index -> !resolver.isDeclaredOrString(mapping.names().get(index)))
         .flatMap(index -> checkColumn(ColumnCells.decode(mapping, chunk, index), spelling).stream())
         .toList();
   }

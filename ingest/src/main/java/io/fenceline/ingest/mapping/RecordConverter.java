@@ -20,6 +20,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -33,15 +34,22 @@ public final class RecordConverter {
   private final Schema schema;
   private final FileTimes times;
   private final String keySeparator;
+  private final BooleanSupplier hasTypedKeys;
   private final ValueConverter valueConverter;
 
-  /** A column of {@code schema} that {@code valueIndexesByName} lacks is null in every row. */
+  /**
+   * A column of {@code schema} that {@code valueIndexesByName} lacks is null in every row.
+   *
+   * @param hasTypedKeys whether the dataset's keys have the spelling of typed floats or timestamps
+   */
   public RecordConverter(
       ColumnMapping mapping,
       Map<String, Integer> valueIndexesByName,
       Schema schema,
       FileTimes times,
-      ReadOptions options) {
+      ReadOptions options,
+      BooleanSupplier hasTypedKeys) {
+    this.hasTypedKeys = hasTypedKeys;
     this.mapping = mapping;
     this.valueIndexesByName = valueIndexesByName;
     this.schema = schema;
@@ -63,13 +71,15 @@ public final class RecordConverter {
       Map<String, Integer> valueIndexesByName,
       Schema schema,
       KnownTimeRule knownTimeRule,
-      ReadOptions options) {
+      ReadOptions options,
+      BooleanSupplier hasTypedKeys) {
     this(
         mapping,
         valueIndexesByName,
         schema,
         new FileTimes(TimeRules.createForFeed(options), mapping, knownTimeRule),
-        options);
+        options,
+        hasTypedKeys);
   }
 
   /** Refuses invalid options now, and not at the first file. */
@@ -116,7 +126,9 @@ public final class RecordConverter {
       remainingCount--;
       ColumnCells cells =
           valueConverter.spellKeyPart(
-              ColumnCells.decode(mapping, chunk, index), mapping.valueIndexes().contains(index));
+              ColumnCells.decode(mapping, chunk, index),
+              mapping.valueIndexes().contains(index),
+              hasTypedKeys);
       keys = appendKeyPart(keys, cells, remainingCount == 0);
     }
     return requireNonNull(keys);

@@ -81,12 +81,16 @@ public final class SchemaResolver {
   }
 
   /**
-   * Tells whether the dataset or {@code --type} decides a type. Thread-safe while no file is added.
+   * Tells whether a column has a {@code --type} or holds strings. Thread-safe while no file is
+   * added.
    */
-  public boolean hasFixedType(String sourceName) {
-    return Stream.of(fixedTypes, options.types())
-        .anyMatch(
-            types -> !ColumnNames.findMatches(List.copyOf(types.keySet()), sourceName).isEmpty());
+  public boolean isDeclaredOrString(String sourceName) {
+    List<String> names =
+        Stream.concat(
+                options.types().keySet().stream(),
+                knownNames.stream().filter(name -> fixedTypes.get(name) == ColumnType.STRING))
+            .toList();
+    return !ColumnNames.findMatches(names, sourceName).isEmpty();
   }
 
   /** As {@link #inferTypes}, with the result of {@link #inferType} for each column index. */

@@ -2,6 +2,8 @@ package io.fenceline.ingest.mapping;
 
 import static java.util.Objects.requireNonNullElse;
 
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
 import io.fenceline.core.Times;
 import io.fenceline.core.schedule.BuiltInCalendars;
 import io.fenceline.core.schedule.Calendar;
@@ -18,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  * before. A date before the calendar gets its latest closing time, so that no row is early.
  */
 final class SessionCloses implements TimeMeaning {
+  private static final TimeZoneRules BUILT_IN_ZONE = TimeZoneRules.parseName("America/New_York");
+
   private final String name;
   private final Calendar calendar;
   private final @Nullable TimeZoneRules calendarZone;
@@ -36,6 +40,7 @@ final class SessionCloses implements TimeMeaning {
     Duration latest = Duration.ZERO;
     for (int session = 0; session < calendar.getSessionCount(); session++) {
       LocalDate date = getDate(session);
+      checkZone(session, date);
       sessionsByDate.put(date, session);
       var closingTime =
           Duration.between(date.atStartOfDay(), toLocalTime(calendar.closes()[session]));
@@ -77,6 +82,21 @@ final class SessionCloses implements TimeMeaning {
                         ? ". XNYS-2000 has the earlier sessions"
                         : ""))
         : Optional.empty();
+  }
+
+  /** An added calendar has no zone, so only {@code --timezone} dates its sessions. */
+  private void checkZone(int session, LocalDate date) {
+    if (calendarZone == null || !BuiltInCalendars.NAMES.contains(name)) {
+      return;
+    }
+    LocalDate exchangeDate =
+        BUILT_IN_ZONE.toLocalTime(Times.toInstant(calendar.closes()[session] - 1)).toLocalDate();
+    if (!date.equals(exchangeDate)) {
+      throw new FencelineException(
+          ErrorCode.INVALID_ARGUMENT,
+          "In --timezone %s, the session of calendar %s on %s closes on %s, so a row would get another day's close. Pass --timezone %s, and write other local times with their offsets"
+              .formatted(calendarZone.name(), name, exchangeDate, date, BUILT_IN_ZONE.name()));
+    }
   }
 
   private long assumeClose(LocalDate date) {

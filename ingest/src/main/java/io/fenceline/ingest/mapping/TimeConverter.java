@@ -96,7 +96,7 @@ final class TimeConverter {
     long[] times = scaleCounts(cells, timestamps.counts(), timestamps.nulls(), nanosPerUnit);
     boolean isDate = timestamps.unit() == ChronoUnit.DAYS;
     boolean isUtc = zone != null && zone.rules().equals(TimeZoneRules.UTC.rules());
-    if (!isDate && (!timestamps.isLocal() || isUtc)) {
+    if (!isDate && (!timestamps.isLocal() || (isUtc && meaning.keepsInstants()))) {
       return resolveInstants(cells, times);
     }
     return cells.convertCells(row -> {
@@ -217,6 +217,9 @@ final class TimeConverter {
       LocalDate date, @Nullable LocalTime time, @Nullable TimeZoneRules localZone) {
     if (time == null || isMidnightDate(time)) {
       return meaning.resolveDate(date, localZone);
+    }
+    if (time.equals(LocalTime.MIDNIGHT)) {
+      return meaning.resolveLocalMidnight(date, TimeMeaning.requireZone(localZone));
     }
     Instant instant = TimeMeaning.requireZone(localZone).toInstant(date.atTime(time));
     return meaning.resolveInstant(TimeRange.toNanos(instant));

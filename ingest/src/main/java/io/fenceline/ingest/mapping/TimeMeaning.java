@@ -12,6 +12,11 @@ interface TimeMeaning {
     return time;
   }
 
+  /** Resolves a midnight without an offset, unless {@link #readsMidnightAsDate}. */
+  default long resolveLocalMidnight(LocalDate date, TimeZoneRules zone) {
+    return resolveInstant(TimeRange.toNanos(zone.toInstant(date.atStartOfDay())));
+  }
+
   /** Tells whether a flag says that the column has dates, which data frames hold as midnights. */
   default boolean readsMidnightAsDate() {
     return false;
@@ -42,6 +47,16 @@ interface TimeMeaning {
     @Override
     public long resolveInstant(long time) {
       return TimeRange.addDuration(time, shiftNanos);
+    }
+
+    @Override
+    public long resolveLocalMidnight(LocalDate date, TimeZoneRules zone) {
+      long time = TimeMeaning.super.resolveLocalMidnight(date, zone);
+      if (time != resolveDate(date, zone)) {
+        throw new CellException(
+            "can be a date or a time, which --event-time-shift moves differently across a daylight-saving change. Write the column as dates, or with its time zone or offset");
+      }
+      return time;
     }
 
     @Override

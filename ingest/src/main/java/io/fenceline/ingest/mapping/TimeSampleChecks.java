@@ -5,11 +5,12 @@ import io.fenceline.core.ErrorCode;
 import io.fenceline.ingest.table.SourceChunk;
 import io.fenceline.ingest.table.SourceColumn;
 import java.time.LocalDate;
-import java.time.temporal.ChronoUnit;
+import java.time.LocalTime;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.LongSummaryStatistics;
 import java.util.Optional;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -84,23 +85,29 @@ public final class TimeSampleChecks {
 
   private static void checkKnownDates(TimeRules rules, ColumnCells cells) {
     if (rules.getOptions().knownTimeOfDay() != null) {
-      if (countDates(rules.getKnownConverter(), cells) == 0) {
+      // 00:00 confirms the midnights of a source whose other files have times of day.
+      if (!LocalTime.MIDNIGHT.equals(TimeOptions.parseKnownTimeOfDay(rules.getOptions()))
+          && countDates(rules.getKnownConverter(), cells) == 0) {
         throw cells.createError(
             ErrorCode.INVALID_INPUT,
             0,
             "has a time of day in --timezone, but --known-time-of-day needs dates or midnights");
       }
-    } else if (rules.getZone() != null
-        && cells.column() instanceof SourceColumn.Timestamps timestamps
-        && timestamps.isLocal()
-        && timestamps.unit() != ChronoUnit.DAYS
-        && countDates(rules.getKnownConverter(), cells) == cells.chunk().rowCount()) {
+    } else if (rules.getZone() != null && holdsLocalMidnights(rules.getKnownConverter(), cells)) {
       throw cells.createError(
           ErrorCode.INVALID_INPUT,
           0,
           "and the times after it are all midnight, which is how a data frame holds dates. Say when"
               + " in its day a row was known, as in --known-time-of-day 23:59, or 00:00 for midnight");
     }
+  }
+
+  /** Tells whether the cells are midnights without an offset, apart from any dates. */
+  private static boolean holdsLocalMidnights(TimeConverter converter, ColumnCells cells) {
+    LongSummaryStatistics kinds =
+        Arrays.stream(converter.withMeaning(new LocalMidnightIndicator()).convertTimes(cells))
+            .summaryStatistics();
+    return kinds.getMin() >= 0 && kinds.getMax() > 0;
   }
 
   /** Counts the dates and midnights. */
@@ -121,6 +128,29 @@ public final class TimeSampleChecks {
 
   private static String extractLetters(String name) {
     return NON_LETTERS.matcher(name.toLowerCase(Locale.ROOT)).replaceAll("");
+  }
+
+  /** Gives 1 for a midnight without an offset, 0 for a date, and -1 for any other time. */
+  private record LocalMidnightIndicator() implements TimeMeaning {
+    @Override
+    public long resolveLocalMidnight(LocalDate date, TimeZoneRules zone) {
+      return 1;
+    }
+
+    @Override
+    public long resolveDate(LocalDate date, @Nullable TimeZoneRules zone) {
+      return 0;
+    }
+
+    @Override
+    public long resolveInstant(long time) {
+      return -1;
+    }
+
+    @Override
+    public boolean keepsInstants() {
+      return false;
+    }
   }
 
   /** Gives 1 for a date or midnight, and 0 for any other time. */

@@ -14,6 +14,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -67,13 +68,19 @@ final class ValueConverter {
 
   /**
    * Prepares a part of the key. A float or timestamp has several spellings, and another one than
-   * the dataset's would split a key's history, so only {@code --type} chooses one.
+   * the dataset's would split a key's history, so {@code --type} must choose one unless {@code
+   * hasTypedKeys}.
    *
    * @param isValue whether the column is a value too, whose type then respells nothing
    */
-  ColumnCells spellKeyPart(ColumnCells cells, boolean isValue) {
+  ColumnCells spellKeyPart(ColumnCells cells, boolean isValue, BooleanSupplier hasTypedKeys) {
     ColumnType type = spelling.findDeclaredType(cells.name());
-    if (isValue && type != null) {
+    boolean isTimestamp =
+        cells.column() instanceof SourceColumn.Timestamps timestamps
+            && timestamps.unit() != ChronoUnit.DAYS;
+    if (type == null
+        ? (isTimestamp || holdsFractions(cells)) && hasTypedKeys.getAsBoolean()
+        : isValue) {
       type = holdsFractions(cells) ? ColumnType.FLOAT64 : ColumnType.STRING;
     }
     if (type != null && type != ColumnType.STRING) {
@@ -90,9 +97,7 @@ final class ValueConverter {
           0,
           "is a float or decimal, which has several spellings as a key. Choose the dataset's: 700 with --type COLUMN=int64, or 700.0 and 1.0E7 with --type COLUMN=float64");
     }
-    if (type == null
-        && cells.column() instanceof SourceColumn.Timestamps timestamps
-        && timestamps.unit() != ChronoUnit.DAYS) {
+    if (type == null && isTimestamp) {
       throw cells.createError(
           ErrorCode.INVALID_INPUT,
           0,

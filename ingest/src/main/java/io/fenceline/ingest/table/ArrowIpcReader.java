@@ -37,6 +37,7 @@ final class ArrowIpcReader implements FormatReader {
     this.allocator = allocator;
     this.reader = reader;
     batch = reader.getVectorSchemaRoot();
+    FrameMetadata.checkIndex(file, batch.getSchema().getCustomMetadata(), getColumnNames());
   }
 
   static ArrowIpcReader open(SourceFile file) throws IOException {
@@ -93,6 +94,7 @@ final class ArrowIpcReader implements FormatReader {
   /** Only the selected columns are checked, because the others may have unsupported types. */
   private void validateColumn(int index) {
     FieldVector vector = batch.getVector(index);
+    FrameMetadata.checkField(file, vector.getField());
     if (ArrowSchemas.isNarrowDecimal(vector.getField().getType())) {
       throw FormatReader.createTypeError(file, vector.getName(), "decimal of 32 or 64 bits");
     }

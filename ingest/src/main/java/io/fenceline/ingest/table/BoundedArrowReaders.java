@@ -1,5 +1,6 @@
 package io.fenceline.ingest.table;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import java.io.EOFException;
@@ -31,6 +32,7 @@ import org.apache.arrow.vector.ipc.message.ArrowDictionaryBatch;
 import org.apache.arrow.vector.ipc.message.ArrowRecordBatch;
 import org.apache.arrow.vector.ipc.message.MessageChannelReader;
 import org.apache.arrow.vector.ipc.message.MessageResult;
+import org.apache.arrow.vector.ipc.message.MessageSerializer;
 import org.apache.arrow.vector.types.pojo.Schema;
 import org.jspecify.annotations.Nullable;
 
@@ -103,10 +105,11 @@ final class BoundedArrowReaders {
     };
   }
 
+  /** Creates no vectors, which the library lacks for some types. */
   static Schema readSchema(InputStream input) throws IOException {
     try (var allocator = new ArrowAllocator();
-        ArrowReader reader = openStream(input, allocator)) {
-      return reader.getVectorSchemaRoot().getSchema();
+        var reader = new SchemaPreparingReader(input, allocator)) {
+      return MessageSerializer.deserializeSchema(requireNonNull(reader.readNext()).getMessage());
     }
   }
 

@@ -57,9 +57,15 @@ final class DelimitedChunk {
     private final BitSet columnsWithLiteral = new BitSet();
     private final BitSet columnsWithUnquotedCell = new BitSet();
     private int rowCount;
+    private boolean hasEnclosedRows;
 
     @Override
     public void addField(int index, char[] buffer, int start, int end, boolean isQuoted) {
+      // Writers of comma-separated text escape their quotes, but those of other text often do not.
+      hasEnclosedRows |=
+          isQuoted
+              && header.delimiter() != ','
+              && enclosesRows(new String(buffer, start, end - start));
       TextColumnBuilder column = index < columns.length ? columns[index] : null;
       if (column == null) {
         return;
@@ -88,7 +94,19 @@ final class DelimitedChunk {
       if (fieldCount < columns.length || nonEmptyWidth > columns.length) {
         throw file.createLineError(lineNumber, describeWidth(fieldCount));
       }
+      if (hasEnclosedRows) {
+        throw file.createLineError(
+            lineNumber,
+            "a quoted value spans lines that have the delimiters of whole rows. Quote and double a quote that is text, or write the file with commas if it is one value");
+      }
       lineNumbers[rowCount++] = lineNumber;
+    }
+
+    private boolean enclosesRows(String value) {
+      long lineEndCount = value.chars().filter(character -> character == '\n').count();
+      long delimiterCount =
+          value.chars().filter(character -> character == header.delimiter()).count();
+      return delimiterCount > 0 && delimiterCount == lineEndCount * (columns.length - 1);
     }
 
     private String describeWidth(int fieldCount) {

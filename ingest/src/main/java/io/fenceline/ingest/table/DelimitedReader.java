@@ -18,7 +18,12 @@ final class DelimitedReader implements FormatReader {
    * @param isQuoted whether the writer quotes every field, so that quotes do not mark strings
    */
   record Header(
-      char delimiter, int rowCount, long lineNumber, List<String> names, boolean isQuoted) {}
+      char delimiter,
+      int rowCount,
+      long lineNumber,
+      List<String> names,
+      boolean isQuoted,
+      List<String> notes) {}
 
   DelimitedReader(SourceFile file, ReadOptions options) throws IOException {
     this.file = file;
@@ -44,6 +49,11 @@ final class DelimitedReader implements FormatReader {
     }
     var chunk = new DelimitedChunk(file, header, block, columnIndexes);
     return new SourceChunk(block.rowCount(), chunk::decodeColumn, chunk::describeRow);
+  }
+
+  @Override
+  public List<String> listNotes(List<Integer> columnIndexes) {
+    return header.notes();
   }
 
   @Override

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -85,11 +86,11 @@ final class HeaderFinder {
     int rowCount = options.getHeaderRowCount();
     List<String> names = options.columnNames();
     if (!readRows(splitter, delimiter, rowCount + 1)) {
-      return new Header(delimiter, rowCount, 1, names, false);
+      return new Header(delimiter, rowCount, 1, names, false, List.of());
     }
     HeaderRow row = rows.getLast();
     if (row.width() <= names.size() && names.size() <= row.cells().size()) {
-      return new Header(delimiter, rowCount, row.lineNumber(), names, row.isQuoted());
+      return new Header(delimiter, rowCount, row.lineNumber(), names, row.isQuoted(), List.of());
     }
     keepWidestRow(delimiter, rowCount);
     return null;
@@ -121,7 +122,8 @@ final class HeaderFinder {
     HeaderRow row = rows.get(index);
     if (widestHeader == null || row.width() > widestHeader.names().size()) {
       widestHeader =
-          new Header(delimiter, index + 1, row.lineNumber(), row.getNames(), row.isQuoted());
+          new Header(
+              delimiter, index + 1, row.lineNumber(), row.getNames(), row.isQuoted(), List.of());
       isWidestRowData = row.findValues().contains(true);
     } else if (widestHeader.delimiter() == delimiter && widestHeader.rowCount() == index) {
       isWidestRowData &= row.findValues().equals(rows.get(index - 1).findValues());
@@ -141,20 +143,16 @@ final class HeaderFinder {
         startIndex--;
       }
     }
-    for (HeaderRow row : rows.subList(0, startIndex)) {
-      // A title row can be a label and a date, which is 2 fields.
-      if (row.width() >= Math.min(3, match.width())
-          && row.cells().size() == match.cells().size()
-          && findEventTimeIndexes(match).stream().allMatch(row::hasValue)) {
-        throw new FencelineException(
-            ErrorCode.INVALID_ARGUMENT,
-            ("%s: this row holds data, but is above the header. Move the header to the top, or"
-                    + " skip the rows with --column-names and --header-rows")
-                .formatted(file.describeLine(row.lineNumber())));
-      }
-    }
     int endIndex = givenCount == null ? matchIndex + 1 : startIndex + givenCount;
-    readRows(splitter, delimiter, endIndex);
+    HeaderRow dataRow =
+        readRows(splitter, delimiter, matchIndex > 0 ? endIndex + 1 : endIndex)
+                && rows.size() > endIndex
+            ? rows.get(endIndex)
+            : match;
+    List<String> notes =
+        rows.subList(0, matchIndex).stream()
+            .flatMap(row -> checkTitle(row, match, dataRow).stream())
+            .toList();
     List<HeaderRow> headerRows = rows.subList(startIndex, Math.min(endIndex, rows.size()));
     for (HeaderRow row : rows.subList(matchIndex + 1, startIndex + headerRows.size())) {
       if (findEventTimeIndexes(match).stream().allMatch(row::hasValue)) {
@@ -165,7 +163,39 @@ final class HeaderFinder {
       }
     }
     return new Header(
-        delimiter, endIndex, match.lineNumber(), mergeNames(headerRows, match), match.isQuoted());
+        delimiter,
+        endIndex,
+        match.lineNumber(),
+        mergeNames(headerRows, match),
+        match.isQuoted(),
+        notes);
+  }
+
+  /**
+   * Refuses a row of data above {@code header}. Returns a note if it can be a title or a row
+   * without values.
+   */
+  private Optional<String> checkTitle(HeaderRow row, HeaderRow header, HeaderRow dataRow) {
+    int timeIndex = findEventTimeIndexes(header).getFirst();
+    boolean hasDataFields =
+        (row.cells().size() >= header.width() && row.width() <= header.cells().size())
+            || IntStream.range(0, row.width())
+                .anyMatch(index -> index != timeIndex && row.hasNumber(index));
+    if (!hasDataFields
+        || !row.hasTime(timeIndex, dataRow)
+        || row.width() < Math.min(2, header.width())) {
+      return Optional.empty();
+    }
+    String line = file.describeLine(row.lineNumber());
+    if (row.width() == 2 && timeIndex == 1 && header.width() > 2) {
+      return Optional.of(
+          line
+              + ": this row above the header has only a label and a time, and was skipped as a title");
+    }
+    throw new FencelineException(
+        ErrorCode.INVALID_ARGUMENT,
+        line
+            + ": this row holds data, but is above the header. Move the header to the top, or skip the rows with --column-names and --header-rows");
   }
 
   /**

@@ -15,6 +15,8 @@ import java.util.stream.IntStream;
 record HeaderRow(long lineNumber, List<String> cells, int width, boolean isQuoted) {
   private static final Pattern VALUE_START = Pattern.compile("[+-]?\\p{Sc}?\\.?\\d");
 
+  private static final Pattern NUMBER = Pattern.compile("[+-]?\\d++([.,]\\d++)?");
+
   /** Parses the last row of {@code block}. */
   static HeaderRow parse(SourceFile file, DelimitedSplitter.Block block, char delimiter) {
     var collector = new Collector();
@@ -33,6 +35,23 @@ record HeaderRow(long lineNumber, List<String> cells, int width, boolean isQuote
   /** Tells whether a cell starts like a number or a date. */
   boolean hasValue(int index) {
     return VALUE_START.matcher(getCell(index)).lookingAt();
+  }
+
+  boolean hasNumber(int index) {
+    return NUMBER.matcher(getCell(index)).matches();
+  }
+
+  /**
+   * Tells whether a cell starts like a date, or has the words and numbers of that in {@code
+   * dataRow}.
+   */
+  boolean hasTime(int index, HeaderRow dataRow) {
+    String shape = getShape(index);
+    return hasValue(index) || (shape.contains("0") && shape.equals(dataRow.getShape(index)));
+  }
+
+  private String getShape(int index) {
+    return getCell(index).replaceAll("\\p{L}+", "a").replaceAll("\\d+", "0").replace(" ", "");
   }
 
   List<Boolean> findValues() {

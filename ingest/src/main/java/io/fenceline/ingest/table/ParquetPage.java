@@ -21,11 +21,18 @@ final class ParquetPage {
   /** A page of up to this size is read even if its writer misstated the size of the column. */
   private static final int TRUSTED_BYTE_COUNT = 16 << 20;
 
+  private static final long ARRAY_OVERHEAD_BYTE_COUNT = 24;
+
   /**
    * What the pages of one column in one row group share. {@code byteCount} is their uncompressed
    * size.
    */
-  record Source(SourceFile file, ColumnSchema column, CompressionCodec codec, long byteCount) {}
+  record Source(
+      SourceFile file,
+      ColumnSchema column,
+      CompressionCodec codec,
+      long byteCount,
+      long maxRetainedByteCount) {}
 
   private final Source source;
   private final ParquetPageHeader header;
@@ -56,23 +63,35 @@ final class ParquetPage {
     return rowCount;
   }
 
-  /** Decodes a page that several chunks share once, and keeps its values. */
-  synchronized ParquetValues getValues() throws IOException {
-    if (values == null) {
-      values = readValues(new long[rowCount]);
-    }
-    return values;
+  /** Estimates the heap that the decoded page needs, with the binaries of its dictionary. */
+  long estimateByteCount() {
+    long byteCount = (Long.BYTES + 1L) * rowCount;
+    return switch (source.column().type()) {
+      case INT96, BYTE_ARRAY, FIXED_LEN_BYTE_ARRAY ->
+          byteCount
+              + ARRAY_OVERHEAD_BYTE_COUNT * rowCount
+              + header.uncompressedByteCount()
+              + (dictionary == null ? 0 : dictionary.estimateByteCount());
+      default -> byteCount;
+    };
+  }
+
+  /**
+   * Decodes a dictionary page, and keeps its values if they fit in {@code maxRetainedByteCount}.
+   */
+  private synchronized ParquetValues getValues() throws IOException {
+    ParquetValues decoded = values == null ? readValues(new long[rowCount]) : values;
+    values = estimateByteCount() <= source.maxRetainedByteCount() ? decoded : null;
+    return decoded;
   }
 
   /** Decodes the page into {@code words}, which has an element for each row. */
   ParquetValues readValues(long[] words) throws IOException {
-    if (dictionary != null) {
-      // Decoding it later would overwrite this page's decompressed bytes.
-      dictionary.getValues();
-    }
+    // Decoding it later would overwrite this page's decompressed bytes.
+    ParquetValues entries = dictionary == null ? null : dictionary.getValues();
     // The native decompressors read only from native memory.
     try (Arena arena = Arena.ofConfined()) {
-      return decodeBody(readBody(arena), words);
+      return decodeBody(entries, readBody(arena), words);
     }
   }
 
@@ -96,7 +115,8 @@ final class ParquetPage {
     return body;
   }
 
-  private ParquetValues decodeBody(ByteBuffer body, long[] words) throws IOException {
+  private ParquetValues decodeBody(@Nullable ParquetValues entries, ByteBuffer body, long[] words)
+      throws IOException {
     return switch (header.layout()) {
       case ParquetPageHeader.Dictionary _ ->
           ParquetValues.decode(
@@ -105,13 +125,17 @@ final class ParquetPage {
               decompressBytes(body, header.uncompressedByteCount()),
               words,
               rowCount);
-      case ParquetPageHeader.Version1 layout -> decodeVersion1(body, layout, words);
-      case ParquetPageHeader.Version2 layout -> decodeVersion2(body, layout, words);
+      case ParquetPageHeader.Version1 layout -> decodeVersion1(entries, body, layout, words);
+      case ParquetPageHeader.Version2 layout -> decodeVersion2(entries, body, layout, words);
     };
   }
 
   private ParquetValues decodeVersion1(
-      ByteBuffer body, ParquetPageHeader.Version1 layout, long[] words) throws IOException {
+      @Nullable ParquetValues entries,
+      ByteBuffer body,
+      ParquetPageHeader.Version1 layout,
+      long[] words)
+      throws IOException {
     ByteBuffer input = decompressBytes(body, header.uncompressedByteCount());
     if (isNullable() && layout.levelEncoding() != Encoding.RLE) {
       throw new IOException("definition levels must have the encoding RLE");
@@ -119,18 +143,22 @@ final class ParquetPage {
     int levelByteCount = isNullable() ? input.getInt() : 0;
     ByteBuffer levels = input.slice(input.position(), levelByteCount);
     input.position(input.position() + levelByteCount);
-    return decodeRows(levels, layout.valueEncoding(), input, words);
+    return decodeRows(entries, levels, layout.valueEncoding(), input, words);
   }
 
   private ParquetValues decodeVersion2(
-      ByteBuffer body, ParquetPageHeader.Version2 layout, long[] words) throws IOException {
+      @Nullable ParquetValues entries,
+      ByteBuffer body,
+      ParquetPageHeader.Version2 layout,
+      long[] words)
+      throws IOException {
     ByteBuffer levels = body.slice(layout.levelOffset(), layout.levelByteCount());
     int valuesOffset = layout.levelOffset() + layout.levelByteCount();
     ByteBuffer input = body.position(valuesOffset).slice().order(ByteOrder.LITTLE_ENDIAN);
     if (layout.isCompressed() && input.hasRemaining()) {
       input = decompressBytes(input, header.uncompressedByteCount() - valuesOffset);
     }
-    return decodeRows(levels, layout.valueEncoding(), input, words);
+    return decodeRows(entries, levels, layout.valueEncoding(), input, words);
   }
 
   /** The result is valid until this thread decompresses again. */
@@ -156,18 +184,24 @@ final class ParquetPage {
   }
 
   private ParquetValues decodeRows(
-      ByteBuffer levelRuns, Encoding encoding, ByteBuffer input, long[] words) throws IOException {
+      @Nullable ParquetValues entries,
+      ByteBuffer levelRuns,
+      Encoding encoding,
+      ByteBuffer input,
+      long[] words)
+      throws IOException {
     if (!isNullable() || ParquetRuns.startsWithOnes(levelRuns, rowCount)) {
-      return decodeValues(encoding, input, words, rowCount);
+      return decodeValues(entries, encoding, input, words, rowCount);
     }
     long[] levels = new long[rowCount];
     ParquetRuns.decodeRuns(levelRuns, 1, levels, rowCount);
     int valueCount = (int) Arrays.stream(levels).sum();
-    ParquetValues present = decodeValues(encoding, input, words, valueCount);
+    ParquetValues present = decodeValues(entries, encoding, input, words, valueCount);
     return valueCount == rowCount ? present : present.insertNulls(levels, valueCount);
   }
 
-  private ParquetValues decodeValues(Encoding encoding, ByteBuffer input, long[] words, int count)
+  private ParquetValues decodeValues(
+      @Nullable ParquetValues entries, Encoding encoding, ByteBuffer input, long[] words, int count)
       throws IOException {
     if (count == 0) {
       return ParquetValues.ofWords(words);
@@ -175,10 +209,10 @@ final class ParquetPage {
     if (encoding != Encoding.RLE_DICTIONARY && encoding != Encoding.PLAIN_DICTIONARY) {
       return ParquetValues.decode(source.column(), encoding, input, words, count);
     }
-    if (dictionary == null) {
+    if (entries == null) {
       throw new IOException("the dictionary page is missing");
     }
-    return dictionary.getValues().decodeIndexes(input, words, count);
+    return entries.decodeIndexes(input, words, count);
   }
 
   private boolean isNullable() {

@@ -24,6 +24,7 @@ final class ParquetPageCursor {
 
   private final SourceFile file;
   private final ColumnSchema column;
+  private final long maxWindowByteCount;
   private final Iterator<RowGroup> rowGroups;
   private ParquetPage.@Nullable Source source;
   private long offset;
@@ -32,8 +33,12 @@ final class ParquetPageCursor {
   private @Nullable ParquetPage dictionary;
   private @Nullable ParquetPage page;
   private int pageRow;
+  private @Nullable ParquetWindow window;
+  private int windowRow;
 
-  ParquetPageCursor(SourceFile file, ColumnSchema column, List<RowGroup> rowGroups) {
+  ParquetPageCursor(
+      SourceFile file, ColumnSchema column, List<RowGroup> rowGroups, long maxWindowByteCount) {
+    this.maxWindowByteCount = maxWindowByteCount;
     this.file = file;
     this.column = column;
     this.rowGroups = rowGroups.iterator();
@@ -43,15 +48,28 @@ final class ParquetPageCursor {
   ParquetRange readRange(int rowCount) throws IOException {
     List<ParquetRange.Slice> slices = new ArrayList<>();
     for (int missingCount = rowCount; missingCount > 0; ) {
-      while (page == null || pageRow == page.getRowCount()) {
-        advancePage();
+      if (window == null || windowRow == window.getRowCount()) {
+        window = openWindow(missingCount);
+        windowRow = 0;
       }
-      int sliceRowCount = Math.min(missingCount, page.getRowCount() - pageRow);
-      slices.add(new ParquetRange.Slice(page, pageRow, sliceRowCount));
-      pageRow += sliceRowCount;
+      int sliceRowCount = Math.min(missingCount, window.getRowCount() - windowRow);
+      slices.add(new ParquetRange.Slice(window, windowRow, sliceRowCount));
+      windowRow += sliceRowCount;
       missingCount -= sliceRowCount;
     }
     return new ParquetRange(rowCount, slices);
+  }
+
+  /** A window of {@code minRowCount} rows belongs to one chunk, so it retains nothing. */
+  private ParquetWindow openWindow(int minRowCount) throws IOException {
+    while (page == null || pageRow == page.getRowCount()) {
+      advancePage();
+    }
+    long fittingRowCount = page.getRowCount() * maxWindowByteCount / page.estimateByteCount();
+    int rowCount =
+        (int) Math.min(Math.max(fittingRowCount, minRowCount), page.getRowCount() - pageRow);
+    pageRow += rowCount;
+    return new ParquetWindow(page, pageRow - rowCount, rowCount);
   }
 
   private void advancePage() throws IOException {
@@ -83,7 +101,9 @@ final class ParquetPageCursor {
           "the compression %s is not supported. Write the file with snappy, zstd, lz4, brotli or gzip"
               .formatted(codec));
     }
-    source = new ParquetPage.Source(file, column, codec, chunk.metaData().totalUncompressedSize());
+    source =
+        new ParquetPage.Source(
+            file, column, codec, chunk.metaData().totalUncompressedSize(), maxWindowByteCount);
     offset = chunk.chunkStartOffset();
     endOffset = offset + chunk.metaData().totalCompressedSize();
     unreadGroupRowCount = group.numRows();

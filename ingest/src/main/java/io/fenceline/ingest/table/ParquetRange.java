@@ -4,24 +4,26 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Consecutive rows of one Parquet column, as slices of its pages. Thread-safe. */
+/** Consecutive rows of one Parquet column, as slices of its windows. Thread-safe. */
 record ParquetRange(int rowCount, List<Slice> slices) {
-  record Slice(ParquetPage page, int fromRow, int rowCount) {
-    boolean isWholePage() {
-      return rowCount == page.getRowCount();
+  record Slice(ParquetWindow window, int fromRow, int rowCount) {
+    boolean isWholeWindow() {
+      return rowCount == window.getRowCount();
     }
   }
 
   /** Returns the values in new arrays, with only the binaries that the rows use. */
   ParquetValues readValues() throws IOException {
     long[] words = new long[rowCount];
-    long[] pageBuffer = new long[findMaxWholePageRowCount()];
+    long[] pageBuffer = new long[findMaxWholeWindowRowCount()];
     boolean[] nulls = null;
     var binaries = new UsedBinaries();
     int offset = 0;
     for (Slice slice : slices) {
       ParquetValues page =
-          slice.isWholePage() ? slice.page().readValues(pageBuffer) : slice.page().getValues();
+          slice.isWholeWindow()
+              ? slice.window().readValues(pageBuffer)
+              : slice.window().getValues();
       if (page.nulls() != null) {
         nulls = nulls == null ? new boolean[rowCount] : nulls;
         System.arraycopy(page.nulls(), slice.fromRow(), nulls, offset, slice.rowCount());
@@ -36,8 +38,8 @@ record ParquetRange(int rowCount, List<Slice> slices) {
     return new ParquetValues(words, binaries.values.toArray(byte[][]::new), nulls);
   }
 
-  private int findMaxWholePageRowCount() {
-    return slices.stream().filter(Slice::isWholePage).mapToInt(Slice::rowCount).max().orElse(0);
+  private int findMaxWholeWindowRowCount() {
+    return slices.stream().filter(Slice::isWholeWindow).mapToInt(Slice::rowCount).max().orElse(0);
   }
 
   /** Numbers binaries in order of first use. The pages of one dictionary share their numbers. */

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.function.IntFunction;
 import java.util.logging.Level;
 import java.util.logging.Logger;
+import org.apache.arrow.vector.types.pojo.Field;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,9 +29,11 @@ final class ParquetReader implements FormatReader {
   }
 
   private static final long MAX_BATCH_BYTE_COUNT = 32 << 20;
+  private static final long MAX_RETAINED_BYTE_COUNT = 64 << 20;
   private static final int MAX_GROUP_COUNT = 1000;
 
   private final SourceFile file;
+  private final long maxRetainedByteCount;
   private final List<RowGroup> rowGroups;
   private final long fileRowCount;
   private final int maxBatchRowCount;
@@ -41,6 +44,14 @@ final class ParquetReader implements FormatReader {
   private long nextRowIndex;
 
   ParquetReader(SourceFile file) throws IOException {
+    this(file, MAX_RETAINED_BYTE_COUNT);
+  }
+
+  /**
+   * {@code maxRetainedByteCount} bounds the decoded values that all columns keep for later chunks.
+   */
+  ParquetReader(SourceFile file, long maxRetainedByteCount) throws IOException {
+    this.maxRetainedByteCount = maxRetainedByteCount;
     this.file = file;
     FileMetaData footer = ParquetFooter.readFooter(file);
     arrowSchema = footer.keyValueMetadata().get("ARROW:schema");
@@ -66,6 +77,7 @@ final class ParquetReader implements FormatReader {
         schema.getColumns().stream()
             .map(column -> String.join(".", column.fieldPath().elements()))
             .toList();
+    FrameMetadata.checkIndex(file, footer.keyValueMetadata(), columnNames);
   }
 
   @Override
@@ -82,10 +94,18 @@ final class ParquetReader implements FormatReader {
     if (rowCount == 0) {
       return null;
     }
+    if (firstRowIndex == 0) {
+      listArrowFields(columnIndexes).forEach(field -> FrameMetadata.checkField(file, field));
+    }
     nextRowIndex += rowCount;
+    long maxWindowByteCount = maxRetainedByteCount / Math.max(1, columnIndexes.size());
     Map<Integer, ParquetRange> ranges = new HashMap<>();
     for (int index : columnIndexes) {
-      ranges.put(index, cursors.computeIfAbsent(index, this::openColumn).readRange(rowCount));
+      ranges.put(
+          index,
+          cursors
+              .computeIfAbsent(index, _ -> openColumn(index, maxWindowByteCount))
+              .readRange(rowCount));
     }
     IntFunction<String> locator = row -> file.describeRow(firstRowIndex + row);
     return new SourceChunk(
@@ -98,17 +118,20 @@ final class ParquetReader implements FormatReader {
 
   @Override
   public List<String> listNotes(List<Integer> columnIndexes) {
+    return ArrowTypeNotes.listNotes(listArrowFields(columnIndexes));
+  }
+
+  private List<Field> listArrowFields(List<Integer> columnIndexes) {
     List<String> names = columnIndexes.stream().map(columnNames::get).toList();
-    return ArrowTypeNotes.listNotes(
-        ArrowTypeNotes.decodeFields(arrowSchema).stream()
-            .filter(field -> names.contains(field.getName()))
-            .toList());
+    return ArrowTypeNotes.decodeFields(arrowSchema).stream()
+        .filter(field -> names.contains(field.getName()))
+        .toList();
   }
 
   @Override
   public void close() {}
 
-  private ParquetPageCursor openColumn(int index) {
+  private ParquetPageCursor openColumn(int index, long maxWindowByteCount) {
     ColumnSchema column = schema.getColumn(index);
     if (column.maxRepetitionLevel() > 0 || column.fieldPath().elements().size() > 1) {
       throw FormatReader.createTypeError(file, columnNames.get(index), "list, map or struct");
@@ -116,6 +139,6 @@ final class ParquetReader implements FormatReader {
     if (!ParquetColumn.isSupported(column)) {
       throw FormatReader.createTypeError(file, columnNames.get(index), column.logicalType());
     }
-    return new ParquetPageCursor(file, column, rowGroups);
+    return new ParquetPageCursor(file, column, rowGroups, maxWindowByteCount);
   }
 }

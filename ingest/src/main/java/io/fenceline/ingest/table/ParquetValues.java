@@ -5,6 +5,7 @@ import dev.hardwood.schema.ColumnSchema;
 import io.fenceline.core.segment.CountingSort;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,6 +64,21 @@ record ParquetValues(long[] words, byte[][] binaries, boolean @Nullable [] nulls
       words[row] = rowNulls[row] ? 0 : words[--index];
     }
     return new ParquetValues(words, binaries, rowNulls);
+  }
+
+  /** Copies {@code count} rows into {@code target}, with only the binaries that they use. */
+  ParquetValues copyRows(int fromRow, int count, long[] target) {
+    System.arraycopy(words, fromRow, target, 0, count);
+    boolean[] rowNulls = nulls == null ? null : Arrays.copyOfRange(nulls, fromRow, fromRow + count);
+    if (binaries.length == 0) {
+      return new ParquetValues(target, binaries, rowNulls);
+    }
+    byte[][] rowBinaries = new byte[count][];
+    for (int row = 0; row < count; row++) {
+      rowBinaries[row] = binaries[rowNulls != null && rowNulls[row] ? 0 : (int) target[row]];
+      target[row] = row;
+    }
+    return new ParquetValues(target, rowBinaries, rowNulls);
   }
 
   private void lookUpIndexes(long[] indexes, int count) {

@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  * an {@code INVALID_INPUT} that names the file. Not thread-safe.
  */
 public final class TableReader implements AutoCloseable {
-  static final int MAX_COLUMN_COUNT = 4096;
+  /** A dataset's value columns, and those that an export adds. */
+  static final int MAX_COLUMN_COUNT = 4096 + ReadOptions.DEFAULT_NAMES.size();
 
   private static final int MAX_CHUNK_CELL_COUNT = 1 << 20;
   private static final int PREFIX_BYTE_COUNT = 256;

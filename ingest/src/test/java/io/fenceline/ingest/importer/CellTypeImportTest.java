@@ -140,6 +140,22 @@ class CellTypeImportTest {
     assertThat(new ImportFixture("").importFile(FIXTURES.resolve("no-rows.arrow"))).isEmpty();
   }
 
+  @ParameterizedTest
+  @CsvSource({"period.parquet, quarter", "period.arrow, quarter", "int128.parquet, total"})
+  void refusesATypeWhoseStorageIsNotItsValue(String name, String column) {
+    assertThatThrownBy(() -> new ImportFixture("").importFile(FIXTURES.resolve(name)))
+        .hasMessageContaining("column '%s' has the unsupported type", column);
+    assertThat(new ImportFixture("'columns': ['price']").importFile(FIXTURES.resolve(name)))
+        .hasSize(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"range-index.parquet", "range-index.arrow"})
+  void refusesRecordIdsThatAreOnlyMetadata(String name) {
+    assertThatThrownBy(() -> new ImportFixture("").importFile(FIXTURES.resolve(name)))
+        .hasMessageContainingAll("record_id", "reset_index");
+  }
+
   @Test
   void refusesMalformedBytes() {
     byte[] bytes = fillTimes(CSV).formatted("é", "x").getBytes(ISO_8859_1);

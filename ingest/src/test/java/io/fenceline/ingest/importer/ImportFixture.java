@@ -139,7 +139,7 @@ final class ImportFixture {
             new ImportRequest("d", null, true, options, knownDelay, repeats, false));
     var rules = ImportRules.of(request, null, timeContext);
     var tasks = new TaskGroup(new Semaphore(2));
-    var sources = new ImportSources(files, rules, schema, tasks);
+    var sources = new ImportSources(files, rules, schema, () -> false, tasks);
     var resolver =
         new RepeatResolver(
             RepeatPolicy.select(rules, sources.hasRecordIds()),

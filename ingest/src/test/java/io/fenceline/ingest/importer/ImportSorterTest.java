@@ -36,6 +36,7 @@ class ImportSorterTest {
             List.of(generateFile()),
             ImportRules.of(ImportRequest.of("d"), null, TimeContext.createLocal()),
             Schema.of(),
+            () -> false,
             tasks);
     try (var sorter = new ImportSorter(sources, new ScratchSpace(directory), tasks)) {
       sorter.readRows();

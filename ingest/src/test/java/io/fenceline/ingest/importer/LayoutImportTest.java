@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fenceline.core.record.Schema;
 import java.nio.file.Path;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -106,6 +108,61 @@ class LayoutImportTest {
     assertThat(fixture.importFile(FIXTURES.resolve(name)))
         .map(row -> row.substring(row.indexOf("|false|")))
         .containsExactly("|false|'09:30:00.25'|'00:00:00.000001'", "|false|null|null");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          2024-01-02,1,2,/event_time,close,size/2024-01-03,1,2,  |
+          2024-01-02,1,2/event_time,close,size,/2024-01-03,1,2   |
+          2024-01-02,1,/event_time,close,size/2024-01-03,1,2     |
+          2024-01-02,1/event_time,close,size/2024-01-03,1,2      |
+          2024-01-02,1,2/event_time,close,size/2024-01-03,1,2    | , 'header_rows': 2
+          Apr 2 2024,1,2/event_time,close,size/Jan 13 2024,1,2   | , 'time_format': 'MMM d yyyy'
+          """)
+  void refusesDataRowsOfAnyShapeAboveTheHeader(String lines, String options) {
+    var fixture =
+        new ImportFixture(
+                "'key_from_filename': true, 'timezone': 'UTC'" + (options == null ? "" : options))
+            .withKnownDelay("0s");
+
+    assertThatThrownBy(() -> fixture.importText(lines.replace('/', '\n')))
+        .hasMessageContainingAll("line 1", "above the header");
+  }
+
+  @Test
+  void notesOnlyATitleThatCouldBeARowWithoutValues() {
+    var fixture = new ImportFixture("'timezone': 'UTC'").withKnownDelay("0s");
+    String titles = "Prices,52 weeks\nPeriod,2024-01-01,2024-12-31\nA,2024-01-02,,\n";
+
+    assertThat(fixture.importText(titles + "symbol,event_time,close,size\nz,2024-01-02,1,2"))
+        .hasSize(1);
+    assertThat(fixture.getNotes()).singleElement().asString().contains("line 3", "title");
+  }
+
+  @Test
+  void refusesQuotesThatEncloseWholeRowsOfATabSeparatedFile() {
+    var fixture = new ImportFixture("'timezone': 'UTC'").withKnownDelay("0s");
+    String start = "symbol\tevent_time\tname\nA\t2024-01-02\t\"";
+
+    assertThatThrownBy(() -> fixture.importText(start + "\nB\t2024-01-02\tx\nC\t2024-01-02\t12\""))
+        .hasMessageContainingAll("line 2", "whole rows");
+    assertThat(fixture.importText(start + "two\nlines\tand a tab\"")).hasSize(1);
+  }
+
+  @Test
+  void readsTheExportOfTheWidestDataset() {
+    String names =
+        IntStream.range(0, 4_096).mapToObj(index -> ",c" + index).collect(Collectors.joining());
+    String row = "\nA,%1$s,%1$s,0,false".formatted(TIME) + ",1".repeat(4_096);
+
+    assertThat(
+            new ImportFixture("")
+                .importText("symbol,event_time,known_time,record_id,deleted" + names + row))
+        .hasSize(1);
   }
 
   @Test

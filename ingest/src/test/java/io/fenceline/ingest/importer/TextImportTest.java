@@ -207,6 +207,15 @@ class TextImportTest {
   }
 
   @Test
+  void refusesAmbiguousPointsInALaterSemicolonFile() {
+    var fixture = new ImportFixture("");
+    fixture.importText(formatColumn("165").replace(',', ';'));
+
+    assertThatThrownBy(() -> fixture.importText(formatColumn("165", "2.055").replace(',', ';')))
+        .hasMessageContaining("'2.055' is ambiguous");
+  }
+
+  @Test
   void notesThreeDecimalsInEveryRowOfASemicolonFile() {
     var fixture = new ImportFixture("");
 

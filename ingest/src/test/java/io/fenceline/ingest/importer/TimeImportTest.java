@@ -46,7 +46,8 @@ class TimeImportTest {
           2016-10-15             | 'timezone': 'America/Sao_Paulo'                      | 2016-10-16T02:59:59.999999999Z
           2017-02-18             | 'timezone': 'America/Sao_Paulo'                      | 2017-02-19T02:59:59.999999999Z
           20240105               | 'timezone': '+01:00', 'known_time_format': '%Y%m%d'  | 2024-01-05T22:59:59.999999999Z
-          2024-01-05 00:00       | 'timezone': 'UTC'                                    | 2024-01-05T00:00:00Z
+          2024-01-05 00:00       | 'timezone': 'UTC', 'known_time_of_day': '00:00'      | 2024-01-05T00:00:00Z
+          2024-01-05 01:00       | 'timezone': 'UTC', 'known_time_of_day': '00:00'      | 2024-01-05T01:00:00Z
           2024-01-05             | 'timezone': 'US/Eastern', 'known_time_of_day': '08:30' | 2024-01-05T13:30:00Z
           2024-01-05T00:00Z      | 'timezone': 'US/Eastern', 'known_time_of_day': '08:30' | 2024-01-05T13:30:00Z
           1704189600300000001    | 'time_unit': 'ms', 'known_time_unit': 'ns'           | 2024-01-02T10:00:00.300000001Z
@@ -66,6 +67,8 @@ class TimeImportTest {
       textBlock =
           """
           2016-10-16             | 'timezone': 'America/Sao_Paulo'                      | 2016-10-16T03:00:00Z
+          2024-11-03 00:00       | 'event_time_shift': '1h', 'timezone': 'US/Eastern'   | 2024-11-03T05:00:00Z
+          2024-01-02             | 'session_close': 'XNYS', 'timezone': 'Europe/Berlin' | 2024-01-02T21:00:00Z
           2024-01-02T14:30Z      | 'event_time_shift': '1m'                             | 2024-01-02T14:31:00Z
           1704205800             | 'event_time_shift': '-5m', 'time_unit': 's'          | 2024-01-02T14:25:00Z
           2024-03-10             | 'event_time_shift': '16h', 'timezone': 'US/Eastern'  | 2024-03-10T20:00:00Z
@@ -91,6 +94,10 @@ class TimeImportTest {
       quoteCharacter = '`',
       textBlock =
           """
+          2024-01-03,2024-01-08T00:00Z        | 'session_close': 'XNYS', 'timezone': 'Asia/Singapore' | --timezone America/New_York
+          2014-01-03,2024-01-08T00:00Z        | 'session_close': 'XNYS', 'timezone': 'Asia/Singapore' | --timezone America/New_York
+          2024-01-02,2024-01-05T00:00:00.000  | 'timezone': 'UTC'               | all midnight
+          2024-11-03 00:00,2024-11-08T00:00Z  | 'event_time_shift': '1d', 'timezone': 'US/Eastern' | daylight-saving
           2024-01-06,2024-01-08T00:00Z        | 'session_close': 'XNYS'         | not the day of a session
           2028-01-03,2024-01-08T00:00Z        | 'session_close': 'XNYS'         | which ends on 2027-12-31
           2014-01-02,2024-01-08T00:00Z        | 'session_close': 'XNYS'         | Pass the exchange's --timezone

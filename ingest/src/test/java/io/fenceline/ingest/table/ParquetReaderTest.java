@@ -29,6 +29,10 @@ class ParquetReaderTest {
 
     for (int maxRowCount : List.of(1, 44, 45, 128, 1_000)) {
       assertThat(readRows(new ParquetReader(file), maxRowCount)).hasSize(300).isEqualTo(expected);
+      for (int maxRetainedByteCount : List.of(0, 2_000, 20_000)) {
+        assertThat(readRows(new ParquetReader(file, maxRetainedByteCount), maxRowCount))
+            .isEqualTo(expected);
+      }
     }
   }
 
@@ -59,6 +63,18 @@ class ParquetReaderTest {
       var file = SourceFile.of("t", (first + suffix).getBytes(ISO_8859_1));
       assertThatThrownBy(() -> new ParquetReader(file))
           .hasMessageContaining("a concatenation of Parquet files");
+    }
+  }
+
+  @Test
+  void readsColumnsWhoseDecodedPagesExceedTheHeap() throws IOException {
+    List<Integer> indexes = IntStream.range(0, 40).boxed().toList();
+    try (var reader =
+        new ParquetReader(SourceFile.of("t", FIXTURES.resolve("long-pages.parquet")))) {
+      SourceChunk chunk = reader.readChunk(indexes, 10);
+
+      assertThat(indexes).map(index -> chunk.decoder().apply(index).getText(9)).containsOnly("7");
+      assertThat(reader.readChunk(indexes, 10).rowCount()).isEqualTo(10);
     }
   }
 

@@ -211,6 +211,23 @@ class KafkaIT {
   }
 
   @Test
+  void stopsAtAnotherSpellingOfAKey() {
+    sendRecord("respelled", 0, formatRecord(1).replace("\"A\"", "700"));
+    sendRecord("respelled", 0, formatRecord(2).replace("\"A\"", "700.0"));
+
+    addSource("respelled", "--skip-invalid");
+    Recordings.waitUntil(() ->
+        getStatus("respelled").nextOffsets().containsValue(2L)
+            || String.valueOf(getStatus("respelled").error()).contains("offset 1"));
+    assertThat(getStatus("respelled").nextOffsets()).containsValue(1L);
+    addSource("respelled", "--type=ticker=int64");
+    waitUntilReadOrStopped("respelled", 2);
+
+    assertThat(Recordings.exportColumn(cluster, "respelled", "symbol"))
+        .containsExactly("700", "700");
+  }
+
+  @Test
   void stopsBeforeARevisionThatOmitsAFieldUntilToldThatItIsNull() {
     sendRecord("partial", 0, formatRecord(1).replace("}", ", \"size\": 300}"));
     sendRecord("partial", 0, formatRecord(2));

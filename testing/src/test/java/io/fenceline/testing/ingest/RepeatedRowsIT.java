@@ -1,5 +1,6 @@
 package io.fenceline.testing.ingest;
 
+import static io.fenceline.testing.ingest.Recordings.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -7,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.fenceline.client.ingest.ImportApi.ImportRequest;
 import io.fenceline.client.ingest.ReadOptions;
 import io.fenceline.cluster.catalog.CatalogClient;
+import io.fenceline.core.Times;
 import io.fenceline.core.schedule.BuiltInCalendars;
 import io.fenceline.ingest.IngestContext;
 import io.fenceline.ingest.importer.ImportAuthority;
@@ -14,14 +16,19 @@ import io.fenceline.ingest.importer.Importer;
 import io.fenceline.protocol.catalog.Author;
 import io.fenceline.protocol.catalog.CatalogCommand;
 import io.fenceline.protocol.catalog.CatalogQuery;
+import io.fenceline.protocol.catalog.DatasetInfo;
+import io.fenceline.protocol.cluster.NodeRole;
 import io.fenceline.testing.cluster.CliResult;
 import io.fenceline.testing.cluster.TestCluster;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -315,6 +322,100 @@ class RepeatedRowsIT {
   }
 
   @Test
+  void skipsADeferredRowOfACumulativeFileAfterASeal() {
+    String original = "A,2024-01-02T10:00Z,2024-01-05T10:00Z,2";
+    holdDataset("cumulative");
+    var catalog = new CatalogClient(cluster.getContext());
+    catalog.call(new CatalogQuery.ListLiveHolds()).stream()
+        .filter(hold -> hold.datasetName().equals("cumulative") && hold.holdTime() != null)
+        .forEach(
+            hold -> catalog.call(new CatalogCommand.ReleaseLive("cumulative", hold.holdTime())));
+    cluster.runCli("import", "cumulative", writeRows(original)).requireOutput();
+    cluster.runCli("snapshot", "seal", "cumulative").requireOutput();
+    Instant frontier = Times.toInstant(getDatasetInfo("cumulative").frontier());
+
+    String correction = "A,2024-01-02T10:00Z,%s,3".formatted(frontier.plusNanos(1));
+    cluster
+        .runCli("import", "cumulative", writeRows(FIRST_DAY + 1, original, correction))
+        .requireOutput();
+
+    assertThat(Recordings.exportColumn(cluster, "cumulative", "size")).hasSize(3);
+    assertThat(readSizes("cumulative")).containsExactly(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"import", "feed"})
+  void correctionFollowsTheRowOfASlowDelivery(String path) throws IOException {
+    String dataset = "slow_" + path;
+    holdDataset(dataset);
+    var attemptCount = new AtomicInteger();
+    importWithHook(
+        createRequest(dataset),
+        HEADER + "A,2024-01-02T10:00Z,2024-01-05T10:00Z,2",
+        () -> {
+          if (attemptCount.incrementAndGet() <= 2) {
+            waitForFrontier(
+                dataset,
+                getDatasetInfo(dataset).frontier() + (Times.SECOND << (attemptCount.get() - 1)));
+          }
+        });
+
+    Path correction = writeRows("A,2024-01-02T10:00Z,2024-01-06T10:00Z,3");
+    (path.equals("feed")
+            ? cluster.runCli("feed", "send", dataset, correction)
+            : cluster.runCli("import", dataset, correction))
+        .requireOutput();
+
+    assertThat(Recordings.exportColumn(cluster, dataset, "known_time"))
+        .map(Instant::parse)
+        .hasSize(3)
+        .isSorted();
+  }
+
+  @Test
+  void laterImportsWaitForAnImportThatTheyHaveRestarted() throws IOException {
+    cluster
+        .runCli("import", "contended", writeRows(FIRST_DAY + 0), "--repeats=revisions")
+        .requireOutput();
+    List<CompletableFuture<CliResult>> otherImports = new ArrayList<>();
+
+    importWithHook(
+        createRequest("contended"),
+        HEADER + "A,2024-01-02T10:00Z,2024-02-01T10:00Z,100",
+        () -> {
+          long waitCount = countLockWaits();
+          Path file =
+              writeRows(
+                  "A,2024-01-02T10:00Z,2024-01-03T10:%1$02dZ,%1$d".formatted(otherImports.size()));
+          var result =
+              CompletableFuture.supplyAsync(
+                  () -> cluster.runCli("import", "contended", file), Thread::startVirtualThread);
+          otherImports.add(result);
+          waitUntil(() -> result.isDone() || countLockWaits() > waitCount);
+        });
+
+    otherImports.forEach(result -> result.join().requireOutput());
+    assertThat(Recordings.exportColumn(cluster, "contended", "size"))
+        .map(Double::valueOf)
+        .containsExactly(0.0, 0.0, 1.0, 100.0, 2.0);
+  }
+
+  @Test
+  void refusesAKeyThatAConcurrentImportSpelledDifferently() {
+    String times = ",2024-01-02T10:00Z,2024-01-02T10:00Z,1";
+
+    assertThatThrownBy(() ->
+            importWithRace(
+                createRequest("spellings"),
+                HEADER + "700" + times,
+                () ->
+                    cluster
+                        .runCli("import", "spellings", writeRows("700.0" + times))
+                        .requireOutput()))
+        .hasMessageContaining("another spelling");
+  }
+
+  @Test
   void compactionKeepsTheKnownTimesOfDeferredRows() {
     cluster
         .runCli("import", "held", writeRows(FIRST_DAY + 1), "--repeats=revisions")
@@ -348,19 +449,54 @@ class RepeatedRowsIT {
   private static void importWithRace(ImportRequest request, String text, Runnable concurrentChange)
       throws IOException {
     var hasRun = new AtomicBoolean();
+    importWithHook(
+        request,
+        text,
+        () -> {
+          if (!hasRun.getAndSet(true)) {
+            concurrentChange.run();
+          }
+        });
+  }
+
+  /** Runs {@code beforeCommit} in each attempt. */
+  private static void importWithHook(ImportRequest request, String text, Runnable beforeCommit)
+      throws IOException {
     var authority =
-        new ImportAuthority(
-            new Author("admin", true, false),
-            _ -> {
-              if (!hasRun.getAndSet(true)) {
-                concurrentChange.run();
-              }
-            },
-            () -> {});
+        new ImportAuthority(new Author("admin", true, false), _ -> beforeCommit.run(), () -> {});
     try (var context = IngestContext.open(cluster.getContext())) {
       new Importer(context, BuiltInCalendars::find)
           .importFiles(request, authority, new ByteArrayInputStream(text.getBytes(UTF_8)));
     }
+  }
+
+  private static ImportRequest createRequest(String dataset) {
+    return new ImportRequest(dataset, null, false, null, null, null, false);
+  }
+
+  private static void holdDataset(String dataset) {
+    cluster
+        .runCli("import", dataset, writeRows(FIRST_DAY + 1), "--repeats=revisions")
+        .requireOutput();
+    new CatalogClient(cluster.getContext()).call(new CatalogCommand.HoldLive(dataset));
+  }
+
+  private static DatasetInfo getDatasetInfo(String dataset) {
+    return new CatalogClient(cluster.getContext()).call(new CatalogQuery.GetDataset(dataset));
+  }
+
+  /** Renews the hold, which a gateway ends when no stream needs it. */
+  private static void waitForFrontier(String dataset, long frontier) {
+    waitUntil(() -> {
+      new CatalogClient(cluster.getContext()).call(new CatalogCommand.HoldLive(dataset));
+      return getDatasetInfo(dataset).frontier() > frontier;
+    });
+  }
+
+  private static long countLockWaits() {
+    return cluster.listNodes(NodeRole.GATEWAY).stream()
+        .mapToLong(node -> cluster.readMetric(node, "import_lock_wait_count"))
+        .sum();
   }
 
   private static Path writeRows(String... rows) {

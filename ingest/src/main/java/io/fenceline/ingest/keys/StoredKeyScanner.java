@@ -1,0 +1,65 @@
+package io.fenceline.ingest.keys;
+
+import io.fenceline.core.ByteRange;
+import io.fenceline.core.ContentHash;
+import io.fenceline.core.FencelineException;
+import io.fenceline.core.segment.SegmentIndex;
+import io.fenceline.core.segment.SegmentRef;
+import io.fenceline.core.segment.StringTable;
+import io.fenceline.ingest.IngestContext;
+import io.fenceline.protocol.catalog.DatasetInfo;
+import java.lang.foreign.MemorySegment;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+
+/** Reads the key tables of a generation's segments. Thread-safe. */
+record StoredKeyScanner(IngestContext context, ContentHash datasetId)
+    implements KeyIndex.KeyScanner {
+  private static final int MAX_MANIFEST_COUNT = 10;
+  private static final int MAX_CONCURRENT_READ_COUNT = 4;
+
+  /** Starts again if a compaction retires a segment. */
+  @Override
+  public boolean matchAnyKey(long fromOrdinal, Predicate<String> predicate) {
+    for (int manifestCount = 1; ; manifestCount++) {
+      List<SegmentRef> segments =
+          context
+              .catalog()
+              .tailManifest(datasetId, fromOrdinal, DatasetInfo.NO_FRONTIER, false, Duration.ZERO)
+              .segments();
+      try {
+        return segments.reversed().stream()
+            .gather(Gatherers.mapConcurrent(MAX_CONCURRENT_READ_COUNT, this::loadKeys))
+            .anyMatch(keys ->
+                IntStream.range(0, keys.size()).mapToObj(keys::getString).anyMatch(predicate));
+      } catch (FencelineException e) {
+        if (!e.getErrorCode().isMissingBlob() || manifestCount == MAX_MANIFEST_COUNT) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  private StringTable loadKeys(SegmentRef segment) {
+    SegmentIndex.Reference reference = segment.statistics().index();
+    if (reference == null) {
+      return context.loadSegment(segment).getKeys();
+    }
+    var range =
+        new ByteRange(segment.blob().byteCount() - reference.byteCount(), reference.byteCount());
+    byte[] index =
+        context
+            .blobs()
+            .readRanges(
+                segment.blob(),
+                List.of(range),
+                bytes -> ContentHash.of(bytes).equals(reference.contentHash()));
+    SegmentIndex.Part part = new SegmentIndex(index).getKeyPart();
+    return new StringTable(
+        MemorySegment.ofArray(
+            context.blobs().readRanges(segment.blob(), part.ranges(), part::hasContent)));
+  }
+}

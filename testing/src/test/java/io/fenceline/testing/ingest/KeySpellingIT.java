@@ -1,0 +1,125 @@
+package io.fenceline.testing.ingest;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fenceline.cluster.catalog.CatalogClient;
+import io.fenceline.protocol.catalog.CatalogCommand;
+import io.fenceline.testing.cluster.CliResult;
+import io.fenceline.testing.cluster.TestCluster;
+import java.nio.file.Path;
+import java.time.Instant;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class KeySpellingIT {
+  private static final Path PARQUET_FILE =
+      Path.of(
+          System.getProperty("fenceline.root"), "ingest/src/test/resources/formats/cells.parquet");
+
+  private static TestCluster cluster;
+  private static int fileCount;
+
+  @BeforeAll
+  static void startCluster() {
+    cluster = TestCluster.builder().workers(0).start();
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    cluster.close();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "A:True, A:true",
+    "A:10001, A:10001.0",
+    "A:0.1, A:0.10000000149011612",
+    "10000000.0, 1.0E7",
+    "ES:2024-03-15T00:00:00, ES:2024-03-15"
+  })
+  void refusesAnotherSpellingOfAStoredKey(String storedKey, String newKey) {
+    String dataset = "stored_" + fileCount;
+    cluster.runCli("import", dataset, writeRows(storedKey)).requireOutput();
+
+    assertRefused(cluster.runCli("import", dataset, writeRows("5", newKey)), storedKey);
+    assertRefused(cluster.runCli("feed", "send", dataset, writeRows(newKey)), storedKey);
+    cluster.runCli("feed", "send", dataset, writeRows(storedKey, "6.0")).requireOutput();
+    assertRefused(cluster.runCli("feed", "send", dataset, writeRows("6")), "6.0");
+    assertThat(cluster.getClient().getDataset(dataset).rowCount()).isEqualTo(3);
+  }
+
+  @Test
+  void refusesTwoSpellingsInTwoFilesOfOneImport() {
+    assertRefused(cluster.runCli("import", "files", writeRows("7"), writeRows("7.0")), "7");
+  }
+
+  @Test
+  void keepsKeysThatOneFileOrTheirTypeDistinguishes() {
+    cluster.runCli("import", "codes", writeRows("1.1", "2.1", "700")).requireOutput();
+
+    cluster.runCli("import", "codes", writeRows("1.1", "1.10", "0700")).requireOutput();
+    cluster.runCli("import", "codes", writeRows("2.10"), "--type=symbol=string").requireOutput();
+    cluster.runCli("import", "codes", writeRows("1.10", "2.10"), writeRows("1.1")).requireOutput();
+
+    assertThat(cluster.getClient().getDataset("codes").rowCount()).isEqualTo(10);
+  }
+
+  @Test
+  void comparesTheKeysOfADatasetFromAnEarlierRelease() {
+    cluster.runCli("import", "earlier", writeRows("700.0")).requireOutput();
+    new CatalogClient(cluster.getContext())
+        .call(new CatalogCommand.DeleteEntry("key-spelling", "earlier"));
+
+    cluster.runCli("import", "earlier", writeRows("5")).requireOutput();
+    assertRefused(cluster.runCli("import", "earlier", writeRows("700")), "700.0");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"id, 5.0, 5, 1.0E7", "expiry, 2024-06-21T00:00:00, 2024-06-21, 2024-03-15T00:00:00"})
+  void typedKeyNeedsNoTypeIfTheDatasetHasItsSpelling(
+      String column, String typedKey, String textKey, String expectedKey) {
+    cluster.runCli("import", "typed_" + column, writeRows(typedKey)).requireOutput();
+    cluster.runCli("import", "text_" + column, writeRows(textKey)).requireOutput();
+
+    importParquet("typed_" + column, column).requireOutput();
+
+    assertThat(
+            cluster
+                .runCli(
+                    "dataset",
+                    "export",
+                    "typed_" + column,
+                    "--snapshot",
+                    sealDataset("typed_" + column))
+                .requireOutput())
+        .contains(expectedKey + ",");
+    assertThat(importParquet("text_" + column, column).stderr()).contains("--type COLUMN=");
+  }
+
+  private static String sealDataset(String dataset) {
+    return cluster.runCli("snapshot", "seal", dataset).requireOutput().strip();
+  }
+
+  private static CliResult importParquet(String dataset, String keyColumn) {
+    return cluster.runCli(
+        "import", dataset, PARQUET_FILE, "--key", keyColumn, "--columns=rate", "--repeats=records");
+  }
+
+  private static void assertRefused(CliResult result, String otherKey) {
+    assertThat(result.exitCode()).isEqualTo(2);
+    assertThat(result.stderr()).contains("another spelling of the key '%s'".formatted(otherKey));
+  }
+
+  /** Each file has its own event time. */
+  private static Path writeRows(String... keys) {
+    var text = new StringBuilder("symbol,event_time,known_time,record_id,rate\n");
+    Instant time = Instant.parse("2024-01-02T00:00:00Z").plusSeconds(++fileCount);
+    for (String key : keys) {
+      text.append("%s,%s,%s,0,1\n".formatted(key, time, time));
+    }
+    return cluster.writeFile("rows-" + fileCount + ".csv", text.toString());
+  }
+}
