@@ -68,13 +68,13 @@ public record FlowDefinition(
     return listSourceDatasets().stream().map(SourceDataset::name).collect(Collectors.toSet());
   }
 
-  /** Returns the number of changes that it has of each calendar, by change key. */
-  public Map<ContentHash, Integer> countCalendarChanges() {
-    Map<ContentHash, Integer> counts = new HashMap<>();
+  /** Returns the changes that it has of each calendar, by change key. */
+  public Map<ContentHash, List<CalendarChange>> groupCalendarChanges() {
+    Map<ContentHash, List<CalendarChange>> changesByKey = new HashMap<>();
     if (calendarChanges != null) {
-      calendarChanges.forEach((key, changes) -> counts.put(ContentHash.parse(key), changes.size()));
+      calendarChanges.forEach((key, changes) -> changesByKey.put(ContentHash.parse(key), changes));
     }
-    return counts;
+    return changesByKey;
   }
 
   public byte[] encode() {
@@ -106,7 +106,7 @@ public record FlowDefinition(
   /** Returns this definition with other changes of the calendars that it has entries for. */
   public FlowDefinition withCalendarChanges(Function<ContentHash, List<CalendarChange>> changes) {
     Map<String, List<CalendarChange>> newChanges = new TreeMap<>();
-    countCalendarChanges()
+    groupCalendarChanges()
         .keySet()
         .forEach(key -> newChanges.put(key.toString(), changes.apply(key)));
     return new FlowDefinition(

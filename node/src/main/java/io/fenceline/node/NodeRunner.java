@@ -11,6 +11,7 @@ import io.fenceline.node.config.NodeSpec;
 import io.fenceline.protocol.cluster.ClusterConfig;
 import io.fenceline.protocol.cluster.NodeInfo;
 import io.fenceline.protocol.cluster.NodeRole;
+import io.fenceline.store.tier.TierSettings;
 import io.fenceline.transport.Address;
 import io.fenceline.transport.NodeCredentials;
 import io.fenceline.transport.RpcServer;
@@ -75,6 +76,10 @@ public record NodeRunner(
     if (spec.role() == NodeRole.COORDINATOR || spec.role() == NodeRole.STORE) {
       new ClusterFingerprint(credentials.secret(), config.copyCount())
           .claimDirectory(dataDirectory);
+      TierSettings tier = directory.readTierSettings();
+      if (tier != null) {
+        BucketClaim.createForLocalHost(tier.getPath()).claimDirectory(dataDirectory);
+      }
     }
     var context =
         new NodeContext(

@@ -5,6 +5,7 @@ import io.fenceline.core.Times;
 import io.fenceline.transport.Address;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -95,6 +96,12 @@ final class GroupSupervisor {
         && member.getGate().getPhase() == VoteGate.Phase.CLOSED) {
       List<ReplicaState> replicas =
           member.getState().addTo(peers.getReports().listReplicas(groupId, Long.MAX_VALUE));
+      if (member.getState().precedesRecoveryOf(ReplicaState.findNewest(replicas))) {
+        LOGGER.error(
+            "This coordinator may have entries of {} that a forced recovery lost. Start it on an empty disk",
+            groupId);
+        return;
+      }
       LOGGER.warn(
           "Group {} is waiting for the coordinators at {}; last entries so far: {}. See docs/operations.md",
           groupId,
@@ -108,6 +115,22 @@ final class GroupSupervisor {
   private void balanceLeader(RaftMember member) {
     ReplicaState self = member.getState();
     if (!self.isLeader()) {
+      return;
+    }
+    List<ReplicaState> voters =
+        self.filterMembers(peers.getReports().listReplicas(member.getGroupId(), Long.MAX_VALUE));
+    if (member.getSnapshotVerifier().pollCorruption()) {
+      // The successor sends its own snapshot. Without one, only a new snapshot can help.
+      voters.stream()
+          .filter(voter -> voter.phase() == VoteGate.Phase.OPEN)
+          .max(Comparator.comparing(ReplicaState::lastPosition))
+          .ifPresentOrElse(
+              successor -> member.transferLeadership(successor.address()),
+              () -> member.takeSnapshotIfDue(0));
+      return;
+    }
+    // The preferred member may have resigned because such a voter refused its snapshot.
+    if (voters.stream().anyMatch(voter -> voter.phase() == VoteGate.Phase.CATCHING_UP)) {
       return;
     }
     Address preferred = ElectionPolicy.rankMembers(member.getGroupId(), self.members()).getFirst();

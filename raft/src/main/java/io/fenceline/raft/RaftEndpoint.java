@@ -5,6 +5,7 @@ import com.alipay.sofa.jraft.rpc.RpcRequestClosure;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.GetFileRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
 import com.alipay.sofa.jraft.storage.FileService;
@@ -19,6 +20,7 @@ import io.fenceline.transport.Caller;
 import io.fenceline.transport.Transport;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +39,7 @@ final class RaftEndpoint {
   private final VoteGate gate;
   private final Replica<?, ?> replica;
   private final Transport transport;
+  private final AtomicBoolean hasRefusedSnapshot = new AtomicBoolean();
   private volatile @Nullable Contact leaderContact;
 
   RaftEndpoint(
@@ -54,7 +57,19 @@ final class RaftEndpoint {
     }
     return transport
         .send(address, new RaftMessage.RaftCall(groupId, encodeMessage(request), timeoutMillis))
-        .thenApply(RaftMessage::decode);
+        .thenApply(RaftMessage::decode)
+        .whenComplete((response, _) -> {
+          if (request instanceof InstallSnapshotRequest
+              && response != null
+              && !(response instanceof InstallSnapshotResponse result && result.getSuccess())) {
+            hasRefusedSnapshot.set(true);
+          }
+        });
+  }
+
+  /** Returns whether a peer has refused this replica's snapshot since the last call. */
+  boolean pollSnapshotRefusal() {
+    return hasRefusedSnapshot.getAndSet(false);
   }
 
   /** Handles appends on the calling thread, which keeps their order. Other requests can block. */

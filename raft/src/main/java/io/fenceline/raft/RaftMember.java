@@ -5,6 +5,7 @@ import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.conf.Configuration;
 import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.core.State;
+import com.alipay.sofa.jraft.entity.LogEntry;
 import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.rpc.RpcRequestClosure;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
@@ -41,6 +42,7 @@ public final class RaftMember implements LocalReplica {
   private final RaftEndpoint endpoint;
   private final GroupOptions options;
   private final GroupRecovery recovery;
+  private final SnapshotVerifier snapshotVerifier;
 
   RaftMember(GroupId groupId, HostResources host, LogApplier<?, ?> applier) {
     this.groupId = groupId;
@@ -71,6 +73,8 @@ public final class RaftMember implements LocalReplica {
     options =
         new GroupOptions(
             endpoint, logStorage, metaStorage, host.directory().getSnapshotDirectory(groupId));
+    snapshotVerifier =
+        new SnapshotVerifier(options.getSnapshotStorage()::open, endpoint::pollSnapshotRefusal);
   }
 
   /** Returns the voters in the last configuration of this replica's log. */
@@ -82,6 +86,40 @@ public final class RaftMember implements LocalReplica {
 
   /** Changes the voters by joint consensus, after new ones have caught up. Needs the leader. */
   public CompletableFuture<Ack> changeMembers(Collection<Address> members) {
+    ReplicaState self = getState();
+    return CompletableFuture.allOf(
+            members.stream()
+                .filter(member -> self.hasForcedRecovery() && !self.members().contains(member))
+                .map(member ->
+                    host.transport()
+                        .send(member, new PeerMonitor.ProbeHost())
+                        .thenAcceptAsync(
+                            state ->
+                                checkNoLostEntries(self, state.replicas().get(groupId.index())),
+                            Thread::startVirtualThread))
+                .toArray(CompletableFuture<?>[]::new))
+        .thenCompose(_ -> changeMembersUnchecked(members));
+  }
+
+  /** Raft cannot remove an entry that a replica has applied, but a forced recovery can lose it. */
+  private void checkNoLostEntries(ReplicaState self, ReplicaState added) {
+    LogPosition position = added.lastPosition();
+    if (!added.precedesRecoveryOf(self)) {
+      return;
+    }
+    LogEntry entry = logStorage.getEntry(position.index());
+    if (entry == null || entry.getId().getTerm() != position.term()) {
+      throw new FencelineException(
+          ErrorCode.INVALID_STATE,
+          "The coordinator at %s may have entries of %s that a forced recovery lost. Start it on an empty disk"
+              .formatted(added.address(), groupId));
+    }
+  }
+
+  /**
+   * As {@link #changeMembers}, for the survivors of a forced recovery, which kept the newest log.
+   */
+  public CompletableFuture<Ack> changeMembersUnchecked(Collection<Address> members) {
     var result = new CompletableFuture<Ack>();
     node.changePeers(
         toConfiguration(members),
@@ -237,6 +275,10 @@ public final class RaftMember implements LocalReplica {
         options.getSnapshotStorage()::open,
         endpoint::sendRequest,
         LogSource.MAX_ENTRY_COUNT);
+  }
+
+  SnapshotVerifier getSnapshotVerifier() {
+    return snapshotVerifier;
   }
 
   GroupRecovery getRecovery() {

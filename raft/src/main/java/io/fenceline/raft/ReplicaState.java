@@ -50,6 +50,16 @@ public record ReplicaState(
     return lastPosition.term() >= RaftMember.RECOVERY_TERM_STEP;
   }
 
+  /**
+   * Returns whether the log ends before a forced recovery of {@code other}, so it can have lost
+   * entries.
+   */
+  boolean precedesRecoveryOf(ReplicaState other) {
+    return lastPosition.index() > 0
+        && lastPosition.term() / RaftMember.RECOVERY_TERM_STEP
+            < other.lastPosition.term() / RaftMember.RECOVERY_TERM_STEP;
+  }
+
   public int getQuorumSize() {
     return members.size() / 2 + 1;
   }

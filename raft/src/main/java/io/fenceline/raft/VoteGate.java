@@ -97,6 +97,12 @@ public final class VoteGate {
       return;
     }
     ReplicaState newest = ReplicaState.findNewest(replicas);
+    // The leader checks a replica that is not yet a member.
+    if (phase == Phase.CLOSED
+        && self.precedesRecoveryOf(newest)
+        && newest.members().contains(self.address())) {
+      return;
+    }
     List<ReplicaState> members = newest.filterMembers(replicas);
     long maxTerm = members.stream().mapToLong(ReplicaState::term).max().orElse(0);
     boolean isComplete = members.size() == newest.members().size() && !members.isEmpty();

@@ -98,7 +98,6 @@ class RaftDamageTest {
       await()
           .atMost(Duration.ofMinutes(1))
           .until(() -> raft.getGroup(0).getMember().getRejectedFileCount() > 0);
-      raft.stopNode(leader);
 
       raft.awaitAcknowledgedValues(0);
       assertThat(raft.getDataDirectory(0)).isDirectoryNotContaining("glob:**/raft.corrupt-*");

@@ -185,7 +185,7 @@ final class RaftFixture implements AutoCloseable {
     stopAllNodes();
   }
 
-  private Address getAddress(int index) {
+  Address getAddress(int index) {
     return config.coordinators().get(index).address();
   }
 

@@ -265,6 +265,47 @@ class RaftRecoveryTest {
   }
 
   @Test
+  void addsDroppedMemberOnlyWithoutTheEntriesThatARecoveryLost() {
+    try (var raft = new RaftFixture(directory, 3)) {
+      raft.commitValues(5);
+      raft.awaitAcknowledgedValues(0);
+      raft.stopNode(0);
+      for (int index = 0; index < 5; index++) {
+        Futures.await(raft.getGroup(raft.awaitLeader()).propose("lost-" + index));
+      }
+      int dropped = raft.awaitLeader();
+      raft.takeSnapshot(dropped);
+      raft.stopAllNodes();
+      raft.startNode(0, false);
+      RaftMember survivor = raft.getGroup(0).getMember();
+      survivor.forceSoleMembership();
+      raft.commitValues(10);
+      raft.startNode(dropped, false);
+      List<Address> members = List.of(raft.getAddress(0), raft.getAddress(dropped));
+      VoteGate gate = raft.getGroup(dropped).getMember().getGate();
+      await().atMost(Duration.ofMinutes(1)).until(() -> gate.getPhase() != VoteGate.Phase.CLOSED);
+
+      assertThatThrownBy(() -> Futures.await(survivor.changeMembers(members)))
+          .hasMessageContaining("empty disk");
+
+      raft.stopNode(dropped);
+      Directories.deleteRecursively(raft.getDataDirectory(dropped));
+      raft.startNode(dropped, false);
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .ignoreExceptions()
+          .untilAsserted(() -> Futures.await(survivor.changeMembers(members)));
+      List<String> expectedValues =
+          raft.getGroup(0).readLocal((machine, _) -> machine.listValues());
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .until(
+              () -> raft.getGroup(dropped).readLocal((machine, _) -> machine.listValues()),
+              expectedValues::equals);
+    }
+  }
+
+  @Test
   void syncsParentOfLogAndSnapshotDirectoriesAfterCreatingThem() throws IOException {
     Path recordingFile = directory.resolve("syncs.jfr");
     try (var raft = new RaftFixture(directory, 3);

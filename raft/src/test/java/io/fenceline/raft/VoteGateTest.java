@@ -106,6 +106,19 @@ class VoteGateTest {
   }
 
   @Test
+  void staysClosedWithLogFromBeforeForcedRecovery() {
+    var recoveredLog = new LogPosition(RaftMember.RECOVERY_TERM_STEP + 2, 500);
+
+    updateGate(
+        gate,
+        createReplica(0, OLD_LOG),
+        createReplica(1, recoveredLog),
+        createReplica(2, recoveredLog));
+
+    assertThat(gate.getPhase()).isEqualTo(Phase.CLOSED);
+  }
+
+  @Test
   void foundsGroupUnlessItsStateWasQuarantined() {
     ReplicaState[] replicas =
         IntStream.range(0, 3)

@@ -54,6 +54,9 @@ final class Replicator {
 
   static final String STALL_METRIC = "disk_stall_millis";
 
+  /** Counts the rounds that dropped a copy which a peer with a newer view can have counted. */
+  private static final String STALE_DROP_METRIC = "stale_drop_count";
+
   /** A store keeps its share through a restart or a disk stall that is shorter than this. */
   private static final long REPLACEMENT_DELAY_MILLIS = 30_000;
 
@@ -71,7 +74,7 @@ final class Replicator {
   /** A copy's fixed cost, as the number of bytes that cost as much. */
   private static final long COPY_OVERHEAD_BYTE_COUNT = 16 << 10;
 
-  private record StoreState(NodeInfo node, long corruptBlobCount) {}
+  private record StoreState(NodeInfo node, long lostCopyCount) {}
 
   private final NodeContext context;
   private final BlobDisk disk;
@@ -79,6 +82,7 @@ final class Replicator {
   private final Scrubber scrubber;
   private final CopyVerifier verifier;
   private final LongAdder repairedBlobCount;
+  private final LongAdder staleDropCount;
   private final RateLimiter limiter = new RateLimiter(MAX_COPY_BYTES_PER_SECOND);
   private final Set<BlobId> uncheckedBlobIds = ConcurrentHashMap.newKeySet();
 
@@ -96,6 +100,7 @@ final class Replicator {
 
   private volatile Set<StoreState> lastView = Set.of();
   private volatile boolean isOutsideLastView;
+  private boolean hasDroppedCopy;
 
   Replicator(
       NodeContext context,
@@ -109,6 +114,7 @@ final class Replicator {
     this.scrubber = scrubber;
     this.verifier = verifier;
     repairedBlobCount = context.getMetrics().getCounter("repaired_blob_count");
+    staleDropCount = context.getMetrics().getCounter(STALE_DROP_METRIC);
   }
 
   /** Thread-safe. */
@@ -212,7 +218,9 @@ final class Replicator {
               < REPLACEMENT_DELAY_MILLIS) {
         view.add(
             new StoreState(
-                store.node(), store.metrics().getOrDefault(Scrubber.CORRUPT_BLOB_METRIC, 0L)));
+                store.node(),
+                store.metrics().getOrDefault(Scrubber.CORRUPT_BLOB_METRIC, 0L)
+                    + store.metrics().getOrDefault(STALE_DROP_METRIC, 0L)));
       }
     }
     if (!isDraining) {
@@ -228,9 +236,14 @@ final class Replicator {
       uncheckedBlobIds.addAll(inventory.listCommittedBlobs());
       deferredBlobIds.clear();
     }
+    List<NodeInfo> stores = view.stream().map(StoreState::node).toList();
+    if (hasDroppedCopy && !lastView.stream().map(StoreState::node).allMatch(stores::contains)) {
+      staleDropCount.increment();
+    }
+    hasDroppedCopy = false;
     lastView = view;
     isOutsideLastView = isDraining;
-    return view.stream().map(StoreState::node).toList();
+    return stores;
   }
 
   private void repairBatch(List<BlobId> blobIds, List<NodeInfo> stores) {
@@ -247,6 +260,7 @@ final class Replicator {
         deferredBlobIds.add(blobId);
       }
       if (isReplicated && !isOutsideLastView && blobHolders.stream().noneMatch(this::isSelf)) {
+        hasDroppedCopy = true;
         inventory.deleteBlob(blobId);
       }
     }
@@ -306,26 +320,29 @@ final class Replicator {
   }
 
   /**
-   * Reports each blob that {@code target} holds or accepts. Returns false if its disk is full or
-   * fails, which it reports as an internal error. After any other failure, the remaining blobs wait
-   * for the next round.
+   * Reports each blob that {@code target} holds or accepts. Returns false if a write fails, as on a
+   * full or read-only disk. After any other failure, the remaining blobs wait for the next round.
    */
   private boolean ensureCopies(
       NodeInfo target, List<BlobId> blobIds, Consumer<BlobId> copyListener) {
     if (isSelf(target)) {
       blobIds.forEach(copyListener);
     } else if (context.getTransport().isResponsive(target.address())) {
+      boolean isWriting = false;
       try {
         List<BlobId> missingBlobIds = findMissingBlobs(target, blobIds, copyListener);
         for (List<BlobId> batch : BlobBatches.splitBlobs(missingBlobIds, disk::getByteCount)) {
           // Another holder may have sent some since the first lookup.
-          sendCopies(target, findMissingBlobs(target, batch, copyListener));
+          List<BlobId> sentBlobIds = findMissingBlobs(target, batch, copyListener);
+          isWriting = true;
+          sendCopies(target, sentBlobIds);
+          isWriting = false;
           // Only a lookup confirms a copy, because only a lookup names its receiver.
           findMissingBlobs(target, batch, copyListener);
         }
       } catch (FencelineException e) {
         LOGGER.warn("Cannot repair the copies on {}: {}", target.nodeId(), e.getMessage());
-        return e.getErrorCode() != ErrorCode.DISK_FULL && e.getErrorCode() != ErrorCode.INTERNAL;
+        return !isWriting || e.getErrorCode() == ErrorCode.TIMEOUT;
       }
     }
     return true;

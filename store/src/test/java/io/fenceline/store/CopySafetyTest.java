@@ -4,9 +4,13 @@ import static io.fenceline.store.StoreNodeTest.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.fenceline.cluster.NodeContext;
 import io.fenceline.cluster.blob.BlobClient;
+import io.fenceline.cluster.blob.BlobPlacement;
 import io.fenceline.cluster.blob.BlobWriter;
 import io.fenceline.core.BlobId;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
 import io.fenceline.core.GroupId;
 import io.fenceline.core.NodeId;
 import io.fenceline.protocol.blob.FencingProtocol.StoreEpoch;
@@ -15,13 +19,17 @@ import io.fenceline.protocol.blob.Receipt;
 import io.fenceline.protocol.blob.SpacePriority;
 import io.fenceline.protocol.blob.StagedBlob;
 import io.fenceline.protocol.blob.StoreProtocol.CopyBlob;
+import io.fenceline.protocol.blob.StoreProtocol.FindBlobs;
 import io.fenceline.protocol.blob.StoreProtocol.IsRepaired;
 import io.fenceline.protocol.blob.StoreProtocol.OtherCopies;
 import io.fenceline.protocol.blob.StoreProtocol.ReadBlob;
 import io.fenceline.protocol.blob.StoreProtocol.ScrubBlob;
 import io.fenceline.protocol.blob.StoreProtocol.StageBlobs;
+import io.fenceline.protocol.blob.StoreProtocol.VerifyBlobs;
 import io.fenceline.protocol.blob.StoreProtocol.VerifyOtherCopies;
 import io.fenceline.protocol.cluster.MembershipProtocol.GetMetrics;
+import io.fenceline.protocol.cluster.MembershipProtocol.NodeStatus;
+import io.fenceline.protocol.cluster.NodeInfo;
 import io.fenceline.protocol.cluster.NodeRole;
 import io.fenceline.store.disk.PackDamage;
 import io.fenceline.transport.Payload;
@@ -30,6 +38,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -91,6 +100,36 @@ class CopySafetyTest {
 
     waitUntil(() ->
         assertThat(BLOB_IDS).extracting(fixture::listHolders).containsOnly(List.of("a", "b", "c")));
+  }
+
+  @Test
+  void repairSkipsStoreThatReportsWriteErrorsAsUnavailable() throws IOException {
+    fixture.startStore("b", "b");
+    fixture.startStore("c", "c");
+    try (NodeContext failing =
+        fixture.openContext("failing", NodeRole.STORE, "failing", directory)) {
+      failing
+          .getRouter()
+          .register(
+              FindBlobs.class,
+              request -> Collections.nCopies(request.blobIds().size(), FindBlobs.NO_COPY));
+      failing
+          .getRouter()
+          .register(
+              CopyBlob.class,
+              _ -> {
+                throw new FencelineException(
+                    ErrorCode.UNAVAILABLE, "Cannot write: read-only file system");
+              });
+      fixture.registerStore(failing);
+
+      commitBlobsOnFirstStore();
+
+      waitUntil(() ->
+          assertThat(BLOB_IDS)
+              .extracting(fixture::listHolders)
+              .containsOnly(List.of("a", "b", "c")));
+    }
   }
 
   @Test
@@ -211,6 +250,59 @@ class CopySafetyTest {
     fixture.verdictBarrier.complete(null);
 
     assertThat(fixture.callStore("a", new VerifyOtherCopies())).isEqualTo(OtherCopies.INTACT);
+  }
+
+  @Test
+  void repairsCopyThatWasDroppedWithViewFromBeforeADrain() throws IOException {
+    fixture.startStore("b", "b");
+    fixture.startStore("c", "c");
+    try (NodeContext drained = fixture.openContext("d", NodeRole.STORE, "d", directory)) {
+      var isVerifying = new CompletableFuture<Boolean>();
+      var verification = new CompletableFuture<List<Long>>();
+      drained
+          .getRouter()
+          .register(
+              FindBlobs.class,
+              request -> fixture.callStore("b", new FindBlobs(new NodeId("b"), request.blobIds())));
+      drained
+          .getRouter()
+          .registerAsync(
+              VerifyBlobs.class,
+              (_, _) -> {
+                isVerifying.complete(true);
+                return verification;
+              });
+      fixture.registerStore(drained);
+      List<NodeInfo> stores =
+          fixture.coordinator.getNodeDirectory().reloadNodes(NodeRole.STORE).stream()
+              .map(NodeStatus::node)
+              .toList();
+      BlobId blobId =
+          BLOB_IDS.stream()
+              .filter(each ->
+                  !BlobPlacement.selectStores(each, stores, 3)
+                      .contains(fixture.getContext("a").getNodeInfo()))
+              .findAny()
+              .orElseThrow();
+      for (String name : List.of("a", "b", "c")) {
+        fixture.callStore(name, new CopyBlob(blobId, Payload.of(CONTENT)));
+      }
+      fixture.verdicts.put(blobId, Verdict.COMMITTED);
+      waitUntil(() -> assertThat(isVerifying).isDone());
+
+      fixture.drainingNames.add("d");
+      for (String name : List.of("b", "c")) {
+        waitUntil(() ->
+            assertThat(fixture.callStore(name, new GetMetrics()))
+                .containsEntry("staged_bytes", 0L));
+        waitUntil(() -> assertThat(fixture.callStore(name, new IsRepaired())).isTrue());
+      }
+      verification.complete(
+          fixture.callStore("b", new FindBlobs(new NodeId("b"), List.of(blobId))));
+
+      waitUntil(() -> assertThat(fixture.callStore("a", new IsRepaired())).isTrue());
+      waitUntil(() -> assertThat(fixture.listHolders(blobId)).containsExactly("a", "b", "c"));
+    }
   }
 
   @Test

@@ -5,6 +5,7 @@ import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.schedule.CalendarChange;
+import io.fenceline.protocol.admin.AdminProtocol.RecoverQuorum;
 import io.fenceline.protocol.catalog.RegistryEntry;
 import java.time.Duration;
 import java.util.List;
@@ -34,7 +35,11 @@ public final class CalendarClient {
 
   private record Reading(State state, long entryVersion, long startNanos) {
     boolean isRecent() {
-      return System.nanoTime() - startNanos < MAX_AGE.toNanos();
+      return isNewerThan(MAX_AGE);
+    }
+
+    boolean isNewerThan(Duration age) {
+      return System.nanoTime() - startNanos < age.toNanos();
     }
   }
 
@@ -56,10 +61,13 @@ public final class CalendarClient {
     return readEntry(changeKey).state.changes;
   }
 
-  /** Tells whether no calendar has had more changes than its count, by {@link #listChanges}. */
-  public boolean isCurrent(Map<ContentHash, Integer> changeCounts) {
-    return changeCounts.entrySet().stream()
-        .allMatch(entry -> listChanges(entry.getKey()).size() == entry.getValue());
+  /**
+   * Tells whether each calendar has exactly its changes, by {@link #listChanges}. Their number does
+   * not suffice, because a forced recovery can lose one that another then replaces.
+   */
+  public boolean isCurrent(Map<ContentHash, List<CalendarChange>> changesByKey) {
+    return changesByKey.entrySet().stream()
+        .allMatch(entry -> listChanges(entry.getKey()).equals(entry.getValue()));
   }
 
   /** Returns the entry as last read, however long ago, or reads it if this is the first use. */
@@ -70,40 +78,44 @@ public final class CalendarClient {
 
   /**
    * Forbids changes through {@code time}. Returns false if a calendar does not have exactly its
-   * count of changes.
+   * changes.
    */
-  public boolean fixSessions(Map<ContentHash, Integer> changeCounts, long time) {
-    return changeCounts.entrySet().stream()
+  public boolean fixSessions(Map<ContentHash, List<CalendarChange>> changesByKey, long time) {
+    return changesByKey.entrySet().stream()
         .allMatch(entry -> fixSessions(entry.getKey(), entry.getValue(), time));
   }
 
-  private boolean fixSessions(ContentHash changeKey, int changeCount, long time) {
-    State cached = getCachedState(changeKey);
-    if (cached.changes.size() == changeCount && cached.fixedTime >= time) {
+  private boolean fixSessions(ContentHash changeKey, List<CalendarChange> changes, long time) {
+    Reading cached = readings.get(changeKey);
+    // A forced recovery can have lost the fixed time of an older reading.
+    if (cached != null
+        && cached.isNewerThan(RecoverQuorum.OBSERVATION_TIME)
+        && cached.state.changes.equals(changes)
+        && cached.state.fixedTime >= time) {
       return true;
     }
     State state =
         updateEntry(
             changeKey,
             old ->
-                old.changes.size() == changeCount && old.fixedTime < time
+                old.changes.equals(changes) && old.fixedTime < time
                     ? Optional.of(new State(FORMAT_VERSION, time, old.changes))
                     : Optional.empty());
-    return state.changes.size() == changeCount;
+    return state.changes.equals(changes);
   }
 
   /**
    * Starts {@link #fixSessions}, or a read if the entry is not recent, unless one is under way. A
    * failure has no effect.
    */
-  public void startRefresh(ContentHash changeKey, int changeCount, long time) {
+  public void startRefresh(ContentHash changeKey, List<CalendarChange> changes, long time) {
     Reading reading = readings.get(changeKey);
     boolean isFixed = reading != null && reading.state.fixedTime >= time;
     if (isFixed && reading != null && reading.isRecent()) {
       return;
     }
     Runnable refresh =
-        isFixed ? () -> readEntry(changeKey) : () -> fixSessions(changeKey, changeCount, time);
+        isFixed ? () -> readEntry(changeKey) : () -> fixSessions(changeKey, changes, time);
     refreshes.compute(
         changeKey,
         (_, running) ->

@@ -15,6 +15,7 @@ import io.fenceline.protocol.cluster.MembershipProtocol.NodeStatus;
 import io.fenceline.protocol.cluster.NodeRole;
 import io.fenceline.raft.RaftGroup;
 import io.fenceline.raft.RaftHost;
+import io.fenceline.raft.RaftMember;
 import io.fenceline.raft.VoteGate;
 import io.fenceline.raft.state.ReplicatedGroup;
 import io.fenceline.transport.Ack;
@@ -82,7 +83,11 @@ public final class MembershipChanges {
     } else if (members.remove(request.address())) {
       checkQuorum(host, request, members);
     }
-    return Futures.await(group.getMember().changeMembers(members));
+    RaftMember leader = group.getMember();
+    return Futures.await(
+        request.isSurvivor()
+            ? leader.changeMembersUnchecked(members)
+            : leader.changeMembers(members));
   }
 
   private static void checkQuorum(RaftHost host, ChangeMembership request, Set<Address> members) {

@@ -13,7 +13,6 @@ import io.fenceline.raft.RaftHost;
 import io.fenceline.raft.ReplicaState;
 import io.fenceline.transport.Ack;
 import io.fenceline.transport.Address;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.slf4j.Logger;
@@ -22,9 +21,6 @@ import org.slf4j.LoggerFactory;
 /** Rebuilds the groups that have lost their quorum for good from their best surviving replicas. */
 public final class QuorumRecovery {
   private static final Logger LOGGER = LoggerFactory.getLogger(QuorumRecovery.class);
-
-  /** Longer than an election, so that a working group is never taken for a lost one. */
-  private static final Duration OBSERVATION_TIME = Duration.ofSeconds(3);
 
   private final NodeContext context;
   private final RaftHost host;
@@ -43,7 +39,7 @@ public final class QuorumRecovery {
   private synchronized List<GroupRecovery> recoverGroups(RecoverQuorum request) {
     List<GroupRecovery> plans = planRecoveries(context.getConfig().listGroupIds());
     if (!plans.isEmpty()) {
-      Futures.sleep(OBSERVATION_TIME);
+      Futures.sleep(RecoverQuorum.OBSERVATION_TIME);
       plans = planRecoveries(plans.stream().map(GroupRecovery::groupId).toList());
     }
     if (request.isConfirmed()) {
@@ -82,7 +78,7 @@ public final class QuorumRecovery {
     LOGGER.warn("Forced recovery: {}", plan);
     context.getTransport().call(plan.source(), new ResetGroup(plan.groupId()));
     for (Address member : plan.keptMembers()) {
-      context.getGroupClient().call(new ChangeMembership(plan.groupId(), member, true));
+      context.getGroupClient().call(new ChangeMembership(plan.groupId(), member, true, true));
     }
   }
 

@@ -15,7 +15,10 @@ import io.fenceline.core.GroupId;
 import io.fenceline.protocol.blob.GroupHistory;
 import io.fenceline.raft.storage.RaftDirectory;
 import io.fenceline.raft.storage.RocksKeyValueStore;
+import java.io.Closeable;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -65,6 +68,35 @@ public record BackupDirectory(Path path) {
               .formatted(path, summary.formatVersion(), FORMAT_VERSION));
     }
     return summary;
+  }
+
+  /** Keeps a writer from replacing the backup until the result is closed. Needs no write access. */
+  public Closeable lockForReading() throws IOException {
+    if (!Files.exists(getLockFile())) {
+      // A writer refuses a backup without this file.
+      return () -> {};
+    }
+    FileChannel channel = FileChannel.open(getLockFile());
+    if (!tryLockShared(channel)) {
+      channel.close();
+      throw new FencelineException(
+          ErrorCode.INVALID_STATE,
+          "The backup in %s is being written. Repeat the restore once 'cluster backup' has ended"
+              .formatted(path));
+    }
+    return channel;
+  }
+
+  private static boolean tryLockShared(FileChannel channel) throws IOException {
+    try {
+      return channel.tryLock(0, Long.MAX_VALUE, true) != null;
+    } catch (OverlappingFileLockException _) {
+      return false;
+    }
+  }
+
+  Path getLockFile() {
+    return path.resolve("backup.lock");
   }
 
   /** Returns the catalog's history, from its checkpoint if {@code summary} has none. */

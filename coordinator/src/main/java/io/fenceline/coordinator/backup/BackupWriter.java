@@ -91,7 +91,7 @@ public final class BackupWriter {
     Files.createDirectories(
         backup.path(),
         PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
-    Path lockFile = backup.path().resolve("backup.lock");
+    Path lockFile = backup.getLockFile();
     if (!Files.exists(lockFile) && !RaftDirectory.listFiles(backup.path()).isEmpty()) {
       throw new FencelineException(
           ErrorCode.INVALID_ARGUMENT, backup.path() + " is neither empty nor a backup");

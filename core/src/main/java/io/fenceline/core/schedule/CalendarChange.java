@@ -95,6 +95,21 @@ public record CalendarChange(long from, long to, long[] opens, long[] closes, lo
     }
   }
 
+  @Override
+  public boolean equals(Object other) {
+    return other instanceof CalendarChange change
+        && from == change.from
+        && to == change.to
+        && fixedTime == change.fixedTime
+        && Arrays.equals(opens, change.opens)
+        && Arrays.equals(closes, change.closes);
+  }
+
+  @Override
+  public int hashCode() {
+    return Long.hashCode(from);
+  }
+
   private boolean keepsFixedBars(Calendar calendar, Calendar changed, int session) {
     return session < Math.min(calendar.getSessionCount(), changed.getSessionCount())
         && calendar.opens()[session] == changed.opens()[session]

@@ -94,7 +94,7 @@ public final class NodeRoutes implements RouteGroup {
     for (GroupId groupId : context.getConfig().listGroupIds()) {
       List<Address> voters = new ArrayList<>(groups.call(new ListVoters(groupId)));
       voters.removeAll(listCoordinatorAddresses());
-      voters.forEach(address -> groups.call(new ChangeMembership(groupId, address, false)));
+      voters.forEach(address -> groups.call(new ChangeMembership(groupId, address, false, false)));
     }
   }
 
@@ -107,7 +107,7 @@ public final class NodeRoutes implements RouteGroup {
   private void changeMembership(NodeInfo node, boolean isMember) {
     if (node.role() == NodeRole.COORDINATOR) {
       for (GroupId groupId : context.getConfig().listGroupIds()) {
-        groups.call(new ChangeMembership(groupId, node.address(), isMember));
+        groups.call(new ChangeMembership(groupId, node.address(), isMember, false));
       }
     }
   }

@@ -6,6 +6,7 @@ import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.schedule.BuiltInCalendars;
 import io.fenceline.core.schedule.Calendar;
+import io.fenceline.core.schedule.CalendarChange;
 import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.flow.FlowDefinition;
 import io.fenceline.flow.fragment.Fragment;
@@ -58,11 +59,11 @@ public record BoundFlow(
 
   /** Forbids the changes of its calendars that would move the bounded range {@code windows}. */
   public void fixCalendars(CalendarClient calendars, WindowRange windows) {
-    Map<ContentHash, Integer> changeCounts = definition.countCalendarChanges();
+    Map<ContentHash, List<CalendarChange>> changesByKey = definition.groupCalendarChanges();
     if (!windows.isEmpty()
-        && !changeCounts.isEmpty()
+        && !changesByKey.isEmpty()
         && !calendars.fixSessions(
-            changeCounts, plan.getSchedule().getWindowEnd(windows.end() - 1))) {
+            changesByKey, plan.getSchedule().getWindowEnd(windows.end() - 1))) {
       throw new FencelineException(
           ErrorCode.UNAVAILABLE, "The flow's calendar has just changed; try again");
     }

@@ -14,8 +14,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Stores the history of each alias as one registry entry.
@@ -23,9 +28,13 @@ import org.jspecify.annotations.Nullable;
  * <p>Invariant: moves are only appended, and their first windows do not decrease. A move that
  * follows the published windows is first stored as pending, and no reader gets the moves until it
  * is complete. The gate is read after that, so it has every window that the alias has delivered.
- * Any gateway completes a pending move. Thread-safe.
+ * Any gateway completes a pending move.
+ *
+ * <p>A restore or forced recovery can keep a move and lose its version's runs. The first reader
+ * deletes that move, so that it cannot take effect when the version runs again. Thread-safe.
  */
 public final class FlowAliases {
+  private static final Logger LOGGER = LoggerFactory.getLogger(FlowAliases.class);
   private static final String ALIASES = "flow-aliases";
   private static final int MAX_MOVE_COUNT = 10_000;
 
@@ -44,16 +53,38 @@ public final class FlowAliases {
 
   private final CatalogClient catalog;
   private final FlowClient flows;
+  private final BiPredicate<FlowApi.NamedFlow, Long> hasRun;
 
-  FlowAliases(CatalogClient catalog, FlowClient flows) {
+  /** {@code hasRun} tells whether a version of a flow has a run. */
+  FlowAliases(
+      CatalogClient catalog, FlowClient flows, BiPredicate<FlowApi.NamedFlow, Long> hasRun) {
+    this.hasRun = hasRun;
     this.flows = flows;
     this.catalog = catalog;
   }
 
-  /** Returns the moves of an alias, oldest first, or fails with {@code NOT_FOUND}. */
-  public List<Move> getMoves(FlowReference alias) {
-    return readCompleteEntry(createKey(alias.flow(), alias.selector()))
+  /**
+   * Returns the moves of an alias, oldest first, or fails with {@code NOT_FOUND}.
+   *
+   * @param earlierResults results of this method, whose versions are not checked again
+   */
+  public List<Move> getMoves(FlowReference alias, Set<List<Move>> earlierResults) {
+    return readMoves(alias, moves -> earlierResults.contains(moves) ? List.of() : moves);
+  }
+
+  /** Returns the last move of an alias, or fails with {@code NOT_FOUND}. */
+  Move getLastMove(FlowReference alias) {
+    return readMoves(alias, FlowAliases::selectLastMove).getLast();
+  }
+
+  private static List<Move> selectLastMove(List<Move> moves) {
+    return moves.isEmpty() ? moves : List.of(moves.getLast());
+  }
+
+  private List<Move> readMoves(FlowReference alias, UnaryOperator<List<Move>> selectCheckedMoves) {
+    return readCheckedEntry(alias, selectCheckedMoves)
         .map(entry -> decodeHistory(entry).moves())
+        .filter(moves -> !moves.isEmpty())
         .orElseThrow(() ->
             new FencelineException(
                 ErrorCode.NOT_FOUND,
@@ -66,7 +97,10 @@ public final class FlowAliases {
     // A further slash belongs to the name of another flow.
     return catalog.listEntries(ALIASES, prefix).stream()
         .filter(entry -> entry.key().indexOf('/', prefix.length()) < 0)
-        .map(entry -> decodeHistory(readCompleteEntry(entry.key()).orElse(entry)))
+        .map(entry -> new FlowReference(flow, entry.key().substring(prefix.length())))
+        .flatMap(alias -> readCheckedEntry(alias, UnaryOperator.identity()).stream())
+        .map(FlowAliases::decodeHistory)
+        .filter(history -> !history.moves().isEmpty())
         .toList();
   }
 
@@ -74,11 +108,12 @@ public final class FlowAliases {
   public Move moveAlias(
       FlowApi.NamedFlow flow, String alias, Function<Optional<Move>, PendingMove> planner) {
     String key = createKey(flow, alias);
+    var reference = new FlowReference(flow, alias);
     while (true) {
-      Optional<RegistryEntry> entry = readCompleteEntry(key);
+      Optional<RegistryEntry> entry = readCheckedEntry(reference, FlowAliases::selectLastMove);
       long entryVersion = entry.map(RegistryEntry::version).orElse(RegistryEntry.ABSENT);
       var moves = new ArrayList<>(entry.map(each -> decodeHistory(each).moves()).orElse(List.of()));
-      PendingMove pending = planner.apply(entry.map(_ -> moves.getLast()));
+      PendingMove pending = planner.apply(selectLastMove(moves).stream().findAny());
       Move move = pending.move();
       boolean isRepeat = !moves.isEmpty() && move.equals(moves.getLast());
       Arguments.checkRange(
@@ -92,11 +127,36 @@ public final class FlowAliases {
           return move;
         }
       } else if (writeHistory(key, new History(alias, moves, pending), entryVersion)) {
-        List<Move> stored = getMoves(new FlowReference(flow, alias));
+        List<Move> stored = readMoves(reference, _ -> List.of());
         if (stored.size() > moves.size() && stored.get(moves.size()).setTime() == move.setTime()) {
           return stored.get(moves.size());
         }
       }
+    }
+  }
+
+  /** Returns an alias's complete entry once the version of each selected move has a run. */
+  private Optional<RegistryEntry> readCheckedEntry(
+      FlowReference alias, UnaryOperator<List<Move>> selectCheckedMoves) {
+    String key = createKey(alias.flow(), alias.selector());
+    while (true) {
+      Optional<RegistryEntry> entry = readCompleteEntry(key);
+      List<Move> moves = entry.map(each -> decodeHistory(each).moves()).orElse(List.of());
+      List<Long> lostVersions =
+          selectCheckedMoves.apply(moves).stream()
+              .map(Move::version)
+              .distinct()
+              .filter(version -> !hasRun.test(alias.flow(), version))
+              .toList();
+      if (lostVersions.isEmpty()) {
+        return entry;
+      }
+      LOGGER.warn(
+          "Deleting the moves of {} to versions {}, whose runs are lost", alias, lostVersions);
+      List<Move> keptMoves =
+          moves.stream().filter(move -> !lostVersions.contains(move.version())).toList();
+      writeHistory(
+          key, new History(alias.selector(), keptMoves, null), entry.orElseThrow().version());
     }
   }
 

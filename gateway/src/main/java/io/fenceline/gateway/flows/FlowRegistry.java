@@ -65,7 +65,9 @@ public final class FlowRegistry {
   public FlowRegistry(ClusterClients cluster) {
     this.cluster = cluster;
     flows = new FlowClient(cluster.node());
-    aliases = new FlowAliases(cluster.catalog(), flows);
+    aliases =
+        new FlowAliases(
+            cluster.catalog(), flows, (flow, version) -> findVersion(flow, version).isPresent());
   }
 
   public FlowAliases getAliases() {
@@ -115,15 +117,43 @@ public final class FlowRegistry {
     }
     long version =
         FlowReference.isAlias(reference.selector())
-            ? aliases.getMoves(reference).getLast().version()
+            ? aliases.getLastMove(reference).version()
             : Long.parseLong(reference.selector());
-    return listVersions(flow, version + 1, 1).stream()
-        .filter(found -> found.version() == version)
-        .findFirst()
+    return findVersion(flow, version)
         .orElseThrow(() ->
             new FencelineException(
                 ErrorCode.NOT_FOUND,
                 "Flow %s:%s has no version %d".formatted(flow.owner(), flow.name(), version)));
+  }
+
+  /**
+   * Returns a run with the definition of an input flow: {@code runId}, or another run of its
+   * version if a restore or forced recovery has kept the reader and lost that one.
+   *
+   * @param reference {@code OWNER:NAME@VERSION}
+   */
+  public String resolveUpstreamRun(String reference, String runId, ContentHash flowId) {
+    if (flows.findRun(RunId.parse(runId)).isPresent()) {
+      return runId;
+    }
+    NamedFlow flow = FlowReference.parseOrRefuse(reference, "").flow();
+    // A lost version's number can belong to another definition by now.
+    return histories.get(flow).readVersions().entrySet().stream()
+        .filter(entry -> entry.getValue().flowId().equals(flowId))
+        .findAny()
+        .flatMap(entry -> findVersion(flow, entry.getKey()))
+        .orElseThrow(() ->
+            new FencelineException(
+                ErrorCode.NOT_FOUND,
+                "A restore or forced recovery has lost every run of the input %s. Run that flow again"
+                    .formatted(reference)))
+        .runId();
+  }
+
+  private Optional<FlowVersion> findVersion(NamedFlow flow, long version) {
+    return listVersions(flow, version + 1, 1).stream()
+        .filter(found -> found.version() == version)
+        .findFirst();
   }
 
   /**

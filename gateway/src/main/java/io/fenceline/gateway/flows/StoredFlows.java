@@ -71,9 +71,14 @@ public final class StoredFlows {
     return getFlow(run.runId().text(), () -> run);
   }
 
+  /** Returns an input flow, with the parameters of {@link FlowRegistry#resolveUpstreamRun}. */
+  public StoredFlow getFlow(String reference, String runId, ContentHash flowId) {
+    return getFlow(runId, () -> getUpstreamSpec(reference, runId, flowId));
+  }
+
   private StoredFlow getFlow(String runId, Supplier<RunSpec> specReader) {
     StoredFlow flow = flowsByRunId.getIfPresent(runId);
-    if (flow == null || !cluster.calendars().isCurrent(flow.definition().countCalendarChanges())) {
+    if (flow == null || !cluster.calendars().isCurrent(flow.definition().groupCalendarChanges())) {
       RunSpec spec = specReader.get();
       CompiledFlow compiled = compileFlow(cluster, spec);
       ColumnChoice columns = spec.flow().columns();
@@ -83,6 +88,13 @@ public final class StoredFlows {
       flowsByRunId.put(runId, flow);
     }
     return flow;
+  }
+
+  /** Returns the run that {@link FlowRegistry#resolveUpstreamRun} selects. */
+  public RunSpec getUpstreamSpec(String reference, String runId, ContentHash flowId) {
+    return cluster
+        .gate()
+        .getRunSpec(RunId.parse(registry.resolveUpstreamRun(reference, runId, flowId)));
   }
 
   /** Compiles a run's flow with the recent changes of its calendars. */
@@ -97,7 +109,7 @@ public final class StoredFlows {
   DatasetBinding bindReference(FlowReference reference) {
     FlowAliases.Move move =
         FlowReference.isAlias(reference.selector())
-            ? registry.getAliases().getMoves(reference).getLast()
+            ? registry.getAliases().getLastMove(reference)
             : null;
     FlowApi.FlowVersion version =
         registry.getVersion(move == null ? reference : reference.withVersion(move.version()));
@@ -137,7 +149,10 @@ public final class StoredFlows {
 
   /** Returns the flow of a run, with the present state of the generations that it reads. */
   public BoundFlow bindCurrentInputs(String runId) {
-    StoredFlow flow = getFlow(runId);
+    return bindCurrentInputs(getFlow(runId));
+  }
+
+  public BoundFlow bindCurrentInputs(StoredFlow flow) {
     return bindInputs(flow.definition(), flow.plan(), new CurrentDatasets(cluster.catalog()));
   }
 
@@ -154,7 +169,8 @@ public final class StoredFlows {
       if (upstream != null && !infosById.containsKey(input.datasetId())) {
         BoundFlow bound = upstreamsById.get(input.datasetId());
         if (bound == null) {
-          StoredFlow stored = getFlow(upstream.getBinding().runId());
+          UpstreamBinding binding = upstream.getBinding();
+          StoredFlow stored = getFlow(binding.reference(), binding.runId(), input.datasetId());
           bound = bindInputs(stored.definition(), stored.plan(), infosById, upstreamsById);
           upstreamsById.put(input.datasetId(), bound);
         }

@@ -65,7 +65,7 @@ public final class ResultRoutes implements RouteGroup {
     sources = new SourceResolver(gate, calendars, flowRegistry, guard);
     reader = new WindowReader(cluster);
     poller = new StreamPoller(gate, reader.getFetcher());
-    explainer = new ValueExplainer(cluster, reader, scanner);
+    explainer = new ValueExplainer(cluster, reader, scanner, flowRegistry);
     driftMeter = new DriftMeter(cluster, reader);
   }
 

@@ -107,7 +107,8 @@ final class SourceResolver {
   Supplier<List<ResultSource>> createAliasReader(HttpCall call, FlowReference alias) {
     var versionsByMoves = new HashMap<List<FlowAliases.Move>, List<ResultSource>>();
     return () -> {
-      List<FlowAliases.Move> moves = flowRegistry.getAliases().getMoves(alias);
+      List<FlowAliases.Move> moves =
+          flowRegistry.getAliases().getMoves(alias, versionsByMoves.keySet());
       versionsByMoves.keySet().retainAll(Set.of(moves));
       return versionsByMoves.computeIfAbsent(moves, _ -> loadVersions(call, alias, moves));
     };

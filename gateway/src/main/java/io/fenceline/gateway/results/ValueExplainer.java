@@ -19,6 +19,7 @@ import io.fenceline.flow.plan.Plan;
 import io.fenceline.flow.plan.Upstream;
 import io.fenceline.gateway.ClusterClients;
 import io.fenceline.gateway.datasets.RecordScanner;
+import io.fenceline.gateway.flows.FlowRegistry;
 import io.fenceline.gateway.flows.StoredFlows;
 import io.fenceline.gateway.http.Arguments;
 import io.fenceline.gateway.http.RequestMemory;
@@ -49,8 +50,14 @@ final class ValueExplainer {
   private final ClusterClients cluster;
   private final WindowReader reader;
   private final RecordScanner scanner;
+  private final FlowRegistry flowRegistry;
 
-  ValueExplainer(ClusterClients cluster, WindowReader reader, RecordScanner scanner) {
+  ValueExplainer(
+      ClusterClients cluster,
+      WindowReader reader,
+      RecordScanner scanner,
+      FlowRegistry flowRegistry) {
+    this.flowRegistry = flowRegistry;
     this.cluster = cluster;
     this.reader = reader;
     this.scanner = scanner;
@@ -196,7 +203,9 @@ final class ValueExplainer {
       Set<ContentHash> followedIds)
       throws IOException {
     UpstreamBinding binding = upstream.getBinding();
-    RunStatus run = cluster.gate().getRun(RunId.parse(binding.runId()));
+    String runId =
+        flowRegistry.resolveUpstreamRun(binding.reference(), binding.runId(), upstream.getFlowId());
+    RunStatus run = cluster.gate().getRun(RunId.parse(runId));
     List<String> columns = RunMetadata.decode(run.metadata()).columns();
     var source =
         new ResultSource(

@@ -150,7 +150,7 @@ public final class Previews {
     ContentHash flowId = preview.flow().flowId();
     StoredFlows.StoredFlow own = storedFlows.getFlow(preview);
     Function<UpstreamLink, StoredFlows.StoredFlow> flowFinder =
-        link -> link.flowId().equals(flowId) ? own : storedFlows.getFlow(link.sourceRunId());
+        link -> link.flowId().equals(flowId) ? own : link.loadFlow(storedFlows);
     var runs = new ArrayList<RunSpec>();
     var pending = new HashMap<ContentHash, UpstreamLink>();
     pending.put(flowId, new UpstreamLink("", preview.runId().text(), flowId, windows));
@@ -174,14 +174,17 @@ public final class Previews {
 
   private RunSpec createSpec(RunSpec preview, UpstreamLink link, WindowRange windows) {
     boolean isOwn = link.flowId().equals(preview.flow().flowId());
-    RunSpec source = isOwn ? preview : cluster.gate().getRunSpec(RunId.parse(link.sourceRunId()));
+    RunSpec source =
+        isOwn
+            ? preview
+            : storedFlows.getUpstreamSpec(link.reference(), link.sourceRunId(), link.flowId());
     return new RunSpec(
         cluster.gate().createRunId(link.flowId(), preview.owner(), UUID.randomUUID().toString()),
         preview.owner(),
         isOwn
             ? source.flow()
             : storedFlows
-                .bindCurrentInputs(link.sourceRunId())
+                .bindCurrentInputs(link.loadFlow(storedFlows))
                 .planRun(RunMode.BATCH, false, List.of())
                 .createDescriptor(cluster, windows),
         preview.snapshotId(),

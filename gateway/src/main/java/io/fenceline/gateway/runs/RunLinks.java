@@ -7,6 +7,7 @@ import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.flow.plan.Input;
 import io.fenceline.flow.plan.Plan;
 import io.fenceline.flow.plan.Upstream;
+import io.fenceline.gateway.flows.StoredFlows;
 import io.fenceline.protocol.gate.RunId;
 import io.fenceline.protocol.gate.RunMode;
 import io.fenceline.protocol.gate.RunStatus;
@@ -44,6 +45,10 @@ public record RunLinks(
    */
   public record UpstreamLink(
       String reference, String sourceRunId, ContentHash flowId, WindowRange windows) {
+    StoredFlows.StoredFlow loadFlow(StoredFlows storedFlows) {
+      return storedFlows.getFlow(reference, sourceRunId, flowId);
+    }
+
     UpstreamLink span(UpstreamLink other) {
       return new UpstreamLink(reference, sourceRunId, flowId, windows.span(other.windows));
     }

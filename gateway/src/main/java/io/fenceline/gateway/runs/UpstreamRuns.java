@@ -122,7 +122,7 @@ final class UpstreamRuns {
             Math.min(
                 cluster.getWallNanos(),
                 schedule.getAsOfTime(Math.min(run.cursor(), schedule.getLastWindow())));
-        Schedule upstream = storedFlows.getFlow(link.sourceRunId()).plan().getSchedule();
+        Schedule upstream = link.loadFlow(storedFlows).plan().getSchedule();
         windows =
             new WindowRange(
                 windows.start(),
@@ -205,7 +205,7 @@ final class UpstreamRuns {
     RunMode mode = snapshotId == null ? RunMode.LIVE : RunMode.BATCH;
     RunLinks readerLinks = RunLinks.of(reader);
     boolean recomputes = readerLinks.recomputesUpstreams();
-    BoundFlow flow = storedFlows.bindCurrentInputs(link.sourceRunId());
+    BoundFlow flow = storedFlows.bindCurrentInputs(link.loadFlow(storedFlows));
     if (mode == RunMode.BATCH) {
       flow.fixCalendars(cluster.calendars(), windows);
     }

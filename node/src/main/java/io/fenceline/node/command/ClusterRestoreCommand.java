@@ -49,6 +49,13 @@ public final class ClusterRestoreCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     var backup = new BackupDirectory(backupPath);
+    try (var _ = backup.lockForReading()) {
+      restoreCluster(backup);
+    }
+    return 0;
+  }
+
+  private void restoreCluster(BackupDirectory backup) throws IOException {
     BackupDirectory.Summary summary = backup.readSummary();
     ClusterDirectory directory = directoryOption.getDirectory();
     PrintWriter output = command.commandLine().getErr();
@@ -82,7 +89,6 @@ public final class ClusterRestoreCommand implements Callable<Integer> {
         directory.path(), Times.format(summary.startTime()));
     output.println(ClusterRecoverCommand.NEW_GENERATION_NOTICE);
     output.println(userTokenOption.describeEffect());
-    return 0;
   }
 
   private static BackupRestorer restoreMetadata(LocalCluster cluster, BackupDirectory backup)

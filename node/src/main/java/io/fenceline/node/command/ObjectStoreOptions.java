@@ -6,6 +6,7 @@ import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Times;
 import io.fenceline.node.config.ClusterDirectory;
+import io.fenceline.store.tier.EndpointCheck;
 import io.fenceline.store.tier.ObjectTier;
 import io.fenceline.store.tier.TierSettings;
 import java.nio.file.Path;
@@ -54,6 +55,7 @@ final class ObjectStoreOptions {
       return null;
     }
     TierSettings current = directory.readTierSettings();
+    boolean hasBucket = current != null;
     if (current == null) {
       if (url == null) {
         throw createError("The cluster has no object store: add --object-store s3://BUCKET");
@@ -77,6 +79,9 @@ final class ObjectStoreOptions {
               .formatted(current.url()));
     }
     ObjectTier.checkAccess(settings);
+    if (hasBucket && !Objects.equals(settings.endpoint(), current.endpoint())) {
+      EndpointCheck.checkChange(current, settings);
+    }
     return settings;
   }
 

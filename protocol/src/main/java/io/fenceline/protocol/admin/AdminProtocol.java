@@ -24,8 +24,13 @@ public final class AdminProtocol {
   /** Asks a group's leader for the addresses that vote. */
   public record ListVoters(GroupId groupId) implements GroupRequest<List<Address>> {}
 
-  /** Makes a coordinator a voter of one group once it has caught up, or removes it. */
-  public record ChangeMembership(GroupId groupId, Address address, boolean isMember)
+  /**
+   * Makes a coordinator a voter of one group once it has caught up, or removes it.
+   *
+   * @param isSurvivor whether the forced recovery that adds it has compared its log
+   */
+  public record ChangeMembership(
+      GroupId groupId, Address address, boolean isMember, boolean isSurvivor)
       implements GroupRequest<Ack> {
     @Override
     public Duration getTimeout() {
@@ -38,6 +43,9 @@ public final class AdminProtocol {
    * from the reachable replicas, which can lose acknowledged entries.
    */
   public record RecoverQuorum(boolean isConfirmed) implements Request<List<GroupRecovery>> {
+    /** Longer than an election, so that a working group is never taken for a lost one. */
+    public static final Duration OBSERVATION_TIME = Duration.ofSeconds(3);
+
     @Override
     public Duration getTimeout() {
       return Duration.ofMinutes(30);

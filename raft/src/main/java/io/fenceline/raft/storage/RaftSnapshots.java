@@ -86,6 +86,14 @@ public final class RaftSnapshots {
     }
   }
 
+  /** Verifies a snapshot, including its tables' content. */
+  public static void verifyAllFiles(SnapshotReader reader) {
+    verifySnapshot(Path.of(reader.getPath()));
+    RaftDirectory.listFiles(getCheckpoint(reader)).stream()
+        .filter(RaftSnapshots::isTable)
+        .forEach(RocksDatabases::verifyTable);
+  }
+
   /** Verifies one file of a snapshot, including a table's content. */
   static void verifyDownloadedFile(
       SnapshotMeta meta, LocalSnapshotPbMeta.File entry, Path snapshot) {

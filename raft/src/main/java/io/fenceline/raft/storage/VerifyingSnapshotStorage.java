@@ -93,9 +93,7 @@ public final class VerifyingSnapshotStorage extends LocalSnapshotStorage {
             Path.of(getPath()));
       } catch (StorageException | UncheckedIOException e) {
         if (Long.bitCount(rejectedFileCount.incrementAndGet()) == 1) {
-          LOGGER.error(
-              "Refused a downloaded snapshot: {}. If this repeats, restart the group's leader, whose disk may be damaged",
-              e.getMessage());
+          LOGGER.error("Refused a downloaded snapshot: {}", e.getMessage());
         }
         // Returning false would report a failure of the local disk, which stops the replica.
         currentCopier

@@ -26,9 +26,11 @@ final class PackDeleter {
   void deletePack(PackFile pack, RateLimiter byteLimiter) throws IOException {
     try (FileChannel channel =
         FileChannel.open(pack.path(), StandardOpenOption.WRITE, StandardOpenOption.CREATE)) {
+      // Truncation would also destroy the content under another hard link.
+      boolean isLastLink = Files.getAttribute(pack.path(), "unix:nlink").equals(1);
       Files.delete(pack.path());
       for (long size = channel.size();
-          size > 0 && !readerCounts.containsKey(pack);
+          isLastLink && size > 0 && !readerCounts.containsKey(pack);
           size -= PIECE_BYTE_COUNT) {
         byteLimiter.acquirePermits(Math.min(size, PIECE_BYTE_COUNT));
         channel.truncate(Math.max(0, size - PIECE_BYTE_COUNT));

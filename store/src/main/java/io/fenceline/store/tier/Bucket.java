@@ -11,6 +11,7 @@ import java.io.UncheckedIOException;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -29,6 +30,7 @@ import software.amazon.awssdk.profiles.ProfileFile;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
+import software.amazon.awssdk.services.s3.model.GetObjectRequest;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 
@@ -45,6 +47,7 @@ final class Bucket implements AutoCloseable {
   private static final Duration MIN_TIMEOUT = Duration.ofSeconds(20);
   private static final int MIN_BYTES_PER_SECOND = 512 << 10;
   private static final int PRECONDITION_FAILED = 412;
+  private static final int RANGE_NOT_SATISFIABLE = 416;
 
   /** Consumes a response's body. It is called again if the request is retried. */
   interface BodyReader<T> {
@@ -115,20 +118,26 @@ final class Bucket implements AutoCloseable {
         });
   }
 
-  /** Reads a range, which must not be empty. It ends early if the object does. */
+  /**
+   * Reads a range, which must not be empty. Fails with {@code CORRUPT_DATA} past the object's end.
+   */
   <T> T readRange(String key, ByteRange range, BodyReader<T> reader) {
+    Optional<T> result = sendRequest("GET", key, () -> readCompleteRange(key, range, reader));
+    return result.orElseThrow(() ->
+        new FencelineException(
+            ErrorCode.CORRUPT_DATA,
+            "Object %s is truncated: it has fewer than %d bytes".formatted(key, range.getEnd())));
+  }
+
+  /** Returns an object's content, up to {@code maxByteCount} bytes. */
+  byte[] readObject(String key, int maxByteCount) {
     return sendRequest(
         "GET",
         key,
         () ->
             client.getObject(
-                request ->
-                    request
-                        .bucket(name)
-                        .key(prefix + key)
-                        .range("bytes=" + range.offset() + "-" + (range.getEnd() - 1))
-                        .overrideConfiguration(limitTime(range.byteCount())),
-                (_, body) -> reader.readBody(body)));
+                createGetRequest(key, maxByteCount).build(),
+                (_, body) -> body.readNBytes(maxByteCount)));
   }
 
   /** Returns a page of the keys in {@code directory} that follow {@code previousKey}, in order. */
@@ -163,6 +172,32 @@ final class Bucket implements AutoCloseable {
   @Override
   public void close() {
     client.close();
+  }
+
+  /** The declared length tells a short object from an interrupted download, which is retried. */
+  private <T> Optional<T> readCompleteRange(String key, ByteRange range, BodyReader<T> reader) {
+    try {
+      return client.getObject(
+          createGetRequest(key, range.byteCount())
+              .range("bytes=" + range.offset() + "-" + (range.getEnd() - 1))
+              .build(),
+          (response, body) ->
+              response.contentLength() != null && response.contentLength() < range.byteCount()
+                  ? Optional.empty()
+                  : Optional.of(reader.readBody(body)));
+    } catch (S3Exception e) {
+      if (e.statusCode() != RANGE_NOT_SATISFIABLE) {
+        throw e;
+      }
+      return Optional.empty();
+    }
+  }
+
+  private GetObjectRequest.Builder createGetRequest(String key, int byteCount) {
+    return GetObjectRequest.builder()
+        .bucket(name)
+        .key(prefix + key)
+        .overrideConfiguration(limitTime(byteCount));
   }
 
   private static Consumer<AwsRequestOverrideConfiguration.Builder> limitTime(int byteCount) {

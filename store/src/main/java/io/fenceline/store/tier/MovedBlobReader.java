@@ -77,7 +77,7 @@ public final class MovedBlobReader {
       String key = ObjectKeys.formatKey(location.objectId());
       var range = new ByteRange(location.offset(), location.blob().byteCount());
       MessageDigest digest =
-          bucket.readRange(
+          readRange(
               key,
               range,
               body -> {
@@ -121,7 +121,7 @@ public final class MovedBlobReader {
       mapConcurrently(
               ObjectSpool.planRequests(
                   objectRanges.values().stream().flatMap(List::stream).toList()),
-              range -> bucket.readRange(key, range, body -> spool.writeRange(range, body)))
+              range -> readRange(key, range, body -> spool.writeRange(range, body)))
           .forEach(readByteCount::add);
       Map<BlobId, Payload> payloads = new HashMap<>();
       objectRanges.forEach((blobId, ranges) -> payloads.put(blobId, spool.createPayload(ranges)));
@@ -137,6 +137,14 @@ public final class MovedBlobReader {
         return Map.of();
       }
       throw reportDamage("Object %s is missing from the bucket".formatted(key));
+    }
+  }
+
+  private <T> T readRange(String key, ByteRange range, Bucket.BodyReader<T> reader) {
+    try {
+      return bucket.readRange(key, range, reader);
+    } catch (FencelineException e) {
+      throw e.getErrorCode() == ErrorCode.CORRUPT_DATA ? reportDamage(e.getMessage()) : e;
     }
   }
 

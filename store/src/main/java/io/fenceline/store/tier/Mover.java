@@ -1,5 +1,7 @@
 package io.fenceline.store.tier;
 
+import static java.util.Objects.requireNonNull;
+
 import io.fenceline.cluster.NodeContext;
 import io.fenceline.cluster.lease.LeaseKeeper;
 import io.fenceline.core.BlobId;
@@ -11,6 +13,8 @@ import io.fenceline.core.FencelineException;
 import io.fenceline.core.GroupId;
 import io.fenceline.protocol.tier.Move;
 import io.fenceline.protocol.tier.TierCommand;
+import io.fenceline.protocol.tier.TierQuery;
+import io.fenceline.protocol.tier.TierState;
 import io.fenceline.store.disk.BlobDisk;
 import io.fenceline.store.disk.PackImage;
 import java.io.DataInputStream;
@@ -39,6 +43,7 @@ final class Mover implements AutoCloseable {
   private final KnownNamespaces namespaces;
   private final LeaseKeeper leaseKeeper;
   private final LongAdder movedByteCount;
+  private volatile boolean hasFoundObjects;
 
   Mover(
       NodeContext context,
@@ -58,6 +63,7 @@ final class Mover implements AutoCloseable {
   }
 
   void moveBlobs(GroupId groupId, List<BlobId> blobIds) {
+    checkBucket();
     Move move = beginMove(groupId, blobIds);
     if (move.blobs().isEmpty()) {
       return;
@@ -82,6 +88,31 @@ final class Mover implements AutoCloseable {
   @Override
   public void close() {
     leaseKeeper.close();
+  }
+
+  /** Refuses a bucket with none of the cluster's objects, since a move would split them. */
+  private void checkBucket() {
+    if (hasFoundObjects) {
+      return;
+    }
+    long objectCount = 0;
+    for (GroupId groupId : context.getConfig().listGroupIds()) {
+      TierState state = context.getGroupClient().call(new TierQuery.GetTierState(groupId));
+      if (state.objectCount() > 0) {
+        String directory = ObjectKeys.formatDirectory(groupId, requireNonNull(state.namespace()));
+        if (!bucket.listKeys(directory, directory).isEmpty()) {
+          hasFoundObjects = true;
+          return;
+        }
+        objectCount += state.objectCount();
+      }
+    }
+    if (objectCount > 0) {
+      throw new FencelineException(
+          ErrorCode.INVALID_STATE,
+          "The bucket has none of the cluster's %d objects. Correct url and endpoint in object-store.json, or put the objects back"
+              .formatted(objectCount));
+    }
   }
 
   private Move beginMove(GroupId groupId, List<BlobId> blobIds) {

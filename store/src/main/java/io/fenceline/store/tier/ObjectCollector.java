@@ -7,7 +7,6 @@ import io.fenceline.cluster.NodeContext;
 import io.fenceline.cluster.Rendezvous;
 import io.fenceline.core.BlobId;
 import io.fenceline.core.BlobRef;
-import io.fenceline.core.ByteRange;
 import io.fenceline.core.Futures;
 import io.fenceline.core.GroupId;
 import io.fenceline.protocol.blob.FencingProtocol;
@@ -23,7 +22,6 @@ import io.fenceline.protocol.tier.TierCommand;
 import io.fenceline.protocol.tier.TierMetrics;
 import io.fenceline.protocol.tier.TierQuery;
 import io.fenceline.store.disk.PackImage;
-import java.io.InputStream;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -55,6 +53,8 @@ final class ObjectCollector {
   private final Set<ObjectId> salvagedObjectIds = new HashSet<>();
 
   private final Map<String, String> previousKeysByNamespace = new HashMap<>();
+  private final Map<String, List<Long>> firstTokensByNamespace = new HashMap<>();
+  private final Set<String> unsalvagedNamespaces = new HashSet<>();
 
   ObjectCollector(
       NodeContext context,
@@ -79,18 +79,32 @@ final class ObjectCollector {
     }
     for (String namespace : namespaces.listNamespaces(groupId)) {
       if (!namespace.equals(currentNamespace) || isResponsible()) {
-        collectNextPage(namespace);
+        collectNamespace(namespace);
       }
     }
   }
 
-  private void collectNextPage(String namespace) {
+  /** Lists all pages after a forced recovery, because reads fail until their blobs are salvaged. */
+  private void collectNamespace(String namespace) {
+    List<Long> firstTokens = fetchStatus().history().firstTokens();
+    if (!firstTokens.equals(firstTokensByNamespace.getOrDefault(namespace, List.of()))) {
+      firstTokensByNamespace.put(namespace, firstTokens);
+      previousKeysByNamespace.remove(namespace);
+      unsalvagedNamespaces.add(namespace);
+    }
+    do {
+      if (!collectNextPage(namespace)) {
+        unsalvagedNamespaces.remove(namespace);
+      }
+    } while (unsalvagedNamespaces.contains(namespace));
+  }
+
+  /** Returns whether another page follows. */
+  private boolean collectNextPage(String namespace) {
     GroupClient groupClient = context.getGroupClient();
     String directory = ObjectKeys.formatDirectory(groupId, namespace);
     List<String> keys =
         bucket.listKeys(directory, previousKeysByNamespace.getOrDefault(namespace, directory));
-    previousKeysByNamespace.put(
-        namespace, keys.size() < Bucket.PAGE_SIZE ? directory : keys.getLast());
     List<ObjectId> objectIds =
         keys.stream()
             .flatMap(key -> ObjectKeys.parseKey(groupId, namespace, key).stream())
@@ -110,6 +124,9 @@ final class ObjectCollector {
       groupClient.call(
           new TierCommand.RenewMoves(new RenewLeases(groupId, context.getNodeId(), List.of())));
     }
+    boolean hasNextPage = keys.size() == Bucket.PAGE_SIZE;
+    previousKeysByNamespace.put(namespace, hasNextPage ? keys.getLast() : directory);
+    return hasNextPage;
   }
 
   /**
@@ -163,8 +180,7 @@ final class ObjectCollector {
     }
     String key = ObjectKeys.formatKey(objectId);
     Map<BlobId, byte[]> contents = new LinkedHashMap<>();
-    var range = new ByteRange(0, MoveQueue.OBJECT_BYTE_COUNT + 2 * BlobRef.MAX_BYTE_COUNT);
-    byte[] pack = bucket.readRange(key, range, InputStream::readAllBytes);
+    byte[] pack = bucket.readObject(key, MoveQueue.OBJECT_BYTE_COUNT + 2 * BlobRef.MAX_BYTE_COUNT);
     boolean isIntact = PackImage.readBlobs(pack, objectId.fenceToken(), contents::put);
     List<BlobId> blobIds = List.copyOf(contents.keySet());
     List<Verdict> verdicts =

@@ -25,6 +25,10 @@ final class ObjectKeys {
         + EXTENSION;
   }
 
+  static boolean isObjectKey(String key) {
+    return KEY.matcher(key).matches();
+  }
+
   /** Returns nothing for a key in the group's directory that no mover has written. */
   static Optional<ObjectId> parseKey(GroupId groupId, String namespace, String key) {
     Matcher matcher = KEY.matcher(key);

@@ -15,8 +15,10 @@ import io.fenceline.protocol.lease.Lease;
 import io.fenceline.testing.cluster.CliResult;
 import io.fenceline.testing.cluster.TestCluster;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -152,6 +154,22 @@ class DisasterRecoveryIT {
       history.verifyAndExtend(restored);
 
       assertThat(runOnDirectory(restored, "restore", backup).stderr()).contains("already has data");
+    }
+  }
+
+  @Test
+  void refusesToRestoreWhileABackupIsBeingWritten(@TempDir Path backup) throws IOException {
+    try (TestCluster original = createSmallCluster().start()) {
+      runOnDirectory(original, "backup", backup).requireOutput();
+    }
+    try (TestCluster restored = createSmallCluster().create();
+        FileChannel writerLock =
+            FileChannel.open(backup.resolve("backup.lock"), StandardOpenOption.WRITE)) {
+      writerLock.lock();
+
+      assertThat(runOnDirectory(restored, "restore", backup).stderr()).contains("is being written");
+
+      assertThat(restored.getNode("coordinator-1").getDataDirectory()).doesNotExist();
     }
   }
 

@@ -1,6 +1,7 @@
 package io.fenceline.testing.operations;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.fenceline.node.config.ClusterDirectory;
@@ -18,9 +19,12 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -176,6 +180,18 @@ class ObjectStoreIT {
       // The new store learns the namespace with this move at the latest.
       tier.importPrices("lost", 10);
       tier.awaitAllMoved();
+      if (!isFirstMove) {
+        // The lost objects follow 6 pages of keys, which routine collection lists in 3 minutes.
+        Path keyDirectory = Path.of(Collections.min(tier.listObjects().keySet())).getParent();
+        IntStream.range(0, 6_000)
+            .parallel()
+            .forEach(index -> BUCKET.writeObject(keyDirectory + "/0-" + index, new byte[0]));
+        cluster.wipeNode(store);
+        cluster
+            .getDirectory()
+            .writeTierSettings(BUCKET.createSettings(tier.prefix(), Duration.ofDays(7)));
+        cluster.startNode(store);
+      }
       cluster.getNode("coordinator-1").kill();
       cluster.getNode("coordinator-2").kill();
       cluster.getLauncher().startNodes(List.of(survivor));
@@ -196,6 +212,74 @@ class ObjectStoreIT {
           .atMost(TieredCluster.TIMEOUT)
           .untilAsserted(
               () -> assertThat(tier.exportDataset("later").requireOutput()).isEqualTo(expected));
+    }
+  }
+
+  @Test
+  void reportsTruncatedObjectAsCorrupt() throws IOException {
+    try (var tier = TieredCluster.start(createSmallCluster().create(), BUCKET, "short", SOON)) {
+      tier.importPrices("prices", 10);
+      tier.awaitAllMoved();
+      Map<String, Long> objects = tier.listObjects();
+
+      // The first object ends inside the requested range, and the second before it.
+      for (boolean endsInRange : List.of(true, false)) {
+        objects.forEach((key, size) ->
+            BUCKET.writeObject(key, new byte[endsInRange ? size.intValue() - 1 : 1]));
+
+        assertThat(tier.exportDataset("prices").stderr()).contains("CORRUPT_DATA", "is truncated");
+      }
+      assertThat(tier.sumStoreMetric("object_store_corrupt_blob_count")).isPositive();
+    }
+  }
+
+  @Test
+  void usesNoServerThatLacksItsObjects() throws IOException {
+    try (TestBucket other = TestBucket.start();
+        var tier = TieredCluster.start(createSmallCluster().create(), BUCKET, "endpoint", SOON)) {
+      TestCluster cluster = tier.cluster();
+      tier.importPrices("first", 10);
+      tier.awaitAllMoved();
+      List<Object> arguments =
+          new ArrayList<>(List.of("cluster", "up", "--dir", cluster.getDirectory().path()));
+      arguments.addAll(other.listCliOptions("endpoint"));
+
+      try {
+        for (Fault fault : List.of(Fault.NONE, Fault.DOWN)) {
+          BUCKET.getProxy().setFault(fault);
+          assertThat(cluster.runCli(arguments.toArray()).stderr()).contains("lacks the objects");
+        }
+      } finally {
+        BUCKET.getProxy().setFault(Fault.NONE);
+      }
+
+      cluster.getDirectory().writeTierSettings(other.createSettings("endpoint", SOON));
+      cluster.restartNode(cluster.getNode("store-1"));
+      tier.importPrices("second", 10);
+      await()
+          .atMost(TieredCluster.TIMEOUT)
+          .until(() -> tier.sumStoreMetric("object_store_failing_seconds") > 0);
+      assertThat(other.listObjects("endpoint/")).isEmpty();
+
+      cluster.getNode("store-1").kill();
+      cluster.getDirectory().writeTierSettings(BUCKET.createSettings("endpoint", SOON));
+      tier.listObjects().keySet().forEach(key -> other.writeObject(key, new byte[1]));
+      cluster.runCli(arguments.toArray()).requireOutput();
+    }
+  }
+
+  @Test
+  void refusesToStartCopyOfItsDirectory(@TempDir Path parent) throws IOException {
+    try (var tier = TieredCluster.start(createSmallCluster().create(), BUCKET, "copied", SOON)) {
+      tier.cluster().killAllNodes();
+      Path copyDirectory = parent.resolve("copy");
+      FileUtils.copyDirectory(
+          tier.cluster().getDirectory().path().toFile(), copyDirectory.toFile());
+
+      try (TestCluster copy = TestCluster.builder().open(new ClusterDirectory(copyDirectory))) {
+        assertThatThrownBy(copy::startAllNodes).hasMessageContaining("is a copy of");
+      }
+      tier.cluster().startAllNodes();
     }
   }
 

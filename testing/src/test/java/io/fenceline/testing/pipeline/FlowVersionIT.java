@@ -1,20 +1,26 @@
 package io.fenceline.testing.pipeline;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.flows.FlowApi;
 import io.fenceline.client.runs.Run;
 import io.fenceline.client.runs.RunRequest;
+import io.fenceline.cluster.catalog.CalendarClient;
 import io.fenceline.cluster.catalog.CatalogClient;
 import io.fenceline.cluster.gate.GateClient;
+import io.fenceline.core.ContentHash;
+import io.fenceline.core.schedule.BuiltInCalendars;
 import io.fenceline.protocol.catalog.CatalogCommand;
 import io.fenceline.protocol.catalog.RegistryEntry;
 import io.fenceline.testing.cluster.TestCluster;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -97,6 +103,60 @@ class FlowVersionIT {
   }
 
   @Test
+  void aliasForgetsItsMoveToAVersionWithoutARun() {
+    runVersion("released", 1);
+    cluster.runCli("flow", "alias", "released@1", "production").requireOutput();
+    Run lost = runVersion("released", 2);
+    cluster.runCli("flow", "alias", "released@2", "production").requireOutput();
+    cluster.runCli("flow", "alias", "released@2", "candidate").requireOutput();
+    replaceWithUnknownRun("flow-versions", createKey("released", 2), lost);
+
+    assertThat(pipelines.readRows("released@production")).containsExactly("A,1.0");
+    assertThat(cluster.runCli("flow", "aliases", "released").requireOutput())
+        .contains("production")
+        .doesNotContain("candidate");
+    runVersion("released", 3);
+    for (String alias : List.of("production", "candidate")) {
+      cluster.runCli("flow", "alias", "released@3", alias).requireOutput();
+    }
+    assertThat(pipelines.readRows("released@candidate")).containsExactly("A,3.0");
+  }
+
+  @Test
+  void gatewayForgetsAClosureThatTheCatalogLostAndReplaced() {
+    pipelines.importDays("sessions", 1, 3);
+    pipelines.runFlow(
+        "flow closed\ninput sessions\ncalendar XNYS\nbar 1d\noutput x = last(sessions.price)");
+    ContentHash changeKey =
+        BuiltInCalendars.getChangeKey(BuiltInCalendars.find("XNYS").orElseThrow());
+    RegistryEntry original =
+        catalog.findEntry("calendar-changes", changeKey.toString()).orElseThrow();
+    cluster.runCli("calendar", "close", "XNYS", "2024-01-10").requireOutput();
+    assertThat(setAliasFromJanuary10("first")).contains("2024-01-11T21:00");
+    catalog.putEntry(
+        "calendar-changes", original.key(), original.value(), RegistryEntry.ANY_VERSION);
+
+    cluster.runCli("calendar", "close", "XNYS", "2024-06-04").requireOutput();
+
+    assertThat(setAliasFromJanuary10("second")).contains("2024-01-10T21:00");
+  }
+
+  @Test
+  void clientFixesACalendarAgainAfterTheCatalogLostItsFixedTime() {
+    var calendars = new CalendarClient(catalog);
+    ContentHash changeKey = ContentHash.of(new byte[] {1});
+    assertThat(calendars.fixSessions(Map.of(changeKey, List.of()), 100)).isTrue();
+    catalog.call(new CatalogCommand.DeleteEntry("calendar-changes", changeKey.toString()));
+
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .untilAsserted(() -> {
+          assertThat(calendars.fixSessions(Map.of(changeKey, List.of()), 100)).isTrue();
+          assertThat(catalog.findEntry("calendar-changes", changeKey.toString())).isPresent();
+        });
+  }
+
+  @Test
   void versionResolvesToARunningStreamAfterItsDuplicateEnds() {
     Run first = startOnSealRun("duplicated", 6);
     cluster.getClient().cancelRun(startOnSealRun("duplicated", 6).runId());
@@ -142,6 +202,12 @@ class FlowVersionIT {
           .contains("desk", "2024-01-02T" + close);
       catalog.call(new CatalogCommand.DeleteEntry("calendars", "desk"));
     }
+  }
+
+  private static String setAliasFromJanuary10(String alias) {
+    return cluster
+        .runCli("flow", "alias", "closed@1", alias, "--from=2024-01-10", "--json")
+        .requireOutput();
   }
 
   private static Run runVersion(String name, int factor) {

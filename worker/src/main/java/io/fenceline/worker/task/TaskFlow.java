@@ -4,6 +4,7 @@ import io.fenceline.cluster.catalog.CalendarClient;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.TimeSource;
 import io.fenceline.core.Times;
+import io.fenceline.core.schedule.CalendarChange;
 import io.fenceline.core.schedule.Schedule;
 import io.fenceline.flow.CompiledFlow;
 import io.fenceline.flow.FlowDefinition;
@@ -12,6 +13,7 @@ import io.fenceline.protocol.gate.RunMode;
 import io.fenceline.protocol.gate.RunSpec;
 import io.fenceline.worker.input.PlanCache;
 import io.fenceline.worker.session.TaskAttempt;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -33,7 +35,7 @@ public final class TaskFlow {
   private final TimeSource clock;
   private RunSpec run;
   private Plan plan;
-  private Map<ContentHash, Integer> changeCounts;
+  private Map<ContentHash, List<CalendarChange>> changesByKey;
   private long fixedTime = Long.MIN_VALUE;
 
   public TaskFlow(
@@ -45,8 +47,8 @@ public final class TaskFlow {
     run = attempt.getAssignment().run();
     CompiledFlow stored = plans.getFlow(run.flow());
     plan = stored.plan();
-    changeCounts = stored.definition().countCalendarChanges();
-    if (run.mode() == RunMode.LIVE ? !calendars.isCurrent(changeCounts) : !fixLastWindow()) {
+    changesByKey = stored.definition().groupCalendarChanges();
+    if (run.mode() == RunMode.LIVE ? !calendars.isCurrent(changesByKey) : !fixLastWindow()) {
       reload();
     }
   }
@@ -65,7 +67,7 @@ public final class TaskFlow {
 
   /** Tells whether {@link #pollCalendars} can find a change that matters. */
   boolean needsPolling() {
-    return run.mode() == RunMode.LIVE && !changeCounts.isEmpty();
+    return run.mode() == RunMode.LIVE && !changesByKey.isEmpty();
   }
 
   /** Moves to the newest version of the calendars. */
@@ -74,27 +76,27 @@ public final class TaskFlow {
         plans.getFlow(run.flow()).definition().withCalendarChanges(calendars::readChanges);
     run = run.withFlow(run.flow().withDefinition(definition.encode()));
     plan = plans.getPlan(run.flow());
-    changeCounts = definition.countCalendarChanges();
+    changesByKey = definition.groupCalendarChanges();
     fixedTime = Long.MIN_VALUE;
-    if (run.mode() != RunMode.LIVE && !fixLastWindow() && !calendars.isCurrent(changeCounts)) {
+    if (run.mode() != RunMode.LIVE && !fixLastWindow() && !calendars.isCurrent(changesByKey)) {
       reload();
     }
   }
 
   private boolean fixLastWindow() {
     long lastWindow = attempt.getAssignment().windows().end() - 1;
-    return changeCounts.isEmpty()
+    return changesByKey.isEmpty()
         || (lastWindow <= plan.getSchedule().getLastWindow()
             && fixCalendars(plan.getSchedule().getWindowEnd(lastWindow)));
   }
 
   /** Throws {@link CalendarChangedException} unless a window that ends then may be published. */
   void requireFixed(long windowEnd) {
-    if (windowEnd <= fixedTime || changeCounts.isEmpty()) {
+    if (windowEnd <= fixedTime || changesByKey.isEmpty()) {
       return;
     }
     boolean isFixed =
-        changeCounts.keySet().stream()
+        changesByKey.keySet().stream()
             .allMatch(key -> calendars.getCachedState(key).fixedTime() >= windowEnd);
     if (!fixCalendars(isFixed ? windowEnd : findLeadTime(windowEnd))) {
       throw new CalendarChangedException();
@@ -106,14 +108,14 @@ public final class TaskFlow {
     Schedule schedule = plan.getSchedule();
     long nextEnd = schedule.getWindowEnd(Math.min(nextWindow, schedule.getLastWindow()));
     boolean isDue = nextEnd - LEAD_NANOS < clock.getWallNanos();
-    changeCounts.forEach((key, count) -> {
+    changesByKey.forEach((key, changes) -> {
       CalendarClient.State state = calendars.getCachedState(key);
-      if (state.changes().size() != count) {
+      if (!state.changes().equals(changes)) {
         throw new CalendarChangedException();
       }
       calendars.startRefresh(
           key,
-          count,
+          changes,
           isDue && state.fixedTime() < nextEnd + LEAD_NANOS / 2
               ? findLeadTime(nextEnd)
               : Long.MIN_VALUE);
@@ -127,7 +129,7 @@ public final class TaskFlow {
   }
 
   private boolean fixCalendars(long time) {
-    boolean isFixed = calendars.fixSessions(changeCounts, time);
+    boolean isFixed = calendars.fixSessions(changesByKey, time);
     fixedTime = isFixed ? time : fixedTime;
     return isFixed;
   }
