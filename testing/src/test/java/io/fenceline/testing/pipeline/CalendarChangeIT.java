@@ -278,16 +278,7 @@ class CalendarChangeIT {
 
   @Test
   void streamEndsWithItsUpstreamCalendarAndContinuesOnAnExtension() {
-    String feed = "symbol,event_time,price\nA,%s,3\n".formatted(Instant.now());
-    cluster
-        .runCli(
-            "feed",
-            "send",
-            "expired",
-            cluster.writeFile("expired.csv", feed),
-            "--repeats",
-            "records")
-        .requireOutput();
+    sendFeedRow("expired");
     Instant start = Instant.now().truncatedTo(ChronoUnit.SECONDS).minusSeconds(200);
     Instant lastClose = start.plusSeconds(140);
     client.addCalendar("expired", formatSessions(start, 2, 70));
@@ -312,6 +303,49 @@ class CalendarChangeIT {
     cluster.runCli("runs", "retry", readerId).requireOutput();
     waitUntil(() -> hasPublishedAfter(readerId, lastClose));
     client.stopStream(readerId);
+  }
+
+  @Test
+  void streamWaitsForAnExtensionUntilItsUpstreamCalendarEnds() {
+    sendFeedRow("ending");
+    Instant start = Instant.now().truncatedTo(ChronoUnit.SECONDS).minusSeconds(200);
+    client.addCalendar("ending", formatSessions(start, 1, 3600));
+    Run upstream =
+        pipelines.startStream(
+            "flow ending\ninput ending\ncalendar ending\nbar 1s\ndelay 0s\noutput x = latest(ending.price, 1h)",
+            start);
+    // The reader's first window is due, and its second ends after the upstream calendar.
+    String sessions =
+        "open,close\n%1$s,%2$s\n%2$s,%3$s\n"
+            .formatted(start, start.plusSeconds(100), start.plusSeconds(7200));
+    client.addCalendar("longer", sessions.getBytes(UTF_8));
+    String readerId =
+        pipelines
+            .startStream(
+                "input \"ending@1\" as up\ncalendar longer\nbar 1d\ndelay 0s\noutput x = latest(up.x, 5s)",
+                start)
+            .runId();
+    waitUntil(() -> hasPublishedAfter(readerId, start));
+
+    Instant laterTime = Instant.now().plusSeconds(3);
+    waitUntil(() -> hasPublishedAfter(upstream.runId(), laterTime));
+
+    assertThat(client.getRun(readerId).state()).isEqualTo(Run.State.RUNNING);
+    client.stopStream(readerId);
+    client.stopStream(upstream.runId());
+  }
+
+  private static void sendFeedRow(String dataset) {
+    String feed = "symbol,event_time,price\nA,%s,3\n".formatted(Instant.now());
+    cluster
+        .runCli(
+            "feed",
+            "send",
+            dataset,
+            cluster.writeFile(dataset + ".csv", feed),
+            "--repeats",
+            "records")
+        .requireOutput();
   }
 
   private static boolean hasPublishedAfter(String runId, Instant time) {

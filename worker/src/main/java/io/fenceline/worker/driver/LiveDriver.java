@@ -11,6 +11,7 @@ import io.fenceline.engine.bars.live.StepEvaluator;
 import io.fenceline.flow.plan.Plan;
 import io.fenceline.protocol.catalog.Manifest;
 import io.fenceline.protocol.gate.InputState;
+import io.fenceline.protocol.gate.RunMode;
 import io.fenceline.worker.bars.BarLoader;
 import io.fenceline.worker.live.LiveInputs;
 import io.fenceline.worker.live.StepSubscription;
@@ -201,13 +202,20 @@ public record LiveDriver(LiveInputs liveInputs, BatchDriver batchDriver, ReplayD
 
   static void checkCalendar(TaskContext task) {
     Plan plan = task.getPlan();
-    long window = task.getOutput().getNextNewWindow();
-    if (window > plan.getSchedule().getLastWindow()
-        || (plan.hasUpstream() && plan.getSchedule().getWindowEnd(window) > plan.findLastClose())) {
-      task.getOutput().commitWindows();
-      throw new FencelineException(
-          ErrorCode.OUTSIDE_CALENDAR,
-          "The stream has passed the last session of its calendar or of an input flow's. Extend that with 'fenceline calendar update', then use 'fenceline runs retry'");
+    TaskOutput output = task.getOutput();
+    if (output.getNextNewWindow() <= plan.getSchedule().getLastWindow()) {
+      if (!plan.hasUpstream()
+          || plan.getSchedule().getWindowEnd(output.getNextWindow()) <= plan.findLastClose()) {
+        return;
+      }
+      if (task.getRun().mode() == RunMode.LIVE) {
+        // An extension ends this wait with a CalendarChangedException.
+        task.idleUntilTime(plan.findLastClose());
+      }
     }
+    output.commitWindows();
+    throw new FencelineException(
+        ErrorCode.OUTSIDE_CALENDAR,
+        "The stream has passed the last session of its calendar or of an input flow's. Extend that with 'fenceline calendar update', then use 'fenceline runs retry'");
   }
 }

@@ -72,6 +72,7 @@ public record ReplayDriver(InputServices inputs, ViewMemory memory, Executor fol
       long firstWindow = Math.min(output.getNextNewWindow(), lastWindow);
       long firstAsOfTime = schedule.getAsOfTime(firstWindow);
       while (output.getNextWindow() <= firstWindow) {
+        LiveDriver.checkCalendar(task);
         output.appendWindow(evaluator.evaluateWindow(output.getNextWindow(), task::reserveState));
       }
       long startNanos = System.nanoTime();
