@@ -20,10 +20,12 @@ final class SpaceGuard {
 
   private final BlobDisk disk;
   private final Inventory inventory;
+  private final long maxBlobCount;
   private final AtomicLong pendingByteCount = new AtomicLong();
   private volatile long refusalNanos = System.nanoTime() - REFUSAL_MEMORY_NANOS;
 
-  SpaceGuard(BlobDisk disk, Inventory inventory) {
+  SpaceGuard(BlobDisk disk, Inventory inventory, long maxBlobCount) {
+    this.maxBlobCount = maxBlobCount;
     this.disk = disk;
     this.inventory = inventory;
   }
@@ -34,6 +36,7 @@ final class SpaceGuard {
     long earlierByteCount = pendingByteCount.getAndAdd(content.length);
     try {
       if (!disk.getBlobIds().contains(blobId)) {
+        checkBlobCount(priority);
         checkSpace(content.length, earlierByteCount, priority);
       }
       return inventory
@@ -53,6 +56,17 @@ final class SpaceGuard {
             - SpacePriority.BULK.getUsableByteCount(disk.getStoredByteCount(), freeByteCount);
     return freeByteCount <= LOW_SPACE_FACTOR * reservedByteCount
         || System.nanoTime() - refusalNanos < REFUSAL_MEMORY_NANOS;
+  }
+
+  private void checkBlobCount(SpacePriority priority) {
+    int blobCount = disk.getBlobIds().size();
+    if (blobCount >= priority.getUsableBlobCount(maxBlobCount)) {
+      refusalNanos = System.nanoTime();
+      throw new FencelineException(
+          ErrorCode.DISK_FULL,
+          "The store has %d of the %d blobs that its heap can index. Raise -Xmx in FENCELINE_STORE_JAVA_OPTIONS or add a store"
+              .formatted(blobCount, maxBlobCount));
+    }
   }
 
   private void checkSpace(int byteCount, long earlierByteCount, SpacePriority priority) {

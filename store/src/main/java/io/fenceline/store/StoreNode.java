@@ -77,7 +77,7 @@ public final class StoreNode implements AutoCloseable {
             diskExecutor,
             context.getTimeSource());
     inventory = new Inventory(disk, context.getTimeSource(), this::onBlobRemoved);
-    space = new SpaceGuard(disk, inventory);
+    space = new SpaceGuard(disk, inventory, options.maxBlobCount());
     scrubber =
         new Scrubber(disk, context.getGroupClient(), context.getTimeSource(), context.getMetrics());
     verifier = new CopyVerifier(context, disk, inventory);

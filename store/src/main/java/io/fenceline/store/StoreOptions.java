@@ -8,7 +8,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param capacityByteCount the most blob bytes that the store holds, however large its disk is
  * @param tier null without an object store
+ * @param maxBlobCount the most blobs that it accepts, because their index is on the heap
  */
-public record StoreOptions(long capacityByteCount, @Nullable TierSettings tier) {
+public record StoreOptions(long capacityByteCount, @Nullable TierSettings tier, long maxBlobCount) {
+  /** A blob takes about 450 bytes after a start. The rest is for moves, repair and transfers. */
+  private static final int HEAP_BYTES_PER_BLOB = 700;
+
   public static final StoreOptions DEFAULT = new StoreOptions(Long.MAX_VALUE, null);
+
+  public StoreOptions(long capacityByteCount, @Nullable TierSettings tier) {
+    this(capacityByteCount, tier, Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_BLOB);
+  }
 }

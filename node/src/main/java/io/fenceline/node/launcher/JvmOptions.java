@@ -117,7 +117,7 @@ public final class JvmOptions {
     options.addAll(
         switch (node.role()) {
           case COORDINATOR -> listServerOptions("1g", "256m", "4m");
-          case STORE -> listServerOptions("1g", "64m", "4m");
+          case STORE -> listServerOptions("1536m", "64m", "4m");
           case GATEWAY -> listServerOptions("3g", "1g", "16m");
           case WORKER ->
               listWorkerOptions(

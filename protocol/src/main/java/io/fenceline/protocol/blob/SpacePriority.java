@@ -23,4 +23,9 @@ public enum SpacePriority {
     long capacity = Math.min(MAX_COUNTED_BYTE_COUNT, storedByteCount + freeByteCount);
     return Math.max(0, freeByteCount - (long) (reservedFraction * capacity));
   }
+
+  /** Returns how many blobs a store may hold after a write of this priority. */
+  public long getUsableBlobCount(long maxBlobCount) {
+    return maxBlobCount - (long) (reservedFraction * maxBlobCount);
+  }
 }

@@ -1,0 +1,49 @@
+package io.fenceline.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.fenceline.core.BlobId;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.GroupId;
+import io.fenceline.core.TimeSource;
+import io.fenceline.protocol.blob.SpacePriority;
+import io.fenceline.store.disk.BlobDisk;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class SpaceGuardTest {
+  @ParameterizedTest
+  @CsvSource({"BULK, 36", "CONTINUOUS, 39", "FEED, 40"})
+  void refusesOnlyNewBlobsWhileTheIndexIsFull(
+      SpacePriority priority, int expectedCount, @TempDir Path directory) throws IOException {
+    try (BlobDisk disk = BlobDisk.open(directory, 1 << 20, Runnable::run, TimeSource.SYSTEM)) {
+      var inventory = new Inventory(disk, TimeSource.SYSTEM, _ -> {});
+      var guard = new SpaceGuard(disk, inventory, 40);
+      for (int part = 0; part < expectedCount; part++) {
+        addBlob(guard, part, priority);
+      }
+
+      assertThatThrownBy(() -> addBlob(guard, expectedCount, priority))
+          .hasFieldOrPropertyWithValue("errorCode", ErrorCode.DISK_FULL)
+          .hasMessageContaining("-Xmx");
+      assertThat(guard.isSpaceLow()).isTrue();
+
+      addBlob(guard, 0, priority);
+      inventory.deleteBlob(createId(0));
+      addBlob(guard, expectedCount, priority);
+      assertThat(disk.getBlobIds()).hasSize(expectedCount).contains(createId(expectedCount));
+    }
+  }
+
+  private static void addBlob(SpaceGuard guard, int part, SpacePriority priority) {
+    guard.addBlob(createId(part), new byte[1], BlobDisk.WriteKind.REPAIR, priority).join();
+  }
+
+  private static BlobId createId(int part) {
+    return new BlobId(GroupId.CATALOG, "import", 1, part);
+  }
+}
