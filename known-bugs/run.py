@@ -15,7 +15,11 @@ EXPECTED_OUTCOME = "fails as expected"
 OUTCOMES = {0: "passes", 1: EXPECTED_OUTCOME}
 
 # These bugs show on every run. The others depend on timing, so their outcome is only reported.
-STRICT_SLUGS: set[str] = set()
+STRICT_SLUGS: set[str] = {
+    "recovery-keeps-blobs-of-lost-tokens",
+    "restart-beside-down-coordinator-has-no-quorum",
+    "xgboost-missing-value-is-not-recorded",
+}
 
 
 def run_script(slug: str) -> bool:

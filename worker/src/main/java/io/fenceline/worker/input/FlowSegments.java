@@ -42,9 +42,7 @@ public final class FlowSegments {
   private static final int ASSUMED_ROW_BYTE_COUNT = 16;
   private static final int HEADER_BYTE_COUNT = 2 * Integer.BYTES;
 
-  /** An upstream flow keeps its id when a change of its calendar moves its windows' times. */
-  private record ListingKey(
-      Upstream upstream, ContentHash calendarVersion, FlowOrigin origin, WindowRange windows) {}
+  private record ListingKey(Upstream upstream, FlowOrigin origin, WindowRange windows) {}
 
   private final GateClient gate;
   private final BlobClient blobs;
@@ -78,12 +76,7 @@ public final class FlowSegments {
 
   /** Returns the segments of {@code windows}, all of which must be published or previewed. */
   public List<SegmentRef> getSegments(RunSpec reader, Upstream upstream, WindowRange windows) {
-    var key =
-        new ListingKey(
-            upstream,
-            upstream.getSchedule().getCalendarVersion(),
-            FlowOrigin.of(upstream.getFlowId(), reader),
-            windows);
+    var key = new ListingKey(upstream, FlowOrigin.of(upstream.getFlowId(), reader), windows);
     return Futures.await(listings.getValue(key));
   }
 
