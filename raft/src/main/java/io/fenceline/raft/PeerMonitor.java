@@ -24,14 +24,14 @@ final class PeerMonitor {
 
   /**
    * A coordinator's own wall clock, its cluster clock, its replicas by group index, and its history
-   * id or 0.
+   * and restore ids.
    */
   record HostState(
       long wallNanos,
       @Nullable Long clusterNanos,
       long uptimeNanos,
       List<ReplicaState> replicas,
-      long historyId) {}
+      List<Long> identity) {}
 
   /** One heartbeat for all the groups that the sender leads. */
   record AnnounceLeadership(List<GroupId> groupIds) implements Request<Ack> {}

@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,11 +21,11 @@ final class PeerReports {
   private record Report(PeerMonitor.HostState state, long probeNanos, long startNanos) {}
 
   private final LongSupplier monotonicNanos;
-  private final LongSupplier ownHistoryId;
+  private final Supplier<List<Long>> ownHistoryId;
   private final Map<Address, Report> reports = new LinkedHashMap<>();
 
-  /** {@code ownHistoryId} gives 0 while this coordinator has no history. */
-  PeerReports(LongSupplier monotonicNanos, LongSupplier ownHistoryId) {
+  /** {@code ownHistoryId} gives this coordinator's history and restore ids, if it has them. */
+  PeerReports(LongSupplier monotonicNanos, Supplier<List<Long>> ownHistoryId) {
     this.ownHistoryId = ownHistoryId;
     this.monotonicNanos = monotonicNanos;
   }
@@ -77,14 +78,20 @@ final class PeerReports {
    * history cannot choose between two.
    */
   private boolean isOfOwnHistory(Report report) {
-    long historyId = report.state().historyId();
-    long ownId = ownHistoryId.getAsLong();
-    if (historyId == 0 || ownId != 0) {
-      return historyId == 0 || historyId == ownId;
-    }
-    return reports.values().stream()
-        .mapToLong(other -> other.state().historyId())
-        .allMatch(otherId -> otherId == 0 || otherId == historyId);
+    List<Long> identity = report.state().identity();
+    List<Long> ownIdentity = ownHistoryId.get();
+    return areCompatible(identity, ownIdentity)
+        && (identity.size() <= ownIdentity.size()
+            || reports.values().stream()
+                .map(other -> other.state().identity())
+                .filter(other -> areCompatible(other, ownIdentity))
+                .allMatch(other -> areCompatible(other, identity)));
+  }
+
+  /** A coordinator lacks the ids whose entries it has not applied yet. */
+  private static boolean areCompatible(List<Long> first, List<Long> second) {
+    int idCount = Math.min(first.size(), second.size());
+    return first.subList(0, idCount).equals(second.subList(0, idCount));
   }
 
   private boolean followsAllStarts(Report report) {

@@ -99,9 +99,9 @@ public final class RaftGroup<C, M extends StateMachine<C>> implements Replicated
     applier.runExclusively(() -> replica.addListener(listener));
   }
 
-  /** Returns the id of the applied state's history, or 0 if it has none yet. */
-  long getHistoryId() {
-    return replica.getLineage().getHistoryId();
+  /** Returns the ids of the applied state's history and restore. */
+  List<Long> getIdentity() {
+    return replica.getLineage().getIdentity();
   }
 
   private CompletableFuture<Object> logCommand(@Nullable C command) {

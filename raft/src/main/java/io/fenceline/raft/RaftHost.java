@@ -208,7 +208,7 @@ public final class RaftHost implements AutoCloseable {
 
   /** Stores what the next start must know before it has applied the log. */
   private void recordIdentity() {
-    resources.historyId().update(getGroup(GroupId.CATALOG).getHistoryId());
+    resources.historyId().update(getGroup(GroupId.CATALOG).getIdentity());
     boolean hasSoleGroup =
         listLocalMembers().stream()
             .anyMatch(member -> member.listMembers().equals(List.of(resources.address())));

@@ -54,8 +54,7 @@ final class SoleVoterCheck {
 
   private synchronized boolean isCurrent(GroupId groupId, ReplicaState replica) {
     queryStoresIfDue();
-    // The hosts that a forced recovery has dropped can have had most of the stores.
-    boolean hasEnoughAnswers = answerCount > (replica.hasForcedRecovery() ? 0 : stores.size() / 2);
+    boolean hasEnoughAnswers = answerCount > stores.size() / 2;
     LogPosition witnessed = witnessedPositions.getOrDefault(groupId, LogPosition.EMPTY);
     if (replica.lastPosition().isAtLeast(witnessed)) {
       return hasEnoughAnswers;

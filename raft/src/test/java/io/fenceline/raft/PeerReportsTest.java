@@ -13,7 +13,7 @@ class PeerReportsTest {
   private static final Address SECOND = new Address("host", 2);
 
   private long nowNanos = 100;
-  private final PeerReports reports = new PeerReports(() -> nowNanos, () -> 0);
+  private final PeerReports reports = new PeerReports(() -> nowNanos, List::of);
 
   @Test
   void omitsReportThatPrecedesAnotherPeersStart() {
@@ -42,7 +42,9 @@ class PeerReportsTest {
         new ReplicaState(
             peer, VoteGate.Phase.OPEN, 1, LogPosition.EMPTY, List.of(), false, false, 0);
     reports.recordAnswer(
-        peer, probeNanos, new PeerMonitor.HostState(0, null, uptimeNanos, List.of(replica), 0));
+        peer,
+        probeNanos,
+        new PeerMonitor.HostState(0, null, uptimeNanos, List.of(replica), List.of()));
   }
 
   private List<Address> listAddresses() {

@@ -52,7 +52,7 @@ final class SimulatedMember implements LocalReplica, Executor {
     committedCountAtStart = invariants.getCommittedCount();
     timerStartMillis = network.getMillis();
     startNanos = network.getNanos();
-    reports = new PeerReports(network::getNanos, () -> 0);
+    reports = new PeerReports(network::getNanos, List::of);
     node = new SimulatedNode(this, disk, invariants);
     logCopier = new LogCopier(this, this::fetchLog, this);
     recovery = new GroupRecovery(this, logCopier, _ -> List.of());
@@ -254,7 +254,7 @@ final class SimulatedMember implements LocalReplica, Executor {
 
   private PeerMonitor.HostState describeHost() {
     return new PeerMonitor.HostState(
-        0, null, network.getNanos() - startNanos, List.of(getState()), 0);
+        0, null, network.getNanos() - startNanos, List.of(getState()), List.of());
   }
 
   private <R> CompletableFuture<R> askPeer(Address peer, Function<SimulatedMember, R> query) {

@@ -9,6 +9,7 @@ import io.fenceline.protocol.blob.StoreProtocol.WitnessedPosition;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.function.BooleanSupplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.slf4j.Logger;
@@ -27,6 +28,7 @@ final class GroupBinding {
   private final GroupId groupId;
   private final Path file;
   private final long maxFenceToken;
+  private final BooleanSupplier areAllVerified;
   private long historyId;
   private boolean hadSeveralVoters;
   private boolean isSaved = true;
@@ -37,8 +39,13 @@ final class GroupBinding {
    * Reads the group's file, which holds its line twice. A corrupt one counts as missing.
    *
    * @param maxFenceToken the greatest token of the group's blobs on the disk, or 0
+   * @param areAllVerified whether every group is verified. Until then the file is not written,
+   *     because a group without blobs accepts any history
    */
-  GroupBinding(Path dataDirectory, GroupId groupId, long maxFenceToken) throws IOException {
+  GroupBinding(
+      Path dataDirectory, GroupId groupId, long maxFenceToken, BooleanSupplier areAllVerified)
+      throws IOException {
+    this.areAllVerified = areAllVerified;
     this.groupId = groupId;
     this.maxFenceToken = maxFenceToken;
     file = dataDirectory.resolve(groupId + ".history");
@@ -65,7 +72,12 @@ final class GroupBinding {
   boolean acceptStatus(GroupStatus status) {
     long actualId = status.history().getHistoryId();
     long nextToken = status.history().nextTokens().getLast();
-    if ((historyId != 0 && actualId != historyId) || maxFenceToken >= nextToken) {
+    // A forced recovery can lose the entry that assigned the id.
+    boolean isSameHistory =
+        historyId == 0
+            || actualId == historyId
+            || (actualId > historyId && status.history().hasIdFromRecovery());
+    if (!isSameHistory || maxFenceToken >= nextToken) {
       LOGGER.error(
           "The coordinators have another history of {} than this store: historyId={} and nextToken={}, but {} has historyId={}, and a blob has fenceToken={}. Start the coordinators with their current data directories, or restore a backup into a new cluster",
           groupId,
@@ -82,11 +94,12 @@ final class GroupBinding {
       isSaved = false;
     }
     hadSeveralVoters = hasSeveralVoters;
-    if (!isSaved || actualId != historyId) {
-      historyId = actualId;
+    isSaved &= actualId == historyId;
+    historyId = actualId;
+    isVerified = true;
+    if (!isSaved && areAllVerified.getAsBoolean()) {
       writeFile();
     }
-    isVerified = true;
     return true;
   }
 

@@ -91,7 +91,10 @@ public final class StoreNode implements AutoCloseable {
       bindings.put(
           groupId,
           new GroupBinding(
-              context.getDataDirectory(), groupId, maxFenceTokens.getOrDefault(groupId, 0L)));
+              context.getDataDirectory(),
+              groupId,
+              maxFenceTokens.getOrDefault(groupId, 0L),
+              () -> bindings.values().stream().allMatch(GroupBinding::isVerified)));
       tokenCheckers.put(
           groupId, new TokenChecker(context.getGroupClient(), groupId, context.getNodeInfo()));
     }

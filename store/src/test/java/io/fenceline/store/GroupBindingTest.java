@@ -34,6 +34,27 @@ class GroupBindingTest {
   }
 
   @Test
+  void acceptsIdOfForcedRecoveryThatLostTheFirstId() throws IOException {
+    openBinding(5).acceptStatus(createStatus(HISTORY_ID, 6, 3, 10));
+    long recoveryNanos = HISTORY_ID + 1_000_000_000;
+    long firstToken = recoveryNanos / 1_000;
+    var history =
+        new GroupHistory(List.of(recoveryNanos), List.of(4L, firstToken), List.of(firstToken));
+
+    assertThat(openBinding(5).acceptStatus(new GroupStatus(history, 1, 1_000_002, 9, 9))).isTrue();
+    assertThat(openBinding(5).acceptStatus(createStatus(HISTORY_ID, 6, 3, 10))).isFalse();
+  }
+
+  @Test
+  void writesNothingUntilEveryGroupIsVerified() throws IOException {
+    var binding = new GroupBinding(directory, GroupId.CATALOG, 0, () -> false);
+
+    assertThat(binding.acceptStatus(createStatus(HISTORY_ID, 1, 3, 10))).isTrue();
+
+    assertThat(directory).isEmptyDirectory();
+  }
+
+  @Test
   void replacesCorruptFile() throws IOException {
     Path file = Files.writeString(directory.resolve("catalog.history"), "7 0 0\n8 0 0\n");
 
@@ -54,7 +75,7 @@ class GroupBindingTest {
   }
 
   private GroupBinding openBinding(long maxFenceToken) throws IOException {
-    return new GroupBinding(directory, GroupId.CATALOG, maxFenceToken);
+    return new GroupBinding(directory, GroupId.CATALOG, maxFenceToken, () -> true);
   }
 
   private static GroupStatus createStatus(

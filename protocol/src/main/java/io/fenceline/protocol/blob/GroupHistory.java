@@ -16,6 +16,14 @@ public record GroupHistory(List<Long> historyIds, List<Long> nextTokens, List<Lo
     return historyIds.isEmpty() ? 0 : historyIds.getLast();
   }
 
+  /**
+   * Returns whether a forced recovery of a state from before release 0.5.0 assigned the id. The id
+   * and that epoch's first token are then the same wall time, in nanoseconds and microseconds.
+   */
+  public boolean hasIdFromRecovery() {
+    return historyIds.size() == 1 && firstTokens.contains(getHistoryId() / 1_000);
+  }
+
   /** Returns whether this state derives from {@code backup}, the state at {@code backupTime}. */
   public boolean isDescendantOf(GroupHistory backup, long backupTime) {
     int restoreIndex = backup.historyIds.size();

@@ -67,7 +67,7 @@ public final class GroupSeeder {
       log.reset(LAST_INDEX);
       log.appendEntry(entry);
       new GroupMetaStorage(database, groupId, () -> false).setTerm(TERM);
-      new StoredHistoryId(database).update(historyId);
+      new StoredHistoryId(database).update(List.of(historyId));
     }
   }
 }

@@ -2,6 +2,7 @@ package io.fenceline.raft.storage;
 
 import io.fenceline.core.Codec;
 import io.fenceline.raft.state.Key;
+import java.util.List;
 
 /**
  * The catalog's history id, kept beside the logs because a coordinator compares it with its peers'
@@ -11,23 +12,27 @@ public final class StoredHistoryId {
   private static final Key KEY = Key.of(7);
 
   private final LogDatabase database;
-  private volatile long historyId;
+  private volatile List<Long> identity;
 
   public StoredHistoryId(LogDatabase database) {
     this.database = database;
-    historyId = database.find(KEY).map(bytes -> Codec.decode(bytes, Long.class)).orElse(0L);
+    identity =
+        database
+            .find(KEY)
+            .map(bytes -> List.of(Codec.decode(bytes, Long[].class)))
+            .orElse(List.of());
   }
 
-  /** Returns the id, or 0 if none is stored. */
-  public long get() {
-    return historyId;
+  /** Returns the history's id and the restore's, as far as they are stored. */
+  public List<Long> get() {
+    return identity;
   }
 
-  /** Stores {@code appliedId} unless it is 0 or already stored. */
-  public synchronized void update(long appliedId) {
-    if (appliedId != 0 && appliedId != historyId) {
-      database.writeDurably(batch -> batch.put(KEY.getBytes(), Codec.encode(appliedId)));
-      historyId = appliedId;
+  /** Stores {@code appliedIdentity}, unless it has no id beyond the stored ones. */
+  public synchronized void update(List<Long> appliedIdentity) {
+    if (!identity.containsAll(appliedIdentity)) {
+      database.writeDurably(batch -> batch.put(KEY.getBytes(), Codec.encode(appliedIdentity)));
+      identity = appliedIdentity;
     }
   }
 }

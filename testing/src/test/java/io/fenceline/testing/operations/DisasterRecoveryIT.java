@@ -140,6 +140,37 @@ class DisasterRecoveryIT {
   }
 
   @Test
+  void ignoresDiskOfAnotherRestoreOfTheSameBackup(@TempDir Path backup, @TempDir Path oldDisk)
+      throws IOException {
+    try (TestCluster original = createSmallCluster().start()) {
+      history.publishNextDay(original);
+      runOnDirectory(original, "backup", backup).requireOutput();
+    }
+    try (TestCluster cluster = createSmallCluster().coordinators(3).create()) {
+      NodeProcess coordinator = cluster.getNode("coordinator-3");
+      runOnDirectory(cluster, "restore", backup).requireOutput();
+      cluster.restartNode(coordinator);
+      cluster.getLauncher().stop();
+      FileUtils.copyDirectory(coordinator.getDataDirectory().toFile(), oldDisk.toFile());
+      cluster.getLauncher().listNodes().forEach(cluster::wipeNode);
+      runOnDirectory(cluster, "restore", backup).requireOutput();
+      history.verifyAndExtend(cluster);
+
+      cluster.wipeNode(coordinator);
+      FileUtils.copyDirectory(oldDisk.toFile(), coordinator.getDataDirectory().toFile());
+      cluster.getLauncher().startNodes(List.of(coordinator));
+
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .untilAsserted(() ->
+              assertThat(coordinator.getLogFile())
+                  .content()
+                  .contains("another founding or restore"));
+      history.verifyAndExtend(cluster);
+    }
+  }
+
+  @Test
   void repeatsOnlyAnUnfinishedRestore(@TempDir Path backup) throws IOException {
     try (TestCluster original = createSmallCluster().start()) {
       history.publishNextDay(original);
@@ -196,13 +227,22 @@ class DisasterRecoveryIT {
     }
   }
 
-  @Test
-  void storesRefuseCoordinatorsThatStartedWithoutTheirData(@TempDir Path volume)
-      throws IOException {
+  /** A store of release 0.4.0 has no history files. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void storesRefuseCoordinatorsThatStartedWithoutTheirData(
+      boolean hasHistoryFiles, @TempDir Path volume) throws IOException {
     try (TestCluster cluster = createSmallCluster().start()) {
       history.publishNextDay(cluster);
       cluster.killAllNodes();
       NodeProcess coordinator = cluster.getNode("coordinator-1");
+      if (!hasHistoryFiles) {
+        FileUtils.listFiles(
+                cluster.getNode("store-1").getDataDirectory().toFile(),
+                new String[] {"history"},
+                false)
+            .forEach(FileUtils::deleteQuietly);
+      }
       FileUtils.copyDirectory(coordinator.getDataDirectory().toFile(), volume.toFile());
       cluster.wipeNode(coordinator);
 
