@@ -199,7 +199,9 @@ def write_long_page_fixture() -> None:
     values = pa.repeat(pa.scalar(7, pa.int8()), row_count)
     table = pa.table({f"c{index}": values for index in range(40)})
     path = DIRECTORY / "long-pages.parquet"
-    pq.write_table(table, path, row_group_size=row_count, max_rows_per_page=row_count)
+    pq.write_table(
+        table, path, row_group_size=row_count, max_rows_per_page=row_count, data_page_size=1 << 30
+    )
 
 
 def main() -> None:

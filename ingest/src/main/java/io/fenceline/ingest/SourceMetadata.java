@@ -1,7 +1,5 @@
 package io.fenceline.ingest;
 
-import static java.util.Objects.requireNonNull;
-
 import io.fenceline.client.ingest.NativeBatch;
 import io.fenceline.core.Codec;
 import io.fenceline.core.record.ColumnType;
@@ -14,7 +12,6 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.IntFunction;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -100,18 +97,6 @@ public final class SourceMetadata {
     Arrays.setAll(
         codes, row -> names == null || names.isNull(row) ? oldCells.length : names.values()[row]);
     return setColumn(batch, COLUMN_NAMES, new ValueColumn(ColumnType.STRING, codes, null, cells));
-  }
-
-  /** Records that no source of {@code batch} had the columns that {@code isOmitted} accepts. */
-  public static RecordBatch omitColumns(RecordBatch batch, Predicate<String> isOmitted) {
-    RecordBatch resolved = resolveColumnNames(batch);
-    String[] cells = requireNonNull(findColumn(resolved, COLUMN_NAMES)).dictionary();
-    Arrays.setAll(
-        cells,
-        code ->
-            encodeNames(
-                decodeNames(cells[code]).stream().filter(isOmitted.negate()).sorted().toList()));
-    return resolved;
   }
 
   /**

@@ -80,6 +80,9 @@ public final class FeedSendCommand extends ClientCommand {
     var feed = new LazyFeed(createClient());
     try (feed) {
       var decoder = new FeedDecoder(new Schema(feed.schema.columns()), options);
+      if (isStdin()) {
+        decoder.acceptOptionalFields();
+      }
       Consumer<RecordBatch> consumer = rate == null ? feed : new RatePacer(rate, feed);
       readInput(options, source -> decoder.decodeFile(source, consumer));
 

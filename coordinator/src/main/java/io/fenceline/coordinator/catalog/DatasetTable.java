@@ -25,6 +25,8 @@ import java.util.stream.Collectors;
  * segment's greatest ordinal identifies it. Confined to its state machine.
  */
 final class DatasetTable {
+  private static final int MAX_COMPARED_SEGMENT_COUNT = 1_000;
+
   /** A page of a listing ends once it has this many datasets and columns. */
   static final int PAGE_ELEMENT_COUNT = 20_000;
 
@@ -186,6 +188,16 @@ final class DatasetTable {
         .stream()
         .map(SegmentEntry::segment)
         .toList();
+  }
+
+  /**
+   * Tells whether a row from {@code fromOrdinal} on can have an event time in [minTime, maxTime].
+   */
+  boolean mayOverlapEventTimes(Dataset dataset, long fromOrdinal, long minTime, long maxTime) {
+    List<SegmentRef> appended = listSegments(dataset, fromOrdinal, MAX_COMPARED_SEGMENT_COUNT);
+    return appended.size() == MAX_COMPARED_SEGMENT_COUNT
+        || appended.stream()
+            .anyMatch(segment -> segment.statistics().overlapsEventTimes(minTime - 1, maxTime));
   }
 
   Optional<SegmentEntry> findSegment(Dataset dataset, SegmentRef segment) {

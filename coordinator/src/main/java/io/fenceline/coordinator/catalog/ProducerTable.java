@@ -11,6 +11,7 @@ import io.fenceline.core.segment.SegmentRef;
 import io.fenceline.core.segment.SegmentStatistics;
 import io.fenceline.protocol.catalog.CatalogCommand.AppendBatch;
 import io.fenceline.protocol.catalog.CatalogCommand.AppendResult;
+import io.fenceline.protocol.catalog.CatalogCommand.CheckedRows;
 import io.fenceline.protocol.catalog.CatalogCommand.CloseProducer;
 import io.fenceline.protocol.catalog.CatalogCommand.OpenProducer;
 import io.fenceline.protocol.catalog.ProducerInfo;
@@ -205,6 +206,7 @@ final class ProducerTable {
             .checkReadSchema(batch.readSchema(), batch.schema(), time)
             .mergeSchema(batch.schema(), time)
             .addKeys(List.of(batch.segment()));
+    checkConcurrentRows(batch, dataset, time);
     StagedSegment staged = batch.segment();
     SegmentTotals.of(List.of(staged.statistics())).checkOrdinals();
     blobs.commitBlobs(lease, List.of(staged.blob()), time);
@@ -225,6 +227,23 @@ final class ProducerTable {
         List.of(new SegmentRef(staged.blob().toBlobRef(), statistics)));
     return new AppendResult(
         time.wallNanos(), statistics.rowCount(), staged.blob().contentHash(), batch.requestHash());
+  }
+
+  private void checkConcurrentRows(AppendBatch batch, Dataset dataset, LogTime time) {
+    CheckedRows checked = batch.checkedRows();
+    SegmentStatistics statistics = batch.segment().statistics();
+    if (checked != null
+        && time.policy().isAtLeast(FeatureLevel.RELEASE_0_5)
+        && checked.rowCount() < dataset.getRowCount()
+        && (checked.omitsColumns()
+            || checked.columnCount() != dataset.content().schema().columns().size())
+        && datasets.mayOverlapEventTimes(
+            dataset, checked.rowCount(), statistics.minEventTime(), statistics.maxEventTime())) {
+      throw new FencelineException(
+          ErrorCode.SEQUENCE_CONFLICT,
+          "Dataset '%s' has rows beyond rowCount=%d that the batch may revise"
+              .formatted(dataset.name(), checked.rowCount()));
+    }
   }
 
   private AppendResult getFirstResult(AppendBatch batch) {

@@ -29,8 +29,6 @@ import java.util.function.Supplier;
  * lease, and records its result for a retry. Confined to its state machine.
  */
 final class SegmentCommits {
-  private static final int MAX_COMPARED_SEGMENT_COUNT = 1_000;
-
   private final RecordStore records;
   private final DatasetTable datasets;
   private final LeaseTable leases;
@@ -138,14 +136,8 @@ final class SegmentCommits {
     }
 
     DatasetStatistics imported = sumSegments(commit.segments()).statistics();
-    List<SegmentRef> appended =
-        datasets.listSegments(dataset, checkedRowCount, MAX_COMPARED_SEGMENT_COUNT);
-    return appended.size() == MAX_COMPARED_SEGMENT_COUNT
-        || appended.stream()
-            .anyMatch(segment ->
-                segment
-                    .statistics()
-                    .overlapsEventTimes(imported.minEventTime() - 1, imported.maxEventTime()));
+    return datasets.mayOverlapEventTimes(
+        dataset, checkedRowCount, imported.minEventTime(), imported.maxEventTime());
   }
 
   /** Returns whether the import is a backfill behind the frontier, and refuses any other there. */

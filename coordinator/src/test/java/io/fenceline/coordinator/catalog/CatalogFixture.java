@@ -156,6 +156,7 @@ final class CatalogFixture {
             stageSegment(producer.lease(), sequence, rowCount, 0, 0),
             "offset " + sequence,
             null,
+            null,
             null));
   }
 }

@@ -22,6 +22,7 @@ import io.fenceline.gateway.http.MemoryBudget;
 import io.fenceline.gateway.http.RouteGroup;
 import io.fenceline.gateway.http.Router;
 import io.fenceline.ingest.IngestContext;
+import io.fenceline.ingest.feed.CheckedCommit;
 import io.fenceline.ingest.feed.FeedAppender;
 import io.fenceline.ingest.feed.FeedDecoder;
 import io.fenceline.ingest.feed.RevisionChecks;
@@ -140,7 +141,10 @@ final class FeedRoutes implements RouteGroup {
     if (error.isPresent()) {
       throw new FencelineException(ErrorCode.INVALID_INPUT, error.get());
     }
-    return new FeedAppender.DecodedBatch(batch, datasetSchema);
+    return new FeedAppender.DecodedBatch(
+        batch,
+        datasetSchema,
+        dataset.map(info -> new CheckedCommit(revisionChecks, info)).orElse(null));
   }
 
   /** Covers the options, because they give the same body other rows. Equal in every process. */

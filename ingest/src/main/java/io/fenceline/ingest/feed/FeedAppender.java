@@ -10,11 +10,13 @@ import io.fenceline.core.FencelineException;
 import io.fenceline.core.record.RecordBatch;
 import io.fenceline.core.record.Schema;
 import io.fenceline.core.segment.EncodedSegment;
+import io.fenceline.core.segment.SegmentStatistics;
 import io.fenceline.ingest.IngestContext;
 import io.fenceline.ingest.SourceMetadata;
 import io.fenceline.protocol.blob.StagedBlob;
 import io.fenceline.protocol.catalog.CatalogCommand.AppendBatch;
 import io.fenceline.protocol.catalog.CatalogCommand.AppendResult;
+import io.fenceline.protocol.catalog.CatalogCommand.CheckedRows;
 import io.fenceline.protocol.catalog.CatalogQuery;
 import io.fenceline.protocol.catalog.CatalogQuery.GetAppendResult;
 import io.fenceline.protocol.catalog.StagedSegment;
@@ -24,6 +26,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -33,8 +36,16 @@ import org.jspecify.annotations.Nullable;
  * attempt. Thread-safe.
  */
 public final class FeedAppender {
-  /** {@code readSchema} is the dataset's schema that decided the names and types of the columns. */
-  public record DecodedBatch(RecordBatch batch, Schema readSchema) {}
+  /**
+   * {@code readSchema} is the dataset's schema that decided the names and types of the columns.
+   * {@code checkedCommit} is null if an omitted column is a null.
+   */
+  public record DecodedBatch(
+      RecordBatch batch, Schema readSchema, @Nullable CheckedCommit checkedCommit) {
+    public DecodedBatch(RecordBatch batch, Schema readSchema) {
+      this(batch, readSchema, null);
+    }
+  }
 
   private final IngestContext context;
 
@@ -105,8 +116,8 @@ public final class FeedAppender {
         CatalogClient.getProducerLease(
             producer.dataset(), producer.producerId(), producer.fenceToken());
     BlobWriter writer = BlobWriter.forSharedPart(context.blobs(), lease, sequence);
-    Function<List<StagedBlob>, AppendResult> commit =
-        blobs ->
+    BiFunction<List<StagedBlob>, @Nullable CheckedRows, AppendResult> append =
+        (blobs, checkedRows) ->
             context
                 .catalog()
                 .call(
@@ -123,7 +134,21 @@ public final class FeedAppender {
                             segment.hasRecordIds()),
                         checkpoint,
                         requestHash,
-                        decoded.readSchema().hasColumns(schema) ? null : decoded.readSchema()));
+                        decoded.readSchema().hasColumns(schema) ? null : decoded.readSchema(),
+                        checkedRows));
+    CheckedCommit checkedCommit = decoded.checkedCommit();
+    // A row that its commit numbers revises nothing.
+    Function<List<StagedBlob>, AppendResult> commit =
+        blobs ->
+            checkedCommit == null
+                    || segment.statistics().recordIdOffset() == SegmentStatistics.UNSTAMPED
+                ? append.apply(blobs, null)
+                : checkedCommit.commitBatch(
+                    context,
+                    producer.producerId(),
+                    sequence,
+                    batch,
+                    checkedRows -> append.apply(blobs, checkedRows));
     try {
       checkLeaseWasIssued(producer);
       AppendResult result = writer.commitBlobs(List.of(writer.stageBlob(segment.bytes())), commit);

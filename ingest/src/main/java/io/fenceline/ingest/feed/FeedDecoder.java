@@ -22,11 +22,14 @@ import io.fenceline.ingest.table.SourceFile;
 import io.fenceline.ingest.table.TableReader;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /**
@@ -37,6 +40,7 @@ import java.util.stream.IntStream;
 public final class FeedDecoder {
   private final ReadOptions options;
   private final BooleanSupplier hasTypedKeys;
+  private UnaryOperator<List<String>> listAbsentNames = _ -> List.of();
   private final Map<String, Schema.Column> knownColumns = new LinkedHashMap<>();
 
   public FeedDecoder(Schema datasetSchema, ReadOptions options) {
@@ -50,9 +54,27 @@ public final class FeedDecoder {
     addKnownColumns(datasetSchema);
   }
 
+  /** Lets JSON Lines omit the fields that {@code listAbsentNames} returns for the present ones. */
+  public FeedDecoder acceptAbsentFields(UnaryOperator<List<String>> listAbsentNames) {
+    this.listAbsentNames = listAbsentNames;
+    return this;
+  }
+
+  /** Lets each block of a stream of JSON Lines omit any of the {@link OptionalFields}. */
+  public FeedDecoder acceptOptionalFields() {
+    var optionalFields = new OptionalFields(options);
+    Set<String> seenNames = new HashSet<>();
+    return acceptAbsentFields(fields -> {
+      seenNames.addAll(optionalFields.listPresentNames(fields));
+      optionalFields.checkSpelling("A line", fields, seenNames);
+      return optionalFields.listAbsentNames(fields);
+    });
+  }
+
   /** Passes the rows of {@code file} to {@code consumer}, in order and in bounded batches. */
   public void decodeFile(SourceFile file, Consumer<RecordBatch> consumer) {
     try (TableReader table = TableReader.open(file, options)) {
+      table.addAbsentColumns(listAbsentNames);
       ColumnMapping mapping = ColumnMapping.resolve(table, options);
 
       var resolver = new SchemaResolver(new Schema(List.copyOf(knownColumns.values())), options);

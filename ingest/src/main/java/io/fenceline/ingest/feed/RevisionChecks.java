@@ -8,6 +8,7 @@ import io.fenceline.ingest.IngestContext;
 import io.fenceline.ingest.keys.KeySpellingCheck;
 import io.fenceline.protocol.catalog.CatalogQuery;
 import io.fenceline.protocol.catalog.DatasetInfo;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -40,6 +41,16 @@ public final class RevisionChecks {
    */
   public Optional<String> findError(
       DatasetInfo dataset, String producerId, RecordBatch batch, boolean acceptsOmissions) {
+    return findError(dataset, 0, producerId, batch, acceptsOmissions);
+  }
+
+  /** Skips the segments that end before {@code fromOrdinal}. */
+  Optional<String> findError(
+      DatasetInfo dataset,
+      long fromOrdinal,
+      String producerId,
+      RecordBatch batch,
+      boolean acceptsOmissions) {
     var omissionCheck = new OmittedColumnCheck(batch, dataset.schema());
     IntPredicate isPartial = row -> !acceptsOmissions && omissionCheck.isPartialRow(row);
     IntPredicate isLate = row -> batch.eventTimes()[row] <= dataset.statistics().maxEventTime();
@@ -61,7 +72,16 @@ public final class RevisionChecks {
     }
     return Optional.ofNullable(
         reader.findError(
-            () -> context.catalog().getManifest(dataset.datasetId()).segments(),
+            () ->
+                context
+                    .catalog()
+                    .tailManifest(
+                        dataset.datasetId(),
+                        fromOrdinal,
+                        DatasetInfo.NO_FRONTIER,
+                        false,
+                        Duration.ZERO)
+                    .segments(),
             batch,
             listRows(batch).filter(needsCheck),
             (row, segment, fromRow, toRow) -> {

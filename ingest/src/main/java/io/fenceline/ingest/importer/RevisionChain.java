@@ -82,7 +82,7 @@ final class RevisionChain {
           fillColumns(versions.get(index - 1), version);
         }
         imported = version;
-        changed = version;
+        changed = version.isDeleted() ? version.withNullValues() : version;
         newKnownTime = version.getKnownTime();
         continue;
       }
@@ -127,7 +127,7 @@ final class RevisionChain {
       RowVersion stored,
       BitSet omittedColumns,
       @Nullable List<@Nullable Object> oldValues) {
-    if (previous.isDeleted() || stored.isDeleted()) {
+    if (stored.isDeleted()) {
       return List.of();
     }
     return listChangedColumns(previous, stored, omittedColumns).stream()

@@ -74,6 +74,16 @@ record RowVersion(
     return sourceTimes != null && !sourceTimes.isNull(row);
   }
 
+  RowVersion withNullValues() {
+    return new RowVersion(
+        batch,
+        row,
+        isStored,
+        sourceKnownTime,
+        Arrays.asList(new Object[values.size()]),
+        omittedColumns);
+  }
+
   boolean isDeferred() {
     return getKnownTime() != sourceKnownTime;
   }

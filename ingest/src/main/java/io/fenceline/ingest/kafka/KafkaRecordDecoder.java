@@ -1,7 +1,5 @@
 package io.fenceline.ingest.kafka;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.fenceline.client.ingest.ReadOptions;
 import io.fenceline.core.Codec;
 import io.fenceline.core.ErrorCode;
@@ -10,11 +8,11 @@ import io.fenceline.core.record.RecordBatch;
 import io.fenceline.core.record.Schema;
 import io.fenceline.ingest.SourceMetadata;
 import io.fenceline.ingest.feed.FeedDecoder;
+import io.fenceline.ingest.feed.OptionalFields;
 import io.fenceline.ingest.table.ColumnNames;
 import io.fenceline.ingest.table.SourceFile;
 import java.io.ByteArrayOutputStream;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -75,11 +73,11 @@ final class KafkaRecordDecoder {
           name,
           countsByField.keySet(),
           isSingle ? Stream.concat(seenNames.stream(), presentNames.stream()).toList() : seenNames);
-      var file = SourceFile.of(name, joinValues(records, countsByField.keySet()));
+      var file = SourceFile.of(name, joinValues(records));
       RecordBatch batch =
-          omitAddedNames(
-              new FeedDecoder(schema, options).decodeBatch(file),
-              optionalFields.listAbsentNames(countsByField.keySet()));
+          new FeedDecoder(schema, options)
+              .acceptAbsentFields(optionalFields::listAbsentNames)
+              .decodeBatch(file);
       // A new column takes its type and spelling from its first value alone.
       return isSingle
               || schema
@@ -124,23 +122,8 @@ final class KafkaRecordDecoder {
         .anyMatch(field -> countsByField.getOrDefault(field, 0) < recordCount);
   }
 
-  /** No record has stated the nulls that {@link #joinValues} adds for {@code addedNames}. */
-  private static RecordBatch omitAddedNames(RecordBatch batch, List<String> addedNames) {
-    return addedNames.isEmpty()
-        ? batch
-        : SourceMetadata.omitColumns(
-            batch, name -> !ColumnNames.findMatches(addedNames, name).isEmpty());
-  }
-
-  /** Returns JSON Lines whose first object has a null for each optional field that all omit. */
-  private byte[] joinValues(List<ConsumerRecord<byte[], byte[]>> records, Set<String> fields) {
-    Set<String> addedNames = new HashSet<>();
-    var prefix = new StringBuilder("{");
-    for (String name : optionalFields.listAbsentNames(fields)) {
-      if (addedNames.add(ColumnNames.normalizeName(name))) {
-        prefix.append(Codec.toJson(name)).append(":null,");
-      }
-    }
+  /** Returns JSON Lines. */
+  private static byte[] joinValues(List<ConsumerRecord<byte[], byte[]>> records) {
     var lines = new ByteArrayOutputStream();
     for (ConsumerRecord<byte[], byte[]> record : records) {
       byte[] value = record.value();
@@ -148,8 +131,7 @@ final class KafkaRecordDecoder {
       while (start < value.length - 1 && value[start] != '{') {
         start++;
       }
-      lines.writeBytes(lines.size() == 0 ? prefix.toString().getBytes(UTF_8) : new byte[] {'{'});
-      lines.write(value, start + 1, value.length - start - 1);
+      lines.write(value, start, value.length - start);
       lines.write('\n');
     }
     return lines.toByteArray();

@@ -11,6 +11,7 @@ import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.record.Schema;
 import io.fenceline.ingest.IngestContext;
+import io.fenceline.ingest.feed.OptionalFields;
 import io.fenceline.ingest.kafka.SourcePosition.Discontinuity;
 import io.fenceline.ingest.mapping.RecordConverter;
 import io.fenceline.protocol.catalog.CatalogCommand;

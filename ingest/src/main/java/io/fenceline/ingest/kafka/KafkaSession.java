@@ -10,6 +10,7 @@ import io.fenceline.core.Futures;
 import io.fenceline.core.Times;
 import io.fenceline.core.record.RecordBatch;
 import io.fenceline.ingest.IngestContext;
+import io.fenceline.ingest.feed.CheckedCommit;
 import io.fenceline.ingest.feed.FeedAppender;
 import io.fenceline.ingest.feed.RevisionChecks;
 import io.fenceline.ingest.keys.IncomingKeys;
@@ -188,7 +189,10 @@ final class KafkaSession {
               rowError.get().getErrorCode(), name + ": " + rowError.get().getMessage()));
     } else if (decoded.isPresent() && rowError.isEmpty()) {
       commitBatch(
-          new FeedAppender.DecodedBatch(decoded.get().batch(), dataset.schema()),
+          new FeedAppender.DecodedBatch(
+              decoded.get().batch(),
+              dataset.schema(),
+              source.absentAsNull() ? null : new CheckedCommit(revisionChecks, dataset)),
           next.withSeenFields(decoded.get().presentNames()));
     } else {
       appendHalves(records, endPositions, pollRecords);

@@ -4,6 +4,7 @@ import io.fenceline.core.FencelineException;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Reads one file format, in chunks. Not thread-safe. */
@@ -20,6 +21,9 @@ interface FormatReader extends Closeable {
   default List<String> listNotes(List<Integer> columnIndexes) {
     return List.of();
   }
+
+  /** Adds columns that every row omits, if the format has optional fields. */
+  default void addAbsentColumns(UnaryOperator<List<String>> listAbsentNames) {}
 
   /** Tells whether the layout is that of spreadsheets in locales with a decimal comma. */
   default boolean suggestsDecimalComma() {

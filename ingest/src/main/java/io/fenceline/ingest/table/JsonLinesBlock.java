@@ -180,7 +180,7 @@ final class JsonLinesBlock {
     /** A null object states that each of its fields is null. */
     private void addNestedFields(String prefix) {
       indexesByName.forEach((name, index) -> {
-        if (name.startsWith(prefix)) {
+        if (ColumnNames.normalizeName(name).startsWith(prefix)) {
           fieldSets.getLast().set(index);
         }
       });
@@ -198,7 +198,7 @@ final class JsonLinesBlock {
           if (token.isStructStart()) {
             readFields(parser, path + ".", builders);
           } else {
-            addNestedFields(path + ".");
+            addNestedFields(ColumnNames.normalizeName(path) + ".");
           }
           continue;
         }

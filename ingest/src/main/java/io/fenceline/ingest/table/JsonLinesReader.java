@@ -14,6 +14,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -73,6 +74,15 @@ final class JsonLinesReader implements FormatReader {
             "Column '%1$s' holds objects, which were read as JSON text; --columns %1$s.FIELD reads a field"
                 .formatted(name))
         .toList();
+  }
+
+  @Override
+  public void addAbsentColumns(UnaryOperator<List<String>> listAbsentNames) {
+    for (String name : listAbsentNames.apply(getColumnNames())) {
+      if (ColumnNames.findMatches(getColumnNames(), name).isEmpty()) {
+        addColumnName(name);
+      }
+    }
   }
 
   @Override

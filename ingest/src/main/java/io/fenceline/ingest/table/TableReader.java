@@ -13,6 +13,7 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -97,6 +98,11 @@ public final class TableReader implements AutoCloseable {
   /** Returns a note for each selected column that is not read as its declared type. */
   public List<String> listNotes(List<Integer> columnIndexes) {
     return reader.listNotes(columnIndexes);
+  }
+
+  /** In JSON Lines, adds the columns that {@code listAbsentNames} returns for the present ones. */
+  public void addAbsentColumns(UnaryOperator<List<String>> listAbsentNames) {
+    reader.addAbsentColumns(listAbsentNames);
   }
 
   /** Tells whether the layout is that of spreadsheets in locales with a decimal comma. */

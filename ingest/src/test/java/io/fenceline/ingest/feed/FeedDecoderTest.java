@@ -138,6 +138,21 @@ class FeedDecoderTest {
   }
 
   @Test
+  void blockOfAStreamMayOmitANamedFieldButNotMisspellIt() {
+    var options = ReadOptions.fromJson("{\"types\": {\"condition\": \"string\"}}");
+    FeedDecoder decoder = new FeedDecoder(Schema.of(), options).acceptOptionalFields();
+    String line = "{\"symbol\": \"A\", \"event_time\": \"2024-01-01T12:00Z\", \"%s\": 1}";
+
+    RecordBatch batch =
+        decoder.decodeBatch(SourceFile.of("stdin", line.formatted("price").getBytes(UTF_8)));
+
+    assertThat(batch.columns().get(batch.schema().indexOf("condition")).isNull(0)).isTrue();
+    assertThatThrownBy(() ->
+            decoder.decodeBatch(SourceFile.of("stdin", line.formatted("conditon").getBytes(UTF_8))))
+        .hasMessageContaining("no record has had 'condition'");
+  }
+
+  @Test
   void refusesSamplesThatImportRefuses() {
     var decoder =
         new FeedDecoder(

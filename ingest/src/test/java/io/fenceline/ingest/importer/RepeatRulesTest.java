@@ -368,6 +368,18 @@ class RepeatRulesTest {
   }
 
   @Test
+  void lateDeletionClearsTheValuesThatLaterRevisionsKept() {
+    fixture
+        .withRepeats(Repeats.REVISIONS)
+        .withRequest(request -> request.withMissingColumns(MissingColumns.KEEP));
+    fixture.importText(HEADER + "close,vwap\nA,1,2,100,10");
+    fixture.importText(CLOSE + "A,1,6,101\nA,1,7,102");
+
+    assertThat(getValues(fixture.importText(HEADER + "deleted,close,vwap\nA,1,4,true,100,10")))
+        .containsExactly("100.0|10.0", "101.0|null", "102.0|null");
+  }
+
+  @Test
   void storesNonFiniteValuesAsNull() {
     assertThat(getValues(fixture.importText(CLOSE + "A,1,2,inf\nB,1,2,1\nC,1,2,2")))
         .containsExactly("null", "1.0", "2.0");

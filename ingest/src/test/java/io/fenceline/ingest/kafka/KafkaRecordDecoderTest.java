@@ -126,6 +126,40 @@ class KafkaRecordDecoderTest {
   }
 
   @Test
+  void recordsTheOmissionOfARenamedField() {
+    var options =
+        ReadOptions.fromJson(
+            "{\"key\": [\"isin\"], \"columns\": [\"symbol\"], \"types\": {\"symbol\": \"string\"}}");
+    byte[] value = "{\"isin\": \"A\", \"event_time\": \"2024-01-01T12:00Z\"}".getBytes(UTF_8);
+
+    RecordBatch batch =
+        new KafkaRecordDecoder(options)
+            .decodeRecords(
+                List.of(new ConsumerRecord<>("trades", 0, 7, new byte[0], value)), PRICES, Set.of())
+            .orElseThrow()
+            .batch();
+
+    assertThat(isOmitted(batch, "symbol_value")).isTrue();
+  }
+
+  @Test
+  void nullObjectStatesItsFields() {
+    String options = "{'columns': ['quote.bid'], 'types': {'quote.bid': 'float64'}}";
+
+    assertThat(isOmitted(decodeRecords(options, "'Quote': null").orElseThrow(), "quote.bid"))
+        .isFalse();
+    assertThat(isOmitted(decodeRecords(options, "'quote': {}").orElseThrow(), "quote.bid"))
+        .isTrue();
+  }
+
+  private static boolean isOmitted(RecordBatch batch, String name) {
+    return SourceMetadata.createOmissionReader(
+            batch, Schema.of(new Schema.Column(name, ColumnType.STRING)))
+        .apply(0)
+        .get(0);
+  }
+
+  @Test
   void checksSpellingOfNestedField() {
     String fields = "'payload': {'cancelled': true}";
 

@@ -174,6 +174,7 @@ public sealed interface CatalogCommand {
    * @param checkpoint replaces the producer's checkpoint unless it is null
    * @param requestHash identifies the request that the segment was decoded from, if there was one
    * @param readSchema as in {@link CommitImport}
+   * @param checkedRows null if the batch may omit columns of the records that it revises
    */
   @TypeTag(8)
   record AppendBatch(
@@ -185,13 +186,22 @@ public sealed interface CatalogCommand {
       StagedSegment segment,
       @Nullable String checkpoint,
       @Nullable ContentHash requestHash,
-      @Nullable Schema readSchema)
+      @Nullable Schema readSchema,
+      @Nullable CheckedRows checkedRows)
       implements CatalogCommand, CatalogRequest<AppendResult>, BlobCommit {
     @Override
     public List<StagedBlob> listBlobs() {
       return List.of(segment.blob());
     }
   }
+
+  /**
+   * A batch was compared with the dataset's first {@code rowCount} rows. If it omits a column, a
+   * later segment in its range of event times is a {@code SEQUENCE_CONFLICT}.
+   *
+   * @param columnCount the dataset's at that comparison
+   */
+  record CheckedRows(long rowCount, int columnCount, boolean omitsColumns) {}
 
   /** A committed batch. */
   record AppendResult(

@@ -62,6 +62,7 @@ final class SimulatedProducer {
             new StagedSegment(blob, ONE_ROW),
             null,
             null,
+            null,
             null);
     cluster.network.callGroup(
         process,

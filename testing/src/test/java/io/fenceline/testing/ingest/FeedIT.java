@@ -23,8 +23,10 @@ import io.fenceline.core.record.RecordBatchBuilder;
 import io.fenceline.core.record.Schema;
 import io.fenceline.core.record.ValueColumn;
 import io.fenceline.ingest.IngestContext;
+import io.fenceline.ingest.feed.CheckedCommit;
 import io.fenceline.ingest.feed.FeedAppender;
 import io.fenceline.ingest.feed.FeedDecoder;
+import io.fenceline.ingest.feed.RevisionChecks;
 import io.fenceline.ingest.table.SourceFile;
 import io.fenceline.node.launcher.NodeProcess;
 import io.fenceline.protocol.catalog.CatalogCommand;
@@ -36,6 +38,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
@@ -43,6 +46,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class FeedIT {
   private static final String BATCH =
@@ -226,6 +231,43 @@ class FeedIT {
 
     assertThat(Recordings.exportColumn(cluster, "raced", "order_id"))
         .containsExactly("1234567890123456789", "7");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"A, order_id", "B, order_id", "A, size"})
+  void comparesAPartialBatchWithConcurrentRows(String key, String concurrentColumn) {
+    String name = "partial_%s_%s".formatted(key, concurrentColumn).toLowerCase(Locale.ROOT);
+    String text = "symbol,event_time,record_id,%s\n%s,2024-01-02T10:00:00Z,1,7\n";
+    appendOrderId(name, ColumnType.INT64, 1);
+    Path concurrentFile = cluster.writeFile(name + ".csv", text.formatted(concurrentColumn, "A"));
+    // It lacks no column until a concurrent batch adds `size`, or else it has no value column.
+    String ownText =
+        concurrentColumn.equals("size")
+            ? text.formatted("order_id", key)
+            : text.formatted("known_time", key);
+    try (var context = IngestContext.open(cluster.getContext())) {
+      var producer =
+          context
+              .catalog()
+              .call(new CatalogCommand.OpenProducer(name, Schema.of(), "q", "s", false));
+      var lease = new FeedApi.ProducerLease(name, "q", producer.lease().fenceToken());
+      var dataset = context.findDataset(name).orElseThrow();
+      var batch =
+          new FeedAppender.DecodedBatch(
+              new FeedDecoder(dataset.schema(), ReadOptions.createDefault())
+                  .decodeBatch(SourceFile.of("b", ownText.getBytes(StandardCharsets.UTF_8))),
+              dataset.schema(),
+              new CheckedCommit(new RevisionChecks(context), dataset));
+      cluster.runCli("feed", "send", name, concurrentFile).requireOutput();
+      Runnable append = () -> new FeedAppender(context).appendBatch(lease, 0, batch, null);
+
+      if (key.equals("A")) {
+        assertThatThrownBy(append::run).hasMessageContaining("revise");
+      } else {
+        append.run();
+      }
+    }
+    assertThat(cluster.getClient().getDataset(name).rowCount()).isEqualTo(key.equals("A") ? 2 : 3);
   }
 
   @Test

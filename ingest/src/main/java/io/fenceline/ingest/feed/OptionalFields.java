@@ -1,4 +1,4 @@
-package io.fenceline.ingest.kafka;
+package io.fenceline.ingest.feed;
 
 import static io.fenceline.ingest.table.ColumnNames.normalizeName;
 
@@ -15,7 +15,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The fields that a source's options name and a record may omit. Immutable. */
-final class OptionalFields {
+public final class OptionalFields {
   private static final int MAX_EDIT_COUNT = 2;
   private static final int CHARACTERS_PER_EDIT = 4;
 
@@ -27,7 +27,7 @@ final class OptionalFields {
   /** The normalized names of all fields that are selected by name, optional or not. */
   private final Set<String> selectedNames;
 
-  OptionalFields(ReadOptions options) {
+  public OptionalFields(ReadOptions options) {
     names =
         Stream.of(
                 Stream.of(options.deleted(), options.knownTime()).filter(Objects::nonNull),
@@ -54,17 +54,17 @@ final class OptionalFields {
             .collect(Collectors.toSet());
   }
 
-  boolean isSelected(String field) {
+  public boolean isSelected(String field) {
     return selectedNames.contains(normalizeName(field));
   }
 
-  boolean hasSelectedChild(String path) {
+  public boolean hasSelectedChild(String path) {
     String prefix = normalizeName(path) + ".";
     return selectedNames.stream().anyMatch(name -> name.startsWith(prefix));
   }
 
   /** Returns the optional names that none of {@code fields} matches. */
-  List<String> listAbsentNames(Collection<String> fields) {
+  public List<String> listAbsentNames(Collection<String> fields) {
     return listUnmatchedNames(names, fields);
   }
 
@@ -75,7 +75,7 @@ final class OptionalFields {
   }
 
   /** Returns the optional, required and record id names that one of {@code fields} matches. */
-  List<String> listPresentNames(Collection<String> fields) {
+  public List<String> listPresentNames(Collection<String> fields) {
     List<String> trackedNames =
         Stream.of(names, requiredNames, List.of(ReadOptions.RECORD_ID))
             .flatMap(List::stream)
@@ -85,14 +85,15 @@ final class OptionalFields {
   }
 
   /** Refuses an unselected field that resembles a name which none of {@code seenNames} matches. */
-  void checkSpelling(String recordName, Collection<String> fields, Collection<String> seenNames) {
+  public void checkSpelling(
+      String recordName, Collection<String> fields, Collection<String> seenNames) {
     List<String> checkedNames = Stream.concat(names.stream(), requiredNames.stream()).toList();
     for (String name : listUnmatchedNames(checkedNames, seenNames)) {
       for (String field : fields) {
         if (!isSelected(field) && isSimilar(normalizeName(name), normalizeName(field))) {
           throw new FencelineException(
               ErrorCode.INVALID_ARGUMENT,
-              "%s has field '%s', and no record has had '%s'. Add the source again with the name corrected, or name '%2$s' in --columns or --type if it is another field"
+              "%s has field '%s', and no record has had '%s'. Repeat the command with the name corrected, or name '%2$s' in --columns or --type if it is another field"
                   .formatted(recordName, field, name));
         }
       }
