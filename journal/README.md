@@ -60,6 +60,7 @@ The manual in `docs/` describes the current design, and has the current figures.
 - [Times at import](import-times.md)
 - [Identifiers, headers and corrupt files](reading-ordinary-files.md)
 - [Repeated rows](repeated-rows.md)
+- [Leads on imports and feeds that changed no code](import-leads.md)
 
 ## Coordination
 
