@@ -54,6 +54,8 @@ final class Inventory {
   private final Map<GroupId, GroupBlobs> groups = new ConcurrentHashMap<>();
   private final LongAdder stagedByteCount = new LongAdder();
   private final Consumer<BlobId> removalListener;
+  private final Set<BlobId> deadBlobIds = ConcurrentHashMap.newKeySet();
+  private final Set<GroupId> groupsWithAbsentVoter = ConcurrentHashMap.newKeySet();
 
   /** {@code removalListener} is told of each blob that is deleted or retired. */
   Inventory(BlobDisk disk, TimeSource timeSource, Consumer<BlobId> removalListener) {
@@ -84,12 +86,34 @@ final class Inventory {
    */
   void deleteDeadBlobs(GroupId groupId, GroupStatus status, boolean isSpaceLow) {
     DeadBlobQueue deadBlobs = getGroup(groupId).deadBlobs();
+    if (status.replicatedIndex() == 0) {
+      groupsWithAbsentVoter.add(groupId);
+    } else {
+      groupsWithAbsentVoter.remove(groupId);
+    }
     for (BlobId blobId : deadBlobs.pollOutdatedBlobs(status)) {
+      deadBlobIds.remove(blobId);
       if (disk.getBlobIds().contains(blobId)) {
         markStaged(blobId, disk.getByteCount(blobId));
       }
     }
-    deadBlobs.deleteDueBlobs(status, timeSource.getMonotonicNanos(), isSpaceLow, disk::deleteBlob);
+    deadBlobs.deleteDueBlobs(
+        status,
+        timeSource.getMonotonicNanos(),
+        isSpaceLow,
+        (blobId, isOrphan) -> {
+          deadBlobIds.remove(blobId);
+          disk.deleteBlob(blobId, isOrphan);
+        });
+  }
+
+  /** Returns the dead blobs that a forced recovery from an absent voter can need. */
+  List<BlobId> listRecoveryBlobs() {
+    return groupsWithAbsentVoter.isEmpty()
+        ? List.of()
+        : deadBlobIds.stream()
+            .filter(blobId -> groupsWithAbsentVoter.contains(blobId.groupId()))
+            .toList();
   }
 
   boolean isCommitted(BlobId blobId) {
@@ -179,6 +203,7 @@ final class Inventory {
 
   private void discardBlob(BlobId blobId) {
     GroupBlobs group = getGroup(blobId.groupId());
+    deadBlobIds.add(blobId);
     boolean isOrphan = !group.committed().remove(blobId);
     unmarkStaged(blobId);
     removalListener.accept(blobId);

@@ -98,6 +98,9 @@ final class Replicator {
   /** The groups that have given verdicts on the blobs that the disk had at the start. */
   private final Set<GroupId> collectedGroupIds = ConcurrentHashMap.newKeySet();
 
+  /** The dead blobs that have been scheduled for a check under the last view. */
+  private final Set<BlobId> scheduledRecoveryBlobIds = ConcurrentHashMap.newKeySet();
+
   private volatile Set<StoreState> lastView = Set.of();
   private volatile boolean isOutsideLastView;
   private boolean hasDroppedCopy;
@@ -136,7 +139,9 @@ final class Replicator {
       return countOverdueBlobs();
     }
     return isOutsideLastView
-        ? inventory.countStagedBlobs() + uncheckedBlobIds.size()
+        ? inventory.countStagedBlobs()
+            + listUnscheduledRecoveryBlobs().size()
+            + uncheckedBlobIds.size()
         : disk.getBlobIds().size();
   }
 
@@ -235,6 +240,12 @@ final class Replicator {
     if (!view.equals(lastView)) {
       uncheckedBlobIds.addAll(inventory.listCommittedBlobs());
       deferredBlobIds.clear();
+      scheduledRecoveryBlobIds.clear();
+    }
+    if (isDraining || !view.equals(lastView)) {
+      List<BlobId> recoveryBlobIds = listUnscheduledRecoveryBlobs();
+      uncheckedBlobIds.addAll(recoveryBlobIds);
+      scheduledRecoveryBlobIds.addAll(recoveryBlobIds);
     }
     List<NodeInfo> stores = view.stream().map(StoreState::node).toList();
     if (hasDroppedCopy && !lastView.stream().map(StoreState::node).allMatch(stores::contains)) {
@@ -244,6 +255,12 @@ final class Replicator {
     lastView = view;
     isOutsideLastView = isDraining;
     return stores;
+  }
+
+  private List<BlobId> listUnscheduledRecoveryBlobs() {
+    return inventory.listRecoveryBlobs().stream()
+        .filter(blobId -> !scheduledRecoveryBlobIds.contains(blobId))
+        .toList();
   }
 
   private void repairBatch(List<BlobId> blobIds, List<NodeInfo> stores) {

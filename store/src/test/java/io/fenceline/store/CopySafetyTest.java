@@ -306,6 +306,24 @@ class CopySafetyTest {
   }
 
   @Test
+  void drainCopiesRetiredBlobThatAnAbsentVoterStillReferences() throws IOException {
+    List<String> names = List.of("b", "c", "d");
+    BlobId blobId = BLOB_IDS.getFirst();
+    fixture.replicatedIndex = 0;
+    for (String name : names) {
+      fixture.startStore(name, name);
+    }
+    fixture.callStore("a", new CopyBlob(blobId, Payload.of(CONTENT)));
+    fixture.verdicts.put(blobId, Verdict.DEAD);
+
+    fixture.drainingNames.add("a");
+
+    waitUntil(
+        () -> assertThat(fixture.callStore("a", new GetMetrics())).containsEntry("is_drained", 1L));
+    assertThat(fixture.listHolders(blobId)).containsAll(names);
+  }
+
+  @Test
   void commitStagesBlobAgainWhoseStoresAreGone() throws IOException {
     fixture.startStore("b", "b");
     fixture.startStore("c", "c");

@@ -54,6 +54,7 @@ final class StoreFixture implements AutoCloseable {
   final Set<String> drainingNames = ConcurrentHashMap.newKeySet();
   final Set<String> partitionedNames = ConcurrentHashMap.newKeySet();
   final NodeContext coordinator;
+  volatile long replicatedIndex = 1;
   volatile CompletableFuture<?> verdictBarrier = CompletableFuture.completedFuture(null);
   private final Path directory;
   private final ClusterSecret secret = new ClusterSecret(ClusterSecret.generateText());
@@ -98,7 +99,11 @@ final class StoreFixture implements AutoCloseable {
         GetGroupStatus.class,
         _ ->
             new GroupStatus(
-                new GroupHistory(List.of(1L), List.of(Long.MAX_VALUE), List.of()), 1, 1, 1, 1));
+                new GroupHistory(List.of(1L), List.of(Long.MAX_VALUE), List.of()),
+                1,
+                1,
+                1,
+                replicatedIndex));
     router.registerAsync(
         CheckTokens.class,
         (request, sender) ->

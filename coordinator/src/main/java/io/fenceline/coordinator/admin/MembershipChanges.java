@@ -6,6 +6,7 @@ import io.fenceline.coordinator.catalog.CatalogMachine;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Futures;
+import io.fenceline.core.GroupId;
 import io.fenceline.core.NodeId;
 import io.fenceline.protocol.admin.AdminProtocol.ChangeMembership;
 import io.fenceline.protocol.admin.AdminProtocol.DrainNode;
@@ -25,6 +26,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** Serves the requests that drain, add and remove nodes. */
 public final class MembershipChanges {
@@ -51,7 +53,15 @@ public final class MembershipChanges {
     router.registerFamily(
         ForgetNode.class,
         (request, _) -> catalog.propose(new CatalogEntry.UnregisterNode(request.nodeId())));
-    router.register(ChangeMembership.class, request -> changeMembership(host, request));
+    var locksByGroup = new ConcurrentHashMap<GroupId, Object>();
+    router.register(
+        ChangeMembership.class,
+        request -> {
+          // A change replaces all the voters that it has read.
+          synchronized (locksByGroup.computeIfAbsent(request.groupId(), _ -> new Object())) {
+            return changeMembership(host, request);
+          }
+        });
     router.register(ListVoters.class, request -> listVoters(host.getGroup(request.groupId())));
   }
 

@@ -11,7 +11,9 @@ import io.fenceline.node.config.NodeSpec;
 import io.fenceline.node.config.Topology;
 import io.fenceline.node.launcher.LocalCluster;
 import io.fenceline.node.launcher.NodeProcess;
+import io.fenceline.protocol.admin.AdminProtocol.ChangeMembership;
 import io.fenceline.protocol.admin.AdminProtocol.DrainNode;
+import io.fenceline.protocol.admin.AdminProtocol.ListVoters;
 import io.fenceline.protocol.cluster.MembershipProtocol.GetLeadership;
 import io.fenceline.protocol.cluster.NodeRole;
 import io.fenceline.testing.cluster.CliResult;
@@ -91,6 +93,34 @@ class NodeIdentityIT {
               () -> cluster.runCli("cluster", "remove", "coordinator-3").requireOutput());
 
       assertVotersAreTheTopology(cluster);
+    }
+  }
+
+  @Test
+  void removalOfSilentVoterKeepsConcurrentlyAddedOne() throws IOException {
+    try (TestCluster cluster = createBuilder().start()) {
+      NodeProcess leader = cluster.awaitLeader(GroupId.CATALOG);
+      NodeProcess lost =
+          cluster.getNode(
+              leader.getNodeId().name().equals("coordinator-3")
+                  ? "coordinator-2"
+                  : "coordinator-3");
+      NodeReplacementIT.startNewNodes(cluster, new NodeCounts(4, 0, 0, 0));
+      cluster.runCli("cluster", "add", "coordinator-4").requireOutput();
+      cluster.runCli("cluster", "drain", "coordinator-4").requireOutput();
+      Address added = cluster.getNode("coordinator-4").getSpec().address();
+      Address removed = lost.getSpec().address();
+      GroupClient groups = cluster.getContext().getGroupClient();
+      lost.pause();
+
+      List.of(
+              groups.send(new ChangeMembership(GroupId.CATALOG, removed, false, false)),
+              groups.send(new ChangeMembership(GroupId.CATALOG, added, true, false)))
+          .forEach(CompletableFuture::join);
+
+      assertThat(groups.call(new ListVoters(GroupId.CATALOG)))
+          .contains(added)
+          .doesNotContain(removed);
     }
   }
 
