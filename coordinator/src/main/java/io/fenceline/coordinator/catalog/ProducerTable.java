@@ -46,6 +46,7 @@ final class ProducerTable {
   private final DatasetTable datasets;
   private final LeaseTable leases;
   private final BlobLedger blobs;
+  private final Registry registry;
   private final RepeatRuleTable repeatRules;
 
   ProducerTable(
@@ -58,6 +59,7 @@ final class ProducerTable {
     this.datasets = datasets;
     this.leases = leases;
     this.blobs = blobs;
+    registry = new Registry(records);
     this.repeatRules = repeatRules;
   }
 
@@ -167,7 +169,12 @@ final class ProducerTable {
           "Producer '%s' sent sequence=%d; expected %d"
               .formatted(batch.producerId(), batch.sequence(), producer.nextSequence()));
     }
-    AppendResult result = appendSegment(batch, lease, time);
+    AppendResult result =
+        registry.commitKeys(
+            batch.datasetName(),
+            batch.keySetVersion(),
+            time,
+            () -> appendSegment(batch, lease, time));
     records.put(createResultKey(batch.datasetName(), batch.producerId(), batch.sequence()), result);
     records.delete(
         createResultKey(

@@ -4,14 +4,19 @@ import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.protocol.catalog.CatalogCommand.PutEntry;
 import io.fenceline.protocol.catalog.CatalogQuery.ListEntries;
+import io.fenceline.protocol.catalog.KeySetVersion;
 import io.fenceline.protocol.catalog.RegistryEntry;
+import io.fenceline.raft.state.FeatureLevel;
 import io.fenceline.raft.state.Key;
 import io.fenceline.raft.state.LogPolicy.CatalogLimits;
+import io.fenceline.raft.state.LogTime;
 import io.fenceline.raft.state.RecordStore;
 import io.fenceline.transport.Ack;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Small named values with compare-and-set. Confined to its state machine. */
 final class Registry {
@@ -77,6 +82,30 @@ final class Registry {
     }
     records.put(key, new StoredEntry(entry, requestIds));
     return entry;
+  }
+
+  /** Runs {@code commit} if the dataset's key set has the {@code expected} version. */
+  <R> R commitKeys(
+      String datasetName, @Nullable KeySetVersion expected, LogTime time, Supplier<R> commit) {
+    if (expected == null || !time.policy().isAtLeast(FeatureLevel.RELEASE_0_5)) {
+      return commit.get();
+    }
+    Key key = createKey(KeySetVersion.NAMESPACE, datasetName);
+    StoredEntry stored =
+        records
+            .find(key, StoredEntry.class)
+            .filter(each -> each.entry().version() == expected.version())
+            .orElseThrow(() ->
+                new FencelineException(
+                    ErrorCode.SEQUENCE_CONFLICT,
+                    "The keys of dataset '%s' changed after version=%d"
+                        .formatted(datasetName, expected.version())));
+    R result = commit.get();
+    if (expected.isAdvanced()) {
+      var entry = new RegistryEntry(datasetName, expected.version() + 1, stored.entry().value());
+      records.put(key, new StoredEntry(entry, stored.requestIds()));
+    }
+    return result;
   }
 
   Ack deleteEntry(String namespace, String key) {

@@ -33,6 +33,7 @@ final class SegmentCommits {
   private final DatasetTable datasets;
   private final LeaseTable leases;
   private final BlobLedger blobs;
+  private final Registry registry;
   private final RepeatRuleTable repeatRules;
   private final FileTable files;
 
@@ -48,11 +49,21 @@ final class SegmentCommits {
     this.datasets = datasets;
     this.leases = leases;
     this.blobs = blobs;
+    registry = new Registry(records);
     this.repeatRules = repeatRules;
   }
 
   ImportResult commitImport(CommitImport commit, LogTime time) {
-    return commitOnce(commit.lease(), time, ImportResult.class, () -> applyImport(commit, time));
+    return commitOnce(
+        commit.lease(),
+        time,
+        ImportResult.class,
+        () ->
+            registry.commitKeys(
+                commit.datasetName(),
+                commit.keySetVersion(),
+                time,
+                () -> applyImport(commit, time)));
   }
 
   Ack commitCompaction(CommitCompaction commit, LogTime time) {

@@ -157,6 +157,7 @@ final class CatalogFixture {
             "offset " + sequence,
             null,
             null,
+            null,
             null));
   }
 }

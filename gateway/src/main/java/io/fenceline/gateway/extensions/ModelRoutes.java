@@ -208,6 +208,7 @@ public final class ModelRoutes implements RouteGroup {
               author,
               null,
               null,
+              null,
               null));
     }
   }

@@ -133,18 +133,17 @@ final class FeedRoutes implements RouteGroup {
                     () -> dataset.filter(keyCheck::hasTypedSpelling).isPresent())
                 .decodeBatch(file);
     Optional<String> error =
-        dataset
-            .flatMap(info -> revisionChecks.findError(info, request.producerId(), batch, false))
-            .or(() ->
-                keyCheck.findError(
-                    request.dataset(), new IncomingKeys().addBatch(batch, _ -> 0), options));
+        dataset.flatMap(info -> revisionChecks.findError(info, request.producerId(), batch, false));
     if (error.isPresent()) {
       throw new FencelineException(ErrorCode.INVALID_INPUT, error.get());
     }
     return new FeedAppender.DecodedBatch(
         batch,
         datasetSchema,
-        dataset.map(info -> new CheckedCommit(revisionChecks, info)).orElse(null));
+        dataset.map(info -> new CheckedCommit(revisionChecks, info)).orElse(null),
+        keyCheck
+            .checkKeys(request.dataset(), new IncomingKeys().addBatch(batch, _ -> 0), options)
+            .requireValid());
   }
 
   /** Covers the options, because they give the same body other rows. Equal in every process. */

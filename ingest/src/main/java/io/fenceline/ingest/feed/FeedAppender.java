@@ -13,6 +13,7 @@ import io.fenceline.core.segment.EncodedSegment;
 import io.fenceline.core.segment.SegmentStatistics;
 import io.fenceline.ingest.IngestContext;
 import io.fenceline.ingest.SourceMetadata;
+import io.fenceline.ingest.keys.CheckedKeys;
 import io.fenceline.protocol.blob.StagedBlob;
 import io.fenceline.protocol.catalog.CatalogCommand.AppendBatch;
 import io.fenceline.protocol.catalog.CatalogCommand.AppendResult;
@@ -41,9 +42,12 @@ public final class FeedAppender {
    * {@code checkedCommit} is null if an omitted column is a null.
    */
   public record DecodedBatch(
-      RecordBatch batch, Schema readSchema, @Nullable CheckedCommit checkedCommit) {
+      RecordBatch batch,
+      Schema readSchema,
+      @Nullable CheckedCommit checkedCommit,
+      CheckedKeys keys) {
     public DecodedBatch(RecordBatch batch, Schema readSchema) {
-      this(batch, readSchema, null);
+      this(batch, readSchema, null, CheckedKeys.createEmpty());
     }
   }
 
@@ -118,24 +122,30 @@ public final class FeedAppender {
     BlobWriter writer = BlobWriter.forSharedPart(context.blobs(), lease, sequence);
     BiFunction<List<StagedBlob>, @Nullable CheckedRows, AppendResult> append =
         (blobs, checkedRows) ->
-            context
-                .catalog()
-                .call(
-                    new AppendBatch(
-                        producer.dataset(),
-                        producer.producerId(),
-                        producer.fenceToken(),
-                        sequence,
-                        schema,
-                        new StagedSegment(
-                            blobs.getFirst(),
-                            segment.statistics(),
-                            segment.keySketch(),
-                            segment.hasRecordIds()),
-                        checkpoint,
-                        requestHash,
-                        decoded.readSchema().hasColumns(schema) ? null : decoded.readSchema(),
-                        checkedRows));
+            decoded
+                .keys()
+                .commitRows(keySetVersion ->
+                    context
+                        .catalog()
+                        .call(
+                            new AppendBatch(
+                                producer.dataset(),
+                                producer.producerId(),
+                                producer.fenceToken(),
+                                sequence,
+                                schema,
+                                new StagedSegment(
+                                    blobs.getFirst(),
+                                    segment.statistics(),
+                                    segment.keySketch(),
+                                    segment.hasRecordIds()),
+                                checkpoint,
+                                requestHash,
+                                decoded.readSchema().hasColumns(schema)
+                                    ? null
+                                    : decoded.readSchema(),
+                                checkedRows,
+                                keySetVersion)));
     CheckedCommit checkedCommit = decoded.checkedCommit();
     // A row that its commit numbers revises nothing.
     Function<List<StagedBlob>, AppendResult> commit =

@@ -10,6 +10,7 @@ import io.fenceline.core.record.Schema;
 import io.fenceline.core.segment.SegmentRef;
 import io.fenceline.ingest.IngestContext;
 import io.fenceline.ingest.StagingSession;
+import io.fenceline.ingest.keys.CheckedKeys;
 import io.fenceline.ingest.keys.KeySpellingCheck;
 import io.fenceline.ingest.mapping.TimeContext;
 import io.fenceline.ingest.mapping.TimeZoneRules;
@@ -177,14 +178,11 @@ final class ImportAttempt {
       StagingSession session, RepeatResolver repeats, ImportSources sources, long checkedRowCount) {
     long expectedRowCount = checkedRowCount;
     FeedConflicts feedConflicts = selectFeedConflicts(repeats);
+    CheckedKeys keys =
+        keyCheck.checkKeys(request.dataset(), sources.getKeys(), rules.options()).requireValid();
     for (int commitCount = 1; ; commitCount++) {
-      Optional<String> keyError =
-          keyCheck.findError(request.dataset(), sources.getKeys(), rules.options());
-      if (keyError.isPresent()) {
-        throw new FencelineException(ErrorCode.INVALID_INPUT, keyError.get());
-      }
       try {
-        commitImport(session, sources.getSchema(), expectedRowCount, feedConflicts);
+        commitImport(session, keys, sources.getSchema(), expectedRowCount, feedConflicts);
         return;
       } catch (FencelineException e) {
         if (e.getErrorCode() != ErrorCode.SEQUENCE_CONFLICT || commitCount == MAX_COMMIT_COUNT) {
@@ -215,9 +213,13 @@ final class ImportAttempt {
   }
 
   private void commitImport(
-      StagingSession session, Schema schema, long expectedRowCount, FeedConflicts feedConflicts) {
+      StagingSession session,
+      CheckedKeys keys,
+      Schema schema,
+      long expectedRowCount,
+      FeedConflicts feedConflicts) {
     try {
-      commitImport(session, schema, expectedRowCount, feedConflicts, false);
+      commitImport(session, keys, schema, expectedRowCount, feedConflicts, false);
     } catch (FencelineException e) {
       if (e.getErrorCode() == ErrorCode.BEHIND_FRONTIER && deferral.isActive()) {
         throw new FencelineException(
@@ -227,34 +229,37 @@ final class ImportAttempt {
         throw e;
       }
       authority.beforeBackfill().run();
-      commitImport(session, schema, expectedRowCount, feedConflicts, true);
+      commitImport(session, keys, schema, expectedRowCount, feedConflicts, true);
     }
   }
 
   private void commitImport(
       StagingSession session,
+      CheckedKeys keys,
       Schema schema,
       long expectedRowCount,
       FeedConflicts feedConflicts,
       boolean isBackfill) {
     CatalogCommand.ImportResult result =
-        session.commitSegments(segments ->
-            new CatalogCommand.CommitImport(
-                session.getLease(),
-                request.dataset(),
-                schema,
-                segments,
-                files.listNewFileIds(),
-                isBackfill,
-                rules.knownDelayNanos(),
-                expectedRowCount,
-                new ImportDetails(
-                    ImportFlags.of(request).valuesByName(), TimeZoneRules.getDatabaseVersion()),
-                IngestContext.toRepeatRule(request.repeats()),
-                authority.author(),
-                dataset.map(DatasetInfo::generation).orElse(null),
-                dataset.map(DatasetInfo::schema).orElse(Schema.of()),
-                feedConflicts));
+        keys.commitRows(keySetVersion ->
+            session.commitSegments(segments ->
+                new CatalogCommand.CommitImport(
+                    session.getLease(),
+                    request.dataset(),
+                    schema,
+                    segments,
+                    files.listNewFileIds(),
+                    isBackfill,
+                    rules.knownDelayNanos(),
+                    expectedRowCount,
+                    new ImportDetails(
+                        ImportFlags.of(request).valuesByName(), TimeZoneRules.getDatabaseVersion()),
+                    IngestContext.toRepeatRule(request.repeats()),
+                    authority.author(),
+                    dataset.map(DatasetInfo::generation).orElse(null),
+                    dataset.map(DatasetInfo::schema).orElse(Schema.of()),
+                    feedConflicts,
+                    keySetVersion)));
     if (result.isRepeat()) {
       // Only the next attempt can tell whether the other import had the same flags.
       throw new FencelineException(

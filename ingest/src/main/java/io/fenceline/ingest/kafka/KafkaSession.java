@@ -13,6 +13,7 @@ import io.fenceline.ingest.IngestContext;
 import io.fenceline.ingest.feed.CheckedCommit;
 import io.fenceline.ingest.feed.FeedAppender;
 import io.fenceline.ingest.feed.RevisionChecks;
+import io.fenceline.ingest.keys.CheckedKeys;
 import io.fenceline.ingest.keys.IncomingKeys;
 import io.fenceline.protocol.catalog.CatalogCommand;
 import io.fenceline.protocol.catalog.CatalogQuery;
@@ -173,6 +174,8 @@ final class KafkaSession {
             checkpoint.seenFields(),
             position.getNextSequence() == 0,
             () -> decoder.sampleEventTimes(pollRecords, dataset.schema()));
+    CheckedKeys keys =
+        decoded.map(each -> checkKeys(each.batch())).orElseGet(CheckedKeys::createEmpty);
     Optional<FencelineException> rowError =
         decoded.flatMap(each ->
             checks
@@ -180,7 +183,10 @@ final class KafkaSession {
                     each.batch(),
                     () -> context.findRepeats(source.dataset(), producer.producerId()))
                 .or(() -> findRevisionError(dataset, each.batch()))
-                .or(() -> findKeyError(each.batch())));
+                .or(() ->
+                    keys.findError()
+                        .map(
+                            reason -> new FencelineException(ErrorCode.INVALID_ARGUMENT, reason))));
     if (rowError.isPresent() && records.size() == 1) {
       String name = KafkaRecordDecoder.describeRecord(records.getFirst());
       skipRecord(
@@ -192,7 +198,8 @@ final class KafkaSession {
           new FeedAppender.DecodedBatch(
               decoded.get().batch(),
               dataset.schema(),
-              source.absentAsNull() ? null : new CheckedCommit(revisionChecks, dataset)),
+              source.absentAsNull() ? null : new CheckedCommit(revisionChecks, dataset),
+              keys),
           next.withSeenFields(decoded.get().presentNames()));
     } else {
       appendHalves(records, endPositions, pollRecords);
@@ -211,14 +218,13 @@ final class KafkaSession {
   }
 
   /** Each record counts as a file, so that the boundaries of polls change nothing. */
-  private Optional<FencelineException> findKeyError(RecordBatch batch) {
+  private CheckedKeys checkKeys(RecordBatch batch) {
     return revisionChecks
         .getKeyCheck()
-        .findError(
+        .checkKeys(
             source.dataset(),
             new IncomingKeys().addBatch(batch, row -> row),
-            ReadOptions.orDefault(source.options()))
-        .map(reason -> new FencelineException(ErrorCode.INVALID_ARGUMENT, reason));
+            ReadOptions.orDefault(source.options()));
   }
 
   private void appendHalves(

@@ -10,9 +10,11 @@ import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.record.ColumnType;
 import io.fenceline.ingest.IngestContext;
+import io.fenceline.ingest.keys.CheckedKeys.Outcome;
 import io.fenceline.ingest.table.ColumnNames;
 import io.fenceline.protocol.catalog.CatalogCommand;
 import io.fenceline.protocol.catalog.DatasetInfo;
+import io.fenceline.protocol.catalog.KeySetVersion;
 import io.fenceline.protocol.catalog.RegistryEntry;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,7 +35,6 @@ import java.util.stream.IntStream;
  * normalized spelling. While it is false, normalized keys read no segment. Thread-safe.
  */
 public final class KeySpellingCheck {
-  private static final String NAMESPACE = "key-spelling";
   private static final int MAX_HASH_COUNT = 1_500_000;
   private static final int INDEX_OVERHEAD_HASH_COUNT = 100;
 
@@ -54,28 +55,30 @@ public final class KeySpellingCheck {
     return readIndex(dataset, index -> index.hasTypedSpelling(dataset.statistics().rowCount()));
   }
 
-  /** Returns why {@code incoming} must be refused. It must precede the commit of their rows. */
-  public Optional<String> findError(
-      String datasetName, IncomingKeys incoming, ReadOptions options) {
+  /** The rows of {@code incoming} must be committed through the result. */
+  public CheckedKeys checkKeys(String datasetName, IncomingKeys incoming, ReadOptions options) {
+    return new CheckedKeys(() -> compareKeys(datasetName, incoming, options));
+  }
+
+  /** Reads the entry before the dataset, so that its version covers every key that is not seen. */
+  private Outcome compareKeys(String datasetName, IncomingKeys incoming, ReadOptions options) {
     Set<String> keys = incoming.getKeys();
     if (keys.isEmpty()) {
-      return Optional.empty();
+      return Outcome.NO_NEW_KEYS;
     }
     boolean hasUnnormalizedKey =
         keys.stream().anyMatch(key -> !KeySpellings.normalizeKey(key).equals(key));
-    Optional<Boolean> entry =
-        context
-            .catalog()
-            .findEntry(NAMESPACE, datasetName)
-            .map(each -> each.decodeValue(Boolean.class));
-    if (!hasUnnormalizedKey && !entry.orElse(true)) {
-      return Optional.empty();
+    Optional<RegistryEntry> entry =
+        context.catalog().findEntry(KeySetVersion.NAMESPACE, datasetName);
+    boolean isMixed = entry.map(each -> each.decodeValue(Boolean.class)).orElse(false);
+    if (!hasUnnormalizedKey && entry.isPresent() && !isMixed) {
+      return new Outcome(null, new KeySetVersion(entry.get().version(), false));
     }
     Optional<DatasetInfo> dataset = context.findDataset(datasetName);
     Lookup lookup =
         dataset.map(info -> lookUpKeys(info, keys)).orElse(new Lookup(keys, false, false));
     if (lookup.newKeys().isEmpty()) {
-      return Optional.empty();
+      return Outcome.NO_NEW_KEYS;
     }
     List<String> errors = new ArrayList<>();
     Predicate<String> isConflict =
@@ -84,13 +87,13 @@ public final class KeySpellingCheck {
         || (lookup.mayConflict()
             && new StoredKeyScanner(context, dataset.orElseThrow().datasetId())
                 .matchAnyKey(0, isConflict))) {
-      return Optional.of(errors.getFirst());
+      return new Outcome(errors.getFirst(), null);
     }
-    boolean value = hasUnnormalizedKey || lookup.hasUnnormalizedKey();
-    if (entry.isEmpty() || (value && !entry.get())) {
-      writeEntry(datasetName, value);
+    if (isMixed) {
+      return new Outcome(null, new KeySetVersion(entry.orElseThrow().version(), true));
     }
-    return Optional.empty();
+    writeEntry(datasetName, hasUnnormalizedKey || lookup.hasUnnormalizedKey());
+    return compareKeys(datasetName, incoming, options);
   }
 
   private record Lookup(Set<String> newKeys, boolean mayConflict, boolean hasUnnormalizedKey) {}
@@ -124,7 +127,7 @@ public final class KeySpellingCheck {
     try {
       context.callUnfenced(
           new CatalogCommand.PutEntry(
-              NAMESPACE,
+              KeySetVersion.NAMESPACE,
               datasetName,
               Codec.encode(value),
               value ? RegistryEntry.ANY_VERSION : RegistryEntry.ABSENT,

@@ -63,7 +63,8 @@ public sealed interface CatalogCommand {
       @Nullable Author author,
       @Nullable Integer readGeneration,
       @Nullable Schema readSchema,
-      @Nullable FeedConflicts feedConflicts)
+      @Nullable FeedConflicts feedConflicts,
+      @Nullable KeySetVersion keySetVersion)
       implements CatalogCommand, CatalogRequest<ImportResult>, BlobCommit {
     /** Creates a commit that records nothing about how its files were read. */
     public CommitImport(
@@ -84,6 +85,7 @@ public sealed interface CatalogCommand {
           isBackfill,
           knownDelayNanos,
           expectedRowCount,
+          null,
           null,
           null,
           null,
@@ -187,7 +189,8 @@ public sealed interface CatalogCommand {
       @Nullable String checkpoint,
       @Nullable ContentHash requestHash,
       @Nullable Schema readSchema,
-      @Nullable CheckedRows checkedRows)
+      @Nullable CheckedRows checkedRows,
+      @Nullable KeySetVersion keySetVersion)
       implements CatalogCommand, CatalogRequest<AppendResult>, BlobCommit {
     @Override
     public List<StagedBlob> listBlobs() {

@@ -63,6 +63,7 @@ final class SimulatedProducer {
             null,
             null,
             null,
+            null,
             null);
     cluster.network.callGroup(
         process,

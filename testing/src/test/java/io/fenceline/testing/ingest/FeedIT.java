@@ -27,6 +27,7 @@ import io.fenceline.ingest.feed.CheckedCommit;
 import io.fenceline.ingest.feed.FeedAppender;
 import io.fenceline.ingest.feed.FeedDecoder;
 import io.fenceline.ingest.feed.RevisionChecks;
+import io.fenceline.ingest.keys.CheckedKeys;
 import io.fenceline.ingest.table.SourceFile;
 import io.fenceline.node.launcher.NodeProcess;
 import io.fenceline.protocol.catalog.CatalogCommand;
@@ -257,7 +258,8 @@ class FeedIT {
               new FeedDecoder(dataset.schema(), ReadOptions.createDefault())
                   .decodeBatch(SourceFile.of("b", ownText.getBytes(StandardCharsets.UTF_8))),
               dataset.schema(),
-              new CheckedCommit(new RevisionChecks(context), dataset));
+              new CheckedCommit(new RevisionChecks(context), dataset),
+              CheckedKeys.createEmpty());
       cluster.runCli("feed", "send", name, concurrentFile).requireOutput();
       Runnable append = () -> new FeedAppender(context).appendBatch(lease, 0, batch, null);
 

@@ -1,8 +1,18 @@
 package io.fenceline.testing.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.fenceline.client.ingest.FeedApi;
+import io.fenceline.client.ingest.ReadOptions;
 import io.fenceline.cluster.catalog.CatalogClient;
+import io.fenceline.core.record.Schema;
+import io.fenceline.ingest.IngestContext;
+import io.fenceline.ingest.feed.FeedAppender;
+import io.fenceline.ingest.feed.FeedDecoder;
+import io.fenceline.ingest.keys.IncomingKeys;
+import io.fenceline.ingest.keys.KeySpellingCheck;
+import io.fenceline.ingest.table.SourceFile;
 import io.fenceline.protocol.catalog.CatalogCommand;
 import io.fenceline.testing.cluster.CliResult;
 import io.fenceline.testing.cluster.TestCluster;
@@ -65,6 +75,46 @@ class KeySpellingIT {
     cluster.runCli("import", "codes", writeRows("1.10", "2.10"), writeRows("1.1")).requireOutput();
 
     assertThat(cluster.getClient().getDataset("codes").rowCount()).isEqualTo(10);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "700, 700.0, feed",
+    "700.0, 700, feed",
+    "700, 700.0, import",
+    "700.0, 700, import",
+    "700.0, 701, feed"
+  })
+  void comparesAKeyThatWasStoredAfterTheCheck(String key, String concurrentKey, String path) {
+    String dataset = "raced_" + fileCount;
+    try (var context = IngestContext.open(cluster.getContext())) {
+      var options = ReadOptions.createDefault();
+      var rows =
+          new FeedDecoder(Schema.of(), options).decodeBatch(SourceFile.of("b", writeRows(key)));
+      var keys =
+          new KeySpellingCheck(context)
+              .checkKeys(dataset, new IncomingKeys().addBatch(rows, _ -> 0), options)
+              .requireValid();
+      Path file = writeRows(concurrentKey);
+      (path.equals("feed")
+              ? cluster.runCli("feed", "send", dataset, file)
+              : cluster.runCli("import", dataset, file))
+          .requireOutput();
+      var producer =
+          context
+              .catalog()
+              .call(new CatalogCommand.OpenProducer(dataset, Schema.of(), "q", "s", false));
+      var lease = new FeedApi.ProducerLease(dataset, "q", producer.lease().fenceToken());
+      var batch = new FeedAppender.DecodedBatch(rows, rows.schema(), null, keys);
+      Runnable append = () -> new FeedAppender(context).appendBatch(lease, 0, batch, null);
+
+      if (concurrentKey.equals("701")) {
+        append.run();
+        assertThat(cluster.getClient().getDataset(dataset).rowCount()).isEqualTo(2);
+      } else {
+        assertThatThrownBy(append::run).hasMessageContaining("another spelling");
+      }
+    }
   }
 
   @Test
