@@ -38,7 +38,9 @@ public final class BarBlockComputer {
         new KeyFilter(group.aggregates().getFirst().input(), group.extent().bucket())
             .computeUnion(
                 segments.values().stream().flatMap(List::stream).map(Segment::getKeys).toList());
-    reserver.accept(BarBlockPlanner.estimateByteCount(group, union.keys()));
+    reserver.accept(
+        BarBlockPlanner.estimateByteCount(group, union.keys())
+            + LongStrings.estimateScanByteCount(group, loader));
     var indexedRange = new IndexedRange(range);
     Map<String, List<SegmentCursor>> cursors =
         createCursors(segments, union.slots().iterator(), indexedRange);

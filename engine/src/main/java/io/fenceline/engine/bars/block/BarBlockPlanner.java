@@ -240,12 +240,11 @@ public final class BarBlockPlanner {
     double rowCount =
         estimateRowCount(range, group.extent().segments()) / group.extent().bucket().count();
     return group.aggregates().stream()
-            .mapToLong(aggregate ->
-                keys.memory().byteSize()
-                    + (long) keys.size() * range.getBarCount() / Byte.SIZE
-                    + (long) estimateBlockBytes(keys.size(), range, rowCount, isAge(aggregate)))
-            .sum()
-        + LongStrings.SCAN_COPY_COUNT * LongStrings.estimateByteCount(group);
+        .mapToLong(aggregate ->
+            keys.memory().byteSize()
+                + (long) keys.size() * range.getBarCount() / Byte.SIZE
+                + (long) estimateBlockBytes(keys.size(), range, rowCount, isAge(aggregate)))
+        .sum();
   }
 
   private static double estimateBlockBytes(

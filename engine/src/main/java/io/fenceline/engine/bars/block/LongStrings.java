@@ -1,5 +1,7 @@
 package io.fenceline.engine.bars.block;
 
+import io.fenceline.core.segment.Segment;
+import io.fenceline.core.segment.SegmentLoader;
 import io.fenceline.core.segment.SegmentRef;
 import io.fenceline.core.segment.SegmentStatistics;
 import io.fenceline.engine.bars.fold.BarRange;
@@ -7,6 +9,7 @@ import io.fenceline.flow.operator.ValueType;
 import io.fenceline.flow.plan.Node;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /**
  * Estimates the long strings of blocks, such as the versions of a model. Those are revisions of one
@@ -14,13 +17,16 @@ import java.util.Map;
  */
 public final class LongStrings {
   /** A scan holds a string in its dictionary, in the block and twice while it encodes that. */
-  static final int SCAN_COPY_COUNT = 4;
+  private static final int SCAN_COPY_COUNT = 4;
 
   private static final long MIN_ROW_BYTE_COUNT = 4 << 10;
 
   private LongStrings() {}
 
-  /** Estimates the bytes of the long strings that become known in the steps of {@code group}. */
+  /**
+   * Estimates the bytes of the long strings that become known in the steps of {@code group}. It
+   * counts whole rows, so it may only divide work, and never refuse it.
+   */
   public static long estimateByteCount(BarBlockGroup group) {
     if (!areRead(group.aggregates(), group.extent().segments())) {
       return 0;
@@ -28,6 +34,35 @@ public final class LongStrings {
     BarRange range = group.createRange();
     return estimateByteCount(
         group.extent().segments(), range.getAsOfTime(-1), range.getLastAsOfTime());
+  }
+
+  /**
+   * Estimates the heap of a scan's long strings from the dictionaries of the columns that it reads.
+   */
+  static long estimateScanByteCount(BarBlockGroup group, SegmentLoader loader) {
+    if (!areRead(group.aggregates(), group.extent().segments())) {
+      return 0;
+    }
+    BarRange range = group.createRange();
+    double byteCount = 0;
+    for (Map.Entry<SegmentRef, SegmentUsage> entry : SegmentUsage.listUsages(group).entrySet()) {
+      SegmentRef segment = entry.getKey();
+      if (hasLongRows(segment)) {
+        byteCount +=
+            countDictionaryBytes(loader.load(segment), entry.getValue())
+                * computeKnownFraction(
+                    segment.statistics(), range.getAsOfTime(-1), range.getLastAsOfTime());
+      }
+    }
+    return (long) (SCAN_COPY_COUNT * byteCount);
+  }
+
+  private static long countDictionaryBytes(Segment segment, SegmentUsage usage) {
+    return usage.columnNames().stream()
+        .map(segment::findColumn)
+        .filter(Objects::nonNull)
+        .mapToLong(column -> column.getDictionary().memory().byteSize())
+        .sum();
   }
 
   static boolean areRead(List<Node.Aggregate> aggregates, Map<String, List<SegmentRef>> segments) {
