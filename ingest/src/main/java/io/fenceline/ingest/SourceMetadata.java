@@ -29,6 +29,9 @@ public final class SourceMetadata {
   public static final Schema.Column COLUMN_NAMES =
       new Schema.Column(NativeBatch.SOURCE_COLUMNS, ColumnType.STRING);
 
+  /** Marks a cell that leaves out the columns in which its row has a value. */
+  private static final String RELATIVE_PREFIX = "+";
+
   private SourceMetadata() {}
 
   public static boolean isMetadataName(String name) {
@@ -49,8 +52,19 @@ public final class SourceMetadata {
     return Codec.toJson(names);
   }
 
+  /** Returns a cell for a row whose source had {@code nullNames} and the columns with values. */
+  public static String encodeRelativeNames(List<String> nullNames) {
+    return RELATIVE_PREFIX + encodeNames(nullNames);
+  }
+
+  public static boolean isRelative(String cell) {
+    return cell.startsWith(RELATIVE_PREFIX);
+  }
+
+  /** Returns only the names that {@code cell} lists. */
   public static Set<String> decodeNames(String cell) {
-    return Set.copyOf(Arrays.asList(Codec.fromJson(cell, String[].class)));
+    String json = isRelative(cell) ? cell.substring(RELATIVE_PREFIX.length()) : cell;
+    return Set.copyOf(Arrays.asList(Codec.fromJson(json, String[].class)));
   }
 
   public static @Nullable ValueColumn findColumn(RecordBatch batch, Schema.Column column) {
@@ -109,6 +123,10 @@ public final class SourceMetadata {
     if (names == null) {
       return _ -> batchOmissions;
     }
+    int[] batchIndexes =
+        schema.columns().stream()
+            .mapToInt(column -> batch.schema().indexOf(column.name()))
+            .toArray();
     BitSet[] omissionsByCode = new BitSet[names.dictionary().length];
     return row -> {
       if (names.isNull(row)) {
@@ -118,7 +136,15 @@ public final class SourceMetadata {
       if (omissionsByCode[code] == null) {
         omissionsByCode[code] = findOmissions(schema, decodeNames(names.dictionary()[code]));
       }
-      return omissionsByCode[code];
+      if (!isRelative(names.dictionary()[code])) {
+        return omissionsByCode[code];
+      }
+      var omissions = new BitSet();
+      omissionsByCode[code].stream()
+          .filter(index ->
+              batchIndexes[index] < 0 || batch.columns().get(batchIndexes[index]).isNull(row))
+          .forEach(omissions::set);
+      return omissions;
     };
   }
 

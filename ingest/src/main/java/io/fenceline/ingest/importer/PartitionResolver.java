@@ -135,11 +135,9 @@ final class PartitionResolver implements RepeatRules.Outcomes {
             false)
         .setOrdinal(extraOrdinals.getAsLong());
     setValues(restatedRows, version.values());
-    ValueColumn names =
-        requireNonNull(SourceMetadata.findColumn(stored, SourceMetadata.COLUMN_NAMES));
     restatedRows
         .setLong(version.values().size(), version.sourceKnownTime())
-        .setString(version.values().size() + 1, String.valueOf(names.getValue(version.row())));
+        .setString(version.values().size() + 1, version.encodeSourceNames(rules.schema()));
     notes.add(
         "Later revisions of the dataset that omitted columns were stored again, with the values that they keep from the imported rows");
   }
@@ -309,9 +307,12 @@ final class PartitionResolver implements RepeatRules.Outcomes {
 
   private boolean haveSameColumns(IntList rows) {
     ValueColumn names = sourceColumnNames;
-    return names == null
-        || rows.intStream()
-            .allMatch(row -> Objects.equals(names.getValue(row), names.getValue(rows.getInt(0))));
+    if (names == null) {
+      return true;
+    }
+    Object first = names.getValue(rows.getInt(0));
+    return !(first instanceof String cell && SourceMetadata.isRelative(cell))
+        && rows.intStream().allMatch(row -> Objects.equals(names.getValue(row), first));
   }
 
   private static int findEnd(RecordBatch batch, IntArrayList rows, int from, long eventTime) {
@@ -360,6 +361,7 @@ final class PartitionResolver implements RepeatRules.Outcomes {
       RowVersion filled = filledVersionsByRow.get(row);
       if (filled != null) {
         setValues(builder, filled.values());
+        builder.setString(filled.values().size() + 1, filled.encodeSourceNames(rules.schema()));
       }
     }
     return builder.addBatch(restatedRows.build()).build();

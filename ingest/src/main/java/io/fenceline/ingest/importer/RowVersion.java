@@ -8,6 +8,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -72,6 +74,23 @@ record RowVersion(
   boolean hasSourceKnownTime() {
     ValueColumn sourceTimes = SourceMetadata.findColumn(batch, SourceMetadata.KNOWN_TIME);
     return sourceTimes != null && !sourceTimes.isNull(row);
+  }
+
+  /**
+   * Returns a cell of {@link SourceMetadata#COLUMN_NAMES} that stays valid if the row gains values.
+   */
+  String encodeSourceNames(Schema schema) {
+    Set<String> names = new TreeSet<>();
+    ValueColumn cells = SourceMetadata.findColumn(batch, SourceMetadata.COLUMN_NAMES);
+    if (cells != null && cells.getValue(row) instanceof String cell) {
+      names.addAll(SourceMetadata.decodeNames(cell)); // Includes fields without a type.
+    }
+    for (int index = omittedColumns.nextClearBit(0);
+        index < values.size();
+        index = omittedColumns.nextClearBit(index + 1)) {
+      names.add(schema.columns().get(index).name());
+    }
+    return SourceMetadata.encodeNames(List.copyOf(names));
   }
 
   RowVersion withNullValues() {

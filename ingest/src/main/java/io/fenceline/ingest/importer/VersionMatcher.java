@@ -109,11 +109,8 @@ final class VersionMatcher {
 
     @Nullable Deque<RowVersion> findEqualVersions(RowVersion row, BitSet ignoredColumns) {
       var mask = (BitSet) ignoredColumns.clone();
-      // Rows without a common column, such as bids and asks in two files, are no overlap.
-      int columnCount = row.values().size();
-      var unshared = (BitSet) omittedColumns.clone();
-      unshared.or(row.omittedColumns());
-      if (unshared.cardinality() < columnCount || omittedColumns.cardinality() == columnCount) {
+      // Rows that each have their own column, such as bids and asks in two files, are no overlap.
+      if (row.omittedColumns().stream().allMatch(omittedColumns::get)) {
         mask.or(omittedColumns);
       }
       return indexesByMask.computeIfAbsent(mask, this::indexVersions).get(row.getContent(mask));

@@ -14,15 +14,11 @@ import io.fenceline.ingest.SourceMetadata;
 import io.fenceline.ingest.table.ColumnNames;
 import io.fenceline.ingest.table.SourceChunk;
 import io.fenceline.ingest.table.SourceColumn;
+import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.BooleanSupplier;
-import java.util.function.Function;
-import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Converts the chunks of one file to record versions. Thread-safe. */
@@ -103,7 +99,18 @@ public final class RecordConverter {
         chunkTimes.knownTimes(),
         listOrdinals(firstOrdinal, rowCount),
         convertDeleted(chunk),
-        schema.columns().stream().map(column -> convertValues(chunk, column)).toList());
+        convertColumns(chunk));
+  }
+
+  private List<ValueColumn> convertColumns(SourceChunk chunk) {
+    List<ValueColumn> columns = new ArrayList<>();
+    for (Schema.Column column : schema.columns()) {
+      columns.add(
+          column.equals(SourceMetadata.COLUMN_NAMES)
+              ? new SourceNameEncoder(schema, valueIndexesByName).encodeNames(chunk, columns)
+              : convertValues(chunk, column));
+    }
+    return columns;
   }
 
   private static long[] listOrdinals(long firstOrdinal, int rowCount) {
@@ -207,9 +214,6 @@ public final class RecordConverter {
   }
 
   private ValueColumn convertValues(SourceChunk chunk, Schema.Column column) {
-    if (column.equals(SourceMetadata.COLUMN_NAMES)) {
-      return listSourceColumns(chunk);
-    }
     Integer index = valueIndexesByName.get(column.name());
     if (index != null) {
       return valueConverter.convertValueColumn(
@@ -218,36 +222,5 @@ public final class RecordConverter {
     boolean[] nulls = new boolean[chunk.rowCount()];
     Arrays.fill(nulls, true);
     return new ValueColumn(column.type(), new long[chunk.rowCount()], nulls);
-  }
-
-  private ValueColumn listSourceColumns(SourceChunk chunk) {
-    IntFunction<BitSet> fieldSets = chunk.fieldSets();
-    var allFields = new BitSet();
-    allFields.set(0, mapping.names().size());
-    List<String> valueNames = SourceMetadata.listValueNames(schema);
-
-    var cells = new StringDictionary();
-    Map<BitSet, Integer> codesByFieldSet = new HashMap<>();
-    Function<BitSet, Integer> encodeFieldSet =
-        fields -> {
-          List<String> names =
-              valueIndexesByName.entrySet().stream()
-                  .filter(entry -> fields.get(entry.getValue()))
-                  .map(Map.Entry::getKey)
-                  .toList();
-          return Set.copyOf(names).equals(Set.copyOf(valueNames))
-              ? -1
-              : cells.intern(SourceMetadata.encodeNames(names));
-        };
-    long[] codes = new long[chunk.rowCount()];
-    boolean[] nulls = new boolean[chunk.rowCount()];
-    for (int row = 0; row < codes.length; row++) {
-      int code =
-          codesByFieldSet.computeIfAbsent(
-              fieldSets == null ? allFields : fieldSets.apply(row), encodeFieldSet);
-      codes[row] = Math.max(code, 0);
-      nulls[row] = code < 0;
-    }
-    return new ValueColumn(ColumnType.STRING, codes, nulls, cells.toArray());
   }
 }

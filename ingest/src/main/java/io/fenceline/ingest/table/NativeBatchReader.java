@@ -84,8 +84,21 @@ final class NativeBatchReader implements FormatReader {
           .forEach(fields::set);
       fieldSets.add(fields);
     }
-    return row ->
-        sourceColumns.isNull(row) ? allFields : fieldSets.get((int) sourceColumns.values()[row]);
+    int columnCount = getTypedColumnCount();
+    return row -> {
+      if (sourceColumns.isNull(row)) {
+        return allFields;
+      }
+      int code = (int) sourceColumns.values()[row];
+      if (!SourceMetadata.isRelative(sourceColumns.dictionary()[code])) {
+        return fieldSets.get(code);
+      }
+      var fields = (BitSet) fieldSets.get(code).clone();
+      IntStream.range(0, columnCount)
+          .filter(index -> !batch.columns().get(index).isNull(row))
+          .forEach(fields::set);
+      return fields;
+    };
   }
 
   @Override

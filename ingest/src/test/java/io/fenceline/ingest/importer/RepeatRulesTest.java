@@ -10,7 +10,9 @@ import io.fenceline.client.ingest.ImportApi.Overlap;
 import io.fenceline.client.ingest.ImportApi.Repeats;
 import io.fenceline.client.ingest.ImportApi.Ties;
 import io.fenceline.core.ErrorCode;
+import io.fenceline.ingest.SourceMetadata;
 import io.fenceline.ingest.table.SourceFile;
+import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -377,6 +379,53 @@ class RepeatRulesTest {
 
     assertThat(getValues(fixture.importText(HEADER + "deleted,close,vwap\nA,1,4,true,100,10")))
         .containsExactly("100.0|10.0", "101.0|null", "102.0|null");
+  }
+
+  @Test
+  void findsNoOverlapBetweenRecordsThatEachHaveTheirOwnColumn() {
+    fixture.withRepeats(Repeats.RECORDS).withRequest(request -> request.withOverlap(Overlap.SKIP));
+    fixture.importText(HEADER + "venue,bid\nA,1,1,X,5");
+
+    assertThat(fixture.importText(HEADER + "venue,ask\nA,1,1,X,7")).hasSize(1);
+  }
+
+  @Test
+  void storesNoFieldNamesForSparseJsonLines() {
+    var text = new StringBuilder(createJsonLine("N", 4, ", 'f0': null"));
+    for (int mask = 1; mask < 256; mask++) {
+      String fields =
+          BitSet.valueOf(new long[] {mask}).stream()
+              .mapToObj(", 'f%d': 1"::formatted)
+              .collect(joining());
+      text.append(createJsonLine("K" + mask, 4, fields));
+    }
+    fixture.importText(text.toString());
+
+    StoredRecords stored = fixture.getStoredRecords();
+    var rows = stored.loader().load(stored.segments().getFirst()).readBatch();
+    assertThat(SourceMetadata.findColumn(rows, SourceMetadata.COLUMN_NAMES).dictionary())
+        .hasSize(2);
+    assertThat(
+            fixture.importText(
+                createJsonLine("N", 2, ", 'f0': 7") + createJsonLine("K1", 2, ", 'f0': 7")))
+        .hasSize(2);
+    assertThatThrownBy(() -> fixture.importText(createJsonLine("K2", 2, ", 'f0': 7")))
+        .hasMessageContaining("omitted the columns [f0]");
+  }
+
+  @Test
+  void keptValueOfASparseJsonLineStaysAnOmission() {
+    fixture.withRequest(request -> request.withMissingColumns(MissingColumns.KEEP));
+
+    assertThat(
+            getValues(
+                fixture.importText(
+                    createJsonLine("A", 2, ", 'a': 1") + createJsonLine("A", 9, ", 'b': 2"))))
+        .containsExactly("1.0|null", "1.0|2.0");
+    for (int time : List.of(3, 4)) {
+      assertThat(getValues(fixture.importText(createJsonLine("A", time, ", 'a': " + time))))
+          .containsExactly(time + ".0|null", time + ".0|2.0");
+    }
   }
 
   @Test
