@@ -3,6 +3,6 @@
 - **Found by:** the tester of revisions, a model.
 - **Symptom:** A line that lacked a field of `--type` or `--columns` was refused if it arrived alone.
 - **Cause:** Each block of stdin was a file, which must have every named column.
-- **Fix:** Stdin follows Kafka's rule: such a field may be absent, and a similar name is refused until the right one has appeared.
+- **Fix:** Such a field may be absent once an earlier line or the dataset has had it.
 - **Test:** `FeedDecoderTest.blockOfAStreamMayOmitANamedFieldButNotMisspellIt`.
-- **Cost:** A wrong name that resembles no field gives nulls.
+- **Cost:** Until then it is refused, because [its name could be wrong](bug-feed-send-stdin-ignores-unknown-field-name.md).

@@ -82,6 +82,8 @@ public final class FeedSendCommand extends ClientCommand {
       var decoder = new FeedDecoder(new Schema(feed.schema.columns()), options);
       if (isStdin()) {
         decoder.acceptOptionalFields();
+      } else {
+        decoder.checkKnownColumns();
       }
       Consumer<RecordBatch> consumer = rate == null ? feed : new RatePacer(rate, feed);
       readInput(options, source -> decoder.decodeFile(source, consumer));

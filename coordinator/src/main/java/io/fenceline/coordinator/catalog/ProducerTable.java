@@ -47,6 +47,7 @@ final class ProducerTable {
   private final LeaseTable leases;
   private final BlobLedger blobs;
   private final Registry registry;
+  private final RecentBatchTable recentBatches;
   private final RepeatRuleTable repeatRules;
 
   ProducerTable(
@@ -59,6 +60,7 @@ final class ProducerTable {
     this.datasets = datasets;
     this.leases = leases;
     this.blobs = blobs;
+    recentBatches = new RecentBatchTable(records, datasets);
     registry = new Registry(records);
     this.repeatRules = repeatRules;
   }
@@ -227,6 +229,9 @@ final class ProducerTable {
       boolean isAfterAllRows = statistics.minEventTime() > content.statistics().maxEventTime();
       statistics = statistics.withRecordIdOffset(isAfterAllRows ? 0 : statistics.minOrdinal());
     }
+    if (batch.checkedRows() != null && time.policy().isAtLeast(FeatureLevel.RELEASE_0_5)) {
+      recentBatches.addBatch(dataset, statistics, batch.checkedRows().hashes());
+    }
     repeatRules.trackRecordIds(
         dataset, staged.hasRecordIds() || statistics.recordIdOffset() != 0, time);
     datasets.appendSegments(
@@ -244,8 +249,7 @@ final class ProducerTable {
         && checked.rowCount() < dataset.getRowCount()
         && (checked.omitsColumns()
             || checked.columnCount() != dataset.content().schema().columns().size())
-        && datasets.mayOverlapEventTimes(
-            dataset, checked.rowCount(), statistics.minEventTime(), statistics.maxEventTime())) {
+        && recentBatches.mayHaveRecord(dataset, checked, statistics)) {
       throw new FencelineException(
           ErrorCode.SEQUENCE_CONFLICT,
           "Dataset '%s' has rows beyond rowCount=%d that the batch may revise"

@@ -4,6 +4,7 @@ import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.record.RecordBatch;
 import io.fenceline.ingest.IngestContext;
+import io.fenceline.protocol.catalog.BatchHashes;
 import io.fenceline.protocol.catalog.CatalogCommand.AppendResult;
 import io.fenceline.protocol.catalog.CatalogCommand.CheckedRows;
 import io.fenceline.protocol.catalog.CatalogQuery;
@@ -26,6 +27,7 @@ public record CheckedCommit(RevisionChecks checks, DatasetInfo dataset) {
       RecordBatch batch,
       Function<CheckedRows, AppendResult> commit) {
     DatasetInfo checked = dataset;
+    BatchHashes hashes = BatchHashes.of(batch);
     for (int commitCount = 0; commitCount < MAX_COMMIT_COUNT; commitCount++) {
       long rowCount = checked.statistics().rowCount();
       boolean omitsColumns =
@@ -33,7 +35,7 @@ public record CheckedCommit(RevisionChecks checks, DatasetInfo dataset) {
               .anyMatch(new OmittedColumnCheck(batch, checked.schema())::isPartialRow);
       try {
         return commit.apply(
-            new CheckedRows(rowCount, checked.schema().columns().size(), omitsColumns));
+            new CheckedRows(rowCount, checked.schema().columns().size(), omitsColumns, hashes));
       } catch (FencelineException e) {
         if (e.getErrorCode() != ErrorCode.SEQUENCE_CONFLICT
             || context

@@ -40,6 +40,7 @@ import java.util.stream.IntStream;
 public final class FeedDecoder {
   private final ReadOptions options;
   private final BooleanSupplier hasTypedKeys;
+  private boolean checksKnownColumns;
   private UnaryOperator<List<String>> listAbsentNames = _ -> List.of();
   private final Map<String, Schema.Column> knownColumns = new LinkedHashMap<>();
 
@@ -60,15 +61,26 @@ public final class FeedDecoder {
     return this;
   }
 
-  /** Lets each block of a stream of JSON Lines omit any of the {@link OptionalFields}. */
+  /**
+   * Lets each block of a stream of JSON Lines omit the {@link OptionalFields} that an earlier block
+   * or the dataset has.
+   */
   public FeedDecoder acceptOptionalFields() {
     var optionalFields = new OptionalFields(options);
-    Set<String> seenNames = new HashSet<>();
+    Set<String> seenNames = new HashSet<>(knownColumns.keySet());
     return acceptAbsentFields(fields -> {
       seenNames.addAll(optionalFields.listPresentNames(fields));
-      optionalFields.checkSpelling("A line", fields, seenNames);
-      return optionalFields.listAbsentNames(fields);
+      List<String> unknownNames = optionalFields.listAbsentNames(seenNames);
+      return optionalFields.listAbsentNames(fields).stream()
+          .filter(name -> !unknownNames.contains(name))
+          .toList();
     });
+  }
+
+  /** Checks a whole file's numbers as an import does. A block of a stream is too small a sample. */
+  public FeedDecoder checkKnownColumns() {
+    checksKnownColumns = true;
+    return this;
   }
 
   /** Passes the rows of {@code file} to {@code consumer}, in order and in bounded batches. */
@@ -84,7 +96,8 @@ public final class FeedDecoder {
       boolean hasNewTextColumns =
           options.format() != InputFormat.NATIVE
               && !knownColumns.keySet().containsAll(valueIndexes.keySet());
-      boolean needsSampleCheck = hasNewTextColumns || table.suggestsDecimalComma();
+      boolean needsSampleCheck =
+          hasNewTextColumns || (checksKnownColumns && table.suggestsDecimalComma());
       boolean hasUntypedColumns = false;
       for (SourceChunk chunk = table.readChunk(selectedIndexes);
           chunk != null;

@@ -93,7 +93,7 @@ public final class OptionalFields {
         if (!isSelected(field) && isSimilar(normalizeName(name), normalizeName(field))) {
           throw new FencelineException(
               ErrorCode.INVALID_ARGUMENT,
-              "%s has field '%s', and no record has had '%s'. Repeat the command with the name corrected, or name '%2$s' in --columns or --type if it is another field"
+              "%s has field '%s', and no record has had '%s'. Add the source again with the name corrected, or name '%2$s' in --columns or --type if it is another field"
                   .formatted(recordName, field, name));
         }
       }

@@ -110,7 +110,8 @@ final class PartitionResolver implements RepeatRules.Outcomes {
         requireNonNull(SourceMetadata.findColumn(rows, SourceMetadata.KNOWN_TIME)).values();
     if (!Arrays.equals(sourceTimes, 0, rows.rowCount(), rows.knownTimes(), 0, rows.rowCount())) {
       notes.add(rules.deferral().describeDeferral());
-    } else if (Arrays.stream(sourceTimes, 0, rows.rowCount()).noneMatch(rules.deferral()::covers)) {
+    } else if (Arrays.stream(sourceTimes, 0, rows.rowCount())
+        .noneMatch(time -> rules.deferral().covers(time) || rules.sources().mayBeFuture(time))) {
       return SourceMetadata.removeUnusedNames(
           SourceMetadata.setColumn(rows, SourceMetadata.KNOWN_TIME, null));
     }

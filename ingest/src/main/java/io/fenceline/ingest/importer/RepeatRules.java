@@ -108,7 +108,9 @@ record RepeatRules(
    * Tells whether a release before 0.5.0 may have deferred {@code version} from an unknown time.
    */
   boolean hasUnknownSourceTime(RowVersion version) {
-    return deferral.covers(version.getKnownTime()) && !version.hasSourceKnownTime();
+    return deferral.covers(version.getKnownTime())
+        && version.getKnownTime() < deferral.getEarliestTime()
+        && !version.hasSourceKnownTime();
   }
 
   /** The versions of one record, or under {@code --repeats records}, the records. */

@@ -24,6 +24,8 @@ final class KeyIndex {
   private long scannedRowCount;
   private volatile boolean hasUnnormalizedKey;
   private volatile boolean hasTypedSpelling;
+  private volatile boolean hasFraction;
+  private volatile boolean hasInteger;
 
   KeyIndex(KeyScanner scanner, int maxHashCount) {
     this.scanner = scanner;
@@ -63,7 +65,8 @@ final class KeyIndex {
     if (!hasTypedSpelling) {
       scanNewRows(rowCount, _ -> hasTypedSpelling);
     }
-    return hasTypedSpelling;
+    // Text spells 152.5 like a float, so fractions count only if no integer contradicts them.
+    return hasTypedSpelling || (hasFraction && !hasInteger);
   }
 
   synchronized int getHashCount() {
@@ -96,6 +99,13 @@ final class KeyIndex {
     if (!normalized.equals(key)) {
       hasUnnormalizedKey = true;
       addHash(NORMALIZED_PREFIX + normalized);
+    }
+    for (String number : KeySpellings.listNumbers(key).toList()) {
+      if (number.contains(".")) {
+        hasFraction = true;
+      } else {
+        hasInteger = true;
+      }
     }
     if (!hasTypedSpelling && KeySpellings.hasTypedSpelling(key)) {
       hasTypedSpelling = true;

@@ -4,6 +4,7 @@ import java.math.BigDecimal;
 import java.util.Locale;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** The numbers, booleans and times in a key, which each format spells its own way. Thread-safe. */
 final class KeySpellings {
@@ -31,7 +32,10 @@ final class KeySpellings {
     return TOKEN.matcher(key).replaceAll(KeySpellings::normalizeToken);
   }
 
-  /** Tells whether {@code key} has the spelling of a float or timestamp of Parquet or Arrow. */
+  /**
+   * Tells whether {@code key} has a spelling that is particular to a float or timestamp of Parquet
+   * or Arrow.
+   */
   static boolean hasTypedSpelling(String key) {
     return TOKEN
         .matcher(key)
@@ -39,7 +43,17 @@ final class KeySpellings {
         .anyMatch(token ->
             token.group("number") == null
                 ? token.group("time") != null && token.group().contains("T")
-                : Double.valueOf(token.group()).toString().equals(token.group()));
+                : (token.group().endsWith(".0") || token.group().contains("E"))
+                    && Double.valueOf(token.group()).toString().equals(token.group()));
+  }
+
+  /** Lists the numbers in {@code key}, as they are written. */
+  static Stream<String> listNumbers(String key) {
+    return TOKEN
+        .matcher(key)
+        .results()
+        .filter(token -> token.group("number") != null)
+        .map(MatchResult::group);
   }
 
   static boolean hasDate(String key) {

@@ -69,7 +69,7 @@ public final class TimeRules {
     return options;
   }
 
-  long getNowNanos() {
+  public long getNowNanos() {
     return nowNanos;
   }
 

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import org.apache.arrow.vector.types.pojo.ArrowType;
 import org.apache.arrow.vector.types.pojo.Field;
+import tools.jackson.core.json.JsonReadFeature;
 import tools.jackson.databind.JsonNode;
 
 /** Refuses the values that a data frame keeps in a file's metadata. Thread-safe. */
@@ -20,7 +21,12 @@ final class FrameMetadata {
     if (json == null || !ColumnNames.findMatches(columnNames, ReadOptions.RECORD_ID).isEmpty()) {
       return;
     }
-    for (JsonNode index : Codec.getJsonMapper().readTree(json).path("index_columns")) {
+    for (JsonNode index :
+        Codec.getJsonMapper()
+            .reader()
+            .with(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
+            .readTree(json)
+            .path("index_columns")) {
       if (ColumnNames.normalizeName(index.path("name").asString(""))
           .equals(ReadOptions.RECORD_ID)) {
         throw file.createError(

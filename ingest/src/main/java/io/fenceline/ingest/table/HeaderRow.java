@@ -15,6 +15,7 @@ import java.util.stream.IntStream;
 record HeaderRow(long lineNumber, List<String> cells, int width, boolean isQuoted) {
   private static final Pattern VALUE_START = Pattern.compile("[+-]?\\p{Sc}?\\.?\\d");
 
+  private static final Pattern DATE_START = Pattern.compile("\\d{1,4}([-/.])\\d\\d?\\1\\d");
   private static final Pattern NUMBER = Pattern.compile("[+-]?\\d++([.,]\\d++)?");
 
   /** Parses the last row of {@code block}. */
@@ -47,7 +48,10 @@ record HeaderRow(long lineNumber, List<String> cells, int width, boolean isQuote
    */
   boolean hasTime(int index, HeaderRow dataRow) {
     String shape = getShape(index);
-    return hasValue(index) || (shape.contains("0") && shape.equals(dataRow.getShape(index)));
+    boolean isComparable = dataRow.getShape(index).contains("0");
+    return (isComparable ? DATE_START.matcher(getCell(index)).lookingAt() : hasValue(index))
+        || (hasNumber(index) && dataRow.hasNumber(index))
+        || (shape.contains("0") && shape.equals(dataRow.getShape(index)));
   }
 
   private String getShape(int index) {

@@ -143,13 +143,23 @@ class FeedDecoderTest {
     FeedDecoder decoder = new FeedDecoder(Schema.of(), options).acceptOptionalFields();
     String line = "{\"symbol\": \"A\", \"event_time\": \"2024-01-01T12:00Z\", \"%s\": 1}";
 
-    RecordBatch batch =
-        decoder.decodeBatch(SourceFile.of("stdin", line.formatted("price").getBytes(UTF_8)));
+    var partial = SourceFile.of("stdin", line.formatted("price").getBytes(UTF_8));
+    assertThatThrownBy(() -> decoder.decodeBatch(partial)).hasMessageContaining("condition");
+    decoder.decodeBatch(SourceFile.of("stdin", line.formatted("condition").getBytes(UTF_8)));
 
+    RecordBatch batch = decoder.decodeBatch(partial);
     assertThat(batch.columns().get(batch.schema().indexOf("condition")).isNull(0)).isTrue();
-    assertThatThrownBy(() ->
-            decoder.decodeBatch(SourceFile.of("stdin", line.formatted("conditon").getBytes(UTF_8))))
-        .hasMessageContaining("no record has had 'condition'");
+  }
+
+  @Test
+  void onlyAWholeFileIsCheckedForAmbiguousPointsInKnownColumns() {
+    var decoder =
+        new FeedDecoder(Schema.of(new Schema.Column("x", ColumnType.FLOAT64)), EPOCH_SECONDS);
+    var file = SourceFile.of("t", "symbol;event_time;x\nA;1;101.125\nB;1;99".getBytes(UTF_8));
+
+    assertThat(decoder.decodeBatch(file).rowCount()).isEqualTo(2);
+    assertThatThrownBy(() -> decoder.checkKnownColumns().decodeBatch(file))
+        .hasMessageContaining("ambiguous");
   }
 
   @Test

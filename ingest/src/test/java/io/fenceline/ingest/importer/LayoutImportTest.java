@@ -136,7 +136,8 @@ class LayoutImportTest {
   @Test
   void notesOnlyATitleThatCouldBeARowWithoutValues() {
     var fixture = new ImportFixture("'timezone': 'UTC'").withKnownDelay("0s");
-    String titles = "Prices,52 weeks\nPeriod,2024-01-01,2024-12-31\nA,2024-01-02,,\n";
+    String titles =
+        "Prices,52 weeks,10-Year yields,\nPeriod,2024-01-01,2024-12-31\nA,2024-01-02,,\n";
 
     assertThat(fixture.importText(titles + "symbol,event_time,close,size\nz,2024-01-02,1,2"))
         .hasSize(1);

@@ -11,9 +11,11 @@ import io.fenceline.client.ingest.ImportApi.Repeats;
 import io.fenceline.client.ingest.ImportApi.Ties;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.ingest.SourceMetadata;
+import io.fenceline.ingest.mapping.TimeContext;
 import io.fenceline.ingest.table.SourceFile;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -426,6 +428,17 @@ class RepeatRulesTest {
       assertThat(getValues(fixture.importText(createJsonLine("A", time, ", 'a': " + time))))
           .containsExactly(time + ".0|null", time + ".0|2.0");
     }
+  }
+
+  @Test
+  void rowWithAFutureKnownTimeMatchesNoEarlierRow() {
+    fixture.withRepeats(Repeats.REVISIONS).importText(CLOSE + "A,1,50,100"); // As 0.4.0 stored it.
+    fixture
+        .withTimeContext(new TimeContext(0, _ -> Optional.empty()))
+        .importText(CLOSE + "B,1,50,100");
+
+    assertThat(fixture.withDeferral(10).importText(CLOSE + "A,1,20,100")).hasSize(1);
+    assertThat(fixture.withDeferral(60).importText(CLOSE + "B,1,20,100")).hasSize(1);
   }
 
   @Test

@@ -41,6 +41,15 @@ class KeyIndexTest {
     assertThat(index.hasUnnormalizedKey()).isTrue();
   }
 
+  @ParameterizedTest
+  @CsvSource({"A:150, false", "A:150.0, true", "A:150.5, true"})
+  void fractionDoesNotOutweighAnInteger(String otherKey, boolean expected) {
+    storedKeys.clear();
+    storedKeys.addAll(List.of(otherKey, "A:152.5"));
+
+    assertThat(createIndex(100).hasTypedSpelling(2)).isEqualTo(expected);
+  }
+
   @Test
   void scansOnlyTheRowsThatALookupNeeds() {
     KeyIndex index = createIndex(100);

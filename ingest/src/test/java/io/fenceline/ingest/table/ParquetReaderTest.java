@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -76,6 +77,17 @@ class ParquetReaderTest {
       assertThat(indexes).map(index -> chunk.decoder().apply(index).getText(9)).containsOnly("7");
       assertThat(reader.readChunk(indexes, 10).rowCount()).isEqualTo(10);
     }
+  }
+
+  @Test
+  void readsPandasMetadataWithNonFiniteNumbers() {
+    String json =
+        "{\"attributes\": [NaN, -Infinity], \"index_columns\": [{\"name\": \"record_id\"}]}";
+
+    assertThatThrownBy(() ->
+            FrameMetadata.checkIndex(
+                SourceFile.of("t", new byte[0]), Map.of("pandas", json), List.of()))
+        .hasMessageContaining("reset_index");
   }
 
   @Test

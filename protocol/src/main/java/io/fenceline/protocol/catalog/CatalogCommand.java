@@ -200,11 +200,11 @@ public sealed interface CatalogCommand {
 
   /**
    * A batch was compared with the dataset's first {@code rowCount} rows. If it omits a column, a
-   * later segment in its range of event times is a {@code SEQUENCE_CONFLICT}.
+   * later segment that may have one of its records is a {@code SEQUENCE_CONFLICT}.
    *
    * @param columnCount the dataset's at that comparison
    */
-  record CheckedRows(long rowCount, int columnCount, boolean omitsColumns) {}
+  record CheckedRows(long rowCount, int columnCount, boolean omitsColumns, BatchHashes hashes) {}
 
   /** A committed batch. */
   record AppendResult(

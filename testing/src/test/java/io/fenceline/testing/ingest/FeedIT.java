@@ -258,7 +258,8 @@ class FeedIT {
               new FeedDecoder(dataset.schema(), ReadOptions.createDefault())
                   .decodeBatch(SourceFile.of("b", ownText.getBytes(StandardCharsets.UTF_8))),
               dataset.schema(),
-              new CheckedCommit(new RevisionChecks(context), dataset),
+              // Another key is no conflict, so nothing is compared again.
+              new CheckedCommit(key.equals("A") ? new RevisionChecks(context) : null, dataset),
               CheckedKeys.createEmpty());
       cluster.runCli("feed", "send", name, concurrentFile).requireOutput();
       Runnable append = () -> new FeedAppender(context).appendBatch(lease, 0, batch, null);

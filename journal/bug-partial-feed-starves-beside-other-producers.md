@@ -1,0 +1,8 @@
+# A feed that omitted a column starved beside other producers
+
+- **Found by:** the tester of the import fixes, a model.
+- **Symptom:** Beside 16 producers of other keys with late rows, `feed send` sent nothing.
+- **Cause:** The fix for concurrent producers compared only ranges of event times.
+- **Fix:** `RecentBatchTable` keeps hashes of the keys and records of each dataset's last 512 batches, and only a common hash is a conflict.
+- **Test:** `FeedIT.comparesAPartialBatchWithConcurrentRows`.
+- **Cost:** An append logs and stores up to 10 kB of hashes. Without hashes the ranges decide: for batches of over 1,024 rows that share keys or have over 1,024, and for those of `repeats=records` or `--absent-as-null`. Beside many of those, a partial batch can still starve; sending every column avoids it.
