@@ -6,6 +6,7 @@ import io.fenceline.protocol.blob.SpacePriority;
 import io.fenceline.protocol.gate.AttemptEvent;
 import io.fenceline.protocol.gate.GateStatistics;
 import io.fenceline.protocol.tier.TierMetrics;
+import io.fenceline.transport.TlsFiles;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -25,6 +26,8 @@ final class PrometheusText {
     var text = new PrometheusText();
     text.addSample("warnings", "", report.status().warnings().size());
     text.addSample("staged_bytes", "", report.status().stagedBytes());
+    // The metric of this alert is declared without TLS too, and then has no samples.
+    text.declareMetric("node_" + TlsFiles.EXPIRY_METRIC);
     report.status().nodes().forEach(text::addNode);
     for (SpacePriority priority : SpacePriority.values()) {
       text.addSample(
@@ -118,10 +121,13 @@ final class PrometheusText {
     }
   }
 
+  /** Returns the metric's mutable list of samples. */
+  private List<String> declareMetric(String name) {
+    return samplesByName.computeIfAbsent("fenceline_" + name, _ -> new ArrayList<>());
+  }
+
   private void addSample(String name, String labels, Number value) {
-    samplesByName
-        .computeIfAbsent("fenceline_" + name, _ -> new ArrayList<>())
-        .add((labels.isEmpty() ? "" : "{" + labels + "}") + " " + value);
+    declareMetric(name).add((labels.isEmpty() ? "" : "{" + labels + "}") + " " + value);
   }
 
   private static String formatLabel(String name, String value) {
