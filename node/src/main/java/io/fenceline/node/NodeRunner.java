@@ -6,6 +6,7 @@ import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Futures;
 import io.fenceline.core.TimeSource;
+import io.fenceline.node.config.BucketClaim;
 import io.fenceline.node.config.ClusterDirectory;
 import io.fenceline.node.config.NodeSpec;
 import io.fenceline.protocol.cluster.ClusterConfig;

@@ -6,6 +6,8 @@ import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Futures;
 import io.fenceline.core.NodeId;
+import io.fenceline.node.LogRotation;
+import io.fenceline.node.config.BucketClaim;
 import io.fenceline.node.config.ClusterDirectory;
 import io.fenceline.node.config.NodeSpec;
 import io.fenceline.protocol.cluster.NodeRole;
@@ -13,6 +15,7 @@ import io.fenceline.store.tier.BucketCredentials;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.ProcessBuilder.Redirect;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -20,6 +23,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
@@ -30,6 +35,8 @@ import java.util.stream.Stream;
  * a reused pid is never signalled.
  */
 public final class NodeProcess {
+  private static final Pattern LOG_FILE_OPTION =
+      Pattern.compile(Pattern.quote(LogRotation.FILE_PROPERTY) + "=(.+)/logs/");
   private static final Duration POLL_INTERVAL = Duration.ofMillis(5);
   private static final Duration KILL_TIMEOUT = Duration.ofSeconds(60);
   private static final int LOG_TAIL_LINE_COUNT = 15;
@@ -116,6 +123,7 @@ public final class NodeProcess {
     Files.createDirectories(directory.getRunDirectory());
     Files.createDirectories(getLogFile().getParent());
     Path argumentFile = getRunFile(".arguments");
+    inheritBucketClaim(argumentFile);
     Files.write(argumentFile, jvmOptions.stream().map(NodeProcess::quoteArgument).toList());
     List<String> command = new ArrayList<>();
     command.add(
@@ -168,5 +176,21 @@ public final class NodeProcess {
 
   private static String quoteArgument(String argument) {
     return '"' + argument.replace("\\", "\\\\").replace("\"", "\\\"") + '"';
+  }
+
+  /**
+   * The previous start's options name its log file, and so the directory that this is a copy of.
+   */
+  private void inheritBucketClaim(Path argumentFile) throws IOException {
+    if (!Files.exists(argumentFile)) {
+      return;
+    }
+    Matcher option =
+        LOG_FILE_OPTION.matcher(
+            new String(Files.readAllBytes(argumentFile), StandardCharsets.UTF_8));
+    if (option.find() && !option.group(1).equals(directory.path().toString())) {
+      BucketClaim.inheritClaim(
+          directory, new ClusterDirectory(Path.of(option.group(1))), getNodeId());
+    }
   }
 }

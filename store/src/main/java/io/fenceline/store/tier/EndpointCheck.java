@@ -15,24 +15,25 @@ public final class EndpointCheck {
   public static void checkChange(TierSettings current, TierSettings changed) {
     try (var source = new Bucket(current, new NodeMetrics());
         var target = new Bucket(changed, new NodeMetrics())) {
-      // The current endpoint is unreachable if its server has a new address.
-      if (isReachable(source)
-          ? !hasAllObjects(source, target)
-          : streamObjectKeys(target).findAny().isEmpty()) {
+      checkListable(source);
+      if (!hasAllObjects(source, target)) {
         throw new FencelineException(
             ErrorCode.INVALID_ARGUMENT,
-            "The server of --s3-endpoint lacks the objects of %s. Stop the cluster and copy them there first. If no blob has moved yet, edit endpoint in object-store.json"
+            "The server of --s3-endpoint lacks the objects of %s. Stop the cluster and copy them there first"
                 .formatted(current.url()));
       }
     }
   }
 
-  private static boolean isReachable(Bucket bucket) {
+  private static void checkListable(Bucket source) {
     try {
-      bucket.listKeys("", "");
-      return true;
-    } catch (FencelineException _) {
-      return false;
+      source.listKeys("", "");
+    } catch (FencelineException e) {
+      throw new FencelineException(
+          ErrorCode.INVALID_ARGUMENT,
+          "Cannot tell whether the server of --s3-endpoint lacks the objects of the current one: %s. Keep the current keys in place and give new ones with --s3-credentials or, if the new server has every object, edit endpoint in object-store.json"
+              .formatted(e.getMessage()),
+          e);
     }
   }
 

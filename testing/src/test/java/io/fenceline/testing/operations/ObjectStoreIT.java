@@ -240,6 +240,8 @@ class ObjectStoreIT {
       TestCluster cluster = tier.cluster();
       tier.importPrices("first", 10);
       tier.awaitAllMoved();
+      String unrelatedKey = "endpoint/catalog-other/0000000000000001.pack1";
+      other.writeObject(unrelatedKey, new byte[1]);
       List<Object> arguments =
           new ArrayList<>(List.of("cluster", "up", "--dir", cluster.getDirectory().path()));
       arguments.addAll(other.listCliOptions("endpoint"));
@@ -259,7 +261,7 @@ class ObjectStoreIT {
       await()
           .atMost(TieredCluster.TIMEOUT)
           .until(() -> tier.sumStoreMetric("object_store_failing_seconds") > 0);
-      assertThat(other.listObjects("endpoint/")).isEmpty();
+      assertThat(other.listObjects("endpoint/")).containsOnlyKeys(unrelatedKey);
 
       cluster.getNode("store-1").kill();
       cluster.getDirectory().writeTierSettings(BUCKET.createSettings("endpoint", SOON));
@@ -268,13 +270,18 @@ class ObjectStoreIT {
     }
   }
 
-  @Test
-  void refusesToStartCopyOfItsDirectory(@TempDir Path parent) throws IOException {
+  /** A directory of release 0.4.0 has no claim files. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void refusesToStartCopyOfItsDirectory(boolean hasClaims, @TempDir Path parent)
+      throws IOException {
     try (var tier = TieredCluster.start(createSmallCluster().create(), BUCKET, "copied", SOON)) {
       tier.cluster().killAllNodes();
-      Path copyDirectory = parent.resolve("copy");
+      Path copyDirectory = parent.resolve("copy-" + parent.getFileName());
       FileUtils.copyDirectory(
-          tier.cluster().getDirectory().path().toFile(), copyDirectory.toFile());
+          tier.cluster().getDirectory().path().toFile(),
+          copyDirectory.toFile(),
+          file -> hasClaims || !file.getName().startsWith("bucket-"));
 
       try (TestCluster copy = TestCluster.builder().open(new ClusterDirectory(copyDirectory))) {
         assertThatThrownBy(copy::startAllNodes).hasMessageContaining("is a copy of");

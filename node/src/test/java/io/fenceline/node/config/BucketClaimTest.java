@@ -1,4 +1,4 @@
-package io.fenceline.node;
+package io.fenceline.node.config;
 
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -37,12 +37,21 @@ class BucketClaimTest {
   }
 
   @Test
-  void acceptsMoveToAnotherFileSystemOnlyOnTheSameHost() throws IOException {
-    Files.delete(original.resolve(fileName));
+  void acceptsRenamedOriginalAndStillRefusesItsCopy() throws IOException {
+    Path renamed = Files.move(original, original.resolveSibling("renamed"));
 
-    assertThatThrownBy(() -> new BucketClaim("bucket/prefix", "b").claimDirectory(copy))
+    assertThatThrownBy(() -> CLAIM.claimDirectory(copy)).hasMessageContaining("is a copy of");
+    assertThatCode(() -> CLAIM.claimDirectory(renamed)).doesNotThrowAnyException();
+  }
+
+  @Test
+  void acceptsReplacedDiskOnlyOnTheSameHost() throws IOException {
+    Files.move(original, original.resolveSibling("replaced"));
+    Files.move(copy, original);
+
+    assertThatThrownBy(() -> new BucketClaim("bucket/prefix", "b").claimDirectory(original))
         .hasMessageContaining("is a copy of");
-    assertThatCode(() -> CLAIM.claimDirectory(copy)).doesNotThrowAnyException();
+    assertThatCode(() -> CLAIM.claimDirectory(original)).doesNotThrowAnyException();
   }
 
   @Test

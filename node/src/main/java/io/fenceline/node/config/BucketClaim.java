@@ -1,0 +1,97 @@
+package io.fenceline.node.config;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.fenceline.core.ContentHash;
+import io.fenceline.core.DurableFiles;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
+import io.fenceline.core.NodeId;
+import io.fenceline.store.tier.TierSettings;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * Records the location of a data directory that uses a bucket, and refuses a copy of it. A copied
+ * cluster has the original's namespaces and tokens, so each would delete the other's objects.
+ *
+ * @param bucketPath the bucket's name and prefix
+ */
+public record BucketClaim(String bucketPath, String hostName) {
+  private static final Path HOST_NAME_FILE = Path.of("/proc/sys/kernel/hostname");
+
+  /** The file holds its line twice. A corrupt one counts as missing. */
+  private static final Pattern CONTENT =
+      Pattern.compile("((?<inode>\\S+) (?<host>\\S*) (?<path>.+)\n)\\1");
+
+  /** Reads the host's name without a DNS lookup. It is empty except on Linux. */
+  public static BucketClaim createForLocalHost(String bucketPath) throws IOException {
+    return new BucketClaim(bucketPath, readText(HOST_NAME_FILE).strip());
+  }
+
+  /**
+   * Records the location of {@code original} in a node's directory that has no claim, as in release
+   * 0.4.0, if that cluster still has the node and the same bucket.
+   */
+  public static void inheritClaim(
+      ClusterDirectory directory, ClusterDirectory original, NodeId nodeId) throws IOException {
+    TierSettings tier = directory.readTierSettings();
+    Path dataDirectory = directory.getDataDirectory(nodeId);
+    Path originalData = original.getDataDirectory(nodeId);
+    if (tier == null || !Files.exists(dataDirectory) || !Files.exists(originalData)) {
+      return;
+    }
+    TierSettings originalTier = original.readTierSettings();
+    BucketClaim claim = createForLocalHost(tier.getPath());
+    Path file = claim.getFile(dataDirectory);
+    if (originalTier != null
+        && originalTier.getPath().equals(tier.getPath())
+        && !Files.exists(file)) {
+      DurableFiles.writeAtomically(file, claim.formatLocation(originalData).getBytes(UTF_8));
+    }
+  }
+
+  /** Fails with {@code INVALID_STATE} for a copy. A renamed directory or replaced disk is none. */
+  public void claimDirectory(Path dataDirectory) throws IOException {
+    Path file = getFile(dataDirectory);
+    String storedText = readText(file);
+    Matcher stored = CONTENT.matcher(storedText);
+    if (stored.matches()) {
+      Path original = Path.of(stored.group("path"));
+      boolean isAtOriginalPath =
+          Files.exists(original) && Files.isSameFile(original, dataDirectory);
+      boolean hasOriginal = !isAtOriginalPath && readText(getFile(original)).equals(storedText);
+      boolean hasMoved = !isAtOriginalPath || !stored.group("host").equals(hostName);
+      // A rename, or a volume that is attached to another host, keeps the inode.
+      if (hasOriginal || (hasMoved && !stored.group("inode").equals(readInode(dataDirectory)))) {
+        throw new FencelineException(
+            ErrorCode.INVALID_STATE,
+            "%s is a copy of %s on host '%s', and would delete that cluster's objects in s3://%s. Copy the objects to another prefix and edit url in object-store.json or, if the original will never run again, delete %s"
+                .formatted(dataDirectory, original, stored.group("host"), bucketPath, file));
+      }
+    }
+    String text = formatLocation(dataDirectory);
+    if (!text.equals(storedText)) {
+      DurableFiles.writeAtomically(file, text.getBytes(UTF_8));
+    }
+  }
+
+  private Path getFile(Path dataDirectory) {
+    return dataDirectory.resolve("bucket-" + ContentHash.of(bucketPath.getBytes(UTF_8)));
+  }
+
+  private String formatLocation(Path directory) throws IOException {
+    return (readInode(directory) + " " + hostName + " " + directory.toRealPath() + "\n").repeat(2);
+  }
+
+  private static String readInode(Path directory) throws IOException {
+    return Files.getAttribute(directory, "unix:ino").toString();
+  }
+
+  private static String readText(Path file) throws IOException {
+    return Files.exists(file) ? new String(Files.readAllBytes(file), UTF_8) : "";
+  }
+}
