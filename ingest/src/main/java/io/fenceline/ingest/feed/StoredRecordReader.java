@@ -10,12 +10,15 @@ import io.fenceline.core.segment.BinarySearch;
 import io.fenceline.core.segment.Segment;
 import io.fenceline.core.segment.SegmentLoader;
 import io.fenceline.core.segment.SegmentRef;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +27,8 @@ final class StoredRecordReader {
   private static final int MAX_CACHED_BYTE_COUNT = 128 << 20;
   private static final int SEGMENT_OVERHEAD_BYTE_COUNT = 4 << 10;
   private static final int MAX_MANIFEST_COUNT = 10;
+  private static final int PREFETCH_COUNT = 64;
+  private static final int MAX_PREFETCHED_BYTE_COUNT = 64 << 10;
 
   /** Shorter than a client's read timeout, so that it gets the cause. The load continues. */
   private static final Duration LOAD_TIMEOUT = Duration.ofSeconds(2);
@@ -56,10 +61,22 @@ final class StoredRecordReader {
             .toArray();
     for (int manifestCount = 1; ; manifestCount++) {
       try {
-        for (SegmentRef reference : listSegments.get()) {
-          String error = checkSegment(reference, batch, sortedRows, check);
-          if (error != null) {
-            return error;
+        for (List<SegmentRef> group :
+            listSegments.get().stream()
+                .filter(reference -> !findRows(reference, batch, sortedRows).isEmpty())
+                .gather(Gatherers.windowFixed(PREFETCH_COUNT))
+                .toList()) {
+          // One load at a time would fall behind the batches of other producers.
+          group.stream()
+              .filter(reference -> reference.blob().byteCount() <= MAX_PREFETCHED_BYTE_COUNT)
+              .forEach(reference -> {
+                var _ = segments.get(reference, loader::load);
+              });
+          for (SegmentRef reference : group) {
+            String error = checkSegment(reference, batch, sortedRows, check);
+            if (error != null) {
+              return error;
+            }
           }
         }
         return null;
@@ -71,8 +88,8 @@ final class StoredRecordReader {
     }
   }
 
-  private @Nullable String checkSegment(
-      SegmentRef reference, RecordBatch batch, int[] sortedRows, RowCheck check) {
+  /** Returns those of {@code sortedRows} that lie in the segment's range of event times. */
+  private static IntList findRows(SegmentRef reference, RecordBatch batch, int[] sortedRows) {
     long[] times = batch.eventTimes();
     long minTime = reference.statistics().minEventTime();
     long maxTime = reference.statistics().maxEventTime();
@@ -81,13 +98,15 @@ final class StoredRecordReader {
     int to =
         BinarySearch.findFirst(
             from, sortedRows.length, index -> times[sortedRows[index]] > maxTime);
-    if (from == to) {
-      return null;
-    }
+    return IntArrayList.wrap(sortedRows).subList(from, to);
+  }
+
+  private @Nullable String checkSegment(
+      SegmentRef reference, RecordBatch batch, int[] sortedRows, RowCheck check) {
+    long[] times = batch.eventTimes();
 
     Segment segment = loadSegment(reference);
-    for (int index = from; index < to; index++) {
-      int row = sortedRows[index];
+    for (int row : findRows(reference, batch, sortedRows).toIntArray()) {
       int keyIndex = segment.getKeys().findIndex(batch.getKey(row));
       if (keyIndex < 0) {
         continue;

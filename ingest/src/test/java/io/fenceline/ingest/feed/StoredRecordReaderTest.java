@@ -16,6 +16,7 @@ import io.fenceline.core.segment.EncodedSegment;
 import io.fenceline.core.segment.Segment;
 import io.fenceline.core.segment.SegmentRef;
 import io.fenceline.core.segment.SegmentWriter;
+import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -43,6 +44,23 @@ class StoredRecordReaderTest {
         });
 
     assertThat(findError(reader, manifests::next)).isEqualTo("compared");
+  }
+
+  @Test
+  void loadsSmallSegmentsConcurrently() {
+    var secondLoad = new CompletableFuture<Segment>();
+    var reader =
+        new StoredRecordReader(reference -> {
+          if (reference.equals(createReference(1))) {
+            secondLoad.complete(segment);
+          }
+          return segment;
+        });
+
+    // The first segment ends the search, so only a prefetch loads the second.
+    assertThat(findError(reader, () -> List.of(createReference(0), createReference(1))))
+        .isEqualTo("compared");
+    assertThat(secondLoad).succeedsWithin(Duration.ofMinutes(1));
   }
 
   @Test
