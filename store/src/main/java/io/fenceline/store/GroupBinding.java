@@ -9,6 +9,7 @@ import io.fenceline.protocol.blob.StoreProtocol.WitnessedPosition;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -23,12 +24,13 @@ import org.slf4j.LoggerFactory;
 final class GroupBinding {
   private static final Logger LOGGER = LoggerFactory.getLogger(GroupBinding.class);
   private static final Pattern CONTENT =
-      Pattern.compile("((\\d{1,19}) (\\d{1,18}) (\\d{1,18})\n)\\1");
+      Pattern.compile("((\\d{1,19}) (\\d{1,18}) (\\d{1,18}) (\\d{1,18})\n)\\1");
 
   private final GroupId groupId;
   private final Path file;
-  private final long maxFenceToken;
+  private final AtomicLong maxRemovedToken = new AtomicLong();
   private final BooleanSupplier areAllVerified;
+  private long maxFenceToken;
   private long historyId;
   private boolean hadSeveralVoters;
   private boolean isSaved = true;
@@ -53,10 +55,17 @@ final class GroupBinding {
     Matcher fields = CONTENT.matcher(Files.exists(file) ? Files.readString(file, ISO_8859_1) : "");
     if (fields.matches()) {
       historyId = Long.parseUnsignedLong(fields.group(2));
+      this.maxFenceToken = Math.max(maxFenceToken, Long.parseLong(fields.group(5)));
+      isSaved = this.maxFenceToken == Long.parseLong(fields.group(5));
       position =
           new WitnessedPosition(
               groupId, Long.parseLong(fields.group(3)), Long.parseLong(fields.group(4)));
     }
+  }
+
+  /** Remembers the token of a blob that leaves the disk, as in a move. Thread-safe. */
+  void recordRemovedToken(long fenceToken) {
+    maxRemovedToken.accumulateAndGet(fenceToken, Math::max);
   }
 
   WitnessedPosition getWitnessedPosition() {
@@ -94,7 +103,9 @@ final class GroupBinding {
       isSaved = false;
     }
     hadSeveralVoters = hasSeveralVoters;
-    isSaved &= actualId == historyId;
+    long removedToken = Math.min(maxRemovedToken.get(), nextToken - 1);
+    isSaved &= actualId == historyId && removedToken <= maxFenceToken;
+    maxFenceToken = Math.max(maxFenceToken, removedToken);
     historyId = actualId;
     isVerified = true;
     if (!isSaved && areAllVerified.getAsBoolean()) {
@@ -104,7 +115,8 @@ final class GroupBinding {
   }
 
   private void writeFile() {
-    String line = historyId + " " + position.term() + " " + position.index() + "\n";
+    String line =
+        historyId + " " + position.term() + " " + position.index() + " " + maxFenceToken + "\n";
     try {
       DurableFiles.writeAtomically(file, line.repeat(2).getBytes(ISO_8859_1));
       isSaved = true;

@@ -88,12 +88,14 @@ public final class StoreNode implements AutoCloseable {
         disk.getBlobIds().stream()
             .collect(Collectors.toMap(BlobId::groupId, BlobId::fenceToken, Math::max));
     for (GroupId groupId : context.getConfig().listGroupIds()) {
+      // A group that has moved a blob has issued a token.
+      long minToken = tier != null && tier.hasKnownNamespace(groupId) ? 1 : 0;
       bindings.put(
           groupId,
           new GroupBinding(
               context.getDataDirectory(),
               groupId,
-              maxFenceTokens.getOrDefault(groupId, 0L),
+              maxFenceTokens.getOrDefault(groupId, minToken),
               () -> bindings.values().stream().allMatch(GroupBinding::isVerified)));
       tokenCheckers.put(
           groupId, new TokenChecker(context.getGroupClient(), groupId, context.getNodeInfo()));
@@ -202,6 +204,7 @@ public final class StoreNode implements AutoCloseable {
   private void onBlobRemoved(BlobId blobId) {
     if (tier != null) {
       tier.removeBlob(blobId);
+      requireNonNull(bindings.get(blobId.groupId())).recordRemovedToken(blobId.fenceToken());
     }
   }
 

@@ -56,10 +56,10 @@ class GroupBindingTest {
 
   @Test
   void replacesCorruptFile() throws IOException {
-    Path file = Files.writeString(directory.resolve("catalog.history"), "7 0 0\n8 0 0\n");
+    Path file = Files.writeString(directory.resolve("catalog.history"), "7 0 0 5\n8 0 0 5\n");
 
     assertThat(openBinding(5).acceptStatus(createStatus(9, 6, 1, 10))).isTrue();
-    assertThat(file).hasContent("9 0 0\n9 0 0\n");
+    assertThat(file).hasContent("9 0 0 5\n9 0 0 5\n");
   }
 
   @Test

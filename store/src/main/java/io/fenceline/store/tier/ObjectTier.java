@@ -87,6 +87,10 @@ public final class ObjectTier implements AutoCloseable {
     }
   }
 
+  public boolean hasKnownNamespace(GroupId groupId) {
+    return !namespaces.listNamespaces(groupId).isEmpty();
+  }
+
   public MovedBlobReader getReader() {
     return reader;
   }

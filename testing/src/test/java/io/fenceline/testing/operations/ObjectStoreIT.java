@@ -291,6 +291,36 @@ class ObjectStoreIT {
   }
 
   @Test
+  void storeWithoutBlobsRefusesOldOrEmptyCoordinators(@TempDir Path oldDisk) throws IOException {
+    try (var tier = TieredCluster.start(createSmallCluster().create(), BUCKET, "old", SOON)) {
+      TestCluster cluster = tier.cluster();
+      NodeProcess coordinator = cluster.getNode("coordinator-1");
+      Path historyFile = cluster.getNode("store-1").getDataDirectory().resolve("catalog.history");
+      cluster.killAllNodes();
+      FileUtils.copyDirectory(coordinator.getDataDirectory().toFile(), oldDisk.toFile());
+      cluster.startAllNodes();
+      tier.importPrices("prices", 10);
+      tier.awaitAllMoved();
+      await()
+          .atMost(TieredCluster.TIMEOUT)
+          .untilAsserted(() -> assertThat(historyFile).content().doesNotEndWith(" 0\n"));
+      cluster.killAllNodes();
+      FileUtils.deleteDirectory(historyFile.resolveSibling("blobs").toFile());
+
+      cluster.wipeNode(coordinator);
+      FileUtils.copyDirectory(oldDisk.toFile(), coordinator.getDataDirectory().toFile());
+      assertThatThrownBy(cluster::startAllNodes).hasMessageContaining("another history");
+
+      // A store of release 0.4.0 has no history file.
+      cluster.killAllNodes();
+      FileUtils.listFiles(historyFile.getParent().toFile(), new String[] {"history"}, false)
+          .forEach(FileUtils::deleteQuietly);
+      cluster.wipeNode(coordinator);
+      assertThatThrownBy(cluster::startAllNodes).hasMessageContaining("another history");
+    }
+  }
+
+  @Test
   void refusesSettingsThatCannotWork(@TempDir Path directory) throws IOException {
     Path wrongKeys =
         Files.writeString(
