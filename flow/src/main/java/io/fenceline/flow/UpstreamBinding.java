@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * The flow version to which the name of an input resolved.
  *
  * @param reference {@code OWNER:NAME@VERSION}
- * @param aliasSetTime if the input names an alias, when that was set to this version
+ * @param aliasSetTime if the input names an alias, when its move to this version took effect
  * @param runId a run that holds its definition
  * @param calendar null without a calendar, or for a built-in one
  * @param windowByteCount an estimate of the uncompressed values of one window

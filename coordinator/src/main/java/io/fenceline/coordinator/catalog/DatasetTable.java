@@ -35,7 +35,9 @@ final class DatasetTable {
 
   private final RecordStore records;
   private final FileTable files;
-  private final Map<ContentHash, Dataset> generationsById = new HashMap<>();
+  private final Map<ContentHash, String> namesByGenerationId = new HashMap<>();
+
+  /** The current generations. Earlier ones are read from the store, since each has a schema. */
   private final NavigableMap<String, Dataset> datasetsByName = new TreeMap<>();
 
   /** Derived from the segments at first use. */
@@ -47,7 +49,7 @@ final class DatasetTable {
     this.records = records;
     this.files = files;
     now = records.find(CatalogKeys.CLOCK, Long.class).orElse(0L);
-    records.listPrefix(CatalogKeys.DATASETS, Dataset.class).forEach(this::indexDataset);
+    records.scanPrefix(CatalogKeys.DATASETS, Dataset.class, this::indexDataset);
   }
 
   /** Returns the wall time of the last entry. */
@@ -92,15 +94,18 @@ final class DatasetTable {
   }
 
   boolean hasGeneration(ContentHash datasetId) {
-    return generationsById.containsKey(datasetId);
+    return namesByGenerationId.containsKey(datasetId);
   }
 
   Dataset getGeneration(ContentHash datasetId) {
-    Dataset dataset = generationsById.get(datasetId);
-    if (dataset == null) {
+    String name = namesByGenerationId.get(datasetId);
+    if (name == null) {
       throw new FencelineException(ErrorCode.NOT_FOUND, "No dataset has the id " + datasetId);
     }
-    return dataset;
+    Dataset current = getDataset(name);
+    return current.datasetId().equals(datasetId)
+        ? current
+        : records.find(CatalogKeys.DATASETS.add(datasetId), Dataset.class).orElseThrow();
   }
 
   /** Returns the current generation, or an empty dataset that is not yet saved. */
@@ -208,12 +213,12 @@ final class DatasetTable {
 
   /** Returns the bytes of all generations of each dataset, counting a shared segment once. */
   Map<String, Long> countBytesByName() {
-    return generationsById.values().stream()
+    return namesByGenerationId.entrySet().stream()
         .collect(
             Collectors.groupingBy(
-                Dataset::name,
+                Map.Entry::getValue,
                 Collectors.summingLong(each ->
-                    ownByteCountsById.computeIfAbsent(each.datasetId(), this::countOwnBytes))));
+                    ownByteCountsById.computeIfAbsent(each.getKey(), this::countOwnBytes))));
   }
 
   private long countOwnBytes(ContentHash datasetId) {
@@ -234,7 +239,7 @@ final class DatasetTable {
   }
 
   private void indexDataset(Dataset dataset) {
-    generationsById.put(dataset.datasetId(), dataset);
+    namesByGenerationId.put(dataset.datasetId(), dataset.name());
     datasetsByName.merge(
         dataset.name(),
         dataset,

@@ -72,9 +72,16 @@ public final class FlowAliases {
     return readMoves(alias, moves -> earlierResults.contains(moves) ? List.of() : moves);
   }
 
-  /** Returns the last move of an alias, or fails with {@code NOT_FOUND}. */
+  /**
+   * Returns the last move of an alias with the first window that it covers, or fails with {@code
+   * NOT_FOUND}.
+   */
   Move getLastMove(FlowReference alias) {
-    return readMoves(alias, FlowAliases::selectLastMove).getLast();
+    List<Move> moves = readMoves(alias, FlowAliases::selectLastMove);
+    Move last = moves.getLast();
+    return moves.size() > 1
+        ? last
+        : new Move(last.version(), WindowRange.ALL.start(), last.setTime(), last.user());
   }
 
   private static List<Move> selectLastMove(List<Move> moves) {

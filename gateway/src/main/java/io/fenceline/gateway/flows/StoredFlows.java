@@ -122,7 +122,7 @@ public final class StoredFlows {
         Upstream.createSchema(plan.getOutputNames()),
         new UpstreamBinding(
             reference.withVersion(version.version()).toString(),
-            move == null ? null : move.setTime(),
+            move == null ? null : findEffectiveTime(move, schedule),
             version.runId(),
             calendarName,
             calendarName == null ? null : flow.definition().calendars().get(calendarName),
@@ -136,6 +136,14 @@ public final class StoredFlows {
             flow.definition().listSourceDatasets(),
             plan.hasStates() ? plan.getStartTime().orElseThrow() : null,
             schedule.hasScheduledWeeks()));
+  }
+
+  private static long findEffectiveTime(FlowAliases.Move move, Schedule schedule) {
+    return move.firstWindow() <= schedule.getFirstWindow()
+        ? move.setTime()
+        : Math.max(
+            move.setTime(),
+            schedule.getAsOfTime(Math.min(move.firstWindow(), schedule.getLastWindow())));
   }
 
   /** Adds the state of a flow's inputs, of which {@code datasets} has the preferred states. */

@@ -64,9 +64,9 @@ public final class HttpCall {
   /**
    * Discards the rest of the request's body, and throws if the client has closed its side of the
    * connection. A pipelined request is discarded too, so the response then closes the connection,
-   * which tells the client to send it again.
+   * which tells the client to send it again. Thread-safe.
    */
-  public void checkConnection() {
+  public synchronized void checkConnection() {
     try {
       openRequestBody().transferTo(OutputStream.nullOutputStream());
       ByteBuffer buffer = BufferUtil.allocate(PROBE_BYTE_COUNT);

@@ -17,6 +17,7 @@ import io.fenceline.core.Times;
 import io.fenceline.core.record.RecordBatch;
 import io.fenceline.core.record.Schema;
 import io.fenceline.gateway.access.DatasetGuard;
+import io.fenceline.gateway.http.Arguments;
 import io.fenceline.gateway.http.HttpCall;
 import io.fenceline.gateway.http.MemoryBudget;
 import io.fenceline.gateway.http.RouteGroup;
@@ -40,6 +41,7 @@ import tools.jackson.databind.SerializationFeature;
 
 /** Serves {@link FeedApi}. */
 final class FeedRoutes implements RouteGroup {
+  private static final int MAX_SESSION_ID_LENGTH = 1_024;
   private static final int MAX_CONCURRENT_APPEND_COUNT = 64;
 
   private final IngestContext context;
@@ -67,6 +69,8 @@ final class FeedRoutes implements RouteGroup {
   }
 
   private ProducerState openProducer(HttpCall call, OpenProducerRequest request) {
+    Arguments.checkRange(
+        "The length of session_id", request.sessionId().length(), 0, MAX_SESSION_ID_LENGTH);
     var command =
         new CatalogCommand.OpenProducer(
             request.dataset(),

@@ -24,6 +24,7 @@ import io.fenceline.gateway.http.RouteGroup;
 import io.fenceline.gateway.http.Router;
 import io.fenceline.gateway.runs.Previews;
 import io.fenceline.gateway.runs.RunMetadata;
+import io.fenceline.gateway.runs.WindowResolver;
 import io.fenceline.gateway.table.ArrowWindowWriter;
 import io.fenceline.gateway.table.TableWriter;
 import io.fenceline.protocol.gate.Publication;
@@ -174,27 +175,28 @@ public final class ResultRoutes implements RouteGroup {
             version.selectLatestWindows(request.from(), request.to(), request.latestWindowCount());
     WindowRange published =
         versions.getFirst().isFlowVersion()
-            ? findPublishedRange(versions, requested)
+            ? findPublishedRange(
+                versions,
+                WindowResolver.selectWindows(
+                    versions.getFirst().schedule(), request.from(), request.to()))
             : WindowRange.ALL;
     try (WindowScan scan = openScan(versions, requested.andThen(published::intersect))) {
       writeRows(call, request, scan, versions.getFirst());
     }
   }
 
-  /**
-   * Refuses a gap between the requested windows, which a table would show as windows without rows.
-   */
-  private WindowRange findPublishedRange(
-      List<ResultSource> versions, Function<ResultSource, WindowRange> requested) {
+  /** Refuses a gap in {@code requested}, which a table would show as windows without rows. */
+  private WindowRange findPublishedRange(List<ResultSource> versions, WindowRange requested) {
     var published = new WindowRange(0, 0);
     for (ResultSource version : versions) {
-      WindowRange windows = requested.apply(version);
+      WindowRange windows = version.scope();
       var gaps = new ArrayList<>(flows.getFlowState(version.getFlowId(), windows).gaps());
       gaps.add(new WindowRange(windows.end(), windows.end()));
       long start = windows.start();
       for (WindowRange gap : gaps) {
         if (start < gap.start()) {
-          if (!published.isEmpty() && published.end() < start) {
+          if (!published.isEmpty()
+              && !requested.intersect(new WindowRange(published.end(), start)).isEmpty()) {
             throw ResultSource.findVersion(versions, published.end())
                 .createGapError(published.end(), start - 1);
           }

@@ -228,14 +228,26 @@ final class SubscriptionSession {
     if (!source.isFlowVersion() || coversAllRuns()) {
       return false;
     }
-    long end =
-        flows
-            .getFlowState(source.getFlowId(), WindowRange.startingAt(nextWindow))
-            .gaps()
-            .getFirst()
-            .start();
-    sendPublishedWindows(events, Math.min(end, endWindow));
+    sendPublishedWindows(events, Math.min(findNextGap().start(), endWindow));
     return followRunningStream();
+  }
+
+  /** Returns the next unpublished windows, whose end is unbounded if no later one is published. */
+  private WindowRange findNextGap() {
+    return flows
+        .getFlowState(source.getFlowId(), WindowRange.startingAt(nextWindow))
+        .gaps()
+        .getFirst();
+  }
+
+  /** Throws if the requested end lies in or after a gap of the version. */
+  private void checkNoGapBeforeEnd() {
+    if (source.isFlowVersion() && request.to() != null) {
+      WindowRange gap = findNextGap();
+      if (gap.start() < endWindow && gap.end() < WindowRange.UNBOUNDED_END) {
+        throw source.createGapError(gap.start(), gap.end() - 1);
+      }
+    }
   }
 
   private void followRun(HttpCall call, EventWriter events) throws IOException {
@@ -247,6 +259,7 @@ final class SubscriptionSession {
           && nextWindow < endWindow
           && !continueWithOtherRuns(events)) {
         finishRun(events, page);
+        checkNoGapBeforeEnd();
         return;
       }
       if (page.publications().isEmpty()) {

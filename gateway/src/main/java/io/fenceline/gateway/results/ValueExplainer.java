@@ -18,6 +18,7 @@ import io.fenceline.flow.plan.Node;
 import io.fenceline.flow.plan.Plan;
 import io.fenceline.flow.plan.Upstream;
 import io.fenceline.gateway.ClusterClients;
+import io.fenceline.gateway.datasets.DatasetRoutes;
 import io.fenceline.gateway.datasets.RecordScanner;
 import io.fenceline.gateway.flows.FlowRegistry;
 import io.fenceline.gateway.flows.StoredFlows;
@@ -47,10 +48,22 @@ import org.jspecify.annotations.Nullable;
 
 /** Gathers the provenance and the inputs of one key's values in one window. Thread-safe. */
 final class ValueExplainer {
+  /** The most that an input reserves for its versions before it has found them. */
+  private static final long MAX_ADVANCE_BYTE_COUNT = 128 << 20;
+
   private final ClusterClients cluster;
   private final WindowReader reader;
   private final RecordScanner scanner;
   private final FlowRegistry flowRegistry;
+
+  /** The state of one request across the flows of a chain. */
+  private static final class ChainState {
+    /** The upstream flows that are explained already. */
+    final Set<ContentHash> followedIds = new HashSet<>();
+
+    /** The heap of the datasets' versions that the response has so far. */
+    long retainedByteCount;
+  }
 
   ValueExplainer(
       ClusterClients cluster,
@@ -66,15 +79,11 @@ final class ValueExplainer {
   Explanation explainValue(
       RequestMemory memory, ResultSource source, ResultApi.ExplainRequest request)
       throws IOException {
-    return explainValue(memory, source, request, new HashSet<>());
+    return explainValue(memory, source, request, new ChainState());
   }
 
-  /** {@code followedIds} has the upstream flows that are explained already. */
   private Explanation explainValue(
-      RequestMemory memory,
-      ResultSource source,
-      ResultApi.ExplainRequest request,
-      Set<ContentHash> followedIds)
+      RequestMemory memory, ResultSource source, ResultApi.ExplainRequest request, ChainState chain)
       throws IOException {
     int limit = Arguments.resolveLimit(request.limit());
     Publication publication = getPublication(source, request.windowEnd());
@@ -108,8 +117,8 @@ final class ValueExplainer {
       Upstream upstream = input.upstream();
       inputs.add(
           upstream != null
-              ? describeUpstream(memory, plan, input, upstream, window, key, limit, followedIds)
-              : describeInput(memory, plan, input, window, key, limit));
+              ? describeUpstream(memory, plan, input, upstream, window, key, limit, chain)
+              : describeInput(memory, plan, input, window, key, limit, chain));
     }
     RunApi.RunFlow flow = RunRoutes.describeFlow(spec);
     return new Explanation(
@@ -163,7 +172,13 @@ final class ValueExplainer {
   }
 
   private Explanation.InputUsage describeInput(
-      RequestMemory memory, Plan plan, Input input, long window, String rowKey, int limit) {
+      RequestMemory memory,
+      Plan plan,
+      Input input,
+      long window,
+      String rowKey,
+      int limit,
+      ChainState chain) {
     DatasetInfo dataset = cluster.catalog().getManifest(input.datasetId()).dataset();
     String key = dataset.schema().equals(ModelDataset.SCHEMA) ? ModelDataset.KEY : rowKey;
     long from = plan.getEarliestEventTime(input, window);
@@ -175,17 +190,37 @@ final class ValueExplainer {
       var query = new RecordQuery(List.of(key), from, to, Long.MAX_VALUE);
       long scanByteCount =
           Math.max(scanner.estimateScanBytes(dataset), scanner.estimateScanBytes(current));
-      memory.reserveAtLeast(scanByteCount);
+      long baseByteCount = chain.retainedByteCount + scanByteCount;
+      // Each version has a map of all columns, whose names the response repeats.
+      long versionByteCount =
+          Math.max(
+              DatasetRoutes.estimateSchemaBytes(dataset.schema()),
+              DatasetRoutes.estimateSchemaBytes(current.schema()));
+      long expectedByteCount = versionByteCount * Math.min(limit, dataset.statistics().rowCount());
+      memory.reserveAtLeast(baseByteCount + Math.min(expectedByteCount, MAX_ADVANCE_BYTE_COUNT));
+      Runnable reserveMemory =
+          () ->
+              memory.reserveAtLeast(
+                  baseByteCount
+                      + versions.estimateHashBytes()
+                      + versionByteCount * versions.countRetainedVersions());
       scanner.readVersions(
           dataset,
           query,
           batch -> {
             versions.addBatch(batch);
-            memory.reserveAtLeast(scanByteCount + versions.estimateHashBytes());
+            reserveMemory.run();
           });
       if (isSuperseded) {
-        scanner.readVersions(current, query, versions::addCurrentBatch);
+        scanner.readVersions(
+            current,
+            query,
+            batch -> {
+              versions.addCurrentBatch(batch);
+              reserveMemory.run();
+            });
       }
+      chain.retainedByteCount += versionByteCount * versions.countRetainedVersions();
     }
     Long knownDelay = dataset.assumedKnownDelayNanos();
     return versions.buildUsage(
@@ -200,7 +235,7 @@ final class ValueExplainer {
       long window,
       String rowKey,
       int limit,
-      Set<ContentHash> followedIds)
+      ChainState chain)
       throws IOException {
     UpstreamBinding binding = upstream.getBinding();
     String runId =
@@ -226,11 +261,11 @@ final class ValueExplainer {
     long newestWindow = upstream.findLastReadWindow(plan.getSchedule(), window);
     Explanation explanation = null;
     if (newestWindow >= upstream.findFirstReadWindow(plan, input, window)
-        && followedIds.add(upstream.getFlowId())) {
+        && chain.followedIds.add(upstream.getFlowId())) {
       var request =
           new ResultApi.ExplainRequest(
               binding.reference(), source.getWindowEnd(newestWindow), key, null, limit);
-      explanation = explainValue(memory, source, request, followedIds);
+      explanation = explainValue(memory, source, request, chain);
     }
     return versions.buildUsage(input.getLabel(), null, from, to, explanation);
   }

@@ -94,6 +94,12 @@ final class VersionCollector {
     }
   }
 
+  long countRetainedVersions() {
+    return (long) visibleVersions.versions.size()
+        + releasedVersions.versions.size()
+        + laterVersions.versions.size();
+  }
+
   long estimateHashBytes() {
     return knownVersionHashes == null ? 0 : (long) HASH_BYTE_COUNT * knownVersionHashes.size();
   }

@@ -6,9 +6,9 @@ import io.fenceline.core.FencelineException;
 import io.fenceline.core.Times;
 import io.fenceline.gateway.ClusterClients;
 import io.fenceline.gateway.access.AuditLog;
+import io.fenceline.gateway.access.DatasetGuard;
 import io.fenceline.gateway.flows.BoundFlow;
-import io.fenceline.gateway.http.Principal;
-import io.fenceline.protocol.catalog.Author;
+import io.fenceline.gateway.http.HttpCall;
 import io.fenceline.protocol.catalog.CatalogCommand;
 import io.fenceline.protocol.catalog.CatalogQuery;
 import io.fenceline.protocol.catalog.DatasetInfo;
@@ -74,15 +74,14 @@ final class DatasetHolds {
     return imported.stream().map(DatasetInfo::name).toList();
   }
 
-  /** Holds the imported datasets of a stream that {@code user} starts, and records that. */
-  void holdInputs(Principal user, RunSpec spec) {
+  /** Holds the imported datasets of a stream that {@code call} starts, and records that. */
+  void holdInputs(HttpCall call, RunSpec spec) {
     List<String> names = RunLinks.decode(spec.metadata()).heldDatasets();
     if (!names.isEmpty()) {
-      var command =
-          new CatalogCommand.HoldDatasets(names, new Author(user.name(), user.isAdmin(), false));
+      var command = new CatalogCommand.HoldDatasets(names, DatasetGuard.createAuthor(call, false));
       new AuditLog(cluster.catalog(), cluster.node().getGroupClient())
-          .recordChange(
-              user,
+          .recordFencedChange(
+              call,
               "hold",
               names,
               "run " + spec.runId(),

@@ -93,10 +93,15 @@ final class InputChecker {
         from != null || !reads.listRangeDatasets().isEmpty(),
         "The inputs have no sealed records from which the run could start; pass --from");
     startTime = Arguments.toNanos(from, WindowResolver.findStartTime(reads.listRangeDatasets()));
-    return WindowRange.startingAt(
-        from == null
-            ? WindowResolver.findFirstWindow(schedule, reads.listRangeDatasets())
-            : WindowResolver.selectWindows(schedule, from, null).start());
+    var windows =
+        WindowRange.startingAt(
+            from == null
+                ? WindowResolver.findFirstWindow(schedule, reads.listRangeDatasets())
+                : WindowResolver.selectWindows(schedule, from, null).start());
+    if (windows.start() <= schedule.getLastWindow()) {
+      noteHindsight(windows);
+    }
+    return windows;
   }
 
   /** The windows of a flow with states begin at its start, which is also the default. */
@@ -144,7 +149,7 @@ final class InputChecker {
               && upstream.aliasSetTime() != null
               && schedule.getAsOfTime(windows.start()) < upstream.aliasSetTime()) {
             notes.add(
-                "'%s' has named %s only since %s; for the run's windows before then, this is hindsight"
+                "'%s' names %s only from %s; for the run's windows before then, this is hindsight"
                     .formatted(name, upstream.reference(), Times.format(upstream.aliasSetTime())));
           }
         });

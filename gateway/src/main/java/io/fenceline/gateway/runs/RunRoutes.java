@@ -47,6 +47,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
@@ -92,12 +93,8 @@ public final class RunRoutes implements RouteGroup {
 
   @Override
   public void registerRoutes(Router router) {
-    router.add(
-        RunApi.SUBMIT_RUN,
-        (call, request) -> describeRun(submitAndAwaitRun(call.getPrincipal(), request)));
-    router.add(
-        RunApi.SUBMIT_SWEEP,
-        (call, request) -> describeRuns(submitSweep(call.getPrincipal(), request)));
+    router.add(RunApi.SUBMIT_RUN, (call, request) -> describeRun(submitAndAwaitRun(call, request)));
+    router.add(RunApi.SUBMIT_SWEEP, (call, request) -> describeRuns(submitSweep(call, request)));
     router.add(RunApi.LIST_RUNS, (_, request) -> explainRuns(listRuns(request)));
     router.add(
         RunApi.GET_RUN,
@@ -153,9 +150,9 @@ public final class RunRoutes implements RouteGroup {
         upstreams);
   }
 
-  private RunStatus submitAndAwaitRun(Principal user, RunRequest request) {
+  private RunStatus submitAndAwaitRun(HttpCall call, RunRequest request) {
     Duration wait = resolveWait(request.waitMillis());
-    RunStatus run = submitRuns(user, request, Map.of()).getFirst();
+    RunStatus run = submitRuns(call, request, Map.of()).getFirst();
     Future<RunStatus> outcome =
         wait.isZero() || run.state() != RunState.RUNNING
             ? CompletableFuture.completedFuture(run)
@@ -165,25 +162,28 @@ public final class RunRoutes implements RouteGroup {
     return Futures.await(outcome);
   }
 
-  private List<RunStatus> submitSweep(Principal user, RunApi.SweepRequest request) {
-    List<RunStatus> runs = submitRuns(user, request.run(), request.grid());
+  private List<RunStatus> submitSweep(HttpCall call, RunApi.SweepRequest request) {
+    List<RunStatus> runs = submitRuns(call, request.run(), request.grid());
     runs.forEach(this::registerVersion);
     return runs;
   }
 
   /** Starts no run unless all are valid. */
   private List<RunStatus> submitRuns(
-      Principal user, RunRequest request, Map<String, List<Double>> grid) {
+      HttpCall call, RunRequest request, Map<String, List<Double>> grid) {
+    Principal user = call.getPrincipal();
     var load = CompletableFuture.supplyAsync(gate::getClusterLoad, Thread::startVirtualThread);
     List<Submission> submissions =
         planner.planRuns(user.name(), guard.createReadCheck(user), request, grid);
+    // Planning waits for the coordinators, which can outlast the client's timeout.
+    call.checkConnection();
     return confirmStarts(
         admitRuns(
-            user, submissions, () -> Futures.await(load), request.preview() && grid.isEmpty()));
+            call, submissions, () -> Futures.await(load), request.preview() && grid.isEmpty()));
   }
 
   private List<RunStatus> admitRuns(
-      Principal user,
+      HttpCall call,
       List<Submission> submissions,
       Supplier<ClusterLoad> load,
       boolean isSinglePreview) {
@@ -193,26 +193,53 @@ public final class RunRoutes implements RouteGroup {
                 each instanceof Submission.NewRun(RunSpec spec) ? Stream.of(spec) : Stream.empty())
             .toList();
     if (specs.isEmpty()) {
-      return submitAll(user, submissions);
+      return submitAll(call, submissions);
     }
     return submitter.admitRuns(
-        user,
+        call.getPrincipal(),
         specs,
         load.get(),
         () -> {
           if (isSinglePreview) {
             previews.startEarlySession(specs.getFirst());
           }
-          return submitAll(user, submissions);
+          return submitAll(call, submissions);
         });
   }
 
-  private List<RunStatus> submitAll(Principal user, List<Submission> submissions) {
-    return submissions.stream()
-        .gather(
-            Gatherers.mapConcurrent(
-                SUBMISSION_CONCURRENCY, submission -> submitRun(user, submission)))
-        .toList();
+  private List<RunStatus> submitAll(HttpCall call, List<Submission> submissions) {
+    var firstFailure = new AtomicReference<FencelineException>();
+    List<RunStatus> runs =
+        submissions.stream()
+            .gather(
+                Gatherers.mapConcurrent(
+                    SUBMISSION_CONCURRENCY,
+                    submission -> {
+                      try {
+                        if (firstFailure.get() == null) {
+                          return Optional.of(submitRun(call, submission));
+                        }
+                      } catch (FencelineException e) {
+                        firstFailure.compareAndSet(null, e);
+                      }
+                      return Optional.<RunStatus>empty();
+                    }))
+            .flatMap(Optional::stream)
+            .toList();
+    FencelineException failure = firstFailure.get();
+    if (failure == null) {
+      return runs;
+    }
+    // After a retryable error, the client's repeat numbers all versions in the grid's order.
+    if (runs.isEmpty() || failure.getErrorCode().isRetryable()) {
+      throw failure;
+    }
+    confirmStarts(runs).forEach(this::registerVersion);
+    throw new FencelineException(
+        failure.getErrorCode(),
+        "%d of the sweep's %d runs have started, and continue. The next was refused: %s"
+            .formatted(runs.size(), submissions.size(), failure.getMessage()),
+        failure);
   }
 
   /**
@@ -244,11 +271,11 @@ public final class RunRoutes implements RouteGroup {
             .formatted(runId));
   }
 
-  private RunStatus submitRun(Principal user, Submission submission) {
+  private RunStatus submitRun(HttpCall call, Submission submission) {
     return switch (submission) {
       case Submission.Repeat(RunStatus run) -> run;
       case Submission.NewRun(RunSpec spec) ->
-          supervisor.startRun(user, spec, () -> submitter.submitRun(spec));
+          supervisor.startRun(call, spec, () -> submitter.submitRun(spec));
     };
   }
 
@@ -278,7 +305,7 @@ public final class RunRoutes implements RouteGroup {
             user,
             List.of(spec),
             gate.getClusterLoad(),
-            () -> supervisor.startRun(user, spec, () -> gate.retryRun(runId)));
+            () -> supervisor.startRun(call, spec, () -> gate.retryRun(runId)));
     return confirmStarts(List.of(retried)).getFirst();
   }
 
@@ -292,7 +319,7 @@ public final class RunRoutes implements RouteGroup {
     Submission submission =
         verifications.planVerification(
             user.name(), run, windows, IdempotencyKeys.getOrGenerate(request.idempotencyKey()));
-    return admitRuns(user, List.of(submission), gate::getClusterLoad, false).getFirst();
+    return admitRuns(call, List.of(submission), gate::getClusterLoad, false).getFirst();
   }
 
   private List<RunStatus> listRuns(RunApi.ListRunsRequest request) {

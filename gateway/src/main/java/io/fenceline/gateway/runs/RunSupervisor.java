@@ -9,7 +9,7 @@ import io.fenceline.core.schedule.Schedule;
 import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.gateway.ClusterClients;
 import io.fenceline.gateway.flows.StoredFlows;
-import io.fenceline.gateway.http.Principal;
+import io.fenceline.gateway.http.HttpCall;
 import io.fenceline.gateway.runs.RunLinks.UpstreamLink;
 import io.fenceline.protocol.catalog.LiveHold;
 import io.fenceline.protocol.gate.GateQuery.RunningRun;
@@ -101,11 +101,11 @@ final class RunSupervisor implements AutoCloseable {
   }
 
   /** Surrounds the submission or retry of {@code spec} with what the run needs at once. */
-  RunStatus startRun(Principal user, RunSpec spec, Supplier<RunStatus> starter) {
+  RunStatus startRun(HttpCall call, RunSpec spec, Supplier<RunStatus> starter) {
     if (spec.supervision() == null) {
       return starter.get();
     }
-    holds.holdInputs(user, spec);
+    holds.holdInputs(call, spec);
     RunStatus run = starter.get();
     superviseRun(run);
     return run;

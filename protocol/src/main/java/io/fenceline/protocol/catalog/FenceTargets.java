@@ -15,6 +15,10 @@ public record FenceTargets(List<String> changed, List<String> superseding) {
       case CatalogCommand.CommitImport commit -> ofDatasetContent(commit.datasetName());
       case CatalogCommand.MarkSparse mark -> ofDatasetContent(mark.datasetName());
       case CatalogCommand.OpenDataset open -> ofDatasetContent(open.datasetName());
+      case CatalogCommand.HoldDatasets hold ->
+          new FenceTargets(
+              hold.datasetNames().stream().map(FenceTargets::formatDataset).toList(),
+              hold.datasetNames().stream().map(FenceTargets::formatRevert).toList());
       case CatalogCommand.RevertDataset revert ->
           new FenceTargets(
               List.of(formatDataset(revert.datasetName()), formatRevert(revert.datasetName())),

@@ -3,6 +3,7 @@ package io.fenceline.raft.state;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 
 /**
  * A view of a {@link KeyValueStore} whose values are encoded by {@link StateCodec}. Not
@@ -37,6 +38,17 @@ public final class RecordStore {
   /** Returns all values whose keys start with {@code prefix}, in key order. */
   public <V> List<V> listPrefix(Key prefix, Class<V> type) {
     return listRange(prefix, prefix.getPrefixEnd(), Integer.MAX_VALUE, type);
+  }
+
+  /** Visits the values that {@link #listPrefix} returns, holding one at a time. */
+  public <V> void scanPrefix(Key prefix, Class<V> type, Consumer<V> visitor) {
+    store.scan(
+        prefix.getBytes(),
+        prefix.getPrefixEnd().getBytes(),
+        entry -> {
+          visitor.accept(StateCodec.decode(entry.value(), type));
+          return true;
+        });
   }
 
   /** Returns the first {@code maxCount} (at least 1) values in [{@code fromKey}, {@code toKey}). */

@@ -4,6 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.fenceline.client.runs.Run;
+import io.fenceline.client.runs.RunRequest;
+import io.fenceline.core.Codec;
 import io.fenceline.core.Futures;
 import io.fenceline.node.launcher.NodeProcess;
 import io.fenceline.testing.cluster.TestCluster;
@@ -73,6 +76,47 @@ class AbandonedRequestIT {
           .contains("a later request has changed");
     }
     assertThat(cluster.getClient().getDataset("late").frontier()).isNull();
+  }
+
+  @Test
+  void delayedStreamDoesNotHoldADatasetThatWasRevertedSince() throws IOException {
+    importDay("ticks", 1);
+    cluster.getClient().openDataset("ticks");
+    importDay("held", 1);
+    String snapshotId = cluster.runCli("snapshot", "seal", "held").requireOutput();
+    String text =
+        "input ticks\ninput held\nbar 1s\noutput x = last(ticks.price) - last(held.price)";
+    String body = Codec.toJson(RunRequest.builder(text).setMode(Run.Mode.LIVE).build());
+    try (Socket socket = sendHeaders("/v1/runs", body)) {
+      Futures.sleep(Duration.ofSeconds(5));
+      cluster.runCli("dataset", "revert", "held", "--to", snapshotId).requireOutput();
+      socket.getOutputStream().write(body.getBytes(UTF_8));
+
+      assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
+          .contains("a later request has changed");
+    }
+    assertThat(cluster.getClient().getDataset("held").frontier()).isEqualTo("2024-01-01T00:00:00Z");
+  }
+
+  @Test
+  void startsNoRunWhoseClientDisconnectedWhileTheCatalogWasUnreachable() throws IOException {
+    importDay("planned", 1);
+    cluster.runCli("snapshot", "seal", "planned").requireOutput();
+    String text = "flow abandoned\ninput planned\nbar 1d\noutput x = last(planned.price)";
+    String body = Codec.toJson(RunRequest.builder(text).build());
+    NodeProcess coordinator = cluster.getNode("coordinator-1");
+
+    coordinator.pause();
+    try (Socket socket = sendHeaders("/v1/runs", body)) {
+      socket.getOutputStream().write(body.getBytes(UTF_8));
+      // Lets the request pass the connection check at its start.
+      Futures.sleep(Duration.ofSeconds(1));
+      socket.shutdownOutput();
+      coordinator.resume();
+
+      assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8)).contains("UNAVAILABLE");
+    }
+    assertThat(cluster.runCli("runs", "list").requireOutput()).doesNotContain("abandoned");
   }
 
   @Test

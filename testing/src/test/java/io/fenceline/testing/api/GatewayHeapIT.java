@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fenceline.client.ClientConfig;
 import io.fenceline.client.runs.Run;
+import io.fenceline.client.runs.RunApi;
 import io.fenceline.client.runs.RunRequest;
+import io.fenceline.core.Codec;
 import io.fenceline.node.launcher.LocalCluster.ExtraOptions;
 import io.fenceline.protocol.cluster.NodeRole;
 import io.fenceline.testing.cluster.TestCluster;
@@ -17,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -42,11 +45,21 @@ class GatewayHeapIT {
             .formatted(IntStream.range(2, 500).boxed().toList());
     List<Double> values = IntStream.range(0, 400).asDoubleStream().boxed().toList();
 
-    List<Run> runs =
-        cluster
-            .getClient()
-            .submitSweep(RunRequest.builder(text).setPreview(true).build(), Map.of("k", values));
+    var request =
+        new RunApi.SweepRequest(
+            RunRequest.builder(text).setPreview(true).build(), Map.of("k", values));
 
+    // Unlike the Java client's, this request has no read timeout that a busy machine could exceed.
+    var response =
+        ApiCluster.sendRequest(
+            cluster,
+            ApiCluster.readConfig(cluster).token(),
+            "POST",
+            "/v1/sweeps",
+            Codec.toJson(request));
+
+    assertThat(response.statusCode()).as(response.body()).isEqualTo(200);
+    List<Run> runs = Codec.fromJson(response.body(), RunApi.RunList.class).runs();
     assertThat(runs.stream().map(run -> run.params().get("k"))).containsExactlyElementsOf(values);
   }
 
@@ -88,6 +101,39 @@ class GatewayHeapIT {
 
     assertThat(servedCount).isPositive();
     assertThat(cluster.getNode("gateway-1").isRunning()).isTrue();
+  }
+
+  @Test
+  void survivesConcurrentExplanationsOfWideRecords() {
+    String header =
+        IntStream.range(0, 400)
+            .mapToObj("item_%d"::formatted)
+            .collect(Collectors.joining(",", "symbol,event_time,known_time,record_id,", "\n"));
+    String rows =
+        IntStream.range(0, 1_000)
+            .mapToObj(id -> "A,2024-01-01T00:00Z,2024-01-01T00:00Z," + id + ",0.5".repeat(400))
+            .collect(Collectors.joining("\n", header, ""));
+    cluster.runCli("import", "wide", cluster.writeFile("wide.csv", rows)).requireOutput();
+    cluster.runCli("snapshot", "seal", "wide").requireOutput();
+    Run run =
+        cluster
+            .getClient()
+            .runFlow(RunRequest.builder("input wide\nbar 1d\noutput x = sum(wide.item_0)").build());
+    String token = ApiCluster.readConfig(cluster).token();
+    String target =
+        "/v1/results/%s/explain?window_end=2024-01-01T00:00:00Z&key=A&limit=1000"
+            .formatted(run.runId());
+
+    List<Integer> statusCodes =
+        IntStream.range(0, 12)
+            .boxed()
+            .gather(
+                Gatherers.mapConcurrent(
+                    12,
+                    _ -> ApiCluster.sendRequest(cluster, token, "GET", target, "").statusCode()))
+            .toList();
+
+    assertThat(statusCodes).contains(200).isSubsetOf(200, 429);
   }
 
   @Test

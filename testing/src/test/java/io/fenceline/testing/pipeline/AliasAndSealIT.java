@@ -148,10 +148,7 @@ class AliasAndSealIT {
 
   @Test
   void refusesADownloadAcrossUnpublishedWindows() {
-    pipelines.importDays("gaps", 1, 5);
-    String text = SCALED.formatted("gaps", 1);
-    client.runFlow(RunRequest.builder(text).setTo(Instant.parse("2024-01-02T00:00:00Z")).build());
-    client.runFlow(RunRequest.builder(text).setFrom(Instant.parse("2024-01-03T00:00:00Z")).build());
+    publishWithGap("gaps");
     client.setAlias("gaps@1", "production", null);
 
     for (String source : List.of("gaps@1", "gaps@production")) {
@@ -160,11 +157,69 @@ class AliasAndSealIT {
           .contains("INVALID_STATE", "from 2024-01-03T00:00:00Z to 2024-01-03T00:00:00Z");
       assertThat(refused.stdout()).isEmpty();
       assertThat(
-              cluster.runCli("results", "get", source, "--from=2024-01-02").requireOutput().lines())
+              cluster.runCli("results", "get", source, "--from=2024-01-03").requireOutput().lines())
           .hasSize(3);
     }
-    pipelines.runFlow(text);
+    pipelines.runFlow(SCALED.formatted("gaps", 1));
     assertThat(pipelines.readRows("gaps@1")).hasSize(5);
+  }
+
+  @Test
+  void refusesADownloadThatStartsOrEndsInAGap() {
+    publishWithGap("edges");
+
+    for (String bound : List.of("--from=2024-01-02", "--to=2024-01-03")) {
+      assertThat(cluster.runCli("results", "get", "edges@1", bound).stderr())
+          .contains("INVALID_STATE", "that end from " + getDay(3));
+    }
+    assertThat(
+            cluster.runCli("results", "get", "edges@1", "--to=2024-01-02").requireOutput().lines())
+        .hasSize(3);
+  }
+
+  @Test
+  void subscriptionToAVersionFailsIfItEndsInAGap() {
+    publishWithGap("cut");
+
+    assertThat(cluster.runCli("results", "get", "cut@1", "--follow", "--to", getDay(3)).stderr())
+        .contains("INVALID_STATE", "that end from " + getDay(3));
+    assertThat(
+            cluster
+                .runCli(
+                    "results", "get", "cut@1", "--follow", "--from", getDay(3), "--to", getDay(9))
+                .requireOutput()
+                .lines())
+        .hasSize(3);
+  }
+
+  /** Publishes the days 1, 2, 4 and 5. */
+  private static void publishWithGap(String name) {
+    pipelines.importDays(name, 1, 5);
+    String text = SCALED.formatted(name, 1);
+    client.runFlow(RunRequest.builder(text).setTo(getDay(2)).build());
+    client.runFlow(RunRequest.builder(text).setFrom(getDay(3)).build());
+  }
+
+  @Test
+  void readerNotesTheWindowsBeforeAFutureMove() {
+    pipelines.importDays("future", 1, 2);
+    pipelines.runFlow(SCALED.formatted("future", 1));
+    pipelines.runFlow(SCALED.formatted("future", 2));
+    client.setAlias("future@1", "production", Instant.parse("2150-01-01T00:00:00Z"));
+    RunRequest.Builder reader =
+        RunRequest.builder("input \"future@production\" as f\nbar 1d\noutput y = last(f.x)")
+            .setOnSeal(true)
+            .setFrom(Instant.parse("2100-01-01T00:00:00Z"));
+    assertThat(client.submitRun(reader.build()).notes()).isEmpty();
+    Instant moveTime = Instant.parse("2200-01-01T00:00:00Z");
+
+    client.setAlias("future@2", "production", moveTime);
+
+    assertThat(client.submitRun(reader.build()).notes())
+        .singleElement()
+        .asString()
+        .contains("admin:future@2", "2200-01-02", "hindsight");
+    assertThat(client.submitRun(reader.setFrom(moveTime).build()).notes()).isEmpty();
   }
 
   @Test

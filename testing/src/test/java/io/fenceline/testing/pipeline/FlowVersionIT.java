@@ -1,6 +1,7 @@
 package io.fenceline.testing.pipeline;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
 import io.fenceline.client.FencelineClient;
@@ -21,6 +22,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -162,6 +164,44 @@ class FlowVersionIT {
     cluster.getClient().cancelRun(startOnSealRun("duplicated", 6).runId());
 
     assertThat(listVersions("duplicated").getFirst().runId()).isEqualTo(first.runId());
+  }
+
+  @Test
+  void sweepThatFillsTheShardsReportsAndRegistersItsStartedRuns() {
+    String text = FLOW.formatted("filling", 1) + " * k\n# " + "x".repeat(260_000);
+    RunRequest request =
+        RunRequest.builder("param k = 1\n" + text)
+            .setOnSeal(true)
+            .setFrom(Instant.parse("2100-01-01T00:00:00Z"))
+            .build();
+    List<Double> values = IntStream.range(0, 70).asDoubleStream().boxed().toList();
+    try (TestCluster small =
+        TestCluster.builder().coordinators(1).stores(1).workers(0).gateShards(1).start()) {
+      var requests = new Pipelines(small);
+      requests.importDays("prices", 1, 1);
+      FencelineClient client = small.getClient();
+      client.submitSweep(request, Map.of("k", values));
+
+      Throwable failure =
+          catchThrowable(() ->
+              client.submitSweep(
+                  request, Map.of("k", values.stream().map(value -> value + 0.5).toList())));
+
+      int runCount = small.runCli("runs", "list", "--limit=1000", "--json").requireJson().size();
+      assertThat(runCount).isStrictlyBetween(70, 140);
+      assertThat(
+              client
+                  .getConnection()
+                  .call(
+                      FlowApi.LIST_VERSIONS,
+                      new FlowApi.ListVersionsRequest("admin", "filling", null, null))
+                  .versions()
+                  .getFirst()
+                  .version())
+          .isEqualTo(runCount);
+      assertThat(failure)
+          .hasMessageContaining("%d of the sweep's 70 runs have started", runCount - 70);
+    }
   }
 
   @Test
