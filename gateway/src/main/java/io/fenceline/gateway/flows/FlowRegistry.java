@@ -29,7 +29,6 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -191,20 +190,21 @@ public final class FlowRegistry {
     Optional<RunStatus> lastStream = streamId.flatMap(flows::findRun);
     return lastStream
         .filter(FlowRegistry::isRunningStream)
-        .or(() -> streamId.flatMap(_ -> findRunningStream(flow, version.flowId(), _ -> true)))
+        .or(() ->
+            streamId.flatMap(_ ->
+                listRunningStreams(flow, version.flowId()).stream()
+                    .max(Comparator.comparingLong(RunStatus::submitTime))))
         .or(() -> lastStream)
         .or(() -> flows.findRun(version.runId()));
   }
 
-  /** Returns the newest running stream of a version whose windows pass {@code windowFilter}. */
-  public Optional<RunStatus> findRunningStream(
-      NamedFlow flow, ContentHash flowId, Predicate<WindowRange> windowFilter) {
+  /** Lists the running live and on-seal runs of a version. */
+  public List<RunStatus> listRunningStreams(NamedFlow flow, ContentHash flowId) {
     return flows.getFlowState(flowId, new WindowRange(0, 0)).runs().stream()
         .map(RunningRun::status)
         .filter(run -> isRunningStream(run) && run.owner().equals(flow.owner()))
         .filter(run -> RunMetadata.decode(run.metadata()).isSubmittedAs(flow.name()))
-        .filter(run -> windowFilter.test(run.windows()))
-        .max(Comparator.comparingLong(RunStatus::submitTime));
+        .toList();
   }
 
   private Optional<RunId> findStreamId(String key) {

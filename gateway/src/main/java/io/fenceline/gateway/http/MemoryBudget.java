@@ -25,8 +25,6 @@ public final class MemoryBudget {
     DOWNLOAD(50),
     /** The blobs that a download is sending, lookups of single keys, and request bodies. */
     REQUEST(80),
-    /** A large window that a subscription is sending, while it holds that window's blob. */
-    LARGE_WINDOW(90),
     /** Feed batches and live windows. */
     LIVE(100);
 
@@ -48,6 +46,11 @@ public final class MemoryBudget {
   /** Leaves the rest of the heap to imports, drift reports and the collector. */
   public static MemoryBudget createForHeap() {
     return new MemoryBudget(Runtime.getRuntime().maxMemory() / 5 * 2);
+  }
+
+  /** Large windows of subscriptions have their own budget, so that they block no other request. */
+  public static MemoryBudget createForLargeWindows() {
+    return new MemoryBudget(Runtime.getRuntime().maxMemory() / 5);
   }
 
   /** Waits briefly for memory, and then refuses with {@code OVERLOADED}. */

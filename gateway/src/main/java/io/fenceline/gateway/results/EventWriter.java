@@ -132,7 +132,7 @@ final class EventWriter implements AutoCloseable {
     return 2 * valueByteCount + 3 * encodedByteCount;
   }
 
-  /** Returns the heap that {@link #writeWindow} needs for each row, with its decoded values. */
+  /** Returns the heap that {@link #createEvent} needs for each row, with its decoded values. */
   long getBytesPerRow() {
     return bytesPerRow;
   }
@@ -145,9 +145,8 @@ final class EventWriter implements AutoCloseable {
     writeEvent(SubscriptionEvent.ofStart(start, takeTableBytes()));
   }
 
-  void writeWindow(WindowResult window, ContentHash contentHash, @Nullable String source)
-      throws IOException {
-    writeEvent(createEvent(window, contentHash, source));
+  void writeWindow(SubscriptionEvent event) throws IOException {
+    writeEvent(event);
     // A few keys of large windows fill the buffer more slowly than a client's timeout allows.
     if (timeSource.getMonotonicNanos() - lastFlushNanos >= HEARTBEAT_INTERVAL.toNanos()) {
       flushEvents();
@@ -184,7 +183,7 @@ final class EventWriter implements AutoCloseable {
     }
   }
 
-  private SubscriptionEvent createEvent(
+  SubscriptionEvent createEvent(
       WindowResult window, ContentHash contentHash, @Nullable String source) throws IOException {
     BiFunction<List<String>, Map<String, double[]>, ResultWindow> createWindow =
         (keys, values) ->

@@ -19,6 +19,7 @@ import io.fenceline.gateway.runs.RunMetadata;
 import io.fenceline.protocol.gate.RunId;
 import io.fenceline.protocol.gate.RunStatus;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Objects;
@@ -84,7 +85,7 @@ final class SourceResolver {
     };
   }
 
-  /** Returns a lookup of the running stream that publishes a window of a flow version. */
+  /** Returns a lookup of the running stream that publishes a window of a flow version first. */
   LongFunction<Optional<RunStatus>> createStreamFinder(ResultSource source) {
     if (!source.isFlowVersion()) {
       return _ -> Optional.empty();
@@ -93,8 +94,9 @@ final class SourceResolver {
         new FlowApi.NamedFlow(
             source.run().owner(), RunMetadata.decode(source.run().metadata()).flowName());
     return window ->
-        flowRegistry.findRunningStream(
-            flow, source.getFlowId(), windows -> windows.contains(window));
+        flowRegistry.listRunningStreams(flow, source.getFlowId()).stream()
+            .filter(run -> run.windows().contains(window))
+            .max(Comparator.comparingLong(RunStatus::cursor));
   }
 
   /** Returns the alias that {@code reference} names, if it names one. */

@@ -47,8 +47,6 @@ final class SubscriptionSession {
   /** The limit on open requests covers a decoded window up to this size. */
   private static final int MAX_UNRESERVED_BYTE_COUNT = 256 << 10;
 
-  private static final int MAX_LIVE_BYTE_COUNT = 4 << 20;
-
   private final GateClient gate;
   private final FlowClient flows;
   private final WindowReader reader;
@@ -220,16 +218,14 @@ final class SubscriptionSession {
     return stream.isPresent();
   }
 
-  /** Returns whether other runs of the version continue where the followed one has ended. */
+  /**
+   * Returns whether other runs of the version continue where the followed one has ended or lags.
+   */
   private boolean continueWithOtherRuns(EventWriter events) throws IOException {
-    if (followRunningStream()) {
-      return true;
+    if (source.isFlowVersion() && !coversAllRuns()) {
+      sendPublishedWindows(events, Math.min(findNextGap().start(), endWindow));
     }
-    if (!source.isFlowVersion() || coversAllRuns()) {
-      return false;
-    }
-    sendPublishedWindows(events, Math.min(findNextGap().start(), endWindow));
-    return followRunningStream();
+    return nextWindow >= endWindow || followRunningStream();
   }
 
   /** Returns the next unpublished windows, whose end is unbounded if no later one is published. */
@@ -240,8 +236,9 @@ final class SubscriptionSession {
         .getFirst();
   }
 
-  /** Throws if the requested end lies in or after a gap of the version. */
+  /** Throws if a gap precedes the version's newest stream or the requested end. */
   private void checkNoGapBeforeEnd() {
+    checkNoGapBefore(Math.max(nextWindow, Math.min(endWindow, source.run().windows().start())));
     if (source.isFlowVersion() && request.to() != null) {
       WindowRange gap = findNextGap();
       if (gap.start() < endWindow && gap.end() < WindowRange.UNBOUNDED_END) {
@@ -261,6 +258,9 @@ final class SubscriptionSession {
         finishRun(events, page);
         checkNoGapBeforeEnd();
         return;
+      }
+      if (page.state() == RunState.RUNNING && page.cursor() < nextWindow) {
+        continueWithOtherRuns(events);
       }
       if (page.publications().isEmpty()) {
         events.writeEvent(SubscriptionEvent.HEARTBEAT);
@@ -352,24 +352,27 @@ final class SubscriptionSession {
             ? entry.rowCount()
             : Math.min(entry.rowCount(), request.key().size());
     long byteCount = rowCount * events.getBytesPerRow();
-    boolean isReserved = byteCount > MAX_UNRESERVED_BYTE_COUNT;
-    if (isReserved) {
-      reader
-          .getMemory()
-          .acquireBytes(
-              byteCount,
-              byteCount > MAX_LIVE_BYTE_COUNT
-                  ? MemoryBudget.Priority.LARGE_WINDOW
-                  : MemoryBudget.Priority.LIVE);
+    MemoryBudget memory = reader.selectMemory(byteCount);
+    long reservedByteCount = byteCount > MAX_UNRESERVED_BYTE_COUNT ? byteCount : 0;
+    if (reservedByteCount > 0) {
+      memory.acquireBytes(reservedByteCount, MemoryBudget.Priority.LIVE);
     }
     try {
-      events.writeWindow(
-          keySelector.selectRows(blob.readWindow(window)),
-          entry.contentHash(),
-          alias == null ? null : version.reference());
+      SubscriptionEvent event =
+          events.createEvent(
+              keySelector.selectRows(blob.readWindow(window)),
+              entry.contentHash(),
+              alias == null ? null : version.reference());
+      // The write can block for long, and needs only the encoded rows.
+      byte[] data = event.data();
+      if (data != null && data.length < reservedByteCount) {
+        memory.releaseBytes(reservedByteCount - data.length);
+        reservedByteCount = data.length;
+      }
+      events.writeWindow(event);
     } finally {
-      if (isReserved) {
-        reader.getMemory().releaseBytes(byteCount);
+      if (reservedByteCount > 0) {
+        memory.releaseBytes(reservedByteCount);
       }
     }
   }

@@ -38,10 +38,12 @@ final class WindowReader {
 
   private static final int MAX_FETCH_BLOB_COUNT = 64;
   private static final int MAX_PREFETCH_BYTES = 64 << 20;
+  private static final int MAX_LIVE_BYTE_COUNT = 4 << 20;
 
   private final ResultStorage storage;
   private final ResultFetcher fetcher;
   private final MemoryBudget memory;
+  private final MemoryBudget largeWindowMemory = MemoryBudget.createForLargeWindows();
 
   /** Receives a window, which it decodes from {@code blob} as far as it needs. */
   interface WindowConsumer {
@@ -65,8 +67,9 @@ final class WindowReader {
     this.memory = memory;
   }
 
-  MemoryBudget getMemory() {
-    return memory;
+  /** Returns the budget for a window whose decoding and encoding need {@code byteCount}. */
+  MemoryBudget selectMemory(long byteCount) {
+    return byteCount > MAX_LIVE_BYTE_COUNT ? largeWindowMemory : memory;
   }
 
   ResultFetcher getFetcher() {

@@ -230,8 +230,10 @@ public final class RunRoutes implements RouteGroup {
     if (failure == null) {
       return runs;
     }
-    // After a retryable error, the client's repeat numbers all versions in the grid's order.
-    if (runs.isEmpty() || failure.getErrorCode().isRetryable()) {
+    // After a transient error, the client's repeat numbers all versions in the grid's order.
+    if (runs.isEmpty()
+        || (failure.getErrorCode().isRetryable()
+            && failure.getErrorCode() != ErrorCode.QUOTA_EXCEEDED)) {
       throw failure;
     }
     confirmStarts(runs).forEach(this::registerVersion);

@@ -65,28 +65,13 @@ class GatewayHeapIT {
 
   @Test
   void survivesStalledSubscribersOfWideWindows() throws IOException {
-    importPrices(8_000);
-    String text =
-        "input prices\nbar 1d\nfor n in %s\noutput x_{n} = sqrt(last(prices.price) + n)\nend"
-            .formatted(IntStream.range(0, 100).boxed().toList());
-    String runId = cluster.getClient().runFlow(RunRequest.builder(text).build()).runId();
-    ClientConfig config = ApiCluster.readConfig(cluster);
-    URI gateway = URI.create(config.gateways().getFirst());
+    String runId = runWideFlow();
     List<Socket> sockets = new ArrayList<>();
     int servedCount = 0;
 
     try {
       for (int index = 0; index < 12; index++) {
-        var socket = new Socket();
-        sockets.add(socket);
-        socket.setReceiveBufferSize(64 << 10);
-        socket.connect(new InetSocketAddress(gateway.getHost(), gateway.getPort()));
-        socket
-            .getOutputStream()
-            .write(
-                "GET /v1/results/%s/subscription%s HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\nAuthorization: Bearer %s\r\n\r\n"
-                    .formatted(runId, index % 3 == 2 ? "?row_format=csv" : "", config.token())
-                    .getBytes(UTF_8));
+        sockets.add(openSubscription(runId, index % 3 == 2 ? "?row_format=csv" : ""));
       }
       for (Socket socket : sockets) {
         String start = new String(socket.getInputStream().readNBytes(20_000), UTF_8);
@@ -101,6 +86,23 @@ class GatewayHeapIT {
 
     assertThat(servedCount).isPositive();
     assertThat(cluster.getNode("gateway-1").isRunning()).isTrue();
+  }
+
+  @Test
+  void stalledSubscriberOfWideWindowsBlocksNoDownload() throws IOException {
+    String runId = runWideFlow();
+    ClientConfig config = ApiCluster.readConfig(cluster);
+
+    try (Socket socket = openSubscription(runId, "?row_format=csv")) {
+      assertThat(new String(socket.getInputStream().readNBytes(20_000), UTF_8))
+          .contains("content_hash");
+
+      assertThat(
+              ApiCluster.sendRequest(
+                      cluster, config.token(), "GET", "/v1/results/" + runId + "?key=K1", "")
+                  .body())
+          .contains(",K1,");
+    }
   }
 
   @Test
@@ -152,6 +154,29 @@ class GatewayHeapIT {
     cluster.runCli(arguments.toArray()).requireOutput();
 
     assertThat(cluster.getClient().getDataset("prices").rowCount()).isEqualTo(1_500);
+  }
+
+  private String runWideFlow() {
+    importPrices(8_000);
+    String text =
+        "input prices\nbar 1d\nfor n in %s\noutput x_{n} = sqrt(last(prices.price) + n)\nend"
+            .formatted(IntStream.range(0, 100).boxed().toList());
+    return cluster.getClient().runFlow(RunRequest.builder(text).build()).runId();
+  }
+
+  private Socket openSubscription(String runId, String query) throws IOException {
+    ClientConfig config = ApiCluster.readConfig(cluster);
+    URI gateway = URI.create(config.gateways().getFirst());
+    var socket = new Socket();
+    socket.setReceiveBufferSize(64 << 10);
+    socket.connect(new InetSocketAddress(gateway.getHost(), gateway.getPort()));
+    socket
+        .getOutputStream()
+        .write(
+            "GET /v1/results/%s/subscription%s HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\nAuthorization: Bearer %s\r\n\r\n"
+                .formatted(runId, query, config.token())
+                .getBytes(UTF_8));
+    return socket;
   }
 
   private void importPrices(int keyCount) {

@@ -205,6 +205,47 @@ class FlowVersionIT {
   }
 
   @Test
+  void subscriberFailsAtTheGapAfterAnOlderStream() {
+    String text = openLiveDataset("bridged");
+    FencelineClient client = cluster.getClient();
+    Instant start = Instant.now();
+    Run older = pipelines.startStream(text, start);
+    Run newer = pipelines.startStream(text, start.plus(Duration.ofDays(1)));
+
+    try (var subscription = client.subscribeResults("bridged@1", start)) {
+      subscription.next();
+      client.stopStream(older.runId());
+
+      assertThat(catchThrowable(() -> subscription.forEachRemaining(_ -> {})))
+          .hasMessageContaining("No run has published");
+    }
+    client.stopStream(newer.runId());
+  }
+
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void subscriberDoesNotWaitForANewerStreamThatCatchesUp() {
+    String text = openLiveDataset("lagging");
+    FencelineClient client = cluster.getClient();
+    Instant start = Instant.now();
+    Run current = pipelines.startStream(text, start);
+    Run lagging = pipelines.startStream(text, start.minus(Duration.ofDays(50)));
+
+    try (var subscription = client.subscribeResults("lagging@1", start)) {
+      assertThat(subscription.next().windowEnd()).isBetween(start, start.plusMillis(100));
+    }
+    client.stopStream(current.runId());
+    assertThat(client.stopStream(lagging.runId()).publishedWindowCount()).isLessThan(43_200_000);
+  }
+
+  /** Returns a flow over the new dataset {@code name}, with that name too. */
+  private static String openLiveDataset(String name) {
+    pipelines.importDays(name, 1, 1);
+    cluster.getClient().openDataset(name);
+    return "flow %1$s\ninput %1$s\nbar 100ms\noutput x = last(%1$s.price)".formatted(name);
+  }
+
+  @Test
   void subscriberOutlastsADuplicateOfItsStream() {
     pipelines.importDays("growing", 1, 1);
     RunRequest.Builder request =
