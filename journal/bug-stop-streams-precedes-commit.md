@@ -1,8 +1,9 @@
-# `--stop-streams` stopped streams for a change that could still be refused
+# `--stop-streams` stops streams for a change that can still be refused
+
+Open.
 
 - **Found by:** the access tester, a model.
-- **Symptom:** The streams ended, for good, while the dataset still had its old generation.
-- **Cause:** The gateway stopped them before it sent the commit.
-- **Fix:** It lists them before the commit and stops them after it. A stream can notice the new generation first and fail, so `StopStream` has the new flag `clearsFailure`.
-- **Test:** `OwnershipIT.stopsStreamsOnlyAfterTheCommit` and `StreamCursorTest.stopEndsAFailedStreamOnlyIfItClearsTheFailure`.
-- **Cost:** A stream can be failed for a moment before it is stopped, and its subscribers then get that error. It stays failed if the gateway dies in between.
+- **Symptom:** The streams ended while the dataset still had its old generation.
+- **Cause:** The gateway stops them before it sends the commit.
+- **Attempt:** Stopping them after the commit [was worse](bug-stop-streams-leaves-failed-upstream-runs.md), and was undone. A fix needs the commit to tell the streams to end instead of failing.
+- **Test:** `known-bugs/stop-streams-precedes-commit/repro.py`.

@@ -112,11 +112,6 @@ public final class GateClient {
     return callShard(new StopStream(runId, user));
   }
 
-  /** As {@link #stopStream}, but also if the stream has failed. */
-  public RunStatus stopSupersededStream(RunId runId, String user) {
-    return callShard(new StopStream(runId, user, true));
-  }
-
   /** Resumes a failed or cancelled run; for any other, only returns its status. */
   public RunStatus retryRun(RunId runId) {
     return callShard(new RetryRun(runId));

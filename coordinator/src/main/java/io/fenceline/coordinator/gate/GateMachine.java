@@ -131,7 +131,7 @@ public final class GateMachine implements StateMachine<GateEntry> {
     return switch (command) {
       case SubmitRun(RunSpec spec) -> runCommands.submitRun(spec, time);
       case CancelRun(RunId runId) -> runCommands.cancelRun(runId, time);
-      case StopStream stop -> runCommands.stopStream(stop, time);
+      case StopStream stop -> runCommands.stopStream(stop.runId(), stop.user(), time);
       case RetryRun(RunId runId) -> runCommands.retryRun(runId, time);
       case GateCommand.FencedRunCommand fenced ->
           new RequestFenceTable(state.records, GateKeys.REQUEST_FENCES)

@@ -89,19 +89,15 @@ final class RunCommands {
     return run.toStatus();
   }
 
-  RunStatus stopStream(GateCommand.StopStream command, LogTime time) {
-    RunId runId = command.runId();
+  RunStatus stopStream(RunId runId, @Nullable String user, LogTime time) {
     Run run = state.runs.requireRun(runId);
     if (!run.spec.isStream()) {
       throw new FencelineException(
           ErrorCode.INVALID_STATE, "Run %s is not a stream; cancel it instead".formatted(runId));
     }
-    if (run.state == RunState.FAILED && command.clearsFailure()) {
-      state.runs.markRunning(run);
-    }
     if (run.state == RunState.RUNNING) {
       run.windows = new WindowRange(run.windows.start(), run.getCursor());
-      run.stoppedBy = command.user();
+      run.stoppedBy = user;
       endRun(run, RunState.SUCCEEDED, null, time);
     }
     return run.toStatus();

@@ -95,20 +95,6 @@ class StreamCursorTest {
   }
 
   @Test
-  void stopEndsAFailedStreamOnlyIfItClearsTheFailure() {
-    gate.commitWindows(lease, 0, 3);
-    gate.call(new FailAttempt(lease, new RunFailure(ErrorCode.OPERATOR_FAILED, "window 3")));
-
-    assertThat(gate.call(new StopStream(runId, "alice")).state()).isEqualTo(RunState.FAILED);
-    RunStatus status = gate.call(new StopStream(runId, "alice", true));
-
-    assertThat(status.state()).isEqualTo(RunState.SUCCEEDED);
-    assertThat(status.failure()).isNull();
-    assertThat(status.windows()).isEqualTo(new WindowRange(0, 3));
-    assertThat(gate.listTasks()).isEmpty();
-  }
-
-  @Test
   void stopEndsStreamAtCursorAndFencesOwner() {
     gate.commitWindows(lease, 0, 3);
 

@@ -7,12 +7,9 @@ import io.fenceline.flow.FlowDefinition;
 import io.fenceline.gateway.access.AuditLog;
 import io.fenceline.gateway.http.Principal;
 import io.fenceline.gateway.runs.RunMetadata;
-import io.fenceline.protocol.catalog.DatasetInfo;
-import io.fenceline.protocol.gate.RunId;
 import io.fenceline.protocol.gate.RunMode;
 import io.fenceline.protocol.gate.RunSpec;
 import io.fenceline.protocol.gate.RunStatus;
-import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -29,8 +26,8 @@ public final class LiveStreams {
     this.audit = audit;
   }
 
-  /** Lists the streams that read {@code dataset}. Unless {@code stopsStreams}, it refuses any. */
-  public List<RunId> checkStreams(String dataset, boolean stopsStreams) {
+  /** Stops the streams that read {@code dataset} if {@code stopsStreams}, or else refuses. */
+  public void releaseDataset(Principal user, String dataset, boolean stopsStreams) {
     List<RunStatus> streams =
         gate.listRunningRuns(null).stream()
             .filter(run -> run.mode() == RunMode.LIVE)
@@ -42,29 +39,14 @@ public final class LiveStreams {
           "A new generation of dataset '%s' would stop %d live streams: %s. Pass --stop-streams to stop them, and then start them again"
               .formatted(dataset, streams.size(), describeStreams(streams)));
     }
-    return streams.stream().map(RunStatus::runId).toList();
-  }
-
-  /**
-   * Stops those of {@code runIds} that read an earlier generation than {@code current}. It follows
-   * the commit, which can be refused, so a stream may have failed on the new generation already.
-   */
-  public void stopSupersededStreams(Principal user, Collection<RunId> runIds, DatasetInfo current) {
-    for (RunId runId : runIds) {
-      if (FlowDefinition.decode(gate.getRunSpec(runId).flow().definition())
-          .listSourceDatasets()
-          .stream()
-          .anyMatch(source ->
-              source.name().equals(current.name())
-                  && !source.datasetId().equals(current.datasetId()))) {
-        audit.recordChange(
-            user,
-            "stop",
-            List.of(runId.text()),
-            "--stop-streams of dataset " + current.name(),
-            () -> gate.stopSupersededStream(runId, user.name()),
-            _ -> "");
-      }
+    for (RunStatus stream : streams) {
+      audit.recordChange(
+          user,
+          "stop",
+          List.of(stream.runId().text()),
+          "--stop-streams of dataset " + dataset,
+          () -> gate.stopStream(stream.runId(), user.name()),
+          _ -> "");
     }
   }
 

@@ -26,9 +26,7 @@ import io.fenceline.protocol.catalog.CatalogCommand;
 import io.fenceline.protocol.catalog.CatalogQuery;
 import io.fenceline.protocol.catalog.DatasetInfo;
 import io.fenceline.protocol.catalog.Snapshot;
-import io.fenceline.protocol.gate.RunId;
 import java.io.IOException;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 
@@ -59,14 +57,12 @@ final class HistoryRoutes implements RouteGroup {
   private ImportResult importFiles(HttpCall call, ImportRequest request) throws IOException {
     String name = request.dataset();
     Author author = DatasetGuard.createAuthor(call, request.isPrivate());
-    var streamIds = new LinkedHashSet<RunId>();
     var authority =
         new ImportAuthority(
             author,
             byteCount -> usage.checkImport(call.getPrincipal(), name, byteCount),
-            () -> streamIds.addAll(streams.checkStreams(name, request.stopStreams())));
+            () -> streams.releaseDataset(call.getPrincipal(), name, request.stopStreams()));
     ImportResult result = importer.importFiles(request, authority, call.openRequestBody());
-    stopStreams(call, name, streamIds);
     if (request.sparse()) {
       context.catalog().call(new CatalogCommand.MarkSparse(name));
     }
@@ -99,7 +95,6 @@ final class HistoryRoutes implements RouteGroup {
         isEmpty || request.to().matches("[0-9a-f]{64}"),
         "Invalid --to '%.80s': expected an id from `snapshot list`, or empty"
             .formatted(request.to()));
-    var streamIds = new LinkedHashSet<RunId>();
     Snapshot snapshot =
         new Reverter(context)
             .revertDataset(
@@ -107,20 +102,10 @@ final class HistoryRoutes implements RouteGroup {
                 isEmpty ? null : ContentHash.parse(request.to()),
                 resolveIdempotencyKey(request),
                 () ->
-                    streamIds.addAll(
-                        streams.checkStreams(request.dataset(), request.stopStreams())));
-    stopStreams(call, request.dataset(), streamIds);
+                    streams.releaseDataset(
+                        call.getPrincipal(), request.dataset(), request.stopStreams()));
     call.setChangeOutcome("snapshot " + snapshot.snapshotId());
     return DatasetRoutes.describeSnapshot(snapshot, Set.of());
-  }
-
-  private void stopStreams(HttpCall call, String dataset, Set<RunId> streamIds) {
-    if (!streamIds.isEmpty()) {
-      streams.stopSupersededStreams(
-          call.getPrincipal(),
-          streamIds,
-          context.catalog().call(new CatalogQuery.GetDataset(dataset)));
-    }
   }
 
   /**

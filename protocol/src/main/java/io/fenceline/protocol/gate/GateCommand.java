@@ -35,13 +35,8 @@ public sealed interface GateCommand {
    * @param user null in the logs of release 0.3.0 and earlier
    */
   @TypeTag(3)
-  record StopStream(RunId runId, @Nullable String user, boolean clearsFailure)
-      implements GateCommand, RunRequest<RunStatus> {
-    /** Leaves a failed stream failed. With {@code clearsFailure}, that is stopped too. */
-    public StopStream(RunId runId, @Nullable String user) {
-      this(runId, user, false);
-    }
-  }
+  record StopStream(RunId runId, @Nullable String user)
+      implements GateCommand, RunRequest<RunStatus> {}
 
   /** Resumes a failed or cancelled run with its unfinished windows. */
   @TypeTag(4)

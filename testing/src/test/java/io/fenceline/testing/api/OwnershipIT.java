@@ -218,28 +218,27 @@ class OwnershipIT {
   }
 
   @Test
-  void stopsStreamsOnlyAfterTheCommit() {
-    runCliAs(alice, "feed", "send", "stopped", writeDays(5)).requireOutput();
-    String snapshotId = runCliAs(alice, "snapshot", "seal", "stopped").requireOutput();
+  void stopsStreamsBeforeTheyCanFailOnTheNewGeneration() {
+    runCliAs(alice, "feed", "send", "ended", writeDays(5)).requireOutput();
+    String snapshotId = runCliAs(alice, "snapshot", "seal", "ended").requireOutput();
     FencelineClient client = cluster.getClient();
-    var oldId = client.getDataset("stopped").datasetId();
+    var oldId = client.getDataset("ended").datasetId();
     List<String> runIds =
         IntStream.rangeClosed(1, 12)
-            .mapToObj(
-                seconds -> runCliAs(bob, "live", "start", writeFlow("stopped", seconds + "s")))
+            .mapToObj(seconds -> runCliAs(bob, "live", "start", writeFlow("ended", seconds + "s")))
             .map(CliResult::requireOutput)
             .toList();
 
     var revert =
         CompletableFuture.supplyAsync(() ->
-            runCliAs(alice, "dataset", "revert", "stopped", "--to", snapshotId, "--stop-streams"));
-    client.awaitRun(runIds.getLast());
+            runCliAs(alice, "dataset", "revert", "ended", "--to", snapshotId, "--stop-streams"));
+    await()
+        .pollInterval(Duration.ofMillis(1))
+        .atMost(Duration.ofSeconds(60))
+        .until(() -> !client.getDataset("ended").datasetId().equals(oldId));
 
-    assertThat(client.getDataset("stopped").datasetId()).isNotEqualTo(oldId);
+    assertThat(runIds).map(client::getRun).allMatch(run -> run.state() == Run.State.SUCCEEDED);
     revert.join().requireOutput();
-    assertThat(runIds)
-        .map(client::getRun)
-        .allMatch(run -> run.state() == Run.State.SUCCEEDED && "alice".equals(run.stoppedBy()));
   }
 
   @Test

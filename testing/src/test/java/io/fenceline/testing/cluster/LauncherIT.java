@@ -23,7 +23,7 @@ class LauncherIT {
       Path ticks =
           cluster.writeFile(
               "ticks.csv",
-              "symbol,event_time,known_time,price\nA,2024-01-02T00:00,2024-01-02T00:00,7\n");
+              "symbol,event_time,known_time,price\nA,2024-01-02T00:00,2024-01-02T00:00Z,7\n");
       Path flow =
           cluster.writeFile(
               "a.flow", "flow a\ninput ticks\nbar 1d\noutput x = last(ticks.price) / 2\n");
