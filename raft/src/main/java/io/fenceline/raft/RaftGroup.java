@@ -12,6 +12,7 @@ import io.fenceline.transport.Address;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -97,6 +98,11 @@ public final class RaftGroup<C, M extends StateMachine<C>> implements Replicated
   @Override
   public void addListener(GroupListener<M> listener) {
     applier.runExclusively(() -> replica.addListener(listener));
+  }
+
+  /** Returns the id of the applied state's restore, or 0. */
+  public long getRestoreId() {
+    return Objects.requireNonNullElse(replica.getLineage().restoreId(), 0L);
   }
 
   /** Returns the ids of the applied state's history and restore. */

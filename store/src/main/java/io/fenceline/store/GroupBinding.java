@@ -24,7 +24,7 @@ import org.slf4j.LoggerFactory;
 final class GroupBinding {
   private static final Logger LOGGER = LoggerFactory.getLogger(GroupBinding.class);
   private static final Pattern CONTENT =
-      Pattern.compile("((\\d{1,19}) (\\d{1,18}) (\\d{1,18}) (\\d{1,18})\n)\\1");
+      Pattern.compile("((\\d{1,19}) (\\d{1,18}) (\\d{1,18}) (\\d{1,18}) (\\d{1,19})\n)\\1");
 
   private final GroupId groupId;
   private final Path file;
@@ -32,6 +32,7 @@ final class GroupBinding {
   private final BooleanSupplier areAllVerified;
   private long maxFenceToken;
   private long historyId;
+  private long restoreId;
   private boolean hadSeveralVoters;
   private boolean isSaved = true;
   private volatile WitnessedPosition position;
@@ -55,6 +56,7 @@ final class GroupBinding {
     Matcher fields = CONTENT.matcher(Files.exists(file) ? Files.readString(file, ISO_8859_1) : "");
     if (fields.matches()) {
       historyId = Long.parseUnsignedLong(fields.group(2));
+      restoreId = Long.parseUnsignedLong(fields.group(6));
       this.maxFenceToken = Math.max(maxFenceToken, Long.parseLong(fields.group(5)));
       isSaved = this.maxFenceToken == Long.parseLong(fields.group(5));
       position =
@@ -86,9 +88,10 @@ final class GroupBinding {
         historyId == 0
             || actualId == historyId
             || (actualId > historyId && status.history().hasIdFromRecovery());
-    if (!isSameHistory || maxFenceToken >= nextToken) {
+    boolean isSameRestore = restoreId == 0 || restoreId == status.restoreId();
+    if (!isSameHistory || !isSameRestore || maxFenceToken >= nextToken) {
       LOGGER.error(
-          "The coordinators have another history of {} than this store: historyId={} and nextToken={}, but {} has historyId={}, and a blob has fenceToken={}. Start the coordinators with their current data directories, or restore a backup into a new cluster",
+          "The coordinators have another history or restore of {} than this store: historyId={} and nextToken={}, but {} has historyId={}, and a blob has fenceToken={}. Start the coordinators with their current data directories, or restore a backup into a new cluster",
           groupId,
           actualId,
           nextToken,
@@ -107,6 +110,7 @@ final class GroupBinding {
     isSaved &= actualId == historyId && removedToken <= maxFenceToken;
     maxFenceToken = Math.max(maxFenceToken, removedToken);
     historyId = actualId;
+    restoreId = status.restoreId();
     isVerified = true;
     if (!isSaved && areAllVerified.getAsBoolean()) {
       writeFile();
@@ -116,7 +120,16 @@ final class GroupBinding {
 
   private void writeFile() {
     String line =
-        historyId + " " + position.term() + " " + position.index() + " " + maxFenceToken + "\n";
+        historyId
+            + " "
+            + position.term()
+            + " "
+            + position.index()
+            + " "
+            + maxFenceToken
+            + " "
+            + restoreId
+            + "\n";
     try {
       DurableFiles.writeAtomically(file, line.repeat(2).getBytes(ISO_8859_1));
       isSaved = true;

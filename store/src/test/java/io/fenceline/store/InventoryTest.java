@@ -71,7 +71,7 @@ class InventoryTest {
       clock.nowNanos().addAndGet(Times.DAY);
       var history = new GroupHistory(List.of(1L), List.of(2L, 900L), List.of(900L));
 
-      inventory.deleteDeadBlobs(GroupId.CATALOG, new GroupStatus(history, 1, 9, 20, 20), true);
+      inventory.deleteDeadBlobs(GroupId.CATALOG, new GroupStatus(history, 1, 9, 20, 20, 0), true);
 
       assertThat(inventory.getStagedBlobs(GroupId.CATALOG)).hasSize(1).isEqualTo(disk.getBlobIds());
     }
@@ -92,6 +92,7 @@ class InventoryTest {
         3,
         1,
         committedIndex,
-        replicatedIndex);
+        replicatedIndex,
+        0);
   }
 }

@@ -103,7 +103,8 @@ final class StoreFixture implements AutoCloseable {
                 1,
                 1,
                 1,
-                replicatedIndex));
+                replicatedIndex,
+                0));
     router.registerAsync(
         CheckTokens.class,
         (request, sender) ->

@@ -42,6 +42,7 @@ public final class GroupStatuses {
         voterCount,
         leader.lastPosition().term(),
         committedIndex,
-        lastIndexes.size() < voterCount ? 0 : Collections.min(lastIndexes));
+        lastIndexes.size() < voterCount ? 0 : Collections.min(lastIndexes),
+        host.getGroup(groupId).getRestoreId());
   }
 }

@@ -36,9 +36,15 @@ public final class FencingProtocol {
    * A group as its leader of {@code term} sees it.
    *
    * @param replicatedIndex the index up to which every voter has the log; 0 if one is unreachable
+   * @param restoreId distinguishes two restores of one backup; 0 for a group that was not restored
    */
   public record GroupStatus(
-      GroupHistory history, int voterCount, long term, long committedIndex, long replicatedIndex) {}
+      GroupHistory history,
+      int voterCount,
+      long term,
+      long committedIndex,
+      long replicatedIndex,
+      long restoreId) {}
 
   /** Asks for each blob's verdict. */
   public record GetVerdicts(GroupId groupId, List<BlobId> blobIds)

@@ -303,7 +303,7 @@ class ObjectStoreIT {
       tier.awaitAllMoved();
       await()
           .atMost(TieredCluster.TIMEOUT)
-          .untilAsserted(() -> assertThat(historyFile).content().doesNotEndWith(" 0\n"));
+          .untilAsserted(() -> assertThat(historyFile).content().doesNotEndWith(" 0 0\n"));
       cluster.killAllNodes();
       FileUtils.deleteDirectory(historyFile.resolveSibling("blobs").toFile());
 
