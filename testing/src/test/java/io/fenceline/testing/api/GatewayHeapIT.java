@@ -106,6 +106,14 @@ class GatewayHeapIT {
   }
 
   @Test
+  void sendsAWindowThatExceedsTheMemoryBudgetToASoleSubscriber() throws IOException {
+    try (Socket socket = openSubscription(runWideFlow(), "?row_format=jsonl")) {
+      assertThat(new String(socket.getInputStream().readNBytes(20_000), UTF_8))
+          .contains("content_hash");
+    }
+  }
+
+  @Test
   void survivesConcurrentExplanationsOfWideRecords() {
     String header =
         IntStream.range(0, 400)
