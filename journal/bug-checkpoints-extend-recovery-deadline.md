@@ -10,4 +10,6 @@
 
 **Test:** `CheckpointTest.marksATaskThatOnlyCheckpointsFailedAtItsDeadlineAndContinuesItsRun`. It replaces a test of the old rule, together with `resetsTheCountOfLostLeasesUnlessTheRunIsARecomputation`.
 
+**Rerun:** The tester's script expected a window or the end of the run. A copy that also accepts an attempt marked failed within 60 s, as the promise does, passed. The attempt was marked failed 55 s after the kill, and the run continued with a new one.
+
 **Cost:** The work since the last checkpoint is lost at the deadline. Such a run waits for a worker instead of failing.

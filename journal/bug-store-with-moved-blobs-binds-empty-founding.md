@@ -4,5 +4,5 @@
 - **Symptom:** They then refused the right ones.
 - **Cause:** They had neither a history file nor a token to compare.
 - **Fix:** A known namespace shows that the group has issued a token, which an empty group has not.
-- **Test:** `ObjectStoreIT.storeWithoutBlobsRefusesOldOrEmptyCoordinators`.
+- **Test:** `ObjectStoreIT.storeWithoutBlobsRefusesOldOrEmptyCoordinators`. Without the fix, the empty coordinators start and the test fails.
 - **Cost:** None.

@@ -4,5 +4,5 @@
 - **Symptom:** `cluster up` succeeded with the wrong directories.
 - **Cause:** Only coordinators compared the restore id.
 - **Fix:** Stores record and compare it too.
-- **Test:** `GroupBindingTest.refusesAnotherRestoreOfTheSameBackup`.
+- **Test:** `GroupBindingTest.refusesAnotherRestoreOfTheSameBackup`. It fails without the comparison.
 - **Cost:** None.

@@ -48,19 +48,17 @@ class StoredRecordReaderTest {
 
   @Test
   void loadsSmallSegmentsConcurrently() {
-    var secondLoad = new CompletableFuture<Segment>();
+    var loadStarts = List.of(new CompletableFuture<Boolean>(), new CompletableFuture<Boolean>());
     var reader =
         new StoredRecordReader(reference -> {
-          if (reference.equals(createReference(1))) {
-            secondLoad.complete(segment);
-          }
+          // Neither load returns until both have started.
+          loadStarts.get(reference.equals(createReference(0)) ? 0 : 1).complete(true);
+          loadStarts.forEach(start -> assertThat(start).succeedsWithin(Duration.ofMinutes(1)));
           return segment;
         });
 
-    // The first segment ends the search, so only a prefetch loads the second.
     assertThat(findError(reader, () -> List.of(createReference(0), createReference(1))))
         .isEqualTo("compared");
-    assertThat(secondLoad).succeedsWithin(Duration.ofMinutes(1));
   }
 
   @Test
