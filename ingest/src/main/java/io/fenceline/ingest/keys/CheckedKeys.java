@@ -3,6 +3,7 @@ package io.fenceline.ingest.keys;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.protocol.catalog.KeySetVersion;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -14,9 +15,19 @@ import org.jspecify.annotations.Nullable;
 public final class CheckedKeys {
   private static final int MAX_COMMIT_COUNT = 100;
 
-  /** {@code version} is null if no concurrent commit can change the outcome. */
-  record Outcome(@Nullable String error, @Nullable KeySetVersion version) {
+  /**
+   * @param version null if no concurrent commit can change the outcome
+   * @param incrementalCheck compares only the keys that were stored since, if that suffices
+   */
+  record Outcome(
+      @Nullable String error,
+      @Nullable KeySetVersion version,
+      @Nullable Supplier<Outcome> incrementalCheck) {
     static final Outcome NO_NEW_KEYS = new Outcome(null, null);
+
+    Outcome(@Nullable String error, @Nullable KeySetVersion version) {
+      this(error, version, null);
+    }
   }
 
   private final Supplier<Outcome> check;
@@ -53,7 +64,7 @@ public final class CheckedKeys {
         if (e.getErrorCode() != ErrorCode.SEQUENCE_CONFLICT || version == null) {
           throw e;
         }
-        outcome = check.get();
+        outcome = Objects.requireNonNullElse(outcome.incrementalCheck(), check).get();
         if (version.equals(outcome.version())) {
           throw e;
         }

@@ -24,6 +24,7 @@ import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -90,10 +91,35 @@ public final class KeySpellingCheck {
       return new Outcome(errors.getFirst(), null);
     }
     if (isMixed) {
-      return new Outcome(null, new KeySetVersion(entry.orElseThrow().version(), true));
+      Supplier<Outcome> fullCheck = () -> compareKeys(datasetName, incoming, options);
+      return new Outcome(
+          null,
+          new KeySetVersion(entry.orElseThrow().version(), true),
+          dataset.isEmpty()
+              ? null
+              : () -> compareLaterKeys(dataset.orElseThrow(), isConflict, fullCheck));
     }
     writeEntry(datasetName, hasUnnormalizedKey || lookup.hasUnnormalizedKey());
     return compareKeys(datasetName, incoming, options);
+  }
+
+  /** Its time does not grow with the incoming keys, so that a large batch does not starve. */
+  private Outcome compareLaterKeys(
+      DatasetInfo checked, Predicate<String> isConflict, Supplier<Outcome> fullCheck) {
+    Optional<RegistryEntry> entry =
+        context.catalog().findEntry(KeySetVersion.NAMESPACE, checked.name());
+    DatasetInfo current = context.findDataset(checked.name()).orElse(null);
+    if (entry.isEmpty()
+        || current == null
+        || !current.datasetId().equals(checked.datasetId())
+        || new StoredKeyScanner(context, current.datasetId())
+            .matchAnyKey(checked.statistics().rowCount(), isConflict)) {
+      return fullCheck.get();
+    }
+    return new Outcome(
+        null,
+        new KeySetVersion(entry.get().version(), true),
+        () -> compareLaterKeys(current, isConflict, fullCheck));
   }
 
   private record Lookup(Set<String> newKeys, boolean mayConflict, boolean hasUnnormalizedKey) {}

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.fenceline.client.ingest.FeedApi;
 import io.fenceline.client.ingest.ReadOptions;
 import io.fenceline.cluster.catalog.CatalogClient;
+import io.fenceline.core.Times;
+import io.fenceline.core.record.RecordBatchBuilder;
 import io.fenceline.core.record.Schema;
 import io.fenceline.ingest.IngestContext;
 import io.fenceline.ingest.feed.FeedAppender;
@@ -18,6 +20,9 @@ import io.fenceline.testing.cluster.CliResult;
 import io.fenceline.testing.cluster.TestCluster;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -115,6 +120,34 @@ class KeySpellingIT {
         assertThatThrownBy(append::run).hasMessageContaining("another spelling");
       }
     }
+  }
+
+  @Test
+  void commitsManyNewKeysBesideAProducerThatAddsKeys() {
+    cluster.runCli("feed", "send", "chain", writeRows("Z:1.0")).requireOutput();
+    Path file =
+        writeRows(
+            IntStream.range(0, 100_000)
+                .mapToObj(index -> "O%d:2027-03-19:C:5.0".formatted(index))
+                .toArray(String[]::new));
+
+    var send = CompletableFuture.supplyAsync(() -> cluster.runCli("feed", "send", "chain", file));
+    int keyCount = 0;
+    try (var producer = cluster.getClient().openProducer("chain", "other")) {
+      while (!send.isDone()) {
+        String key = "P:%d.0".formatted(keyCount++);
+        var _ =
+            producer.appendBatch(
+                new RecordBatchBuilder(Schema.of())
+                    .addRow(key, Times.parse("2024-01-02T00:00:00Z"), 1, 0, false)
+                    .build());
+        producer.flush();
+        LockSupport.parkNanos(50_000_000);
+      }
+    }
+
+    send.join().requireOutput();
+    assertThat(cluster.getClient().getDataset("chain").rowCount()).isEqualTo(100_001 + keyCount);
   }
 
   @Test
