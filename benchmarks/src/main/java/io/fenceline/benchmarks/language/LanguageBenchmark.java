@@ -178,6 +178,7 @@ public final class LanguageBenchmark {
                 TreeModel.Link.IDENTITY,
                 trees,
                 List.of(),
+                null,
                 null));
     return new TestDataset(
         "model",

@@ -95,6 +95,7 @@ final class LightGbmReader {
         header.fields().containsKey("feature_names")
             ? List.of(header.getText("feature_names").split(" ", -1))
             : List.of(),
+        null,
         null);
   }
 

@@ -28,6 +28,7 @@ import tools.jackson.core.exc.JacksonIOException;
  *
  * @param featureNames empty if the model file has none
  * @param treesHash null unless the trees are stored apart, in which case {@code trees} is empty
+ * @param missingValue a rounded feature value that counts as null, if there is one
  */
 public record TreeModel(
     int formatVersion,
@@ -39,12 +40,16 @@ public record TreeModel(
     List<List<TreeNode>> trees,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
         List<String> featureNames,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable ContentHash treesHash) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable ContentHash treesHash,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Double missingValue) {
   public static final int FORMAT_VERSION = 1;
   public static final int MAX_FILE_BYTE_COUNT = 256 << 20;
 
   /** That of a model with a {@code treesHash}. */
   private static final int DETACHED_FORMAT_VERSION = 2;
+
+  /** That of a model with a {@code missingValue}. */
+  static final int MISSING_VALUE_FORMAT_VERSION = 3;
 
   /** A record's text is copied into each block of bars, so it stays below about 1 MiB. */
   private static final int MAX_INLINE_NODE_COUNT = 25_000;
@@ -123,7 +128,7 @@ public record TreeModel(
     try {
       int version = Codec.fromJson(text, Header.class).formatVersion();
       requireSupported(
-          version == FORMAT_VERSION || version == DETACHED_FORMAT_VERSION,
+          version >= FORMAT_VERSION && version <= MISSING_VALUE_FORMAT_VERSION,
           "formatVersion=" + version);
       return Codec.fromJson(text, TreeModel.class);
     } catch (RuntimeException e) {
@@ -141,7 +146,7 @@ public record TreeModel(
     ContentHash hash = ContentHash.fromDigest(digest);
     var detached =
         new TreeModel(
-            DETACHED_FORMAT_VERSION,
+            Math.max(formatVersion, DETACHED_FORMAT_VERSION),
             library,
             featureCount,
             bias,
@@ -149,7 +154,8 @@ public record TreeModel(
             link,
             List.of(),
             featureNames,
-            hash);
+            hash,
+            missingValue);
     return new Encoded(Codec.toJson(detached), hash, chunks);
   }
 

@@ -5,6 +5,7 @@ import io.fenceline.core.FencelineException;
 import io.fenceline.flow.kernel.Nulls;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 
 /**
@@ -90,13 +91,17 @@ final class TreeScorer {
   }
 
   private void loadColumns(double[][] features, int start, int rowCount, double[] columns) {
+    double missingValue = Objects.requireNonNullElse(model.missingValue(), Double.NaN);
     for (int column = 0; column < features.length * COLUMNS_PER_FEATURE; column++) {
       double[] feature = features[column / COLUMNS_PER_FEATURE];
       double missing =
           (column & MISSING_IS_RIGHT) != 0 ? Double.POSITIVE_INFINITY : Double.NEGATIVE_INFINITY;
       for (int row = 0; row < rowCount; row++) {
         double value = model.library().roundFeature(feature[start + row]);
-        boolean isMissing = Double.isNaN(value) || (value == 0 && (column & ZERO_IS_MISSING) != 0);
+        boolean isMissing =
+            Double.isNaN(value)
+                || value == missingValue
+                || (value == 0 && (column & ZERO_IS_MISSING) != 0);
         columns[column * BLOCK_ROW_COUNT + row] = isMissing ? missing : clampToFinite(value);
       }
     }

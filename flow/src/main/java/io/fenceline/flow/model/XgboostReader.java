@@ -12,6 +12,7 @@ import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 import tools.jackson.core.json.JsonReadFeature;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.ObjectReader;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Reads XGBoost's JSON model format. */
@@ -46,6 +47,11 @@ final class XgboostReader {
               "base_weights|categories(_nodes|_segments|_sizes)?|default_left|id|leaf_child_counts|(left|right)_children|loss_changes|parents|split_(conditions|indices|type)|sum_hessian|tree_param",
           "/tree_param", "num_(deleted|feature|nodes)|size_leaf_vector");
 
+  private static final float MIN_PROBABILITY = 1e-6f;
+
+  /** Changes a probability by at most 1e-6. */
+  private static final double BIAS_TOLERANCE = 4e-6;
+
   private final ModelFile content;
   private boolean hasTrees;
   private boolean isCategorical;
@@ -60,12 +66,7 @@ final class XgboostReader {
 
   private TreeModel readFile() {
     JsonNode file;
-    // A categorical split has the condition NaN.
-    try (JsonParser parser =
-        Codec.getJsonMapper()
-            .reader()
-            .with(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
-            .createParser(content)) {
+    try (JsonParser parser = createJsonReader().createParser(content)) {
       parser.nextToken();
       file = readObject(parser);
       TreeModel.requireSupported(parser.nextToken() == null, "text after the model");
@@ -81,31 +82,89 @@ final class XgboostReader {
     requireKnownFields("learner", learner, LEARNER_FIELDS);
     checkBestIteration(learner);
     // Newer releases put base_score in brackets. It is a prediction, so the link is inverted.
-    double baseScore =
+    float baseScore =
         Float.parseFloat(parameters.required("base_score").asString().replaceAll("[\\[\\]]", ""));
     double bias =
         switch (link) {
           case IDENTITY -> baseScore;
-          case LOGISTIC -> -StrictMath.log(1 / baseScore - 1);
+          case LOGISTIC -> computeLogit(baseScore, isWrittenSince(file, 3, 2));
           case EXPONENTIAL -> StrictMath.log(baseScore);
         };
+    List<List<TreeNode>> trees = readTrees(booster);
+    checkFrameCategories(learner);
+    Double missingValue = findMissingValue(learner);
     return new TreeModel(
-        TreeModel.FORMAT_VERSION,
+        missingValue == null ? TreeModel.FORMAT_VERSION : TreeModel.MISSING_VALUE_FORMAT_VERSION,
         TreeModel.Library.XGBOOST,
         parameters.required("num_feature").asInt(),
         bias,
         1,
         link,
-        readTrees(booster),
+        trees,
         learner.path("feature_names").valueStream().map(JsonNode::asString).toList(),
-        null);
+        null,
+        missingValue);
+  }
+
+  private static boolean isWrittenSince(JsonNode file, int... release) {
+    return Arrays.compare(
+            file.path("version").valueStream().mapToInt(JsonNode::asInt).toArray(), release)
+        >= 0;
+  }
+
+  /**
+   * XGBoost computes the odds in float32. The float64 result is kept where they agree, so that such
+   * a file equals the version that an earlier release stored for it.
+   */
+  private static double computeLogit(float baseScore, boolean isClamped) {
+    float probability =
+        isClamped ? Math.clamp(baseScore, MIN_PROBABILITY, 1 - MIN_PROBABILITY) : baseScore;
+    double logit = -StrictMath.log(1 / probability - 1);
+    double exactLogit = -StrictMath.log(1.0 / baseScore - 1);
+    return Math.abs(logit - exactLogit) <= BIAS_TOLERANCE ? exactLogit : logit;
+  }
+
+  /** Only the scikit-learn interface before XGBoost 2.0 saves its parameters. */
+  private static @Nullable Double findMissingValue(JsonNode learner) {
+    JsonNode parameters =
+        createJsonReader().readTree(learner.at("/attributes/scikit_learn").asString("{}"));
+    // It omits a parameter that Python cannot write as JSON, such as a numpy.float32.
+    if (parameters.has("n_estimators") && !parameters.has("missing")) {
+      throw new IllegalArgumentException(
+          "it was trained with a missing= value that XGBoost could not save. Set model.missing to a Python float, and save it again");
+    }
+    JsonNode missing = parameters.path("missing");
+    double value =
+        missing.isMissingNode() || missing.isNull() ? Double.NaN : (float) missing.asDouble();
+    return Double.isNaN(value) ? null : value;
+  }
+
+  /** XGBoost derives names and these types from a data frame, even if it saves no categories. */
+  private void checkFrameCategories(JsonNode learner) {
+    if (isCategorical
+        && !learner.path("feature_names").isEmpty()
+        && learner
+            .path("feature_types")
+            .valueStream()
+            .anyMatch(type -> type.asString().matches("float|int|i"))) {
+      throw new IllegalArgumentException(
+          "its feature_types are those of a data frame with a category column, whose codes the file does not record. Train it on the codes that the flow passes, with feature_types of only 'q' and 'c'. If it was trained on those codes, set booster.feature_types to such a list, and save it again");
+    }
+  }
+
+  /** A categorical split has the condition NaN. */
+  private static ObjectReader createJsonReader() {
+    return Codec.getJsonMapper().reader().with(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS);
   }
 
   /** {@code Booster.predict} uses all trees, but the scikit-learn interface stops at the best. */
   private void checkBestIteration(JsonNode learner) {
     JsonNode bestIteration = learner.at("/attributes/best_iteration");
     int treesPerIteration = learner.findPath("num_parallel_tree").asInt(1);
+    // Before XGBoost 1.6, only this attribute tells a forest's size.
+    int bestTreeCount = learner.at("/attributes/best_ntree_limit").asInt(0);
     if (!bestIteration.isMissingNode()
+        && bestTreeCount != content.getTrees().size()
         && (bestIteration.asInt() + 1L) * treesPerIteration < content.getTrees().size()) {
       throw new IllegalArgumentException(
           "it has trees after best_iteration=%d, which only some of XGBoost's interfaces use. Save booster[: booster.best_iteration + 1], or call booster.set_attr(best_iteration=None) to use all trees"
@@ -228,19 +287,23 @@ final class XgboostReader {
                 boundsByNode.get(index), "a categorical split has no categories");
         splits.put(index, new CategoricalSplit(bounds, right, left, !tree.defaultLeft()[index]));
       } else {
-        TreeModel.requireSupported(Float.isFinite(condition), "split_condition=" + condition);
+        TreeModel.requireSupported(
+            left < 0 ? Float.isFinite(condition) : !Float.isNaN(condition),
+            "split_condition=" + condition);
       }
-      // XGBoost selects the left child for float32 values strictly below the condition.
-      nodes.add(
-          left < 0
-              ? TreeNode.createLeaf(condition)
-              : new TreeNode(
-                  tree.splitIndices()[index],
-                  Math.nextDown(condition),
-                  left,
-                  right,
-                  tree.defaultLeft()[index] ? left : right,
-                  false));
+      int feature = tree.splitIndices()[index];
+      int missing = tree.defaultLeft()[index] ? left : right;
+      if (left < 0) {
+        nodes.add(TreeNode.createLeaf(condition));
+      } else if (condition == Float.NEGATIVE_INFINITY) {
+        // No value is below it. A threshold is inclusive, so the children are swapped instead.
+        nodes.add(
+            new TreeNode(
+                feature, Double.MAX_VALUE, /* left= */ right, /* right= */ left, missing, false));
+      } else {
+        // XGBoost selects the left child for float32 values strictly below the condition.
+        nodes.add(new TreeNode(feature, Math.nextDown(condition), left, right, missing, false));
+      }
     }
     return CategoricalSplit.expandSplits(nodes, splits);
   }

@@ -26,6 +26,16 @@ import org.junit.jupiter.params.provider.ValueSource;
 class TreeModelTest {
   private static final Path DIRECTORY = Path.of("src/test/resources/models");
 
+  /** Scores 10 below 2, and otherwise 20, also for a missing value. */
+  private static final String XGBOOST_STUMP =
+      """
+      {"version": [3, 1, 3], "learner": {"attributes": {}, "objective": {"name": "reg:squarederror"},
+        "learner_model_param": {"base_score": "0E0", "num_feature": "1"},
+        "gradient_booster": {"name": "gbtree", "model": {"trees": [{
+          "left_children": [1, -1, -1], "right_children": [2, -1, -1], "split_indices": [0, 0, 0],
+          "split_conditions": [2E0, 10, 20], "default_left": [0, 0, 0]}]}}}}
+      """;
+
   private record Expected(double[][] features, Map<String, double[]> predictions) {}
 
   @ParameterizedTest
@@ -82,6 +92,80 @@ class TreeModelTest {
         .hasMessageContaining(expected);
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, 20, 10", "-999.9, 10, 20", "NaN, 10, 10", "null, 10, 10"})
+  void appliesTheRecordedMissingValue(String missing, double zeroScore, double sentinelScore)
+      throws IOException {
+    TreeModel model = parseText(addEstimatorParameters("{\"missing\": " + missing + "}"));
+
+    assertThat(scoreRows(model, new double[][] {{0, -999.9, 1, Double.NaN}}))
+        .containsExactly(zeroScore, sentinelScore, 10, 20);
+  }
+
+  @Test
+  void acceptsAForestWhoseSizeIsOnlyInBestNtreeLimit() throws IOException {
+    String text =
+        readFile("xgboost_regression.json")
+            .replace(
+                "\"attributes\":{",
+                "\"attributes\":{\"best_iteration\":\"0\",\"best_ntree_limit\":\"6\"");
+
+    assertThat(parseText(text).trees()).hasSize(6);
+  }
+
+  @Test
+  void refusesEstimatorParametersWithoutTheMissingValue() {
+    assertThatThrownBy(() -> parseText(addEstimatorParameters("{\"n_estimators\": 1}")))
+        .hasMessageContaining("Set model.missing");
+  }
+
+  private static String addEstimatorParameters(String parameters) {
+    return XGBOOST_STUMP.replace("{}", Codec.toJson(Map.of("scikit_learn", parameters)));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"-Infinity, 1, 20, 10", "-Infinity, 0, 20, 20", "Infinity, 0, 10, 20"})
+  void scoresAnInfiniteSplitCondition(
+      String condition, int defaultLeft, double score, double missingScore) throws IOException {
+    TreeModel model =
+        parseText(
+            XGBOOST_STUMP
+                .replace("2E0", condition)
+                .replace("left\": [0", "left\": [" + defaultLeft));
+
+    assertThat(scoreRows(model, new double[][] {{-1e300, 0, 3e38, Double.NaN}}))
+        .containsExactly(score, score, score, missingScore);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "1, 1E-8, -18.42068",
+    "2, 1E-8, -13.81551",
+    "2, 1E0, 13.74516",
+    "1, 9.9999E-1, 11.51157"
+  })
+  void invertsAnExtremeBaseScoreLikeItsXgboostRelease(
+      int minorVersion, String baseScore, double expected) throws IOException {
+    String text =
+        XGBOOST_STUMP
+            .replace("[3, 1", "[3, " + minorVersion)
+            .replace("reg:squarederror", "binary:logistic")
+            .replace("0E0", baseScore);
+
+    assertThat(parseText(text).bias()).isCloseTo(expected, within(1e-5));
+  }
+
+  @Test
+  void refusesCategoriesOfADataFrameWithoutTheirCodes() throws IOException {
+    String text =
+        readFile("xgboost_categorical.json")
+            .replace("\"feature_names\":[]", "\"feature_names\":[\"a\",\"b\",\"c\"]");
+
+    assertThat(parseText(text).featureNames()).hasSize(3);
+    assertThatThrownBy(() -> parseText(text.replace("\"q\"", "\"float\"")))
+        .hasMessageContaining("whose codes the file does not record");
+  }
+
   @Test
   void storesFeatureNames() throws IOException {
     assertThat(
@@ -118,6 +202,7 @@ class TreeModelTest {
             TreeModel.Link.IDENTITY,
             Collections.nCopies(20_000, small.trees()).stream().flatMap(List::stream).toList(),
             List.of(),
+            null,
             null);
     double[][] columns = {{0, 1, 2, Double.NaN}, {3, -1, Double.NaN, 0.5}, {1, 0, 7, 4}};
     double[] expected = new double[4];

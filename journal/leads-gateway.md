@@ -1,0 +1,4 @@
+# Leads on models and gateways that were no bugs
+
+- **The pseudo-Huber objective:** summing the leaves in float32 gave exactly the predictions of six XGBoost releases. Fenceline sums in float64, and squared error with 200 trees differs too.
+- **A feature of -Infinity:** imports and operators make it null, so `predict` never gets one. The scorer agreed with LightGBM on infinities and 1e300, and with XGBoost's `inplace_predict`.
