@@ -116,11 +116,7 @@ public final class RaftGroup<C, M extends StateMachine<C>> implements Replicated
   }
 
   private void appendEntry(Task task) {
-    try {
-      member.getNode().apply(task);
-    } catch (IllegalStateException _) {
-      // The node is shutting down, and has failed the task's proposal.
-    }
+    member.appendEntry(task);
   }
 
   private CompletableFuture<Boolean> confirmTerm(long term) {

@@ -7,6 +7,8 @@ import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.core.State;
 import com.alipay.sofa.jraft.entity.LogEntry;
 import com.alipay.sofa.jraft.entity.PeerId;
+import com.alipay.sofa.jraft.entity.Task;
+import com.alipay.sofa.jraft.error.RaftError;
 import com.alipay.sofa.jraft.rpc.RpcRequestClosure;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.google.protobuf.Message;
@@ -43,6 +45,7 @@ public final class RaftMember implements LocalReplica {
   private final GroupOptions options;
   private final GroupRecovery recovery;
   private final SnapshotVerifier snapshotVerifier;
+  private boolean isStopped;
 
   RaftMember(GroupId groupId, HostResources host, LogApplier<?, ?> applier) {
     this.groupId = groupId;
@@ -165,7 +168,20 @@ public final class RaftMember implements LocalReplica {
     applier.markStarted();
   }
 
+  /** Fails the proposal of {@code task} after {@link #stopNode}, when JRaft would throw. */
+  synchronized void appendEntry(Task task) {
+    if (isStopped) {
+      var status = new Status(RaftError.ENODESHUTDOWN, "The coordinator is shutting down");
+      Thread.startVirtualThread(() -> task.getDone().run(status));
+    } else {
+      node.apply(task);
+    }
+  }
+
   void stopNode() {
+    synchronized (this) {
+      isStopped = true;
+    }
     node.shutdown();
     try {
       node.join();

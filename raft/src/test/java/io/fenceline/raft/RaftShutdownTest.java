@@ -1,0 +1,45 @@
+package io.fenceline.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import io.fenceline.core.FencelineException;
+import io.fenceline.core.Futures;
+import java.nio.file.Path;
+import java.util.Arrays;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class RaftShutdownTest {
+  @TempDir Path directory;
+
+  /** The query holds the replica's lock, so the replica cannot learn that it no longer leads. */
+  @Test
+  void failsProposalToStoppedLeaderWithRetryableError() throws InterruptedException {
+    try (var raft = new RaftFixture(directory, 1)) {
+      var group = raft.getGroup(raft.awaitLeader());
+      Thread shutdown = Thread.ofPlatform().unstarted(group.getMember()::stopNode);
+
+      var reply =
+          group.readLocal((_, _) -> {
+            shutdown.start();
+            await().until(() -> isWaitingForStateMachine(shutdown));
+            return group.propose("value");
+          });
+      shutdown.join();
+
+      assertThatThrownBy(() -> Futures.await(reply))
+          .isInstanceOfSatisfying(
+              FencelineException.class,
+              error -> assertThat(error.getErrorCode().isRetryable()).isTrue());
+    }
+  }
+
+  private static boolean isWaitingForStateMachine(Thread thread) {
+    return Arrays.stream(thread.getStackTrace())
+        .anyMatch(frame ->
+            frame.getClassName().endsWith(".FSMCallerImpl")
+                && frame.getMethodName().equals("join"));
+  }
+}
