@@ -5,4 +5,4 @@
 - **Cause:** Stores deleted retired blobs after 20 s, although a lagging voter still referenced them.
 - **Fix:** `DeadBlobQueue` keeps a dead blob until every voter has the log up to its verdict, and asks again after a token epoch. This includes blobs that look like orphans, because a restarted store does not know which were committed. `ObjectCollector` waits likewise.
 - **Test:** `DisasterRecoveryIT.keepsCompactedSegmentsThatTheSurvivorStillReferences` and `InventoryTest`, which excludes a longer delay.
-- **Cost:** Orphans stay about 2 s longer. While a coordinator is down, garbage stays until space is low, and dead objects stay until it returns or is removed. A store that is low on space deletes early, and a recovery from the absent coordinator can then still lose that data.
+- **Cost:** Orphans stay about 2 s longer. While a coordinator is down, garbage and dead objects stay until it returns or is removed.

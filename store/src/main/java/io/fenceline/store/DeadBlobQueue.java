@@ -45,11 +45,11 @@ final class DeadBlobQueue {
   }
 
   /**
-   * Deletes the blobs that are due, and whose entries every voter has unless {@code isSpaceLow}.
+   * Deletes the blobs that are due, and whose entries every voter has.
    *
    * @param status requested after the last {@link #addBlob}
    */
-  void deleteDueBlobs(GroupStatus status, long nowNanos, boolean isSpaceLow, Deleter deleter) {
+  void deleteDueBlobs(GroupStatus status, long nowNanos, Deleter deleter) {
     for (Entry entry : unindexedEntries) {
       entries.add(
           new Entry(entry.blobId(), entry.isOrphan(), entry.dueNanos(), status.committedIndex()));
@@ -57,7 +57,7 @@ final class DeadBlobQueue {
     unindexedEntries.clear();
     while (!entries.isEmpty()
         && nowNanos - entries.element().dueNanos() >= 0
-        && (isSpaceLow || entries.element().logIndex() <= status.replicatedIndex())) {
+        && entries.element().logIndex() <= status.replicatedIndex()) {
       Entry entry = entries.remove();
       deleter.deleteBlob(entry.blobId(), entry.isOrphan());
     }

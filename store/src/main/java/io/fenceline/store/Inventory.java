@@ -22,6 +22,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * Tracks each stored blob's last verdict and when to ask again. A blob without a verdict counts as
@@ -84,7 +85,7 @@ final class Inventory {
    *
    * @param status requested after the last verdict was applied
    */
-  void deleteDeadBlobs(GroupId groupId, GroupStatus status, boolean isSpaceLow) {
+  void deleteDeadBlobs(GroupId groupId, GroupStatus status) {
     DeadBlobQueue deadBlobs = getGroup(groupId).deadBlobs();
     if (status.replicatedIndex() == 0) {
       groupsWithAbsentVoter.add(groupId);
@@ -100,7 +101,6 @@ final class Inventory {
     deadBlobs.deleteDueBlobs(
         status,
         timeSource.getMonotonicNanos(),
-        isSpaceLow,
         (blobId, isOrphan) -> {
           deadBlobIds.remove(blobId);
           disk.deleteBlob(blobId, isOrphan);
@@ -109,11 +109,17 @@ final class Inventory {
 
   /** Returns the dead blobs that a forced recovery from an absent voter can need. */
   List<BlobId> listRecoveryBlobs() {
+    return streamRecoveryBlobs().toList();
+  }
+
+  boolean hasRecoveryBlobs() {
+    return streamRecoveryBlobs().findAny().isPresent();
+  }
+
+  private Stream<BlobId> streamRecoveryBlobs() {
     return groupsWithAbsentVoter.isEmpty()
-        ? List.of()
-        : deadBlobIds.stream()
-            .filter(blobId -> groupsWithAbsentVoter.contains(blobId.groupId()))
-            .toList();
+        ? Stream.empty()
+        : deadBlobIds.stream().filter(blobId -> groupsWithAbsentVoter.contains(blobId.groupId()));
   }
 
   boolean isCommitted(BlobId blobId) {

@@ -4,7 +4,6 @@ import io.fenceline.core.BlobId;
 import io.fenceline.core.ByteSizes;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
-import io.fenceline.core.Times;
 import io.fenceline.protocol.blob.SpacePriority;
 import io.fenceline.store.disk.BlobDisk;
 import io.fenceline.transport.Ack;
@@ -13,16 +12,11 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /** Admits writes by their {@link SpacePriority}, counting those in progress. Thread-safe. */
 final class SpaceGuard {
-  /** Space is low within this multiple of the reserve that bulk writes must leave. */
-  private static final double LOW_SPACE_FACTOR = 2.5;
-
-  private static final long REFUSAL_MEMORY_NANOS = 10 * Times.SECOND;
 
   private final BlobDisk disk;
   private final Inventory inventory;
   private final long maxBlobCount;
   private final AtomicLong pendingByteCount = new AtomicLong();
-  private volatile long refusalNanos = System.nanoTime() - REFUSAL_MEMORY_NANOS;
 
   SpaceGuard(BlobDisk disk, Inventory inventory, long maxBlobCount) {
     this.maxBlobCount = maxBlobCount;
@@ -48,22 +42,19 @@ final class SpaceGuard {
     }
   }
 
-  /** Returns whether writes are about to be refused, or one was refused recently. */
-  boolean isSpaceLow() {
-    long freeByteCount = disk.getFreeByteCount();
-    long reservedByteCount =
-        freeByteCount
-            - SpacePriority.BULK.getUsableByteCount(disk.getStoredByteCount(), freeByteCount);
-    return freeByteCount <= LOW_SPACE_FACTOR * reservedByteCount
-        || System.nanoTime() - refusalNanos < REFUSAL_MEMORY_NANOS;
+  private FencelineException createRefusal(String message) {
+    return new FencelineException(
+        ErrorCode.DISK_FULL,
+        inventory.hasRecoveryBlobs()
+            ? message
+                + ". The store keeps its garbage while a coordinator is down: start that coordinator, or remove it with 'cluster remove'"
+            : message);
   }
 
   private void checkBlobCount(SpacePriority priority) {
     int blobCount = disk.getBlobIds().size();
     if (blobCount >= priority.getUsableBlobCount(maxBlobCount)) {
-      refusalNanos = System.nanoTime();
-      throw new FencelineException(
-          ErrorCode.DISK_FULL,
+      throw createRefusal(
           "The store has %d of the %d blobs that its heap can index. Raise -Xmx in FENCELINE_STORE_JAVA_OPTIONS or add a store"
               .formatted(blobCount, maxBlobCount));
     }
@@ -73,9 +64,7 @@ final class SpaceGuard {
     long freeByteCount = disk.getFreeByteCount();
     long usableByteCount = priority.getUsableByteCount(disk.getStoredByteCount(), freeByteCount);
     if (byteCount + earlierByteCount > usableByteCount) {
-      refusalNanos = System.nanoTime();
-      throw new FencelineException(
-          ErrorCode.DISK_FULL,
+      throw createRefusal(
           "The disk is full: the write has %s, and may use %s of the %s that are free"
               .formatted(
                   ByteSizes.format(byteCount),

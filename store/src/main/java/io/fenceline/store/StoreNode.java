@@ -232,7 +232,7 @@ public final class StoreNode implements AutoCloseable {
             TASK_INTERVAL,
             () -> {
               tokenChecker.renewSupersededEpoch();
-              inventory.deleteDeadBlobs(groupId, fetchVerifiedStatus(groupId), space.isSpaceLow());
+              inventory.deleteDeadBlobs(groupId, fetchVerifiedStatus(groupId));
               collector.collectGarbage(groupId);
               replicator.markCollected(groupId);
             }));

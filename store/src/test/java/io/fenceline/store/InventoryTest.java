@@ -16,8 +16,6 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class InventoryTest {
   @Test
@@ -36,29 +34,27 @@ class InventoryTest {
 
       inventory.applyVerdict(retiredId, Verdict.DEAD);
       inventory.applyVerdict(orphanId, Verdict.DEAD);
-      inventory.deleteDeadBlobs(GroupId.CATALOG, createStatus(10, 10), false);
+      inventory.deleteDeadBlobs(GroupId.CATALOG, createStatus(10, 10));
       assertThat(disk.getBlobIds()).containsExactly(retiredId);
 
       clock.nowNanos().addAndGet(20 * Times.SECOND);
-      inventory.deleteDeadBlobs(GroupId.CATALOG, createStatus(10, 10), false);
+      inventory.deleteDeadBlobs(GroupId.CATALOG, createStatus(10, 10));
       assertThat(disk.getBlobIds()).isEmpty();
     }
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void keepsDeadBlobUntilEveryVoterHasItsEntryOrSpaceIsLow(
-      boolean isSpaceLow, @TempDir Path directory) throws IOException {
+  @Test
+  void keepsDeadBlobUntilEveryVoterHasItsEntry(@TempDir Path directory) throws IOException {
     var clock = new ManualTimeSource(new AtomicLong());
     try (BlobDisk disk = BlobDisk.open(directory, Long.MAX_VALUE, Runnable::run, clock)) {
       Inventory inventory = createInventoryWithRetiredBlob(disk, clock);
 
-      inventory.deleteDeadBlobs(GroupId.CATALOG, createStatus(10, 0), false);
+      inventory.deleteDeadBlobs(GroupId.CATALOG, createStatus(10, 0));
       clock.nowNanos().addAndGet(Times.DAY);
-      inventory.deleteDeadBlobs(GroupId.CATALOG, createStatus(50, 9), false);
+      inventory.deleteDeadBlobs(GroupId.CATALOG, createStatus(50, 9));
       assertThat(disk.getBlobIds()).hasSize(1);
 
-      inventory.deleteDeadBlobs(GroupId.CATALOG, createStatus(60, isSpaceLow ? 0 : 10), isSpaceLow);
+      inventory.deleteDeadBlobs(GroupId.CATALOG, createStatus(60, 10));
       assertThat(disk.getBlobIds()).isEmpty();
     }
   }
@@ -71,7 +67,7 @@ class InventoryTest {
       clock.nowNanos().addAndGet(Times.DAY);
       var history = new GroupHistory(List.of(1L), List.of(2L, 900L), List.of(900L));
 
-      inventory.deleteDeadBlobs(GroupId.CATALOG, new GroupStatus(history, 1, 9, 20, 20, 0), true);
+      inventory.deleteDeadBlobs(GroupId.CATALOG, new GroupStatus(history, 1, 9, 20, 20, 0));
 
       assertThat(inventory.getStagedBlobs(GroupId.CATALOG)).hasSize(1).isEqualTo(disk.getBlobIds());
     }
@@ -86,7 +82,7 @@ class InventoryTest {
     return inventory;
   }
 
-  private static GroupStatus createStatus(long committedIndex, long replicatedIndex) {
+  static GroupStatus createStatus(long committedIndex, long replicatedIndex) {
     return new GroupStatus(
         new GroupHistory(List.of(1L), List.of(2L), List.of()),
         3,

@@ -7,10 +7,12 @@ import io.fenceline.core.BlobId;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.GroupId;
 import io.fenceline.core.TimeSource;
+import io.fenceline.protocol.blob.FencingProtocol.Verdict;
 import io.fenceline.protocol.blob.SpacePriority;
 import io.fenceline.store.disk.BlobDisk;
 import java.io.IOException;
 import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -30,12 +32,30 @@ class SpaceGuardTest {
       assertThatThrownBy(() -> addBlob(guard, expectedCount, priority))
           .hasFieldOrPropertyWithValue("errorCode", ErrorCode.DISK_FULL)
           .hasMessageContaining("-Xmx");
-      assertThat(guard.isSpaceLow()).isTrue();
 
       addBlob(guard, 0, priority);
       inventory.deleteBlob(createId(0));
       addBlob(guard, expectedCount, priority);
       assertThat(disk.getBlobIds()).hasSize(expectedCount).contains(createId(expectedCount));
+    }
+  }
+
+  @Test
+  void refusesWritesWithTheRemedyUntilAbsentVoterIsRemoved(@TempDir Path directory)
+      throws IOException {
+    try (BlobDisk disk = BlobDisk.open(directory, 1 << 20, Runnable::run, TimeSource.SYSTEM)) {
+      var inventory = new Inventory(disk, TimeSource.SYSTEM, _ -> {});
+      var guard = new SpaceGuard(disk, inventory, 1);
+      addBlob(guard, 0, SpacePriority.FEED);
+      inventory.deleteDeadBlobs(GroupId.CATALOG, InventoryTest.createStatus(10, 0));
+      inventory.applyVerdict(createId(0), Verdict.DEAD);
+
+      assertThatThrownBy(() -> addBlob(guard, 1, SpacePriority.FEED))
+          .hasMessageContaining("cluster remove");
+
+      inventory.deleteDeadBlobs(GroupId.CATALOG, InventoryTest.createStatus(12, 12));
+      addBlob(guard, 1, SpacePriority.FEED);
+      assertThat(disk.getBlobIds()).containsExactly(createId(1));
     }
   }
 

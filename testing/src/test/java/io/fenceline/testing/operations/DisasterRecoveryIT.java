@@ -9,6 +9,7 @@ import io.fenceline.client.FencelineClient;
 import io.fenceline.cluster.catalog.CatalogClient;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
+import io.fenceline.node.config.ClusterDirectory;
 import io.fenceline.node.config.NodeCounts;
 import io.fenceline.node.launcher.NodeProcess;
 import io.fenceline.protocol.lease.Lease;
@@ -79,8 +80,10 @@ class DisasterRecoveryIT {
     }
   }
 
-  @Test
-  void keepsCompactedSegmentsThatTheSurvivorStillReferences() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsCompactedSegmentsThatTheSurvivorStillReferences(boolean isStoreFull)
+      throws IOException {
     try (TestCluster cluster = TestCluster.builder().stores(1).workers(1).start()) {
       for (int price = 0; price < 3; price++) {
         Path rows =
@@ -95,6 +98,10 @@ class DisasterRecoveryIT {
       cluster.restartNode(survivor);
       survivor.kill();
       cluster.runCli("dataset", "compact", "ticks").requireOutput();
+      if (isStoreFull) {
+        ClusterDirectory directory = cluster.getDirectory();
+        directory.writeTopology(directory.readTopology().withStoreCapacity(1L));
+      }
       // A restarted store has no delay for readers, so only the survivor's absence keeps the blobs.
       NodeProcess store = cluster.getNode("store-1");
       cluster.restartNode(store);
