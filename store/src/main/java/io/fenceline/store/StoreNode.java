@@ -215,12 +215,17 @@ public final class StoreNode implements AutoCloseable {
     metrics.registerGauge("blob_count", () -> disk.getBlobIds().size());
     metrics.registerGauge(
         "unverified_group_count",
-        () -> bindings.values().stream().filter(binding -> !binding.isVerified()).count());
+        () -> bindings.keySet().stream().filter(groupId -> !isVerified(groupId)).count());
     metrics.registerGauge("file_count", disk::getFileCount);
     metrics.registerGauge(Replicator.STALL_METRIC, this::getStallMillis);
     metrics.registerGauge("repair_pending_count", replicator::countPendingBlobs);
     metrics.registerGauge(
         "is_drained", () -> context.isDraining() && replicator.countPendingBlobs() == 0 ? 1 : 0);
+  }
+
+  private boolean isVerified(GroupId groupId) {
+    return requireNonNull(bindings.get(groupId)).isVerified()
+        && (tier == null || tier.isOwnerChecked(groupId));
   }
 
   private void startTasks() {

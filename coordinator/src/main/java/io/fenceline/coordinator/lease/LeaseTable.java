@@ -219,6 +219,11 @@ public final class LeaseTable {
         tokens.skippedTokens().stream().map(SkippedTokens::end).toList());
   }
 
+  /** Returns the number of token epochs after the initial one. */
+  int countTokenEpochs() {
+    return tokens.skippedTokens().size();
+  }
+
   /** Returns whether a token epoch has started since {@code fenceToken} was issued. */
   boolean precedesTokenEpoch(long fenceToken) {
     return !tokens.skippedTokens().isEmpty() && fenceToken < tokens.skippedTokens().getLast().end();

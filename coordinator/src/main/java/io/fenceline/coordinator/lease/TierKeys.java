@@ -8,6 +8,7 @@ import java.util.List;
 /** The tables of the object-store tier, in every group; see docs/formats/object-store.md. */
 public final class TierKeys {
   static final Key STATE = Key.of(5);
+  static final Key OWNER_TOKENS = STATE.add("owner");
   static final Key LEASES = Key.of(6);
   static final Key TOKENS = Key.of(7);
   static final Key CLAIMS = Key.of(8);

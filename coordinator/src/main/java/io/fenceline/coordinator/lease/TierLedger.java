@@ -12,6 +12,7 @@ import io.fenceline.protocol.lease.Lease;
 import io.fenceline.protocol.tier.BlobLocation;
 import io.fenceline.protocol.tier.Move;
 import io.fenceline.protocol.tier.ObjectId;
+import io.fenceline.protocol.tier.OwnerState;
 import io.fenceline.protocol.tier.TierCommand;
 import io.fenceline.protocol.tier.TierCommand.BeginMove;
 import io.fenceline.protocol.tier.TierCommand.CommitMove;
@@ -39,6 +40,8 @@ import java.util.function.Function;
 public final class TierLedger {
   private record Claim(Lease lease, List<BlobRef> blobs) {}
 
+  private record OwnerTokens(long first, long previous, long current) {}
+
   private final RecordStore records;
   private final LeaseTable leases;
   private final ObjectTable objects;
@@ -62,6 +65,7 @@ public final class TierLedger {
           case BeginMove request -> beginMove(request, time);
           case RenewMoves request -> leases.renewLeases(request.renewal(), time);
           case CommitMove request -> commitMove(request, time);
+          case TierCommand.AdvanceOwnerToken request -> advanceOwnerToken(request, time);
         };
     leases.flushState();
     return reply;
@@ -77,6 +81,7 @@ public final class TierLedger {
       case TierQuery.GetObjectVerdicts request ->
           request.objectIds().stream().map(this::getVerdict).toList();
       case TierQuery.GetTierState _ -> objects.getState();
+      case TierQuery.GetOwnerState _ -> getOwnerState();
     };
   }
 
@@ -156,6 +161,29 @@ public final class TierLedger {
     removeClaim(lease);
     leases.endLease(lease.fenceToken());
     return Ack.INSTANCE;
+  }
+
+  private OwnerState advanceOwnerToken(TierCommand.AdvanceOwnerToken request, LogTime time) {
+    OwnerState state = getOwnerState();
+    if (state.token() == request.expectedToken()) {
+      long token = time.wallNanos();
+      records.put(
+          TierKeys.OWNER_TOKENS,
+          new OwnerTokens(
+              request.isNewMarker() ? token : state.firstToken(), state.token(), token));
+    }
+    return getOwnerState();
+  }
+
+  private OwnerState getOwnerState() {
+    OwnerTokens tokens =
+        records.find(TierKeys.OWNER_TOKENS, OwnerTokens.class).orElse(new OwnerTokens(0, 0, 0));
+    return new OwnerState(
+        objects.getState().namespace(),
+        tokens.first(),
+        tokens.previous(),
+        tokens.current(),
+        leases.countTokenEpochs());
   }
 
   private List<BlobRef> findMovableBlobs(List<BlobId> blobIds, LogTime time) {

@@ -49,4 +49,14 @@ public sealed interface TierCommand {
       return lease.groupId();
     }
   }
+
+  /**
+   * Issues the next owner token, unless the current one differs from {@code expectedToken}.
+   *
+   * @param expectedToken the token of the owner marker in the bucket
+   * @param isNewMarker whether the sender has just created that marker
+   */
+  @TypeTag(4)
+  record AdvanceOwnerToken(GroupId groupId, long expectedToken, boolean isNewMarker)
+      implements TierCommand, GroupRequest<OwnerState> {}
 }

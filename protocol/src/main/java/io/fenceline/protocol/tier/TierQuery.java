@@ -22,4 +22,7 @@ public sealed interface TierQuery {
 
   /** Asks for the group's namespace and totals. */
   record GetTierState(GroupId groupId) implements TierQuery, GroupRequest<TierState> {}
+
+  /** Asks for the group's owner tokens. */
+  record GetOwnerState(GroupId groupId) implements TierQuery, GroupRequest<OwnerState> {}
 }

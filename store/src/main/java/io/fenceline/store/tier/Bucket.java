@@ -9,12 +9,14 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.AwsCredentials;
 import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
@@ -33,6 +35,7 @@ import software.amazon.awssdk.services.s3.S3ClientBuilder;
 import software.amazon.awssdk.services.s3.model.GetObjectRequest;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.S3Exception;
+import software.amazon.awssdk.utils.Md5Utils;
 
 /**
  * The objects under one prefix of an S3 bucket. No other class uses the S3 client, so only a store
@@ -46,6 +49,7 @@ final class Bucket implements AutoCloseable {
   private static final int MAX_CONNECTION_COUNT = 128;
   private static final Duration MIN_TIMEOUT = Duration.ofSeconds(20);
   private static final int MIN_BYTES_PER_SECOND = 512 << 10;
+  private static final int MAX_REVISION_BYTE_COUNT = 1_024;
   private static final int PRECONDITION_FAILED = 412;
   private static final int RANGE_NOT_SATISFIABLE = 416;
 
@@ -53,6 +57,9 @@ final class Bucket implements AutoCloseable {
   interface BodyReader<T> {
     T readBody(InputStream body) throws IOException;
   }
+
+  /** The content of a small, replaceable object. */
+  record Revision(String text, String entityTag) {}
 
   private final TierSettings settings;
   private final String name;
@@ -140,6 +147,45 @@ final class Bucket implements AutoCloseable {
                 (_, body) -> body.readNBytes(maxByteCount)));
   }
 
+  @Nullable Revision findRevision(String key) {
+    return sendRequest("GET", key, () -> readRevision(key)).orElse(null);
+  }
+
+  /**
+   * Writes {@code text} if the object still has {@code entityTag}, or is missing if that is null.
+   * Returns false otherwise, which an attempt whose response was lost can also cause.
+   */
+  boolean replaceRevision(String key, @Nullable String entityTag, String text) {
+    byte[] content = text.getBytes(StandardCharsets.ISO_8859_1);
+    return sendRequest(
+        "PUT",
+        key,
+        () -> {
+          try {
+            client.putObject(
+                request ->
+                    request
+                        .bucket(name)
+                        .key(prefix + key)
+                        .ifMatch(entityTag)
+                        .ifNoneMatch(entityTag == null ? "*" : null)
+                        .contentMD5(Md5Utils.md5AsBase64(content))
+                        .overrideConfiguration(limitTime(0)),
+                RequestBody.fromBytes(content));
+            return true;
+          } catch (S3Exception e) {
+            if (e.statusCode() != PRECONDITION_FAILED) {
+              throw e;
+            }
+            return false;
+          }
+        });
+  }
+
+  String formatUrl(String key) {
+    return "s3://" + name + "/" + prefix + key;
+  }
+
   /** Returns a page of the keys in {@code directory} that follow {@code previousKey}, in order. */
   List<String> listKeys(String directory, String previousKey) {
     return sendRequest(
@@ -193,6 +239,21 @@ final class Bucket implements AutoCloseable {
     }
   }
 
+  private Optional<Revision> readRevision(String key) {
+    try {
+      return client.getObject(
+          createGetRequest(key, 0).build(),
+          (response, body) ->
+              Optional.of(
+                  new Revision(
+                      new String(
+                          body.readNBytes(MAX_REVISION_BYTE_COUNT), StandardCharsets.ISO_8859_1),
+                      response.eTag())));
+    } catch (NoSuchKeyException _) {
+      return Optional.empty();
+    }
+  }
+
   private GetObjectRequest.Builder createGetRequest(String key, int byteCount) {
     return GetObjectRequest.builder()
         .bucket(name)
@@ -219,7 +280,7 @@ final class Bucket implements AutoCloseable {
               : e.getMessage();
       throw new FencelineException(
           e instanceof NoSuchKeyException ? ErrorCode.NOT_FOUND : ErrorCode.UNAVAILABLE,
-          "%s of s3://%s/%s%s failed: %s".formatted(method, name, prefix, key, cause));
+          "%s of %s failed: %s".formatted(method, formatUrl(key), cause));
     }
   }
 

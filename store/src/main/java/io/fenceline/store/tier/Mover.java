@@ -91,7 +91,7 @@ final class Mover implements AutoCloseable {
   }
 
   /** Refuses a bucket with none of the cluster's objects, since a move would split them. */
-  private void checkBucket() {
+  void checkBucket() {
     if (hasFoundObjects) {
       return;
     }

@@ -7,10 +7,8 @@ import io.fenceline.cluster.NodeContext;
 import io.fenceline.cluster.Rendezvous;
 import io.fenceline.core.BlobId;
 import io.fenceline.core.BlobRef;
-import io.fenceline.core.Futures;
 import io.fenceline.core.GroupId;
 import io.fenceline.protocol.blob.FencingProtocol;
-import io.fenceline.protocol.blob.FencingProtocol.GroupStatus;
 import io.fenceline.protocol.blob.FencingProtocol.Verdict;
 import io.fenceline.protocol.blob.GroupHistory;
 import io.fenceline.protocol.cluster.MembershipProtocol.NodeStatus;
@@ -22,7 +20,6 @@ import io.fenceline.protocol.tier.TierCommand;
 import io.fenceline.protocol.tier.TierMetrics;
 import io.fenceline.protocol.tier.TierQuery;
 import io.fenceline.store.disk.PackImage;
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -39,14 +36,13 @@ import org.slf4j.LoggerFactory;
  */
 final class ObjectCollector {
   private static final Logger LOGGER = LoggerFactory.getLogger(ObjectCollector.class);
-  private static final Duration REPLICATION_POLL_INTERVAL = Duration.ofMillis(500);
-  private static final int MAX_REPLICATION_POLL_COUNT = 6;
 
   private final NodeContext context;
   private final GroupId groupId;
   private final Bucket bucket;
   private final LocalCopies copies;
   private final KnownNamespaces namespaces;
+  private final BucketOwnership ownership;
   private final LongAdder deletedObjectCount;
 
   /** The unknown objects that have nothing more to give, so that each is downloaded once. */
@@ -61,12 +57,14 @@ final class ObjectCollector {
       GroupId groupId,
       Bucket bucket,
       LocalCopies copies,
-      KnownNamespaces namespaces) {
+      KnownNamespaces namespaces,
+      BucketOwnership ownership) {
     this.context = context;
     this.groupId = groupId;
     this.bucket = bucket;
     this.copies = copies;
     this.namespaces = namespaces;
+    this.ownership = ownership;
     deletedObjectCount = context.getMetrics().getCounter("object_store_deleted_count");
   }
 
@@ -77,16 +75,22 @@ final class ObjectCollector {
     if (currentNamespace != null) {
       namespaces.addNamespace(groupId, currentNamespace);
     }
+    if (ownership.findSupersededNanos() != null) {
+      ownership.verifyOwner();
+    }
     for (String namespace : namespaces.listNamespaces(groupId)) {
-      if (!namespace.equals(currentNamespace) || isResponsible()) {
+      if (!namespace.equals(currentNamespace)) {
         collectNamespace(namespace);
+      } else if (isResponsible()) {
+        collectNamespace(namespace);
+        ownership.advanceToken();
       }
     }
   }
 
   /** Lists all pages after a forced recovery, because reads fail until their blobs are salvaged. */
   private void collectNamespace(String namespace) {
-    List<Long> firstTokens = fetchStatus().history().firstTokens();
+    List<Long> firstTokens = ownership.fetchStatus().history().firstTokens();
     if (!firstTokens.equals(firstTokensByNamespace.getOrDefault(namespace, List.of()))) {
       firstTokensByNamespace.put(namespace, firstTokens);
       previousKeysByNamespace.remove(namespace);
@@ -109,9 +113,9 @@ final class ObjectCollector {
         keys.stream()
             .flatMap(key -> ObjectKeys.parseKey(groupId, namespace, key).stream())
             .toList();
-    GroupHistory history = fetchStatus().history();
+    GroupHistory history = ownership.fetchStatus().history();
     List<Verdict> verdicts = groupClient.call(new TierQuery.GetObjectVerdicts(groupId, objectIds));
-    boolean canDelete = verdicts.contains(Verdict.DEAD) && awaitReplication(history);
+    boolean canDelete = verdicts.contains(Verdict.DEAD) && ownership.advanceToken(history);
     for (int index = 0; index < objectIds.size(); index++) {
       if (verdicts.get(index) == Verdict.DEAD && canDelete) {
         deleteObject(objectIds.get(index));
@@ -127,27 +131,6 @@ final class ObjectCollector {
     boolean hasNextPage = keys.size() == Bucket.PAGE_SIZE;
     previousKeysByNamespace.put(namespace, hasNextPage ? keys.getLast() : directory);
     return hasNextPage;
-  }
-
-  /**
-   * Returns whether every voter has the entries behind the verdicts that followed {@code history}.
-   * A forced recovery could otherwise undo them.
-   */
-  private boolean awaitReplication(GroupHistory history) {
-    GroupStatus status = fetchStatus();
-    long verdictIndex = status.committedIndex();
-    for (int pollCount = 0;
-        pollCount < MAX_REPLICATION_POLL_COUNT && status.replicatedIndex() < verdictIndex;
-        pollCount++) {
-      Futures.sleep(REPLICATION_POLL_INTERVAL);
-      status = fetchStatus();
-    }
-    return status.replicatedIndex() >= verdictIndex
-        && status.history().firstTokens().equals(history.firstTokens());
-  }
-
-  private GroupStatus fetchStatus() {
-    return context.getGroupClient().call(new FencingProtocol.GetGroupStatus(groupId));
   }
 
   /** One store collects for a group. A second one during a change of stores does no harm. */

@@ -25,6 +25,10 @@ final class ObjectKeys {
         + EXTENSION;
   }
 
+  static String formatOwnerKey(GroupId groupId, String namespace) {
+    return "owners/" + groupId + "-" + namespace;
+  }
+
   static boolean isObjectKey(String key) {
     return KEY.matcher(key).matches();
   }

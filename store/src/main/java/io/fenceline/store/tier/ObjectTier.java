@@ -1,5 +1,7 @@
 package io.fenceline.store.tier;
 
+import static java.util.Objects.requireNonNull;
+
 import io.fenceline.cluster.NodeContext;
 import io.fenceline.cluster.NodeMetrics;
 import io.fenceline.cluster.PeriodicTask;
@@ -14,10 +16,12 @@ import io.fenceline.store.disk.BlobDisk;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
+import java.util.stream.Stream;
 
 /** A store's part in the object-store tier: it moves, reads and collects. Thread-safe. */
 public final class ObjectTier implements AutoCloseable {
@@ -36,6 +40,7 @@ public final class ObjectTier implements AutoCloseable {
   private final MovedBlobReader reader;
   private final Semaphore movePermits = new Semaphore(MAX_CONCURRENT_MOVE_COUNT, true);
   private final List<PeriodicTask> tasks = new ArrayList<>();
+  private final Map<GroupId, BucketOwnership> ownerships = new HashMap<>();
 
   /** For each group whose moves are failing, the monotonic time of the first failure. */
   private final Map<GroupId, Long> firstFailureNanosByGroup = new ConcurrentHashMap<>();
@@ -53,6 +58,11 @@ public final class ObjectTier implements AutoCloseable {
     namespaces = new KnownNamespaces(context.getDataDirectory().resolve("namespaces"));
     mover = new Mover(context, bucket, disk, copies, namespaces);
     reader = new MovedBlobReader(context, bucket);
+    for (GroupId groupId : context.getConfig().listGroupIds()) {
+      ownerships.put(
+          groupId,
+          new BucketOwnership(context.getGroupClient(), groupId, bucket, mover::checkBucket));
+    }
     context.getMetrics().registerGauge(TierMetrics.FAILING_SECONDS, this::getFailingSeconds);
     context
         .getMetrics()
@@ -75,16 +85,22 @@ public final class ObjectTier implements AutoCloseable {
   }
 
   public void startTasks() {
-    for (GroupId groupId : context.getConfig().listGroupIds()) {
+    ownerships.forEach((groupId, ownership) -> {
       tasks.add(
           PeriodicTask.startOnPlatformThread(
-              "move-" + groupId, MOVE_INTERVAL, () -> moveDueBlobs(groupId)));
+              "move-" + groupId, MOVE_INTERVAL, () -> moveDueBlobs(groupId, ownership)));
       tasks.add(
           PeriodicTask.start(
               "collect-objects-" + groupId,
               settings.scaleDelay(MAX_COLLECTION_INTERVAL),
-              new ObjectCollector(context, groupId, bucket, copies, namespaces)::collectNextPages));
-    }
+              new ObjectCollector(context, groupId, bucket, copies, namespaces, ownership)
+                  ::collectNextPages));
+    });
+  }
+
+  /** Returns whether the group's owner marker is verified, or cannot be read. */
+  public boolean isOwnerChecked(GroupId groupId) {
+    return requireNonNull(ownerships.get(groupId)).isChecked();
   }
 
   public boolean hasKnownNamespace(GroupId groupId) {
@@ -112,7 +128,11 @@ public final class ObjectTier implements AutoCloseable {
     bucket.close();
   }
 
-  private void moveDueBlobs(GroupId groupId) {
+  private void moveDueBlobs(GroupId groupId, BucketOwnership ownership) {
+    if (!ownership.isChecked()) {
+      // Supersedes the images that were taken while the cluster was stopped.
+      ownership.advanceToken();
+    }
     if (!scheduler.hasDueBlobs(groupId)) {
       firstFailureNanosByGroup.remove(groupId);
       return;
@@ -124,19 +144,20 @@ public final class ObjectTier implements AutoCloseable {
     while (hasMoved && !isClosed) {
       movePermits.acquireUninterruptibly();
       try {
-        hasMoved = moveNextObject(groupId);
+        hasMoved = moveNextObject(groupId, ownership);
       } finally {
         movePermits.release();
       }
     }
   }
 
-  private boolean moveNextObject(GroupId groupId) {
+  private boolean moveNextObject(GroupId groupId, BucketOwnership ownership) {
     List<BlobId> blobIds = scheduler.selectBlobs(groupId);
     if (blobIds.isEmpty()) {
       return false;
     }
     try {
+      ownership.verifyOwner();
       mover.moveBlobs(groupId, blobIds);
       firstFailureNanosByGroup.remove(groupId);
       return true;
@@ -147,7 +168,10 @@ public final class ObjectTier implements AutoCloseable {
   }
 
   private long getFailingSeconds() {
-    return firstFailureNanosByGroup.values().stream()
+    return Stream.concat(
+            firstFailureNanosByGroup.values().stream(),
+            ownerships.values().stream()
+                .flatMap(ownership -> Stream.ofNullable(ownership.findSupersededNanos())))
         .mapToLong(startNanos -> 1 + (System.nanoTime() - startNanos) / Times.SECOND)
         .max()
         .orElse(0);

@@ -96,12 +96,16 @@ public final class TestBucket implements AutoCloseable {
         "--s3-credentials=" + getCredentialsFile());
   }
 
-  /** Returns the size of each object whose key starts with {@code prefix}. */
+  /**
+   * Returns the size of each object whose key starts with {@code prefix}. Owner markers are listed
+   * only if {@code prefix} names their directory.
+   */
   public Map<String, Long> listObjects(String prefix) {
     return client
         .listObjectsV2Paginator(request -> request.bucket(NAME).prefix(prefix))
         .contents()
         .stream()
+        .filter(object -> !object.key().substring(prefix.length()).contains("owners/"))
         .collect(Collectors.toMap(S3Object::key, S3Object::size));
   }
 

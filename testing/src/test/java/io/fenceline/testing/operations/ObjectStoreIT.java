@@ -4,9 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import io.fenceline.cluster.GroupClient;
+import io.fenceline.core.GroupId;
 import io.fenceline.node.config.ClusterDirectory;
 import io.fenceline.node.launcher.NodeProcess;
 import io.fenceline.protocol.cluster.NodeRole;
+import io.fenceline.protocol.tier.TierQuery;
 import io.fenceline.protocol.tier.TierState;
 import io.fenceline.store.tier.BucketCredentials;
 import io.fenceline.testing.bucket.BucketProxy.Fault;
@@ -288,6 +291,45 @@ class ObjectStoreIT {
       }
       tier.cluster().startAllNodes();
     }
+  }
+
+  @Test
+  void refusesDiskImageOnceTheOriginalHasRunOn(@TempDir Path images) throws IOException {
+    try (var tier = TieredCluster.start(createSmallCluster().create(), BUCKET, "image", SOON)) {
+      TestCluster cluster = tier.cluster();
+      String earlier = tier.importPrices("earlier", 10);
+      tier.awaitAllMoved();
+      var image = DiskImage.capture(cluster, cluster.listNodes(), images.resolve("image"));
+      cluster.startAllNodes();
+      String later = tier.importPrices("later", 10);
+      tier.awaitAllMoved();
+      awaitNewOwnerMarker(cluster);
+      var original = DiskImage.capture(cluster, cluster.listNodes(), images.resolve("original"));
+
+      image.restoreDisks();
+      assertThatThrownBy(cluster::startAllNodes).hasMessageContaining("is superseded");
+      original.restoreDisks();
+      cluster.startAllNodes();
+      assertThat(tier.exportDataset("later").requireOutput()).isEqualTo(later);
+
+      image.restoreDisks();
+      BUCKET.listObjects("image/owners/").keySet().forEach(BUCKET::deleteObject);
+      cluster.startAllNodes();
+      assertThat(tier.exportDataset("earlier").requireOutput()).isEqualTo(earlier);
+      awaitNewOwnerMarker(cluster);
+      original.restoreDisks();
+      assertThatThrownBy(cluster::startAllNodes).hasMessageContaining("is superseded");
+    }
+  }
+
+  /** A token becomes the previous one only after the bucket has had it. */
+  private static void awaitNewOwnerMarker(TestCluster cluster) {
+    GroupClient groupClient = cluster.getContext().getGroupClient();
+    var query = new TierQuery.GetOwnerState(GroupId.CATALOG);
+    long token = groupClient.call(query).token();
+    await()
+        .atMost(TieredCluster.TIMEOUT)
+        .until(() -> groupClient.call(query).previousToken() > token);
   }
 
   @Test

@@ -1,0 +1,34 @@
+package io.fenceline.testing.operations;
+
+import io.fenceline.node.launcher.NodeProcess;
+import io.fenceline.testing.cluster.TestCluster;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.apache.commons.io.FileUtils;
+
+/** A copy of the data directories of {@code nodes}. Both operations kill the whole cluster. */
+record DiskImage(TestCluster cluster, List<NodeProcess> nodes, Path directory) {
+  static DiskImage capture(TestCluster cluster, List<NodeProcess> nodes, Path directory)
+      throws IOException {
+    cluster.killAllNodes();
+    var image = new DiskImage(cluster, nodes, directory);
+    for (NodeProcess node : nodes) {
+      FileUtils.copyDirectory(node.getDataDirectory().toFile(), image.getNodeDirectory(node));
+    }
+    return image;
+  }
+
+  void restoreDisks() throws IOException {
+    cluster.killAllNodes();
+    for (NodeProcess node : nodes) {
+      cluster.wipeNode(node);
+      FileUtils.copyDirectory(getNodeDirectory(node), node.getDataDirectory().toFile());
+    }
+  }
+
+  private File getNodeDirectory(NodeProcess node) {
+    return directory.resolve(node.getSpec().nodeId().name()).toFile();
+  }
+}
