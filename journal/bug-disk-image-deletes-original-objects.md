@@ -1,8 +1,9 @@
-# An image of a cluster's disks deletes the original's objects
+# A current image of a cluster's disks deletes the original's objects
 
 Open.
 
 - **Found by:** the developer of `directory-copy-deletes-original-objects`, a model.
-- **Symptom:** A copy runs at the path of the stopped original and compacts a dataset. The original's reads then fail with `CORRUPT_DATA`.
-- **Cause:** The copy has the original's namespaces, and deletes the objects that it has retired.
-- **Attempt:** `BucketClaim` refuses a copy beside its original or on another host. A disk image has the same bytes, inodes and paths, and a stopped original leaves no trace in the bucket, so no check can tell the image from a restart. A file copy at the original's path looks like a replaced disk, which must start. A directory of 0.4.0 has no claim, so its copy is recognized only by the launcher, beside its original.
+- **Symptom:** An image starts before its original has run again, and compacts a dataset. That deletes objects of the original, whose stores then refuse to start and name the cause.
+- **Cause:** The image has the current owner token, so it becomes the owner.
+- **Attempt:** [Owner markers](bug-outdated-image-deletes-original-objects.md) refuse an image once its original has restarted, deleted an object or run for about 30 s. A forced recovery from an image is accepted if a voter has been down since it was taken, as a recovery from that voter must be.
+- **Why no fix exists:** Take two executions. In one, a cluster stops, restarts and compacts. In the other, it stops, and an image starts in its place and compacts. Taking an image writes nothing, so every disk, message and object that the nodes read is equal in both, and they act alike. The first must start, and must eventually delete the retired objects. So the second does too. A delay only postpones that. Keeping every object from before a start would prevent it, but each restart would then leak all those objects for good.

@@ -20,7 +20,8 @@ def main() -> None:
     ):
 
         def list_keys() -> set[str]:
-            return set(re.findall("<Key>(.*?)</Key>", minio.send_request("GET", "bucket").decode()))
+            listing = minio.send_request("GET", "bucket").decode()
+            return set(re.findall("<Key>([^<]*pack1)</Key>", listing))
 
         for day in (1, 2, 3):
             rows = f"symbol,event_time,price\nA,{datetime.now(UTC).isoformat()},{day}\n"
@@ -69,11 +70,12 @@ def main() -> None:
 
         shutil.rmtree(cluster.cluster_directory)
         saved_directory.rename(cluster.cluster_directory)
-        cluster.start_nodes()
-        # A restarted store indexes dropped copies again until their verdicts arrive.
-        time.sleep(30 if deleted_keys else 0)
+        start = cluster.try_command("cluster", "up", "--dir", cluster.cluster_directory)
+        check_promise(
+            not deleted_keys,
+            f"{len(deleted_keys)} objects were deleted; the original gives: {start.stderr[-600:]}",
+        )
         result = cluster.try_command("dataset", "export", "prices")
-        print(f"{len(deleted_keys)} of {len(original_keys)} objects were deleted")
         check_promise(
             result.stdout == expected, f"the original's export gives: {result.stderr[:400]}"
         )

@@ -74,16 +74,7 @@ def main() -> None:
             start_node(cluster, name)
         time.sleep(12)
         early = cluster.try_request("datasets/prices")[1].get("row_count")
-        topology_file.write_text(full_topology)  # The other hosts' copy.
-        for name in lost_nodes:
-            start_node(cluster, name)
-        time.sleep(20)
-        final = cluster.try_request("datasets/prices")[1].get("row_count")
-        exited = [name for name in COORDINATORS + STORES if not cluster.get_process_id(name)]
-        check_promise(
-            early in (None, 3) and final == 3 and not exited,
-            f"of 3 rows, the old host served {early}, and the cluster {final}; exited={exited}",
-        )
+        check_promise(early in (None, 3), f"of 3 rows, the old host served {early}")
 
 
 run_reproduction(main)

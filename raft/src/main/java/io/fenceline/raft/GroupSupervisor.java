@@ -47,6 +47,10 @@ final class GroupSupervisor {
 
   void runRound() {
     roundCount++;
+    if (roundCount == 1 && members.stream().anyMatch(member -> member.listMembers().size() == 1)) {
+      // A sole voter must not count a running peer as silent because a store answers first.
+      peers.refreshReports();
+    }
     boolean isProbeDue = roundCount % ROUNDS_PER_SECOND == 0;
     for (RaftMember member : members) {
       if (!member.isSettled()) {

@@ -20,11 +20,11 @@ final class PeerMonitor {
   private static final long MAX_CLOCK_SAMPLE_AGE_NANOS = 200 * Times.MILLISECOND;
 
   /** Asks a coordinator for its state. */
-  record ProbeHost() implements Request<HostState> {}
+  record ProbeHost(@Nullable BranchState sender) implements Request<HostState> {}
 
   /**
-   * A coordinator's own wall clock, its cluster clock, its replicas by group index, and its history
-   * and restore ids.
+   * A coordinator's own wall clock, its cluster clock, its replicas by group index, and its
+   * history, restore and branch ids.
    */
   record HostState(
       long wallNanos,
@@ -40,9 +40,15 @@ final class PeerMonitor {
   private final ClusterClock clock;
   private final Supplier<List<Address>> memberSupplier;
   private final PeerReports reports;
+  private final BranchGuard branchGuard;
   private final Set<Address> probedPeers = ConcurrentHashMap.newKeySet();
 
-  PeerMonitor(HostResources host, ClusterClock clock, Supplier<List<Address>> memberSupplier) {
+  PeerMonitor(
+      HostResources host,
+      ClusterClock clock,
+      Supplier<List<Address>> memberSupplier,
+      BranchGuard branchGuard) {
+    this.branchGuard = branchGuard;
     this.host = host;
     this.clock = clock;
     this.memberSupplier = memberSupplier;
@@ -87,12 +93,17 @@ final class PeerMonitor {
   private CompletableFuture<?> probePeer(Address peer) {
     long probeNanos = System.nanoTime();
     return host.transport()
-        .send(peer, new ProbeHost())
+        .send(peer, new ProbeHost(branchGuard.getState()))
         .handle((state, _) -> {
           if (state != null
               && (System.nanoTime() - probeNanos < MAX_CLOCK_SAMPLE_AGE_NANOS
                   || !clock.hasSample(peer))) {
             clock.recordSample(peer, state.wallNanos(), state.clusterNanos());
+          }
+          if (state != null) {
+            var branch = new BranchState(state.identity(), state.replicas().getFirst());
+            // The check takes a lock of JRaft, which an I/O thread must not await.
+            Thread.startVirtualThread(() -> branchGuard.checkPeer(branch));
           }
           reports.recordAnswer(peer, probeNanos, state);
           return peer;

@@ -21,6 +21,7 @@ import io.fenceline.transport.Transport;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,11 +40,18 @@ final class RaftEndpoint {
   private final VoteGate gate;
   private final Replica<?, ?> replica;
   private final Transport transport;
+  private final LongSupplier termSupplier;
   private final AtomicBoolean hasRefusedSnapshot = new AtomicBoolean();
   private volatile @Nullable Contact leaderContact;
 
   RaftEndpoint(
-      GroupId groupId, NodeImpl node, VoteGate gate, Replica<?, ?> replica, Transport transport) {
+      GroupId groupId,
+      NodeImpl node,
+      VoteGate gate,
+      Replica<?, ?> replica,
+      Transport transport,
+      LongSupplier termSupplier) {
+    this.termSupplier = termSupplier;
     this.groupId = groupId;
     this.node = node;
     this.gate = gate;
@@ -75,7 +83,9 @@ final class RaftEndpoint {
   /** Handles appends on the calling thread, which keeps their order. Other requests can block. */
   CompletableFuture<RaftMessage> receiveRequest(RaftMessage message, Caller caller) {
     Message request = message.decode();
-    if (!node.getNodeState().isActive() || !gate.allowsReceiving(request)) {
+    if (!node.getNodeState().isActive()
+        || !gate.allowsReceiving(request)
+        || isFromOtherBranch(request)) {
       return refuseMessage();
     }
     if (request instanceof AppendEntriesRequest
@@ -147,6 +157,23 @@ final class RaftEndpoint {
       response.complete(immediateResponse);
     }
     return response;
+  }
+
+  /** A sole leader has no successor, and Raft would take another branch's entries for its own. */
+  private boolean isFromOtherBranch(Message request) {
+    if (!replica.isLeader()
+        || node.getCurrentConf().size() != 1
+        || !node.getCurrentConf().contains(node.getServerId())) {
+      return false;
+    }
+    long term =
+        switch (request) {
+          case AppendEntriesRequest append -> append.getTerm();
+          case InstallSnapshotRequest install -> install.getTerm();
+          case RequestVoteRequest vote -> vote.getTerm();
+          default -> 0;
+        };
+    return term >= termSupplier.getAsLong();
   }
 
   private RaftMessage encodeMessage(Message message) {

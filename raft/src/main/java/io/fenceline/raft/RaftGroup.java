@@ -5,6 +5,7 @@ import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.GroupId;
 import io.fenceline.raft.state.GroupListener;
+import io.fenceline.raft.state.LoggedCommand;
 import io.fenceline.raft.state.Replica;
 import io.fenceline.raft.state.ReplicatedGroup;
 import io.fenceline.raft.state.StateMachine;
@@ -24,6 +25,9 @@ public final class RaftGroup<C, M extends StateMachine<C>> implements Replicated
   private final RaftMember member;
   private final HostResources host;
   private final ProposalQueue proposals;
+
+  /** Confined to the supervisor's thread. */
+  private CompletableFuture<?> branchUpdate = CompletableFuture.completedFuture(true);
 
   RaftGroup(GroupDefinition<C, M> definition, HostResources host) {
     this.host = host;
@@ -105,7 +109,20 @@ public final class RaftGroup<C, M extends StateMachine<C>> implements Replicated
     return Objects.requireNonNullElse(replica.getLineage().restoreId(), 0L);
   }
 
-  /** Returns the ids of the applied state's history and restore. */
+  public List<Long> getBranchIds() {
+    return replica.getLineage().branchIds();
+  }
+
+  /** Starts a branch if the group has begun or ceased to have a sole voter. */
+  void updateBranch() {
+    if (isLeader()
+        && branchUpdate.isDone()
+        && hasSoleVoter() != replica.getLineage().hasSoleVoter()) {
+      branchUpdate = logBranchStart();
+    }
+  }
+
+  /** Returns the ids of the applied state's history, restore and branches. */
   List<Long> getIdentity() {
     return replica.getLineage().getIdentity();
   }
@@ -113,6 +130,16 @@ public final class RaftGroup<C, M extends StateMachine<C>> implements Replicated
   private CompletableFuture<Object> logCommand(@Nullable C command) {
     return replica.proposeCommand(
         command, bytes -> proposals.addCommand(bytes, applier.getLeaderTerm()));
+  }
+
+  boolean hasSoleVoter() {
+    return member.listMembers().size() == 1;
+  }
+
+  private CompletableFuture<Object> logBranchStart() {
+    return proposals.addCommand(
+        new LoggedCommand<C>(replica.getCurrentTime(), null, hasSoleVoter()).encode(),
+        applier.getLeaderTerm());
   }
 
   private void appendEntry(Task task) {
@@ -129,19 +156,28 @@ public final class RaftGroup<C, M extends StateMachine<C>> implements Replicated
   }
 
   /**
-   * After a forced recovery or restore, a token epoch is committed before any request is served.
+   * After a forced recovery or restore, a token epoch is committed before any request is served. So
+   * is the branch of a sole voter.
    */
   private void handleElection(long term) {
     if (!member.getMetaStorage().isTokenEpochPending()
         && !replica.getLineage().isTokenEpochPending()) {
-      applier.startLeading(term);
+      startLeading(term);
       return;
     }
     logCommand(null)
         .thenRun(() -> {
           member.getMetaStorage().setTokenEpochPending(false);
-          applier.startLeading(term);
+          startLeading(term);
         });
+  }
+
+  private void startLeading(long term) {
+    if (hasSoleVoter()) {
+      logBranchStart().thenRun(() -> applier.startLeading(term));
+    } else {
+      applier.startLeading(term);
+    }
   }
 
   private FencelineException createNotLeaderError() {

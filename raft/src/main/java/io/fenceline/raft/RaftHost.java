@@ -8,6 +8,7 @@ import io.fenceline.core.FencelineException;
 import io.fenceline.core.Futures;
 import io.fenceline.core.GroupId;
 import io.fenceline.core.Times;
+import io.fenceline.protocol.blob.FencingProtocol.ReportMissingBranch;
 import io.fenceline.protocol.cluster.ClusterConfig;
 import io.fenceline.protocol.cluster.MembershipProtocol.GetLeadership;
 import io.fenceline.protocol.cluster.MembershipProtocol.Leadership;
@@ -52,12 +53,15 @@ public final class RaftHost implements AutoCloseable {
   private final SocketTransport readTransport;
   private final ClusterClock clock;
   private final PeerMonitor peers;
+  private final BranchGuard branchGuard;
   private final Map<GroupId, RaftGroup<?, ?>> groups = new ConcurrentHashMap<>();
   private @Nullable PeriodicTask supervisor;
   private boolean isClosed;
   private boolean isSoleVoter;
 
   private RaftHost(NodeContext context, RaftSettings settings, RaftDirectory directory) {
+    branchGuard = new BranchGuard(directory.getSupersededFile(), this::getBranchState);
+    branchGuard.checkNotSuperseded();
     List<Address> founders =
         context.getConfig().coordinators().stream()
             .map(ClusterConfig.Coordinator::address)
@@ -82,7 +86,7 @@ public final class RaftHost implements AutoCloseable {
             new SoleVoterCheck(founders, settings.storeAddresses(), transport),
             new StoredHistoryId(logDatabase),
             clock);
-    peers = new PeerMonitor(resources, clock, this::listMembers);
+    peers = new PeerMonitor(resources, clock, this::listMembers, branchGuard);
     isSoleVoter = directory.isSoleVoter();
   }
 
@@ -141,6 +145,17 @@ public final class RaftHost implements AutoCloseable {
   /** Returns how far a step that is not followed has put most coordinators' clocks ahead, or 0. */
   public long getRefusedClockStepNanos() {
     return clock.getRefusedStepNanos();
+  }
+
+  /** Halts the process if it leads the group alone, and lacks the branch that a store knows. */
+  public Ack checkBranch(ReportMissingBranch report) {
+    RaftGroup<?, ?> group = getGroup(report.groupId());
+    if (group.isLeader()
+        && group.hasSoleVoter()
+        && !group.getBranchIds().contains(report.branchId())) {
+      branchGuard.haltProcess(report.store());
+    }
+    return Ack.INSTANCE;
   }
 
   /** Blocks until every peer has answered a new probe or has failed to. */
@@ -202,8 +217,18 @@ public final class RaftHost implements AutoCloseable {
   private synchronized void superviseGroups(GroupSupervisor groupSupervisor) {
     if (!isClosed) {
       groupSupervisor.runRound();
+      groups.values().forEach(RaftGroup::updateBranch);
       recordIdentity();
     }
+  }
+
+  private BranchState getBranchState() {
+    RaftGroup<?, ?> catalog = getGroup(GroupId.CATALOG);
+    List<Long> appliedIdentity = catalog.getIdentity();
+    List<Long> storedIdentity = resources.historyId().get();
+    return new BranchState(
+        appliedIdentity.size() > storedIdentity.size() ? appliedIdentity : storedIdentity,
+        catalog.getMember().getState());
   }
 
   /** Stores what the next start must know before it has applied the log. */
@@ -241,13 +266,17 @@ public final class RaftHost implements AutoCloseable {
             Futures.await(getGroup(fetch.groupId()).getMember().getLogSource().fetchPage(fetch)));
     router.register(
         PeerMonitor.ProbeHost.class,
-        _ ->
-            new PeerMonitor.HostState(
-                context.getLocalTimeSource().getWallNanos(),
-                clock.findEstablishedNanos(),
-                System.nanoTime() - startNanos,
-                members.stream().map(RaftMember::getState).toList(),
-                resources.historyId().get()));
+        probe -> {
+          if (probe.sender() != null) {
+            branchGuard.checkPeer(probe.sender());
+          }
+          return new PeerMonitor.HostState(
+              context.getLocalTimeSource().getWallNanos(),
+              clock.findEstablishedNanos(),
+              System.nanoTime() - startNanos,
+              members.stream().map(RaftMember::getState).toList(),
+              resources.historyId().get());
+        });
     router.registerAsync(
         PeerMonitor.AnnounceLeadership.class,
         (announcement, caller) -> {

@@ -72,7 +72,9 @@ public final class RaftMember implements LocalReplica {
                 request, () -> super.handleAppendEntriesRequest(request, done));
           }
         };
-    endpoint = new RaftEndpoint(groupId, node, gate, applier.getReplica(), host.transport());
+    endpoint =
+        new RaftEndpoint(
+            groupId, node, gate, applier.getReplica(), host.transport(), metaStorage::getTerm);
     options =
         new GroupOptions(
             endpoint, logStorage, metaStorage, host.directory().getSnapshotDirectory(groupId));
@@ -95,7 +97,7 @@ public final class RaftMember implements LocalReplica {
                 .filter(member -> self.hasForcedRecovery() && !self.members().contains(member))
                 .map(member ->
                     host.transport()
-                        .send(member, new PeerMonitor.ProbeHost())
+                        .send(member, new PeerMonitor.ProbeHost(null))
                         .thenAcceptAsync(
                             state ->
                                 checkNoLostEntries(self, state.replicas().get(groupId.index())),

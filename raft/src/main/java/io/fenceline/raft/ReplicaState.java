@@ -54,7 +54,7 @@ public record ReplicaState(
    * Returns whether the log ends before a forced recovery of {@code other}, so it can have lost
    * entries.
    */
-  boolean precedesRecoveryOf(ReplicaState other) {
+  public boolean precedesRecoveryOf(ReplicaState other) {
     return lastPosition.index() > 0
         && lastPosition.term() / RaftMember.RECOVERY_TERM_STEP
             < other.lastPosition.term() / RaftMember.RECOVERY_TERM_STEP;

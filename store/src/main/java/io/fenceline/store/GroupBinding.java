@@ -9,10 +9,13 @@ import io.fenceline.protocol.blob.StoreProtocol.WitnessedPosition;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,7 +27,8 @@ import org.slf4j.LoggerFactory;
 final class GroupBinding {
   private static final Logger LOGGER = LoggerFactory.getLogger(GroupBinding.class);
   private static final Pattern CONTENT =
-      Pattern.compile("((\\d{1,19}) (\\d{1,18}) (\\d{1,18}) (\\d{1,18}) (\\d{1,19})\n)\\1");
+      Pattern.compile(
+          "((\\d{1,19}) (\\d{1,19}) (\\d{1,19}) (\\d{1,18}) (\\d{1,18}) (\\d{1,18}) (\\d{1,19})\n)\\1");
 
   private final GroupId groupId;
   private final Path file;
@@ -33,6 +37,8 @@ final class GroupBinding {
   private long maxFenceToken;
   private long historyId;
   private long restoreId;
+  private long branchId;
+  private long sharedBranchId;
   private boolean hadSeveralVoters;
   private boolean isSaved = true;
   private volatile WitnessedPosition position;
@@ -56,12 +62,14 @@ final class GroupBinding {
     Matcher fields = CONTENT.matcher(Files.exists(file) ? Files.readString(file, ISO_8859_1) : "");
     if (fields.matches()) {
       historyId = Long.parseUnsignedLong(fields.group(2));
-      restoreId = Long.parseUnsignedLong(fields.group(6));
-      this.maxFenceToken = Math.max(maxFenceToken, Long.parseLong(fields.group(5)));
-      isSaved = this.maxFenceToken == Long.parseLong(fields.group(5));
+      branchId = Long.parseUnsignedLong(fields.group(3));
+      sharedBranchId = Long.parseUnsignedLong(fields.group(4));
+      restoreId = Long.parseUnsignedLong(fields.group(8));
+      this.maxFenceToken = Math.max(maxFenceToken, Long.parseLong(fields.group(7)));
+      isSaved = this.maxFenceToken == Long.parseLong(fields.group(7));
       position =
           new WitnessedPosition(
-              groupId, Long.parseLong(fields.group(3)), Long.parseLong(fields.group(4)));
+              groupId, Long.parseLong(fields.group(5)), Long.parseLong(fields.group(6)));
     }
   }
 
@@ -72,6 +80,18 @@ final class GroupBinding {
 
   WitnessedPosition getWitnessedPosition() {
     return position;
+  }
+
+  /**
+   * Returns the last branch in which this store has seen several voters, if {@code status} is from
+   * the same history and restore, but lacks it.
+   */
+  OptionalLong findMissingBranch(GroupStatus status) {
+    return status.history().getHistoryId() == historyId
+            && status.restoreId() == restoreId
+            && !continuesBranch(status, sharedBranchId)
+        ? OptionalLong.of(sharedBranchId)
+        : OptionalLong.empty();
   }
 
   /** Returns whether this process has accepted a status. */
@@ -100,7 +120,15 @@ final class GroupBinding {
           maxFenceToken);
       return false;
     }
+    if (!continuesBranch(status, branchId)) {
+      LOGGER.error(
+          "The coordinators have another history of {} than this store, which has branchId={}: one of them has led alone from an old copy of its disk. Start that coordinator, and the stores that ran with it, on empty disks. If it is the only one, start it on its current disk or restore a backup",
+          groupId,
+          branchId);
+      return false;
+    }
     boolean hasSeveralVoters = status.voterCount() > 1;
+    recordBranch(status, hasSeveralVoters);
     if (hasSeveralVoters && (!hadSeveralVoters || status.term() != position.term())) {
       position = new WitnessedPosition(groupId, status.term(), status.committedIndex());
       isSaved = false;
@@ -118,18 +146,33 @@ final class GroupBinding {
     return true;
   }
 
+  /** A later forced recovery can lose a branch. Its first token is a wall time in microseconds. */
+  private static boolean continuesBranch(GroupStatus status, long expectedId) {
+    return expectedId == 0
+        || status.branchIds().contains(expectedId)
+        || status.history().firstTokens().stream().anyMatch(token -> token > expectedId / 1_000);
+  }
+
+  private void recordBranch(GroupStatus status, boolean hasSeveralVoters) {
+    long lastId = status.branchIds().isEmpty() ? 0 : status.branchIds().getLast();
+    long sharedId = hasSeveralVoters ? lastId : sharedBranchId;
+    isSaved &= lastId == branchId && sharedId == sharedBranchId;
+    branchId = lastId;
+    sharedBranchId = sharedId;
+  }
+
   private void writeFile() {
     String line =
-        historyId
-            + " "
-            + position.term()
-            + " "
-            + position.index()
-            + " "
-            + maxFenceToken
-            + " "
-            + restoreId
-            + "\n";
+        LongStream.of(
+                historyId,
+                branchId,
+                sharedBranchId,
+                position.term(),
+                position.index(),
+                maxFenceToken,
+                restoreId)
+            .mapToObj(Long::toString)
+            .collect(Collectors.joining(" ", "", "\n"));
     try {
       DurableFiles.writeAtomically(file, line.repeat(2).getBytes(ISO_8859_1));
       isSaved = true;

@@ -12,6 +12,7 @@ import io.fenceline.core.GroupId;
 import io.fenceline.core.Times;
 import io.fenceline.protocol.blob.FencingProtocol.GetGroupStatus;
 import io.fenceline.protocol.blob.FencingProtocol.GroupStatus;
+import io.fenceline.protocol.blob.FencingProtocol.ReportMissingBranch;
 import io.fenceline.protocol.blob.SpacePriority;
 import io.fenceline.protocol.blob.StoreProtocol.CopyBlob;
 import io.fenceline.protocol.blob.StoreProtocol.DiskStall;
@@ -40,6 +41,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -255,10 +257,24 @@ public final class StoreNode implements AutoCloseable {
   /** Halts the process if the group has another history, under which no blob is safe. */
   private GroupStatus fetchVerifiedStatus(GroupId groupId) {
     GroupStatus status = context.getGroupClient().call(new GetGroupStatus(groupId));
-    if (!requireNonNull(bindings.get(groupId)).acceptStatus(status)) {
+    GroupBinding binding = requireNonNull(bindings.get(groupId));
+    if (!binding.acceptStatus(status)) {
+      binding
+          .findMissingBranch(status)
+          .ifPresent(branchId -> reportMissingBranch(groupId, branchId));
       Runtime.getRuntime().halt(HALT_EXIT_CODE);
     }
     return status;
+  }
+
+  /** The leader halts instead of replying, so the wait for it is bounded. */
+  private void reportMissingBranch(GroupId groupId, long branchId) {
+    context
+        .getGroupClient()
+        .send(new ReportMissingBranch(groupId, branchId, context.getNodeInfo().address()))
+        .exceptionally(_ -> Ack.INSTANCE)
+        .completeOnTimeout(Ack.INSTANCE, 1, TimeUnit.SECONDS)
+        .join();
   }
 
   private void startTask(String name, Duration interval, Runnable action) {

@@ -41,7 +41,8 @@ class GroupBindingTest {
     var history =
         new GroupHistory(List.of(recoveryNanos), List.of(4L, firstToken), List.of(firstToken));
 
-    assertThat(openBinding(5).acceptStatus(new GroupStatus(history, 1, 1_000_002, 9, 9, 0)))
+    assertThat(
+            openBinding(5).acceptStatus(new GroupStatus(history, 1, 1_000_002, 9, 9, 0, List.of())))
         .isTrue();
     assertThat(openBinding(5).acceptStatus(createStatus(HISTORY_ID, 6, 3, 10))).isFalse();
   }
@@ -58,18 +59,37 @@ class GroupBindingTest {
   @Test
   void refusesAnotherRestoreOfTheSameBackup() throws IOException {
     GroupHistory history = createStatus(HISTORY_ID, 6, 1, 10).history();
-    assertThat(openBinding(5).acceptStatus(new GroupStatus(history, 1, 1, 9, 9, 70))).isTrue();
+    assertThat(openBinding(5).acceptStatus(new GroupStatus(history, 1, 1, 9, 9, 70, List.of())))
+        .isTrue();
 
-    assertThat(openBinding(5).acceptStatus(new GroupStatus(history, 1, 1, 9, 9, 80))).isFalse();
-    assertThat(openBinding(5).acceptStatus(new GroupStatus(history, 1, 1, 9, 9, 70))).isTrue();
+    assertThat(openBinding(5).acceptStatus(new GroupStatus(history, 1, 1, 9, 9, 80, List.of())))
+        .isFalse();
+    assertThat(openBinding(5).acceptStatus(new GroupStatus(history, 1, 1, 9, 9, 70, List.of())))
+        .isTrue();
+  }
+
+  @Test
+  void refusesAnotherBranchUnlessAForcedRecoveryFollows() throws IOException {
+    GroupHistory history = createStatus(HISTORY_ID, 6, 1, 10).history();
+    var recoveredHistory = new GroupHistory(List.of(HISTORY_ID), List.of(6L, 90L), List.of(90L));
+    List<Long> staleIds = List.of(10_000L, 30_000L);
+    var staleStatus = new GroupStatus(history, 1, 1, 9, 9, 0, staleIds);
+    openBinding(5).acceptStatus(new GroupStatus(history, 3, 1, 9, 9, 0, List.of(10_000L, 20_000L)));
+
+    assertThat(openBinding(5).acceptStatus(staleStatus)).isFalse();
+    assertThat(openBinding(5).findMissingBranch(staleStatus)).hasValue(20_000);
+    assertThat(
+            openBinding(5).acceptStatus(new GroupStatus(recoveredHistory, 1, 1, 9, 9, 0, staleIds)))
+        .isTrue();
   }
 
   @Test
   void replacesCorruptFile() throws IOException {
-    Path file = Files.writeString(directory.resolve("catalog.history"), "7 0 0 5 0\n8 0 0 5 0\n");
+    Path file =
+        Files.writeString(directory.resolve("catalog.history"), "7 0 0 0 0 5 0\n8 0 0 0 0 5 0\n");
 
     assertThat(openBinding(5).acceptStatus(createStatus(9, 6, 1, 10))).isTrue();
-    assertThat(file).hasContent("9 0 0 5 0\n9 0 0 5 0\n");
+    assertThat(file).hasContent("9 0 0 0 0 5 0\n9 0 0 0 0 5 0\n");
   }
 
   @Test
@@ -91,6 +111,6 @@ class GroupBindingTest {
   private static GroupStatus createStatus(
       long historyId, long nextToken, int voterCount, long committedIndex) {
     var history = new GroupHistory(List.of(historyId), List.of(nextToken), List.of());
-    return new GroupStatus(history, voterCount, 1, committedIndex, 0, 0);
+    return new GroupStatus(history, voterCount, 1, committedIndex, 0, 0, List.of());
   }
 }

@@ -67,7 +67,8 @@ class InventoryTest {
       clock.nowNanos().addAndGet(Times.DAY);
       var history = new GroupHistory(List.of(1L), List.of(2L, 900L), List.of(900L));
 
-      inventory.deleteDeadBlobs(GroupId.CATALOG, new GroupStatus(history, 1, 9, 20, 20, 0));
+      inventory.deleteDeadBlobs(
+          GroupId.CATALOG, new GroupStatus(history, 1, 9, 20, 20, 0, List.of()));
 
       assertThat(inventory.getStagedBlobs(GroupId.CATALOG)).hasSize(1).isEqualTo(disk.getBlobIds());
     }
@@ -89,6 +90,7 @@ class InventoryTest {
         1,
         committedIndex,
         replicatedIndex,
-        0);
+        0,
+        List.of());
   }
 }

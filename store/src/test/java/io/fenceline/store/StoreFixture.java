@@ -104,7 +104,8 @@ final class StoreFixture implements AutoCloseable {
                 1,
                 1,
                 replicatedIndex,
-                0));
+                0,
+                List.of()));
     router.registerAsync(
         CheckTokens.class,
         (request, sender) ->

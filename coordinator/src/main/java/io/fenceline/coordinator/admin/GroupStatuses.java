@@ -5,6 +5,7 @@ import io.fenceline.core.Futures;
 import io.fenceline.core.GroupId;
 import io.fenceline.protocol.blob.FencingProtocol.GetGroupStatus;
 import io.fenceline.protocol.blob.FencingProtocol.GroupStatus;
+import io.fenceline.protocol.blob.FencingProtocol.ReportMissingBranch;
 import io.fenceline.protocol.blob.GroupHistory;
 import io.fenceline.raft.RaftHost;
 import io.fenceline.raft.ReplicaState;
@@ -21,6 +22,7 @@ public final class GroupStatuses {
     router.register(
         GetGroupStatus.class,
         request -> readStatus(host, request.groupId(), groups.get(request.groupId().index())));
+    router.register(ReportMissingBranch.class, host::checkBranch);
   }
 
   private static GroupStatus readStatus(RaftHost host, GroupId groupId, FencedGroup group) {
@@ -43,6 +45,7 @@ public final class GroupStatuses {
         leader.lastPosition().term(),
         committedIndex,
         lastIndexes.size() < voterCount ? 0 : Collections.min(lastIndexes),
-        host.getGroup(groupId).getRestoreId());
+        host.getGroup(groupId).getRestoreId(),
+        host.getGroup(groupId).getBranchIds());
   }
 }

@@ -55,7 +55,10 @@ public final class QuorumRecovery {
       List<ReplicaState> replicas = host.listReachableReplicas(groupId);
       ReplicaState newest = ReplicaState.findNewest(replicas);
       List<Address> kept =
-          newest.filterMembers(replicas).stream().map(ReplicaState::address).toList();
+          newest.filterMembers(replicas).stream()
+              .filter(replica -> !replica.precedesRecoveryOf(newest))
+              .map(ReplicaState::address)
+              .toList();
       if (kept.size() < newest.getQuorumSize()
           || replicas.stream().noneMatch(ReplicaState::isLeader)) {
         List<Address> lost =

@@ -5,6 +5,8 @@ import io.fenceline.core.BlobRef;
 import io.fenceline.core.GroupId;
 import io.fenceline.core.NodeId;
 import io.fenceline.protocol.cluster.GroupRequest;
+import io.fenceline.transport.Ack;
+import io.fenceline.transport.Address;
 import java.util.List;
 
 /** What stores ask of the catalog and of each gate shard. Every answer is linearizable. */
@@ -37,6 +39,7 @@ public final class FencingProtocol {
    *
    * @param replicatedIndex the index up to which every voter has the log; 0 if one is unreachable
    * @param restoreId distinguishes two restores of one backup; 0 for a group that was not restored
+   * @param branchIds distinguish the logs of a sole voter and of an old copy of its disk
    */
   public record GroupStatus(
       GroupHistory history,
@@ -44,7 +47,12 @@ public final class FencingProtocol {
       long term,
       long committedIndex,
       long replicatedIndex,
-      long restoreId) {}
+      long restoreId,
+      List<Long> branchIds) {}
+
+  /** Tells a leader that it lacks a branch in which {@code store} has seen several voters. */
+  public record ReportMissingBranch(GroupId groupId, long branchId, Address store)
+      implements GroupRequest<Ack> {}
 
   /** Asks for each blob's verdict. */
   public record GetVerdicts(GroupId groupId, List<BlobId> blobIds)

@@ -8,18 +8,23 @@ import org.jspecify.annotations.Nullable;
 /**
  * One command of a log entry. The commands of an entry are applied, and rejected, one by one.
  *
- * @param command the state machine's command, or null for the start of a token epoch
+ * @param command the state machine's command, or null for the start of a token epoch or branch
+ * @param hasSoleVoter null except for the start of a {@link Lineage} branch
  */
-public record LoggedCommand<C>(LogTime time, @Nullable C command) {
+public record LoggedCommand<C>(LogTime time, @Nullable C command, @Nullable Boolean hasSoleVoter) {
   /** A command without a policy. It is also the form of an entry of format version 1. */
   private static final byte UNLOGGED_POLICY_VERSION = 1;
 
   private static final byte COMMAND_FORMAT_VERSION = 4;
   private static final int HEADER_BYTE_COUNT = 1 + 2 * Long.BYTES + Short.BYTES;
 
+  public LoggedCommand(LogTime time, @Nullable C command) {
+    this(time, command, null);
+  }
+
   public byte[] encode() {
     byte[] policy = StateCodec.encode(time.policy());
-    byte[] body = command == null ? new byte[0] : StateCodec.encode(command);
+    byte[] body = encodeBody();
     return ByteBuffer.allocate(HEADER_BYTE_COUNT + policy.length + body.length)
         .put(COMMAND_FORMAT_VERSION)
         .putLong(time.elapsedNanos())
@@ -42,8 +47,18 @@ public record LoggedCommand<C>(LogTime time, @Nullable C command) {
             buffer.getLong(),
             formatVersion == COMMAND_FORMAT_VERSION ? readPolicy(buffer) : LogPolicy.RELEASE_0_3);
     byte[] body = readBytes(buffer, buffer.remaining());
+    if (body.length == 1 && (body[0] == 0 || body[0] == 1)) {
+      return new LoggedCommand<>(time, null, body[0] == 1);
+    }
     return new LoggedCommand<>(
         time, body.length == 0 ? null : StateCodec.decode(body, commandType));
+  }
+
+  private byte[] encodeBody() {
+    if (hasSoleVoter != null) {
+      return new byte[] {(byte) (hasSoleVoter ? 1 : 0)};
+    }
+    return command == null ? new byte[0] : StateCodec.encode(command);
   }
 
   private static LogPolicy readPolicy(ByteBuffer buffer) {

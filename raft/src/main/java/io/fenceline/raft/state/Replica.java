@@ -81,13 +81,20 @@ public final class Replica<C, M extends StateMachine<C>> {
     appliedTime = time;
     advanceElapsedTime(time.elapsedNanos());
     if (lineage.historyIds().isEmpty() && time.policy().isAtLeast(FeatureLevel.RELEASE_0_5)) {
-      lineage = new Lineage(List.of(time.wallNanos()), false, null).write(records);
+      lineage =
+          new Lineage(List.of(time.wallNanos()), false, null, List.of(), false).write(records);
+    }
+    if (entry.hasSoleVoter() != null) {
+      lineage = lineage.startBranch(time.wallNanos(), entry.hasSoleVoter()).write(records);
+      return time;
     }
     C command = entry.command();
     if (command == null) {
       machine.startTokenEpoch(time);
       if (lineage.isTokenEpochPending()) {
-        lineage = new Lineage(lineage.historyIds(), false, time.wallNanos()).write(records);
+        lineage =
+            new Lineage(lineage.historyIds(), false, time.wallNanos(), List.of(), false)
+                .write(records);
       }
       return time;
     }

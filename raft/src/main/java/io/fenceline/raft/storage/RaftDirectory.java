@@ -77,6 +77,10 @@ public final class RaftDirectory {
     return root.resolve(groupId + ".export");
   }
 
+  public Path getSupersededFile() {
+    return root.resolve("superseded");
+  }
+
   /** Makes the entries of the log's and snapshots' directories durable. */
   public void syncEntries() {
     try {

@@ -23,14 +23,14 @@ public final class StoredHistoryId {
             .orElse(List.of());
   }
 
-  /** Returns the history's id and the restore's, as far as they are stored. */
+  /** Returns the history, restore and branch ids, as far as they are stored. */
   public List<Long> get() {
     return identity;
   }
 
   /** Stores {@code appliedIdentity}, unless it has no id beyond the stored ones. */
   public synchronized void update(List<Long> appliedIdentity) {
-    if (!identity.containsAll(appliedIdentity)) {
+    if (!appliedIdentity.isEmpty() && !identity.contains(appliedIdentity.getLast())) {
       database.writeDurably(batch -> batch.put(KEY.getBytes(), Codec.encode(appliedIdentity)));
       identity = appliedIdentity;
     }

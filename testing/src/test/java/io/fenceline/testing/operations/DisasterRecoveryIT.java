@@ -124,6 +124,40 @@ class DisasterRecoveryIT {
   }
 
   @Test
+  void secondRecoveryDropsDiskFromBeforeTheFirst(@TempDir Path imageDirectory) throws IOException {
+    try (TestCluster cluster = TestCluster.builder().stores(1).workers(1).start()) {
+      NodeProcess survivor = cluster.getNode("coordinator-3");
+      NodeProcess replaced = cluster.getNode("coordinator-2");
+      history.publishNextDay(cluster);
+      cluster.restartNode(survivor);
+      cluster.restartNode(replaced);
+      var image = DiskImage.capture(cluster, List.of(replaced), imageDirectory);
+      cluster.wipeNode(replaced);
+      cluster.getLauncher().startNodes(List.of(survivor));
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .untilAsserted(
+              () -> runOnDirectory(cluster, "recover", "--accept-data-loss").requireOutput());
+      cluster.startNode(cluster.getNode("gateway-1"));
+      cluster.startNode(replaced);
+      cluster.runCli("cluster", "add", "coordinator-2").requireOutput();
+
+      image.restoreDisks();
+      cluster.getLauncher().startNodes(List.of(survivor, replaced));
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .untilAsserted(() ->
+              assertThat(replaced.getLogFile()).content().contains("that a forced recovery lost"));
+
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .untilAsserted(() ->
+              assertThat(runOnDirectory(cluster, "recover").stderr())
+                  .contains("members kept: [%s]".formatted(survivor.getSpec().address())));
+    }
+  }
+
+  @Test
   void restoresBackupIntoNewCluster(@TempDir Path backup) {
     try (TestCluster original =
         TestCluster.builder().coordinators(1).stores(1).workers(1).start()) {

@@ -1,6 +1,7 @@
 package io.fenceline.testing.operations;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.fenceline.core.Codec;
@@ -20,6 +21,8 @@ import java.util.List;
 import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class NodeReplacementIT {
   private final RecordedHistory history = new RecordedHistory();
@@ -76,31 +79,11 @@ class NodeReplacementIT {
   void growsFromOneCoordinatorWhoseEarlierDiskThenWaitsForItsPeers(@TempDir Path oldDisk)
       throws IOException {
     try (TestCluster cluster = TestCluster.builder().coordinators(1).stores(1).workers(1).start()) {
-      ClusterDirectory directory = cluster.getDirectory();
       NodeProcess founder = cluster.getNode("coordinator-1");
       history.publishNextDay(cluster);
       cluster.killAllNodes();
       FileUtils.copyDirectory(founder.getDataDirectory().toFile(), oldDisk.toFile());
-      Topology grown =
-          LocalCluster.growTopology(
-              directory.readTopology(), LocalCluster.LOOPBACK_HOST, new NodeCounts(3, 0, 0, 0));
-      ClusterConfig config = directory.readConfig();
-      Files.writeString(
-          directory.path().resolve("cluster.json"),
-          Codec.toJson(
-              new ClusterConfig(
-                  config.formatVersion(),
-                  grown.listNodes(NodeRole.COORDINATOR).stream()
-                      .map(node -> new ClusterConfig.Coordinator(node.nodeId(), node.address()))
-                      .toList(),
-                  config.gateShardCount(),
-                  config.copyCount())));
-      cluster.startAllNodes();
-      directory.writeTopology(grown);
-      for (String name : List.of("coordinator-2", "coordinator-3")) {
-        cluster.startNode(cluster.getNode(name));
-        cluster.runCli("cluster", "add", name).requireOutput();
-      }
+      growToThreeCoordinators(cluster);
       cluster.restartNode(cluster.getNode("store-1"));
       history.verifyAndExtend(cluster);
       cluster.killAllNodes();
@@ -119,6 +102,63 @@ class NodeReplacementIT {
       assertThat(founder.getLogFile()).content().doesNotContain("Elected leader");
       cluster.startAllNodes();
       history.verifyAndExtend(cluster);
+    }
+  }
+
+  /** The image includes the configuration files, so the founder knows no other coordinator. */
+  @ParameterizedTest
+  @ValueSource(strings = {"coordinator-2", "store-2"})
+  void founderOnOldImageHaltsWhenItMeetsAnIntactNode(String witness, @TempDir Path imageDirectory)
+      throws IOException {
+    try (TestCluster cluster = TestCluster.builder().coordinators(1).stores(1).workers(1).start()) {
+      NodeProcess founder = cluster.getNode("coordinator-1");
+      Path configFile = cluster.getDirectory().path().resolve("cluster.json");
+      history.publishNextDay(cluster);
+      var image =
+          DiskImage.capture(cluster, List.of(founder, cluster.getNode("store-1")), imageDirectory);
+      String oldConfig = Files.readString(configFile);
+      growToThreeCoordinators(cluster);
+      startNewNodes(cluster, new NodeCounts(0, 2, 0, 0));
+      cluster.runCli("cluster", "drain", "store-1").requireOutput();
+      history.verifyAndExtend(cluster);
+      String currentConfig = Files.readString(configFile);
+
+      image.restoreDisks();
+      Files.writeString(configFile, oldConfig);
+      image.nodes().forEach(cluster::startNode);
+      Files.writeString(configFile, currentConfig);
+      cluster.getLauncher().startNodes(List.of(cluster.getNode(witness)));
+
+      await().atMost(Duration.ofMinutes(1)).until(() -> !founder.isRunning());
+      cluster.killAllNodes();
+      assertThatThrownBy(() -> cluster.startNode(founder)).hasMessageContaining("has led alone");
+      image.nodes().forEach(cluster::wipeNode);
+      cluster.startAllNodes();
+      history.verifyAndExtend(cluster);
+    }
+  }
+
+  private static void growToThreeCoordinators(TestCluster cluster) throws IOException {
+    ClusterDirectory directory = cluster.getDirectory();
+    Topology grown =
+        LocalCluster.growTopology(
+            directory.readTopology(), LocalCluster.LOOPBACK_HOST, new NodeCounts(3, 0, 0, 0));
+    ClusterConfig config = directory.readConfig();
+    Files.writeString(
+        directory.path().resolve("cluster.json"),
+        Codec.toJson(
+            new ClusterConfig(
+                config.formatVersion(),
+                grown.listNodes(NodeRole.COORDINATOR).stream()
+                    .map(node -> new ClusterConfig.Coordinator(node.nodeId(), node.address()))
+                    .toList(),
+                config.gateShardCount(),
+                config.copyCount())));
+    cluster.startAllNodes();
+    directory.writeTopology(grown);
+    for (String name : List.of("coordinator-2", "coordinator-3")) {
+      cluster.startNode(cluster.getNode(name));
+      cluster.runCli("cluster", "add", name).requireOutput();
     }
   }
 

@@ -1,0 +1,28 @@
+package io.fenceline.raft;
+
+import io.fenceline.raft.state.Lineage;
+import java.util.Arrays;
+import java.util.List;
+
+/** A coordinator's catalog replica, and the {@link Lineage#getIdentity identity} of its state. */
+record BranchState(List<Long> identity, ReplicaState replica) {
+  /**
+   * Returns whether {@code peer} shows that this coordinator has led alone from an old copy of its
+   * disk. {@code peer} must have been read before this state.
+   */
+  boolean isSupersededBy(BranchState peer) {
+    if (!replica.members().equals(List.of(replica.address()))
+        || peer.replica.precedesRecoveryOf(replica)) {
+      return false;
+    }
+    int index = Arrays.mismatch(identity.toArray(), peer.identity.toArray());
+    if (index < Lineage.FIRST_BRANCH_INDEX || index == peer.identity.size()) {
+      return false;
+    }
+    boolean hasPeerGrown = peer.replica.members().size() > 1;
+    // An image that includes the memory continues to lead without starting a branch.
+    return index == identity.size()
+        ? hasPeerGrown && replica.isLeader()
+        : hasPeerGrown || peer.identity.get(index) < identity.get(index);
+  }
+}
