@@ -5,4 +5,4 @@
 - **Cause:** `backup.json` named no cluster.
 - **Fix:** It now has the catalog's `GroupHistory`, and `BackupWriter` replaces only a backup from which the cluster descends. A restored cluster descends from its source backup, but not from a later one.
 - **Test:** `DisasterRecoveryIT.replacesOnlyBackupOfItsOwnHistory` and `GroupHistoryTest`.
-- **Cost:** A backup of an earlier release has no id, so only its fence tokens are compared: a cluster with more imports can replace it. The same comparison decides after a forced recovery, and misses lost feed batches.
+- **Cost:** After a forced recovery, only fence tokens are compared, which misses lost feed batches.

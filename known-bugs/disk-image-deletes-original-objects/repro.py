@@ -4,7 +4,6 @@ import contextlib
 import re
 import shutil
 import sys
-import time
 from datetime import UTC, datetime
 from pathlib import Path
 

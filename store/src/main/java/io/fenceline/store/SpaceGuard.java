@@ -42,6 +42,10 @@ final class SpaceGuard {
     }
   }
 
+  long getMaxBlobCount() {
+    return maxBlobCount;
+  }
+
   private FencelineException createRefusal(String message) {
     return new FencelineException(
         ErrorCode.DISK_FULL,

@@ -21,6 +21,11 @@ record StoreCopies(
   }
 
   @Override
+  public long getMaxBlobCount() {
+    return space.getMaxBlobCount();
+  }
+
+  @Override
   public List<Verdict> dropMovedCopies(GroupId groupId, List<BlobId> blobIds) {
     List<Verdict> verdicts = groupClient.call(new FencingProtocol.GetVerdicts(groupId, blobIds));
     for (int index = 0; index < blobIds.size(); index++) {

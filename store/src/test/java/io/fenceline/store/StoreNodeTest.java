@@ -27,9 +27,13 @@ import io.fenceline.protocol.blob.StoreProtocol.ScrubBlob;
 import io.fenceline.protocol.cluster.NodeInfo;
 import io.fenceline.protocol.cluster.NodeRole;
 import io.fenceline.protocol.lease.Lease;
+import io.fenceline.protocol.tier.OwnerState;
+import io.fenceline.protocol.tier.TierQuery;
 import io.fenceline.store.disk.PackDamage;
+import io.fenceline.store.tier.TierSettings;
 import io.fenceline.transport.ClusterSecret;
 import io.fenceline.transport.Payload;
+import io.fenceline.transport.RequestRouter;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -39,6 +43,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.awaitility.core.ThrowingRunnable;
@@ -90,6 +95,40 @@ class StoreNodeTest {
           .doesNotHaveDuplicates();
       assertThat(client.read(blob.toBlobRef())).isEqualTo(CONTENT);
     }
+  }
+
+  @Test
+  void startsMovesWhenItsIndexFillsUp() throws IOException {
+    var requestedCount = new CompletableFuture<Integer>();
+    RequestRouter router = fixture.coordinator.getRouter();
+    router.register(TierQuery.GetOwnerState.class, _ -> new OwnerState(null, 0, 0, 0, 0));
+    router.register(
+        TierQuery.FindMovableBlobs.class,
+        request -> {
+          requestedCount.complete(request.blobIds().size());
+          return List.of();
+        });
+    // No blob is movable, so the endpoint gets no request.
+    String endpoint = "http://" + fixture.coordinator.getNodeInfo().address();
+    var tier = new TierSettings(1, "s3://bucket", endpoint, "us-east-1", null, 86_400, 50);
+    fixture.startStore(
+        "d",
+        "d",
+        fixture.coordinator.getDataDirectory().resolve("d"),
+        new StoreOptions(Long.MAX_VALUE, tier, 1_500));
+    for (String name : List.of("a", "b", "c")) {
+      fixture.removeStore(name);
+    }
+
+    IntStream.range(0, 1_000)
+        .parallel()
+        .mapToObj(part -> createId(StoreFixture.CURRENT_TOKEN, part))
+        .forEach(blobId -> {
+          fixture.verdicts.put(blobId, Verdict.COMMITTED);
+          fixture.callStore("d", new CopyBlob(blobId, Payload.of(CONTENT)));
+        });
+
+    assertThat(requestedCount).succeedsWithin(Duration.ofMinutes(1)).isEqualTo(1_000);
   }
 
   @Test

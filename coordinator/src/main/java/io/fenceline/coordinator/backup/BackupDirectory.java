@@ -1,6 +1,7 @@
 package io.fenceline.coordinator.backup;
 
 import io.fenceline.cluster.NodeContext;
+import io.fenceline.coordinator.catalog.CatalogMachine;
 import io.fenceline.coordinator.lease.BlobLedger;
 import io.fenceline.coordinator.lease.LeaseTable;
 import io.fenceline.coordinator.lease.ReceiptPolicy;
@@ -13,6 +14,9 @@ import io.fenceline.core.FencelineException;
 import io.fenceline.core.Futures;
 import io.fenceline.core.GroupId;
 import io.fenceline.protocol.blob.GroupHistory;
+import io.fenceline.protocol.catalog.CatalogQuery;
+import io.fenceline.protocol.catalog.DatasetInfo;
+import io.fenceline.raft.state.KeyValueStore;
 import io.fenceline.raft.storage.RaftDirectory;
 import io.fenceline.raft.storage.RocksKeyValueStore;
 import java.io.Closeable;
@@ -27,6 +31,7 @@ import java.util.Optional;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The layout of a backup; see docs/formats/coordinator.md. */
@@ -104,11 +109,27 @@ public record BackupDirectory(Path path) {
     if (summary.history() != null) {
       return summary.history();
     }
+    return readCatalog(summary, store -> new LeaseTable(GroupId.CATALOG, store).getHistory());
+  }
+
+  /** Returns the ids of the first page of datasets. Each derives from a creation time. */
+  List<ContentHash> readDatasetIds(Summary summary, ReceiptPolicy policy) {
+    var page =
+        (List<?>)
+            readCatalog(
+                summary,
+                store ->
+                    new CatalogMachine(store, policy)
+                        .executeQuery(new CatalogQuery.ListDatasets()));
+    return page.stream().map(dataset -> ((DatasetInfo) dataset).datasetId()).toList();
+  }
+
+  private <T> T readCatalog(Summary summary, Function<KeyValueStore, T> reader) {
     try (var store =
         new RocksKeyValueStore(
             new RaftDirectory(getWorkDirectory()).getStateDirectory(GroupId.CATALOG),
             getCheckpoint(summary.startTime(), GroupId.CATALOG))) {
-      return new LeaseTable(GroupId.CATALOG, store).getHistory();
+      return reader.apply(store);
     } finally {
       Directories.deleteRecursively(getWorkDirectory());
     }

@@ -2,6 +2,7 @@ package io.fenceline.coordinator.backup;
 
 import io.fenceline.cluster.NodeContext;
 import io.fenceline.cluster.blob.BlobClient;
+import io.fenceline.coordinator.lease.ReceiptPolicy;
 import io.fenceline.core.BlobRef;
 import io.fenceline.core.Codec;
 import io.fenceline.core.Directories;
@@ -15,6 +16,7 @@ import io.fenceline.protocol.admin.AdminProtocol.ReadExport;
 import io.fenceline.protocol.admin.AdminProtocol.StateExport;
 import io.fenceline.protocol.blob.FencingProtocol.GetGroupStatus;
 import io.fenceline.protocol.blob.GroupHistory;
+import io.fenceline.protocol.catalog.CatalogQuery;
 import io.fenceline.raft.storage.RaftDirectory;
 import io.fenceline.transport.Payload;
 import java.io.IOException;
@@ -78,13 +80,23 @@ public final class BackupWriter {
   private void checkReplaceable(GroupHistory history) throws IOException {
     if (Files.exists(backup.getSummaryFile())) {
       BackupDirectory.Summary summary = backup.readSummary();
-      if (!history.isDescendantOf(backup.readHistory(summary), summary.startTime())) {
+      if (!history.isDescendantOf(backup.readHistory(summary), summary.startTime())
+          || (summary.history() == null && !hasDatasetsOf(summary))) {
         throw new FencelineException(
             ErrorCode.ALREADY_EXISTS,
             "%s holds a backup of another cluster, or of writes that this cluster has lost. Back up into another directory, or delete that backup first"
                 .formatted(backup.path()));
       }
     }
+  }
+
+  /** Identifies the cluster of a backup from before release 0.5.0, which has no history id. */
+  private boolean hasDatasetsOf(BackupDirectory.Summary summary) {
+    return context
+        .getGroupClient()
+        .call(
+            new CatalogQuery.HasGenerations(
+                backup.readDatasetIds(summary, ReceiptPolicy.of(context))));
   }
 
   private FileChannel lockDirectory() throws IOException {
@@ -102,18 +114,27 @@ public final class BackupWriter {
     return channel;
   }
 
-  /** Takes a newer checkpoint whenever a compaction has retired a blob that is not yet copied. */
+  /**
+   * Takes a newer checkpoint whenever a compaction has retired a blob that is not yet copied, or
+   * the exporting coordinator has died.
+   */
   private void copyGroup(GroupId groupId) throws IOException {
     Path checkpoint = backup.getCheckpoint(startTime, groupId);
     for (int attemptCount = 1; ; attemptCount++) {
+      boolean isDownloading = false;
       try {
-        downloadCheckpoint(groupId, checkpoint);
+        StateExport export = context.getGroupClient().call(new ExportState(groupId));
+        isDownloading = true;
+        downloadCheckpoint(export, checkpoint);
+        isDownloading = false;
         BackupDirectory.processBlobs(
             checkpoint, backup.getWorkDirectory(), context, groupId, this::copyBlob);
         return;
       } catch (FencelineException e) {
         boolean isTransient =
-            e.getErrorCode().isMissingBlob() || e.getErrorCode() == ErrorCode.TIMEOUT;
+            e.getErrorCode().isMissingBlob()
+                || e.getErrorCode() == ErrorCode.TIMEOUT
+                || (isDownloading && e.getErrorCode() == ErrorCode.UNAVAILABLE);
         if (!isTransient || attemptCount == MAX_ATTEMPT_COUNT) {
           throw e;
         }
@@ -121,15 +142,17 @@ public final class BackupWriter {
     }
   }
 
-  private void downloadCheckpoint(GroupId groupId, Path checkpoint) throws IOException {
+  private void downloadCheckpoint(StateExport export, Path checkpoint) throws IOException {
     Directories.deleteRecursively(checkpoint);
     Files.createDirectories(checkpoint);
-    StateExport export = context.getGroupClient().call(new ExportState(groupId));
+
     for (String fileName : export.fileNames()) {
       downloadFile(export, fileName, checkpoint.resolve(Path.of(fileName).getFileName()));
     }
     DurableFiles.syncPath(checkpoint);
-    context.getTransport().call(export.address(), new DeleteExport(groupId, export.exportId()));
+    context
+        .getTransport()
+        .call(export.address(), new DeleteExport(export.groupId(), export.exportId()));
   }
 
   private void downloadFile(StateExport export, String fileName, Path file) throws IOException {

@@ -45,10 +45,12 @@ import io.fenceline.protocol.catalog.ReadManifest;
 import io.fenceline.protocol.catalog.RepeatRule;
 import io.fenceline.protocol.catalog.Snapshot;
 import io.fenceline.protocol.cluster.NodeInfo;
+import io.fenceline.protocol.cluster.NodeRole;
 import io.fenceline.protocol.cluster.RequestToken;
 import io.fenceline.protocol.lease.Lease;
 import io.fenceline.protocol.lease.RenewLeases;
 import io.fenceline.protocol.tier.TierCommand;
+import io.fenceline.raft.state.FeatureLevel;
 import io.fenceline.raft.state.KeyValueStore;
 import io.fenceline.raft.state.LogTime;
 import io.fenceline.raft.state.RecordStore;
@@ -143,7 +145,13 @@ public final class CatalogMachine implements StateMachine<CatalogEntry> {
     userTokens.startEpoch(time);
     blobs.getTier().startTokenEpoch(time);
     // The nodes that still exist register again with their next heartbeats.
-    nodes.listNodes().forEach(registration -> nodes.unregisterNode(registration.node().nodeId()));
+    // A forced recovery keeps the stores, so that a lost one is reported and a drain continues.
+    boolean keepsStores =
+        time.policy().isAtLeast(FeatureLevel.RELEASE_0_5) && !leases.isRestorePending();
+    nodes.listNodes().stream()
+        .map(NodeTable.Registration::node)
+        .filter(node -> !keepsStores || node.role() != NodeRole.STORE)
+        .forEach(node -> nodes.unregisterNode(node.nodeId()));
     for (Dataset dataset : datasets.listDatasets()) {
       datasets.startGeneration(dataset.name(), time.wallNanos());
     }
@@ -160,6 +168,8 @@ public final class CatalogMachine implements StateMachine<CatalogEntry> {
     return switch (query) {
       case GetDataset request -> datasets.getDataset(request.name()).toInfo(now);
       case ListDatasets request -> datasets.listPage(request.afterName());
+      case CatalogQuery.HasGenerations request ->
+          request.datasetIds().stream().allMatch(datasets::hasGeneration);
       case GetSnapshot request -> snapshots.getSnapshot(request.snapshotId());
       case ListSnapshots request ->
           snapshots.listSnapshots(

@@ -219,6 +219,11 @@ public final class LeaseTable {
         tokens.skippedTokens().stream().map(SkippedTokens::end).toList());
   }
 
+  /** Returns whether the state was restored from a backup, and awaits its first token epoch. */
+  public boolean isRestorePending() {
+    return Lineage.read(records).isTokenEpochPending();
+  }
+
   /** Returns the number of token epochs after the initial one. */
   int countTokenEpochs() {
     return tokens.skippedTokens().size();

@@ -77,6 +77,7 @@ final class LiveMonitor {
 
   private final ClusterClients cluster;
   private final CalendarRegistry calendars;
+  private final SilenceTracker silences = new SilenceTracker();
   private final LoadingCache<RunId, Set<String>> inputsByRun;
   private final Cache<ContentHash, Boolean> isModelByDatasetId =
       Caffeine.newBuilder().maximumSize(100_000).build();
@@ -158,12 +159,15 @@ final class LiveMonitor {
     List<DatasetState> states = new ArrayList<>();
     for (DatasetSeal seal : cluster.catalog().call(new CatalogQuery.ListSeals())) {
       DatasetInfo dataset = seal.current();
-      if (dataset.isLive() && dataset.statistics().rowCount() > 0) {
+      if (dataset.isLive()) {
         states.add(
             new DatasetState(
                 dataset.name(),
-                Duration.ofNanos(
-                    Math.max(0, dataset.frontier() - dataset.statistics().maxKnownTime())),
+                silences.measureSilence(
+                    dataset.datasetId(),
+                    dataset.statistics().rowCount(),
+                    dataset.statistics().maxKnownTime(),
+                    dataset.frontier()),
                 !seal.isSparse()
                     && !isModel(dataset)
                     && isReadInSession.getOrDefault(dataset.name(), true)));

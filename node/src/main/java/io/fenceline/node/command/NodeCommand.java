@@ -141,10 +141,9 @@ public final class NodeCommand implements Callable<Integer> {
   }
 
   private NodeSpec resolveSpec(ClusterDirectory directory, NodeId nodeId) {
+    Topology topology = directory.readTopology();
     Optional<NodeSpec> entry =
-        directory.readTopology().listNodes(role).stream()
-            .filter(node -> node.nodeId().equals(nodeId))
-            .findFirst();
+        topology.listNodes(role).stream().filter(node -> node.nodeId().equals(nodeId)).findFirst();
     Address nodeAddress = resolveAddress("--address", address, entry.map(NodeSpec::address));
     return new NodeSpec(
         nodeId,
@@ -154,7 +153,11 @@ public final class NodeCommand implements Callable<Integer> {
             ? resolveAddress("--http-address", httpAddress, entry.map(NodeSpec::httpAddress))
             : null,
         requireNonNullElse(
-            failureDomain, entry.map(NodeSpec::failureDomain).orElse(nodeAddress.host())));
+            failureDomain,
+            entry
+                .map(NodeSpec::failureDomain)
+                .or(() -> topology.findFailureDomain(nodeAddress.host()))
+                .orElse(nodeAddress.host())));
   }
 
   private Address resolveAddress(String option, @Nullable String text, Optional<Address> fallback) {

@@ -8,8 +8,10 @@ import io.fenceline.transport.Address;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.IntSupplier;
 import java.util.function.ToIntFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -104,6 +106,15 @@ public record Topology(
                 .filter(peer -> peer.address().host().equals(node.address().host()))
                 .filter(peer -> !peer.nodeId().equals(node.nodeId()))
                 .count();
+  }
+
+  /** Returns the failure domain of {@code host}, unless each of its nodes has one of its own. */
+  public Optional<String> findFailureDomain(String host) {
+    return Stream.concat(listNodes(NodeRole.STORE).stream(), nodes.stream())
+        .filter(node -> node.address().host().equals(host))
+        .filter(node -> !node.failureDomain().equals(node.nodeId().name()))
+        .map(NodeSpec::failureDomain)
+        .findFirst();
   }
 
   public List<String> listHosts() {

@@ -72,7 +72,7 @@ public final class LocalCluster {
               missingCount,
               host,
               ports::allocatePort,
-              host.equals(LOOPBACK_HOST) ? null : host);
+              topology.findFailureDomain(host).orElse(host.equals(LOOPBACK_HOST) ? null : host));
     }
     return grown;
   }

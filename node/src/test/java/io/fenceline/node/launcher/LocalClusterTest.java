@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fenceline.node.config.ClusterDirectory;
 import io.fenceline.node.config.NodeCounts;
+import io.fenceline.node.config.NodeSpec;
 import io.fenceline.node.config.Topology;
 import io.fenceline.node.launcher.LocalCluster.ExtraOptions;
 import io.fenceline.protocol.cluster.NodeRole;
@@ -50,6 +51,22 @@ class LocalClusterTest {
         .map(node -> node.address().port())
         .doesNotHaveDuplicates()
         .allMatch(port -> port < 32_768);
+  }
+
+  @Test
+  void addedStoreGetsTheFailureDomainOfItsHost() {
+    String host = LocalCluster.LOOPBACK_HOST;
+    var counts = new NodeCounts(0, 3, 0, 0);
+    Topology racked = Topology.createEmpty().withNodes(NodeRole.STORE, 1, host, () -> 1, "rack-1");
+
+    assertThat(LocalCluster.growTopology(racked, host, counts).nodes())
+        .map(NodeSpec::failureDomain)
+        .containsExactly("rack-1", "rack-1", "rack-1");
+    assertThat(
+            LocalCluster.growTopology(directory.readTopology(), host, counts)
+                .listNodes(NodeRole.STORE))
+        .map(NodeSpec::failureDomain)
+        .containsExactly("store-1", "store-2", "store-3");
   }
 
   @Test

@@ -67,6 +67,10 @@ public sealed interface CatalogQuery {
   record GetRepeatRule(String datasetName, @Nullable String producerId)
       implements CatalogQuery, CatalogRequest<RepeatRule> {}
 
+  /** Tells whether each id is that of a current or earlier generation. */
+  record HasGenerations(List<ContentHash> datasetIds)
+      implements CatalogQuery, CatalogRequest<Boolean> {}
+
   /** Tells whether a dataset can have a record id other than 0. */
   record HasRecordIds(String datasetName) implements CatalogQuery, CatalogRequest<Boolean> {}
 

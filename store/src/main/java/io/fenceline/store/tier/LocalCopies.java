@@ -9,6 +9,9 @@ import java.util.List;
 public interface LocalCopies {
   boolean isCommitted(BlobId blobId);
 
+  /** Returns the most blobs that the store's heap can index. */
+  long getMaxBlobCount();
+
   /** Asks the blobs' group for their verdicts, and deletes the copies of those that have moved. */
   List<Verdict> dropMovedCopies(GroupId groupId, List<BlobId> blobIds);
 

@@ -15,8 +15,9 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * Decides which of a store's blobs move, by their age and by its free space. All holders of a blob
- * decide alike: the first to claim it moves it, and the others then drop their copies. Thread-safe.
+ * Decides which of a store's blobs move, by their age and by the room on its disk and in its index.
+ * All holders of a blob decide alike: the first to claim it moves it, and the others then drop
+ * their copies. Thread-safe.
  */
 final class MoveScheduler {
   /** How long a due blob waits for others to fill its object. */
@@ -91,10 +92,14 @@ final class MoveScheduler {
     long percentByteCount = (disk.getStoredByteCount() + disk.getFreeByteCount()) / 100;
     long excessByteCount = disk.countRetainedBytes() - settings.localPercent() * percentByteCount;
     long dueSecond = getCurrentSecond() - settings.moveAfterSeconds();
+    boolean hasExcessBlobs =
+        disk.getBlobIds().size() * 100L / settings.localPercent() > copies.getMaxBlobCount();
     MoveQueue.Batch batch =
         queue.selectBatch(
             groupId,
-            Math.max(dueSecond, queue.findCutoffSecond(excessByteCount)),
+            hasExcessBlobs
+                ? getCurrentSecond()
+                : Math.max(dueSecond, queue.findCutoffSecond(excessByteCount)),
             blobId -> !skippedBlobIds.contains(blobId) && isReadable(blobId));
     boolean isOverdue =
         batch.oldestSecond() <= dueSecond - settings.scaleDelay(MAX_PACKING_DELAY).toSeconds();

@@ -9,6 +9,7 @@ import io.fenceline.client.FencelineClient;
 import io.fenceline.client.runs.Run;
 import io.fenceline.client.runs.RunApi;
 import io.fenceline.client.runs.RunRequest;
+import io.fenceline.cluster.catalog.CatalogClient;
 import io.fenceline.core.Codec;
 import io.fenceline.node.config.ClusterDirectory;
 import io.fenceline.node.launcher.LocalCluster.ExtraOptions;
@@ -31,6 +32,7 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.commons.compress.archivers.examples.Expander;
 import org.apache.commons.compress.archivers.tar.TarArchiveInputStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.FieldSource;
@@ -92,6 +94,27 @@ class UpgradeIT {
       assertUserKeepsToken(cluster);
       // A live run has no snapshot, and a restore replaces the generation that it read.
       assertRecomputationsAgree(cluster, mode -> !mode.equals("live"), 2);
+      cluster
+          .runCli("cluster", "backup", directory.resolve("backup"), "--dir", directory)
+          .requireOutput();
+    }
+  }
+
+  @Test
+  void refusesToReplaceReleasedBackupOfAnotherCluster() throws IOException {
+    try (TestCluster cluster = ApiCluster.createSmallCluster().start()) {
+      Path directory = cluster.getDirectory().path();
+      extractArchive("0.4.0-backup", directory);
+      // The cluster must have issued more fence tokens than the backup's.
+      for (int tokenCount = 0; tokenCount < 100; tokenCount++) {
+        new CatalogClient(cluster.getContext()).acquireImportLease();
+      }
+
+      assertThat(
+              cluster
+                  .runCli("cluster", "backup", directory.resolve("backup"), "--dir", directory)
+                  .stderr())
+          .contains("another cluster");
     }
   }
 

@@ -158,6 +158,24 @@ class DisasterRecoveryIT {
   }
 
   @Test
+  void reportsStoreThatWasLostWithTheCoordinators() {
+    try (TestCluster cluster = TestCluster.builder().stores(1).workers(0).start()) {
+      cluster.restartNode(cluster.getNode("coordinator-3"));
+      Stream.of("coordinator-1", "coordinator-2", "store-1")
+          .map(cluster::getNode)
+          .forEach(NodeProcess::kill);
+
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .untilAsserted(
+              () -> runOnDirectory(cluster, "recover", "--accept-data-loss").requireOutput());
+
+      assertThat(cluster.runCli("cluster", "status").stdout())
+          .containsPattern("(?i)store-1 .*down");
+    }
+  }
+
+  @Test
   void restoresBackupIntoNewCluster(@TempDir Path backup) {
     try (TestCluster original =
         TestCluster.builder().coordinators(1).stores(1).workers(1).start()) {
