@@ -3,6 +3,6 @@
 - **Found by:** the imports tester, a model, as a lead.
 - **Symptom:** With `XNYS` and `Asia/Singapore`, a close was visible a day early.
 - **Cause:** Sessions were dated in `--timezone`.
-- **Fix:** A zone that changes the date of a built-in session is refused. An added calendar stores no zone, and a wrong zone looks like a real overnight session, so there `--timezone` defines the dates.
+- **Fix:** A zone that changes the date of a built-in session is refused. Added calendars [followed later](bug-added-calendar-accepts-wrong-time-zone.md).
 - **Test:** `TimeImportTest.refusesATimeWithItsRemedy`.
 - **Cost:** Known times in such a zone need their offsets.

@@ -74,3 +74,18 @@ def test_dates_become_session_closes(client):
 
     expected = [datetime(2014, 6, 2, 20, tzinfo=UTC), datetime(2024, 11, 29, 18, tzinfo=UTC)]
     assert export_times(client, "closes", "event_time") == expected
+
+
+def test_night_session_needs_the_calendars_time_zone(client, tmp_path):
+    sessions = tmp_path / "sessions.csv"
+    sessions.write_text("open,close\n2024-01-03T14:30Z,2024-01-03T21:00Z\n")
+    client.add_calendar("NIGHTS", sessions)
+    frame = {"symbol": ["A"], "event_time": [date(2024, 1, 4)]}
+    options = {"timezone": "Asia/Singapore", "session_close": "NIGHTS", "known_delay": "0s"}
+
+    with pytest.raises(fenceline.InvalidRequestError, match="calendar add NIGHTS"):
+        client.import_frame("nights", frame, **options)
+    client.add_calendar("NIGHTS", sessions, timezone="Asia/Singapore")
+    client.import_frame("nights", frame, **options)
+
+    assert export_times(client, "nights", "event_time") == [datetime(2024, 1, 3, 21, tzinfo=UTC)]

@@ -54,9 +54,11 @@ class CatalogClient:
         """Add an XGBoost or LightGBM file as the version of a model that is known from then on."""
         return self._upload_file(build_path("models", name), file, {"known_time": known_time})
 
-    def add_calendar(self, name: str, file: str | os.PathLike[str]) -> Json:
-        """Add a calendar from a CSV file with the columns open,close."""
-        return self._upload_file(build_path("calendars", name), file, {})
+    def add_calendar(
+        self, name: str, file: str | os.PathLike[str], *, timezone: str | None = None
+    ) -> Json:
+        """Add a calendar from a CSV file with the columns open,close, in an exchange's zone."""
+        return self._upload_file(build_path("calendars", name), file, {"timezone": timezone})
 
     def update_calendar(self, name: str, file: str | os.PathLike[str]) -> Json:
         """Replace a calendar's sessions from the first open to the last close of a CSV file."""

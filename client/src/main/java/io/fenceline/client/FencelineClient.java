@@ -152,7 +152,14 @@ public final class FencelineClient {
 
   /** Adds a calendar from a CSV with the columns {@code open,close}. */
   public CalendarApi.CalendarSummary addCalendar(String name, byte[] csv) {
-    return connection.upload(CalendarApi.ADD_CALENDAR, new CalendarApi.CalendarName(name), csv);
+    return addCalendar(name, csv, null);
+  }
+
+  /** Adds a calendar with its exchange's {@code timezone}, such as {@code Europe/London}. */
+  public CalendarApi.CalendarSummary addCalendar(
+      String name, byte[] csv, @Nullable String timezone) {
+    return connection.upload(
+        CalendarApi.ADD_CALENDAR, new CalendarApi.CalendarName(name, timezone), csv);
   }
 
   /** Replaces a calendar's sessions from the first open to the last close of {@code csv}. */

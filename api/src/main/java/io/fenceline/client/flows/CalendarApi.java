@@ -12,7 +12,14 @@ import org.jspecify.annotations.Nullable;
 public final class CalendarApi {
   public static final int MAX_FILE_BYTES = 4 << 20;
 
-  public record CalendarName(String name) {}
+  /**
+   * {@code timezone} is the exchange's zone, in which {@code --session-close} dates the sessions.
+   */
+  public record CalendarName(String name, @Nullable String timezone) {
+    public CalendarName(String name) {
+      this(name, null);
+    }
+  }
 
   public record CalendarSummary(
       String name,

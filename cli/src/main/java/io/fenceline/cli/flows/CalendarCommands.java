@@ -13,8 +13,10 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** The {@code calendar} commands. */
@@ -37,7 +39,8 @@ public final class CalendarCommands {
         description = "A CSV with the columns open,close.")
     private Path file;
 
-    void uploadSessions(Endpoint<CalendarApi.CalendarName, CalendarSummary> endpoint)
+    void uploadSessions(
+        Endpoint<CalendarApi.CalendarName, CalendarSummary> endpoint, @Nullable String timezone)
         throws IOException {
       try (InputStream input = Files.newInputStream(file)) {
         printStatus(
@@ -46,7 +49,7 @@ public final class CalendarCommands {
                     .getConnection()
                     .upload(
                         endpoint,
-                        new CalendarApi.CalendarName(name),
+                        new CalendarApi.CalendarName(name, timezone),
                         input.readNBytes(CalendarApi.MAX_FILE_BYTES + 1))));
       }
     }
@@ -54,9 +57,15 @@ public final class CalendarCommands {
 
   @Command(description = "Add a calendar.")
   public static final class Add extends Upload {
+    @Option(
+        names = "--timezone",
+        paramLabel = "ZONE",
+        description = "The exchange's time zone, in which --session-close dates the sessions.")
+    private @Nullable String timezone;
+
     @Override
     protected void execute() throws IOException {
-      uploadSessions(CalendarApi.ADD_CALENDAR);
+      uploadSessions(CalendarApi.ADD_CALENDAR, timezone);
     }
   }
 
@@ -66,7 +75,7 @@ public final class CalendarCommands {
   public static final class Update extends Upload {
     @Override
     protected void execute() throws IOException {
-      uploadSessions(CalendarApi.UPDATE_CALENDAR);
+      uploadSessions(CalendarApi.UPDATE_CALENDAR, null);
     }
   }
 

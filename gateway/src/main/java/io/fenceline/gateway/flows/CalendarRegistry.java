@@ -23,6 +23,9 @@ import java.util.stream.Stream;
  */
 public final class CalendarRegistry {
   private static final String NAMESPACE = "calendars";
+  private static final String ZONE_NAMESPACE = "calendar-zones";
+
+  record StoredZone(String timezone) {}
 
   private record Original(Calendar calendar, ContentHash calendarId, ContentHash changeKey) {
     Original(Calendar calendar) {
@@ -93,6 +96,26 @@ public final class CalendarRegistry {
 
   void addIfAbsent(String name, Calendar calendar) {
     VersionedRecords.putIfAbsent(catalog, NAMESPACE, name, calendar);
+  }
+
+  /** Finds the time zone that was stated for an added calendar. */
+  public Optional<String> findTimeZone(String name) {
+    return findOriginal(name)
+        .flatMap(original -> catalog.findEntry(ZONE_NAMESPACE, createZoneKey(name, original)))
+        .map(entry -> VersionedRecords.decode(entry.value(), StoredZone.class).timezone());
+  }
+
+  void setTimeZone(String name, Calendar original, String timezone) {
+    catalog.putEntry(
+        ZONE_NAMESPACE,
+        createZoneKey(name, original),
+        VersionedRecords.encode(new StoredZone(timezone)),
+        RegistryEntry.ANY_VERSION);
+  }
+
+  /** The id keeps the zone of a failed request from applying to other sessions of that name. */
+  private static String createZoneKey(String name, Calendar original) {
+    return name + "/" + original.getId();
   }
 
   public CalendarApi.CalendarList listCalendars() {

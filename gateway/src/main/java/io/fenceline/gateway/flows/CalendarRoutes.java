@@ -18,6 +18,7 @@ import io.fenceline.gateway.http.HttpCall;
 import io.fenceline.gateway.http.RouteGroup;
 import io.fenceline.gateway.http.Router;
 import io.fenceline.gateway.runs.RunMetadata;
+import io.fenceline.ingest.mapping.TimeZoneRules;
 import io.fenceline.protocol.gate.RunMode;
 import io.fenceline.protocol.gate.RunStatus;
 import java.io.IOException;
@@ -39,10 +40,13 @@ public record CalendarRoutes(ClusterClients cluster, CalendarRegistry registry)
   public void registerRoutes(Router router) {
     router.add(
         CalendarApi.ADD_CALENDAR,
-        (call, request) -> addCalendar(request.name(), readSessions(call)));
+        (call, request) -> addCalendar(request, readSessions(call), call.getPrincipal().isAdmin()));
     router.add(
         CalendarApi.UPDATE_CALENDAR,
         (call, request) -> {
+          Arguments.checkArgument(
+              request.timezone() == null,
+              "An update takes no timezone. Set it with 'fenceline calendar add'");
           Calendar sessions = readSessions(call);
           var replacement =
               new CalendarChange(
@@ -64,7 +68,11 @@ public record CalendarRoutes(ClusterClients cluster, CalendarRegistry registry)
     return CalendarParser.parseCalendar(call.readRequestBody(CalendarApi.MAX_FILE_BYTES));
   }
 
-  private CalendarApi.CalendarSummary addCalendar(String name, Calendar calendar) {
+  private CalendarApi.CalendarSummary addCalendar(
+      CalendarApi.CalendarName request, Calendar calendar, boolean isAdmin) {
+    String name = request.name();
+    String timezone =
+        request.timezone() == null ? null : TimeZoneRules.parseName(request.timezone()).name();
     Arguments.checkArgument(
         NAME.matcher(name).matches(), "Calendar name '%s' must match %s".formatted(name, NAME));
     if (registry.findOriginal(name).isEmpty()) {
@@ -73,6 +81,9 @@ public record CalendarRoutes(ClusterClients cluster, CalendarRegistry registry)
             ErrorCode.ALREADY_EXISTS,
             "Another calendar was added with these sessions and has changed since, so this one would change with it. Use that calendar, or add or remove a session");
       }
+      if (timezone != null) {
+        registry.setTimeZone(name, calendar, timezone);
+      }
       registry.addIfAbsent(name, calendar);
     }
     if (!registry.findOriginal(name).orElseThrow().getId().equals(calendar.getId())) {
@@ -80,6 +91,18 @@ public record CalendarRoutes(ClusterClients cluster, CalendarRegistry registry)
           ErrorCode.ALREADY_EXISTS,
           "Calendar %s exists with other sessions. Change it with 'fenceline calendar update', or add this one under a new name"
               .formatted(name));
+    }
+    if (timezone != null && !registry.findTimeZone(name).equals(Optional.of(timezone))) {
+      Arguments.checkArgument(
+          !BuiltInCalendars.NAMES.contains(name),
+          "The time zone of the built-in calendar %s cannot be set".formatted(name));
+      if (!isAdmin) {
+        throw new FencelineException(
+            ErrorCode.PERMISSION_DENIED,
+            "Calendar %s exists, so only an admin can set its timezone=%s. Ask one, or add the sessions under a new name"
+                .formatted(name, timezone));
+      }
+      registry.setTimeZone(name, calendar, timezone);
     }
     return registry.describeCalendar(name);
   }

@@ -41,11 +41,8 @@ final class HistoryRoutes implements RouteGroup {
     this.usage = usage;
     this.context = context;
     this.streams = streams;
-    importer =
-        new Importer(
-            context,
-            new CalendarRegistry(context.catalog(), new CalendarClient(context.catalog()))
-                ::findCalendar);
+    var calendars = new CalendarRegistry(context.catalog(), new CalendarClient(context.catalog()));
+    importer = new Importer(context, calendars::findCalendar, calendars::findTimeZone);
   }
 
   @Override

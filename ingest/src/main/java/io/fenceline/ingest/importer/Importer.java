@@ -41,10 +41,15 @@ public final class Importer {
   private final KeySpellingCheck keyCheck;
   private final ImportLocks locks;
   private final Function<String, Optional<Calendar>> calendars;
+  private final Function<String, Optional<String>> calendarZones;
   private final Semaphore importPermits = new Semaphore(MAX_CONCURRENT_IMPORT_COUNT, true);
 
-  /** {@code calendars} finds a calendar by name. */
-  public Importer(IngestContext context, Function<String, Optional<Calendar>> calendars) {
+  /** {@code calendars} and {@code calendarZones} are those of {@link TimeContext}. */
+  public Importer(
+      IngestContext context,
+      Function<String, Optional<Calendar>> calendars,
+      Function<String, Optional<String>> calendarZones) {
+    this.calendarZones = calendarZones;
     this.calendars = calendars;
     this.context = context;
     keyCheck = new KeySpellingCheck(context);
@@ -74,7 +79,8 @@ public final class Importer {
       ImportAuthority authority,
       List<Upload> uploads,
       ScratchSpace uploadSpace) {
-    var timeContext = new TimeContext(context.node().getTimeSource().getWallNanos(), calendars);
+    var timeContext =
+        new TimeContext(context.node().getTimeSource().getWallNanos(), calendars, calendarZones);
     int faultCount = 0;
     int conflictCount = 0;
     int frontierMissCount = 0;

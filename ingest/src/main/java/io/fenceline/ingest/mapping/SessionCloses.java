@@ -10,6 +10,7 @@ import io.fenceline.core.schedule.Calendar;
 import java.time.Duration;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
+import java.time.LocalTime;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -20,33 +21,44 @@ import org.jspecify.annotations.Nullable;
  * before. A date before the calendar gets its latest closing time, so that no row is early.
  */
 final class SessionCloses implements TimeMeaning {
-  private static final TimeZoneRules BUILT_IN_ZONE = TimeZoneRules.parseName("America/New_York");
-
   private final String name;
   private final Calendar calendar;
   private final @Nullable TimeZoneRules calendarZone;
+  private final @Nullable TimeZoneRules exchangeZone;
   private final long shiftNanos;
   private final Map<LocalDate, Integer> sessionsByDate = new HashMap<>();
   private final LocalDate firstDate;
   private final LocalDate lastDate;
   private final Duration latestClosingTime;
+  private final int latestClosingSession;
   private volatile boolean hasEarlierDates;
 
-  SessionCloses(String name, Calendar calendar, @Nullable TimeZoneRules zone, long shiftNanos) {
+  SessionCloses(
+      String name,
+      Calendar calendar,
+      @Nullable TimeZoneRules exchangeZone,
+      @Nullable TimeZoneRules zone,
+      long shiftNanos) {
+    this.exchangeZone = exchangeZone;
     this.name = name;
     this.calendar = calendar;
     this.shiftNanos = shiftNanos;
     calendarZone = zone;
     Duration latest = Duration.ZERO;
+    int latestSession = 0;
     for (int session = 0; session < calendar.getSessionCount(); session++) {
       LocalDate date = getDate(session);
       checkZone(session, date);
       sessionsByDate.put(date, session);
       var closingTime =
           Duration.between(date.atStartOfDay(), toLocalTime(calendar.closes()[session]));
-      latest = closingTime.compareTo(latest) > 0 ? closingTime : latest;
+      if (closingTime.compareTo(latest) > 0) {
+        latest = closingTime;
+        latestSession = session;
+      }
     }
     latestClosingTime = latest;
+    latestClosingSession = latestSession;
     firstDate = getDate(0);
     lastDate = getDate(calendar.getSessionCount() - 1);
   }
@@ -61,7 +73,7 @@ final class SessionCloses implements TimeMeaning {
   public long resolveInstant(long time) {
     throw new CellException(
         "has a time of day in --timezone %s, but --session-close needs a date or a midnight"
-            .formatted(requireNonNullElse(calendarZone, TimeZoneRules.UTC).name()));
+            .formatted(getZone().name()));
   }
 
   @Override
@@ -84,18 +96,38 @@ final class SessionCloses implements TimeMeaning {
         : Optional.empty();
   }
 
-  /** An added calendar has no zone, so only {@code --timezone} dates its sessions. */
   private void checkZone(int session, LocalDate date) {
-    if (calendarZone == null || !BuiltInCalendars.NAMES.contains(name)) {
+    if (exchangeZone == null) {
       return;
     }
     LocalDate exchangeDate =
-        BUILT_IN_ZONE.toLocalTime(Times.toInstant(calendar.closes()[session] - 1)).toLocalDate();
+        exchangeZone.toLocalTime(Times.toInstant(calendar.closes()[session] - 1)).toLocalDate();
     if (!date.equals(exchangeDate)) {
       throw new FencelineException(
           ErrorCode.INVALID_ARGUMENT,
           "In --timezone %s, the session of calendar %s on %s closes on %s, so a row would get another day's close. Pass --timezone %s, and write other local times with their offsets"
-              .formatted(calendarZone.name(), name, exchangeDate, date, BUILT_IN_ZONE.name()));
+              .formatted(getZone().name(), name, exchangeDate, date, exchangeZone.name()));
+    }
+  }
+
+  /**
+   * Without {@link #exchangeZone}, refuses a session that {@code --timezone} moves to another date
+   * than UTC does: a night session looks like a day session of another zone. An afternoon close on
+   * the next date is a day session far east of UTC.
+   */
+  private void checkUnambiguousDate(int session) {
+    long close = calendar.closes()[session];
+    long middle = close - Math.min(close - calendar.opens()[session], Times.DAY) / 2;
+    LocalDate utcDate = LocalDate.ofEpochDay(Math.floorDiv(middle, Times.DAY));
+    LocalDate date = getDate(session);
+    if (exchangeZone == null
+        && !date.equals(utcDate)
+        && toLocalTime(close).isBefore(utcDate.plusDays(1).atTime(LocalTime.NOON))) {
+      throw new CellException(
+          ("would get the close %1$s of calendar %2$s, whose session is on %3$s in --timezone %4$s but on %5$s in UTC."
+                  + " Pass the exchange's --timezone. If that is %4$s, state it once with"
+                  + " `calendar add %2$s FILE --timezone %4$s`")
+              .formatted(Times.format(close), name, date, getZone().name(), utcDate));
     }
   }
 
@@ -106,6 +138,7 @@ final class SessionCloses implements TimeMeaning {
                   + " give such dates the calendar's latest closing time")
               .formatted(name, firstDate));
     }
+    checkUnambiguousDate(latestClosingSession);
     hasEarlierDates = true;
     return TimeRange.toNanos(
         calendarZone.findFirstInstant(date.atStartOfDay().plus(latestClosingTime)));
@@ -125,6 +158,7 @@ final class SessionCloses implements TimeMeaning {
           "needs the exchange's --timezone, because a session of calendar %s spans two UTC dates"
               .formatted(name));
     }
+    checkUnambiguousDate(session);
     return calendar.closes()[session];
   }
 
@@ -133,6 +167,10 @@ final class SessionCloses implements TimeMeaning {
   }
 
   private LocalDateTime toLocalTime(long time) {
-    return requireNonNullElse(calendarZone, TimeZoneRules.UTC).toLocalTime(Times.toInstant(time));
+    return getZone().toLocalTime(Times.toInstant(time));
+  }
+
+  private TimeZoneRules getZone() {
+    return requireNonNullElse(calendarZone, TimeZoneRules.UTC);
   }
 }

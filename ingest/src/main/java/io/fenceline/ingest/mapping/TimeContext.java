@@ -6,10 +6,18 @@ import io.fenceline.core.schedule.Calendar;
 import java.util.Optional;
 import java.util.function.Function;
 
-/** The cluster's clock and its calendars by name. */
-public record TimeContext(long nowNanos, Function<String, Optional<Calendar>> calendars) {
+/**
+ * The cluster's clock and its calendars by name.
+ *
+ * @param calendarZones finds the name of an added calendar's time zone, if it has one
+ */
+public record TimeContext(
+    long nowNanos,
+    Function<String, Optional<Calendar>> calendars,
+    Function<String, Optional<String>> calendarZones) {
   /** Creates the context of a feed, whose rows a client may decode without a cluster. */
   public static TimeContext createLocal() {
-    return new TimeContext(TimeSource.SYSTEM.getWallNanos(), BuiltInCalendars::find);
+    return new TimeContext(
+        TimeSource.SYSTEM.getWallNanos(), BuiltInCalendars::find, _ -> Optional.empty());
   }
 }

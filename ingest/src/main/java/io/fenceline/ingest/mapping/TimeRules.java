@@ -3,6 +3,7 @@ package io.fenceline.ingest.mapping;
 import io.fenceline.client.ingest.ReadOptions;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
+import io.fenceline.core.schedule.BuiltInCalendars;
 import io.fenceline.core.schedule.Calendar;
 import io.fenceline.ingest.table.SourceFile;
 import java.util.Objects;
@@ -143,6 +144,10 @@ public final class TimeRules {
                     "--session-close",
                     name,
                     "XNYS or, in an import, another calendar that `calendar list` shows"));
-    return new SessionCloses(name, calendar, zone, shiftNanos);
+    TimeZoneRules exchangeZone =
+        BuiltInCalendars.NAMES.contains(name)
+            ? TimeZoneRules.parseName("America/New_York")
+            : context.calendarZones().apply(name).map(TimeZoneRules::parseName).orElse(null);
+    return new SessionCloses(name, calendar, exchangeZone, zone, shiftNanos);
   }
 }

@@ -31,7 +31,10 @@ class ImporterTest {
   void receivesAnUploadWhileWaitingTasksHoldEveryPermit(@TempDir Path directory) {
     var workspace = new Workspace(directory, 1);
     var importer =
-        new Importer(new IngestContext(null, null, null, null, workspace), _ -> Optional.empty());
+        new Importer(
+            new IngestContext(null, null, null, null, workspace),
+            _ -> Optional.empty(),
+            _ -> Optional.empty());
     var request = new ImportRequest("d", null, true, null, null, null, false);
     int byteCount = 2 * BLOCK_BYTE_COUNT;
     byte[] entry =

@@ -434,7 +434,7 @@ class RepeatRulesTest {
   void rowWithAFutureKnownTimeMatchesNoEarlierRow() {
     fixture.withRepeats(Repeats.REVISIONS).importText(CLOSE + "A,1,50,100"); // As 0.4.0 stored it.
     fixture
-        .withTimeContext(new TimeContext(0, _ -> Optional.empty()))
+        .withTimeContext(new TimeContext(0, _ -> Optional.empty(), _ -> Optional.empty()))
         .importText(CLOSE + "B,1,50,100");
 
     assertThat(fixture.withDeferral(10).importText(CLOSE + "A,1,20,100")).hasSize(1);

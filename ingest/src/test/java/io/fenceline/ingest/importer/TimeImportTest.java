@@ -33,7 +33,8 @@ class TimeImportTest {
   private static final TimeContext CONTEXT =
       new TimeContext(
           Times.parse("2027-01-08"),
-          name -> name.equals("NZ") ? Optional.of(AUCKLAND) : BuiltInCalendars.find(name));
+          name -> name.equals("NZ") ? Optional.of(AUCKLAND) : BuiltInCalendars.find(name),
+          _ -> Optional.empty());
 
   @ParameterizedTest
   @CsvSource(
@@ -140,6 +141,48 @@ class TimeImportTest {
 
     assertThatThrownBy(() -> newYork.importText("symbol,event_time\nA,2024-01-02 12:00 AEST"))
         .hasMessageContaining("names another time zone");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      textBlock =
+          """
+          03T14:30, 03T21:00, , Asia/Singapore, 04, calendar add ADDED FILE --timezone
+          03T14:30, 03T21:00, , Asia/Singapore, 01, calendar add ADDED FILE --timezone
+          03T14:30, 03T21:00, , Pacific/Auckland, 04, calendar add ADDED FILE --timezone
+          03T00:00, 03T06:00, , America/Los_Angeles, 02, calendar add ADDED FILE --timezone
+          03T09:00, 04T01:00, America/New_York, Pacific/Auckland, 04, Pass --timezone America/New_York
+          03T14:30, 03T21:00, Asia/Singapore, Asia/Singapore, 04,
+          03T09:00, 04T01:00, , America/New_York, 03,
+          02T23:00, 03T22:00, , America/Chicago, 03,
+          03T01:00, 03T09:00, , America/New_York, 03,
+          02T07:30, 03T06:15, , Asia/Tokyo, 03,
+          07T22:00, 12T15:00, , America/New_York, 12,
+          """)
+  void checksTheTimeZoneOfAnAddedCalendar(
+      String open,
+      String close,
+      String exchangeZone,
+      String zone,
+      String day,
+      String expectedError) {
+    var calendar =
+        new Calendar(parseTimes("2024-01-" + open + "Z"), parseTimes("2024-01-" + close + "Z"));
+    var fixture =
+        new ImportFixture("'session_close': 'ADDED', 'timezone': '%s'".formatted(zone))
+            .withTimeContext(
+                new TimeContext(
+                    CONTEXT.nowNanos(),
+                    _ -> Optional.of(calendar),
+                    _ -> Optional.ofNullable(exchangeZone)))
+            .withKnownDelay("0s");
+    String text = "symbol,event_time\nA,2024-01-" + day;
+
+    if (expectedError == null) {
+      assertThat(fixture.importText(text).getFirst()).startsWith("A|2024-01-" + close);
+    } else {
+      assertThatThrownBy(() -> fixture.importText(text)).hasMessageContaining(expectedError);
+    }
   }
 
   @Test

@@ -221,7 +221,7 @@ class ImportIT {
             _ -> cluster.runCli("import", "raced", first, "--known-delay=0s").requireOutput(),
             () -> {});
     try (var context = IngestContext.open(cluster.getContext())) {
-      new Importer(context, _ -> Optional.empty())
+      new Importer(context, _ -> Optional.empty(), _ -> Optional.empty())
           .importFiles(
               new ImportRequest("raced", "b.csv", false, null, "0s", null, false),
               authority,
@@ -281,7 +281,8 @@ class ImportIT {
                   context.blobs(),
                   context.leaseKeeper(),
                   new Workspace(directory)),
-              BuiltInCalendars::find);
+              BuiltInCalendars::find,
+              _ -> Optional.empty());
 
       assertThatThrownBy(() ->
               importer.importFiles(

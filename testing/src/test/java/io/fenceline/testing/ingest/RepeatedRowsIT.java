@@ -26,6 +26,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -465,7 +466,7 @@ class RepeatedRowsIT {
     var authority =
         new ImportAuthority(new Author("admin", true, false), _ -> beforeCommit.run(), () -> {});
     try (var context = IngestContext.open(cluster.getContext())) {
-      new Importer(context, BuiltInCalendars::find)
+      new Importer(context, BuiltInCalendars::find, _ -> Optional.empty())
           .importFiles(request, authority, new ByteArrayInputStream(text.getBytes(UTF_8)));
     }
   }
