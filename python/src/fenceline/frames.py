@@ -67,7 +67,7 @@ def convert_to_table(frame: Frame) -> pa.Table:
         table = pa.Table.from_pandas(frame, preserve_index=False)
         table = _correct_object_times(table, lambda index: frame.iloc[:, index])
     elif isinstance(frame, Mapping):
-        columns = [_check_column(name, column) for name, column in frame.items()]
+        columns = [_replace_nat(_check_column(name, column)) for name, column in frame.items()]
         table = pa.table(dict(zip(frame, columns, strict=True)))
         table = _correct_object_times(table, columns.__getitem__)
     else:
@@ -88,6 +88,22 @@ def _check_column(name: str, column: Any) -> Any:
             ' For a pandas frame, pass the frame itself or to_dict("list")'
         )
     return list(column) if isinstance(column, Iterator) else column
+
+
+def _replace_nat(column: Any) -> Any:
+    """Replace pandas' NaT with None. Outside a Series, Arrow reads it as the date 0001-01-01."""
+    pandas = sys.modules.get("pandas")
+    if not pandas or isinstance(column, pandas.Series | pandas.Index) or not _holds_objects(column):
+        return column
+
+    def replace_value(value: object) -> object:
+        if isinstance(value, dict):
+            return {name: replace_value(field) for name, field in value.items()}
+        return None if value is pandas.NaT else value
+
+    if {type(pandas.NaT), dict}.isdisjoint(map(type, column)):
+        return column
+    return [replace_value(value) for value in column]
 
 
 def _correct_object_times(table: pa.Table, get_source: Callable[[int], Any]) -> pa.Table:
