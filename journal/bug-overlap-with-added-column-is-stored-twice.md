@@ -5,4 +5,4 @@
 - **Cause:** The comparison ignored the columns that the new file omitted, but not those that the stored rows had omitted.
 - **Fix:** `VersionMatcher` compares the common columns, if there is one. A note says that the skipped rows had further values.
 - **Test:** `RepeatRulesTest.findsTheOverlapOfAFileThatAddsAColumn`.
-- **Cost:** Without `--overlap`, such a file is now refused. In segments that 0.4.0 compacted, an omitted column counts as stated.
+- **Cost:** Without `--overlap`, such a file is now refused. So is one that [fills a null of 0.4.0](bug-upgrade-misorders-correction-of-deferred-row.md).

@@ -5,4 +5,4 @@
 - **Cause:** A stored version did not record which columns it had omitted, and only imported versions were compared with their predecessors.
 - **Fix:** Segments record the columns of each source in `__source_columns__`. `RevisionChain` refuses a new predecessor whose value a stored revision would hide. With `--missing-columns keep`, it stores that revision again with the value.
 - **Test:** `RepeatRulesTest.refusesARowThatAStoredPartialRevisionWouldHide`, `ImportOrderTest` and `RepeatedRowsIT.compactionAndRevertKeepWhichColumnsARowOmitted`.
-- **Cost:** The history shows such a revision twice. In segments that 0.4.0 compacted, filled or imported from several files, an omitted column counts as stated.
+- **Cost:** The history shows such a revision twice. Rows of 0.4.0 have [their own rules](bug-upgrade-misorders-correction-of-deferred-row.md).

@@ -1,8 +1,8 @@
-# Deliveries were refused over rows that 0.4.0 had deferred
+# Imports misordered or hid values beside rows that 0.4.0 had deferred or compacted
 
 - **Found by:** a tester of revisions, a model.
-- **Symptom:** An overlapping delivery was refused. A correction was refused too, and the suggested `--backfill` stored it as the older version.
-- **Cause:** A regression: the deferred time was taken for the known time in the file, which 0.4.0 did not keep.
-- **Fix:** Repeats of such rows match by value. The order of an earlier correction cannot be known, so it is still refused, with the remedy of a later known time.
-- **Test:** `RepeatRulesTest.matchesVersionsWithoutSourceTimesByTheirValues`.
-- **Cost:** That refusal, until deliveries pass the time of the last import by 0.4.0.
+- **Symptom:** An overlapping delivery was refused. A correction was refused too, and `--backfill` stored it as the older version. A backfill stored repeated records again. An earlier row's value stayed hidden behind a compacted revision that had omitted the column.
+- **Cause:** 0.4.0 kept neither a deferred row's known time in its file, nor the columns that a row omitted. The first fix inferred such rows from the current hold, which a backfill ignores and a later stream replaces.
+- **Fix:** `LegacyRowRegistry` records the row count and the held range of each dataset at the upgrade. Repeats of rows in that range match by value, if the stored row is known later. An import is refused if its result depends on an unknown order, or on whether a null was omitted.
+- **Test:** `RepeatRulesTest.refusesOnlyTheBackfillWhoseOrderIsUnknown` and the five tests after it.
+- **Cost:** Those refusals. Three cases remain, because the stored rows equal ordinary ones. 0.4.0 forgot the held range when a stream followed a seal past it, or when the dataset became live for good. A value that its `--missing-columns keep` copied counts as stated. Under `--overlap skip`, a separate record that equals a deferred one counts as its repeat.

@@ -27,6 +27,7 @@ import io.fenceline.ingest.feed.CheckedCommit;
 import io.fenceline.ingest.feed.FeedAppender;
 import io.fenceline.ingest.feed.FeedDecoder;
 import io.fenceline.ingest.feed.RevisionChecks;
+import io.fenceline.ingest.importer.LegacyRowRegistry;
 import io.fenceline.ingest.keys.IncomingKeys;
 import io.fenceline.ingest.keys.KeySpellingCheck;
 import io.fenceline.ingest.table.SourceFile;
@@ -47,9 +48,11 @@ final class FeedRoutes implements RouteGroup {
   private final IngestContext context;
   private final FeedAppender appender;
   private final RevisionChecks revisionChecks;
+  private final LegacyRowRegistry legacyRows;
   private final Semaphore appendPermits = new Semaphore(MAX_CONCURRENT_APPEND_COUNT);
 
-  FeedRoutes(IngestContext context, RevisionChecks revisionChecks) {
+  FeedRoutes(IngestContext context, RevisionChecks revisionChecks, LegacyRowRegistry legacyRows) {
+    this.legacyRows = legacyRows;
     this.context = context;
     appender = new FeedAppender(context);
     this.revisionChecks = revisionChecks;
@@ -80,6 +83,7 @@ final class FeedRoutes implements RouteGroup {
             request.resume(),
             IngestContext.toRepeatRule(request.repeats()),
             DatasetGuard.createAuthor(call, request.isPrivate()));
+    legacyRows.recordDatasets();
     ProducerInfo producer = context.catalog().call(command);
     return new ProducerState(producer.lease().fenceToken(), producer.nextSequence());
   }

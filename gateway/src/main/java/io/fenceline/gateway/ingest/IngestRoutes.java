@@ -4,6 +4,7 @@ import io.fenceline.client.http.Empty;
 import io.fenceline.client.ingest.ImportApi;
 import io.fenceline.client.ingest.KafkaApi;
 import io.fenceline.cluster.NodeContext;
+import io.fenceline.cluster.PeriodicTask;
 import io.fenceline.gateway.access.DatasetGuard;
 import io.fenceline.gateway.access.StorageUsage;
 import io.fenceline.gateway.datasets.LiveStreams;
@@ -14,8 +15,10 @@ import io.fenceline.gateway.http.Router;
 import io.fenceline.ingest.IngestContext;
 import io.fenceline.ingest.compaction.Compactor;
 import io.fenceline.ingest.feed.RevisionChecks;
+import io.fenceline.ingest.importer.LegacyRowRegistry;
 import io.fenceline.ingest.kafka.KafkaRegistry;
 import io.fenceline.ingest.kafka.KafkaSupervisor;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 
@@ -26,6 +29,8 @@ public final class IngestRoutes implements RouteGroup {
   private final LiveStreams streams;
   private final StorageUsage usage;
   private final RevisionChecks revisionChecks;
+  private final LegacyRowRegistry legacyRows;
+  private final PeriodicTask upgradeTask;
   private final Compactor compactor;
   private final RecordScanner scanner;
   private final KafkaSupervisor kafkaSupervisor;
@@ -41,6 +46,9 @@ public final class IngestRoutes implements RouteGroup {
     this.guard = guard;
     this.streams = streams;
     context = IngestContext.open(node);
+    legacyRows = new LegacyRowRegistry(context);
+    upgradeTask =
+        PeriodicTask.start("legacy-rows", Duration.ofSeconds(1), legacyRows::recordAfterUpgrade);
     compactor = new Compactor(context);
     revisionChecks = new RevisionChecks(context);
     kafkaSupervisor = new KafkaSupervisor(context, revisionChecks);
@@ -52,7 +60,7 @@ public final class IngestRoutes implements RouteGroup {
     router.add(
         ImportApi.COMPACT,
         (_, request) -> new ImportApi.CompactResult(compactor.compactDataset(request.dataset())));
-    new FeedRoutes(context, revisionChecks).registerRoutes(router);
+    new FeedRoutes(context, revisionChecks, legacyRows).registerRoutes(router);
     new ModelRoutes(context, guard, usage, scanner).registerRoutes(router);
     registerKafkaRoutes(router);
   }
@@ -73,6 +81,7 @@ public final class IngestRoutes implements RouteGroup {
     router.add(
         KafkaApi.ADD,
         (_, source) -> {
+          legacyRows.recordDatasets();
           registry.addSource(source);
           return new Empty();
         });
@@ -91,6 +100,7 @@ public final class IngestRoutes implements RouteGroup {
 
   @Override
   public void close() {
+    upgradeTask.close();
     kafkaSupervisor.close();
     compactor.close();
     context.close();

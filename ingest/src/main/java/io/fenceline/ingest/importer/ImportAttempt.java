@@ -1,5 +1,7 @@
 package io.fenceline.ingest.importer;
 
+import static io.fenceline.ingest.importer.StoredRecords.countRows;
+
 import io.fenceline.client.ingest.ImportApi.ImportRequest;
 import io.fenceline.client.ingest.ImportApi.ImportResult;
 import io.fenceline.core.ErrorCode;
@@ -49,6 +51,7 @@ final class ImportAttempt {
   private final ImportRules rules;
   private final Optional<DatasetInfo> dataset;
   private final Deferral deferral;
+  private final LegacyRows legacyRows;
   private final FileSelection files;
   private final Set<String> notes = new LinkedHashSet<>();
 
@@ -59,7 +62,9 @@ final class ImportAttempt {
       ImportRequest request,
       ImportAuthority authority,
       TimeContext timeContext,
-      Duration margin) {
+      Duration margin,
+      LegacyRows legacyRows) {
+    this.legacyRows = legacyRows;
     this.keyCheck = keyCheck;
     this.authority = authority;
     this.context = context;
@@ -124,6 +129,7 @@ final class ImportAttempt {
                 storedSegments,
                 context::loadSegment,
                 deferral,
+                legacyRows,
                 context.workspace()::createScratchSpace),
             dataset.filter(DatasetInfo::isLive).isPresent());
     Workspace workspace = context.workspace();
@@ -280,10 +286,6 @@ final class ImportAttempt {
   private List<SegmentRef> listSegments(Optional<DatasetInfo> info) {
     return info.map(each -> context.catalog().getManifest(each.datasetId()).segments())
         .orElse(List.of());
-  }
-
-  private static long countRows(List<SegmentRef> segments) {
-    return segments.stream().mapToLong(segment -> segment.statistics().rowCount()).sum();
   }
 
   private ImportResult createResult(long rowCount, long skippedRowCount, Schema schema) {

@@ -2,7 +2,6 @@ package io.fenceline.ingest.importer;
 
 import static java.util.Objects.requireNonNull;
 
-import io.fenceline.core.Times;
 import io.fenceline.core.record.ColumnType;
 import io.fenceline.core.record.RecordBatch;
 import io.fenceline.core.record.Schema;
@@ -100,14 +99,6 @@ final class ImportSources {
 
   IncomingKeys getKeys() {
     return keys;
-  }
-
-  /**
-   * Tells whether a stream can yet start before {@code knownTime}, even if this gateway's clock is
-   * fast.
-   */
-  boolean mayBeFuture(long knownTime) {
-    return knownTime > rules.times().getNowNanos() - Times.HOUR;
   }
 
   int getFileCount() {

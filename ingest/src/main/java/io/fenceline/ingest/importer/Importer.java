@@ -40,6 +40,7 @@ public final class Importer {
   private final IngestContext context;
   private final KeySpellingCheck keyCheck;
   private final ImportLocks locks;
+  private final LegacyRowRegistry legacyRows;
   private final Function<String, Optional<Calendar>> calendars;
   private final Function<String, Optional<String>> calendarZones;
   private final Semaphore importPermits = new Semaphore(MAX_CONCURRENT_IMPORT_COUNT, true);
@@ -53,6 +54,7 @@ public final class Importer {
     this.calendars = calendars;
     this.context = context;
     keyCheck = new KeySpellingCheck(context);
+    legacyRows = new LegacyRowRegistry(context);
     locks = new ImportLocks(context);
   }
 
@@ -89,7 +91,14 @@ public final class Importer {
           Duration.ofSeconds(1L << Math.min(frontierMissCount, MAX_MARGIN_DOUBLING_COUNT));
       Supplier<ImportResult> attempt =
           () ->
-              new ImportAttempt(context, keyCheck, request, authority, timeContext, margin)
+              new ImportAttempt(
+                      context,
+                      keyCheck,
+                      request,
+                      authority,
+                      timeContext,
+                      margin,
+                      legacyRows.getRows(request.dataset()))
                   .importFiles(uploads, uploadSpace);
       try {
         if (conflictCount < MAX_UNLOCKED_CONFLICT_COUNT && !locks.isLocked(request.dataset())) {

@@ -102,16 +102,17 @@ final class PartitionResolver implements RepeatRules.Outcomes {
     if (refusal != null) {
       throw rules.createError(refusal.code(), partition, refusal.row(), refusal.reason().get());
     }
-    return removeUnusedMetadata(skipped.isEmpty() && !needsWideSchema() ? partition : copyRows());
+    return removeUnusedMetadata(
+        skipped.isEmpty() && !needsWideSchema() ? partition : copyRows(),
+        storedRecords.reusesLegacyOrdinals());
   }
 
-  private RecordBatch removeUnusedMetadata(RecordBatch rows) {
+  private RecordBatch removeUnusedMetadata(RecordBatch rows, boolean keepsSourceTimes) {
     long[] sourceTimes =
         requireNonNull(SourceMetadata.findColumn(rows, SourceMetadata.KNOWN_TIME)).values();
     if (!Arrays.equals(sourceTimes, 0, rows.rowCount(), rows.knownTimes(), 0, rows.rowCount())) {
       notes.add(rules.deferral().describeDeferral());
-    } else if (Arrays.stream(sourceTimes, 0, rows.rowCount())
-        .noneMatch(time -> rules.deferral().covers(time) || rules.sources().mayBeFuture(time))) {
+    } else if (!keepsSourceTimes) {
       return SourceMetadata.removeUnusedNames(
           SourceMetadata.setColumn(rows, SourceMetadata.KNOWN_TIME, null));
     }

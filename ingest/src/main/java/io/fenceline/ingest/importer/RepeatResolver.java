@@ -54,7 +54,9 @@ final class RepeatResolver {
         storedRecords.schema().columns().stream()
             .filter(column -> imported.indexOf(column.name()) < 0);
     var schema = new Schema(Stream.concat(imported.columns().stream(), omitted).toList());
-    rules = new RepeatRules(policy, request, sources, schema, storedRecords.deferral());
+    rules =
+        new RepeatRules(
+            policy, request, sources, schema, storedRecords.deferral(), storedRecords.legacyRows());
     this.storedRecords = storedRecords;
   }
 

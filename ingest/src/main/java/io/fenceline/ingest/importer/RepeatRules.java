@@ -30,7 +30,8 @@ record RepeatRules(
     ImportRequest request,
     ImportSources sources,
     Schema schema,
-    Deferral deferral) {
+    Deferral deferral,
+    LegacyRows legacyRows) {
   private static final int FILLED_BYTE_COUNT = 64 << 20;
 
   /** A filled cell is held as a boxed value, and then in a batch. */
@@ -104,15 +105,6 @@ record RepeatRules(
         : version.omittedColumns();
   }
 
-  /**
-   * Tells whether a release before 0.5.0 may have deferred {@code version} from an unknown time.
-   */
-  boolean hasUnknownSourceTime(RowVersion version) {
-    return deferral.covers(version.getKnownTime())
-        && version.getKnownTime() < deferral.getEarliestTime()
-        && !version.hasSourceKnownTime();
-  }
-
   /** The versions of one record, or under {@code --repeats records}, the records. */
   private final class History {
     private final List<RowVersion> versions = new ArrayList<>();
@@ -122,6 +114,7 @@ record RepeatRules(
     /** Holds the versions before the current file. */
     private @Nullable VersionMatcher matcher;
 
+    private int indexedVersionCount;
     private long fileStart = -1;
     private long nextRecordId;
 
@@ -168,6 +161,7 @@ record RepeatRules(
       RowVersion ambiguous = findAmbiguousMatch();
       for (RowVersion version : matchedVersions) {
         if ((ambiguous != null && version.row() == ambiguous.row())
+            || canRestoreSourceTime(version)
             || (version.sourceKnownTime() > minDeferredTime
                 && version.isDeferred()
                 && !differsFromTie(version))) {
@@ -179,6 +173,19 @@ record RepeatRules(
       if (policy.acceptsRevisions() && versions.size() > 1) {
         new RevisionChain(RepeatRules.this, versions, outcomes).resolveVersions();
       }
+    }
+
+    /**
+     * Tells whether a backfill's row matched by its values alone, and equals all versions of
+     * unknown order. Storing it is then right whether or not it is a repeat.
+     */
+    private boolean canRestoreSourceTime(RowVersion version) {
+      return request.backfill()
+          && policy.acceptsRevisions()
+          && !lastByKnownTime.containsKey(version.sourceKnownTime())
+          && versions.stream()
+              .filter(stored -> legacyRows.hasUnknownOrder(version, stored))
+              .allMatch(stored -> version.hasEqualContent(stored, new BitSet()));
     }
 
     /**
@@ -196,7 +203,7 @@ record RepeatRules(
       boolean isSuperseded =
           !lastByKnownTime.containsKey(newest.sourceKnownTime())
               && versions.stream()
-                  .filter(RepeatRules.this::hasUnknownSourceTime)
+                  .filter(legacyRows::hasUnknownSourceTime)
                   .max(order)
                   .filter(last -> !newest.hasEqualContent(last, getIgnoredColumns(newest)))
                   .isPresent();
@@ -206,10 +213,14 @@ record RepeatRules(
     private void startFile(RowVersion first) {
       fileStart = sources.findFileStart(first.getOrdinal());
       boolean isNumbered = policy == RepeatPolicy.NUMBER_AS_RECORD;
-      matcher =
-          versions.isEmpty() || (isNumbered && request.overlap() == Overlap.KEEP)
-              ? null
-              : new VersionMatcher(versions, RepeatRules.this::hasUnknownSourceTime, isNumbered);
+      if (versions.isEmpty() || (isNumbered && request.overlap() == Overlap.KEEP)) {
+        return;
+      }
+      if (matcher == null) {
+        matcher = new VersionMatcher(legacyRows, isNumbered);
+      }
+      matcher.startFile(versions.subList(indexedVersionCount, versions.size()));
+      indexedVersionCount = versions.size();
     }
 
     private boolean matchEarlierVersion(RowVersion version, Outcomes outcomes) {
@@ -218,6 +229,14 @@ record RepeatRules(
       if (match == Match.EQUAL_WITH_ADDED_COLUMNS) {
         outcomes.addNote(
             "Some skipped rows have values in columns that the rows which they repeat lack. To store those values, run `dataset revert` and import the wider file first");
+      }
+      if (match == Match.EQUAL_EXCEPT_LEGACY_NULLS) {
+        outcomes.refuseRow(
+            version,
+            () ->
+                "equals a row of the dataset except where that row is null, and a release before 0.5.0 did not"
+                    + " record whether its file had those columns. Leave the row out if it is a repeat, or import"
+                    + " only the new rows with --overlap keep");
       }
       if (match == Match.NONE
           || (match == Match.SURPLUS && (!policy.comparesRecordIds() || differsFromTie(version)))) {

@@ -43,6 +43,37 @@ final class RevisionChain {
       resolveOmittedColumns();
     }
     refuseReversedVersions();
+    if (rules.request().backfill()) {
+      refuseUnorderedVersions();
+    }
+  }
+
+  /**
+   * A backfill's row is visible from its own time, so its order matters even if it is superseded.
+   */
+  private void refuseUnorderedVersions() {
+    for (RowVersion stored : versions.reversed()) {
+      if (rules.legacyRows().hasUnknownSourceTime(stored)) {
+        versions.stream()
+            .filter(version ->
+                !version.isStored()
+                    && rules.legacyRows().hasUnknownOrder(version, stored)
+                    && !version.hasEqualContent(stored, new BitSet()))
+            .forEach(version -> refuseUnknownOrder(version, stored));
+      }
+    }
+  }
+
+  private void refuseUnknownOrder(RowVersion imported, RowVersion stored) {
+    outcomes.refuseRow(
+        imported,
+        () ->
+            ("has known_time %1$s, and the dataset has a version with known_time %2$s that a release"
+                    + " before 0.5.0 may have made known later than its file did. Leave the row out if it is the"
+                    + " older one, or else give it a known_time after %2$s. To keep all known times, import"
+                    + " the files into a new dataset")
+                .formatted(
+                    Times.format(imported.sourceKnownTime()), Times.format(stored.getKnownTime())));
   }
 
   private void deferPastPredecessors() {
@@ -98,6 +129,14 @@ final class RevisionChain {
           changed == null
               ? List.of()
               : listStaleColumns(changed, version, omittedColumns, storedValues);
+      if (changed != null && !hasTiedSuccessor(index)) {
+        BitSet unknownColumns = rules.legacyRows().findPossibleOmissions(version);
+        unknownColumns.andNot(version.omittedColumns());
+        refuseUnknownOmissions(
+            requireNonNull(imported),
+            version,
+            listStaleColumns(changed, version, unknownColumns, storedValues));
+      }
       storedValues = version.isDeleted() ? null : version.values();
       if (staleColumns.isEmpty()) {
         changed = null;
@@ -110,6 +149,19 @@ final class RevisionChain {
         newKnownTime = Math.max(newKnownTime, version.getKnownTime());
         restateVersion(requireNonNull(imported), version, staleColumns, newKnownTime);
       }
+    }
+  }
+
+  private void refuseUnknownOmissions(
+      RowVersion imported, RowVersion stored, List<Integer> columns) {
+    if (!columns.isEmpty()) {
+      outcomes.refuseRow(
+          imported,
+          () ->
+              ("precedes the dataset's revision with known_time %s, which is null in the columns %s. A release before"
+                      + " 0.5.0 did not record whether its file omitted them. Pass --missing-columns null to leave it as it is,"
+                      + " or add that revision to this import, with all its values, and pass --ties last")
+                  .formatted(Times.format(stored.sourceKnownTime()), listNames(columns)));
     }
   }
 
@@ -188,7 +240,10 @@ final class RevisionChain {
     RowVersion hidden = null;
     for (RowVersion version : versions) {
       boolean isSimultaneous =
-          version.isStored() ? version.getKnownTime() <= appendedTime : version.isDeferred();
+          version.isStored()
+              ? version.getKnownTime() <= appendedTime
+                  || (imported != null && rules.legacyRows().hasUnknownOrder(imported, version))
+              : version.isDeferred();
       if (!isSimultaneous) {
         refuseReversal(imported, appended, hidden);
       }
@@ -211,16 +266,8 @@ final class RevisionChain {
         || appended.hasEqualContent(hidden, new BitSet())) {
       return;
     }
-    if (rules.hasUnknownSourceTime(hidden)) {
-      outcomes.refuseRow(
-          imported,
-          () ->
-              ("has known_time %1$s, and the dataset has a version with known_time %2$s that a release"
-                      + " before 0.5.0 may have made known later than its file did. Leave the row out if it is the"
-                      + " older one, or else give it a known_time after %2$s")
-                  .formatted(
-                      Times.format(imported.sourceKnownTime()),
-                      Times.format(hidden.getKnownTime())));
+    if (rules.legacyRows().hasUnknownOrder(imported, hidden)) {
+      refuseUnknownOrder(imported, hidden);
       return;
     }
     outcomes.refuseRow(

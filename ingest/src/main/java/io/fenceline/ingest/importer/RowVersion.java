@@ -93,6 +93,14 @@ record RowVersion(
     return SourceMetadata.encodeNames(List.copyOf(names));
   }
 
+  BitSet findNullColumns() {
+    var columns = new BitSet();
+    for (int index = 0; index < values.size(); index++) {
+      columns.set(index, values.get(index) == null);
+    }
+    return columns;
+  }
+
   RowVersion withNullValues() {
     return new RowVersion(
         batch,

@@ -21,7 +21,17 @@ record StoredRecords(
     List<SegmentRef> segments,
     SegmentLoader loader,
     Deferral deferral,
+    LegacyRows legacyRows,
     Supplier<ScratchSpace> createScratchSpace) {
+
+  /** Tells whether a revert has freed ordinals of {@code legacyRows} for the import's rows. */
+  boolean reusesLegacyOrdinals() {
+    return countRows(segments) < legacyRows.rowCount();
+  }
+
+  static long countRows(List<SegmentRef> segments) {
+    return segments.stream().mapToLong(segment -> segment.statistics().rowCount()).sum();
+  }
 
   /** Keeps the segments that can have an event time in {@code range}. */
   StoredRecords selectRange(LongRange range) {
@@ -34,6 +44,7 @@ record StoredRecords(
             .toList(),
         loader,
         deferral,
+        legacyRows,
         createScratchSpace);
   }
 }

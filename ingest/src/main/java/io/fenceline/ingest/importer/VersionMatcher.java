@@ -7,12 +7,12 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
-import java.util.LinkedHashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Pairs the rows of one file with equal earlier versions, each at most once. Not thread-safe. */
@@ -22,78 +22,95 @@ final class VersionMatcher {
     EQUAL,
     /** Equal, except in columns that the earlier version's source lacks. */
     EQUAL_WITH_ADDED_COLUMNS,
+    /** Equal, except in nulls of {@link LegacyRows}, which their source may lack. */
+    EQUAL_EXCEPT_LEGACY_NULLS,
     /** Equal only to versions that other rows have matched. */
     SURPLUS
   }
 
   private static final long UNKNOWN_TIME = Long.MAX_VALUE;
 
-  private final long maxUnknownTime;
+  private final LegacyRows legacyRows;
+  private final boolean acceptsAddedColumns;
   private final Map<Long, List<Group>> groupsByTime = new HashMap<>();
+  private final Set<Group> searchedGroups = new HashSet<>();
   private final Set<RowVersion> matchedVersions =
       Collections.newSetFromMap(new IdentityHashMap<>());
 
-  /**
-   * @param hasUnknownTime selects the versions that also match rows with an earlier known time
-   * @param acceptsAddedColumns whether a column that an earlier version omits equals any value
-   */
-  VersionMatcher(
-      List<RowVersion> earlierVersions,
-      Predicate<RowVersion> hasUnknownTime,
-      boolean acceptsAddedColumns) {
-    maxUnknownTime =
-        earlierVersions.stream()
-            .filter(hasUnknownTime)
-            .mapToLong(RowVersion::getKnownTime)
-            .max()
-            .orElse(Long.MIN_VALUE);
-    record GroupKey(long time, BitSet omittedColumns) {}
-    Map<GroupKey, Group> groups = new LinkedHashMap<>();
-    var noColumns = new BitSet();
-    for (RowVersion version : earlierVersions) {
-      BitSet omitted = acceptsAddedColumns ? version.omittedColumns() : noColumns;
-      long knownTime = version.sourceKnownTime();
-      for (long time :
-          hasUnknownTime.test(version) ? List.of(knownTime, UNKNOWN_TIME) : List.of(knownTime)) {
-        groups
-            .computeIfAbsent(new GroupKey(time, omitted), _ -> new Group(omitted))
-            .versions
-            .add(version);
+  /** With {@code acceptsAddedColumns}, a column that an earlier version omits equals any value. */
+  VersionMatcher(LegacyRows legacyRows, boolean acceptsAddedColumns) {
+    this.legacyRows = legacyRows;
+    this.acceptsAddedColumns = acceptsAddedColumns;
+  }
+
+  /** Adds the versions since the previous call, and lets every version match again. */
+  void startFile(List<RowVersion> newVersions) {
+    searchedGroups.forEach(group -> group.indexesByMask.clear());
+    searchedGroups.clear();
+    matchedVersions.clear();
+    for (RowVersion version : newVersions) {
+      var omitted = new BitSet();
+      if (acceptsAddedColumns) {
+        omitted.or(version.omittedColumns());
+        omitted.or(legacyRows.findPossibleOmissions(version));
       }
-    }
-    groups.forEach(
-        (key, group) -> groupsByTime.computeIfAbsent(key.time, _ -> new ArrayList<>()).add(group));
-    for (List<Group> each : groupsByTime.values()) {
-      each.sort(Comparator.comparingInt(group -> group.omittedColumns.cardinality()));
+      addVersion(version, version.sourceKnownTime(), omitted);
+      if (legacyRows.hasUnknownSourceTime(version)) {
+        addVersion(version, UNKNOWN_TIME, omitted);
+      }
     }
   }
 
   /** Does not compare {@code ignoredColumns}. */
   Match matchRow(RowVersion row, BitSet ignoredColumns) {
     Match match = matchRow(row, row.sourceKnownTime(), ignoredColumns);
-    return match == Match.NONE && row.sourceKnownTime() < maxUnknownTime
-        ? matchRow(row, UNKNOWN_TIME, ignoredColumns)
-        : match;
+    return match == Match.NONE ? matchRow(row, UNKNOWN_TIME, ignoredColumns) : match;
+  }
+
+  private void addVersion(RowVersion version, long time, BitSet omitted) {
+    List<Group> groups = groupsByTime.computeIfAbsent(time, _ -> new ArrayList<>());
+    for (Group group : groups) {
+      if (group.omittedColumns.equals(omitted)) {
+        group.versions.add(version);
+        return;
+      }
+    }
+    groups.add(new Group(omitted));
+    groups.getLast().versions.add(version);
+    groups.sort(Comparator.comparingInt(group -> group.omittedColumns.cardinality()));
   }
 
   private Match matchRow(RowVersion row, long time, BitSet ignoredColumns) {
     Match match = Match.NONE;
     for (Group group : groupsByTime.getOrDefault(time, List.of())) {
+      searchedGroups.add(group);
       Deque<RowVersion> candidates = group.findEqualVersions(row, ignoredColumns);
       if (candidates == null) {
         continue;
       }
-      match = Match.SURPLUS;
-      while (!candidates.isEmpty()) {
-        RowVersion candidate = candidates.remove();
-        if (matchedVersions.add(candidate)) {
-          return row.hasEqualContent(candidate, ignoredColumns)
-              ? Match.EQUAL
-              : Match.EQUAL_WITH_ADDED_COLUMNS;
+      for (Iterator<RowVersion> iterator = candidates.iterator(); iterator.hasNext(); ) {
+        RowVersion candidate = iterator.next();
+        if (time != UNKNOWN_TIME || legacyRows.hasUnknownOrder(row, candidate)) {
+          iterator.remove();
+          if (matchedVersions.add(candidate)) {
+            return classifyMatch(row, candidate, ignoredColumns);
+          }
         }
       }
+      match = candidates.isEmpty() ? Match.SURPLUS : match;
     }
     return match;
+  }
+
+  private static Match classifyMatch(RowVersion row, RowVersion candidate, BitSet ignoredColumns) {
+    if (row.hasEqualContent(candidate, ignoredColumns)) {
+      return Match.EQUAL;
+    }
+    var mask = (BitSet) ignoredColumns.clone();
+    mask.or(candidate.omittedColumns());
+    return row.hasEqualContent(candidate, mask)
+        ? Match.EQUAL_WITH_ADDED_COLUMNS
+        : Match.EQUAL_EXCEPT_LEGACY_NULLS;
   }
 
   /** The earlier versions that have one time and omit the same columns. */

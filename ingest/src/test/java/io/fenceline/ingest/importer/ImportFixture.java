@@ -48,6 +48,8 @@ final class ImportFixture {
   private long skippedRowCount;
   private long rowCount;
   private Deferral deferral = Deferral.NONE;
+  private LegacyRows legacyRows = LegacyRows.NONE;
+  private boolean isBackfill;
   private long frontier = DatasetInfo.NO_FRONTIER;
   private Schema schema = Schema.of();
   private List<String> notes = List.of();
@@ -101,6 +103,17 @@ final class ImportFixture {
     return this;
   }
 
+  ImportFixture withBackfill() {
+    isBackfill = true;
+    return withoutDeferral();
+  }
+
+  /** Treats the rows so far as those of release 0.4.0, under a stream from time 0. */
+  ImportFixture withUpgrade(long upgradeSeconds) {
+    legacyRows = new LegacyRows(rowCount, 0, upgradeSeconds * Times.SECOND);
+    return this;
+  }
+
   List<String> getNotes() {
     return notes;
   }
@@ -112,6 +125,7 @@ final class ImportFixture {
         List.copyOf(segments.keySet()),
         segments::get,
         deferral,
+        legacyRows,
         this::createScratchSpace);
   }
 
@@ -136,7 +150,7 @@ final class ImportFixture {
 
     ImportRequest request =
         requestEditor.apply(
-            new ImportRequest("d", null, true, options, knownDelay, repeats, false));
+            new ImportRequest("d", null, true, options, knownDelay, repeats, isBackfill));
     var rules = ImportRules.of(request, null, timeContext);
     var tasks = new TaskGroup(new Semaphore(2));
     var sources = new ImportSources(files, rules, schema, () -> false, tasks);

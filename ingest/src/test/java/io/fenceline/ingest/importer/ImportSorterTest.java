@@ -57,7 +57,8 @@ class ImportSorterTest {
             RepeatPolicy.REVISE_BY_RECORD_ID,
             ImportRequest.of("d"),
             sources,
-            new StoredRecords(Schema.of(), Long.MIN_VALUE, List.of(), null, Deferral.NONE, null),
+            new StoredRecords(
+                Schema.of(), Long.MIN_VALUE, List.of(), null, Deferral.NONE, LegacyRows.NONE, null),
             false);
     var rowCount = new AtomicLong();
     sorter.writeSegments(

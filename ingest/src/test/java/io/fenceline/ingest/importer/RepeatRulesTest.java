@@ -11,11 +11,9 @@ import io.fenceline.client.ingest.ImportApi.Repeats;
 import io.fenceline.client.ingest.ImportApi.Ties;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.ingest.SourceMetadata;
-import io.fenceline.ingest.mapping.TimeContext;
 import io.fenceline.ingest.table.SourceFile;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -254,16 +252,90 @@ class RepeatRulesTest {
   @Test
   void matchesVersionsWithoutSourceTimesByTheirValues() {
     // Release 0.4.0 stored the versions of the times 2 and 3 like this.
-    fixture.withRepeats(Repeats.REVISIONS).importText(CLOSE + "B,1,10,999\nB,1,11,0.4");
-    fixture.withDeferral(20);
+    fixture.withRepeats(Repeats.REVISIONS).importText(CLOSE + "B,1,10.5,999\nB,1,11.5,0.4");
+    fixture.withUpgrade(20).withDeferral(20);
 
     assertThat(fixture.importText(CLOSE + "B,1,2,999\nB,1,3,0.4")).isEmpty();
     for (String rows : List.of("B,1,4,5", "B,1,4,999", "B,1,3,0.4\nB,1,4,999")) {
       assertThatThrownBy(() -> fixture.importText(CLOSE + rows))
-          .hasMessageContainingAll("before 0.5.0", "known_time after 1970-01-01T00:00:11Z")
+          .hasMessageContainingAll("before 0.5.0", "known_time after 1970-01-01T00:00:11.500Z")
           .hasMessageNotContaining("--backfill");
     }
     assertThat(fixture.importText(CLOSE + "B,1,12,999")).hasSize(1);
+  }
+
+  @Test
+  void refusesOnlyTheBackfillWhoseOrderIsUnknown() {
+    fixture.withRepeats(Repeats.REVISIONS).importText(CLOSE + "A,-9,10,2\nB,-9,10.5,2");
+    fixture.withUpgrade(20).withBackfill().importText(CLOSE + "C,-9,10.5,2");
+
+    assertThatThrownBy(() -> fixture.importText(CLOSE + "B,-9,4,3"))
+        .hasMessageContaining("before 0.5.0");
+    assertThat(fixture.importText(CLOSE + "A,-9,4,3\nC,-9,4,3\nB,-9,-1,1\nB,-9,11,3")).hasSize(4);
+  }
+
+  @Test
+  void backfillRestoresTheSourceTimeOfALegacyRowUnlessVersionsWouldAlternate() {
+    fixture.withRepeats(Repeats.REVISIONS).importText(CLOSE + "A,1,10.5,7\nB,1,10.5,1\nB,1,11.5,2");
+    fixture.withUpgrade(20).withBackfill();
+
+    assertThat(getValues(fixture.importText(CLOSE + "A,1,2,7\nB,1,2,1\nB,1,3,2")))
+        .containsExactly("7.0");
+  }
+
+  @Test
+  void refusesACorrectionThatALegacyRowPastAStoppedFrontierWouldHide() {
+    fixture.withRepeats(Repeats.REVISIONS).importText(CLOSE + "B,1,10.000000002,2");
+    fixture.withUpgrade(20).withDeferral(10);
+
+    assertThatThrownBy(() -> fixture.importText(CLOSE + "B,1,4,3"))
+        .hasMessageContaining("before 0.5.0");
+  }
+
+  @Test
+  void recordRepeatsOnlyALegacyRowThatWasKnownLater() {
+    fixture.withRepeats(Repeats.RECORDS).importText(CLOSE + "B,1,10.5,1\nB,1,15.5,2");
+    fixture.withUpgrade(20).withBackfill();
+
+    assertThatThrownBy(() -> fixture.importText(CLOSE + "B,1,4,1"))
+        .hasMessageContaining("--overlap");
+    assertThat(fixture.importText(CLOSE + "B,1,12,1")).hasSize(1);
+  }
+
+  @Test
+  void refusesAValueThatALegacyNullWouldHide() {
+    String header = HEADER + "close,vwap\n";
+    fixture.withRepeats(Repeats.REVISIONS).importText(header + "A,1,4,101,");
+    fixture.withUpgrade(20).importText(header + "B,1,4,101,");
+
+    assertThatThrownBy(() -> fixture.importText(header + "A,1,2,100,10"))
+        .hasMessageContainingAll("[vwap]", "before 0.5.0", "--ties last");
+    fixture.withRequest(request -> request.withTies(Ties.LAST));
+    assertThat(fixture.importText(header + "A,1,2,100,10\nA,1,4,101,10\nB,1,2,100,10")).hasSize(3);
+  }
+
+  @Test
+  void refusesARecordThatDiffersOnlyInALegacyNull() {
+    String header = HEADER + "close,vwap\n";
+    fixture.withRepeats(Repeats.RECORDS).importText(header + "A,1,1,5,");
+    fixture.withUpgrade(20).withRequest(request -> request.withOverlap(Overlap.SKIP));
+
+    assertThatThrownBy(() -> fixture.importText(header + "A,1,1,5,7"))
+        .hasMessageContaining("before 0.5.0");
+    assertThat(getValues(fixture.importText(header + "A,1,1,5,\nA,1,1,5,7")))
+        .containsExactly("5.0|7.0");
+  }
+
+  @Test
+  void matchesAVersionAgainInEachLaterFile() {
+    fixture.withRepeats(Repeats.RECORDS).withRequest(request -> request.withOverlap(Overlap.SKIP));
+    List<SourceFile> files =
+        IntStream.of(1, 2, 3, 3)
+            .mapToObj(count ->
+                SourceFile.of("t.csv", (CLOSE + "A,1,1,5\n".repeat(count)).getBytes(UTF_8)))
+            .toList();
+
+    assertThat(fixture.importFiles(files)).hasSize(3);
   }
 
   @Test
@@ -432,10 +504,8 @@ class RepeatRulesTest {
 
   @Test
   void rowWithAFutureKnownTimeMatchesNoEarlierRow() {
-    fixture.withRepeats(Repeats.REVISIONS).importText(CLOSE + "A,1,50,100"); // As 0.4.0 stored it.
-    fixture
-        .withTimeContext(new TimeContext(0, _ -> Optional.empty(), _ -> Optional.empty()))
-        .importText(CLOSE + "B,1,50,100");
+    fixture.withRepeats(Repeats.REVISIONS).importText(CLOSE + "A,1,50.5,100");
+    fixture.withUpgrade(10).importText(CLOSE + "B,1,50.5,100");
 
     assertThat(fixture.withDeferral(10).importText(CLOSE + "A,1,20,100")).hasSize(1);
     assertThat(fixture.withDeferral(60).importText(CLOSE + "B,1,20,100")).hasSize(1);
