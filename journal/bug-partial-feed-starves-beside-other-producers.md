@@ -5,4 +5,4 @@
 - **Cause:** The fix for concurrent producers compared only ranges of event times.
 - **Fix:** `RecentBatchTable` keeps hashes of the keys and records of each dataset's last 512 batches, and only a common hash is a conflict. With that alone the script still failed, so `StoredRecordReader` also loads small segments concurrently, to stay within those batches. It then passed 3 of 3 runs, on a less busy machine.
 - **Test:** `FeedIT.comparesAPartialBatchWithConcurrentRows` and `StoredRecordReaderTest.loadsSmallSegmentsConcurrently`. The first fails if hashes are ignored. The second fails without the prefetch. It passed with a sequential prefetch, so each load now waits for the other.
-- **Cost:** An append logs and stores up to 10 kB of hashes. Without hashes the ranges decide: for batches of over 1,024 rows that share keys or have over 1,024, and for those of `repeats=records` or `--absent-as-null`. Beside many of those, a partial batch can still starve; sending every column avoids it.
+- **Cost:** An append logs and stores up to 10 kB of hashes. Without hashes the ranges decide: for batches of over 1,024 rows that share keys or have over 1,024. Beside many of those, a partial batch can still starve; sending every column avoids it.

@@ -20,6 +20,7 @@ import io.fenceline.ingest.feed.RecordNumbering;
 import io.fenceline.ingest.feed.TextBlockReader;
 import io.fenceline.ingest.table.SourceFile;
 import io.fenceline.ingest.table.TableReader;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -87,7 +88,9 @@ public final class FeedSendCommand extends ClientCommand {
       }
       Consumer<RecordBatch> consumer = rate == null ? feed : new RatePacer(rate, feed);
       readInput(options, source -> decoder.decodeFile(source, consumer));
-
+    } catch (EOFException e) {
+      throw new FencelineException(
+          ErrorCode.INVALID_INPUT, STDIN_NAME + ": the gzip stream is truncated", e);
     } finally {
       printStatus(String.format(Locale.ROOT, "Sent %,d rows to %s", feed.getRowCount(), dataset));
     }

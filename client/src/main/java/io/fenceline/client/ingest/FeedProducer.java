@@ -28,6 +28,7 @@ public final class FeedProducer implements AutoCloseable {
   private final ProducerSession session;
 
   private final RowQueue unacknowledgedRows = new RowQueue();
+  private final CallbackDispatcher callbacks = new CallbackDispatcher();
   private final CompletableFuture<?> sender;
   private long appendedRowCount;
   private long acknowledgedRowCount;
@@ -69,7 +70,7 @@ public final class FeedProducer implements AutoCloseable {
     }
     appendedRowCount += batch.rowCount();
     notifyAll();
-    return unacknowledgedRows.addBatch(batch);
+    return callbacks.forwardOutcome(unacknowledgedRows.addBatch(batch));
   }
 
   /** Blocks until every row appended so far is durable. */
@@ -82,7 +83,7 @@ public final class FeedProducer implements AutoCloseable {
     return acknowledgedRowCount;
   }
 
-  /** Flushes, and releases the producer's lease. */
+  /** Flushes, releases the producer's lease, and outside a callback waits for the callbacks. */
   @Override
   public void close() {
     synchronized (this) {
@@ -90,6 +91,7 @@ public final class FeedProducer implements AutoCloseable {
       notifyAll();
     }
     Futures.await(sender);
+    callbacks.awaitCallbacks();
     flush();
   }
 

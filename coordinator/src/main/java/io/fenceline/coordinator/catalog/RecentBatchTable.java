@@ -39,7 +39,7 @@ record RecentBatchTable(RecordStore records, DatasetTable datasets) {
       }
       endOrdinal = batch.statistics().minOrdinal();
     }
-    // Imports and unchecked batches have no hashes.
+    // Imports have no hashes.
     return endOrdinal > checked.rowCount()
         && datasets.mayOverlapEventTimes(
             dataset, checked.rowCount(), statistics.minEventTime(), statistics.maxEventTime());

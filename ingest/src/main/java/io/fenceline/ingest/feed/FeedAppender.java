@@ -15,6 +15,7 @@ import io.fenceline.ingest.IngestContext;
 import io.fenceline.ingest.SourceMetadata;
 import io.fenceline.ingest.keys.CheckedKeys;
 import io.fenceline.protocol.blob.StagedBlob;
+import io.fenceline.protocol.catalog.BatchHashes;
 import io.fenceline.protocol.catalog.CatalogCommand.AppendBatch;
 import io.fenceline.protocol.catalog.CatalogCommand.AppendResult;
 import io.fenceline.protocol.catalog.CatalogCommand.CheckedRows;
@@ -120,7 +121,7 @@ public final class FeedAppender {
         CatalogClient.getProducerLease(
             producer.dataset(), producer.producerId(), producer.fenceToken());
     BlobWriter writer = BlobWriter.forSharedPart(context.blobs(), lease, sequence);
-    BiFunction<List<StagedBlob>, @Nullable CheckedRows, AppendResult> append =
+    BiFunction<List<StagedBlob>, CheckedRows, AppendResult> append =
         (blobs, checkedRows) ->
             decoded
                 .keys()
@@ -152,7 +153,7 @@ public final class FeedAppender {
         blobs ->
             checkedCommit == null
                     || segment.statistics().recordIdOffset() == SegmentStatistics.UNSTAMPED
-                ? append.apply(blobs, null)
+                ? append.apply(blobs, CheckedRows.createUnconditional(BatchHashes.of(batch)))
                 : checkedCommit.commitBatch(
                     context,
                     producer.producerId(),

@@ -13,7 +13,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalInt;
+import java.util.stream.Stream;
 
 /**
  * What a file's header and first chunk tell.
@@ -47,14 +49,20 @@ record FileSample(
         notes.addAll(AmbiguousPoints.checkColumns(mapping, chunk, resolver, rules.options()));
       }
 
-      boolean isWholeFile = table.readChunk(mapping.listSelectedIndexes()) == null;
+      SourceChunk secondChunk = table.readChunk(mapping.listSelectedIndexes());
+      TimeSampleChecks.checkKnownMidnights(
+          rules.times(),
+          mapping,
+          chunk,
+          Stream.iterate(
+              secondChunk, Objects::nonNull, _ -> table.readChunk(mapping.listSelectedIndexes())));
       return new FileSample(
           file,
           mapping,
           times,
           inferTypes(mapping, chunk, resolver),
           notes,
-          isWholeFile ? OptionalInt.of(chunk.rowCount()) : OptionalInt.empty(),
+          secondChunk == null ? OptionalInt.of(chunk.rowCount()) : OptionalInt.empty(),
           chunk.fieldSets() != null);
     }
   }

@@ -62,17 +62,7 @@ public final class Importer {
       ImportRequest request, ImportAuthority authority, InputStream body) throws IOException {
     try (ScratchSpace uploadSpace = context.workspace().createScratchSpace();
         var receiver = new UploadReceiver(body, uploadSpace)) {
-      List<Upload> uploads = receiver.receiveFiles(request);
-      // Only an idle gateway decodes during an upload, so that slow clients leave permits free.
-      if (importPermits.availablePermits() < MAX_CONCURRENT_IMPORT_COUNT) {
-        uploads.forEach(upload -> Futures.await(upload.contentHash()));
-      }
-      acquirePermit();
-      try {
-        return runAttempts(request, authority, uploads, uploadSpace);
-      } finally {
-        importPermits.release();
-      }
+      return runAttempts(request, authority, receiver.receiveFiles(request), uploadSpace);
     }
   }
 
@@ -81,8 +71,6 @@ public final class Importer {
       ImportAuthority authority,
       List<Upload> uploads,
       ScratchSpace uploadSpace) {
-    var timeContext =
-        new TimeContext(context.node().getTimeSource().getWallNanos(), calendars, calendarZones);
     int faultCount = 0;
     int conflictCount = 0;
     int frontierMissCount = 0;
@@ -96,17 +84,17 @@ public final class Importer {
                       keyCheck,
                       request,
                       authority,
-                      timeContext,
+                      createTimeContext(),
                       margin,
                       legacyRows.getRows(request.dataset()))
                   .importFiles(uploads, uploadSpace);
       try {
         if (conflictCount < MAX_UNLOCKED_CONFLICT_COUNT && !locks.isLocked(request.dataset())) {
-          return attempt.get();
+          return runWithPermit(uploads, attempt);
         }
         // A slow client must not hold the lock.
         uploads.forEach(upload -> Futures.await(upload.contentHash()));
-        return locks.runLocked(request.dataset(), attempt);
+        return locks.runLocked(request.dataset(), () -> runWithPermit(uploads, attempt));
       } catch (FencelineException e) {
         // A damaged upload is not the user's error, and only sending it again can help.
         uploadSpace.verifyBlocks();
@@ -127,6 +115,24 @@ public final class Importer {
         LOGGER.info("Restarting the import into {}: {}", request.dataset(), e.getMessage());
       }
     }
+  }
+
+  /** An import that waits for its dataset's lock must hold no permit. */
+  private ImportResult runWithPermit(List<Upload> uploads, Supplier<ImportResult> attempt) {
+    // Only an idle gateway decodes during an upload, so that slow clients leave permits free.
+    if (importPermits.availablePermits() < MAX_CONCURRENT_IMPORT_COUNT) {
+      uploads.forEach(upload -> Futures.await(upload.contentHash()));
+    }
+    acquirePermit();
+    try {
+      return attempt.get();
+    } finally {
+      importPermits.release();
+    }
+  }
+
+  private TimeContext createTimeContext() {
+    return new TimeContext(context.node().getTimeSource().getWallNanos(), calendars, calendarZones);
   }
 
   private void acquirePermit() {

@@ -4,6 +4,7 @@ import static io.fenceline.ingest.mapping.TimeRange.MAX_TIME;
 import static io.fenceline.ingest.mapping.TimeRange.MIN_TIME;
 import static java.util.Objects.requireNonNullElse;
 
+import io.fenceline.core.FencelineException;
 import io.fenceline.core.Times;
 import io.fenceline.core.record.ColumnType;
 import io.fenceline.core.record.ValueColumn;
@@ -57,6 +58,20 @@ final class TimeConverter {
   }
 
   long[] convertTimes(ColumnCells cells) {
+    try {
+      return convertColumn(cells);
+    } catch (FencelineException e) {
+      // A midnight among other times of day is no date. Few chunks need this further pass.
+      if (meaning instanceof TimeMeaning.EventTime(long shiftNanos, _)
+          && shiftNanos != 0
+          && TimeSampleChecks.countDates(this, cells) < cells.chunk().rowCount()) {
+        return withMeaning(new TimeMeaning.EventTime(shiftNanos, false)).convertColumn(cells);
+      }
+      throw e;
+    }
+  }
+
+  private long[] convertColumn(ColumnCells cells) {
     return switch (cells.column()) {
       case SourceColumn.Timestamps timestamps -> convertTimestamps(cells, timestamps);
       case SourceColumn.Typed(ValueColumn column, _)

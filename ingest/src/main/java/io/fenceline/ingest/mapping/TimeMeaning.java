@@ -36,8 +36,12 @@ interface TimeMeaning {
     return zone;
   }
 
-  /** An event time plus a shift. A date is its start, and is shifted on the local clock. */
-  record EventTime(long shiftNanos) implements TimeMeaning {
+  /**
+   * An event time plus a shift. A date is its start, and is shifted on the local clock.
+   *
+   * @param mayBeDate whether a local midnight can stand for a date
+   */
+  record EventTime(long shiftNanos, boolean mayBeDate) implements TimeMeaning {
     @Override
     public long resolveDate(LocalDate date, @Nullable TimeZoneRules zone) {
       return TimeRange.toNanos(
@@ -52,7 +56,7 @@ interface TimeMeaning {
     @Override
     public long resolveLocalMidnight(LocalDate date, TimeZoneRules zone) {
       long time = TimeMeaning.super.resolveLocalMidnight(date, zone);
-      if (time != resolveDate(date, zone)) {
+      if (mayBeDate && time != resolveDate(date, zone)) {
         throw new CellException(
             "can be a date or a time, which --event-time-shift moves differently across a daylight-saving change. Write the column as dates, or with its time zone or offset");
       }

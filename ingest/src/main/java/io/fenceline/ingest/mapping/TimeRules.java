@@ -133,7 +133,7 @@ public final class TimeRules {
         shift == null ? 0 : TimeOptions.parseDuration("--event-time-shift", shift, true);
     String name = options.sessionClose();
     if (name == null) {
-      return new TimeMeaning.EventTime(shiftNanos);
+      return new TimeMeaning.EventTime(shiftNanos, true);
     }
     Calendar calendar =
         context

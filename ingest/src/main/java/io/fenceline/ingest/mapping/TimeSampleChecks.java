@@ -13,6 +13,7 @@ import java.util.Locale;
 import java.util.LongSummaryStatistics;
 import java.util.Optional;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Checks a file's first chunk for times that are valid, but not read as the user intends. */
@@ -93,7 +94,33 @@ public final class TimeSampleChecks {
             0,
             "has a time of day in --timezone, but --known-time-of-day needs dates or midnights");
       }
-    } else if (rules.getZone() != null && holdsLocalMidnights(rules.getKnownConverter(), cells)) {
+    }
+  }
+
+  /**
+   * Refuses known times that are all midnights without an offset, apart from any dates. It reads
+   * {@code laterChunks} only if those of {@code firstChunk} are.
+   */
+  public static void checkKnownMidnights(
+      TimeRules rules,
+      ColumnMapping mapping,
+      SourceChunk firstChunk,
+      Stream<SourceChunk> laterChunks) {
+    if (mapping.knownTimeIndexes().isEmpty()
+        || rules.getOptions().knownTimeOfDay() != null
+        || rules.getZone() == null) {
+      return;
+    }
+    TimeConverter indicator = rules.getKnownConverter().withMeaning(new LocalMidnightIndicator());
+    ColumnCells cells = TimeCells.decode(mapping, firstChunk, mapping.knownTimeIndexes());
+    LongSummaryStatistics kinds = Arrays.stream(indicator.convertTimes(cells)).summaryStatistics();
+    if (kinds.getMin() >= 0
+        && kinds.getMax() > 0
+        && laterChunks
+            .map(chunk -> TimeCells.decode(mapping, chunk, mapping.knownTimeIndexes()))
+            .map(indicator::convertTimes)
+            .flatMapToLong(Arrays::stream)
+            .allMatch(kind -> kind >= 0)) {
       throw cells.createError(
           ErrorCode.INVALID_INPUT,
           0,
@@ -102,16 +129,8 @@ public final class TimeSampleChecks {
     }
   }
 
-  /** Tells whether the cells are midnights without an offset, apart from any dates. */
-  private static boolean holdsLocalMidnights(TimeConverter converter, ColumnCells cells) {
-    LongSummaryStatistics kinds =
-        Arrays.stream(converter.withMeaning(new LocalMidnightIndicator()).convertTimes(cells))
-            .summaryStatistics();
-    return kinds.getMin() >= 0 && kinds.getMax() > 0;
-  }
-
   /** Counts the dates and midnights. */
-  private static long countDates(TimeConverter converter, ColumnCells cells) {
+  static long countDates(TimeConverter converter, ColumnCells cells) {
     return Arrays.stream(converter.withMeaning(new DateIndicator()).convertTimes(cells)).sum();
   }
 

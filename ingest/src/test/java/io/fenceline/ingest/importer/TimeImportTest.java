@@ -186,6 +186,28 @@ class TimeImportTest {
   }
 
   @Test
+  void shiftsAMidnightAmongTimesOfDayByElapsedTime() {
+    var fixture = createFixture("'event_time_shift': '4h', " + NEW_YORK).withKnownDelay("0s");
+
+    assertThat(
+            fixture
+                .importText("symbol,event_time\nA,2024-03-10 00:00\nA,2024-03-10 08:00")
+                .getFirst())
+        .startsWith("A|2024-03-10T09:00:00Z");
+  }
+
+  @Test
+  void acceptsKnownMidnightsBeforeATimeOfDayInALaterChunk() {
+    String text =
+        "symbol,event_time,known_time\n"
+            + "A,2024-01-02 10:00,2024-01-03 00:00\n".repeat(100_000)
+            + "A,2024-01-02 11:00,2024-01-03 01:00";
+
+    assertThat(createFixture(NEW_YORK).withRepeats(Repeats.RECORDS).importText(text))
+        .hasSize(100_001);
+  }
+
+  @Test
   void givesDatesBeforeTheCalendarItsLatestClosingTime() {
     var fixture = createFixture("'session_close': 'XNYS', " + NEW_YORK).withKnownDelay("0s");
 

@@ -34,6 +34,8 @@ import io.fenceline.protocol.catalog.CatalogCommand;
 import io.fenceline.testing.cluster.CliResult;
 import io.fenceline.testing.cluster.TestCluster;
 import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -44,6 +46,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -271,6 +274,75 @@ class FeedIT {
       }
     }
     assertThat(cluster.getClient().getDataset(name).rowCount()).isEqualTo(key.equals("A") ? 2 : 3);
+  }
+
+  @Test
+  void commitsAPartialBatchPastSeparateRecordsOfOtherKeys() {
+    appendOrderId("numbered", ColumnType.INT64, 1);
+    Path file =
+        cluster.writeFile("numbered.csv", "symbol,event_time,order_id\nA,1970-01-01T00:00Z,7\n");
+    try (var context = IngestContext.open(cluster.getContext())) {
+      var producer =
+          context
+              .catalog()
+              .call(new CatalogCommand.OpenProducer("numbered", Schema.of(), "q", "s", false));
+      var lease = new FeedApi.ProducerLease("numbered", "q", producer.lease().fenceToken());
+      var dataset = context.findDataset("numbered").orElseThrow();
+      // It has no checks, so a conflict would fail it.
+      var batch =
+          new FeedAppender.DecodedBatch(
+              createRow(0),
+              dataset.schema(),
+              new CheckedCommit(null, dataset),
+              CheckedKeys.createEmpty());
+      cluster.runCli("feed", "send", "numbered", file, "--repeats=records").requireOutput();
+
+      assertThat(new FeedAppender(context).appendBatch(lease, 0, batch, null).rowCount())
+          .isEqualTo(1);
+    }
+  }
+
+  @Test
+  void callbackWaitsForItsOwnProducer() {
+    FeedProducer producer = cluster.getClient().openProducer("callback", "p");
+    CompletableFuture<Void> callback;
+    // The monitor delays the acknowledgement until the callback is registered.
+    synchronized (producer) {
+      callback =
+          producer
+              .appendBatch(createRow(1))
+              .thenRun(() -> {
+                producer.appendBatch(createRow(2)).join();
+                producer.appendBatch(createRow(3));
+                producer.flush();
+                producer.close();
+              });
+    }
+
+    assertThat(callback).succeedsWithin(Duration.ofMinutes(1));
+    assertThat(cluster.getClient().getDataset("callback").rowCount()).isEqualTo(3);
+  }
+
+  @Test
+  void namesATruncatedGzipStream() throws IOException {
+    var bytes = new ByteArrayOutputStream();
+    try (var gzip = new GZIPOutputStream(bytes)) {
+      gzip.write("symbol,event_time,record_id\nA,2024-01-02T10:00Z,1\n".getBytes(UTF_8));
+    }
+
+    var result =
+        CliResult.runCommand(
+            new ByteArrayInputStream(bytes.toByteArray(), 0, bytes.size() / 2),
+            List.of(
+                "feed",
+                "send",
+                "truncated",
+                "-",
+                "--config",
+                cluster.getDirectory().getClientConfigFile()));
+
+    assertThat(result.stderr())
+        .contains("error: [INVALID_INPUT] stdin: the gzip stream is truncated");
   }
 
   @Test

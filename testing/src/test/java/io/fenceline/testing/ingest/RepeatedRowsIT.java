@@ -8,26 +8,34 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.fenceline.client.ingest.ImportApi.ImportRequest;
 import io.fenceline.client.ingest.ReadOptions;
 import io.fenceline.cluster.catalog.CatalogClient;
+import io.fenceline.core.Futures;
+import io.fenceline.core.NodeId;
 import io.fenceline.core.Times;
 import io.fenceline.core.schedule.BuiltInCalendars;
 import io.fenceline.ingest.IngestContext;
+import io.fenceline.ingest.StagingSession;
 import io.fenceline.ingest.importer.ImportAuthority;
 import io.fenceline.ingest.importer.Importer;
+import io.fenceline.protocol.blob.SpacePriority;
 import io.fenceline.protocol.catalog.Author;
 import io.fenceline.protocol.catalog.CatalogCommand;
 import io.fenceline.protocol.catalog.CatalogQuery;
 import io.fenceline.protocol.catalog.DatasetInfo;
+import io.fenceline.protocol.catalog.RegistryEntry;
 import io.fenceline.protocol.cluster.NodeRole;
 import io.fenceline.testing.cluster.CliResult;
 import io.fenceline.testing.cluster.TestCluster;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
@@ -402,6 +410,33 @@ class RepeatedRowsIT {
   }
 
   @Test
+  void importsThatWaitForALockLeaveThePermitsToOthers() {
+    try (var context = IngestContext.open(cluster.getContext())) {
+      var importer = new Importer(context, BuiltInCalendars::find, _ -> Optional.empty());
+      var waitCounter = context.node().getMetrics().getCounter("import_lock_wait_count");
+      long expectedWaitCount = waitCounter.sum() + 6;
+      var lease =
+          context
+              .catalog()
+              .call(
+                  new CatalogCommand.AcquireCatalogLease(
+                      "import-lock/locked", new NodeId("other")));
+      List<Future<?>> waitingImports = new ArrayList<>();
+
+      try (var _ = new StagingSession(context, lease, SpacePriority.BULK)) {
+        context.catalog().putEntry("import-lock", "locked", new byte[0], RegistryEntry.ABSENT);
+        for (int index = 0; index < 6; index++) {
+          waitingImports.add(startImport(importer, "locked"));
+        }
+        waitUntil(() -> waitCounter.sum() >= expectedWaitCount);
+
+        assertThat(startImport(importer, "unlocked")).succeedsWithin(Duration.ofMinutes(1));
+      }
+      waitingImports.forEach(Futures::await);
+    }
+  }
+
+  @Test
   void refusesAKeyThatAConcurrentImportSpelledDifferently() {
     String times = ",2024-01-02T10:00Z,2024-01-02T10:00Z,1";
 
@@ -469,6 +504,15 @@ class RepeatedRowsIT {
       new Importer(context, BuiltInCalendars::find, _ -> Optional.empty())
           .importFiles(request, authority, new ByteArrayInputStream(text.getBytes(UTF_8)));
     }
+  }
+
+  private static Future<?> startImport(Importer importer, String dataset) {
+    var authority = new ImportAuthority(new Author("admin", true, false), _ -> {}, () -> {});
+    var body = new ByteArrayInputStream((HEADER + FIRST_DAY + 1).getBytes(UTF_8));
+    var task =
+        new FutureTask<>(() -> importer.importFiles(createRequest(dataset), authority, body));
+    Thread.startVirtualThread(task);
+    return task;
   }
 
   private static ImportRequest createRequest(String dataset) {
