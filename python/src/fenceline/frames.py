@@ -95,15 +95,9 @@ def _replace_nat(column: Any) -> Any:
     pandas = sys.modules.get("pandas")
     if not pandas or isinstance(column, pandas.Series | pandas.Index) or not _holds_objects(column):
         return column
-
-    def replace_value(value: object) -> object:
-        if isinstance(value, dict):
-            return {name: replace_value(field) for name, field in value.items()}
-        return None if value is pandas.NaT else value
-
-    if {type(pandas.NaT), dict}.isdisjoint(map(type, column)):
+    if type(pandas.NaT) not in map(type, column):
         return column
-    return [replace_value(value) for value in column]
+    return [None if value is pandas.NaT else value for value in column]
 
 
 def _correct_object_times(table: pa.Table, get_source: Callable[[int], Any]) -> pa.Table:
