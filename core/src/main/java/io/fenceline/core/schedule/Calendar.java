@@ -91,14 +91,39 @@ public record Calendar(long[] opens, long[] closes, @Nullable Lineage lineage) {
         session--) {
       outlooks.put(opens[session], getOutlook(session));
     }
+    listBegunSessions(change).forEach(session -> outlooks.put(opens[session], getOutlook(session)));
     Calendar changed = change.replaceSessions(this);
     return new Calendar(
         changed.opens,
         changed.closes,
         new Lineage(
             getId(),
-            ContentHash.of("%s %s %s".formatted(getVersion(), changed.getId(), change.fixedTime())),
+            ContentHash.of(
+                "%s %s %s%s"
+                    .formatted(
+                        getVersion(),
+                        changed.getId(),
+                        change.fixedTime(),
+                        change.recordTime() == null ? "" : " " + change.recordTime())),
             Map.copyOf(outlooks)));
+  }
+
+  /**
+   * Lists the sessions near {@code change} that began before it was recorded. An extension still
+   * completes the outlooks that the calendar's end had cut short.
+   */
+  private IntStream listBegunSessions(CalendarChange change) {
+    Long recordTime = change.recordTime();
+    if (recordTime == null) {
+      return IntStream.empty();
+    }
+    return IntStream.range(
+            countSessionsBefore(change.from() - OUTLOOK_DURATION),
+            countSessionsBefore(Math.min(recordTime, change.to())))
+        .filter(session ->
+            change.to() <= getLastClose()
+                || (session < opens.length - 1
+                    && !Double.isNaN(getOutlook(session).sessionsLeftInMonth())));
   }
 
   int countSessionsBefore(long time) {

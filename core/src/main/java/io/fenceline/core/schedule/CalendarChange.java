@@ -4,16 +4,28 @@ import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Times;
 import java.util.Arrays;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Replaces a calendar's sessions that overlap the time between {@code from} and {@code to}.
  *
  * @param fixedTime the time through which results may have been published before this change
+ * @param recordTime when it was recorded, or null if a release before 0.5.0 did
  */
-public record CalendarChange(long from, long to, long[] opens, long[] closes, long fixedTime) {
+public record CalendarChange(
+    long from, long to, long[] opens, long[] closes, long fixedTime, @Nullable Long recordTime) {
+
+  public CalendarChange(long from, long to, long[] opens, long[] closes, long fixedTime) {
+    this(from, to, opens, closes, fixedTime, null);
+  }
+
+  public CalendarChange withRecordTime(long time) {
+    return new CalendarChange(from, to, opens, closes, fixedTime, time);
+  }
 
   /** Returns the least change that gives {@code calendar} the sessions of {@code target}. */
   public static Optional<CalendarChange> findChange(
@@ -101,6 +113,7 @@ public record CalendarChange(long from, long to, long[] opens, long[] closes, lo
         && from == change.from
         && to == change.to
         && fixedTime == change.fixedTime
+        && Objects.equals(recordTime, change.recordTime)
         && Arrays.equals(opens, change.opens)
         && Arrays.equals(closes, change.closes);
   }

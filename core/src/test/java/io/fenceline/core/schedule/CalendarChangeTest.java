@@ -51,6 +51,34 @@ class CalendarChangeTest {
         .isEqualTo(thursdaysCount);
   }
 
+  @Test
+  void sessionsThatBeganBeforeAClosureWasRecordedDoNotKnowIt() {
+    CalendarChange closure = createClosure("2024-05-31", "2020-01-01");
+    Calendar changed =
+        XNYS.applyChanges(List.of(closure.withRecordTime(Times.parse("2024-05-29T15:00Z"))));
+    var days = new Schedule(changed, Times.DAY, Times.DAY, 0);
+    long wednesday = days.findBar(Times.parse("2024-05-29"));
+
+    assertThat(DateField.SESSIONS_LEFT_IN_MONTH.computeValue(days, wednesday)).isEqualTo(2);
+    assertThat(DateField.SESSIONS_LEFT_IN_MONTH.computeValue(days, wednesday + 1)).isZero();
+    assertThat(changed.getVersion()).isNotEqualTo(XNYS.applyChanges(List.of(closure)).getVersion());
+  }
+
+  @Test
+  void lateExtensionCompletesTheLastWeekAndMonth() {
+    int count = XNYS.findSession(Times.parse("2024-05-30"));
+    var truncated =
+        new Calendar(Arrays.copyOf(XNYS.opens(), count), Arrays.copyOf(XNYS.closes(), count));
+    CalendarChange extension =
+        CalendarChange.findChange(truncated, XNYS, Long.MIN_VALUE).orElseThrow();
+
+    Calendar changed =
+        truncated.applyChanges(List.of(extension.withRecordTime(Times.parse("2025-01-01"))));
+
+    assertThat(changed.getOutlook(count - 2)).isEqualTo(XNYS.getOutlook(count - 2));
+    assertThat(changed.getOutlook(count - 1)).isEqualTo(XNYS.getOutlook(count - 1));
+  }
+
   private static long findNextEnd(Calendar calendar, Period period) {
     var schedule = new Schedule(calendar, Times.DAY, period.getDuration(), 0);
     return schedule.getWindowEnd(schedule.findWindowAtOrBefore(Times.parse("2024-05-29")) + 1);

@@ -19,6 +19,7 @@ import io.fenceline.gateway.http.RouteGroup;
 import io.fenceline.gateway.http.Router;
 import io.fenceline.gateway.runs.RunMetadata;
 import io.fenceline.ingest.mapping.TimeZoneRules;
+import io.fenceline.protocol.catalog.CatalogQuery;
 import io.fenceline.protocol.gate.RunMode;
 import io.fenceline.protocol.gate.RunStatus;
 import java.io.IOException;
@@ -171,7 +172,10 @@ public record CalendarRoutes(ClusterClients cluster, CalendarRegistry registry)
               Calendar calendar = original.applyChanges(state.changes());
               Optional<CalendarChange> change =
                   CalendarChange.findChange(
-                      calendar, edit.apply(calendar), Math.max(usedTime, state.fixedTime()));
+                          calendar, edit.apply(calendar), Math.max(usedTime, state.fixedTime()))
+                      .map(found ->
+                          found.withRecordTime(
+                              cluster.catalog().call(new CatalogQuery.GetLogTime())));
               change.ifPresent(found -> {
                 found.checkApplicable(
                     BuiltInCalendars.getChangeBase(original).applyChanges(state.changes()));

@@ -128,6 +128,21 @@ class CalendarChangeIT {
   }
 
   @Test
+  void firstRunDoesNotKnowALaterClosure() {
+    pipelines.importDays("unrun", 1, 3);
+    client.addCalendar("unrun", formatSessions(Instant.parse("2024-01-01T00:00:00Z"), 37, 86_400));
+    cluster.runCli("calendar", "close", "unrun", "2024-01-20").requireOutput();
+
+    Run run =
+        client.runFlow(
+            RunRequest.builder(
+                    "input unrun\ncalendar unrun\nbar 1d\noutput x = 0 * last(unrun.price) + sessions_left_in_month()")
+                .build());
+
+    assertThat(pipelines.readRows(run.runId())).startsWith("A,30.0");
+  }
+
+  @Test
   void closureCannotMoveTheStartOfAWaitingRun() {
     pipelines.importDays("waiting", 1, 3);
     client.addCalendar("TEN", formatSessions(Instant.parse("2024-01-01T00:00:00Z"), 10, 86_400));
