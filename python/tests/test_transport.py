@@ -1,5 +1,7 @@
 import json
 import socket
+import subprocess
+import sys
 import threading
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
@@ -58,3 +60,19 @@ def test_wrong_token_is_refused(cluster, tmp_path):
 def test_missing_configuration_names_the_fix(tmp_path):
     with pytest.raises(fenceline.InvalidRequestError, match="cluster up"):
         fenceline.connect(tmp_path / "client.json")
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="25 is TCP_NOTSENT_LOWAT on Linux")
+def test_limits_unsent_bytes_without_the_socket_constant():
+    script = """
+import socket
+vars(socket).pop("TCP_NOTSENT_LOWAT", None)
+from fenceline.config import ClientConfig
+from fenceline.connections import create_pool
+connection = socket.socket()
+for option in create_pool(ClientConfig([], "token", None)).connection_pool_kw["socket_options"]:
+    connection.setsockopt(*option)
+print(connection.getsockopt(socket.IPPROTO_TCP, 25))
+"""
+
+    assert int(subprocess.check_output([sys.executable, "-c", script])) > 0

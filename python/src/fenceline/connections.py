@@ -3,6 +3,7 @@
 import queue
 import socket
 import ssl
+import sys
 from collections.abc import Iterator
 from typing import Any
 
@@ -18,6 +19,8 @@ _MAX_IDLE_CONNECTION_COUNT = 16
 _CONNECT_TIMEOUT_SECONDS = 3
 _SILENCE_TIMEOUT_MILLIS = 5_000
 _WRITE_SLICE_BYTE_COUNT = 64 << 10
+# A Python that was built against old headers, such as conda-forge's, lacks this constant.
+_TCP_NOTSENT_LOWAT = getattr(socket, "TCP_NOTSENT_LOWAT", 25 if sys.platform == "linux" else None)
 
 
 def create_pool(config: ClientConfig) -> urllib3.PoolManager:
@@ -118,15 +121,17 @@ def _list_socket_options() -> list[tuple[int, int, int]]:
     """Make the kernel close a connection whose peer acknowledges nothing for 5 seconds."""
     tcp_options = {
         "TCP_NODELAY": 1,
-        # Bytes that are unsent after the last write count against the read timeout.
-        "TCP_NOTSENT_LOWAT": 2 * _WRITE_SLICE_BYTE_COUNT,
         "TCP_KEEPIDLE": 2,
         "TCP_KEEPALIVE": 2,  # The name of TCP_KEEPIDLE on macOS.
         "TCP_KEEPINTVL": 1,
         "TCP_KEEPCNT": 3,
     }
-    return [(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)] + [
+    options: list[tuple[int, int, int]] = [(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)] + [
         (socket.IPPROTO_TCP, getattr(socket, name), value)
         for name, value in tcp_options.items()
         if hasattr(socket, name)
     ]
+    if _TCP_NOTSENT_LOWAT:
+        # Bytes that are unsent after the last write count against the read timeout.
+        options.append((socket.IPPROTO_TCP, _TCP_NOTSENT_LOWAT, 2 * _WRITE_SLICE_BYTE_COUNT))
+    return options

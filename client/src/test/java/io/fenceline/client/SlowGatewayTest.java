@@ -95,6 +95,26 @@ class SlowGatewayTest {
   }
 
   @Test
+  void retryOfALargeBodyWaitsForItsTransfer() {
+    var endpoint =
+        Endpoint.post("/upload", Permission.READ, "", Empty.class, Empty.class)
+            .withUpload()
+            .withReadTimeout(Duration.ofMillis(1));
+    addRoute(
+        endpoint.path(),
+        () -> {
+          Futures.sleep(Duration.ofSeconds(1));
+          return "{}";
+        });
+
+    assertThat(
+            new FencelineClient(config)
+                .getConnection()
+                .upload(endpoint, new Empty(), new byte[1 << 20]))
+        .isEqualTo(new Empty());
+  }
+
+  @Test
   void retryTimeoutStartsAtTheFirstFailure() {
     var endpoint = Endpoint.get("/slow", Permission.READ, "", Empty.class, Empty.class);
     var requestCount = new AtomicInteger();

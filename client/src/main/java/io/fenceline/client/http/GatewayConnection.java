@@ -25,11 +25,19 @@ public final class GatewayConnection {
 
   private static final long MAX_BACKOFF_MILLIS = 500;
 
+  /** A socket can hold this much of a body after the last write, while the read timeout runs. */
+  private static final int MAX_UNSENT_BYTE_COUNT = 4 << 20;
+
+  private static final int MIN_BYTES_PER_SECOND = 32 << 10;
+
   private final List<String> gateways;
   private final HttpExchanges exchanges;
   private final Duration retryTimeout;
   private final AtomicInteger gatewayIndex;
   private volatile boolean hasConnected;
+
+  /** Whether the last large body outlasted its endpoint's timeout. */
+  private volatile boolean isLinkSlow;
 
   /** One attempt against the gateway with base URL {@code gateway}. */
   private interface Attempt<T> {
@@ -95,8 +103,27 @@ public final class GatewayConnection {
 
   private <R> R sendBytes(Endpoint<?, R> endpoint, String target, byte[] body) {
     return runWithFailover(
-        endpoint,
-        gateway -> parseResponse(endpoint, exchanges.sendBytes(gateway + target, endpoint, body)));
+        endpoint, gateway -> parseResponse(endpoint, sendBody(gateway + target, endpoint, body)));
+  }
+
+  /** Adds transfer time only on a slow link, so that a paused gateway is still left quickly. */
+  private InputStream sendBody(String url, Endpoint<?, ?> endpoint, byte[] body)
+      throws IOException {
+    int transferSeconds = Math.min(body.length, MAX_UNSENT_BYTE_COUNT) / MIN_BYTES_PER_SECOND;
+    Duration timeout = endpoint.readTimeout().plusSeconds(isLinkSlow ? transferSeconds : 0);
+    long startNanos = System.nanoTime();
+    try {
+      InputStream response = exchanges.sendBytes(url, endpoint.withReadTimeout(timeout), body);
+      if (transferSeconds > 0) {
+        isLinkSlow = System.nanoTime() - startNanos >= endpoint.readTimeout().toNanos();
+      }
+      return response;
+    } catch (SocketTimeoutException e) {
+      if (transferSeconds > 0) {
+        isLinkSlow = true;
+      }
+      throw e;
+    }
   }
 
   private <T> T runWithFailover(Endpoint<?, ?> endpoint, Attempt<T> attempt) {
