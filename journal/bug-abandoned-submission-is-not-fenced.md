@@ -1,7 +1,8 @@
-# An abandoned submission or change of a node can still take effect
+# An abandoned submission or change of a node overrode a later request
 
-Open.
-
-- **Found by:** a developer, a model, by reading. It has not been reproduced, and has no script.
-- **Cause:** These requests have only the check of the client's connection, and not the [catalog's fence](bug-paused-gateway-repeats-seal.md). A gateway can pause after that check, and a proxy can hide the disconnection.
-- **Attempt:** None.
+- **Found by:** a developer, a model, by reading.
+- **Symptom:** Requests that were delayed by 5 s succeeded after a later request: a submission after a newer definition of its flow, a stream after its owner had stopped that flow, and a drain after `cluster add`.
+- **Cause:** They had only the check of the client's connection, and not the [request fence](bug-paused-gateway-repeats-seal.md).
+- **Fix:** A submission of a new definition claims its flow's name under the fence, and writes its version under it. The gate orders a stream's submission against its owner's stops of that flow. A coordinator applies a request's claim on a node before it changes the node. An abandoned batch run can still start, which undoes nothing.
+- **Test:** `AbandonedRequestIT`, the three tests that call `assertOvertaken`, and `RequestFenceTest`.
+- **Cost:** Two catalog writes for a new definition, and one for a stream. A submission that is overtaken by 2 s fails with `TIMEOUT`, which the clients repeat. A sweep would then never succeed beside single runs, so its versions are refused only if the gateway sees the disconnection.

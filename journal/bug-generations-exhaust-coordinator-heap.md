@@ -5,4 +5,4 @@
 - **Cause:** The catalog kept every generation on the heap, each with its schema. A producer's `session_id`, which a revert decodes for all of a dataset's producers, had no limit either.
 - **Fix:** Earlier generations are read from the store when they are needed. A `session_id` has at most 1,024 characters.
 - **Test:** `CoordinatorHeapIT`.
-- **Cost:** One local read for each use of an earlier generation. Each dataset's current and newest sealed schemas are still on the heap.
+- **Cost:** One local read for each use of an earlier generation.

@@ -1,9 +1,8 @@
-# Another user's backtest makes the download of an alias fail
-
-Open.
+# Another user's backtest made the download of an alias fail
 
 - **Found by:** a tester of the gateway, a model.
 - **Symptom:** After a reader had an earlier range of the flow computed, `results get` of the alias without `--from` was refused for the gap.
-- **Cause:** The [refusal of gaps](bug-version-download-hides-gap.md) covers all publications of the flow. Release 0.4.0 returned the same rows with a hidden gap, which is worse.
-- **Attempt:** None. A fix would limit the default range to the version's own runs.
-- **Test:** `known-bugs/other-users-backtest-breaks-alias-download/repro.py`.
+- **Cause:** The [refusal of gaps](bug-version-download-hides-gap.md) covered all publications of the flow.
+- **Fix:** An omitted bound crosses a gap only to reach the runs that the owner submitted under that name. A gap between those, or within an explicit bound, is still refused.
+- **Test:** `AliasAndSealIT.otherRunsOfTheFlowDoNotAddAGapToTheDefaultDownload`.
+- **Cost:** While a version has a gap, such a download lists its owner's runs in one shard.

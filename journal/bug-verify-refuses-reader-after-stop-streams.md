@@ -3,4 +3,5 @@
 - **Found by:** a tester of the gateway, a model.
 - **Symptom:** Verifying a live reader gave `BEYOND_FRONTIER`.
 - **Cause:** Streams were stopped after the commit, so a reader published past the old generation's frontier.
-- **Fix:** That of [the failed upstream runs](bug-stop-streams-leaves-failed-upstream-runs.md), which has the test.
+- **Fix:** A dataset's frontier is compared with the last window that reads it, which for a reader is its upstream flow's.
+- **Test:** `OwnershipIT.commitStopsAChainOfStreamsWithoutItsGateway`.

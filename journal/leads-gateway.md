@@ -2,3 +2,4 @@
 
 - **The pseudo-Huber objective:** summing the leaves in float32 gave exactly the predictions of six XGBoost releases. Fenceline sums in float64, and squared error with 200 trees differs too.
 - **A feature of -Infinity:** imports and operators make it null, so `predict` never gets one. The scorer agreed with LightGBM on infinities and 1e300, and with XGBoost's `inplace_predict`.
+- **A retry of a weekly stream after its calendar was extended within its last week:** it ran, and published the added session. If the extension moved its first window, the retry was [refused with its remedy](bug-closure-shifts-retried-run.md).

@@ -1,5 +1,6 @@
 """The entry point, and the submission of runs."""
 
+import math
 import os
 import re
 import uuid
@@ -156,7 +157,11 @@ class Client(CatalogClient):
         return runs
 
     def _submit_runs(self, endpoint: str, body: Json) -> list[Run]:
-        response = self._transport.post_json(build_path(endpoint), body)
+        # The gateway compiles every combination of a sweep before it answers.
+        run_count = math.prod(map(len, body["grid"].values())) if "grid" in body else 0
+        response = self._transport.post_json(
+            build_path(endpoint), body, 60 + min(run_count, 86_400)
+        )
         return [Run(self._transport, run) for run in response.get("runs", [response])]
 
 

@@ -208,9 +208,18 @@ public final class FencelineClient {
   public List<Run> submitSweep(RunRequest request, Map<String, List<Double>> grid) {
     return connection
         .call(
-            RunApi.SUBMIT_SWEEP,
+            RunApi.SUBMIT_SWEEP.withReadTimeout(computeSweepTimeout(grid)),
             new RunApi.SweepRequest(request.prepareSubmission(Duration.ZERO), grid))
         .runs();
+  }
+
+  /** The gateway compiles every combination before it answers, so each adds a second. */
+  static Duration computeSweepTimeout(Map<String, List<Double>> grid) {
+    double runCount =
+        grid.values().stream().mapToDouble(List::size).reduce(1, (left, right) -> left * right);
+    return RunApi.SUBMIT_SWEEP
+        .readTimeout()
+        .plusSeconds(Math.min((long) runCount, Duration.ofDays(1).toSeconds()));
   }
 
   public Run getRun(String runId) {

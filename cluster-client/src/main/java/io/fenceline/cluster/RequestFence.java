@@ -30,6 +30,7 @@ public final class RequestFence {
   private final GroupClient groups;
   private final Runnable connectionCheck;
   private RequestToken token;
+  private boolean isConnectionConfirmed;
 
   /**
    * Call it after logging the request's audit entry.
@@ -42,6 +43,13 @@ public final class RequestFence {
     this.connectionCheck = connectionCheck;
     long startTime = groups.call(new CatalogQuery.GetLogTime());
     token = new RequestToken(startTime, startTime, startTime - (System.nanoTime() - arrivalNanos));
+  }
+
+  /** Checks the connection now. A later disconnection ends the request only if it is overtaken. */
+  public RequestFence confirmConnection() {
+    connectionCheck.run();
+    isConnectionConfirmed = true;
+    return this;
   }
 
   /** Fences the commands that {@code action} sends on this thread through {@link #callGroup}. */
@@ -69,7 +77,10 @@ public final class RequestFence {
       case CatalogCommand command when !FenceTargets.of(command).changed().isEmpty() ->
           NestedReplies.decodeReply(
               request, fence.sendCommand(token -> new FencedCatalogCommand(command, token)));
-      case GateCommand.CancelRun _, GateCommand.StopStream _, GateCommand.RetryRun _ ->
+      case GateCommand.SubmitRun _,
+          GateCommand.CancelRun _,
+          GateCommand.StopStream _,
+          GateCommand.RetryRun _ ->
           (R)
               fence.sendCommand(token ->
                   new GateCommand.FencedRunCommand(
@@ -78,9 +89,12 @@ public final class RequestFence {
     };
   }
 
-  private <R> R sendCommand(Function<RequestToken, GroupRequest<R>> createCommand) {
+  /** Sends a command that carries the token, and renews the token after a race. */
+  public <R> R sendCommand(Function<RequestToken, GroupRequest<R>> createCommand) {
     for (int attemptCount = 1; ; attemptCount++) {
-      connectionCheck.run();
+      if (!isConnectionConfirmed || attemptCount > 1) {
+        connectionCheck.run();
+      }
       try {
         return groups.call(createCommand.apply(token));
       } catch (FencelineException e) {

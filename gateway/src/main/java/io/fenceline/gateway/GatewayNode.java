@@ -1,6 +1,7 @@
 package io.fenceline.gateway;
 
 import io.fenceline.cluster.NodeContext;
+import io.fenceline.cluster.gate.FlowClient;
 import io.fenceline.gateway.access.AuditLog;
 import io.fenceline.gateway.access.AuditRoutes;
 import io.fenceline.gateway.access.DatasetGuard;
@@ -71,7 +72,7 @@ public final class GatewayNode implements AutoCloseable {
         new IngestRoutes(
             context,
             guard,
-            new LiveStreams(cluster.gate(), audit),
+            new LiveStreams(cluster.gate(), new FlowClient(context), audit),
             usage,
             new RecordScanner(cluster)));
 

@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -93,13 +94,16 @@ public final class StagingSession implements AutoCloseable {
   }
 
   /** Stages and commits {@code parts} as the attachment {@code contentHash}. */
-  public void commitAttachment(ContentHash contentHash, String owner, List<byte[]> parts) {
+  public void commitAttachment(
+      ContentHash contentHash, String owner, List<byte[]> parts, @Nullable Long maxOwnerByteCount) {
     writer.commitBlobs(
         parts.stream().map(writer::stageBlob).toList(),
         blobs ->
             context
                 .catalog()
-                .call(new CatalogCommand.CommitAttachment(lease, contentHash, owner, blobs)));
+                .call(
+                    new CatalogCommand.CommitAttachment(
+                        lease, contentHash, owner, blobs, maxOwnerByteCount)));
   }
 
   @Override

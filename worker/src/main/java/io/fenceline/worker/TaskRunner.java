@@ -1,9 +1,13 @@
 package io.fenceline.worker;
 
 import io.fenceline.cluster.catalog.CalendarClient;
+import io.fenceline.cluster.gate.FlowClient;
+import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.TimeSource;
 import io.fenceline.core.Times;
+import io.fenceline.flow.FlowDefinition;
+import io.fenceline.flow.UpstreamBinding.SourceDataset;
 import io.fenceline.protocol.gate.RunMode;
 import io.fenceline.protocol.gate.RunSpec;
 import io.fenceline.worker.driver.Driver;
@@ -22,6 +26,7 @@ import org.slf4j.LoggerFactory;
 record TaskRunner(
     PlanCache plans,
     CalendarClient calendars,
+    FlowClient flows,
     TimeSource clock,
     ManifestCache manifests,
     MemoryPool memory,
@@ -66,6 +71,9 @@ record TaskRunner(
         LOGGER.info("Run {} continues on its changed calendar", task.getRun().runId());
         task.reloadFlow();
       } catch (FencelineException e) {
+        if (e.getErrorCode() == ErrorCode.DATASET_NOT_LIVE) {
+          applyStreamStop(task.getRun());
+        }
         failureCount = output.getNextWindow() > firstWindow ? 1 : failureCount + 1;
         manifests.invalidateManifests(task.getPlan());
         if (!canResume(task, e) || failureCount == MAX_CONSECUTIVE_FAILURE_COUNT) {
@@ -75,6 +83,17 @@ record TaskRunner(
         backoffNanos = (failureCount - 1) * BACKOFF_NANOS;
       }
     }
+  }
+
+  /**
+   * Ends the run as stopped if its input's replacement says so. The gate then ignores the failure.
+   */
+  private void applyStreamStop(RunSpec run) {
+    flows.applyStreamStop(
+        run.runId(),
+        FlowDefinition.decode(run.flow().definition()).listSourceDatasets().stream()
+            .map(SourceDataset::datasetId)
+            .toList());
   }
 
   private static void computeWindows(Driver driver, TaskContext task) {

@@ -84,6 +84,7 @@ public final class WorkerNode implements AutoCloseable {
         new TaskRunner(
             plans,
             new CalendarClient(inputs.catalog()),
+            new FlowClient(context),
             context.getTimeSource(),
             inputs.manifests(),
             memory.getPool(),

@@ -8,6 +8,7 @@ import io.fenceline.core.FencelineException;
 import io.fenceline.core.Futures;
 import io.fenceline.core.GroupId;
 import io.fenceline.core.schedule.WindowRange;
+import io.fenceline.protocol.catalog.CatalogQuery;
 import io.fenceline.protocol.gate.GateCommand;
 import io.fenceline.protocol.gate.GateQuery;
 import io.fenceline.protocol.gate.GateQuery.FlowState;
@@ -76,6 +77,17 @@ public final class FlowClient {
 
   public void failRun(RunningRun run, RunFailure failure) {
     groupClient.call(new GateCommand.FailRun(run.status().runId(), run.retryCount(), failure));
+  }
+
+  /**
+   * Stops a stream if the commit that replaced one of {@code datasetIds} stops its streams.
+   *
+   * @return the stream's status in that case, even if it had ended
+   */
+  public Optional<RunStatus> applyStreamStop(RunId runId, List<ContentHash> datasetIds) {
+    return groupClient.call(new CatalogQuery.ListStreamStops(datasetIds)).stream()
+        .findFirst()
+        .map(user -> groupClient.call(new GateCommand.StopStream(runId, user)));
   }
 
   private GroupId findShard(ContentHash flowId) {

@@ -97,13 +97,27 @@ public final class GateClient {
 
   /** Streams the runs, newest first. Null is any owner or state. */
   public Stream<RunStatus> streamRuns(@Nullable String owner, @Nullable RunState state) {
+    return streamRunPages(
+        beforeTime -> listRuns(owner, state, beforeTime, GateQuery.MAX_PAGE_SIZE));
+  }
+
+  /** Streams an owner's runs of one flow. It reads all of that owner's runs in the flow's shard. */
+  public Stream<RunStatus> streamFlowRuns(String owner, ContentHash flowId) {
+    GroupId groupId = findShard(flowId, shardCount);
+    return streamRunPages(beforeTime ->
+            groupClient.call(
+                new ListRuns(groupId, owner, null, beforeTime, GateQuery.MAX_PAGE_SIZE)))
+        .filter(run -> run.flowId().equals(flowId));
+  }
+
+  private static Stream<RunStatus> streamRunPages(LongFunction<List<RunStatus>> listRunsBefore) {
     return Stream.iterate(
-            listRuns(owner, state, Long.MAX_VALUE, GateQuery.MAX_PAGE_SIZE),
+            listRunsBefore.apply(Long.MAX_VALUE),
             page -> !page.isEmpty(),
             page ->
                 page.size() < GateQuery.MAX_PAGE_SIZE
                     ? List.of()
-                    : listRuns(owner, state, page.getLast().submitTime(), GateQuery.MAX_PAGE_SIZE))
+                    : listRunsBefore.apply(page.getLast().submitTime()))
         .flatMap(List::stream);
   }
 

@@ -12,6 +12,7 @@ import io.fenceline.protocol.admin.AdminProtocol.ChangeMembership;
 import io.fenceline.protocol.admin.AdminProtocol.DrainNode;
 import io.fenceline.protocol.admin.AdminProtocol.ForgetNode;
 import io.fenceline.protocol.admin.AdminProtocol.ListVoters;
+import io.fenceline.protocol.catalog.FencedCatalogCommand;
 import io.fenceline.protocol.cluster.MembershipProtocol.NodeStatus;
 import io.fenceline.protocol.cluster.NodeRole;
 import io.fenceline.raft.RaftGroup;
@@ -27,6 +28,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /** Serves the requests that drain, add and remove nodes. */
 public final class MembershipChanges {
@@ -44,25 +46,40 @@ public final class MembershipChanges {
             if (request.isDraining()) {
               checkRemainingStores(context, request.nodeId());
             }
+            applyClaim(context, request.claim());
             return (Ack)
                 Futures.await(
                     catalog.propose(
                         new CatalogEntry.SetDraining(request.nodeId(), request.isDraining())));
           }
         });
-    router.registerFamily(
+    router.register(
         ForgetNode.class,
-        (request, _) -> catalog.propose(new CatalogEntry.UnregisterNode(request.nodeId())));
+        request -> {
+          synchronized (drainLock) {
+            applyClaim(context, request.claim());
+            return (Ack)
+                Futures.await(catalog.propose(new CatalogEntry.UnregisterNode(request.nodeId())));
+          }
+        });
     var locksByGroup = new ConcurrentHashMap<GroupId, Object>();
     router.register(
         ChangeMembership.class,
         request -> {
           // A change replaces all the voters that it has read.
           synchronized (locksByGroup.computeIfAbsent(request.groupId(), _ -> new Object())) {
+            applyClaim(context, request.claim());
             return changeMembership(host, request);
           }
         });
     router.register(ListVoters.class, request -> listVoters(host.getGroup(request.groupId())));
+  }
+
+  /** Call it under the change's lock, so that a later request's change follows this one. */
+  private static void applyClaim(NodeContext context, @Nullable FencedCatalogCommand claim) {
+    if (claim != null) {
+      context.getGroupClient().call(claim);
+    }
   }
 
   private static void checkRemainingStores(NodeContext context, NodeId nodeId) {

@@ -81,7 +81,7 @@ public final class QuorumRecovery {
     LOGGER.warn("Forced recovery: {}", plan);
     context.getTransport().call(plan.source(), new ResetGroup(plan.groupId()));
     for (Address member : plan.keptMembers()) {
-      context.getGroupClient().call(new ChangeMembership(plan.groupId(), member, true, true));
+      context.getGroupClient().call(new ChangeMembership(plan.groupId(), member, true, true, null));
     }
   }
 

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -39,9 +40,9 @@ final class AccessTable {
   }
 
   DatasetAccess getAccess(String name) {
+    datasets.checkExistence(name);
     return accessByName.getOrDefault(
-        datasets.getDataset(name).name(),
-        new DatasetAccess(name, DEFAULT_OWNER, List.of(), List.of(), false));
+        name, new DatasetAccess(name, DEFAULT_OWNER, List.of(), List.of(), false));
   }
 
   List<DatasetAccess> listAccess(boolean onlyPrivate) {
@@ -51,10 +52,10 @@ final class AccessTable {
         .toList();
   }
 
-  CatalogQuery.OwnerBytes countBytesByOwner() {
+  CatalogQuery.OwnerBytes countBytesByOwner(Predicate<String> ownerFilter) {
     Map<String, Long> byteCounts = new TreeMap<>();
     datasets
-        .countBytesByName()
+        .countBytesByName(name -> ownerFilter.test(getAccess(name).owner()))
         .forEach(
             (name, byteCount) -> byteCounts.merge(getAccess(name).owner(), byteCount, Long::sum));
     return new CatalogQuery.OwnerBytes(byteCounts);

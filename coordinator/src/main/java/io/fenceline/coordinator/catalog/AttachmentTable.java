@@ -19,9 +19,10 @@ import java.util.TreeMap;
 /** The attachments by the hash of their content. Confined to its state machine. */
 record AttachmentTable(RecordStore records, BlobLedger blobs) {
 
-  Ack addAttachment(CatalogCommand.CommitAttachment commit, LogTime time) {
+  Ack addAttachment(CatalogCommand.CommitAttachment commit, ByteQuotas quotas, LogTime time) {
     Key key = CatalogKeys.ATTACHMENTS.add(commit.contentHash());
     if (records.find(key, StoredAttachment.class).isEmpty()) {
+      quotas.checkLimit(commit.owner(), commit.blobs(), commit.maxOwnerByteCount());
       blobs.commitBlobs(commit.lease(), commit.blobs(), time);
       records.put(
           key,

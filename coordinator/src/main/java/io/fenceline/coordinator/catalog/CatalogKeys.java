@@ -23,6 +23,7 @@ final class CatalogKeys {
   static final Key HELD_GENERATIONS = Key.of(53);
   static final Key PREVIOUS_OWNERS = Key.of(54);
 
+  static final Key STREAM_STOPS = Key.of(57);
   static final Key GENERATION_FILES = Key.of(40);
   static final Key REPEAT_RULES = Key.of(41);
   static final Key DATASET_ACCESS = Key.of(42);

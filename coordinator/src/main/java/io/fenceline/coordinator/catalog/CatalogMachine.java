@@ -75,6 +75,7 @@ public final class CatalogMachine implements StateMachine<CatalogEntry> {
   private final AuditTable audit;
   private final RequestFenceTable fences;
   private final AttachmentTable attachments;
+  private final ByteQuotas quotas;
   private final Reverts reverts;
   private final RepeatRuleTable repeatRules;
   private final ProducerTable producers;
@@ -95,6 +96,7 @@ public final class CatalogMachine implements StateMachine<CatalogEntry> {
     audit = new AuditTable(records);
     fences = new RequestFenceTable(records, CatalogKeys.REQUEST_FENCES);
     attachments = new AttachmentTable(records, blobs);
+    quotas = new ByteQuotas(datasets, access, attachments);
     repeatRules = new RepeatRuleTable(records);
     commits = new SegmentCommits(records, datasets, leases, blobs, repeatRules, files);
     producers = new ProducerTable(records, datasets, leases, blobs, repeatRules);
@@ -186,8 +188,8 @@ public final class CatalogMachine implements StateMachine<CatalogEntry> {
       case CatalogQuery.GetLogTime _ -> now;
       case GetAccess request -> access.getAccess(request.datasetName());
       case ListAccess request -> access.listAccess(request.onlyPrivate());
-      case CatalogQuery.CountBytesByOwner _ ->
-          attachments.addByteCounts(access.countBytesByOwner());
+      case CatalogQuery.CountBytesByOwner _ -> quotas.countBytes(_ -> true);
+      case CatalogQuery.ListStreamStops request -> datasets.listStreamStops(request.datasetIds());
       case CatalogQuery.GetAttachment request -> attachments.getAttachment(request.contentHash());
       case CatalogQuery.FindRevert request ->
           reverts.findResult(request.datasetName(), request.idempotencyKey()).stream().toList();
@@ -244,13 +246,18 @@ public final class CatalogMachine implements StateMachine<CatalogEntry> {
       case ReleaseCatalogLease request -> releaseLease(request.lease(), time);
       case CommitImport request ->
           access.applyChange(
-              request.datasetName(), request.author(), () -> commits.commitImport(request, time));
+              request.datasetName(),
+              request.author(),
+              () -> commits.commitImport(request, quotas, time));
       case RevertDataset request ->
           commits.commitOnce(
               request.lease(), time, Snapshot.class, () -> reverts.applyRevert(request, time));
       case CatalogCommand.CommitAttachment request ->
           commits.commitOnce(
-              request.lease(), time, Ack.class, () -> attachments.addAttachment(request, time));
+              request.lease(),
+              time,
+              Ack.class,
+              () -> attachments.addAttachment(request, quotas, time));
       case ChangeAccess request -> access.changeAccess(request, time);
       case StartAuditEntry request -> audit.startEntry(request, time);
       case FinishAuditEntry request -> audit.finishEntry(request);
@@ -283,6 +290,7 @@ public final class CatalogMachine implements StateMachine<CatalogEntry> {
       case AppendBatch request -> producers.appendBatch(request, time);
       case CloseProducer request -> producers.closeProducer(request);
       case CatalogCommand.KeepUserTokens _ -> userTokens.keepTokens();
+      case CatalogCommand.ClaimTargets _ -> Ack.INSTANCE;
       case PutEntry request -> registry.putEntry(request, time.policy().catalog());
       case DeleteEntry request -> registry.deleteEntry(request.namespace(), request.key());
     };

@@ -1,6 +1,7 @@
 package io.fenceline.coordinator.catalog;
 
 import io.fenceline.core.ContentHash;
+import io.fenceline.core.record.Schema;
 import io.fenceline.protocol.catalog.DatasetInfo;
 
 /**
@@ -56,6 +57,10 @@ record Dataset(
   Dataset withContent(DatasetContent newContent) {
     return new Dataset(
         name, datasetId, generation, sealedFrontier, isLive, compactionCount, newContent);
+  }
+
+  Dataset withSchema(Schema schema) {
+    return withContent(content.withSchema(schema));
   }
 
   Dataset countCompaction() {

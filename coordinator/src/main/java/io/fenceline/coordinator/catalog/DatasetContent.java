@@ -120,4 +120,8 @@ record DatasetContent(
         "Column '%s' is %s in the dataset, but %s in the new rows"
             .formatted(existing.name(), existing.type(), added.type()));
   }
+
+  DatasetContent withSchema(Schema newSchema) {
+    return new DatasetContent(newSchema, chainHead, statistics, assumedKnownDelayNanos, keySketch);
+  }
 }

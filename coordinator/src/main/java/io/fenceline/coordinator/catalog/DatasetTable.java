@@ -1,8 +1,10 @@
 package io.fenceline.coordinator.catalog;
 
+import com.github.benmanes.caffeine.cache.Cache;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
+import io.fenceline.core.record.Schema;
 import io.fenceline.core.segment.SegmentRef;
 import io.fenceline.protocol.catalog.DatasetInfo;
 import io.fenceline.raft.state.Key;
@@ -14,8 +16,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
@@ -37,8 +41,10 @@ final class DatasetTable {
   private final FileTable files;
   private final Map<ContentHash, String> namesByGenerationId = new HashMap<>();
 
-  /** The current generations. Earlier ones are read from the store, since each has a schema. */
+  /** The current generations, without schemas. Earlier ones are read from the store. */
   private final NavigableMap<String, Dataset> datasetsByName = new TreeMap<>();
+
+  private final Cache<String, Schema> schemas = SchemaCaches.createCache();
 
   /** Derived from the segments at first use. */
   private final Map<ContentHash, Long> ownByteCountsById = new HashMap<>();
@@ -66,7 +72,7 @@ final class DatasetTable {
     List<DatasetInfo> page = new ArrayList<>();
     int elementCount = 0;
     for (Dataset dataset : datasetsByName.tailMap(afterName, false).values()) {
-      page.add(dataset.toInfo(getTime()));
+      page.add(loadSchema(dataset).toInfo(getTime()));
       elementCount += 1 + page.getLast().schema().columns().size();
       if (elementCount >= PAGE_ELEMENT_COUNT) {
         break;
@@ -75,22 +81,26 @@ final class DatasetTable {
     return page;
   }
 
+  /** Returns the current generations, without schemas. */
   Collection<Dataset> listDatasets() {
     return List.copyOf(datasetsByName.values());
   }
 
   Dataset getDataset(String name) {
-    Dataset dataset = datasetsByName.get(name);
-    if (dataset == null) {
+    checkExistence(name);
+    return findDataset(name).orElseThrow();
+  }
+
+  void checkExistence(String name) {
+    if (!datasetsByName.containsKey(name)) {
       throw new FencelineException(
           ErrorCode.NOT_FOUND,
           "Dataset '%s' does not exist; create it with `import` or `feed send`".formatted(name));
     }
-    return dataset;
   }
 
   Optional<Dataset> findDataset(String name) {
-    return Optional.ofNullable(datasetsByName.get(name));
+    return Optional.ofNullable(datasetsByName.get(name)).map(this::loadSchema);
   }
 
   boolean hasGeneration(ContentHash datasetId) {
@@ -102,10 +112,17 @@ final class DatasetTable {
     if (name == null) {
       throw new FencelineException(ErrorCode.NOT_FOUND, "No dataset has the id " + datasetId);
     }
-    Dataset current = getDataset(name);
-    return current.datasetId().equals(datasetId)
-        ? current
-        : records.find(CatalogKeys.DATASETS.add(datasetId), Dataset.class).orElseThrow();
+    Dataset current = Objects.requireNonNull(datasetsByName.get(name));
+    return current.datasetId().equals(datasetId) ? loadSchema(current) : readGeneration(datasetId);
+  }
+
+  private Dataset loadSchema(Dataset current) {
+    return current.withSchema(
+        schemas.get(current.name(), _ -> readGeneration(current.datasetId()).content().schema()));
+  }
+
+  private Dataset readGeneration(ContentHash datasetId) {
+    return records.find(CatalogKeys.DATASETS.add(datasetId), Dataset.class).orElseThrow();
   }
 
   /** Returns the current generation, or an empty dataset that is not yet saved. */
@@ -168,6 +185,17 @@ final class DatasetTable {
     return replaceGeneration(next, source, segments);
   }
 
+  /** Records that the streams of {@code replaced} end as stopped by {@code user}. */
+  void recordStreamStop(Dataset replaced, String user) {
+    records.put(CatalogKeys.STREAM_STOPS.add(replaced.datasetId()), user);
+  }
+
+  List<String> listStreamStops(List<ContentHash> datasetIds) {
+    return datasetIds.stream()
+        .flatMap(id -> records.find(CatalogKeys.STREAM_STOPS.add(id), String.class).stream())
+        .toList();
+  }
+
   boolean isRevertedAfter(String name, int generation) {
     return getLastRevertGeneration(name) > generation;
   }
@@ -212,8 +240,9 @@ final class DatasetTable {
   }
 
   /** Returns the bytes of all generations of each dataset, counting a shared segment once. */
-  Map<String, Long> countBytesByName() {
+  Map<String, Long> countBytesByName(Predicate<String> nameFilter) {
     return namesByGenerationId.entrySet().stream()
+        .filter(each -> nameFilter.test(each.getValue()))
         .collect(
             Collectors.groupingBy(
                 Map.Entry::getValue,
@@ -240,10 +269,11 @@ final class DatasetTable {
 
   private void indexDataset(Dataset dataset) {
     namesByGenerationId.put(dataset.datasetId(), dataset.name());
-    datasetsByName.merge(
-        dataset.name(),
-        dataset,
-        (known, saved) -> saved.generation() >= known.generation() ? saved : known);
+    Dataset known = datasetsByName.get(dataset.name());
+    if (known == null || dataset.generation() >= known.generation()) {
+      datasetsByName.put(dataset.name(), dataset.withSchema(Schema.of()));
+      schemas.put(dataset.name(), dataset.content().schema());
+    }
   }
 
   private static Key createKey(Dataset dataset, SegmentRef segment) {

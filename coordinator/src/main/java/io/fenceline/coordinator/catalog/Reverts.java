@@ -92,7 +92,11 @@ final class Reverts {
     String name = revert.datasetName();
     return findResult(name, revert.idempotencyKey())
         .orElseGet(() -> {
+          Dataset replaced = datasets.getDataset(name);
           Snapshot snapshot = holds.followRevert(name, startGeneration(revert, time));
+          if (revert.streamsStoppedBy() != null) {
+            datasets.recordStreamStop(replaced, revert.streamsStoppedBy());
+          }
           records.put(createKey(name, revert.idempotencyKey()), snapshot.snapshotId());
           return snapshot;
         });

@@ -53,7 +53,7 @@ final class SegmentCommits {
     this.repeatRules = repeatRules;
   }
 
-  ImportResult commitImport(CommitImport commit, LogTime time) {
+  ImportResult commitImport(CommitImport commit, ByteQuotas quotas, LogTime time) {
     return commitOnce(
         commit.lease(),
         time,
@@ -63,7 +63,7 @@ final class SegmentCommits {
                 commit.datasetName(),
                 commit.keySetVersion(),
                 time,
-                () -> applyImport(commit, time)));
+                () -> applyImport(commit, quotas, time)));
   }
 
   Ack commitCompaction(CommitCompaction commit, LogTime time) {
@@ -83,7 +83,7 @@ final class SegmentCommits {
     return result;
   }
 
-  private ImportResult applyImport(CommitImport commit, LogTime time) {
+  private ImportResult applyImport(CommitImport commit, ByteQuotas quotas, LogTime time) {
     Dataset dataset = datasets.getOrCreateDataset(commit.datasetName(), time);
     long repeatedFileCount = files.countFiles(dataset, commit.fileHashes());
     if (repeatedFileCount > 0 && repeatedFileCount == commit.fileHashes().size()) {
@@ -106,6 +106,7 @@ final class SegmentCommits {
             .assumeKnownDelay(commit.knownDelayNanos())
             .addKeys(commit.segments());
     boolean needsGeneration = checkFrontier(commit, dataset);
+    quotas.checkImport(commit);
     blobs.commitBlobs(commit.lease(), commit.listBlobs(), time);
 
     repeatRules.rememberRule(dataset, commit.repeatRule(), time);
@@ -117,6 +118,9 @@ final class SegmentCommits {
             .toList();
     Dataset target =
         needsGeneration ? datasets.startGeneration(dataset.name(), time.wallNanos()) : dataset;
+    if (needsGeneration && commit.author() != null && commit.author().stopsStreams()) {
+      datasets.recordStreamStop(dataset, commit.author().user());
+    }
     files.addFiles(target, commit, time);
     repeatRules.trackRecordIds(
         dataset, commit.segments().stream().anyMatch(StagedSegment::hasRecordIds), time);

@@ -30,6 +30,9 @@ import org.jspecify.annotations.Nullable;
 final class SnapshotTable {
   private static final int MAX_LISTED_COUNT = 1_000;
 
+  /** A snapshot is one record, with all its schemas. Part of feature level RELEASE_0_5. */
+  private static final long MAX_SCHEMA_BYTE_COUNT = 64 << 20;
+
   private final RecordStore records;
   private final DatasetTable datasets;
   private final NewestSeals newestSeals;
@@ -41,10 +44,12 @@ final class SnapshotTable {
   }
 
   Snapshot sealSnapshot(SealSnapshot request, LogTime time) {
-    Collection<Dataset> selected =
-        request.datasetNames().isEmpty()
-            ? datasets.listDatasets()
-            : new TreeSet<>(request.datasetNames()).stream().map(datasets::getDataset).toList();
+    List<Dataset> selected =
+        loadDatasets(
+            request.datasetNames().isEmpty()
+                ? datasets.listDatasets().stream().map(Dataset::name).toList()
+                : new TreeSet<>(request.datasetNames()),
+            time);
     if (selected.isEmpty()) {
       throw new FencelineException(
           ErrorCode.NOT_FOUND, "There is no dataset to seal; run `import` first");
@@ -60,6 +65,25 @@ final class SnapshotTable {
     records.put(createAgeKey(snapshot), snapshot.snapshotId());
     newestSeals.addSnapshot(snapshot);
     return snapshot;
+  }
+
+  private List<Dataset> loadDatasets(Collection<String> names, LogTime time) {
+    List<Dataset> selected = new ArrayList<>();
+    long byteCount = 0;
+    for (String name : names) {
+      Dataset dataset = datasets.getDataset(name);
+      byteCount += dataset.content().schema().estimateByteCount();
+      if (byteCount > MAX_SCHEMA_BYTE_COUNT
+          && !selected.isEmpty()
+          && time.policy().isAtLeast(FeatureLevel.RELEASE_0_5)) {
+        throw new FencelineException(
+            ErrorCode.LIMIT_EXCEEDED,
+            "A snapshot holds %d MiB of schemas, which is only the first %d of these %d datasets. Seal them in groups, with `snapshot seal DATASET...`"
+                .formatted(MAX_SCHEMA_BYTE_COUNT >> 20, selected.size(), names.size()));
+      }
+      selected.add(dataset);
+    }
+    return selected;
   }
 
   Snapshot combineSeals(Map<String, ContentHash> snapshotIds) {

@@ -137,7 +137,7 @@ public final class GateMachine implements StateMachine<GateEntry> {
           new RequestFenceTable(state.records, GateKeys.REQUEST_FENCES)
               .applyChange(
                   fenced.token(),
-                  FenceTargets.of(List.of(fenced.runId().text())),
+                  findFenceTargets(fenced),
                   () -> applyRequest(fenced.command(), time));
       case GateCommand.ReleaseRun release -> runCommands.releaseRun(release, time);
       case GateCommand.FailRun failure -> runCommands.failSupervisedRun(failure, time);
@@ -148,6 +148,22 @@ public final class GateMachine implements StateMachine<GateEntry> {
       case GateCommand.CommitCheckpoint commit -> checkpointCommands.commitCheckpoint(commit, time);
       case FailAttempt failure -> attemptCommands.failAttempt(failure, time);
       case CommitRollUps commit -> rollUpCommands.commitRollUps(commit, time);
+    };
+  }
+
+  /** A submission must not undo its owner's later stop or cancellation of the same flow. */
+  private FenceTargets findFenceTargets(GateCommand.FencedRunCommand fenced) {
+    RunSpec spec =
+        fenced.command() instanceof SubmitRun(RunSpec submitted)
+            ? submitted
+            : state.runs.requireRun(fenced.runId()).spec;
+    String run = fenced.runId().text();
+    String flow = spec.owner() + "\n" + spec.flow().flowId();
+    String flowEnd = flow + "\nend";
+    return switch (fenced.command()) {
+      case SubmitRun _ -> new FenceTargets(List.of(flow), List.of(flowEnd));
+      case RetryRun _ -> FenceTargets.of(List.of(run));
+      default -> new FenceTargets(List.of(run, flow, flowEnd), List.of(run));
     };
   }
 

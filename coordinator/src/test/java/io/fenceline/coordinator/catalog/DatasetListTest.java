@@ -2,6 +2,7 @@ package io.fenceline.coordinator.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fenceline.core.ErrorCode;
 import io.fenceline.core.record.ColumnType;
 import io.fenceline.core.record.Schema;
 import io.fenceline.protocol.catalog.CatalogCommand;
@@ -51,5 +52,22 @@ class DatasetListTest {
     assertThat(seals.getFirst().sealed().schema().columns().size()).isZero();
     assertThat(catalog.call(new CatalogQuery.GetSealedDataset(null, "wide11")).schema())
         .isEqualTo(SCHEMA);
+  }
+
+  @Test
+  void refusesASealOfTooManyColumns() {
+    var fixture = new CatalogFixture();
+    var schema =
+        new Schema(
+            IntStream.range(0, 4_000)
+                .mapToObj(index -> new Schema.Column("x".repeat(240) + index, ColumnType.FLOAT64))
+                .toList());
+    List<String> names = IntStream.range(0, 21).mapToObj("wide%d"::formatted).toList();
+    names.forEach(name ->
+        fixture.call(new CatalogCommand.OpenProducer(name, schema, "feed", "session", false)));
+
+    CatalogFixture.assertRejected(ErrorCode.LIMIT_EXCEEDED, fixture::sealSnapshot);
+    assertThat(fixture.call(new CatalogCommand.SealSnapshot(names.subList(0, 20), null)).datasets())
+        .hasSize(20);
   }
 }

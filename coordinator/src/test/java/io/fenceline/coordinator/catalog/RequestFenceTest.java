@@ -34,6 +34,19 @@ class RequestFenceTest {
   }
 
   @Test
+  void flowVersionNeedsAConnectionCheckAfterALaterVersion() {
+    applyCommand(createVersion(1), 20, 20);
+
+    assertRejected(ErrorCode.OUT_OF_ORDER, () -> applyCommand(createVersion(2), 10, 10));
+    applyCommand(createVersion(2), 10, 30);
+  }
+
+  private static CatalogCommand createVersion(long version) {
+    return new CatalogCommand.PutEntry(
+        "flow-versions", "alice/signal/" + version, new byte[0], RegistryEntry.ABSENT, version);
+  }
+
+  @Test
   void refusesASealAfterALaterImport() {
     applyCommand(CatalogFixture.createImport(catalog.acquireLease(), "a", 100, false), 20, 20);
 

@@ -39,4 +39,12 @@ public record Schema(List<Column> columns) {
   public boolean hasColumns(Schema other) {
     return equals(other) || Set.copyOf(columns).containsAll(other.columns);
   }
+
+  /**
+   * Returns an upper bound of its bytes, on the heap or encoded. The catalog's replay depends on
+   * it.
+   */
+  public int estimateByteCount() {
+    return columns.stream().mapToInt(column -> 100 + 3 * column.name().length()).sum();
+  }
 }

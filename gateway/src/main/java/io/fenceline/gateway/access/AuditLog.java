@@ -20,6 +20,7 @@ import io.fenceline.core.FencelineException;
 import io.fenceline.gateway.http.HttpCall;
 import io.fenceline.gateway.http.Principal;
 import io.fenceline.gateway.http.RouteFilter;
+import io.fenceline.protocol.catalog.CatalogCommand.ClaimTargets;
 import io.fenceline.protocol.catalog.CatalogCommand.FinishAuditEntry;
 import io.fenceline.protocol.catalog.CatalogCommand.StartAuditEntry;
 import java.io.IOException;
@@ -67,7 +68,7 @@ public final class AuditLog implements RouteFilter {
           Map.entry(UserApi.REPLACE_TOKEN, "user token"),
           Map.entry(UserApi.REMOVE_USER, "user remove"));
 
-  /** Changes without an entry or a token. They only require a connected client at their start. */
+  /** Changes without an entry. Their handlers call {@link #createUnrecordedFence}. */
   private static final Set<Endpoint<?, ?>> UNRECORDED_CHANGES =
       Set.of(
           RunApi.SUBMIT_RUN,
@@ -139,7 +140,7 @@ public final class AuditLog implements RouteFilter {
       List<String> targets,
       String request,
       Supplier<R> change,
-      Function<R, String> describeOutcome) {
+      Function<R, @Nullable String> describeOutcome) {
     call.checkConnection();
     return recordChange(
         call.getPrincipal(),
@@ -157,7 +158,7 @@ public final class AuditLog implements RouteFilter {
       List<String> targets,
       String request,
       Supplier<R> change,
-      Function<R, String> describeOutcome) {
+      Function<R, @Nullable String> describeOutcome) {
     long requestId = startEntry(user, action, targets, request);
     R result;
     try {
@@ -167,6 +168,13 @@ public final class AuditLog implements RouteFilter {
     }
     finishEntry(requestId, describeOutcome.apply(result));
     return result;
+  }
+
+  /** Fences a change without an entry. Its empty command advances the log time as an entry does. */
+  public static RequestFence createUnrecordedFence(GroupClient groups, HttpCall call) {
+    groups.call(new ClaimTargets(List.of()));
+    return new RequestFence(groups, call::checkConnection, call.getArrivalNanos())
+        .confirmConnection();
   }
 
   private RequestFence createFence(HttpCall call) {

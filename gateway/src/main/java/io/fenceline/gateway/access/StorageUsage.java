@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Counts each user's stored bytes, for one copy, and enforces their quota. Thread-safe. */
 public final class StorageUsage implements RouteGroup {
@@ -45,18 +46,36 @@ public final class StorageUsage implements RouteGroup {
 
   /** Refuses an import that would take the dataset's owner, or its creator, over their quota. */
   public void checkImport(Principal importer, String dataset, long byteCount) {
-    String owner =
-        cluster
-            .catalog()
-            .find(new CatalogQuery.GetAccess(dataset))
-            .map(DatasetAccess::owner)
-            .orElse(importer.name());
-    Quota quota = owner.equals(importer.name()) ? importer.quota() : quotaFinder.apply(owner);
+    String owner = findOwner(importer, dataset);
+    Quota quota = getOwnerQuota(importer, owner);
     long remainingByteCount = getRemainingByteCount(owner, quota);
     if (byteCount > remainingByteCount) {
       throw createQuotaError(
           "The import has " + ByteSizes.format(byteCount), owner, quota, remainingByteCount);
     }
+  }
+
+  /** Returns the part of the owner's quota that results leave to datasets, or null without one. */
+  public @Nullable Long findDatasetByteLimit(Principal importer, String dataset) {
+    String owner = findOwner(importer, dataset);
+    Long maxStoredBytes = getOwnerQuota(importer, owner).maxStoredBytes();
+    return maxStoredBytes == null
+        ? null
+        : maxStoredBytes
+            - cluster.gate().getStatistics().resultBytesByOwner().getOrDefault(owner, 0L);
+  }
+
+  /** Returns the dataset's owner, or the importer if it does not exist yet. */
+  public String findOwner(Principal importer, String dataset) {
+    return cluster
+        .catalog()
+        .find(new CatalogQuery.GetAccess(dataset))
+        .map(DatasetAccess::owner)
+        .orElse(importer.name());
+  }
+
+  private Quota getOwnerQuota(Principal importer, String owner) {
+    return owner.equals(importer.name()) ? importer.quota() : quotaFinder.apply(owner);
   }
 
   public static FencelineException createQuotaError(

@@ -8,7 +8,6 @@ import io.fenceline.cluster.catalog.CatalogClient;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Times;
-import io.fenceline.core.record.Schema;
 import io.fenceline.gateway.access.AuditLog;
 import io.fenceline.gateway.access.DatasetGuard;
 import io.fenceline.gateway.http.Arguments;
@@ -106,7 +105,7 @@ public final class DatasetRoutes implements RouteGroup {
       for (DatasetInfo dataset : page) {
         if (readable.containsKey(dataset.name())) {
           datasets.add(describeDataset(dataset, readable.get(dataset.name())));
-          byteCount += LISTED_SCHEMA_COPY_COUNT * estimateSchemaBytes(dataset.schema());
+          byteCount += LISTED_SCHEMA_COPY_COUNT * dataset.schema().estimateByteCount();
         }
       }
       // A small listing does not wait for downloads.
@@ -116,11 +115,6 @@ public final class DatasetRoutes implements RouteGroup {
       page = catalog.call(new CatalogQuery.ListDatasets(page.getLast().name()));
     }
     return new DatasetApi.DatasetList(datasets);
-  }
-
-  /** Returns an upper bound of the bytes of {@code schema}, on the heap or encoded. */
-  public static int estimateSchemaBytes(Schema schema) {
-    return schema.columns().stream().mapToInt(column -> 100 + 3 * column.name().length()).sum();
   }
 
   private DatasetApi.Access changeAccess(HttpCall call, DatasetApi.AccessChange change) {

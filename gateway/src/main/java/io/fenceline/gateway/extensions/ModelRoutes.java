@@ -32,7 +32,6 @@ import io.fenceline.ingest.mapping.TimeZoneRules;
 import io.fenceline.protocol.catalog.Author;
 import io.fenceline.protocol.catalog.CatalogCommand;
 import io.fenceline.protocol.catalog.CatalogQuery;
-import io.fenceline.protocol.catalog.DatasetAccess;
 import io.fenceline.protocol.catalog.DatasetInfo;
 import java.io.BufferedInputStream;
 import java.io.IOException;
@@ -73,7 +72,9 @@ public final class ModelRoutes implements RouteGroup {
   private ModelVersion addVersion(HttpCall call, AddModelRequest request) throws IOException {
     String name = request.name();
     guard.checkWriter(call, name);
-    Author author = DatasetGuard.createAuthor(call, request.isPrivate());
+    Author author =
+        DatasetGuard.createAuthor(call, request.isPrivate())
+            .withImportOptions(usage.findDatasetByteLimit(call.getPrincipal(), name), false);
 
     var zone = TimeZoneRules.parseName(requireNonNullElse(request.timezone(), "UTC"));
     Instant knownTime =
@@ -130,14 +131,13 @@ public final class ModelRoutes implements RouteGroup {
         user,
         name,
         model.text().length() + model.chunks().stream().mapToLong(chunk -> chunk.length).sum());
-    String owner =
-        context
-            .catalog()
-            .find(new CatalogQuery.GetAccess(name))
-            .map(DatasetAccess::owner)
-            .orElse(user.name());
+    Long byteLimit = usage.findDatasetByteLimit(user, name);
     try (var session = new StagingSession(context)) {
-      session.commitAttachment(hash, owner, model.chunks());
+      session.commitAttachment(
+          hash,
+          usage.findOwner(user, name),
+          model.chunks(),
+          byteLimit == null ? null : byteLimit - model.text().length());
     }
   }
 

@@ -4,6 +4,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import io.fenceline.client.flows.FlowApi.FlowVersion;
 import io.fenceline.client.flows.FlowApi.NamedFlow;
+import io.fenceline.cluster.RequestFence;
 import io.fenceline.cluster.gate.FlowClient;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
@@ -13,7 +14,9 @@ import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.gateway.ClusterClients;
 import io.fenceline.gateway.VersionedRecords;
 import io.fenceline.gateway.runs.RunMetadata;
+import io.fenceline.protocol.catalog.CatalogCommand.ClaimTargets;
 import io.fenceline.protocol.catalog.CatalogQuery;
+import io.fenceline.protocol.catalog.FenceTargets;
 import io.fenceline.protocol.catalog.RegistryEntry;
 import io.fenceline.protocol.gate.GateQuery.RunningRun;
 import io.fenceline.protocol.gate.RunId;
@@ -21,14 +24,15 @@ import io.fenceline.protocol.gate.RunState;
 import io.fenceline.protocol.gate.RunStatus;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -41,7 +45,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class FlowRegistry {
   private static final String NAMES = "flow-names";
-  private static final String VERSIONS = "flow-versions";
+  private static final String VERSIONS = FenceTargets.FLOW_VERSIONS;
   private static final String STREAMS = "flow-streams";
   private static final Pattern VERSION_SUFFIX = Pattern.compile("[0-9a-f]{16}");
 
@@ -73,8 +77,25 @@ public final class FlowRegistry {
     return aliases;
   }
 
-  /** Gives the run's definition a version of {@code flowName}, unless it has one. */
-  public void registerRun(String flowName, Map<String, Double> params, RunStatus run) {
+  /** Tells whether this gateway has seen {@code flowId} as a version of {@code flow}. */
+  public boolean hasCachedVersion(NamedFlow flow, ContentHash flowId) {
+    return histories.get(flow).versionByFlowId.containsKey(flowId);
+  }
+
+  /** Refuses a request that a later one with a new definition of {@code flow} has overtaken. */
+  public void claimName(NamedFlow flow, RequestFence fence) {
+    var claim =
+        new ClaimTargets(List.of(FenceTargets.formatFlowName(histories.get(flow).keyPrefix)));
+    fence.runAction(() -> cluster.catalog().call(claim));
+  }
+
+  /**
+   * Gives the run's definition a version of {@code flowName}, unless it has one.
+   *
+   * @param fence called only if a version is added
+   */
+  public void registerRun(
+      String flowName, Map<String, Double> params, RunStatus run, Supplier<RequestFence> fence) {
     History history = histories.get(new NamedFlow(run.owner(), flowName));
     Map.Entry<Long, StoredVersion> version =
         history.addVersion(
@@ -83,7 +104,8 @@ public final class FlowRegistry {
                 params,
                 run.submitTime(),
                 run.runId(),
-                ThreadLocalRandom.current().nextLong()));
+                ThreadLocalRandom.current().nextLong()),
+            fence);
     String key = history.getKey(version.getKey());
     RunId firstRunId = version.getValue().runId();
     if (isRunningStream(run)
@@ -229,7 +251,7 @@ public final class FlowRegistry {
     private final String keyPrefix;
     private final NavigableMap<Long, StoredVersion> versions = new TreeMap<>();
     private final Map<ContentHash, Map.Entry<Long, StoredVersion>> versionByFlowId =
-        new HashMap<>();
+        new ConcurrentHashMap<>();
 
     History(NamedFlow flow) {
       this.flow = flow;
@@ -240,14 +262,19 @@ public final class FlowRegistry {
       return keyPrefix + HexFormat.of().toHexDigits(version);
     }
 
-    synchronized Map.Entry<Long, StoredVersion> addVersion(StoredVersion version) {
+    synchronized Map.Entry<Long, StoredVersion> addVersion(
+        StoredVersion version, Supplier<RequestFence> fence) {
       reloadVersions();
       if (versions.isEmpty()) {
         VersionedRecords.putIfAbsent(cluster.catalog(), NAMES, keyPrefix, flow);
       }
       while (!versionByFlowId.containsKey(version.flowId())) {
         long number = versions.isEmpty() ? 1 : versions.lastKey() + 1;
-        if (VersionedRecords.putIfAbsent(cluster.catalog(), VERSIONS, getKey(number), version)) {
+        if (fence
+            .get()
+            .runAction(() ->
+                VersionedRecords.putIfAbsent(
+                    cluster.catalog(), VERSIONS, getKey(number), version))) {
           appendVersion(number, version);
         } else {
           reloadVersions();

@@ -6,8 +6,10 @@ import io.fenceline.core.Futures;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The heap that a gateway's request bodies, downloads and scans may hold together.
@@ -18,6 +20,10 @@ import java.util.function.BooleanSupplier;
  */
 public final class MemoryBudget {
   private static final Duration WAIT_TIMEOUT = Duration.ofSeconds(10);
+  private static final int USER_SHARE_PERCENT = 60;
+
+  /** Up to this usage, a user's first download starts. It exceeds one other user's share. */
+  private static final int FIRST_DOWNLOAD_PERCENT = 70;
 
   /** The kinds of buffers, from the lowest priority. */
   public enum Priority {
@@ -37,10 +43,23 @@ public final class MemoryBudget {
 
   private final long capacity;
   private final Map<String, Long> downloadBytesByUser = new HashMap<>();
+  private final Map<String, MemoryBudget> sharesByUser = new ConcurrentHashMap<>();
+  private final @Nullable MemoryBudget parent;
   private long usedByteCount;
 
   public MemoryBudget(long capacity) {
+    this(capacity, null);
+  }
+
+  private MemoryBudget(long capacity, @Nullable MemoryBudget parent) {
     this.capacity = capacity;
+    this.parent = parent;
+  }
+
+  /** Returns the part of this budget that one user's readers of results may hold. */
+  public MemoryBudget getShare(String user) {
+    return sharesByUser.computeIfAbsent(
+        user, _ -> new MemoryBudget(capacity / 100 * USER_SHARE_PERCENT, this));
   }
 
   /** Leaves the rest of the heap to imports, drift reports and the collector. */
@@ -54,22 +73,41 @@ public final class MemoryBudget {
   }
 
   /** Waits briefly for memory, and then refuses with {@code OVERLOADED}. */
-  public synchronized void acquireBytes(long byteCount, Priority priority) {
-    awaitCondition(() -> tryAcquireBytes(byteCount, priority));
+  public void acquireBytes(long byteCount, Priority priority) {
+    getRoot().awaitCondition(() -> tryAcquireBytes(byteCount, priority));
   }
 
   /** A request larger than its priority's part runs alone. */
-  public synchronized boolean tryAcquireBytes(long byteCount, Priority priority) {
-    if (usedByteCount > 0 && usedByteCount + byteCount > getLimit(priority)) {
-      return false;
-    }
-    usedByteCount += byteCount;
-    return true;
+  public boolean tryAcquireBytes(long byteCount, Priority priority) {
+    return tryAcquireBytes(byteCount, priority.maxUsedPercent);
   }
 
-  public synchronized void releaseBytes(long byteCount) {
-    usedByteCount -= byteCount;
-    notifyAll();
+  private boolean tryAcquireBytes(long byteCount, int maxUsedPercent) {
+    MemoryBudget root = getRoot();
+    synchronized (root) {
+      if ((usedByteCount > 0 && usedByteCount + byteCount > capacity / 100 * maxUsedPercent)
+          || (parent != null && !parent.tryAcquireBytes(byteCount, maxUsedPercent))) {
+        return false;
+      }
+      usedByteCount += byteCount;
+      return true;
+    }
+  }
+
+  public void releaseBytes(long byteCount) {
+    MemoryBudget root = getRoot();
+    synchronized (root) {
+      usedByteCount -= byteCount;
+      if (parent != null) {
+        parent.usedByteCount -= byteCount;
+      }
+      root.notifyAll();
+    }
+  }
+
+  /** Returns the whole budget, whose monitor also guards its shares. */
+  private MemoryBudget getRoot() {
+    return parent == null ? this : parent;
   }
 
   public synchronized long getUsedByteCount() {
@@ -80,8 +118,10 @@ public final class MemoryBudget {
   synchronized void acquireDownloadBytes(String user, long byteCount) {
     awaitCondition(() -> {
       long heldByteCount = downloadBytesByUser.getOrDefault(user, 0L);
-      return (heldByteCount == 0 || heldByteCount + byteCount <= getLimit(Priority.DOWNLOAD) / 2)
-          && tryAcquireBytes(byteCount, Priority.DOWNLOAD);
+      return heldByteCount == 0
+          ? tryAcquireBytes(byteCount, FIRST_DOWNLOAD_PERCENT)
+          : heldByteCount + byteCount <= getLimit(Priority.DOWNLOAD) / 2
+              && tryAcquireBytes(byteCount, Priority.DOWNLOAD);
     });
     downloadBytesByUser.merge(user, byteCount, Long::sum);
   }

@@ -27,6 +27,7 @@ import io.fenceline.protocol.catalog.CatalogQuery;
 import io.fenceline.protocol.catalog.DatasetInfo;
 import io.fenceline.protocol.catalog.Snapshot;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 
@@ -54,12 +55,17 @@ final class HistoryRoutes implements RouteGroup {
   private ImportResult importFiles(HttpCall call, ImportRequest request) throws IOException {
     String name = request.dataset();
     Author author = DatasetGuard.createAuthor(call, request.isPrivate());
+    var readers = new ArrayList<LiveStreams.Reader>();
     var authority =
         new ImportAuthority(
-            author,
+            author.withImportOptions(
+                usage.findDatasetByteLimit(call.getPrincipal(), name), request.stopStreams()),
             byteCount -> usage.checkImport(call.getPrincipal(), name, byteCount),
-            () -> streams.releaseDataset(call.getPrincipal(), name, request.stopStreams()));
+            () -> readers.addAll(streams.checkReaders(name, request.stopStreams())));
     ImportResult result = importer.importFiles(request, authority, call.openRequestBody());
+    if (request.stopStreams()) {
+      streams.finishStops(call.getPrincipal(), name, readers);
+    }
     if (request.sparse()) {
       context.catalog().call(new CatalogCommand.MarkSparse(name));
     }
@@ -92,15 +98,19 @@ final class HistoryRoutes implements RouteGroup {
         isEmpty || request.to().matches("[0-9a-f]{64}"),
         "Invalid --to '%.80s': expected an id from `snapshot list`, or empty"
             .formatted(request.to()));
+    var readers = new ArrayList<LiveStreams.Reader>();
     Snapshot snapshot =
         new Reverter(context)
             .revertDataset(
                 request.dataset(),
                 isEmpty ? null : ContentHash.parse(request.to()),
                 resolveIdempotencyKey(request),
+                request.stopStreams() ? call.getPrincipal().name() : null,
                 () ->
-                    streams.releaseDataset(
-                        call.getPrincipal(), request.dataset(), request.stopStreams()));
+                    readers.addAll(streams.checkReaders(request.dataset(), request.stopStreams())));
+    if (request.stopStreams()) {
+      streams.finishStops(call.getPrincipal(), request.dataset(), readers);
+    }
     call.setChangeOutcome("snapshot " + snapshot.snapshotId());
     return DatasetRoutes.describeSnapshot(snapshot, Set.of());
   }

@@ -24,13 +24,11 @@ import io.fenceline.gateway.http.RouteGroup;
 import io.fenceline.gateway.http.Router;
 import io.fenceline.gateway.runs.Previews;
 import io.fenceline.gateway.runs.RunMetadata;
-import io.fenceline.gateway.runs.WindowResolver;
 import io.fenceline.gateway.table.ArrowWindowWriter;
 import io.fenceline.gateway.table.TableWriter;
 import io.fenceline.protocol.gate.Publication;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -93,7 +91,7 @@ public final class ResultRoutes implements RouteGroup {
           new SubscriptionSession(
               gate,
               flows,
-              reader,
+              getReader(call),
               poller,
               source.reference(),
               source,
@@ -117,7 +115,7 @@ public final class ResultRoutes implements RouteGroup {
     new SubscriptionSession(
             gate,
             flows,
-            reader,
+            getReader(call),
             poller,
             alias.toString(),
             current,
@@ -144,13 +142,19 @@ public final class ResultRoutes implements RouteGroup {
         .orElseGet(() -> sources.resolveVersions(call, reference));
   }
 
+  private WindowReader getReader(HttpCall call) {
+    return reader.limitToShare(call.getPrincipal().name());
+  }
+
   private PreviewReader openPreview(ResultSource source, WindowRange windows) {
     return new PreviewReader(gate, reader, previews, source.run(), windows);
   }
 
   /** Lists or computes the first windows at once, so that a failure precedes the response. */
   private WindowScan openScan(
-      List<ResultSource> versions, Function<ResultSource, WindowRange> windowSelector) {
+      HttpCall call,
+      List<ResultSource> versions,
+      Function<ResultSource, WindowRange> windowSelector) {
     if (versions.getFirst().isPreview()) {
       return openPreview(versions.getFirst(), windowSelector.apply(versions.getFirst()))
           .awaitWindows();
@@ -162,8 +166,9 @@ public final class ResultRoutes implements RouteGroup {
             .toList();
     return (selection, consumer) -> {
       for (int index = 0; index < versions.size(); index++) {
-        reader.readWindows(
-            versions.get(index).getFlowId(), publications.get(index), selection, consumer);
+        getReader(call)
+            .readWindows(
+                versions.get(index).getFlowId(), publications.get(index), selection, consumer);
       }
     };
   }
@@ -175,37 +180,11 @@ public final class ResultRoutes implements RouteGroup {
             version.selectLatestWindows(request.from(), request.to(), request.latestWindowCount());
     WindowRange published =
         versions.getFirst().isFlowVersion()
-            ? findPublishedRange(
-                versions,
-                WindowResolver.selectWindows(
-                    versions.getFirst().schedule(), request.from(), request.to()))
+            ? new PublishedRanges(gate, flows, versions).selectRange(request.from(), request.to())
             : WindowRange.ALL;
-    try (WindowScan scan = openScan(versions, requested.andThen(published::intersect))) {
+    try (WindowScan scan = openScan(call, versions, requested.andThen(published::intersect))) {
       writeRows(call, request, scan, versions.getFirst());
     }
-  }
-
-  /** Refuses a gap in {@code requested}, which a table would show as windows without rows. */
-  private WindowRange findPublishedRange(List<ResultSource> versions, WindowRange requested) {
-    var published = new WindowRange(0, 0);
-    for (ResultSource version : versions) {
-      WindowRange windows = version.scope();
-      var gaps = new ArrayList<>(flows.getFlowState(version.getFlowId(), windows).gaps());
-      gaps.add(new WindowRange(windows.end(), windows.end()));
-      long start = windows.start();
-      for (WindowRange gap : gaps) {
-        if (start < gap.start()) {
-          if (!published.isEmpty()
-              && !requested.intersect(new WindowRange(published.end(), start)).isEmpty()) {
-            throw ResultSource.findVersion(versions, published.end())
-                .createGapError(published.end(), start - 1);
-          }
-          published = new WindowRange(published.isEmpty() ? start : published.start(), gap.start());
-        }
-        start = gap.end();
-      }
-    }
-    return published;
   }
 
   private static void writeRows(
@@ -270,7 +249,9 @@ public final class ResultRoutes implements RouteGroup {
     ResultSource source = versions.getFirst();
     try (WindowScan scan =
         openScan(
-            versions, version -> version.selectReadableWindows(request.from(), request.to()))) {
+            call,
+            versions,
+            version -> version.selectReadableWindows(request.from(), request.to()))) {
       OutputStream output = call.openResponseBody("text/plain");
       scan.readWindows(
           RowSelection.HASHES_ONLY,

@@ -18,7 +18,6 @@ import io.fenceline.flow.plan.Node;
 import io.fenceline.flow.plan.Plan;
 import io.fenceline.flow.plan.Upstream;
 import io.fenceline.gateway.ClusterClients;
-import io.fenceline.gateway.datasets.DatasetRoutes;
 import io.fenceline.gateway.datasets.RecordScanner;
 import io.fenceline.gateway.flows.FlowRegistry;
 import io.fenceline.gateway.flows.StoredFlows;
@@ -193,9 +192,7 @@ final class ValueExplainer {
       long baseByteCount = chain.retainedByteCount + scanByteCount;
       // Each version has a map of all columns, whose names the response repeats.
       long versionByteCount =
-          Math.max(
-              DatasetRoutes.estimateSchemaBytes(dataset.schema()),
-              DatasetRoutes.estimateSchemaBytes(current.schema()));
+          Math.max(dataset.schema().estimateByteCount(), current.schema().estimateByteCount());
       long expectedByteCount = versionByteCount * Math.min(limit, dataset.statistics().rowCount());
       memory.reserveAtLeast(baseByteCount + Math.min(expectedByteCount, MAX_ADVANCE_BYTE_COUNT));
       Runnable reserveMemory =

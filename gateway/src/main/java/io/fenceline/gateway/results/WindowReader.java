@@ -43,7 +43,7 @@ final class WindowReader {
   private final ResultStorage storage;
   private final ResultFetcher fetcher;
   private final MemoryBudget memory;
-  private final MemoryBudget largeWindowMemory = MemoryBudget.createForLargeWindows();
+  private final MemoryBudget largeWindowMemory;
 
   /** Receives a window, which it decodes from {@code blob} as far as it needs. */
   interface WindowConsumer {
@@ -62,9 +62,24 @@ final class WindowReader {
   }
 
   WindowReader(ResultStorage storage, MemoryBudget memory) {
+    this(storage, new ResultFetcher(storage), memory, MemoryBudget.createForLargeWindows());
+  }
+
+  private WindowReader(
+      ResultStorage storage,
+      ResultFetcher fetcher,
+      MemoryBudget memory,
+      MemoryBudget largeWindowMemory) {
     this.storage = storage;
-    fetcher = new ResultFetcher(storage);
+    this.fetcher = fetcher;
     this.memory = memory;
+    this.largeWindowMemory = largeWindowMemory;
+  }
+
+  /** Returns a reader for a client that can stall, which holds only that user's share of memory. */
+  WindowReader limitToShare(String user) {
+    return new WindowReader(
+        storage, fetcher, memory.getShare(user), largeWindowMemory.getShare(user));
   }
 
   /** Returns the budget for a window whose decoding and encoding need {@code byteCount}. */

@@ -37,9 +37,6 @@ final class RunQuotas {
   /** Ends the reservation of a gateway that has died. */
   private static final long RESERVATION_DURATION = 60 * Times.SECOND;
 
-  /** With this much of the quota free, a single batch run needs no reservation. */
-  private static final int MIN_FREE_RUN_COUNT = 500;
-
   record Reservation(String requestId, long expiryTime, boolean isLive, List<String> runIds) {}
 
   /** A catalog entry. See docs/formats/gateway.md. */
@@ -54,19 +51,12 @@ final class RunQuotas {
     this.cluster = cluster;
   }
 
-  /**
-   * Calls {@code submitter}, or refuses if {@code specs} would exceed a quota.
-   *
-   * @param recentRunCount the scheduler's count of the user's runs, which can lag
-   */
-  <R> R submitWithinQuota(
-      Principal user, List<RunSpec> specs, long recentRunCount, Supplier<R> submitter) {
+  /** Calls {@code submitter}, or refuses if {@code specs} would exceed a quota. */
+  <R> R submitWithinQuota(Principal user, List<RunSpec> specs, Supplier<R> submitter) {
     Integer maxActiveRuns = user.quota().maxActiveRuns();
     boolean isLive = specs.getFirst().mode() == RunMode.LIVE;
     Integer maxLiveStreams = isLive ? user.quota().maxLiveStreams() : null;
-    if (maxLiveStreams == null
-        && (maxActiveRuns == null
-            || (specs.size() == 1 && maxActiveRuns - recentRunCount > MIN_FREE_RUN_COUNT))) {
+    if (maxLiveStreams == null && maxActiveRuns == null) {
       return submitter.get();
     }
     var reservation =

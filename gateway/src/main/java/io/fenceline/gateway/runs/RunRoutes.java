@@ -1,5 +1,6 @@
 package io.fenceline.gateway.runs;
 
+import io.fenceline.client.flows.FlowApi.NamedFlow;
 import io.fenceline.client.flows.FlowFiles;
 import io.fenceline.client.http.ErrorResponse;
 import io.fenceline.client.http.IdempotencyKeys;
@@ -152,38 +153,62 @@ public final class RunRoutes implements RouteGroup {
 
   private RunStatus submitAndAwaitRun(HttpCall call, RunRequest request) {
     Duration wait = resolveWait(request.waitMillis());
-    RunStatus run = submitRuns(call, request, Map.of()).getFirst();
+    var fence = new SubmissionFence(cluster, call);
+    RunStatus run = submitRuns(call, fence, request, Map.of()).getFirst();
     Future<RunStatus> outcome =
         wait.isZero() || run.state() != RunState.RUNNING
             ? CompletableFuture.completedFuture(run)
             : CompletableFuture.supplyAsync(
                 () -> gate.awaitRun(run.runId(), wait), Thread::startVirtualThread);
-    registerVersion(run);
+    registerVersion(run, fence);
     return Futures.await(outcome);
   }
 
   private List<RunStatus> submitSweep(HttpCall call, RunApi.SweepRequest request) {
-    List<RunStatus> runs = submitRuns(call, request.run(), request.grid());
-    runs.forEach(this::registerVersion);
+    var fence = new SubmissionFence(cluster, call);
+    List<RunStatus> runs = submitRuns(call, fence, request.run(), request.grid());
+    runs.forEach(run -> registerVersion(run, fence));
     return runs;
   }
 
   /** Starts no run unless all are valid. */
   private List<RunStatus> submitRuns(
-      HttpCall call, RunRequest request, Map<String, List<Double>> grid) {
+      HttpCall call, SubmissionFence fence, RunRequest request, Map<String, List<Double>> grid) {
     Principal user = call.getPrincipal();
     var load = CompletableFuture.supplyAsync(gate::getClusterLoad, Thread::startVirtualThread);
     List<Submission> submissions =
         planner.planRuns(user.name(), guard.createReadCheck(user), request, grid);
     // Planning waits for the coordinators, which can outlast the client's timeout.
     call.checkConnection();
+    submissions.forEach(each -> prepareVersion(each, fence, submissions.size() == 1));
     return confirmStarts(
         admitRuns(
-            call, submissions, () -> Futures.await(load), request.preview() && grid.isEmpty()));
+            call,
+            fence,
+            submissions,
+            () -> Futures.await(load),
+            request.preview() && grid.isEmpty()));
+  }
+
+  /**
+   * Orders a request that can add a version, before it starts a run. A sweep makes no claim: its
+   * planning takes so long that single runs could overtake every repeat.
+   */
+  private void prepareVersion(Submission submission, SubmissionFence fence, boolean claimsName) {
+    if (submission instanceof Submission.NewRun(RunSpec spec) && !spec.isPreview()) {
+      var flow = new NamedFlow(spec.owner(), RunMetadata.decode(spec.metadata()).flowName());
+      if (!flowRegistry.hasCachedVersion(flow, spec.flow().flowId())) {
+        RequestFence requestFence = fence.get();
+        if (claimsName) {
+          flowRegistry.claimName(flow, requestFence);
+        }
+      }
+    }
   }
 
   private List<RunStatus> admitRuns(
       HttpCall call,
+      SubmissionFence fence,
       List<Submission> submissions,
       Supplier<ClusterLoad> load,
       boolean isSinglePreview) {
@@ -193,7 +218,7 @@ public final class RunRoutes implements RouteGroup {
                 each instanceof Submission.NewRun(RunSpec spec) ? Stream.of(spec) : Stream.empty())
             .toList();
     if (specs.isEmpty()) {
-      return submitAll(call, submissions);
+      return submitAll(call, fence, submissions);
     }
     return submitter.admitRuns(
         call.getPrincipal(),
@@ -203,11 +228,12 @@ public final class RunRoutes implements RouteGroup {
           if (isSinglePreview) {
             previews.startEarlySession(specs.getFirst());
           }
-          return submitAll(call, submissions);
+          return submitAll(call, fence, submissions);
         });
   }
 
-  private List<RunStatus> submitAll(HttpCall call, List<Submission> submissions) {
+  private List<RunStatus> submitAll(
+      HttpCall call, SubmissionFence fence, List<Submission> submissions) {
     var firstFailure = new AtomicReference<FencelineException>();
     List<RunStatus> runs =
         submissions.stream()
@@ -236,7 +262,7 @@ public final class RunRoutes implements RouteGroup {
             && failure.getErrorCode() != ErrorCode.QUOTA_EXCEEDED)) {
       throw failure;
     }
-    confirmStarts(runs).forEach(this::registerVersion);
+    confirmStarts(runs).forEach(run -> registerVersion(run, fence));
     throw new FencelineException(
         failure.getErrorCode(),
         "%d of the sweep's %d runs have started, and continue. The next was refused: %s"
@@ -277,14 +303,23 @@ public final class RunRoutes implements RouteGroup {
     return switch (submission) {
       case Submission.Repeat(RunStatus run) -> run;
       case Submission.NewRun(RunSpec spec) ->
-          supervisor.startRun(call, spec, () -> submitter.submitRun(spec));
+          supervisor.startRun(call, spec, () -> submitSpec(call, spec));
     };
   }
 
-  private void registerVersion(RunStatus run) {
+  /**
+   * Only a run without an end can undo a stop. It has its own fence, because it has its own thread.
+   */
+  private RunStatus submitSpec(HttpCall call, RunSpec spec) {
+    return spec.windows().end() == WindowRange.UNBOUNDED_END
+        ? new SubmissionFence(cluster, call).get().runAction(() -> submitter.submitRun(spec))
+        : submitter.submitRun(spec);
+  }
+
+  private void registerVersion(RunStatus run, SubmissionFence fence) {
     RunMetadata metadata = RunMetadata.decode(run.metadata());
     if (Previews.findPreviewWindows(run) == null) {
-      flowRegistry.registerRun(metadata.flowName(), metadata.params(), run);
+      flowRegistry.registerRun(metadata.flowName(), metadata.params(), run, fence);
     }
   }
 
@@ -321,7 +356,13 @@ public final class RunRoutes implements RouteGroup {
     Submission submission =
         verifications.planVerification(
             user.name(), run, windows, IdempotencyKeys.getOrGenerate(request.idempotencyKey()));
-    return admitRuns(call, List.of(submission), gate::getClusterLoad, false).getFirst();
+    return admitRuns(
+            call,
+            new SubmissionFence(cluster, call),
+            List.of(submission),
+            gate::getClusterLoad,
+            false)
+        .getFirst();
   }
 
   private List<RunStatus> listRuns(RunApi.ListRunsRequest request) {

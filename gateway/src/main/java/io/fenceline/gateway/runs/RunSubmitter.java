@@ -35,8 +35,7 @@ final class RunSubmitter {
               .formatted(memoryBytes >> 20, load.maxWorkerMemoryBytes() >> 20));
     }
     output.checkOutput(user.name(), user.quota(), specs);
-    return quotas.submitWithinQuota(
-        user, specs, load.activeRunCountByOwner().getOrDefault(user.name(), 0), submitter);
+    return quotas.submitWithinQuota(user, specs, submitter);
   }
 
   /**

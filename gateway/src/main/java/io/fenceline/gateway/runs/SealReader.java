@@ -5,7 +5,6 @@ import com.github.benmanes.caffeine.cache.LoadingCache;
 import io.fenceline.cluster.catalog.CatalogClient;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.record.Schema;
-import io.fenceline.gateway.datasets.DatasetRoutes;
 import io.fenceline.protocol.catalog.CatalogQuery;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -26,8 +25,7 @@ final class SealReader {
     schemas =
         Caffeine.newBuilder()
             .maximumWeight(CACHE_BYTE_COUNT)
-            .weigher((SchemaKey _, Schema schema) ->
-                ENTRY_BYTE_COUNT + DatasetRoutes.estimateSchemaBytes(schema))
+            .weigher((SchemaKey _, Schema schema) -> ENTRY_BYTE_COUNT + schema.estimateByteCount())
             .build(key ->
                 catalog
                     .call(new CatalogQuery.GetSealedDataset(key.snapshotId(), key.name()))

@@ -6,6 +6,7 @@ import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.schedule.Schedule;
 import io.fenceline.core.schedule.WindowRange;
+import io.fenceline.flow.UpstreamBinding.SourceDataset;
 import io.fenceline.gateway.ClusterClients;
 import io.fenceline.gateway.VersionedRecords;
 import io.fenceline.gateway.flows.BoundFlow;
@@ -94,10 +95,18 @@ final class UpstreamRuns {
       }
     }
     var windows = new WindowRange(firstMissing, end);
-    RunStatus run = startRun(reader, link, windows, null, "");
-    // It was stopped before its first window.
-    while (run.state() == RunState.SUCCEEDED && run.cursor() == firstMissing) {
-      run = startRun(reader, link, windows, null, run.runId().text());
+    List<ContentHash> datasetIds =
+        link.loadFlow(storedFlows).definition().listSourceDatasets().stream()
+            .map(SourceDataset::datasetId)
+            .toList();
+    String predecessor = "";
+    while (flows.applyStreamStop(reader.status().runId(), datasetIds).isEmpty()) {
+      RunStatus run = startRun(reader, link, windows, null, predecessor);
+      // Only a stream that was stopped before its first window needs a successor.
+      if (run.state() != RunState.SUCCEEDED || run.cursor() != firstMissing) {
+        return;
+      }
+      predecessor = run.runId().text();
     }
   }
 

@@ -7,6 +7,7 @@ import io.fenceline.core.FencelineException;
 import io.fenceline.core.Times;
 import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.flow.UpstreamBinding;
+import io.fenceline.flow.plan.Plan;
 import io.fenceline.gateway.ClusterClients;
 import io.fenceline.gateway.VersionedRecords;
 import io.fenceline.gateway.flows.BoundFlow;
@@ -18,7 +19,9 @@ import io.fenceline.protocol.gate.RunId;
 import io.fenceline.protocol.gate.RunMode;
 import io.fenceline.protocol.gate.RunSpec;
 import io.fenceline.protocol.gate.RunStatus;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** Plans the runs that verify other runs. Thread-safe. */
 record VerificationPlanner(ClusterClients cluster, FlowBinder binder) {
@@ -76,11 +79,12 @@ record VerificationPlanner(ClusterClients cluster, FlowBinder binder) {
             .map(UpstreamBinding.SourceDataset::datasetId)
             .toList();
     Snapshot snapshot = cluster.catalog().call(new CatalogCommand.CaptureSnapshot(datasetIds));
+    var lastReadTimes = new HashMap<ContentHash, Long>();
+    collectLastReadTimes(flow.plan(), windows, lastReadTimes);
     for (DatasetInfo dataset : snapshot.datasets()) {
       // A restore or forced recovery can keep windows whose input it has lost.
-      if (!windows.isEmpty()
-          && !dataset.isLive()
-          && flow.plan().getSchedule().getAsOfTime(windows.end() - 1) > dataset.frontier()) {
+      if (!dataset.isLive()
+          && lastReadTimes.getOrDefault(dataset.datasetId(), Long.MIN_VALUE) > dataset.frontier()) {
         throw new FencelineException(
             ErrorCode.BEYOND_FRONTIER,
             "The generation of dataset '%s' that the live run read ends at %s; verify the windows before then with --to"
@@ -88,5 +92,19 @@ record VerificationPlanner(ClusterClients cluster, FlowBinder binder) {
       }
     }
     return snapshot;
+  }
+
+  /** Finds the last as-of time at which each dataset is read, directly or by an upstream flow. */
+  private void collectLastReadTimes(
+      Plan plan, WindowRange windows, Map<ContentHash, Long> timesById) {
+    if (windows.isEmpty()) {
+      return;
+    }
+    long asOfTime = plan.getSchedule().getAsOfTime(windows.end() - 1);
+    plan.getInputs().forEach(input -> timesById.merge(input.datasetId(), asOfTime, Math::max));
+    for (RunLinks.UpstreamLink link : RunLinks.listUpstreams(plan, windows, RunMode.BATCH)) {
+      collectLastReadTimes(
+          link.loadFlow(binder.getStoredFlows()).plan(), link.windows(), timesById);
+    }
   }
 }

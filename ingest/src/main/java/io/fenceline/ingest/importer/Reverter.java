@@ -34,10 +34,15 @@ public final class Reverter {
   /**
    * Starts a generation with the content of a snapshot, or with none, and returns its snapshot.
    *
+   * @param streamsStoppedBy the user who stops the old generation's streams, or null
    * @param beforeCommit called once the revert is known to be valid; it can refuse it
    */
   public Snapshot revertDataset(
-      String name, @Nullable ContentHash snapshotId, String idempotencyKey, Runnable beforeCommit) {
+      String name,
+      @Nullable ContentHash snapshotId,
+      String idempotencyKey,
+      @Nullable String streamsStoppedBy,
+      Runnable beforeCommit) {
     List<Snapshot> earlierResults =
         context.catalog().call(new CatalogQuery.FindRevert(name, idempotencyKey));
     if (!earlierResults.isEmpty()) {
@@ -57,7 +62,8 @@ public final class Reverter {
                 snapshotId,
                 manifest.compactionCount(),
                 segments,
-                idempotencyKey));
+                idempotencyKey,
+                streamsStoppedBy));
       } catch (FencelineException e) {
         boolean isCompacted =
             e.getErrorCode() == ErrorCode.SEQUENCE_CONFLICT || e.getErrorCode().isMissingBlob();

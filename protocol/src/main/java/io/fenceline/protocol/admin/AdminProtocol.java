@@ -3,6 +3,7 @@ package io.fenceline.protocol.admin;
 import io.fenceline.core.GroupId;
 import io.fenceline.core.NodeId;
 import io.fenceline.protocol.catalog.CatalogRequest;
+import io.fenceline.protocol.catalog.FencedCatalogCommand;
 import io.fenceline.protocol.cluster.GroupRequest;
 import io.fenceline.transport.Ack;
 import io.fenceline.transport.Address;
@@ -10,16 +11,19 @@ import io.fenceline.transport.Payload;
 import io.fenceline.transport.Request;
 import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** The operator's requests to coordinators. */
+/** The operator's requests to coordinators. A request with a {@code claim} fails if that does. */
 public final class AdminProtocol {
   private AdminProtocol() {}
 
   /** Starts or cancels the draining of a node. */
-  public record DrainNode(NodeId nodeId, boolean isDraining) implements CatalogRequest<Ack> {}
+  public record DrainNode(NodeId nodeId, boolean isDraining, @Nullable FencedCatalogCommand claim)
+      implements CatalogRequest<Ack> {}
 
   /** Deletes a node from the node list. Its next heartbeat would register it again. */
-  public record ForgetNode(NodeId nodeId) implements CatalogRequest<Ack> {}
+  public record ForgetNode(NodeId nodeId, FencedCatalogCommand claim)
+      implements CatalogRequest<Ack> {}
 
   /** Asks a group's leader for the addresses that vote. */
   public record ListVoters(GroupId groupId) implements GroupRequest<List<Address>> {}
@@ -30,7 +34,11 @@ public final class AdminProtocol {
    * @param isSurvivor whether the forced recovery that adds it has compared its log
    */
   public record ChangeMembership(
-      GroupId groupId, Address address, boolean isMember, boolean isSurvivor)
+      GroupId groupId,
+      Address address,
+      boolean isMember,
+      boolean isSurvivor,
+      @Nullable FencedCatalogCommand claim)
       implements GroupRequest<Ack> {
     @Override
     public Duration getTimeout() {

@@ -287,8 +287,21 @@ public sealed interface CatalogCommand {
       @Nullable ContentHash snapshotId,
       long compactionCount,
       List<StagedSegment> segments,
-      String idempotencyKey)
+      String idempotencyKey,
+      @Nullable String streamsStoppedBy)
       implements CatalogCommand, CatalogRequest<Snapshot>, BlobCommit {
+
+    /** Creates a revert that stops no streams. */
+    public RevertDataset(
+        Lease lease,
+        String datasetName,
+        @Nullable ContentHash snapshotId,
+        long compactionCount,
+        List<StagedSegment> segments,
+        String idempotencyKey) {
+      this(lease, datasetName, snapshotId, compactionCount, segments, idempotencyKey, null);
+    }
+
     @Override
     public List<StagedBlob> listBlobs() {
       return segments.stream().map(StagedSegment::blob).toList();
@@ -340,11 +353,19 @@ public sealed interface CatalogCommand {
   /** Keeps {@code blobs} for good, unless the attachment exists, and ends the lease. */
   @TypeTag(70)
   record CommitAttachment(
-      Lease lease, ContentHash contentHash, String owner, List<StagedBlob> blobs)
+      Lease lease,
+      ContentHash contentHash,
+      String owner,
+      List<StagedBlob> blobs,
+      @Nullable Long maxOwnerByteCount)
       implements CatalogCommand, CatalogRequest<Ack>, BlobCommit {
     @Override
     public List<StagedBlob> listBlobs() {
       return blobs;
     }
   }
+
+  /** Changes nothing. Under a request's fence, it orders a change outside the catalog's state. */
+  @TypeTag(24)
+  record ClaimTargets(List<String> targets) implements CatalogCommand, CatalogRequest<Ack> {}
 }

@@ -11,6 +11,10 @@ public sealed interface CatalogQuery {
   /** Reads a dataset's current generation. */
   record GetDataset(String name) implements CatalogQuery, CatalogRequest<DatasetInfo> {}
 
+  /** Lists the users whose commits replaced any of the generations and stopped their streams. */
+  record ListStreamStops(List<ContentHash> datasetIds)
+      implements CatalogQuery, CatalogRequest<List<String>> {}
+
   /** Lists a page of the datasets' current generations, by name. Only an empty page is the last. */
   record ListDatasets(String afterName) implements CatalogQuery, CatalogRequest<List<DatasetInfo>> {
     public ListDatasets() {

@@ -9,6 +9,9 @@ import java.util.List;
  * @param superseding the targets whose change by a later request it would undo
  */
 public record FenceTargets(List<String> changed, List<String> superseding) {
+  /** The registry namespace whose keys are {@code OWNER/NAME/VERSION}. */
+  public static final String FLOW_VERSIONS = "flow-versions";
+
   /** Returns no targets for a command that a lease fences, or that undoes nothing. */
   public static FenceTargets of(CatalogCommand command) {
     return switch (command) {
@@ -28,6 +31,12 @@ public record FenceTargets(List<String> changed, List<String> superseding) {
       case CatalogCommand.ChangeAccess change -> ofDatasetPart(change.datasetName(), "access");
       case CatalogCommand.OpenProducer open ->
           ofDatasetPart(open.datasetName(), "producer\n" + open.producerId());
+      case CatalogCommand.ClaimTargets claim -> of(claim.targets());
+      // Its run has started, so a version is refused only if its client has disconnected.
+      case CatalogCommand.PutEntry put when put.namespace().equals(FLOW_VERSIONS) ->
+          new FenceTargets(
+              List.of(formatFlowName(put.key().substring(0, put.key().lastIndexOf('/') + 1))),
+              List.of());
       case CatalogCommand.PutEntry put -> ofEntry(put.namespace(), put.key());
       case CatalogCommand.DeleteEntry delete -> ofEntry(delete.namespace(), delete.key());
       default -> of(List.of());
@@ -36,6 +45,11 @@ public record FenceTargets(List<String> changed, List<String> superseding) {
 
   public static FenceTargets of(List<String> targets) {
     return new FenceTargets(targets, targets);
+  }
+
+  /** Returns the target of the versions whose keys start with {@code keyPrefix}. */
+  public static String formatFlowName(String keyPrefix) {
+    return "flow\n" + keyPrefix;
   }
 
   private static FenceTargets ofDatasetContent(String name) {

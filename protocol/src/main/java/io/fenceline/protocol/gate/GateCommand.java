@@ -43,7 +43,8 @@ public sealed interface GateCommand {
   record RetryRun(RunId runId) implements GateCommand, RunRequest<RunStatus> {}
 
   /**
-   * A user's cancellation, stop or retry of a run. It fails as a {@code FencedCatalogCommand} does.
+   * A user's submission, cancellation, stop or retry of a run. It fails as a {@code
+   * FencedCatalogCommand} does.
    */
   @TypeTag(20)
   record FencedRunCommand(RunId runId, GateCommand command, RequestToken token)

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.fenceline.client.cluster.NodeApi;
 import io.fenceline.client.runs.Run;
 import io.fenceline.client.runs.RunRequest;
 import io.fenceline.core.Codec;
@@ -117,6 +118,57 @@ class AbandonedRequestIT {
       assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8)).contains("UNAVAILABLE");
     }
     assertThat(cluster.runCli("runs", "list").requireOutput()).doesNotContain("abandoned");
+  }
+
+  @Test
+  void delayedSubmissionDoesNotBecomeTheLatestVersion() throws IOException {
+    importDay("edited", 1);
+    cluster.runCli("snapshot", "seal", "edited").requireOutput();
+    String text = "flow edited\ninput edited\nbar 1d\noutput x = last(edited.price) * ";
+
+    assertOvertaken(
+        "/v1/runs",
+        Codec.toJson(RunRequest.builder(text + 2).build()),
+        () -> cluster.getClient().runFlow(RunRequest.builder(text + 3).build()));
+
+    assertThat(cluster.runCli("results", "get", "edited@latest").requireOutput()).endsWith(",3.0");
+  }
+
+  @Test
+  void delayedStreamDoesNotUndoALaterStop() throws IOException {
+    importDay("stopped", 1);
+    var client = cluster.getClient();
+    client.openDataset("stopped");
+    var request =
+        RunRequest.builder("input stopped\nbar 1s\noutput x = last(stopped.price)")
+            .setMode(Run.Mode.LIVE);
+    String runId = client.submitRun(request.build()).runId();
+
+    assertOvertaken("/v1/runs", Codec.toJson(request.build()), () -> client.stopStream(runId));
+
+    assertThat(cluster.runCli("runs", "list", "--state=running", "--json").requireJson()).isEmpty();
+    client.stopStream(client.submitRun(request.build()).runId());
+  }
+
+  @Test
+  void delayedDrainDoesNotUndoALaterAdd() throws IOException {
+    assertOvertaken(
+        NodeApi.DRAIN_NODE.path().replace("{node}", "worker-1"),
+        "{}",
+        () -> cluster.runCli("cluster", "add", "worker-1").requireOutput());
+  }
+
+  /** Delays a request's body until after {@code laterChange}, and expects its refusal. */
+  private static void assertOvertaken(String target, String body, Runnable laterChange)
+      throws IOException {
+    try (Socket socket = sendHeaders(target, body)) {
+      Futures.sleep(Duration.ofSeconds(5));
+      laterChange.run();
+      socket.getOutputStream().write(body.getBytes(UTF_8));
+
+      assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
+          .contains("a later request has changed");
+    }
   }
 
   @Test

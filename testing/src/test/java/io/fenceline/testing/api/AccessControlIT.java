@@ -16,7 +16,10 @@ import io.fenceline.client.users.UserRole;
 import io.fenceline.core.Codec;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.Futures;
+import io.fenceline.gateway.ClusterClients;
+import io.fenceline.gateway.VersionedRecords;
 import io.fenceline.node.launcher.NodeProcess;
+import io.fenceline.protocol.catalog.RegistryEntry;
 import io.fenceline.testing.cluster.TestCluster;
 import java.io.IOException;
 import java.net.URI;
@@ -35,6 +38,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
@@ -172,6 +176,54 @@ class AccessControlIT {
     runIds.forEach(client::stopStream);
     assertThat(runIds).hasSize(3);
     client.stopStream(client.submitRun(request.build()).runId());
+  }
+
+  @Test
+  void countsTheReservationOfASweepForASingleBatchRun() {
+    Path config = ApiCluster.addUser(cluster, "rhea", "analyst");
+    var reservation =
+        Map.of(
+            "request_id",
+            "sweep",
+            "expiry_time",
+            Long.MAX_VALUE,
+            "is_live",
+            false,
+            "run_ids",
+            IntStream.range(0, 1_000).mapToObj(Integer::toString).toList());
+    ClusterClients.create(cluster.getContext())
+        .catalog()
+        .putEntry(
+            "run-reservations",
+            "rhea",
+            VersionedRecords.encode(new Reservations(List.of(reservation))),
+            RegistryEntry.ANY_VERSION);
+
+    assertFailure(runCliAs(config, "run", flowFile), 1, "max_active_runs=1000");
+  }
+
+  private record Reservations(List<Object> reservations) {}
+
+  @Test
+  void simultaneousImportsStayWithinTheStoredByteQuota() {
+    Path config = ApiCluster.addUser(cluster, "sam", "analyst", "--max-stored-bytes", "250000");
+    String token = ClientConfig.read(config).token();
+    String rows =
+        IntStream.range(0, 10_000)
+            .mapToObj(id -> "A,2024-01-02T00:00Z,%d,%s".formatted(id, Math.sin(id)))
+            .collect(Collectors.joining("\n", "symbol,event_time,record_id,price\n", "\n"));
+
+    List<Integer> statusCodes =
+        IntStream.range(0, 8)
+            .mapToObj("/v1/datasets/sam_%d/import?known_delay=0s"::formatted)
+            .gather(
+                Gatherers.mapConcurrent(
+                    8,
+                    target ->
+                        ApiCluster.sendRequest(cluster, token, "POST", target, rows).statusCode()))
+            .toList();
+
+    assertThat(statusCodes).containsOnly(200, 429).filteredOn(code -> code == 200).hasSize(2);
   }
 
   @Test

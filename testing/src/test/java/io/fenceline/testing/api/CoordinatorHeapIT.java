@@ -2,7 +2,11 @@ package io.fenceline.testing.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fenceline.core.record.ColumnType;
+import io.fenceline.core.record.Schema;
 import io.fenceline.node.launcher.LocalCluster.ExtraOptions;
+import io.fenceline.protocol.catalog.CatalogCommand;
+import io.fenceline.protocol.catalog.CatalogQuery;
 import io.fenceline.protocol.cluster.NodeRole;
 import io.fenceline.testing.cluster.TestCluster;
 import java.util.List;
@@ -48,6 +52,25 @@ class CoordinatorHeapIT {
                 .lines()
                 .count())
         .isEqualTo(2);
+  }
+
+  @Test
+  void holdsManyWideDatasets() {
+    var schema =
+        new Schema(
+            IntStream.range(0, 4_000)
+                .mapToObj(index -> new Schema.Column("factor_" + index, ColumnType.FLOAT64))
+                .toList());
+    var groups = cluster.getContext().getGroupClient();
+    for (int index = 0; index < 250; index++) {
+      String name = "wide" + index;
+      groups.call(new CatalogCommand.OpenProducer(name, schema, "feed", "session", false));
+      groups.call(new CatalogCommand.SealSnapshot(List.of(name), null));
+    }
+
+    assertThat(cluster.getClient().getDataset("wide0").columns()).isEqualTo(schema.columns());
+    assertThat(groups.call(new CatalogQuery.GetSealedDataset(null, "wide1")).schema())
+        .isEqualTo(schema);
   }
 
   @Test

@@ -106,6 +106,29 @@ class GatewayHeapIT {
   }
 
   @Test
+  void manyStalledSubscribersBlockNoOtherUsersDownload() throws IOException {
+    String runId = runWideFlow();
+    String token = ClientConfig.read(ApiCluster.addUser(cluster, "bob", "analyst")).token();
+    List<Socket> sockets = new ArrayList<>();
+    try {
+      for (int count = 0; count < 40; count++) {
+        sockets.add(openSubscription(runId, ""));
+        assertThat(new String(sockets.getLast().getInputStream().readNBytes(500), UTF_8))
+            .contains("start");
+      }
+
+      assertThat(
+              ApiCluster.sendRequest(cluster, token, "GET", "/v1/results/" + runId + "?key=K1", "")
+                  .body())
+          .contains(",K1,");
+    } finally {
+      for (Socket socket : sockets) {
+        socket.close();
+      }
+    }
+  }
+
+  @Test
   void sendsAWindowThatExceedsTheMemoryBudgetToASoleSubscriber() throws IOException {
     try (Socket socket = openSubscription(runWideFlow(), "?row_format=jsonl")) {
       assertThat(new String(socket.getInputStream().readNBytes(20_000), UTF_8))

@@ -13,7 +13,11 @@ import io.fenceline.client.datasets.DatasetApi;
 import io.fenceline.client.ingest.ImportApi;
 import io.fenceline.client.results.Subscription;
 import io.fenceline.client.runs.Run;
+import io.fenceline.client.runs.RunRequest;
+import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
+import io.fenceline.core.NodeId;
+import io.fenceline.protocol.catalog.CatalogCommand;
 import io.fenceline.testing.cluster.CliResult;
 import io.fenceline.testing.cluster.TestCluster;
 import java.nio.file.Path;
@@ -23,6 +27,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -218,7 +223,7 @@ class OwnershipIT {
   }
 
   @Test
-  void stopsStreamsBeforeTheyCanFailOnTheNewGeneration() {
+  void stopsStreamsOnlyAfterTheCommitAndFailsNone() {
     runCliAs(alice, "feed", "send", "ended", writeDays(5)).requireOutput();
     String snapshotId = runCliAs(alice, "snapshot", "seal", "ended").requireOutput();
     FencelineClient client = cluster.getClient();
@@ -235,10 +240,41 @@ class OwnershipIT {
     await()
         .pollInterval(Duration.ofMillis(1))
         .atMost(Duration.ofSeconds(60))
-        .until(() -> !client.getDataset("ended").datasetId().equals(oldId));
+        .until(() -> client.getRun(runIds.getLast()).state() != Run.State.RUNNING);
 
-    assertThat(runIds).map(client::getRun).allMatch(run -> run.state() == Run.State.SUCCEEDED);
+    assertThat(client.getDataset("ended").datasetId()).isNotEqualTo(oldId);
     revert.join().requireOutput();
+    assertThat(runIds).map(client::getRun).allMatch(run -> run.state() == Run.State.SUCCEEDED);
+  }
+
+  @Test
+  void commitStopsAChainOfStreamsWithoutItsGateway() {
+    FencelineClient client = cluster.getClient();
+    cluster.runCli("feed", "send", "chained", writeDays(5)).requireOutput();
+    var snapshotId =
+        ContentHash.parse(cluster.runCli("snapshot", "seal", "chained").requireOutput());
+    List<String> runIds =
+        Stream.of(
+                "flow chained_source\ninput chained\nbar 10s\noutput x = last(chained.price)",
+                "flow chained_reader\ninput \"chained_source@1\" as s\nbar 1s\noutput y = last(s.x)")
+            .map(text ->
+                client.submitRun(RunRequest.builder(text).setMode(Run.Mode.LIVE).build()).runId())
+            .toList();
+    var groups = cluster.getContext().getGroupClient();
+    var lease = groups.call(new CatalogCommand.AcquireCatalogLease("revert", new NodeId("test")));
+
+    groups.call(
+        new CatalogCommand.RevertDataset(
+            lease, "chained", snapshotId, 0, List.of(), "key", "alice"));
+
+    await()
+        .atMost(Duration.ofSeconds(60))
+        .until(() ->
+            runIds.stream().map(client::getRun).noneMatch(run -> run.state() == Run.State.RUNNING));
+    assertThat(runIds).map(client::getRun).map(Run::stoppedBy).containsOnly("alice");
+    assertThat(cluster.runCli("runs", "list", "--state=failed").requireOutput())
+        .doesNotContain("chained");
+    cluster.runCli("results", "verify", runIds.getLast()).requireOutput();
   }
 
   @Test

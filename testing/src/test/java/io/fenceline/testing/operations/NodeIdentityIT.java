@@ -114,8 +114,8 @@ class NodeIdentityIT {
       lost.pause();
 
       List.of(
-              groups.send(new ChangeMembership(GroupId.CATALOG, removed, false, false)),
-              groups.send(new ChangeMembership(GroupId.CATALOG, added, true, false)))
+              groups.send(new ChangeMembership(GroupId.CATALOG, removed, false, false, null)),
+              groups.send(new ChangeMembership(GroupId.CATALOG, added, true, false, null)))
           .forEach(CompletableFuture::join);
 
       assertThat(groups.call(new ListVoters(GroupId.CATALOG)))
@@ -219,7 +219,7 @@ class NodeIdentityIT {
           cluster.listNodes(NodeRole.STORE).stream()
               .map(store ->
                   groups
-                      .send(new DrainNode(store.getNodeId(), true))
+                      .send(new DrainNode(store.getNodeId(), true, null))
                       .handle((_, failure) -> failure == null))
               .toList();
 
