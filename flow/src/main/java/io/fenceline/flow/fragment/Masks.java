@@ -5,6 +5,7 @@ import io.fenceline.flow.operator.TypingRule;
 import io.fenceline.flow.plan.Node;
 import io.fenceline.flow.plan.Plan;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -18,6 +19,9 @@ final class Masks {
 
   /** The keys that are ever among the n greatest in a task's range, divided by n. */
   private static final double TOP_TURNOVER_FACTOR = 1.2;
+
+  /** Bounds the planning of nested masks to about a second. */
+  private static final int MAX_SEARCHED_NODE_COUNT = 1 << 19;
 
   /** The expressions that are null outside a mask. As columns, they are masks too. */
   private final Set<ContentHash> maskedHashes;
@@ -90,6 +94,9 @@ final class Masks {
     var cones = new Cones(plan);
     Set<Integer> cuts = findConditions(plan);
     cuts.removeIf(id -> !cones.canCut(id, cones.getRetention(id)));
+    if (estimateSearchedNodeCount(cones, cuts) > MAX_SEARCHED_NODE_COUNT) {
+      return List.of();
+    }
     for (int inner : List.copyOf(cuts)) {
       cuts.remove(inner);
       if (cuts.stream().noneMatch(outer -> cones.getCone(outer).get(inner))
@@ -109,6 +116,21 @@ final class Masks {
             .sum();
     double restNanos = SELECTED_FRACTION * Arrays.stream(rest.estimateNodeNanos(keyCount)).sum();
     return maskNanos + restNanos < Arrays.stream(nanos).sum() ? List.copyOf(cuts) : List.of();
+  }
+
+  /** The plan, and each cut's column, is rebuilt once for each cut that is nested in it. */
+  private static long estimateSearchedNodeCount(Cones cones, Set<Integer> cuts) {
+    var cutIds = new BitSet();
+    cuts.forEach(cutIds::set);
+    var nestedIds = new BitSet();
+    long nodeCount = 0;
+    for (int outer : cuts) {
+      BitSet innerIds = cones.getCone(outer).get(0, outer);
+      innerIds.and(cutIds);
+      nestedIds.or(innerIds);
+      nodeCount += (long) innerIds.cardinality() * cones.getCone(outer).cardinality();
+    }
+    return nodeCount + (long) nestedIds.cardinality() * cones.getNodeCount();
   }
 
   /** Tells whether the columns of a fragment are expected to limit its keys. */
