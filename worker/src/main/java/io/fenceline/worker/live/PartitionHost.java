@@ -195,8 +195,7 @@ final class PartitionHost implements RunningAggregator.Listener {
       if (registry.expireSeries()) {
         close();
       } else if (needsAggregator()) {
-        long backoffNanos = Math.clamp(failureCount - 1, 0, MAX_BACKOFF_COUNT) * BACKOFF_NANOS;
-        long deadlineNanos = System.nanoTime() + backoffNanos;
+        long deadlineNanos = System.nanoTime() + getBackoffNanos();
         while (awaitChange(deadlineNanos)) {
           // Changes do not shorten the backoff.
         }
@@ -207,6 +206,10 @@ final class PartitionHost implements RunningAggregator.Listener {
       }
     }
     return null;
+  }
+
+  synchronized long getBackoffNanos() {
+    return Math.clamp(failureCount - 1, 0, MAX_BACKOFF_COUNT) * BACKOFF_NANOS;
   }
 
   private boolean needsAggregator() {
@@ -256,7 +259,7 @@ final class PartitionHost implements RunningAggregator.Listener {
   }
 
   /** A new aggregator cures most failures, such as a retired segment or too many strings. */
-  private synchronized void recordFailure(FencelineException cause) {
+  synchronized void recordFailure(FencelineException cause) {
     LOGGER
         .atInfo()
         .setCause(cause.getErrorCode() == ErrorCode.INTERNAL ? cause : null)
@@ -267,8 +270,11 @@ final class PartitionHost implements RunningAggregator.Listener {
     loadingDemands = Map.of();
     failureCount++;
     if (failureCount > 1 && cause.getErrorCode().getCategory() == ErrorCode.Category.USER) {
-      failSeries(List.copyOf(registry.getDemands().keySet()), cause);
-      failureCount = 0;
+      // An aggregator without series is loaded again at once, so it must keep its backoff.
+      if (!registry.listSeries().isEmpty()) {
+        failSeries(List.copyOf(registry.getDemands().keySet()), cause);
+        failureCount = 0;
+      }
     } else if (failureCount > 2) {
       repeatedFailure = cause;
     }
