@@ -1,15 +1,13 @@
-# A replay's lookback ends the worker
-
-Open.
+# A replay's lookback ended the worker
 
 **Found by:** the engine tester, a model, by reading.
 
-**How it showed:** A replay of `ts_sum(first_release(cs_sum(x)), 20000)` over 4,000 keys ended a worker with a 400 MiB heap. A batch run succeeds.
+**How it showed:** A replay of `ts_sum(first_release(cs_sum(x)), 20000)` over 4,000 keys ended a worker with a 400 MiB heap. A batch run succeeded.
 
-**Cause:** `PastSteps` folds the whole lookback onto the heap, at 12 bytes or more for each cell, before the task reserves anything. The reservation covers only the evaluator, which is small here.
+**Cause:** `PastSteps` folded the whole lookback onto the heap, before the task reserved anything. The steps between two windows accumulated in the same way.
 
-**Why it is open:** Reserving keys times bars would refuse sparse data that fits, and streams whose lookback takes this path. The evaluator should instead take the lookback in ranges, which changes the code that gives every stream its first bars. Neither was built.
+**Fix:** `PastSteps` passes on each range's steps as soon as it is folded, and a range has a bounded number of cells. Above 1/128 of the heap, `PrivateAggregator` drops the new bars and folds them again when the evaluator reads them. It keeps their revisions and reserves those from the pool, so too many of them fail the run with `LIMIT_EXCEEDED`. Revisions that a range finds for a later range's steps are counted only when those steps are reached.
 
-`BufferBudget` is also outside the pool, and the two together allow 110% of the heap. That did not end a worker in 5 trials, with a busy key that took nearly the whole budget beside a stream with a large state. Charging it to the pool would make the holder of a reservation wait for another. The case of 500 streams and a killed worker was not run again.
+**Test:** `StepMemoryTest`. The replays of `EnginePropertyTest`, `RandomTicksTest` and `StatePropertyTest` draw the limit at random, and `FlowRecordingTest` covers input flows.
 
-**Test:** `known-bugs/replay-lookback-exceeds-worker-heap/repro.py`.
+**Cost:** A lookback above the limit is folded twice, the second time for each aggregate by itself.

@@ -8,6 +8,7 @@ import io.fenceline.engine.bars.BarSource;
 import io.fenceline.engine.bars.block.BlockBarSource;
 import io.fenceline.engine.bars.live.KeyPartition;
 import io.fenceline.engine.bars.live.PrivateAggregator;
+import io.fenceline.engine.bars.live.StepMemory;
 import io.fenceline.engine.fixture.RandomRecordings;
 import io.fenceline.engine.state.StateCursor;
 import io.fenceline.flow.plan.Plan;
@@ -76,7 +77,8 @@ enum Driver {
                   plan,
                   firstWindow,
                   recordings.drawContext(KeyPartition.ALL),
-                  recordings.drawRecordings())
+                  recordings.drawRecordings(),
+                  drawStepMemory(recordings.random()))
               .createEvaluator(states, _ -> {})
           ::evaluateWindow;
     }
@@ -94,7 +96,11 @@ enum Driver {
     long asOfTime = plan.getSchedule().getAsOfTime(window);
     var aggregator =
         new PrivateAggregator(
-            plan, window, recordings.drawContext(KeyPartition.ALL), recordings.drawRecordings());
+            plan,
+            window,
+            recordings.drawContext(KeyPartition.ALL),
+            recordings.drawRecordings(),
+            drawStepMemory(recordings.random()));
     aggregator.getAggregator().advanceTo(asOfTime);
     BarSource history =
         recordings.random().nextBoolean()
@@ -104,5 +110,11 @@ enum Driver {
             .addStream(plan, states, window, history)
             .evaluator()
         ::evaluateWindow;
+  }
+
+  /** A small limit makes the aggregator fold most bars twice, in short ranges. */
+  private static StepMemory drawStepMemory(SplittableRandom random) {
+    return new StepMemory(
+        random.nextInt(3) == 0 ? 1L << 40 : random.nextInt(1 << random.nextInt(14)), _ -> {});
   }
 }

@@ -1,6 +1,8 @@
 package io.fenceline.worker.bars;
 
 import io.fenceline.core.ContentHash;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
 import io.fenceline.core.Futures;
 import io.fenceline.core.Times;
 import io.fenceline.core.segment.SegmentLoader;
@@ -9,6 +11,7 @@ import io.fenceline.engine.bars.block.BarBlock;
 import io.fenceline.engine.bars.block.BarBlockComputer;
 import io.fenceline.engine.bars.block.BarBlockGroup;
 import io.fenceline.engine.bars.block.SegmentUsage;
+import io.fenceline.engine.bars.block.TrimmedScan;
 import io.fenceline.worker.input.SegmentCache;
 import io.fenceline.worker.memory.MemoryPool;
 import io.fenceline.worker.task.CorePool;
@@ -20,6 +23,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 
@@ -27,6 +31,11 @@ import java.util.function.Supplier;
 final class ScanPool implements AutoCloseable {
   /** The buffers of a scan whose keys have ordinary numbers of rows. */
   private static final long BUFFER_BYTE_COUNT = 16 << 20;
+
+  /** The native memory of the worker's one trimmed scan at a time. */
+  private static final long MAX_TRIMMED_BYTE_COUNT = Runtime.getRuntime().maxMemory() / 2;
+
+  private static final Object TRIMMED_SCAN_LOCK = new Object();
 
   private final SegmentCache segments;
   private final MemoryPool memory;
@@ -64,10 +73,9 @@ final class ScanPool implements AutoCloseable {
   BlockJob.Result computeBlocks(ContentHash flowId, BarBlockGroup group) {
     queue.acquirePermit(flowId, group.extent().firstBar()).join();
     try {
-      SegmentLoader loader = segments.loadUsedParts(SegmentUsage.listUsages(group));
+      Function<LongConsumer, List<BarBlock>> scan = prepareScan(group);
       BlockJob.Result result =
-          Futures.await(
-              threads.submit(() -> BlockJob.Result.measure(() -> scanSegments(group, loader))));
+          Futures.await(threads.submit(() -> BlockJob.Result.measure(() -> scanSegments(scan))));
       computedBlockCount.add(result.blocks().size());
       return result;
     } finally {
@@ -93,18 +101,43 @@ final class ScanPool implements AutoCloseable {
     threads.shutdownNow();
   }
 
+  /** Caches the group's segments if they fit, and returns a scan that takes a reserver. */
+  private Function<LongConsumer, List<BarBlock>> prepareScan(BarBlockGroup group) {
+    try {
+      SegmentLoader loader = segments.loadUsedParts(SegmentUsage.listUsages(group));
+      return reserver ->
+          loader.readVerified(source -> BarBlockComputer.computeBlocks(group, source, reserver));
+    } catch (FencelineException e) {
+      if (e.getErrorCode() != ErrorCode.DISK_FULL) {
+        throw e;
+      }
+      return reserver -> {
+        synchronized (TRIMMED_SCAN_LOCK) {
+          return TrimmedScan.computeBlocks(
+              group,
+              segments.withLoad(segments::downloadSegment),
+              MAX_TRIMMED_BYTE_COUNT,
+              reserver);
+        }
+      };
+    }
+  }
+
   /** A scan holds parts of its blocks twice. If only one copy fits the pool, it runs alone. */
-  private List<BarBlock> scanSegments(BarBlockGroup group, SegmentLoader loader) {
+  private List<BarBlock> scanSegments(Function<LongConsumer, List<BarBlock>> scan) {
     try (MemoryPool.Reservation reservation = memory.openReservation(use, "A scan of records");
         CorePool.Permit core = corePermits.get()) {
       LongConsumer reserver =
           byteCount -> {
+            // A trimmed scan can start again, and must not wait for memory while it holds some.
+            core.close();
+            reservation.close();
             reservation.growTo(
                 Math.max(
                     byteCount, Math.min(2 * byteCount + BUFFER_BYTE_COUNT, memory.getLimit())));
             core.acquireCore();
           };
-      return loader.readVerified(source -> BarBlockComputer.computeBlocks(group, source, reserver));
+      return scan.apply(reserver);
     }
   }
 }

@@ -7,6 +7,7 @@ import io.fenceline.core.Futures;
 import io.fenceline.core.Times;
 import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.core.segment.SegmentRef;
+import io.fenceline.engine.bars.fold.InputUsage;
 import io.fenceline.engine.bars.live.Recording;
 import io.fenceline.flow.plan.Input;
 import io.fenceline.flow.plan.Plan;
@@ -15,6 +16,7 @@ import io.fenceline.protocol.catalog.Manifest;
 import io.fenceline.protocol.gate.InputState;
 import io.fenceline.protocol.gate.Provenance;
 import io.fenceline.protocol.gate.Publication;
+import io.fenceline.worker.input.FlowRecording;
 import io.fenceline.worker.input.InputServices;
 import io.fenceline.worker.live.LiveInputs;
 import io.fenceline.worker.task.TaskContext;
@@ -44,6 +46,9 @@ final class InputTails implements StepInputs {
   private final FlowClient flows;
   private final Map<String, Tail> tails = new HashMap<>();
   private final Map<String, List<SegmentRef>> initialSegments = new HashMap<>();
+
+  /** The input flows of aggregates with joins, which can read any window within their max_age. */
+  private final Map<Input, FlowRecording> flowRecordings = new HashMap<>();
 
   private long lastRefreshNanos = System.nanoTime();
 
@@ -76,15 +81,29 @@ final class InputTails implements StepInputs {
     for (Input input : plan.getInputs()) {
       Upstream upstream = input.upstream();
       initialSegments.put(input.name(), new ArrayList<>());
+      if (upstream != null && isJoined(plan, input)) {
+        flowRecordings.put(input, new FlowRecording(upstream));
+      }
       tails.put(
           input.name(),
           upstream != null
-              ? new FlowTail(upstream, upstream.findFirstReadWindow(plan, input, window))
+              ? new FlowTail(
+                  upstream,
+                  upstream.findFirstReadWindow(plan, input, window),
+                  flowRecordings.get(input))
               : new DatasetTail(input));
     }
     pollTails(
         startTime,
         (name, segment) -> Objects.requireNonNull(initialSegments.get(name)).add(segment));
+  }
+
+  private static boolean isJoined(Plan plan, Input input) {
+    return plan.getAggregates().stream()
+        .map(aggregate -> new InputUsage(List.of(aggregate)))
+        .filter(usage -> usage.getJoinCount() > 0)
+        .flatMap(usage -> usage.getReaches().keySet().stream())
+        .anyMatch(each -> each.name().equals(input.name()));
   }
 
   @Override
@@ -106,6 +125,15 @@ final class InputTails implements StepInputs {
 
   @Override
   public void refreshRecordings(BiConsumer<String, Recording> consumer) {
+    flowRecordings.forEach((input, recording) -> {
+      Plan plan = task.getPlan();
+      // The steps before the next window's last bar reach further back than that window.
+      long window =
+          Math.max(plan.getSchedule().getFirstWindow(), task.getOutput().getNextWindow() - 1);
+      recording
+          .pollRecording(plan.getEarliestEventTime(input, window))
+          .ifPresent(each -> consumer.accept(input.name(), each));
+    });
     if (System.nanoTime() - lastRefreshNanos < REFRESH_INTERVAL_NANOS) {
       return;
     }
@@ -197,11 +225,13 @@ final class InputTails implements StepInputs {
 
   private final class FlowTail implements Tail {
     private final Upstream upstream;
+    private final @Nullable FlowRecording recording;
     private final NavigableMap<Long, List<String>> silentProducersByWindow = new TreeMap<>();
     private long nextWindow;
     private long lastAsOfTime = Long.MIN_VALUE;
 
-    FlowTail(Upstream upstream, long firstWindow) {
+    FlowTail(Upstream upstream, long firstWindow, @Nullable FlowRecording recording) {
+      this.recording = recording;
       this.upstream = upstream;
       nextWindow = firstWindow;
     }
@@ -232,7 +262,11 @@ final class InputTails implements StepInputs {
             publication.windows().start(),
             provenance == null ? List.of() : provenance.inputs().silentProducers());
       }
-      return inputs.flowSegments().createSegments(upstream, publications);
+      List<SegmentRef> segments = inputs.flowSegments().createSegments(upstream, publications);
+      if (recording != null) {
+        segments.forEach(recording::addSegment);
+      }
+      return segments;
     }
 
     @Override

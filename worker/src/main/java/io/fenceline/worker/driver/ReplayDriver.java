@@ -12,6 +12,7 @@ import io.fenceline.engine.bars.live.PrivateAggregator;
 import io.fenceline.engine.bars.live.Recording;
 import io.fenceline.engine.bars.live.Series;
 import io.fenceline.engine.bars.live.StepEvaluator;
+import io.fenceline.engine.bars.live.StepMemory;
 import io.fenceline.flow.plan.Input;
 import io.fenceline.flow.plan.Plan;
 import io.fenceline.protocol.gate.RunMode;
@@ -54,11 +55,21 @@ public record ReplayDriver(InputServices inputs, ViewMemory memory, Executor fol
 
   /** Folds the bars that one sealed window reads. */
   BarLoader.LoadedBars loadLookback(TaskContext task, long window) {
-    try (var allocator = memory.openAllocator()) {
+    var allocator = memory.openAllocator();
+    // The source folds from the allocator's records until it is closed.
+    Runnable closer =
+        () -> {
+          allocator.close();
+          task.reserveSteps(0);
+        };
+    try {
       PrivateAggregator aggregator =
           createAggregator(task, getSegments(task, window), window, window, allocator);
       aggregator.getAggregator().advanceTo(task.getPlan().getSchedule().getAsOfTime(window));
-      return new BarLoader.LoadedBars(task.getPlan(), aggregator.getSource(), window, () -> {});
+      return new BarLoader.LoadedBars(task.getPlan(), aggregator.getSource(), window, closer);
+    } catch (RuntimeException | Error e) {
+      closer.run();
+      throw e;
     }
   }
 
@@ -169,7 +180,8 @@ public record ReplayDriver(InputServices inputs, ViewMemory memory, Executor fol
                     / MIN_SHARD_KEY_COUNT,
                 1,
                 AggregatorContext.MAX_SHARD_COUNT)),
-        recordings);
+        recordings,
+        StepMemory.createDefault(task::reserveSteps));
   }
 
   /** Returns the start of the oldest bar that {@code window} reads of an input, or the maximum. */

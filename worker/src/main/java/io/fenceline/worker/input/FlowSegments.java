@@ -37,8 +37,8 @@ import java.util.concurrent.Semaphore;
  */
 public final class FlowSegments {
   private static final String RESOURCE_PREFIX = "windows/";
-  private static final int TARGET_BYTE_COUNT = 4 << 20;
-  private static final int MAX_PUBLICATION_COUNT = 256;
+  static final int TARGET_BYTE_COUNT = 4 << 20;
+  static final int MAX_PUBLICATION_COUNT = 256;
   private static final int ASSUMED_ROW_BYTE_COUNT = 16;
   private static final int HEADER_BYTE_COUNT = 2 * Integer.BYTES;
 
@@ -180,9 +180,15 @@ public final class FlowSegments {
       Upstream upstream, FlowOrigin origin, List<Publication> publications, int byteCount) {
     long start = publications.getFirst().windows().start();
     long end = publications.getLast().windows().end();
+    SegmentRef segment = createReference(upstream.getSchedule(), origin, start, end, byteCount);
+    recentPublications.put(segment.blob().blobId(), publications);
+    return segment;
+  }
+
+  /** Returns the segment of the windows [start, end), which are also its ordinals. */
+  static SegmentRef createReference(
+      Schedule schedule, FlowOrigin origin, long start, long end, int byteCount) {
     var id = new BlobId(GroupId.CATALOG, RESOURCE_PREFIX + origin, start, end);
-    recentPublications.put(id, publications);
-    Schedule schedule = upstream.getSchedule();
     int rowCount = Math.ceilDiv(byteCount, ASSUMED_ROW_BYTE_COUNT);
     return new SegmentRef(
         new BlobRef(id, ContentHash.of(id.toString()), byteCount, List.of()),

@@ -109,6 +109,11 @@ public final class SegmentCache implements SegmentLoader {
         usages.keySet(), segment -> startLoad(segment, requireNonNull(usages.get(segment))));
   }
 
+  /** Downloads a whole segment to the heap, and does not cache it. */
+  public Segment downloadSegment(SegmentRef segment) {
+    return FlowSegments.openSegment(downloadToHeap(segment.blob()), segment, () -> {});
+  }
+
   /** Starts a download of the whole segment if one is needed. Never blocks. */
   public CompletableFuture<Segment> loadAsync(SegmentRef segment) {
     BlobRef blob = segment.blob();

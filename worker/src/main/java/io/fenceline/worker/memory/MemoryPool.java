@@ -143,6 +143,15 @@ public final class MemoryPool {
       }
     }
 
+    /** Returns the memory that it has above {@code newByteCount}. */
+    public void shrinkTo(long newByteCount) {
+      synchronized (MemoryPool.this) {
+        updateWaitTime();
+        resize(Math.min(byteCount, newByteCount));
+        serveRequests();
+      }
+    }
+
     /** Returns all its memory, and withdraws its request. It can grow again afterwards. */
     @Override
     public void close() {

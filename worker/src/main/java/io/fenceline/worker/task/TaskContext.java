@@ -30,6 +30,8 @@ public final class TaskContext {
   private final Thread thread = Thread.currentThread();
 
   private int reservedKeyCount = -1;
+  private long stateByteCount;
+  private long stepByteCount;
 
   public TaskContext(TaskAttempt attempt, TaskFlow flow, MemoryPool.Reservation reservation) {
     this.reservation = reservation;
@@ -97,9 +99,9 @@ public final class TaskContext {
           Math.max(
               evaluatedPlan.estimateMemoryBytes(keyCount), getRun().flow().cost().memoryBytes());
       long byteCount = evaluatedPlan.estimateMemoryBytes(slotCount);
-      awaitWork(
-          reservation.requestGrowth(Math.min(byteCount, maxByteCount) + stringByteCount),
-          () -> System.nanoTime() / Times.MILLISECOND);
+      stateByteCount =
+          Math.max(stateByteCount, Math.min(byteCount, maxByteCount) + stringByteCount);
+      awaitReservation();
       reservedKeyCount = byteCount <= maxByteCount ? slotCount : keyCount;
     }
   }
@@ -109,8 +111,27 @@ public final class TaskContext {
     reserveState(getPlan(), keyCount, 0);
   }
 
+  /** Sets the memory of the steps that the evaluator has yet to read, and waits if it grows. */
+  public void reserveSteps(long byteCount) {
+    long growth = byteCount - stepByteCount;
+    stepByteCount = byteCount;
+    if (growth > 0) {
+      awaitReservation();
+    } else if (growth < 0) {
+      reservation.shrinkTo(stateByteCount + stepByteCount);
+    }
+  }
+
+  private void awaitReservation() {
+    awaitWork(
+        reservation.requestGrowth(stateByteCount + stepByteCount),
+        () -> System.nanoTime() / Times.MILLISECOND);
+  }
+
   public void releaseState() {
     reservation.close();
+    stateByteCount = 0;
+    stepByteCount = 0;
     reservedKeyCount = -1;
   }
 

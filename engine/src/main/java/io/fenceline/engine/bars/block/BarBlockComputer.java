@@ -31,6 +31,15 @@ public final class BarBlockComputer {
   /** Also passes an estimate of the blocks' size to {@code reserver}, before it allocates them. */
   public static List<BarBlock> computeBlocks(
       BarBlockGroup group, SegmentLoader loader, LongConsumer reserver) {
+    return computeBlocks(group, loader, Map.of(), reserver);
+  }
+
+  /** {@code cutoffs} has the datasets whose segments lack some rows before the first bar. */
+  static List<BarBlock> computeBlocks(
+      BarBlockGroup group,
+      SegmentLoader loader,
+      Map<String, KeyCutoffs> cutoffs,
+      LongConsumer reserver) {
     BarRange range = group.createRange();
 
     Map<String, List<Segment>> segments = loadSegments(group, range, loader);
@@ -61,7 +70,9 @@ public final class BarBlockComputer {
                     requireNonNull(cursors.get(input.name())),
                     indexedRange,
                     findIncludedSlots(input, union.keys()),
-                    strings));
+                    strings,
+                    union.keys(),
+                    cutoffs.get(input.name())));
     aggregator.foldKeys(
         findIncludedSlots(group.aggregates().getFirst().input(), union.keys()), range);
     return builders.stream().map(BarBlockBuilder::build).toList();

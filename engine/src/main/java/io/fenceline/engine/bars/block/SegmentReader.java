@@ -1,6 +1,7 @@
 package io.fenceline.engine.bars.block;
 
 import io.fenceline.core.record.StringDictionary;
+import io.fenceline.core.segment.StringTable;
 import io.fenceline.engine.bars.fold.BarRange;
 import io.fenceline.engine.bars.fold.RecordReader;
 import io.fenceline.engine.bars.fold.RecordTable;
@@ -25,6 +26,8 @@ final class SegmentReader extends RecordReader {
 
   private final BitSet includedSlots;
   private final StringDictionary strings;
+  private final StringTable keys;
+  private final @Nullable KeyCutoffs cutoffs;
   private final SegmentCursor[] cursors;
 
   /** The slot at which each cursor stands. Skipping a small segment reads nothing else. */
@@ -42,8 +45,12 @@ final class SegmentReader extends RecordReader {
       List<SegmentCursor> cursors,
       IndexedRange range,
       BitSet includedSlots,
-      StringDictionary strings) {
+      StringDictionary strings,
+      StringTable keys,
+      @Nullable KeyCutoffs cutoffs) {
     super(includedSlots::get);
+    this.keys = keys;
+    this.cutoffs = cutoffs;
     this.includedSlots = includedSlots;
     this.strings = strings;
     this.cursors = cursors.toArray(SegmentCursor[]::new);
@@ -88,7 +95,10 @@ final class SegmentReader extends RecordReader {
         missingCount -= run.toRow() - row;
       }
     }
-    return missingCount == 0 ? cutoffTime : earliestTime;
+    long afterTime = missingCount == 0 ? cutoffTime : earliestTime;
+    return cutoffs == null
+        ? afterTime
+        : cutoffs.limitLoad(keys.getString(slot), afterTime, minRowCount);
   }
 
   @Override

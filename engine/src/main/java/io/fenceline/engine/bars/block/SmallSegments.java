@@ -60,7 +60,7 @@ final class SmallSegments {
     return segments.stream().filter(SmallSegments::hasFewRows).count() >= MIN_SEGMENT_COUNT;
   }
 
-  private static Segment encodeSlices(List<SegmentSlice> slices) {
+  static Segment encodeSlices(List<SegmentSlice> slices) {
     Schema schema = slices.getFirst().segment().getSchema();
     EncodedSegment encoded = SegmentWriter.write(SliceDecoder.decodeSlices(schema, slices));
     return Segment.open(encoded.bytes(), encoded.statistics());

@@ -26,6 +26,8 @@ public final class BarUpdate {
 
   private static final int HEADER_BYTE_COUNT = 2 * Long.BYTES + 2 * Integer.BYTES;
 
+  private static final BarUpdate EMPTY = new BarUpdateBuilder(0, 0).buildUpdate(new String[0]);
+
   final Cells cells;
   final Revisions revisions;
 
@@ -75,6 +77,21 @@ public final class BarUpdate {
           }
         });
     return buffer.put(table).array();
+  }
+
+  /** Returns a copy with only the revisions. */
+  BarUpdate removeCells() {
+    return new BarUpdate(
+        step,
+        minBar,
+        EMPTY.cells,
+        revisions,
+        revisions.values.length == 0 ? EMPTY.strings : strings);
+  }
+
+  /** Returns a copy with only the cells of the new bar. */
+  BarUpdate removeRevisions() {
+    return new BarUpdate(step, step, cells, EMPTY.revisions, strings);
   }
 
   public long getStep() {

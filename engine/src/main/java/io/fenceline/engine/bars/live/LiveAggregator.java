@@ -135,8 +135,13 @@ public final class LiveAggregator {
   }
 
   /** Passes the steps within each horizon before the next one to the listener. */
-  void computePastSteps() {
-    new PastSteps(views, demands).computeSteps(this::findOldestBar, listener);
+  void computePastSteps(PastSteps steps) {
+    Series.groupByScan(demands)
+        .forEach(group -> steps.computeSteps(group, this::findOldestBar, listener));
+  }
+
+  AggregatorViews getViews() {
+    return views;
   }
 
   private long findOldestBar(Series series) {

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,13 +56,21 @@ public final class LiveBarSource implements BarSource {
     }
   }
 
+  /** {@code update} has the revisions, and {@code cellLoader} returns an update with the cells. */
+  private record StoredUpdate(BarUpdate update, Supplier<BarUpdate> cellLoader) {
+    long getByteCount() {
+      return update.getByteCount() + (long) Integer.BYTES * update.strings.length;
+    }
+  }
+
   private final long firstBar;
   private final List<SlotMap> slotMaps = new ArrayList<>();
-  private final List<NavigableMap<Long, List<BarUpdate>>> updatesByAggregate = new ArrayList<>();
+  private final List<NavigableMap<Long, List<StoredUpdate>>> updatesByAggregate = new ArrayList<>();
   private final StringDictionary keys = new StringDictionary();
   private final StringDictionary strings;
   private @Nullable BarSource history;
   private final long lastHistoryStep;
+  private long byteCount;
 
   public LiveBarSource(Plan plan) {
     this(plan, null, Long.MIN_VALUE);
@@ -89,17 +98,41 @@ public final class LiveBarSource implements BarSource {
    * @param updateKeys the key of each slot of {@code update}. A slot must mean one key in all calls
    */
   public void addUpdate(int aggregateIndex, BarUpdate update, String[] updateKeys) {
+    storeUpdate(aggregateIndex, update, updateKeys, new StoredUpdate(update, () -> update));
+  }
+
+  /**
+   * As {@link #addUpdate}, but drops the new bar's cells and reads them from {@code cellLoader}.
+   */
+  void addRevisions(
+      int aggregateIndex, BarUpdate update, String[] updateKeys, Supplier<BarUpdate> cellLoader) {
+    storeUpdate(
+        aggregateIndex, update, updateKeys, new StoredUpdate(update.removeCells(), cellLoader));
+  }
+
+  /** Returns the size of the cells and revisions that it holds. */
+  public long getByteCount() {
+    return byteCount;
+  }
+
+  private void storeUpdate(
+      int aggregateIndex, BarUpdate update, String[] updateKeys, StoredUpdate stored) {
+    byteCount += stored.getByteCount();
     updatesByAggregate
         .get(aggregateIndex)
         .computeIfAbsent(update.getStep(), _ -> new ArrayList<>(2))
-        .add(update);
+        .add(stored);
     slotMaps.get(aggregateIndex).addKeys(update.cells.slots().words, updateKeys);
     slotMaps.get(aggregateIndex).addKeys(update.revisions.slots().words, updateKeys);
   }
 
   /** Frees the steps up to and including {@code step}. */
   public void releaseSteps(long step) {
-    updatesByAggregate.forEach(updates -> updates.headMap(step, true).clear());
+    for (NavigableMap<Long, List<StoredUpdate>> updates : updatesByAggregate) {
+      while (!updates.isEmpty() && updates.firstKey() <= step) {
+        updates.pollFirstEntry().getValue().forEach(stored -> byteCount -= stored.getByteCount());
+      }
+    }
     if (step >= lastHistoryStep) {
       history = null;
     }
@@ -128,7 +161,8 @@ public final class LiveBarSource implements BarSource {
       return;
     }
     SlotMap slotMap = slotMaps.get(aggregateIndex);
-    for (BarUpdate update : getUpdates(aggregateIndex, bar)) {
+    for (StoredUpdate stored : getUpdates(aggregateIndex, bar)) {
+      BarUpdate update = stored.cellLoader.get();
       double[] values = update.cells.values();
       update
           .cells
@@ -146,7 +180,8 @@ public final class LiveBarSource implements BarSource {
       return;
     }
     SlotMap slotMap = slotMaps.get(aggregateIndex);
-    for (BarUpdate update : getUpdates(aggregateIndex, step)) {
+    for (StoredUpdate stored : getUpdates(aggregateIndex, step)) {
+      BarUpdate update = stored.update;
       BarUpdate.Revisions revisions = update.revisions;
       revisions
           .slots()
@@ -191,11 +226,11 @@ public final class LiveBarSource implements BarSource {
   }
 
   /** Fails for a step that is not held, because treating it as empty would be a wrong answer. */
-  private List<BarUpdate> getUpdates(int aggregateIndex, long step) {
+  private List<StoredUpdate> getUpdates(int aggregateIndex, long step) {
     if (step < firstBar) {
       return List.of();
     }
-    List<BarUpdate> updates = updatesByAggregate.get(aggregateIndex).get(step);
+    List<StoredUpdate> updates = updatesByAggregate.get(aggregateIndex).get(step);
     if (updates == null) {
       throw new IllegalStateException(
           "step=%d of aggregateIndex=%d is released or not yet added"

@@ -111,10 +111,13 @@ final class LiveScan {
     if (upstreamSchedule == null || nextStep == firstStep) {
       return expiryTime;
     }
+    // The first releases of the lookback's bars can be folded again.
+    long knownTime =
+        Math.min(time, BarRange.addSaturating(lookbackStart, first.schedule().getDelay()));
     long newestWindow =
         Math.min(
             upstreamSchedule.findWindowAtOrBefore(lookbackStart),
-            upstreamSchedule.findLastSealedWindow(time));
+            upstreamSchedule.findLastSealedWindow(knownTime));
     return newestWindow < upstreamSchedule.getFirstWindow()
         ? expiryTime
         : Math.max(expiryTime, upstreamSchedule.getWindowEnd(newestWindow) - 1);

@@ -2,6 +2,7 @@ package io.fenceline.engine.bars.live;
 
 import static java.util.Objects.requireNonNull;
 
+import io.fenceline.core.schedule.Schedule;
 import io.fenceline.engine.bars.fold.BarRange;
 import io.fenceline.engine.bars.fold.CellSink;
 import io.fenceline.engine.bars.fold.KeyAggregator;
@@ -42,7 +43,11 @@ public final class PastSteps {
   private final Map<Series, Demand> demands;
   private final int maxKeyRowCount;
 
-  PastSteps(AggregatorViews views, Map<Series, Demand> demands) {
+  /** Bounds the keys times the bars of a range of one series. */
+  private final long maxRangeCellCount;
+
+  PastSteps(AggregatorViews views, Map<Series, Demand> demands, long maxRangeCellCount) {
+    this.maxRangeCellCount = maxRangeCellCount;
     this.views = views;
     this.demands = demands;
     maxKeyRowCount = MAX_KEY_PART_COUNT * views.context().partRowCount();
@@ -61,65 +66,111 @@ public final class PastSteps {
       Map<String, Recording> recordings,
       long time,
       LiveAggregator.Listener listener) {
-    new PastSteps(AggregatorViews.loadViews(context, demands, firstBars, recordings, time), demands)
-        .computeSteps(firstBars, listener);
-  }
-
-  void computeSteps(ToLongFunction<Series> firstBars, LiveAggregator.Listener listener) {
+    AggregatorViews views =
+        AggregatorViews.loadViews(context, demands, firstBars, recordings, time);
+    var steps = new PastSteps(views, demands, Long.MAX_VALUE);
     for (List<Series> group : Series.groupByScan(demands)) {
-      Series first = group.getFirst();
-      long endStep =
-          first.findNextStep(views.getDataset(first.aggregate().input()).getView().getTime());
-      List<UpdateSink> sinks =
-          group.stream()
-              .map(each -> new UpdateSink(each, firstBars.applyAsLong(each), endStep))
-              .toList();
-      foldSteps(group, sinks, endStep);
-      for (UpdateSink sink : sinks) {
-        for (long step = sink.firstStep; step < endStep; step++) {
-          listener.addUpdate(
-              sink.series, sink.takeUpdate(step).buildUpdate(sink.series, views.strings()));
-        }
-      }
+      // A failed fold passes on no step, which would leave a gap in a host's log.
+      List<Map.Entry<Series, BarUpdate>> updates = new ArrayList<>();
+      steps.computeSteps(
+          group, firstBars, (series, update) -> updates.add(Map.entry(series, update)));
+      updates.forEach(update -> listener.addUpdate(update.getKey(), update.getValue()));
     }
   }
 
-  private void foldSteps(List<Series> group, List<UpdateSink> sinks, long endStep) {
+  /** Passes on the steps of series of one scan as soon as their range is folded. */
+  void computeSteps(
+      List<Series> group, ToLongFunction<Series> firstBars, LiveAggregator.Listener listener) {
     Series first = group.getFirst();
-    AggregatorKeys keys = views.context().keys();
-    KeySelection selection = keys.selectKeys(requireNonNull(demands.get(first)).keys());
-    Queue<Workspace> idleWorkspaces = new ConcurrentLinkedQueue<>();
+    long endStep = findEndStep(first);
+    List<UpdateSink> sinks =
+        group.stream()
+            .map(each -> new UpdateSink(each, firstBars.applyAsLong(each), endStep))
+            .toList();
+    Queue<Workspace> workspaces = new ConcurrentLinkedQueue<>();
     long firstBar = sinks.stream().mapToLong(sink -> sink.firstStep).min().orElseThrow();
     while (firstBar < endStep) {
-      BarRange range = chooseRange(first, firstBar, endStep);
-      discoverKeys(group, range);
-      int[] slots = selection.listSlots(keys).stream().toArray();
-      int taskCount = Math.clamp(slots.length / MIN_TASK_KEY_COUNT, 1, MAX_TASK_COUNT);
-      List<Runnable> tasks = new ArrayList<>();
-      for (int index = 0; index < taskCount; index++) {
-        // Consecutive slots are mostly neighbors in the segments, and so share cache lines.
-        int from = (int) ((long) slots.length * index / taskCount);
-        int to = (int) ((long) slots.length * (index + 1) / taskCount);
-        tasks.add(() -> {
-          Workspace workspace =
-              Objects.requireNonNullElseGet(
-                  idleWorkspaces.poll(), () -> new Workspace(group, sinks));
-          workspace.foldKeys(Arrays.stream(slots, from, to), range);
-          idleWorkspaces.add(workspace);
+      int barCount = prepareRange(group, firstBar, endStep);
+      foldRange(sinks, workspaces, createRange(first, firstBar, barCount, endStep), listener);
+      firstBar += barCount;
+    }
+  }
+
+  /** Returns the first releases of one or more bars from {@code firstBar} on, without revisions. */
+  List<BarUpdate> computeFirstReleases(Series series, long firstBar) {
+    series
+        .findReaches()
+        .forEach((input, reach) -> {
+          // An input flow's older windows expire once a newer one hides them.
+          if (input.upstream() == null
+              && views.getDataset(input).getView().getExpiryTime()
+                  > Schedule.subtractSaturating(series.getBarStart(firstBar), reach)) {
+            throw new IllegalStateException(
+                "The records of firstBar=%d have expired".formatted(firstBar));
+          }
         });
-      }
-      try {
-        views.context().taskRunner().accept(tasks);
-      } finally {
-        views.endReads();
-      }
-      firstBar += range.getBarCount();
+    int barCount = prepareRange(List.of(series), firstBar, findEndStep(series));
+    long endBar = firstBar + barCount;
+    List<BarUpdate> updates = new ArrayList<>();
+    foldRange(
+        List.of(new UpdateSink(series, firstBar, endBar)),
+        new ConcurrentLinkedQueue<>(),
+        createRange(series, firstBar, barCount, endBar),
+        (_, update) -> updates.add(update.removeRevisions()));
+    return updates;
+  }
+
+  private long findEndStep(Series series) {
+    return series.findNextStep(views.getDataset(series.aggregate().input()).getView().getTime());
+  }
+
+  /** {@code idleWorkspaces} hold the revisions that earlier ranges have found for later steps. */
+  private void foldRange(
+      List<UpdateSink> sinks,
+      Queue<Workspace> idleWorkspaces,
+      BarRange range,
+      LiveAggregator.Listener listener) {
+    List<Series> group = sinks.stream().map(sink -> sink.series).toList();
+    AggregatorKeys keys = views.context().keys();
+    KeySelection selection = keys.selectKeys(requireNonNull(demands.get(group.getFirst())).keys());
+    int[] slots = selection.listSlots(keys).stream().toArray();
+    int taskCount = Math.clamp(slots.length / MIN_TASK_KEY_COUNT, 1, MAX_TASK_COUNT);
+    List<Runnable> tasks = new ArrayList<>();
+    for (int index = 0; index < taskCount; index++) {
+      // Consecutive slots are mostly neighbors in the segments, and so share cache lines.
+      int from = (int) ((long) slots.length * index / taskCount);
+      int to = (int) ((long) slots.length * (index + 1) / taskCount);
+      tasks.add(() -> {
+        Workspace workspace =
+            Objects.requireNonNullElseGet(idleWorkspaces.poll(), () -> new Workspace(group, sinks));
+        workspace.foldKeys(Arrays.stream(slots, from, to), range);
+        idleWorkspaces.add(workspace);
+      });
     }
-    for (Workspace workspace : idleWorkspaces) {
-      for (int index = 0; index < sinks.size(); index++) {
-        sinks.get(index).addUpdates(workspace.sinks.get(index));
+    try {
+      views.context().taskRunner().accept(tasks);
+    } finally {
+      views.endReads();
+    }
+    long endBar = range.getFirstBar() + range.getBarCount();
+    for (int index = 0; index < sinks.size(); index++) {
+      UpdateSink sink = sinks.get(index);
+      for (long step = Math.max(sink.firstStep, range.getFirstBar()); step < endBar; step++) {
+        var update = new BarUpdateBuilder(step, sink.minBar);
+        for (Workspace workspace : idleWorkspaces) {
+          workspace.sinks.get(index).moveCellsTo(update);
+        }
+        listener.addUpdate(sink.series, update.buildUpdate(sink.series, views.strings()));
       }
     }
+  }
+
+  /** Discovers the keys of the range that starts at {@code firstBar}, and returns its bar count. */
+  private int prepareRange(List<Series> group, long firstBar, long endStep) {
+    BarRange range = chooseRange(group.getFirst(), firstBar, endStep);
+    discoverKeys(group, range);
+    int keyCount = Math.max(1, views.context().keys().getSlotCount());
+    return Math.clamp(maxRangeCellCount / keyCount, 1, range.getBarCount());
   }
 
   private BarRange chooseRange(Series series, long firstBar, long endStep) {
@@ -254,21 +305,13 @@ public final class PastSteps {
       }
     }
 
-    /** Moves the cells of {@code other} here. */
-    void addUpdates(UpdateSink other) {
-      for (int index = 0; index < updates.length; index++) {
-        BarUpdateBuilder update = other.updates[index];
-        if (update != null) {
-          getUpdate(update.step).addCells(update);
-          other.updates[index] = null;
-        }
+    void moveCellsTo(BarUpdateBuilder target) {
+      int index = (int) (target.step - firstStep);
+      BarUpdateBuilder update = updates[index];
+      if (update != null) {
+        target.addCells(update);
+        updates[index] = null;
       }
-    }
-
-    BarUpdateBuilder takeUpdate(long step) {
-      BarUpdateBuilder update = getUpdate(step);
-      updates[(int) (step - firstStep)] = null;
-      return update;
     }
 
     BarUpdateBuilder getUpdate(long step) {

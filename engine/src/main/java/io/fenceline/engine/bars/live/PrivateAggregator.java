@@ -18,6 +18,17 @@ public final class PrivateAggregator {
   private final long firstStep;
   private final LiveBarSource source;
   private final LiveAggregator aggregator;
+  private final PastSteps pastSteps;
+  private final StepMemory memory;
+
+  /** By series, the consecutive bars that were last folded again. */
+  private final Map<Series, List<BarUpdate>> firstReleases = new HashMap<>();
+
+  /** Creates an aggregator that reserves no memory. */
+  public PrivateAggregator(
+      Plan plan, long firstWindow, AggregatorContext context, Map<String, Recording> recordings) {
+    this(plan, firstWindow, context, recordings, StepMemory.createDefault(_ -> {}));
+  }
 
   /**
    * Folds the lookback of {@code firstWindow}, before its last bar.
@@ -25,8 +36,13 @@ public final class PrivateAggregator {
    * @param recordings by dataset name, with at least every row known by {@link #findStartTime}
    */
   public PrivateAggregator(
-      Plan plan, long firstWindow, AggregatorContext context, Map<String, Recording> recordings) {
+      Plan plan,
+      long firstWindow,
+      AggregatorContext context,
+      Map<String, Recording> recordings,
+      StepMemory memory) {
     this.plan = plan;
+    this.memory = memory;
     firstStep = plan.getSchedule().getLastBarOfWindow(firstWindow);
     source = new LiveBarSource(plan);
     List<Demand> planDemands = Demand.listDemands(plan);
@@ -45,8 +61,39 @@ public final class PrivateAggregator {
             findStartTime(plan.getSchedule(), firstWindow),
             (series, update) ->
                 requireNonNull(indexes.get(series))
-                    .forEach(index -> source.addUpdate(index, update, context.keys().listKeys())));
-    aggregator.computePastSteps();
+                    .forEach(index -> addUpdate(index, series, update, context.keys().listKeys())));
+    pastSteps =
+        new PastSteps(aggregator.getViews(), demands, memory.getMaxRangeCellCount(demands.size()));
+    aggregator.computePastSteps(pastSteps);
+  }
+
+  private void addUpdate(int aggregateIndex, Series series, BarUpdate update, String[] keys) {
+    long step = update.getStep();
+    if (source.getByteCount() < memory.maxByteCount()) {
+      source.addUpdate(aggregateIndex, update, keys);
+      memory.reserver().accept(0);
+    } else if (isLastBarOfWindow(step)) {
+      // The evaluator reads and releases this step before the next one.
+      source.addUpdate(aggregateIndex, update, keys);
+    } else {
+      source.addRevisions(aggregateIndex, update, keys, () -> loadFirstRelease(series, step));
+      memory.reserver().accept(Math.max(0, source.getByteCount() - 2 * memory.maxByteCount()));
+    }
+  }
+
+  private boolean isLastBarOfWindow(long bar) {
+    Schedule schedule = plan.getSchedule();
+    long window = schedule.findWindowAtOrBefore(schedule.getBarEnd(bar));
+    return bar >= firstStep && schedule.getLastBarOfWindow(window) == bar;
+  }
+
+  private BarUpdate loadFirstRelease(Series series, long bar) {
+    List<BarUpdate> bars = firstReleases.get(series);
+    if (bars == null || bar < bars.getFirst().getStep() || bar > bars.getLast().getStep()) {
+      bars = pastSteps.computeFirstReleases(series, bar);
+      firstReleases.put(series, bars);
+    }
+    return bars.get((int) (bar - bars.getFirst().getStep()));
   }
 
   /** Returns the time from which the first step is the last that {@code window} reads. */
