@@ -13,6 +13,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
@@ -93,6 +94,9 @@ record Recovery(Attempt attempt, long loggedTime, long endTime) {
     boolean verifiesWindows =
         statuses.stream()
             .anyMatch(status -> List.of("replay", "recompute").contains(status.mode()));
+    findMissingWindowEnd(attempt, statuses).stream()
+        .flatMap(windowEnd -> listProgressTimes(attempt, windowEnd, statuses, provenances))
+        .forEach(endTimes::add);
     Attempt previous = null;
     for (Attempt next : successors) {
       listPublicationTimes(next, provenances, verifiesWindows).forEach(endTimes::add);
@@ -110,6 +114,23 @@ record Recovery(Attempt attempt, long loggedTime, long endTime) {
       previous = next;
     }
     return new Recovery(attempt, loggedTime, Math.max(loggedTime, Collections.min(endTimes)));
+  }
+
+  /**
+   * Returns the first window of {@code lost}'s range that a status shows as missing after its lease
+   * had ended. A hedge can commit it, and then no later attempt starts there.
+   */
+  private static Optional<Long> findMissingWindowEnd(Attempt lost, List<RunStatus> statuses) {
+    Long firstWindowEnd = lost.firstWindowEnd();
+    Long lastWindowEnd = lost.lastWindowEnd();
+    if (!lost.kind().equals("range") || firstWindowEnd == null || lastWindowEnd == null) {
+      return Optional.empty();
+    }
+    return statuses.stream()
+        .filter(status -> status.span().sendTime() >= Objects.requireNonNull(lost.endTime()))
+        .map(status -> status.publishedThrough() + lost.flow().getBarNanos())
+        .filter(windowEnd -> windowEnd >= firstWindowEnd && windowEnd <= lastWindowEnd)
+        .min(Long::compare);
   }
 
   /**

@@ -259,6 +259,46 @@ class CheckTest {
         .hasSize(expectedViolationCount);
   }
 
+  /** The task has the windows that end at seconds 5 to 9, and loses its lease at second 12. */
+  @ParameterizedTest
+  @CsvSource({"6, 20, 71, 0", "6, 20, 73, 1", "6, 11, 71, 1", "4, 20, 71, 1", "10, 20, 71, 1"})
+  void countsAHedgesProgressOnlyInTheLostRangeAfterTheLossAndBeforeTheDeadline(
+      int windowSecond, int missingSecond, int progressSecond, int expectedViolationCount) {
+    events.add(createHedgedStatus(missingSecond, (windowSecond - 1) * SECOND));
+    events.add(createHedgedStatus(progressSecond, windowSecond * SECOND));
+    events.add(
+        new Attempt(
+            "hedged",
+            FLOW,
+            2,
+            "range",
+            3,
+            5 * SECOND,
+            9 * SECOND,
+            2 * SECOND,
+            12 * SECOND,
+            null,
+            "expired",
+            List.of()));
+    assertThat(Check.TASKS_RECOVER_WITHIN_DEADLINE.findViolations(new History(events)))
+        .hasSize(expectedViolationCount);
+  }
+
+  private static RunStatus createHedgedStatus(int second, long publishedThrough) {
+    return new RunStatus(
+        createSpan(second),
+        "other",
+        "hedged",
+        FLOW,
+        "batch",
+        0,
+        null,
+        "running",
+        publishedThrough,
+        null,
+        "");
+  }
+
   @Test
   void detectsAWindowThatAnAliasSkips() {
     events.add(new Delivery(createSpan(5), "name@alias", FLOW, SECOND, "h1", FIRST_ROWS));
