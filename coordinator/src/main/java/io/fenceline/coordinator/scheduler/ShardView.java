@@ -291,10 +291,15 @@ final class ShardView {
     }
     placement.detach();
     if (placement.kind == TaskKind.RANGE) {
+      // An attempt that ends without a commit may have spent all its time waiting for a failed
+      // node.
+      boolean hasCommitted = isCompleted || placement.times != null;
       queue.addUsage(
           placement.run,
           nowNanos - placement.startNanos,
-          Math.max(0, placement.measureWorkNanos(nowNanos, grantLatency.getNanos())),
+          hasCommitted
+              ? Math.max(0, placement.measureWorkNanos(nowNanos, grantLatency.getNanos()))
+              : 0,
           nowNanos);
     }
   }

@@ -168,4 +168,18 @@ class FairnessTest {
         .isNotEmpty()
         .noneMatch(Assignment::isLong);
   }
+
+  @Test
+  void shortRunKeepsItsPriorityAfterItLosesAWorker() {
+    cluster.addWorkers(1, 4);
+    cluster.submitBatch("alice", 800);
+    assertThat(cluster.listAssignments()).hasSize(4).noneMatch(Assignment::isLong);
+
+    cluster.advanceMillis(1_000);
+    cluster.killWorker(cluster.workers.getFirst());
+    cluster.addWorkers(1, 4);
+    cluster.advanceMillis(500);
+
+    assertThat(cluster.listAssignments()).hasSize(4).noneMatch(Assignment::isLong);
+  }
 }

@@ -1,0 +1,7 @@
+# Leads on the note about records that miss their bar
+
+| Lead | Outcome |
+|---|---|
+| It is wrong with `keys` | [Already fixed](bug-late-bar-note-misses-keys-and-states.md). |
+| It is absent for a range of over 1 GiB | True by reading, and a stated limit that changes no result. The gateway cannot read such a range within a submission, and workers have no way to report a note. Not changed. |
+| It is absent for a stream that starts before its feed | True by reading. The manual promises the note for batch and replay runs, and the refusal only at submission. Not changed. |
