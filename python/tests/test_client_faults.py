@@ -4,6 +4,7 @@ import ctypes
 import itertools
 import json
 import multiprocessing
+import pickle
 import socket
 import struct
 import sys
@@ -260,3 +261,11 @@ def test_write_timeout_applies_to_slices_of_the_body() -> None:
     writes = [call.args[0] for call in connection.sock.sendall.call_args_list]
     assert b"".join(writes).endswith(body)
     assert max(map(len, writes)) <= 64 << 10
+
+
+def test_transport_can_be_sent_to_another_process(gateway: StubGateway) -> None:
+    port = gateway.transport.fetch_json(Request("/"))["client_port"]
+
+    copy = pickle.loads(pickle.dumps(gateway.transport))
+
+    assert copy.fetch_json(Request("/"))["client_port"] != port

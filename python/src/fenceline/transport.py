@@ -52,6 +52,11 @@ class Transport:
         self._pool = create_pool(config)
         self._pool_process_id = os.getpid()
 
+    def __reduce__(self) -> tuple[type["Transport"], tuple[ClientConfig, float], dict[str, bool]]:
+        """Pickle without the connections, so that a client or run can be passed to a process."""
+        state = {"_has_connected": self._has_connected}
+        return Transport, (self._config, self._retry_timeout_seconds), state
+
     def post_json(self, path: str, body: Mapping[str, object], timeout_seconds: float = 60) -> Json:
         return self.fetch_json(Request(path, {}, encode_json(body).encode, timeout_seconds))
 
