@@ -22,6 +22,7 @@ import io.fenceline.ingest.table.SourceFile;
 import io.fenceline.ingest.table.TableReader;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -96,8 +97,8 @@ public final class FeedDecoder {
       boolean hasNewTextColumns =
           options.format() != InputFormat.NATIVE
               && !knownColumns.keySet().containsAll(valueIndexes.keySet());
-      boolean needsSampleCheck =
-          hasNewTextColumns || (checksKnownColumns && table.suggestsDecimalComma());
+      boolean checksNumbers = checksKnownColumns && table.suggestsDecimalComma();
+      boolean needsSampleCheck = hasNewTextColumns || checksNumbers;
       boolean hasUntypedColumns = false;
       for (SourceChunk chunk = table.readChunk(selectedIndexes);
           chunk != null;
@@ -119,8 +120,10 @@ public final class FeedDecoder {
                 options,
                 hasTypedKeys);
         RecordBatch batch = converter.convertChunk(chunk, 0);
-        if (needsSampleCheck) {
-          checkSample(table, mapping, chunk, resolver);
+        boolean hasNewValues =
+            untypedIndexes.keySet().stream().anyMatch(name -> schema.indexOf(name) >= 0);
+        if (needsSampleCheck && (checksNumbers || hasNewValues)) {
+          checkSample(table, mapping, chunk, resolver, untypedIndexes.values());
           needsSampleCheck = false;
         }
         if (mapping.recordIdIndex() < 0) {
@@ -192,9 +195,13 @@ public final class FeedDecoder {
 
   /** Applies an import's checks to valid rows. A failure is the options' fault. */
   private void checkSample(
-      TableReader table, ColumnMapping mapping, SourceChunk chunk, SchemaResolver resolver) {
+      TableReader table,
+      ColumnMapping mapping,
+      SourceChunk chunk,
+      SchemaResolver resolver,
+      Collection<Integer> newIndexes) {
     try {
-      TimeSampleChecks.checkFeedChunk(options, mapping, chunk);
+      TimeSampleChecks.checkFeedChunk(options, mapping, chunk, newIndexes);
       if (table.suggestsDecimalComma()) {
         var _ = AmbiguousPoints.checkColumns(mapping, chunk, resolver, options);
       }

@@ -8,6 +8,7 @@ import java.time.LocalDate;
 import java.time.LocalTime;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
 import java.util.LongSummaryStatistics;
@@ -30,7 +31,7 @@ public final class TimeSampleChecks {
   public static List<String> checkChunk(TimeRules rules, ColumnMapping mapping, SourceChunk chunk) {
     List<String> notes = new ArrayList<>();
     ColumnCells eventCells = TimeCells.decode(mapping, chunk, mapping.eventTimeIndexes());
-    checkSeparateTimeColumn(rules, mapping, eventCells);
+    checkSeparateTimeColumn(rules, mapping, eventCells, mapping.valueIndexes());
     findNote(rules.getEventConverter(), eventCells).ifPresent(notes::add);
     if (!mapping.knownTimeIndexes().isEmpty()) {
       ColumnCells knownCells = TimeCells.decode(mapping, chunk, mapping.knownTimeIndexes());
@@ -40,23 +41,31 @@ public final class TimeSampleChecks {
     return notes;
   }
 
-  /** Refuses event times that would be early. A feed ignores known times, and has no notes. */
-  public static void checkFeedChunk(ReadOptions options, ColumnMapping mapping, SourceChunk chunk) {
+  /**
+   * Refuses event times that would be early. It checks only the columns at {@code newIndexes},
+   * because a later batch can have only midnights.
+   */
+  public static void checkFeedChunk(
+      ReadOptions options,
+      ColumnMapping mapping,
+      SourceChunk chunk,
+      Collection<Integer> newIndexes) {
     checkSeparateTimeColumn(
         TimeRules.createForFeed(options),
         mapping,
-        TimeCells.decode(mapping, chunk, mapping.eventTimeIndexes()));
+        TimeCells.decode(mapping, chunk, mapping.eventTimeIndexes()),
+        newIndexes);
   }
 
   /** Refuses event dates beside a column such as {@code Time}, or {@code trade_time}. */
   private static void checkSeparateTimeColumn(
-      TimeRules rules, ColumnMapping mapping, ColumnCells dates) {
+      TimeRules rules, ColumnMapping mapping, ColumnCells dates, Collection<Integer> valueIndexes) {
     ReadOptions options = rules.getOptions();
     if (options.sessionClose() != null || options.eventTimeShift() != null) {
       return;
     }
     var timeNames = List.of("time", extractLetters(dates.name()).replace("date", "time"));
-    for (int index : mapping.valueIndexes()) {
+    for (int index : valueIndexes) {
       String name = mapping.names().get(index);
       if (timeNames.contains(extractLetters(name))
           && hasTimesOfDay(ColumnCells.decode(mapping, dates.chunk(), index))

@@ -27,6 +27,31 @@ class FeedDecoderTest {
   private static final ReadOptions EPOCH_SECONDS = ReadOptions.fromJson("{\"time_unit\": \"s\"}");
 
   @Test
+  void acceptsAMidnightBatchOfARunningFeed() {
+    var decoder =
+        new FeedDecoder(
+            Schema.of(new Schema.Column("time", ColumnType.STRING)), ReadOptions.createDefault());
+    String text = "symbol,event_time,time,halt\nA,2024-01-03T00:00Z,19:00,";
+
+    for (String halt : List.of("", "true")) {
+      assertThat(decoder.decodeBatch(SourceFile.of("b", (text + halt).getBytes(UTF_8))).rowCount())
+          .isEqualTo(1);
+    }
+  }
+
+  @Test
+  void nullColumnDoesNotMakeEachBatchASample() {
+    var decoder =
+        new FeedDecoder(
+            Schema.of(new Schema.Column("price", ColumnType.FLOAT64)), ReadOptions.createDefault());
+    String text =
+        "symbol;event_time;price;halt\nA;2024-01-03T10:00Z;2.055;\nB;2024-01-03T10:00Z;2;";
+
+    assertThat(decoder.decodeBatch(SourceFile.of("b", text.getBytes(UTF_8))).rowCount())
+        .isEqualTo(2);
+  }
+
+  @Test
   void decodesANativeBatchToTheSameSegment() {
     var market = new MarketGenerator(new MarketOptions(3, 200, 50, 0.5, 0, Times.MINUTE));
     for (RecordBatch batch : market.generateThrough(Times.MINUTE).values()) {
