@@ -76,7 +76,12 @@ public final class StagingSession implements AutoCloseable {
     StagedBlob blob = writer.stageBlob(segment.bytes());
     segmentsByPart.put(
         blob.blobId().part(),
-        new StagedSegment(blob, segment.statistics(), segment.keySketch(), segment.hasRecordIds()));
+        new StagedSegment(
+            blob,
+            segment.statistics(),
+            segment.keySketch(),
+            segment.hasRecordIds(),
+            segment.maxRecordId()));
   }
 
   public long getStagedByteCount() {
@@ -119,6 +124,7 @@ public final class StagingSession implements AutoCloseable {
 
   private StagedSegment toSegment(StagedBlob blob) {
     StagedSegment staged = requireNonNull(segmentsByPart.get(blob.blobId().part()));
-    return new StagedSegment(blob, staged.statistics(), staged.keySketch(), staged.hasRecordIds());
+    return new StagedSegment(
+        blob, staged.statistics(), staged.keySketch(), staged.hasRecordIds(), staged.maxRecordId());
   }
 }

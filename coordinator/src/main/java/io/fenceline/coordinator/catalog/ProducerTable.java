@@ -224,10 +224,11 @@ final class ProducerTable {
             .statistics()
             .shiftOrdinals(content.statistics().rowCount())
             .withKnownTime(time.wallNanos());
+    long idBase = repeatRules.raiseRecordIdBase(dataset, List.of(staged), time);
     if (statistics.recordIdOffset() == SegmentStatistics.UNSTAMPED) {
-      // A record id that the cluster assigned is below the row count.
       boolean isAfterAllRows = statistics.minEventTime() > content.statistics().maxEventTime();
-      statistics = statistics.withRecordIdOffset(isAfterAllRows ? 0 : statistics.minOrdinal());
+      statistics =
+          statistics.withRecordIdOffset(isAfterAllRows ? 0 : idBase + statistics.minOrdinal());
     }
     if (batch.checkedRows() != null && time.policy().isAtLeast(FeatureLevel.RELEASE_0_5)) {
       recentBatches.addBatch(dataset, statistics, batch.checkedRows().hashes());

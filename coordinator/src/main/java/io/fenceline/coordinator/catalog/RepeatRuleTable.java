@@ -1,11 +1,13 @@
 package io.fenceline.coordinator.catalog;
 
 import io.fenceline.protocol.catalog.RepeatRule;
+import io.fenceline.protocol.catalog.StagedSegment;
 import io.fenceline.raft.state.FeatureLevel;
 import io.fenceline.raft.state.Key;
 import io.fenceline.raft.state.LogTime;
 import io.fenceline.raft.state.RecordStore;
 import io.fenceline.transport.Ack;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 final class RepeatRuleTable {
   /** {@code rowCount} is that of the dataset when the rule was stated. */
   record StoredRule(RepeatRule rule, long rowCount) {}
+
+  /** Releases before 0.5.0 kept no greatest id. Ids from here on are still exact as doubles. */
+  private static final long LEGACY_RECORD_ID_BASE = 1L << 52;
 
   private final RecordStore records;
 
@@ -82,6 +87,33 @@ final class RepeatRuleTable {
     } else if (dataset.getRowCount() == 0) {
       records.put(CatalogKeys.DATASETS_WITH_TRACKED_RECORD_IDS.add(dataset.name()), Ack.INSTANCE);
     }
+  }
+
+  /**
+   * Returns a base such that each record id, including those of {@code segments}, is below the sum
+   * of the base and the dataset's row count after that id's commit.
+   */
+  long raiseRecordIdBase(Dataset dataset, List<StagedSegment> segments, LogTime time) {
+    if (!time.policy().isAtLeast(FeatureLevel.RELEASE_0_5)) {
+      return 0;
+    }
+    Key key = CatalogKeys.RECORD_ID_BASES.add(dataset.name());
+    Optional<Long> storedBase = records.find(key, Long.class);
+    long base =
+        storedBase.orElseGet(() ->
+            dataset.getRowCount() == 0 || findRuleAt(dataset, 0) == RepeatRule.RECORDS
+                ? 0
+                : LEGACY_RECORD_ID_BASE);
+    long rowCount =
+        dataset.getRowCount()
+            + segments.stream().mapToLong(segment -> segment.statistics().rowCount()).sum();
+    for (StagedSegment segment : segments) {
+      base = Math.max(base, segment.maxRecordId() + 1 - rowCount);
+    }
+    if (!storedBase.equals(Optional.of(base))) {
+      records.put(key, base);
+    }
+    return base;
   }
 
   /** Any row that a release before 0.5.0 stored can have an id. */

@@ -122,6 +122,7 @@ final class SegmentCommits {
       datasets.recordStreamStop(dataset, commit.author().user());
     }
     files.addFiles(target, commit, time);
+    repeatRules.raiseRecordIdBase(dataset, commit.segments(), time);
     repeatRules.trackRecordIds(
         dataset, commit.segments().stream().anyMatch(StagedSegment::hasRecordIds), time);
     if (time.policy().isAtLeast(FeatureLevel.RELEASE_0_5)) {

@@ -82,7 +82,17 @@ public final class SegmentWriter {
         Segment.FORMAT.joinSections(sections),
         statistics,
         KeySketch.of(order.keys()),
-        !LongRange.of(batch.recordIds(), 0, batch.rowCount()).equals(new LongRange(0, 0)));
+        !LongRange.of(batch.recordIds(), 0, batch.rowCount()).equals(new LongRange(0, 0)),
+        findMaxRecordId(batch));
+  }
+
+  private static long findMaxRecordId(RecordBatch batch) {
+    long maxId = 0;
+    for (int row = 0; row < batch.rowCount(); row++) {
+      long id = batch.recordIds()[row];
+      maxId = id < EncodedSegment.RECORD_ID_LIMIT ? Math.max(maxId, id) : maxId;
+    }
+    return maxId;
   }
 
   private SegmentIndex.@Nullable Reference addIndex() {

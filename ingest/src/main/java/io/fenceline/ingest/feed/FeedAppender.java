@@ -139,7 +139,8 @@ public final class FeedAppender {
                                     blobs.getFirst(),
                                     segment.statistics(),
                                     segment.keySketch(),
-                                    segment.hasRecordIds()),
+                                    segment.hasRecordIds(),
+                                    segment.maxRecordId()),
                                 checkpoint,
                                 requestHash,
                                 decoded.readSchema().hasColumns(schema)

@@ -13,11 +13,14 @@ import io.fenceline.client.ingest.ReadOptions;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.testing.cluster.TestCluster;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A producer repeats a batch after another producer has changed the dataset's schema. */
 class FeedRepeatIT {
@@ -100,6 +103,30 @@ class FeedRepeatIT {
 
     assertThat(Recordings.exportColumn(cluster, "partial", "symbol"))
         .containsExactlyInAnyOrder("Aa", "B", "B", "BB", "Aa");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void assignsRecordIdsAboveThoseOfUsers(boolean isImported) {
+    String name = "ids_" + isImported;
+    String row = "A,2024-01-02T10:00Z";
+    Path history =
+        cluster.writeFile(
+            name + ".csv",
+            "symbol,event_time,record_id\n%1$s,3\n%1$s,4\n%1$s,%2$d\n"
+                .formatted(row, Long.MAX_VALUE));
+    (isImported
+            ? cluster.runCli("import", name, history, "--known-delay=0s")
+            : cluster.runCli("feed", "send", name, history))
+        .requireOutput();
+    Path lateRow = cluster.writeFile("late.csv", "symbol,event_time\n" + row);
+
+    cluster.runCli("feed", "send", name, lateRow, "--repeats=records").requireOutput();
+    cluster.runCli("feed", "send", name, lateRow, "--repeats=records").requireOutput();
+
+    assertThat(Recordings.exportColumn(cluster, name, "record_id"))
+        .hasSize(5)
+        .doesNotHaveDuplicates();
   }
 
   private static AppendRequest openProducer(String dataset, String producerId, String sessionId) {
