@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -91,7 +92,15 @@ final class PeerReports {
   /** A coordinator lacks the ids whose entries it has not applied yet. */
   private static boolean areCompatible(List<Long> first, List<Long> second) {
     int idCount = Math.min(first.size(), second.size());
-    return first.subList(0, idCount).equals(second.subList(0, idCount));
+    return IntStream.range(0, idCount)
+        .allMatch(index -> areCompatible(first.get(index), second.get(index)));
+  }
+
+  /** A negated seed time matches another one, and any later restore id. */
+  private static boolean areCompatible(long first, long second) {
+    long least = Math.min(first, second);
+    long greatest = Math.max(first, second);
+    return first == second || greatest < 0 || (least < 0 && greatest > -least);
   }
 
   private boolean followsAllStarts(Report report) {

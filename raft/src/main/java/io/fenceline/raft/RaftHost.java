@@ -233,6 +233,9 @@ public final class RaftHost implements AutoCloseable {
 
   /** Stores what the next start must know before it has applied the log. */
   private void recordIdentity() {
+    if (getGroup(GroupId.CATALOG).getMember().getGate().getPhase() != VoteGate.Phase.CLOSED) {
+      resources.historyId().clearSeedTime();
+    }
     resources.historyId().update(getGroup(GroupId.CATALOG).getIdentity());
     boolean hasSoleGroup =
         listLocalMembers().stream()

@@ -13,7 +13,8 @@ class PeerReportsTest {
   private static final Address SECOND = new Address("host", 2);
 
   private long nowNanos = 100;
-  private final PeerReports reports = new PeerReports(() -> nowNanos, List::of);
+  private List<Long> ownIdentity = List.of();
+  private final PeerReports reports = new PeerReports(() -> nowNanos, () -> ownIdentity);
 
   @Test
   void omitsReportThatPrecedesAnotherPeersStart() {
@@ -37,14 +38,27 @@ class PeerReportsTest {
     assertThat(listAddresses()).isEmpty();
   }
 
-  private void recordAnswer(Address peer, long probeNanos, long uptimeNanos) {
+  @Test
+  void seededCoordinatorIgnoresEarlierRestore() {
+    recordAnswer(FIRST, 90, 50, 1L, -25L);
+    recordAnswer(SECOND, 90, 50, 1L, 10L);
+    assertThat(listAddresses()).isEmpty();
+
+    ownIdentity = List.of(1L, -20L);
+    assertThat(listAddresses()).containsExactly(FIRST);
+
+    recordAnswer(SECOND, 90, 50, 1L, 30L);
+    assertThat(listAddresses()).containsExactly(FIRST, SECOND);
+  }
+
+  private void recordAnswer(Address peer, long probeNanos, long uptimeNanos, Long... identity) {
     var replica =
         new ReplicaState(
             peer, VoteGate.Phase.OPEN, 1, LogPosition.EMPTY, List.of(), false, false, 0);
     reports.recordAnswer(
         peer,
         probeNanos,
-        new PeerMonitor.HostState(0, null, uptimeNanos, List.of(replica), List.of()));
+        new PeerMonitor.HostState(0, null, uptimeNanos, List.of(replica), List.of(identity)));
   }
 
   private List<Address> listAddresses() {

@@ -218,14 +218,15 @@ final class RunSupervisor implements AutoCloseable {
       sealFollower.publishSealedWindows(run);
       return List.of();
     }
-    if (!run.isHeld()) {
+    // A restore or forced recovery can lose a released run's inputs. A batch run then fails.
+    if (!run.isHeld() && status.mode() != RunMode.REPLAY) {
       return List.of();
     }
     List<RunId> awaitedIds =
         links.stream()
             .flatMap(link -> upstreams.publishWindows(run, link, status.snapshotId()).stream())
             .toList();
-    if (awaitedIds.isEmpty()) {
+    if (awaitedIds.isEmpty() && run.isHeld()) {
       flows.releaseRun(run);
     }
     return awaitedIds;

@@ -8,6 +8,7 @@ import com.alipay.sofa.jraft.option.RaftOptions;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
 import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotStorage;
 import io.fenceline.core.GroupId;
+import io.fenceline.core.TimeSource;
 import io.fenceline.raft.state.KeyValueStore;
 import io.fenceline.raft.state.Lineage;
 import io.fenceline.raft.state.RecordStore;
@@ -67,7 +68,7 @@ public final class GroupSeeder {
       log.reset(LAST_INDEX);
       log.appendEntry(entry);
       new GroupMetaStorage(database, groupId, () -> false).setTerm(TERM);
-      new StoredHistoryId(database).update(List.of(historyId));
+      new StoredHistoryId(database).markSeeded(historyId, TimeSource.SYSTEM.getWallNanos());
     }
   }
 }

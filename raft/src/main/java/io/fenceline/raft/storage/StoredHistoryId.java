@@ -31,8 +31,24 @@ public final class StoredHistoryId {
   /** Stores {@code appliedIdentity}, unless it has no id beyond the stored ones. */
   public synchronized void update(List<Long> appliedIdentity) {
     if (!appliedIdentity.isEmpty() && !identity.contains(appliedIdentity.getLast())) {
-      database.writeDurably(batch -> batch.put(KEY.getBytes(), Codec.encode(appliedIdentity)));
-      identity = appliedIdentity;
+      writeIdentity(appliedIdentity);
     }
+  }
+
+  /** Stores the negated {@code seedTime} in place of the restore id, which must be later. */
+  void markSeeded(long historyId, long seedTime) {
+    writeIdentity(List.of(historyId, -seedTime));
+  }
+
+  /** Drops the seed time once the peers are accepted, because this host's clock can be ahead. */
+  public synchronized void clearSeedTime() {
+    if (!identity.isEmpty() && identity.getLast() < 0) {
+      writeIdentity(List.of(identity.getFirst()));
+    }
+  }
+
+  private void writeIdentity(List<Long> newIdentity) {
+    database.writeDurably(batch -> batch.put(KEY.getBytes(), Codec.encode(newIdentity)));
+    identity = newIdentity;
   }
 }

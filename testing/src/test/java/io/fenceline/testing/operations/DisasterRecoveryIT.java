@@ -105,7 +105,9 @@ class DisasterRecoveryIT {
       // A restarted store has no delay for readers, so only the survivor's absence keeps the blobs.
       NodeProcess store = cluster.getNode("store-1");
       cluster.restartNode(store);
+      // A deletion follows its verdict by one round of the collector.
       await()
+          .during(Duration.ofSeconds(3))
           .atMost(Duration.ofMinutes(1))
           .until(() -> cluster.readMetric(store, "staged_bytes") == 0);
       cluster.getNode("coordinator-1").kill();

@@ -1,13 +1,16 @@
 package io.fenceline.testing.pipeline;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import io.fenceline.client.runs.RunRequest;
+import io.fenceline.cluster.gate.FlowClient;
 import io.fenceline.core.Directories;
 import io.fenceline.testing.cluster.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -36,9 +39,7 @@ class RestoredChainIT {
       }
       cluster.runCli("cluster", "backup", backup, "--dir", directory).requireOutput();
     }
-    Path checkpoint = findUpstreamCheckpoint(backup);
-    Directories.deleteRecursively(checkpoint);
-    Files.move(findUpstreamCheckpoint(earlier), checkpoint);
+    replaceUpstreamCheckpoint(backup, earlier);
 
     try (TestCluster cluster = createBuilder().create()) {
       cluster
@@ -54,6 +55,50 @@ class RestoredChainIT {
       cluster.runCli("run", flow, "--snapshot", snapshotId).requireOutput();
       assertThat(new Pipelines(cluster).readRows("top@1")).hasSize(3);
     }
+  }
+
+  @Test
+  void finishesReplayWhoseUpstreamWindowsTheBackupLacks(@TempDir Path earlier, @TempDir Path backup)
+      throws IOException {
+    String runId;
+    try (TestCluster cluster = createBuilder().start()) {
+      var pipelines = new Pipelines(cluster);
+      Path directory = cluster.getDirectory().path();
+      pipelines.importDays("prices", 1, 3);
+      runOnShard(pipelines, "feature", "prices", 1);
+      Path flow =
+          cluster.writeFile(
+              "forecast.flow", runOnShard(pipelines, "forecast", "feature@latest", 0));
+      cluster.runCli("cluster", "backup", earlier, "--dir", directory).requireOutput();
+      pipelines.importDays("prices", 4, 15);
+      runId =
+          cluster
+              .runCli("run", flow, "--mode=replay", "--speed=86400", "--detach", "--json")
+              .requireJson()
+              .get("run_id")
+              .asString();
+      var flows = new FlowClient(cluster.getContext());
+      Pipelines.waitUntil(() -> flows.listSupervisedRuns().stream().noneMatch(run -> run.isHeld()));
+      cluster.getNode("worker-1").kill();
+      cluster.runCli("cluster", "backup", backup, "--dir", directory).requireOutput();
+    }
+    replaceUpstreamCheckpoint(backup, earlier);
+
+    try (TestCluster cluster = createBuilder().create()) {
+      cluster
+          .runCli("cluster", "restore", backup, "--dir", cluster.getDirectory().path())
+          .requireOutput();
+
+      await()
+          .atMost(Duration.ofMinutes(2))
+          .untilAsserted(() -> assertThat(new Pipelines(cluster).readRows(runId)).hasSize(15));
+    }
+  }
+
+  private static void replaceUpstreamCheckpoint(Path backup, Path earlier) throws IOException {
+    Path checkpoint = findUpstreamCheckpoint(backup);
+    Directories.deleteRecursively(checkpoint);
+    Files.move(findUpstreamCheckpoint(earlier), checkpoint);
   }
 
   private static TestCluster.Builder createBuilder() {
