@@ -43,3 +43,18 @@ def test_report_trades_a_window_after_its_signal(scored_run):
 def test_report_refuses_invalid_arguments(scored_run, returns, lag, message):
     with pytest.raises(fenceline.InvalidRequestError, match=message):
         scored_run.plot_report("score", returns, lag=lag)
+
+
+def test_report_trades_no_signal_before_its_as_of_time(cluster, scored_run):
+    client = fenceline.connect(cluster.config_file)
+    times = pd.date_range("2024-01-01", periods=8, tz="UTC").repeat(2)
+    frame = pd.DataFrame(
+        {"symbol": ["A", "B"] * 8, "event_time": times, "score": [1, 2] * 8, "ret": [0, 0.02] * 8}
+    )
+    client.import_frame("delayed", frame, known_delay="36h")
+    client.seal_snapshot("delayed")
+    run = client.run_flow(FLOW.replace("scored", "delayed") + "\ndelay 36h")
+
+    assert run.plot_report("score", "ret").windows["turnover"].tolist()[:5] == [0, 0, 0, 1, 0]
+    with pytest.warns(UserWarning, match="lag=2 trades"):
+        run.plot_report("score", "ret", lag=2)

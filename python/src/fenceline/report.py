@@ -1,5 +1,6 @@
 """Evaluates a signal against the returns that followed it. Needs pandas, and Matplotlib to plot."""
 
+import warnings
 from dataclasses import dataclass
 from typing import TYPE_CHECKING
 
@@ -20,11 +21,17 @@ class SignalReport:
 
 
 def create_report(
-    rows: "pd.DataFrame", signal: str, returns: str, *, lag: int, cost: float, quantile_count: int
+    rows: "pd.DataFrame",
+    signal: str,
+    returns: str,
+    *,
+    lag: int | None,
+    cost: float,
+    quantile_count: int,
 ) -> SignalReport:
     _check_arguments(rows, [signal, returns], lag, quantile_count)
     table = rows.pivot(index="window_end", columns="key", values=[signal, returns])
-    signals, realized = table[signal].shift(lag), table[returns]
+    signals, realized = _delay_signals(table[signal], rows, lag), table[returns]
     ranks = signals.rank(axis=1)
     # The positions must not depend on which keys will have a return.
     centered = ranks.sub(ranks.mean(axis=1), axis=0)
@@ -41,13 +48,31 @@ def create_report(
     return SignalReport(windows, quantile_returns, _plot_report(signal, windows, quantile_returns))
 
 
+def _delay_signals(
+    signals: "pd.DataFrame", rows: "pd.DataFrame", lag: int | None
+) -> "pd.DataFrame":
+    """Return the signals that are held over each window, from the end of the previous one."""
+    as_of_times = rows.groupby("window_end")["as_of"].first()
+    known_counts = as_of_times.searchsorted(signals.index.to_series(), side="right")
+    newest_known_indices = [-1, *(count - 1 for count in known_counts[:-1])]
+    if lag is None:
+        indices = [min(known, index - 2) for index, known in enumerate(newest_known_indices)]
+        return signals.reset_index(drop=True).reindex(indices).set_axis(signals.index)
+    if any(known < index - lag for index, known in enumerate(newest_known_indices)):
+        warnings.warn(
+            f"lag={lag} trades signals before their as_of time. Omit lag to trade them after it",
+            stacklevel=4,
+        )
+    return signals.shift(lag)
+
+
 def _check_arguments(
-    rows: "pd.DataFrame", columns: list[str], lag: int, quantile_count: int
+    rows: "pd.DataFrame", columns: list[str], lag: int | None, quantile_count: int
 ) -> None:
     outputs = [name for name in rows.columns if name not in ("window_end", "as_of", "key")]
     if not set(columns) <= set(outputs) or columns[0] == columns[1]:
         problem = f"signal and returns are {columns}, but must be two of the outputs {outputs}"
-    elif lag < 1:
+    elif lag is not None and lag < 1:
         problem = f"lag={lag} must be at least 1, because a window's return precedes its signal"
     elif quantile_count < 1:
         problem = f"quantile_count={quantile_count} must be at least 1"

@@ -104,15 +104,16 @@ class Results(Rows):
         signal: str,
         returns: str,
         *,
-        lag: int = 2,
+        lag: int | None = None,
         cost: float = 0.0005,
         quantile_count: int = 5,
     ) -> SignalReport:
         """Plot the rank IC, quantile returns, turnover and profit of the output `signal`.
 
-        The output `returns` is each key's return over the window itself. A signal is known only
-        after its window has ended, so by default it trades at the next window's end, and earns the
-        return `lag` = 2 windows later. `cost` is the fraction of traded value that is lost.
+        The output `returns` is each key's return over the window itself. By default a signal
+        trades at the first later window's end that is not before its `as_of`, and earns the next
+        window's return. With `lag`, it earns the return that many windows after its own. `cost` is
+        the fraction of traded value that is lost.
         """
         return create_report(
             self.to_pandas(), signal, returns, lag=lag, cost=cost, quantile_count=quantile_count
