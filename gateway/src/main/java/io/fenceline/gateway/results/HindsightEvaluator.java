@@ -6,6 +6,7 @@ import io.fenceline.core.FencelineException;
 import io.fenceline.core.record.ColumnType;
 import io.fenceline.core.record.Schema;
 import io.fenceline.core.result.WindowResult;
+import io.fenceline.core.schedule.Schedule;
 import io.fenceline.core.segment.ScratchMemory;
 import io.fenceline.core.segment.SegmentLoader;
 import io.fenceline.core.segment.SegmentRef;
@@ -33,7 +34,7 @@ import java.util.Set;
 
 /**
  * Evaluates ascending windows over everything that is known now. A delay that reaches from the
- * first window to the newest version makes the ordinary engine do that. Not thread-safe.
+ * first window's lookback to the newest version makes the ordinary engine do that. Not thread-safe.
  */
 final class HindsightEvaluator {
   private static final long MAX_SCANNED_ROW_COUNT = 1_000_000_000;
@@ -61,9 +62,13 @@ final class HindsightEvaluator {
       manifests.put(input.name(), manifest.segments());
       newestKnownTime = Math.max(newestKnownTime, manifest.dataset().statistics().maxKnownTime());
     }
-    plan =
-        publishedPlan.withDelay(
-            newestKnownTime - publishedPlan.getSchedule().getWindowEnd(firstWindow));
+    Schedule schedule = publishedPlan.getSchedule();
+    // A first release is evaluated at its own bar's end plus the delay.
+    long firstBar =
+        Math.max(
+            schedule.getFirstBar(),
+            schedule.getLastBarOfWindow(firstWindow) - publishedPlan.getLookbackBars());
+    plan = publishedPlan.withDelay(newestKnownTime - schedule.getBarEnd(firstBar));
     var scratchMemory = new ScratchMemory(cluster.node().getDataDirectory());
     loader =
         segment ->

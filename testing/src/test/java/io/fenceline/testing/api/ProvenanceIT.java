@@ -109,6 +109,26 @@ class ProvenanceIT {
     assertThat(cluster.getClient().getClusterStatus().commitCount()).isEqualTo(commitCount);
   }
 
+  @Test
+  void measuresDriftOfAFirstReleaseBeforeTheFirstComparedWindow() {
+    importPrices(
+        "held",
+        """
+        A,2024-01-02T00:00Z,2024-01-02T00:00Z,2
+        A,2024-01-03T00:00Z,2024-01-03T00:00Z,3
+        A,2024-01-02T00:00Z,2024-01-03T12:00Z,100
+        """);
+    String heldRunId = runDailyFlow("held", "lag(first_release(last(held.close)), 1)");
+
+    DriftReport report =
+        Codec.fromJson(
+            cluster.runCli("results", "drift", heldRunId, "--limit=1", "--json").requireOutput(),
+            DriftReport.class);
+
+    assertThat(report.columns().getFirst().largestChange())
+        .isEqualTo(new DriftReport.ValueChange(Instant.parse("2024-01-03T00:00:00Z"), "A", 2, 100));
+  }
+
   private static void importPrices(String dataset, String rows, String... options) {
     var arguments =
         new ArrayList<Object>(
