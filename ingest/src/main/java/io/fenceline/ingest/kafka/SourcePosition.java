@@ -1,6 +1,7 @@
 package io.fenceline.ingest.kafka;
 
 import io.fenceline.client.ingest.KafkaApi.KafkaSource;
+import io.fenceline.client.ingest.ReadOptions;
 import io.fenceline.cluster.catalog.CatalogClient;
 import io.fenceline.core.Codec;
 import io.fenceline.core.ErrorCode;
@@ -15,8 +16,9 @@ import org.jspecify.annotations.Nullable;
  * A source's durable position: the checkpoint of its last batch, or a later one in the registry,
  * which it reached without rows to commit.
  *
- * <p>Invariant: the registry's entry counts only until the producer commits its next batch, and is
- * written by compare-and-set. Not thread-safe.
+ * <p>Invariant: the registry's entry counts only until the producer commits its next batch or, if
+ * it passes skipped records, until the source's options change. It is written by compare-and-set.
+ * Not thread-safe.
  */
 final class SourcePosition {
   private static final String NAMESPACE = "kafka-position";
@@ -28,11 +30,16 @@ final class SourcePosition {
       String description,
       KafkaCheckpoint resumeCheckpoint) {}
 
+  /** {@code options} is null in an entry of release 0.4.0. */
   private record StoredPosition(
-      long nextSequence, KafkaCheckpoint checkpoint, @Nullable Discontinuity discontinuity) {}
+      long nextSequence,
+      KafkaCheckpoint checkpoint,
+      @Nullable Discontinuity discontinuity,
+      @Nullable ReadOptions options) {}
 
   private final CatalogClient catalog;
   private final KafkaSource source;
+  private final ReadOptions options;
   private StoredPosition position;
   private long entryVersion;
 
@@ -40,6 +47,7 @@ final class SourcePosition {
   SourcePosition(CatalogClient catalog, KafkaSource source, @Nullable ProducerInfo producer) {
     this.catalog = catalog;
     this.source = source;
+    options = ReadOptions.orDefault(source.options());
     long nextSequence = producer == null ? 0 : producer.nextSequence();
     var checkpoint = KafkaCheckpoint.parseJson(producer == null ? null : producer.checkpoint());
     Optional<RegistryEntry> entry = catalog.findEntry(NAMESPACE, KafkaRegistry.getKey(source));
@@ -48,8 +56,16 @@ final class SourcePosition {
         entry
             .map(stored -> stored.decodeValue(StoredPosition.class))
             .filter(stored -> stored.nextSequence() == nextSequence)
-            .orElse(new StoredPosition(nextSequence, checkpoint, null));
+            .filter(stored -> !hasSkippedWithOtherOptions(stored, checkpoint))
+            .orElse(new StoredPosition(nextSequence, checkpoint, null, options));
     position.checkpoint().checkFormatVersion();
+  }
+
+  private boolean hasSkippedWithOtherOptions(StoredPosition stored, KafkaCheckpoint committed) {
+    return stored.discontinuity() == null
+        && stored.checkpoint().skippedRecordCount() > committed.skippedRecordCount()
+        && stored.options() != null
+        && !stored.options().equals(options);
   }
 
   /** Returns the names of the dataset's sources that ever had a session, also removed ones. */
@@ -87,12 +103,12 @@ final class SourcePosition {
 
   /** Notes that the next batch was committed with {@code checkpoint}. */
   void recordBatch(KafkaCheckpoint checkpoint) {
-    position = new StoredPosition(getNextSequence() + 1, checkpoint, null);
+    position = new StoredPosition(getNextSequence() + 1, checkpoint, null, options);
   }
 
   /** Stores {@code checkpoint}, which no row may separate from the current one. */
   void saveCheckpoint(KafkaCheckpoint checkpoint) {
-    savePosition(new StoredPosition(getNextSequence(), checkpoint, null));
+    savePosition(new StoredPosition(getNextSequence(), checkpoint, null, options));
   }
 
   void saveDiscontinuity(DiscontinuityException failure) {
@@ -102,7 +118,7 @@ final class SourcePosition {
             source.topic(),
             failure.getDescription(),
             failure.getResumeCheckpoint());
-    savePosition(new StoredPosition(getNextSequence(), getCheckpoint(), discontinuity));
+    savePosition(new StoredPosition(getNextSequence(), getCheckpoint(), discontinuity, options));
   }
 
   private void savePosition(StoredPosition next) {

@@ -120,6 +120,20 @@ class KafkaIT {
   }
 
   @Test
+  void readsSkippedRecordsAgainWithCorrectedOptions() {
+    Stream.of(formatRecord(1), "{", formatRecord(2))
+        .forEach(value -> sendRecord("mistyped", 0, value));
+    addSource("mistyped", "--type=price=int64", "--skip-invalid");
+    Recordings.waitUntil(() -> getStatus("mistyped").skippedRecordCount() == 3);
+
+    addSource("mistyped", "--skip-invalid");
+    waitUntilReadOrStopped("mistyped", 3);
+
+    assertThat(getStatus("mistyped").skippedRecordCount()).isEqualTo(1);
+    assertThat(Recordings.exportColumn(cluster, "mistyped", "record_id")).containsExactly("1", "2");
+  }
+
+  @Test
   void skipsRecordWithoutRecordId() {
     assertSecondRecordSkipped(
         "unnumbered", formatRecord(1), formatRecord(2).replace("record_id", "size"));
