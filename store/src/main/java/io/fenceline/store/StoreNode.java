@@ -26,6 +26,8 @@ import io.fenceline.protocol.blob.StoreProtocol.ScrubBlob;
 import io.fenceline.protocol.blob.StoreProtocol.StageBlobs;
 import io.fenceline.protocol.blob.StoreProtocol.VerifyBlobs;
 import io.fenceline.protocol.blob.StoreProtocol.VerifyOtherCopies;
+import io.fenceline.protocol.cluster.MembershipProtocol.NodeStatus;
+import io.fenceline.protocol.cluster.NodeRole;
 import io.fenceline.store.disk.BlobDisk;
 import io.fenceline.store.disk.PackRewriter;
 import io.fenceline.store.tier.ObjectTier;
@@ -225,6 +227,12 @@ public final class StoreNode implements AutoCloseable {
         "is_drained", () -> context.isDraining() && replicator.countPendingBlobs() == 0 ? 1 : 0);
   }
 
+  private void checkUniqueName() {
+    context.getNodeDirectory().getNodes(NodeRole.STORE).stream()
+        .filter(NodeStatus::isUp)
+        .forEach(store -> context.getNodeInfo().checkDistinctStore(store.node()));
+  }
+
   private boolean isVerified(GroupId groupId) {
     return requireNonNull(bindings.get(groupId)).isVerified()
         && (tier == null || tier.isOwnerChecked(groupId));
@@ -238,7 +246,7 @@ public final class StoreNode implements AutoCloseable {
             "collect-" + groupId,
             TASK_INTERVAL,
             () -> {
-              tokenChecker.renewSupersededEpoch();
+              tokenChecker.renewSupersededEpoch(this::checkUniqueName);
               inventory.deleteDeadBlobs(groupId, fetchVerifiedStatus(groupId));
               collector.collectGarbage(groupId);
               replicator.markCollected(groupId);

@@ -48,12 +48,16 @@ final class TokenChecker {
     return check.epoch();
   }
 
-  /** Acquires a new epoch unless this process has the current one, which a duplicate can take. */
-  void renewSupersededEpoch() {
+  /**
+   * Acquires a new epoch unless this process has the current one, which a duplicate can take.
+   * {@code duplicateCheck} throws while that duplicate is registered and up.
+   */
+  void renewSupersededEpoch(Runnable duplicateCheck) {
     long ownEpoch = epoch;
     if (!groupClient
         .call(new GetStoreEpoch(groupId, store.nodeId()))
         .equals(new StoreEpoch(ownEpoch, store.incarnation()))) {
+      duplicateCheck.run();
       replaceEpoch(ownEpoch);
     }
   }

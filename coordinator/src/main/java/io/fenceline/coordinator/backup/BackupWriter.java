@@ -1,6 +1,7 @@
 package io.fenceline.coordinator.backup;
 
 import io.fenceline.cluster.NodeContext;
+import io.fenceline.cluster.RestoreBarrier;
 import io.fenceline.cluster.blob.BlobClient;
 import io.fenceline.coordinator.lease.ReceiptPolicy;
 import io.fenceline.core.BlobRef;
@@ -53,6 +54,11 @@ public final class BackupWriter {
   }
 
   public BackupDirectory.Summary writeBackup() throws IOException {
+    if (!new RestoreBarrier(context).isOpen()) {
+      throw new FencelineException(
+          ErrorCode.INVALID_STATE,
+          "A restore is unfinished. Repeat 'cluster restore' before a backup");
+    }
     try (FileChannel _ = lockDirectory()) {
       GroupHistory history =
           context.getGroupClient().call(new GetGroupStatus(GroupId.CATALOG)).history();

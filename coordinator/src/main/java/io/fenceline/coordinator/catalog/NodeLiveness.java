@@ -72,6 +72,13 @@ final class NodeLiveness implements GroupListener<CatalogMachine> {
   CompletableFuture<?> receiveHeartbeat(Heartbeat heartbeat, Caller caller) {
     NodeInfo node = heartbeat.node();
     return group.readLocal((machine, now) -> {
+      Contact contact = contacts.get(node.nodeId());
+      if (group.isLeader() && contact != null && contact.isUp(now)) {
+        machine
+            .getNodeTable()
+            .findNode(node.nodeId())
+            .ifPresent(known -> node.checkDistinctStore(known.node()));
+      }
       contacts.put(
           node.nodeId(),
           new Contact(expectHeartbeat(now), false, caller.closeReason(), heartbeat.metrics()));

@@ -13,6 +13,7 @@ import io.fenceline.protocol.cluster.MembershipProtocol.ListNodes;
 import io.fenceline.protocol.cluster.MembershipProtocol.NodeStatus;
 import io.fenceline.protocol.cluster.NodeInfo;
 import io.fenceline.protocol.cluster.NodeRole;
+import io.fenceline.protocol.tier.TierMetrics;
 import io.fenceline.transport.Address;
 import io.fenceline.transport.Request;
 import java.util.ArrayList;
@@ -108,6 +109,11 @@ final class StopCheck {
       reasons.add(
           "With copy_count=1, %1$s has the only copy of its blobs; run `cluster drain %1$s` first"
               .formatted(store.nodeId()));
+    }
+    if (askNode(store, new GetMetrics()).filter(TierMetrics::hasBucket).isPresent()
+        && peers.stream().noneMatch(peer -> peer.isUp() && TierMetrics.hasBucket(peer.metrics()))) {
+      reasons.add(
+          "No other store that is up can read the object store; restart one with object-store.json first");
     }
     List<NodeInfo> holders = new ArrayList<>(List.of(store));
     peers.stream().filter(NodeStatus::isUp).forEach(peer -> holders.add(peer.node()));

@@ -1,5 +1,7 @@
 package io.fenceline.protocol.cluster;
 
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
 import io.fenceline.core.NodeId;
 import io.fenceline.transport.Address;
 import java.nio.file.Path;
@@ -31,5 +33,19 @@ public record NodeInfo(
         dataDirectory.toAbsolutePath().toString(),
         ProcessHandle.current().pid(),
         new SecureRandom().nextLong());
+  }
+
+  /**
+   * Throws {@code ALREADY_EXISTS} if this is a store, and {@code running} is another with its name.
+   */
+  public void checkDistinctStore(NodeInfo running) {
+    if (role == NodeRole.STORE
+        && nodeId.equals(running.nodeId)
+        && !address.equals(running.address)) {
+      throw new FencelineException(
+          ErrorCode.ALREADY_EXISTS,
+          "Another store named %s is up at %s. Stop one of them, or give this one another name"
+              .formatted(nodeId, running.address));
+    }
   }
 }

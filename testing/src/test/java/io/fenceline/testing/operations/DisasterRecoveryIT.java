@@ -242,6 +242,8 @@ class DisasterRecoveryIT {
       assertThat(runOnDirectory(restored, "restore", backup).stderr()).contains("CORRUPT_DATA");
       assertThat(runOnDirectory(restored, "up").stderr()).contains("restore is unfinished");
       Files.move(backup.resolve("hidden"), backup.resolve("blobs"));
+      assertThat(runOnDirectory(restored, "backup", backup).stderr())
+          .contains("restore is unfinished");
       runOnDirectory(restored, "restore", backup).requireOutput();
       history.verifyAndExtend(restored);
 

@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 import io.fenceline.cluster.GroupClient;
 import io.fenceline.core.GroupId;
 import io.fenceline.core.NodeId;
+import io.fenceline.node.config.ClusterDirectory;
 import io.fenceline.node.config.NodeCounts;
 import io.fenceline.node.config.NodeSpec;
 import io.fenceline.node.config.Topology;
@@ -14,6 +15,7 @@ import io.fenceline.node.launcher.NodeProcess;
 import io.fenceline.protocol.admin.AdminProtocol.ChangeMembership;
 import io.fenceline.protocol.admin.AdminProtocol.DrainNode;
 import io.fenceline.protocol.admin.AdminProtocol.ListVoters;
+import io.fenceline.protocol.blob.FencingProtocol;
 import io.fenceline.protocol.cluster.MembershipProtocol.GetLeadership;
 import io.fenceline.protocol.cluster.NodeRole;
 import io.fenceline.testing.cluster.CliResult;
@@ -32,6 +34,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Votes and failure domains are counted as they are, whatever the nodes' names. */
 class NodeIdentityIT {
@@ -121,6 +124,48 @@ class NodeIdentityIT {
       assertThat(groups.call(new ListVoters(GroupId.CATALOG)))
           .contains(added)
           .doesNotContain(removed);
+    }
+  }
+
+  @Test
+  void secondStoreWithTheSameNameJoinsOnlyOnceTheFirstIsDown(@TempDir Path parent)
+      throws IOException {
+    try (TestCluster cluster = createBuilder().coordinators(1).start()) {
+      Path copyDirectory = parent.resolve("copy-" + parent.getFileName());
+      FileUtils.copyDirectory(
+          cluster.getDirectory().path().toFile(), copyDirectory.toFile(), File::isFile);
+      NodeProcess first = cluster.getNode("store-1");
+      Address address =
+          LocalCluster.growTopology(
+                  cluster.getDirectory().readTopology(),
+                  LocalCluster.LOOPBACK_HOST,
+                  new NodeCounts(0, 2, 0, 0))
+              .nodes()
+              .getLast()
+              .address();
+      var epochQuery = new FencingProtocol.GetStoreEpoch(GroupId.CATALOG, first.getNodeId());
+      GroupClient groups = cluster.getContext().getGroupClient();
+      FencingProtocol.StoreEpoch expectedEpoch = groups.call(epochQuery);
+
+      try (TestCluster copy = TestCluster.builder().open(new ClusterDirectory(copyDirectory))) {
+        replaceNode(
+            copy, "store-1", spec -> new NodeSpec(spec.nodeId(), spec.role(), address, null, "b"));
+        NodeProcess second = copy.getNode("store-1");
+        copy.getLauncher().startNodes(List.of(second));
+
+        await()
+            .atMost(TIMEOUT)
+            .untilAsserted(() ->
+                assertThat(second.getLogFile())
+                    .content()
+                    .contains(
+                        "heartbeat failed: Another store",
+                        "collect-catalog failed: Another store"));
+        assertThat(groups.call(epochQuery)).isEqualTo(expectedEpoch);
+
+        first.kill();
+        copy.startNode(second);
+      }
     }
   }
 

@@ -219,6 +219,20 @@ class ObjectStoreIT {
   }
 
   @Test
+  void onlyStoreWithTheBucketIsNotSafeToStop() throws IOException {
+    try (TestCluster cluster = createSmallCluster().stores(3).start()) {
+      cluster.getDirectory().writeTierSettings(BUCKET.createSettings("reader", SOON));
+      cluster.restartNode(cluster.getNode("store-1"));
+
+      assertThat(cluster.runCli("cluster", "check-stop", "store-1").stderr())
+          .contains("No other store that is up can read the object store");
+      await()
+          .atMost(TieredCluster.TIMEOUT)
+          .until(() -> cluster.runCli("cluster", "check-stop", "store-2").exitCode() == 0);
+    }
+  }
+
+  @Test
   void reportsTruncatedObjectAsCorrupt() throws IOException {
     try (var tier = TieredCluster.start(createSmallCluster().create(), BUCKET, "short", SOON)) {
       tier.importPrices("prices", 10);
