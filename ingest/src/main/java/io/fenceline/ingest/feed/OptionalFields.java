@@ -7,6 +7,7 @@ import io.fenceline.core.EditDistance;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.ingest.table.ColumnNames;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
@@ -102,8 +103,14 @@ public final class OptionalFields {
 
   /** Names that differ only in digits, such as {@code bid_1} and {@code bid_2}, are distinct. */
   private static boolean isSimilar(String name, String field) {
-    return EditDistance.computeDistance(name, field)
-            <= Math.min(MAX_EDIT_COUNT, name.length() / CHARACTERS_PER_EDIT)
+    // A swap of two letters counts as two edits.
+    boolean isAnagram =
+        Arrays.equals(name.chars().sorted().toArray(), field.chars().sorted().toArray());
+    int maxEditCount =
+        isAnagram
+            ? MAX_EDIT_COUNT
+            : Math.min(MAX_EDIT_COUNT, (name.length() + 1) / CHARACTERS_PER_EDIT);
+    return EditDistance.computeDistance(name, field) <= maxEditCount
         && !name.replaceAll("\\d", "").equals(field.replaceAll("\\d", ""));
   }
 }

@@ -25,6 +25,8 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
+import tools.jackson.core.json.JsonReadFeature;
+import tools.jackson.databind.ObjectReader;
 
 /**
  * Decodes records whose values are JSON objects.
@@ -34,6 +36,8 @@ import tools.jackson.core.JsonToken;
  */
 final class KafkaRecordDecoder {
   private static final int SAMPLE_RECORD_COUNT = 100;
+  private static final ObjectReader JSON =
+      Codec.getJsonMapper().reader().with(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS);
 
   private final ReadOptions options;
   private final OptionalFields optionalFields;
@@ -142,7 +146,7 @@ final class KafkaRecordDecoder {
     if (value == null) {
       return false;
     }
-    try (JsonParser parser = Codec.getJsonMapper().createParser(value)) {
+    try (JsonParser parser = JSON.createParser(value)) {
       if (parser.nextToken() != JsonToken.START_OBJECT) {
         return false;
       }

@@ -22,6 +22,7 @@ import io.fenceline.protocol.catalog.RepeatRule;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeSet;
 import java.util.UUID;
 import java.util.regex.Pattern;
 
@@ -75,20 +76,37 @@ public final class KafkaRegistry {
     if (rule != RepeatRule.RECORDS) {
       return;
     }
-    for (String name : SourcePosition.listSourceNames(catalog, source.dataset())) {
+    // A registered source may not have had a session or a batch yet.
+    List<String> readerNames =
+        listSources().stream()
+            .filter(other -> other.dataset().equals(source.dataset()))
+            .filter(other -> other.topic().equals(source.topic()))
+            .filter(other ->
+                other.bootstrapServers().equals(source.bootstrapServers())
+                    || hasTopic(readPosition(other).getCheckpoint(), source.topic(), identity))
+            .map(KafkaSource::name)
+            .toList();
+    var names = new TreeSet<>(readerNames);
+    names.addAll(SourcePosition.listSourceNames(catalog, source.dataset()));
+    names.remove(source.name());
+    for (String name : names) {
       var checkpoint =
           KafkaCheckpoint.parseJson(
               findProducer(source.dataset(), name).map(ProducerInfo::checkpoint).orElse(null));
-      var known = checkpoint.topics().get(source.topic());
-      if (known != null
-          && Objects.equals(known.topicId(), identity.topicId())
+      if ((readerNames.contains(name) || hasTopic(checkpoint, source.topic(), identity))
           && !checkpoint.seenFields().contains(ReadOptions.RECORD_ID)) {
         throw new FencelineException(
             ErrorCode.INVALID_ARGUMENT,
-            "Source '%s' has stored records of topic '%s' in dataset '%s', and without record ids a new source would store them twice. Continue with --name %1$s, or use another dataset"
+            "Source '%s' stores records of topic '%s' in dataset '%s', and without record ids a new source would store them twice. Continue with --name %1$s, or use another dataset"
                 .formatted(name, source.topic(), source.dataset()));
       }
     }
+  }
+
+  private static boolean hasTopic(
+      KafkaCheckpoint checkpoint, String topic, KafkaCheckpoint.TopicIdentity identity) {
+    var known = checkpoint.topics().get(topic);
+    return known != null && Objects.equals(known.topicId(), identity.topicId());
   }
 
   public void removeSource(String dataset, String name) {

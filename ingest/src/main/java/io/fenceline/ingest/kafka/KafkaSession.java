@@ -195,6 +195,7 @@ final class KafkaSession {
               rowError.get().getErrorCode(), name + ": " + rowError.get().getMessage()));
     } else if (decoded.isPresent() && rowError.isEmpty()) {
       commitBatch(
+          KafkaRecordDecoder.describeRecord(records.getFirst()),
           new FeedAppender.DecodedBatch(
               decoded.get().batch(),
               dataset.schema(),
@@ -242,12 +243,17 @@ final class KafkaSession {
     renewalNanos = System.nanoTime();
   }
 
-  private void commitBatch(FeedAppender.DecodedBatch batch, KafkaCheckpoint next) {
+  private void commitBatch(
+      String firstRecordName, FeedAppender.DecodedBatch batch, KafkaCheckpoint next) {
     var lease =
         new FeedApi.ProducerLease(
             source.dataset(), producer.producerId(), producer.lease().fenceToken());
-    new FeedAppender(context)
-        .appendBatch(lease, position.getNextSequence(), batch, Codec.toJson(next));
+    try {
+      new FeedAppender(context)
+          .appendBatch(lease, position.getNextSequence(), batch, Codec.toJson(next));
+    } catch (FencelineException e) {
+      throw new FencelineException(e.getErrorCode(), firstRecordName + ": " + e.getMessage(), e);
+    }
     position.recordBatch(next);
     checkpoint = next;
   }

@@ -160,6 +160,20 @@ class KafkaRecordDecoderTest {
   }
 
   @Test
+  void checksSpellingOfShortNames() {
+    assertThatThrownBy(() -> decodeRecords("{'columns': ['szie']}", "'size': 1"))
+        .hasMessageContaining("has field 'size'");
+    assertThatThrownBy(() -> decodeRecords("{'columns': ['qtt']}", "'qty': 1"))
+        .hasMessageContaining("has field 'qty'");
+  }
+
+  @Test
+  void acceptsNanAsJsonLinesDo() {
+    assertThat(decodeRecords("{}", "'price': NaN").orElseThrow().columns().getFirst().isNull(0))
+        .isTrue();
+  }
+
+  @Test
   void checksSpellingOfNestedField() {
     String fields = "'payload': {'cancelled': true}";
 

@@ -208,6 +208,32 @@ class KafkaIT {
   }
 
   @Test
+  void refusesSecondNameBeforeTheFirstRecord() {
+    producer.partitionsFor("twice");
+    addSource("twice", "--repeats=records");
+
+    assertThatThrownBy(() -> addSource("twice", "--repeats=records", "--name=other"))
+        .hasMessageContaining("--name twice");
+  }
+
+  @Test
+  void namesTheRecordThatExceedsTheColumnLimit() {
+    for (int id = 0; id < 2; id++) {
+      String fields =
+          IntStream.range(id * 2100, (id + 1) * 2100)
+              .mapToObj(", \"c%d\": 1"::formatted)
+              .collect(Collectors.joining());
+      sendRecord("wide", 0, formatRecord(id).replace("}", fields + "}"));
+    }
+    addSource("wide");
+
+    Recordings.waitUntil(() -> String.valueOf(getStatus("wide").error()).contains("columns"));
+
+    assertThat(getStatus("wide").error()).contains("wide-0 offset 1");
+    cluster.runCli("kafka", "remove", "wide", "wide").requireOutput();
+  }
+
+  @Test
   void stopsAtConflictingTypeDespiteSkipInvalid() {
     sendRecord("retyped", 0, formatRecord(1));
     addSource("retyped");
