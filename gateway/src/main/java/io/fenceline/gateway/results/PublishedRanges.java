@@ -39,12 +39,12 @@ final class PublishedRanges {
 
   /**
    * Returns the range to download, and refuses a gap in it, which a table would show as windows
-   * without rows. An omitted bound extends across a gap only to reach the versions' own runs.
+   * without rows. An omitted start extends across a gap only to reach the versions' own runs.
    */
   WindowRange selectRange(@Nullable Instant from, @Nullable Instant to) {
     WindowRange selected = WindowResolver.selectWindows(versions.getFirst().schedule(), from, to);
-    if ((from == null || to == null) && findGap(selected).isPresent()) {
-      selected = trimOmittedBounds(selected, from != null, to != null);
+    if (from == null && findGap(selected).isPresent()) {
+      selected = trimStart(selected);
     }
     WindowRange gap = findGap(selected).orElse(null);
     if (gap != null) {
@@ -54,20 +54,17 @@ final class PublishedRanges {
     return ranges.stream().reduce(WindowRange::span).map(selected::intersect).orElse(EMPTY);
   }
 
-  private WindowRange trimOmittedBounds(WindowRange requested, boolean hasStart, boolean hasEnd) {
+  /** Drops the ranges before the first one that has an own run, if any has. */
+  private WindowRange trimStart(WindowRange requested) {
     List<WindowRange> ownWindows = versions.stream().flatMap(this::streamOwnWindows).toList();
-    return ranges.stream()
-        .filter(range ->
-            (hasStart && range.contains(requested.start()))
-                || (hasEnd && range.contains(requested.end() - 1))
-                || ownWindows.stream().anyMatch(own -> !own.intersect(range).isEmpty()))
-        .reduce(WindowRange::span)
-        .map(kept ->
-            requested.intersect(
-                new WindowRange(
-                    hasStart ? WindowRange.ALL.start() : kept.start(),
-                    hasEnd ? WindowRange.ALL.end() : kept.end())))
-        .orElse(hasStart || hasEnd ? requested : EMPTY);
+    List<WindowRange> selected =
+        ranges.stream().filter(range -> range.start() < requested.end()).toList();
+    WindowRange first =
+        selected.stream()
+            .filter(range -> ownWindows.stream().anyMatch(own -> !own.intersect(range).isEmpty()))
+            .findFirst()
+            .orElse(selected.getFirst());
+    return new WindowRange(first.start(), requested.end());
   }
 
   /** Streams the windows of the runs that the version's owner submitted under its name. */

@@ -165,7 +165,7 @@ class AliasAndSealIT {
   }
 
   @Test
-  void otherRunsOfTheFlowDoNotAddAGapToTheDefaultDownload() {
+  void defaultDownloadOmitsOnlyEarlierRangesOfOtherRuns() {
     pipelines.importDays("backtested", 1, 9);
     var flow = cluster.writeFile("backtested.flow", SCALED.formatted("backtested", 1));
     cluster.runCli("run", flow, "--from", getDay(4), "--to", getDay(6)).requireOutput();
@@ -174,20 +174,15 @@ class AliasAndSealIT {
         cluster.writeFile(
             "reader.flow", "input \"backtested@production\" as b\nbar 1d\noutput y = last(b.x)");
     cluster.runCli("run", reader, "--to", getDay(2)).requireOutput();
-    var copy =
-        cluster.writeFile(
-            "copy.flow", SCALED.formatted("backtested", 1).replace("flow backtested", "flow copy"));
-    cluster.runCli("run", copy, "--from", getDay(8)).requireOutput();
 
     assertThat(pipelines.readRows("backtested@production")).containsExactly("A,5.0", "A,6.0");
-    assertThat(
-            cluster.runCli("results", "get", "backtested@1", "--from", getDay(5)).requireOutput())
-        .endsWith("A,6.0");
-    assertThat(
-            cluster.runCli("results", "get", "backtested@1", "--from", getDay(8)).requireOutput())
-        .endsWith("A,9.0");
     assertThat(cluster.runCli("results", "get", "backtested@1", "--from", getDay(1)).stderr())
         .contains("INVALID_STATE", "that end from " + getDay(3));
+
+    cluster.runCli("run", reader, "--from", getDay(8)).requireOutput();
+
+    assertThat(cluster.runCli("results", "get", "backtested@production").stderr())
+        .contains("INVALID_STATE", "that end from " + getDay(7));
   }
 
   @Test
