@@ -7,21 +7,30 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.SegmentAllocator;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.function.Supplier;
 
 /**
  * Allocates memory outside the heap, in mapped files that are already unlinked. The space is freed
- * when the memory is garbage collected or the process ends. Thread-safe.
+ * when the file's arena is closed or garbage collected, or the process ends. Thread-safe.
  */
-public record ScratchMemory(Path directory) implements SegmentAllocator {
+public record ScratchMemory(Path directory, Supplier<Arena> arenas) implements SegmentAllocator {
   /** The JDK copies each write to a direct buffer of its size, and keeps that buffer. */
   private static final int WRITE_BYTE_COUNT = 256 << 10;
+
+  /** Frees each file only at a garbage collection. */
+  public ScratchMemory(Path directory) {
+    this(directory, Arena::ofAuto);
+  }
+
+  public ScratchMemory withArena(Arena arena) {
+    return new ScratchMemory(directory, () -> arena);
+  }
 
   @Override
   public MemorySegment allocate(long byteCount, long byteAlignment) {
@@ -46,11 +55,13 @@ public record ScratchMemory(Path directory) implements SegmentAllocator {
       Path file = Files.createTempFile(directory, "scratch", null);
       try (FileChannel channel = FileChannel.open(file, READ, WRITE, DELETE_ON_CLOSE)) {
         fillFile(channel, MemorySegment.ofArray(pattern), byteCount);
-        return channel.map(FileChannel.MapMode.READ_WRITE, 0, byteCount, Arena.ofAuto());
+        return channel.map(FileChannel.MapMode.READ_WRITE, 0, byteCount, arenas.get());
       }
     } catch (IOException e) {
-      throw new UncheckedIOException(
-          "Cannot allocate %d bytes in %s".formatted(byteCount, directory), e);
+      throw new FencelineException(
+          ErrorCode.DISK_FULL,
+          "Cannot spill %d bytes to %s: %s".formatted(byteCount, directory, e.getMessage()),
+          e);
     }
   }
 

@@ -57,12 +57,15 @@ public final class RecordScanner {
   /** Reads the selected versions, by key, event time, record id and known time. */
   public void readVersions(DatasetInfo dataset, RecordQuery query, Consumer<RecordBatch> consumer) {
     scanSegments(
-        dataset, segments -> createReader(dataset, segments).readVersions(query, consumer));
+        dataset,
+        segments -> runReader(dataset, segments, reader -> reader.readVersions(query, consumer)));
   }
 
   /** Reads the view at the query's as-of time, by key, event time and record id. */
   public void readView(DatasetInfo dataset, RecordQuery query, Consumer<RecordBatch> consumer) {
-    scanSegments(dataset, segments -> createReader(dataset, segments).readView(query, consumer));
+    scanSegments(
+        dataset,
+        segments -> runReader(dataset, segments, reader -> reader.readView(query, consumer)));
   }
 
   /** Reads the versions that {@code dataset} counts, in append order. */
@@ -91,8 +94,10 @@ public final class RecordScanner {
     scanSegments(
         dataset,
         segments ->
-            createReader(dataset, segments.stream().filter(isUnread).toList())
-                .readInAppendOrder(endOrdinal, resumingConsumer));
+            runReader(
+                dataset,
+                segments.stream().filter(isUnread).toList(),
+                reader -> reader.readInAppendOrder(endOrdinal, resumingConsumer)));
   }
 
   private static int countRowsBelow(RecordBatch batch, long ordinal) {
@@ -128,11 +133,15 @@ public final class RecordScanner {
     return Segment.open(cluster.blobs().read(segment.blob()), segment.statistics());
   }
 
-  private DatasetReader createReader(DatasetInfo dataset, List<SegmentRef> segments) {
-    return new DatasetReader(
-        dataset.schema(),
-        segments,
-        this::loadSegment,
-        new ScratchMemory(cluster.node().getDataDirectory()));
+  private void runReader(
+      DatasetInfo dataset, List<SegmentRef> segments, Consumer<DatasetReader> read) {
+    try (var reader =
+        new DatasetReader(
+            dataset.schema(),
+            segments,
+            this::loadSegment,
+            new ScratchMemory(cluster.node().getDataDirectory()))) {
+      read.accept(reader);
+    }
   }
 }

@@ -1,5 +1,6 @@
 package io.fenceline.gateway.results;
 
+import io.fenceline.cluster.blob.BlobClient;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
@@ -25,6 +26,7 @@ import io.fenceline.protocol.catalog.CatalogQuery;
 import io.fenceline.protocol.catalog.DatasetInfo;
 import io.fenceline.protocol.catalog.Manifest;
 import io.fenceline.protocol.gate.RunSpec;
+import java.lang.foreign.Arena;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -43,7 +45,8 @@ final class HindsightEvaluator {
 
   private final Plan plan;
   private final Map<String, List<SegmentRef>> manifests = new HashMap<>();
-  private final SegmentLoader loader;
+  private final ScratchMemory scratchMemory;
+  private final BlobClient blobs;
   private Map<List<ContentHash>, List<BarBlock>> previousBlocks = new HashMap<>();
   private long scannedRowCount;
 
@@ -69,10 +72,8 @@ final class HindsightEvaluator {
             schedule.getFirstBar(),
             schedule.getLastBarOfWindow(firstWindow) - publishedPlan.getLookbackBars());
     plan = publishedPlan.withDelay(newestKnownTime - schedule.getBarEnd(firstBar));
-    var scratchMemory = new ScratchMemory(cluster.node().getDataDirectory());
-    loader =
-        segment ->
-            scratchMemory.openSegment(cluster.blobs().read(segment.blob()), segment.statistics());
+    scratchMemory = new ScratchMemory(cluster.node().getDataDirectory());
+    blobs = cluster.blobs();
   }
 
   /** After a backfill, revert or restore, only the current generation gets new versions. */
@@ -131,7 +132,14 @@ final class HindsightEvaluator {
             .mapToLong(segment -> segment.statistics().rowCount())
             .sum();
     checkLimit("input rows", scannedRowCount, MAX_SCANNED_ROW_COUNT);
-    return loader.readVerified(source -> BarBlockComputer.computeBlocks(group, source));
+    try (Arena arena = Arena.ofShared()) {
+      SegmentLoader loader =
+          segment ->
+              scratchMemory
+                  .withArena(arena)
+                  .openSegment(blobs.read(segment.blob()), segment.statistics());
+      return loader.readVerified(source -> BarBlockComputer.computeBlocks(group, source));
+    }
   }
 
   static void checkLimit(String unit, long amount, long limit) {

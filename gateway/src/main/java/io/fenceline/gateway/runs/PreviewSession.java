@@ -136,6 +136,10 @@ public final class PreviewSession implements AutoCloseable {
         }
         setCurrentRun(null);
         RunFailure cause = run.failure();
+        if (cause != null && cause.errorCode() == ErrorCode.UNAVAILABLE) {
+          // The workers may reach another gateway, where the client repeats the request.
+          throw new FencelineException(ErrorCode.UNAVAILABLE, cause.message());
+        }
         Run.checkOutcome(
             run.runId().text(),
             Run.State.valueOf(run.state().name()),
@@ -147,15 +151,16 @@ public final class PreviewSession implements AutoCloseable {
   }
 
   Ack acceptPart(PreviewRequest.DeliverPreview delivery) {
-    BlobRef blob = spool.addBlob(delivery.resultBlob().getBytes());
+    BlobRef blob;
     try {
+      blob = spool.addBlob(delivery.resultBlob().getBytes());
       cluster
           .node()
           .getGroupClient()
           .call(new GateCommand.ConfirmWindows(delivery.lease(), delivery.windows()));
     } catch (FencelineException e) {
       if (e.getErrorCode().getCategory() != ErrorCode.Category.CONFLICT) {
-        // The gate may count these windows as done, so no task would deliver them again.
+        // The spool has failed, or the gate may count these windows as done.
         failSession(e);
       }
       throw e;

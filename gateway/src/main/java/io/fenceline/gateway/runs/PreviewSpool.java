@@ -38,7 +38,7 @@ final class PreviewSpool implements AutoCloseable {
       Path file = Files.createTempFile(Files.createDirectories(directory), "preview", null);
       channel = FileChannel.open(file, READ, WRITE, DELETE_ON_CLOSE);
     } catch (IOException e) {
-      throw new UncheckedIOException(e);
+      throw createDiskError(e);
     }
   }
 
@@ -46,18 +46,20 @@ final class PreviewSpool implements AutoCloseable {
   BlobRef addBlob(byte[] content) {
     long offset = endOffset.getAndAdd(content.length);
     try {
-      if (offset + content.length > MAX_BYTE_COUNT
-          || content.length > DiskSpace.measure(directory).getSpillAllowance()) {
+      if (offset + content.length > MAX_BYTE_COUNT) {
         throw new FencelineException(
             ErrorCode.LIMIT_EXCEEDED,
-            "The preview exceeds %d GiB, or the gateway's free disk space. Narrow it with from and to"
+            "The preview exceeds %d GiB. Narrow it with from and to"
                 .formatted(MAX_BYTE_COUNT >> 30));
+      }
+      if (content.length > DiskSpace.measure(directory).getSpillAllowance()) {
+        throw new IOException("no space for %d more bytes".formatted(content.length));
       }
       for (int count = 0; count < content.length; ) {
         count += channel.write(wrapTransfer(content, count), offset + count);
       }
     } catch (IOException e) {
-      throw new UncheckedIOException(e);
+      throw createDiskError(e);
     }
     return new BlobRef(
         new BlobId(GroupId.CATALOG, PreviewRequest.BLOB_RESOURCE, 0, offset),
@@ -75,7 +77,7 @@ final class PreviewSpool implements AutoCloseable {
         readCount = channel.read(wrapTransfer(content, count), blob.blobId().part() + count);
       }
     } catch (IOException e) {
-      throw new UncheckedIOException(e);
+      throw createDiskError(e);
     }
     if (!blob.hasContent(content)) {
       throw new FencelineException(ErrorCode.UNAVAILABLE, "The gateway's disk damaged the preview");
@@ -90,6 +92,13 @@ final class PreviewSpool implements AutoCloseable {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  private FencelineException createDiskError(IOException cause) {
+    return new FencelineException(
+        ErrorCode.DISK_FULL,
+        "The gateway cannot hold the preview in %s: %s".formatted(directory, cause.getMessage()),
+        cause);
   }
 
   private static ByteBuffer wrapTransfer(byte[] content, int offset) {

@@ -14,7 +14,9 @@ import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.node.launcher.NodeProcess;
 import io.fenceline.protocol.cluster.NodeRole;
+import io.fenceline.protocol.gate.GateCommand;
 import io.fenceline.protocol.gate.PreviewRequest;
+import io.fenceline.protocol.gate.RunFailure;
 import io.fenceline.protocol.gate.RunId;
 import io.fenceline.protocol.gate.RunSpec;
 import io.fenceline.protocol.lease.Lease;
@@ -166,6 +168,31 @@ class PreviewIT {
     }
 
     waitUntil(() -> pipelines.listRunningRuns().isEmpty());
+    assertThat(hashes).isEqualTo(client.readHashes(pipelines.runFlow(text).runId()));
+  }
+
+  @Test
+  void repeatsAPreviewWhoseWorkersCouldNotReachItsGateway() {
+    String text = FLOW.formatted("unreachable", 11);
+    List<NodeProcess> workers = cluster.listNodes(NodeRole.WORKER);
+    workers.forEach(NodeProcess::pause);
+    var hashes = new TreeMap<Instant, ContentHash>();
+
+    try (Subscription subscription = client.readWindows(submitPreview(text), null, null)) {
+      waitUntil(() -> !pipelines.listRunningRuns().isEmpty());
+      for (Run run : pipelines.listRunningRuns()) {
+        var failure = new RunFailure(ErrorCode.UNAVAILABLE, "The gateway is unreachable");
+        cluster
+            .getContext()
+            .getGroupClient()
+            .call(new GateCommand.FailRun(RunId.parse(run.runId()), 0, failure));
+      }
+      workers.forEach(NodeProcess::resume);
+      subscription.forEachRemaining(window -> hashes.put(window.windowEnd(), window.contentHash()));
+    } finally {
+      workers.forEach(NodeProcess::resume);
+    }
+
     assertThat(hashes).isEqualTo(client.readHashes(pipelines.runFlow(text).runId()));
   }
 

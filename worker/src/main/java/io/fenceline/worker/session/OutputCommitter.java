@@ -167,7 +167,7 @@ final class OutputCommitter {
     } catch (FencelineException e) {
       throw e.getErrorCode().isRetryable()
           ? new FencelineException(
-              ErrorCode.RUN_FAILED, "The preview's gateway is unreachable: " + e.getMessage(), e)
+              ErrorCode.UNAVAILABLE, "The preview's gateway is unreachable: " + e.getMessage(), e)
           : e;
     }
     lease.addProgress(part.content().length);

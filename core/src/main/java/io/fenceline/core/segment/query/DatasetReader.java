@@ -11,15 +11,18 @@ import io.fenceline.core.segment.SegmentLoader;
 import io.fenceline.core.segment.SegmentRef;
 import io.fenceline.core.segment.SegmentStatistics;
 import io.fenceline.core.segment.query.VersionCursor.Version;
+import java.lang.foreign.Arena;
 import java.lang.foreign.ValueLayout;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -29,7 +32,7 @@ import java.util.stream.IntStream;
  * non-empty batches to {@code consumer} in order; the consumer stops it by throwing. One instance
  * serves one request. Not thread-safe.
  */
-public final class DatasetReader {
+public final class DatasetReader implements AutoCloseable {
   private static final int OUTPUT_ROW_COUNT = 8192;
   private static final int PENDING_ROW_COUNT = 64;
   private static final int SORTED_FIELD_COUNT = 1 << 22;
@@ -44,6 +47,7 @@ public final class DatasetReader {
   private final SegmentLoader loader;
   private final ScratchMemory scratchMemory;
   private final List<Segment> cursorSegments = new ArrayList<>();
+  private final IdentityHashMap<Segment, Arena> arenasBySegment = new IdentityHashMap<>();
   private RecordBatchBuilder output;
   private long heapBytes;
   private long outputStringBytes;
@@ -120,7 +124,9 @@ public final class DatasetReader {
         if (!range.includesEnd(reference)) {
           unfinished.addFirst(reference);
         } else if (retained.containsKey(reference)) {
-          retained.remove(reference).verifyReads();
+          Segment finished = retained.remove(reference);
+          finished.verifyReads();
+          Optional.ofNullable(arenasBySegment.remove(finished)).ifPresent(Arena::close);
         }
       }
       if (range.end == endOrdinal) {
@@ -217,13 +223,27 @@ public final class DatasetReader {
     return heads;
   }
 
+  @SuppressWarnings("MustBeClosedChecker") // close() closes all arenas.
   private Segment retainSegment(Segment segment) {
     heapBytes += segment.getMemory().byteSize();
     if (heapBytes <= MAX_HEAP_BYTES || segment.getMemory().isNative()) {
       return segment;
     }
-    return scratchMemory.openSegment(
-        segment.getMemory().toArray(ValueLayout.JAVA_BYTE), segment.getStatistics());
+    Arena arena = Arena.ofShared();
+    Segment spilled =
+        scratchMemory
+            .withArena(arena)
+            .openSegment(
+                segment.getMemory().toArray(ValueLayout.JAVA_BYTE), segment.getStatistics());
+    arenasBySegment.put(spilled, arena);
+    return spilled;
+  }
+
+  /** Frees the disk space of the spilled segments. */
+  @Override
+  public void close() {
+    arenasBySegment.values().forEach(Arena::close);
+    arenasBySegment.clear();
   }
 
   private static Version removeFirst(PriorityQueue<Version> heads) {
