@@ -1,6 +1,7 @@
 package io.fenceline.testing.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fenceline.client.extensions.ExtensionApi;
 import io.fenceline.client.runs.Run;
@@ -19,6 +20,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The workers' heaps are so small that a few thousand keys exceed them. */
 @Timeout(300)
@@ -106,6 +109,41 @@ class WorkerMemoryIT {
                 .setFrom(END.minusSeconds(3)));
 
     assertThat(total).isEqualTo(8.0 * (rowCount - 1));
+  }
+
+  @Test
+  void replaysALookbackWhoseBarsExceedTheHeap() {
+    importPrices("quiet", 2_000, 1);
+
+    assertThat(runFlow(createLongReplay("quiet"))).isEqualTo(10_000 * (1_999 * 2_000 / 2.0));
+  }
+
+  /** Every key's price is corrected before the replay's first window, or during the replay. */
+  @ParameterizedTest
+  @ValueSource(ints = {60, 1})
+  void failsAReplayWhoseRevisionsExceedTheHeap(int secondsBeforeEnd) {
+    String name = "corrected" + secondsBeforeEnd;
+    Instant eventTime = END.minus(Duration.ofHours(12));
+    String text =
+        IntStream.range(0, 2_000)
+            .mapToObj(key ->
+                "K%1$d,%2$s,%2$s,1\nK%1$d,%2$s,%3$s,2\n"
+                    .formatted(key, eventTime, END.minusSeconds(secondsBeforeEnd)))
+            .collect(Collectors.joining("", "symbol,event_time,known_time,price\n", ""));
+    cluster
+        .runCli("import", name, cluster.writeFile(name + ".csv", text), "--repeats=revisions")
+        .requireOutput();
+
+    assertThatThrownBy(() -> runFlow(createLongReplay(name))).hasMessageContaining("LIMIT_EXCEEDED");
+    assertThat(cluster.listNodes(NodeRole.WORKER)).allMatch(NodeProcess::isRunning);
+  }
+
+  private static RunRequest.Builder createLongReplay(String name) {
+    return RunRequest.builder(
+            "input %s as q\nbar 1s\ndelay 0s\noutput x = ts_sum(first_release(cs_sum(latest(q.price, 1d))), 10000)"
+                .formatted(name))
+        .setMode(Run.Mode.REPLAY)
+        .setFrom(END.minusSeconds(5));
   }
 
   /** Each version's record has all its trees, which take about 0.9 MB. */

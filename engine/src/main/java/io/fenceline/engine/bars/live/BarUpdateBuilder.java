@@ -38,6 +38,10 @@ final class BarUpdateBuilder {
     }
   }
 
+  int getRevisionCount() {
+    return revisedSlots.size();
+  }
+
   /** Adds the cells of an update of other keys. */
   void addCells(BarUpdateBuilder other) {
     slots.addAll(other.slots);

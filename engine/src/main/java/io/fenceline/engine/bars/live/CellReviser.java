@@ -1,5 +1,7 @@
 package io.fenceline.engine.bars.live;
 
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
 import io.fenceline.core.schedule.Schedule;
 import io.fenceline.engine.bars.fold.BarRange;
 import io.fenceline.engine.bars.fold.CellParts;
@@ -19,6 +21,10 @@ final class CellReviser {
   /** Bounds the heap. With more changes, each changed key's whole lookback is folded. */
   private static final int MAX_CHANGE_COUNT = 500_000;
 
+  /** A revised cell in a hash table that grows, and its copies while its step is built. */
+  private static final int REVISION_BYTE_COUNT = 96;
+
+  private final long maxRevisionCount;
   private final Schedule schedule;
 
   private final RecordAggregator aggregator;
@@ -46,7 +52,9 @@ final class CellReviser {
   private long endBar;
   private long lookbackStart;
 
-  CellReviser(List<Series> group, AggregatorViews views) {
+  /** The {@code shardCount} revisers of a group share half of the heap. */
+  CellReviser(List<Series> group, AggregatorViews views, int shardCount) {
+    maxRevisionCount = Runtime.getRuntime().maxMemory() / 2 / REVISION_BYTE_COUNT / shardCount;
     schedule = group.getFirst().schedule();
     revisions = group.stream().map(_ -> new Long2DoubleOpenHashMap()).toList();
     aggregator = views.createAggregator(group, new BitSet());
@@ -95,6 +103,7 @@ final class CellReviser {
     Arrays.sort(slots);
     for (int slot : slots) {
       reviseKey(slot, changedTimesBySlot.get(slot).toLongArray());
+      checkRevisionCount();
     }
 
     changedTimesBySlot.clear();
@@ -111,6 +120,19 @@ final class CellReviser {
             .addRevision(firstBar + (cell >>> Integer.SIZE), (int) cell, entry.getDoubleValue());
       }
       revisions.get(index).clear();
+    }
+  }
+
+  private void checkRevisionCount() {
+    long revisionCount = 0;
+    for (Long2DoubleOpenHashMap cells : revisions) {
+      revisionCount += cells.size();
+    }
+    if (revisionCount > maxRevisionCount) {
+      throw new FencelineException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "The records that became known during one bar revise at least %d cells of the lookback, but the worker's heap allows %d. Shorten the lookback or max_age, use a batch run or raise --worker-heap"
+              .formatted(revisionCount, maxRevisionCount));
     }
   }
 

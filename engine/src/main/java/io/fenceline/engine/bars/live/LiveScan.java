@@ -74,7 +74,7 @@ final class LiveScan {
     maxHorizon = Arrays.stream(horizons).max().orElseThrow();
     selection = views.context().keys().selectKeys(requireNonNull(demands.get(first)).keys());
     openBar = new OpenBar(group, views);
-    reviser = new CellReviser(group, views);
+    reviser = new CellReviser(group, views, shardCount);
     Upstream upstream = first.aggregate().input().upstream();
     var usage = new InputUsage(group.stream().map(Series::aggregate).toList());
     upstreamSchedule = upstream == null || usage.getJoinCount() > 0 ? null : upstream.getSchedule();

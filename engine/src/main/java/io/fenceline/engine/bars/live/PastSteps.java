@@ -39,12 +39,17 @@ public final class PastSteps {
   private static final int MAX_TASK_COUNT = 64;
   private static final int MIN_TASK_KEY_COUNT = 32;
 
+  /** A revision in a list that grows, and its copies while its step is built. */
+  private static final int PENDING_REVISION_BYTE_COUNT = 48;
+
   private final AggregatorViews views;
   private final Map<Series, Demand> demands;
   private final int maxKeyRowCount;
 
   /** Bounds the keys times the bars of a range of one series. */
   private final long maxRangeCellCount;
+
+  private long pendingRevisionCount;
 
   PastSteps(AggregatorViews views, Map<Series, Demand> demands, long maxRangeCellCount) {
     this.maxRangeCellCount = maxRangeCellCount;
@@ -120,6 +125,11 @@ public final class PastSteps {
     return updates;
   }
 
+  /** Returns the heap of the revisions that it has found for steps that it has yet to pass on. */
+  long getPendingByteCount() {
+    return pendingRevisionCount * PENDING_REVISION_BYTE_COUNT;
+  }
+
   private long findEndStep(Series series) {
     return series.findNextStep(views.getDataset(series.aggregate().input()).getView().getTime());
   }
@@ -152,6 +162,11 @@ public final class PastSteps {
     } finally {
       views.endReads();
     }
+    pendingRevisionCount =
+        idleWorkspaces.stream()
+            .flatMap(workspace -> workspace.sinks.stream())
+            .mapToLong(sink -> sink.revisionCount)
+            .sum();
     long endBar = range.getFirstBar() + range.getBarCount();
     for (int index = 0; index < sinks.size(); index++) {
       UpdateSink sink = sinks.get(index);
@@ -160,6 +175,7 @@ public final class PastSteps {
         for (Workspace workspace : idleWorkspaces) {
           workspace.sinks.get(index).moveCellsTo(update);
         }
+        pendingRevisionCount -= update.getRevisionCount();
         listener.addUpdate(sink.series, update.buildUpdate(sink.series, views.strings()));
       }
     }
@@ -282,6 +298,7 @@ public final class PastSteps {
     private final long endStep;
     private final @Nullable BarUpdateBuilder[] updates;
     private long rangeStart;
+    private long revisionCount;
 
     UpdateSink(Series series, long minBar, long endStep) {
       this.series = series;
@@ -302,6 +319,7 @@ public final class PastSteps {
     public void addRevision(int slot, int bar, int step, double value) {
       if (rangeStart + bar >= firstStep) {
         getUpdate(rangeStart + step).addRevision(rangeStart + bar, slot, value);
+        revisionCount++;
       }
     }
 
@@ -310,6 +328,7 @@ public final class PastSteps {
       BarUpdateBuilder update = updates[index];
       if (update != null) {
         target.addCells(update);
+        revisionCount -= update.getRevisionCount();
         updates[index] = null;
       }
     }

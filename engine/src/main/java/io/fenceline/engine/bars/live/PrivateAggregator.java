@@ -71,14 +71,19 @@ public final class PrivateAggregator {
     long step = update.getStep();
     if (source.getByteCount() < memory.maxByteCount()) {
       source.addUpdate(aggregateIndex, update, keys);
-      memory.reserver().accept(0);
+      reserveRevisions();
     } else if (isLastBarOfWindow(step)) {
       // The evaluator reads and releases this step before the next one.
       source.addUpdate(aggregateIndex, update, keys);
     } else {
       source.addRevisions(aggregateIndex, update, keys, () -> loadFirstRelease(series, step));
-      memory.reserver().accept(Math.max(0, source.getByteCount() - 2 * memory.maxByteCount()));
+      reserveRevisions();
     }
+  }
+
+  private void reserveRevisions() {
+    long byteCount = source.getByteCount() + pastSteps.getPendingByteCount();
+    memory.reserver().accept(Math.max(0, byteCount - 2 * memory.maxByteCount()));
   }
 
   private boolean isLastBarOfWindow(long bar) {
