@@ -53,7 +53,7 @@ public final class KafkaRegistry {
     RecordConverter.checkOptions(options);
     KafkaCheckpoint.TopicIdentity identity;
     try (var connection = new TopicConnection(source)) {
-      connection.createConsumer().close();
+      connection.createConsumer(TopicReader.TARGET_POLL_BYTE_COUNT).close();
       identity = connection.describeTopic().identity();
     }
     if (findProducer(source).isEmpty()) {

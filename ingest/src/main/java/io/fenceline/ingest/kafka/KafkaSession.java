@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntSupplier;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
@@ -73,14 +74,14 @@ final class KafkaSession {
   }
 
   /** Returns when {@code isStopped}, or at a discontinuity, which it stores. */
-  void consumeUntil(BooleanSupplier isStopped) {
+  void consumeUntil(BooleanSupplier isStopped, IntSupplier sourceCount) {
     if (position.findDiscontinuity().isPresent()) {
       return;
     }
     // The write fences the predecessor out of the position's entry too.
     position.saveCheckpoint(checkpoint);
     try (var connection = new TopicConnection(source);
-        var reader = new TopicReader(source, connection)) {
+        var reader = new TopicReader(source, connection, sourceCount)) {
       assignPartitions(reader);
       while (!isStopped.getAsBoolean()) {
         long startNanos = System.nanoTime();

@@ -30,6 +30,7 @@ public final class KafkaSupervisor implements AutoCloseable {
   private final Map<KafkaSource, SourceTask> tasks = new HashMap<>();
   private final PeriodicTask assignments;
   private boolean isClosed;
+  private volatile int sourceCount;
 
   public KafkaSupervisor(IngestContext context, RevisionChecks revisionChecks) {
     this.revisionChecks = revisionChecks;
@@ -61,6 +62,7 @@ public final class KafkaSupervisor implements AutoCloseable {
         .filter(task -> !sources.contains(task.source))
         .forEach(SourceTask::stopTask);
     tasks.keySet().retainAll(sources);
+    sourceCount = sources.size();
     sources.forEach(source -> tasks.computeIfAbsent(source, SourceTask::new));
   }
 
@@ -87,7 +89,8 @@ public final class KafkaSupervisor implements AutoCloseable {
       try {
         // Without a session, results report a source at a discontinuity as silent.
         if (registry.readPosition(source).findDiscontinuity().isEmpty()) {
-          new KafkaSession(context, revisionChecks, registry, source).consumeUntil(() -> isStopped);
+          new KafkaSession(context, revisionChecks, registry, source)
+              .consumeUntil(() -> isStopped, () -> sourceCount);
         }
       } catch (RuntimeException e) {
         FencelineException failure = FencelineException.from(e);

@@ -25,9 +25,11 @@ final class LastRecordCheck implements AutoCloseable {
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(100);
 
   private final TopicConnection connection;
+  private final long fetchByteCount;
   private @Nullable KafkaConsumer<byte[], byte[]> consumer;
 
-  LastRecordCheck(TopicConnection connection) {
+  LastRecordCheck(TopicConnection connection, long fetchByteCount) {
+    this.fetchByteCount = fetchByteCount;
     this.connection = connection;
   }
 
@@ -65,7 +67,7 @@ final class LastRecordCheck implements AutoCloseable {
   private List<TopicPartition> listReplacedPartitions(
       Map<TopicPartition, RecordFingerprint> pendingRecords) {
     if (consumer == null) {
-      consumer = connection.createConsumer();
+      consumer = connection.createConsumer(fetchByteCount);
     }
     KafkaConsumer<byte[], byte[]> reader = consumer;
     reader.assign(pendingRecords.keySet());

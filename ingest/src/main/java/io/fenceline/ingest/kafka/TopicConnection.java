@@ -31,6 +31,7 @@ import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.TopicPartitionInfo;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.InterruptException;
 import org.apache.kafka.common.errors.RetriableException;
@@ -52,23 +53,35 @@ class TopicConnection implements AutoCloseable {
     admin = createClient(Admin::create);
   }
 
-  KafkaConsumer<byte[], byte[]> createConsumer() {
+  /**
+   * The consumer fetches {@code fetchByteCount} from all brokers together, or a batch from each.
+   */
+  KafkaConsumer<byte[], byte[]> createConsumer(long fetchByteCount) {
+    long brokerCount =
+        fetchDescription().partitions().stream().map(TopicPartitionInfo::leader).distinct().count();
+    String maxByteCount = Long.toString(fetchByteCount / Math.max(1, brokerCount));
     var deserializer = new ByteArrayDeserializer();
-    return createClient(properties -> new KafkaConsumer<>(properties, deserializer, deserializer));
+    return createClient(properties -> {
+      properties.putIfAbsent(ConsumerConfig.FETCH_MAX_BYTES_CONFIG, maxByteCount);
+      return new KafkaConsumer<>(properties, deserializer, deserializer);
+    });
   }
 
-  TopicState describeTopic() {
-    TopicDescription topic;
+  private TopicDescription fetchDescription() {
     try {
       var options = new DescribeTopicsOptions().timeoutMs(METADATA_TIMEOUT_MILLIS);
       var result = admin.describeTopics(List.of(source.topic()), options);
-      topic = awaitResponse(requireNonNull(result.topicNameValues().get(source.topic())));
+      return awaitResponse(requireNonNull(result.topicNameValues().get(source.topic())));
     } catch (ExecutionException e) {
       throw createError(
           e.getCause() instanceof UnknownTopicOrPartitionException
               ? "it does not exist"
               : describeCause(e));
     }
+  }
+
+  TopicState describeTopic() {
+    TopicDescription topic = fetchDescription();
     Uuid topicId = requireNonNullElse(topic.topicId(), Uuid.ZERO_UUID);
     return new TopicState(
         new TopicIdentity(

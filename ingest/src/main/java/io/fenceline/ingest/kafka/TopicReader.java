@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.IntSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -34,6 +35,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class TopicReader implements AutoCloseable {
   static final long TARGET_POLL_BYTE_COUNT = 8 << 20;
+
+  /** The polls of all sources. Their fetches and decoded rows take several times as much. */
+  private static final long SHARED_POLL_BYTE_COUNT = Runtime.getRuntime().maxMemory() / 32;
+
   private static final int TARGET_POLL_RECORD_COUNT = 20_000;
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(500);
 
@@ -66,16 +71,24 @@ final class TopicReader implements AutoCloseable {
   }
 
   private final String topic;
+  private final IntSupplier sourceCount;
   private final TopicConnection connection;
   private final KafkaConsumer<byte[], byte[]> consumer;
   private final LastRecordCheck lastRecordCheck;
   private @Nullable KafkaException pendingFailure;
 
-  TopicReader(KafkaSource source, TopicConnection connection) {
+  /** {@code sourceCount} returns how many sources share the heap. */
+  TopicReader(KafkaSource source, TopicConnection connection, IntSupplier sourceCount) {
+    this.sourceCount = sourceCount;
     topic = source.topic();
     this.connection = connection;
-    consumer = connection.createConsumer();
-    lastRecordCheck = new LastRecordCheck(connection);
+    consumer = connection.createConsumer(getPollByteCount());
+    lastRecordCheck = new LastRecordCheck(connection, getPollByteCount());
+  }
+
+  private long getPollByteCount() {
+    return Math.min(
+        TARGET_POLL_BYTE_COUNT, SHARED_POLL_BYTE_COUNT / Math.max(1, sourceCount.getAsInt()));
   }
 
   /** Starts to read the partitions that are new to this reader. Fails unless one has a leader. */
@@ -131,7 +144,7 @@ final class TopicReader implements AutoCloseable {
         byteCount += countBytes(records);
       } while (!records.isEmpty()
           && poll.records().size() < TARGET_POLL_RECORD_COUNT
-          && byteCount < TARGET_POLL_BYTE_COUNT);
+          && byteCount < getPollByteCount());
     } catch (KafkaException e) {
       // The records before the failure are stored first.
       pendingFailure = e;

@@ -61,7 +61,7 @@ class TopicWithoutIdIT {
   /** Reads one poll in a new session, and returns the offset of its first record. */
   private long readNextOffset() {
     try (var connection = createConnection();
-        var reader = new TopicReader(source, connection)) {
+        var reader = new TopicReader(source, connection, () -> 1)) {
       while (true) {
         checkpoint = reader.assignPartitions(checkpoint).checkpoint();
         TopicReader.Poll poll = reader.pollRecords(checkpoint);
