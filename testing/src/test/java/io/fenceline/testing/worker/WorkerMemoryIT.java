@@ -134,7 +134,8 @@ class WorkerMemoryIT {
         .runCli("import", name, cluster.writeFile(name + ".csv", text), "--repeats=revisions")
         .requireOutput();
 
-    assertThatThrownBy(() -> runFlow(createLongReplay(name))).hasMessageContaining("LIMIT_EXCEEDED");
+    assertThatThrownBy(() -> runFlow(createLongReplay(name)))
+        .hasMessageContaining("LIMIT_EXCEEDED");
     assertThat(cluster.listNodes(NodeRole.WORKER)).allMatch(NodeProcess::isRunning);
   }
 
