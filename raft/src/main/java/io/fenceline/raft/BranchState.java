@@ -20,9 +20,12 @@ record BranchState(List<Long> identity, ReplicaState replica) {
       return false;
     }
     boolean hasPeerGrown = peer.replica.members().size() > 1;
-    // An image that includes the memory continues to lead without starting a branch.
+    // An image that includes the memory continues to lead without starting a branch. A current
+    // leader can lack ids too, until it has applied its log, but that log is the newest.
     return index == identity.size()
-        ? hasPeerGrown && replica.isLeader()
+        ? hasPeerGrown
+            && replica.isLeader()
+            && !replica.lastPosition().isAtLeast(peer.replica.lastPosition())
         : hasPeerGrown || peer.identity.get(index) < identity.get(index);
   }
 }

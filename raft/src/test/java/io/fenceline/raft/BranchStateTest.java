@@ -29,9 +29,15 @@ class BranchStateTest {
   }
 
   @Test
-  void prefixIsSupersededOnlyWhileItLeads() {
-    assertThat(createState(1, false, 2, 1L, 0L, 10L).isSupersededBy(GROWN)).isFalse();
-    assertThat(createState(1, true, 2, 1L, 0L, 10L).isSupersededBy(GROWN)).isTrue();
+  void prefixIsSupersededOnlyWhileItLeadsWithAnOlderLog() {
+    assertThat(createState(1, false, 1, 1L, 0L, 10L).isSupersededBy(GROWN)).isFalse();
+    assertThat(createState(1, true, 1, 1L, 0L, 10L).isSupersededBy(GROWN)).isTrue();
+  }
+
+  @Test
+  void leaderThatHasNotAppliedItsLogIsNotSuperseded() {
+    assertThat(createState(1, true, 2, 1L, 0L, 10L).isSupersededBy(GROWN)).isFalse();
+    assertThat(createState(1, true, 3, 1L, 0L, 10L).isSupersededBy(GROWN)).isFalse();
   }
 
   @Test

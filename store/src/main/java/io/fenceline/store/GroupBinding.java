@@ -122,7 +122,7 @@ final class GroupBinding {
     }
     if (!continuesBranch(status, branchId)) {
       LOGGER.error(
-          "The coordinators have another history of {} than this store, which has branchId={}: one of them has led alone from an old copy of its disk. Start that coordinator, and the stores that ran with it, on empty disks. If it is the only one, start it on its current disk or restore a backup",
+          "The coordinators have another history of {} than this store, which has branchId={}: one of them has led alone from an old copy of its disk. Start that coordinator, and the stores that ran with it, on new, empty directories, and keep the old ones. If it is the only one, start it on its current disk or restore a backup",
           groupId,
           branchId);
       return false;
