@@ -14,7 +14,9 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -59,11 +61,16 @@ final class StoredRecordReader {
             .sorted(Comparator.comparingLong(row -> batch.eventTimes()[row]))
             .mapToInt(Integer::intValue)
             .toArray();
+    Map<String, IntList> rowsByKey = new HashMap<>();
+    for (int row : sortedRows) {
+      rowsByKey.computeIfAbsent(batch.getKey(row), _ -> new IntArrayList()).add(row);
+    }
     for (int manifestCount = 1; ; manifestCount++) {
       try {
         for (List<SegmentRef> group :
             listSegments.get().stream()
-                .filter(reference -> !findRows(reference, batch, sortedRows).isEmpty())
+                .filter(reference ->
+                    !findRows(reference, batch, IntArrayList.wrap(sortedRows)).isEmpty())
                 .gather(Gatherers.windowFixed(PREFETCH_COUNT))
                 .toList()) {
           // One load at a time would fall behind the batches of other producers.
@@ -73,7 +80,7 @@ final class StoredRecordReader {
                 var _ = segments.get(reference, loader::load);
               });
           for (SegmentRef reference : group) {
-            String error = checkSegment(reference, batch, sortedRows, check);
+            String error = checkSegment(reference, batch, rowsByKey, check);
             if (error != null) {
               return error;
             }
@@ -89,33 +96,38 @@ final class StoredRecordReader {
   }
 
   /** Returns those of {@code sortedRows} that lie in the segment's range of event times. */
-  private static IntList findRows(SegmentRef reference, RecordBatch batch, int[] sortedRows) {
+  private static IntList findRows(SegmentRef reference, RecordBatch batch, IntList sortedRows) {
     long[] times = batch.eventTimes();
     long minTime = reference.statistics().minEventTime();
     long maxTime = reference.statistics().maxEventTime();
     int from =
-        BinarySearch.findFirst(0, sortedRows.length, index -> times[sortedRows[index]] >= minTime);
+        BinarySearch.findFirst(
+            0, sortedRows.size(), index -> times[sortedRows.getInt(index)] >= minTime);
     int to =
         BinarySearch.findFirst(
-            from, sortedRows.length, index -> times[sortedRows[index]] > maxTime);
-    return IntArrayList.wrap(sortedRows).subList(from, to);
+            from, sortedRows.size(), index -> times[sortedRows.getInt(index)] > maxTime);
+    return sortedRows.subList(from, to);
   }
 
+  /** Iterates over the fewer keys, because a large batch can meet thousands of small segments. */
   private @Nullable String checkSegment(
-      SegmentRef reference, RecordBatch batch, int[] sortedRows, RowCheck check) {
+      SegmentRef reference, RecordBatch batch, Map<String, IntList> rowsByKey, RowCheck check) {
     long[] times = batch.eventTimes();
-
     Segment segment = loadSegment(reference);
-    for (int row : findRows(reference, batch, sortedRows).toIntArray()) {
-      int keyIndex = segment.getKeys().findIndex(batch.getKey(row));
-      if (keyIndex < 0) {
-        continue;
-      }
-      int fromRow = segment.findFirstRowAfter(keyIndex, times[row] - 1);
-      int toRow = segment.findFirstRowAfter(keyIndex, times[row]);
-      String error = fromRow == toRow ? null : check.findError(row, segment, fromRow, toRow);
-      if (error != null) {
-        return error;
+    var keys = segment.getKeys();
+    IntStream keyIndexes =
+        keys.size() < rowsByKey.size()
+            ? IntStream.range(0, keys.size())
+            : rowsByKey.keySet().stream().mapToInt(keys::findIndex).filter(index -> index >= 0);
+    for (int keyIndex : keyIndexes.toArray()) {
+      IntList keyRows = rowsByKey.getOrDefault(keys.getString(keyIndex), IntList.of());
+      for (int row : findRows(reference, batch, keyRows).toIntArray()) {
+        int fromRow = segment.findFirstRowAfter(keyIndex, times[row] - 1);
+        int toRow = segment.findFirstRowAfter(keyIndex, times[row]);
+        String error = fromRow == toRow ? null : check.findError(row, segment, fromRow, toRow);
+        if (error != null) {
+          return error;
+        }
       }
     }
     return null;
