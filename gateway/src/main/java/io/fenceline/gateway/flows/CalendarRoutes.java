@@ -11,7 +11,6 @@ import io.fenceline.core.schedule.BuiltInCalendars;
 import io.fenceline.core.schedule.Calendar;
 import io.fenceline.core.schedule.CalendarChange;
 import io.fenceline.core.schedule.Schedule;
-import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.gateway.ClusterClients;
 import io.fenceline.gateway.http.Arguments;
 import io.fenceline.gateway.http.HttpCall;
@@ -20,7 +19,6 @@ import io.fenceline.gateway.http.Router;
 import io.fenceline.gateway.runs.RunMetadata;
 import io.fenceline.ingest.mapping.TimeZoneRules;
 import io.fenceline.protocol.catalog.CatalogQuery;
-import io.fenceline.protocol.gate.RunMode;
 import io.fenceline.protocol.gate.RunStatus;
 import java.io.IOException;
 import java.time.LocalDate;
@@ -32,10 +30,24 @@ import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
 /** Adds, changes and lists calendars. Thread-safe. */
-public record CalendarRoutes(ClusterClients cluster, CalendarRegistry registry)
-    implements RouteGroup {
+public final class CalendarRoutes implements RouteGroup {
   private static final Pattern NAME = Pattern.compile("[A-Za-z_][A-Za-z0-9_]{0,63}");
   private static final int MAX_CHANGE_COUNT = 1_000;
+
+  private final ClusterClients cluster;
+  private final CalendarRegistry registry;
+  private final CalendarUsage usage;
+
+  public CalendarRoutes(ClusterClients cluster, CalendarRegistry registry) {
+    this.cluster = cluster;
+    this.registry = registry;
+    usage = new CalendarUsage(cluster, registry);
+  }
+
+  @Override
+  public void close() {
+    usage.close();
+  }
 
   @Override
   public void registerRoutes(Router router) {
@@ -163,7 +175,7 @@ public record CalendarRoutes(ClusterClients cluster, CalendarRegistry registry)
     ContentHash changeKey = BuiltInCalendars.getChangeKey(original);
     // Refreshes the calendar by which the runs' windows get their times.
     var _ = cluster.calendars().readChanges(changeKey);
-    long usedTime = findLastUsedTime(changeKey);
+    long usedTime = usage.findLastUsedTime(changeKey);
     cluster
         .calendars()
         .appendChange(
@@ -227,29 +239,5 @@ public record CalendarRoutes(ClusterClients cluster, CalendarRegistry registry)
 
   private boolean hasChangeKey(String name, ContentHash changeKey) {
     return registry.findChangeKey(name).orElseThrow().equals(changeKey);
-  }
-
-  /** Covers runs whose fixed time the catalog lacks: those of 0.3.0, or before a restore. */
-  private long findLastUsedTime(ContentHash changeKey) {
-    return cluster
-        .gate()
-        .streamRuns(null, null)
-        .mapToLong(run -> findLastUsedTime(run, changeKey))
-        .max()
-        .orElse(Long.MIN_VALUE);
-  }
-
-  private long findLastUsedTime(RunStatus run, ContentHash changeKey) {
-    RunMetadata metadata = RunMetadata.decode(run.metadata());
-    long end =
-        run.mode() == RunMode.LIVE || run.windows().end() == WindowRange.UNBOUNDED_END
-            ? run.cursor()
-            : run.windows().end();
-    String name = metadata.calendarName();
-    if (name == null || end <= run.windows().start() || !hasChangeKey(name, changeKey)) {
-      return Long.MIN_VALUE;
-    }
-    Schedule schedule = metadata.createSchedule(registry::findCalendar);
-    return schedule.getWindowEnd(Math.min(end - 1, schedule.getLastWindow()));
   }
 }

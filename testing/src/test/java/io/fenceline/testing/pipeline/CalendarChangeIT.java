@@ -14,6 +14,7 @@ import io.fenceline.client.results.Subscription;
 import io.fenceline.client.results.SubscriptionEvent;
 import io.fenceline.client.runs.Run;
 import io.fenceline.client.runs.RunRequest;
+import io.fenceline.cluster.catalog.CatalogClient;
 import io.fenceline.cluster.gate.GateClient;
 import io.fenceline.core.Codec;
 import io.fenceline.core.FencelineException;
@@ -140,6 +141,25 @@ class CalendarChangeIT {
                 .build());
 
     assertThat(pipelines.readRows(run.runId())).startsWith("A,30.0");
+  }
+
+  @Test
+  void changesShareOneScanOfTheRuns() {
+    pipelines.importDays("scanned", 1, 3);
+    client.addCalendar(
+        "scanned", formatSessions(Instant.parse("2024-01-01T00:00:00Z"), 38, 86_400));
+    client.runFlow(
+        RunRequest.builder(
+                "input scanned\ncalendar scanned\nbar 1d\noutput x = last(scanned.price)")
+            .build());
+    var catalog = new CatalogClient(cluster.getContext());
+
+    cluster.runCli("calendar", "close", "scanned", "2024-01-20").requireOutput();
+    long version = catalog.findEntry("calendar-usage", "runs").orElseThrow().version();
+    cluster.runCli("calendar", "close", "scanned", "2024-01-21").requireOutput();
+
+    assertThat(catalog.findEntry("calendar-usage", "runs").orElseThrow().version())
+        .isEqualTo(version);
   }
 
   @Test
