@@ -28,6 +28,8 @@ def test_selects_keys_and_windows(run):
     assert rows.to_polars()["total"].to_list() == [30]
     with pytest.raises(fenceline.InvalidRequestError, match="keys is empty"):
         run.select_rows(keys=[])
+    with pytest.raises(fenceline.InvalidRequestError, match="keys contains None"):
+        run.select_rows(keys=[None])
 
 
 def test_selects_among_thousands_of_keys(run):

@@ -76,3 +76,13 @@ print(connection.getsockopt(socket.IPPROTO_TCP, 25))
 """
 
     assert int(subprocess.check_output([sys.executable, "-c", script])) > 0
+
+
+@pytest.mark.timeout(60)
+def test_long_request_leaves_gateways_that_answer_no_ping(monkeypatch):
+    monkeypatch.setattr("fenceline.transport._PING", Request("/v1/ping", timeout_seconds=0.2))
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        config = ClientConfig([f"http://127.0.0.1:{listener.getsockname()[1]}"] * 2, "token", None)
+
+        with pytest.raises(fenceline.UnavailableError):
+            Transport(config, 0).fetch_text(Request("/", timeout_seconds=3_600))

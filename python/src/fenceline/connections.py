@@ -13,6 +13,7 @@ from urllib3.connection import HTTPConnection, HTTPSConnection
 
 from fenceline.config import ClientConfig
 from fenceline.packed_windows import CONTENT_CODING
+from fenceline.read_watchdog import register_socket
 from fenceline.upload_watchdog import UploadWatchdog
 
 _MAX_IDLE_CONNECTION_COUNT = 16
@@ -65,6 +66,8 @@ class _PromptConnection(HTTPConnection):
         super().request(method, url, body, *args, **kwargs)
 
     def getresponse(self) -> urllib3.HTTPResponse:  # type: ignore[override]
+        if self.sock:
+            register_socket(self.sock)
         try:
             return super().getresponse()
         finally:

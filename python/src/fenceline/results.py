@@ -130,4 +130,6 @@ def list_keys(keys: Sequence[str] | None) -> list[str]:
         return []
     if not (names := list_names(keys)):
         raise InvalidRequestError("INVALID_ARGUMENT", "keys is empty; pass None for all keys")
+    if any(name is None for name in names):
+        raise InvalidRequestError("INVALID_ARGUMENT", "keys contains None; expected strings")
     return names

@@ -5,24 +5,27 @@ import os
 import random
 import time
 from collections.abc import Callable, Iterable, Mapping
+from contextlib import AbstractContextManager, nullcontext
 from dataclasses import dataclass, field
 from typing import TypeVar
 
 import pyarrow as pa
 import urllib3
 from urllib3 import BaseHTTPResponse
-from urllib3.exceptions import HTTPError, ProtocolError, ReadTimeoutError
+from urllib3.exceptions import ConnectTimeoutError, HTTPError, ProtocolError, ReadTimeoutError
 
 from fenceline.config import ClientConfig
 from fenceline.connections import create_pool
 from fenceline.encoding import Json, encode_json, encode_query
 from fenceline.errors import FencelineError, UnavailableError, create_error
 from fenceline.packed_windows import CONTENT_CODING, open_packed_stream
+from fenceline.read_watchdog import watch_reads
 
 T = TypeVar("T")
 
 _MAX_BACKOFF_SECONDS = 0.5
 _WRITE_TIMEOUT_SECONDS = 120
+_PING_INTERVAL_SECONDS = 10
 
 
 @dataclass(frozen=True)
@@ -38,6 +41,9 @@ class Request:
         # urllib3 applies the connect timeout to each write. The pool limits connecting.
         limit = min(_WRITE_TIMEOUT_SECONDS, self.timeout_seconds)
         return urllib3.Timeout(connect=limit, read=self.timeout_seconds)
+
+
+_PING = Request("/v1/ping")
 
 
 class Transport:
@@ -106,7 +112,8 @@ class Transport:
             index = (first_index + attempt_count - 1) % len(self._gateways)
             self._gateway_index = index
             try:
-                return self._call_gateway(self._gateways[index], request, consume)
+                with self._watch_gateway(self._gateways[index], request):
+                    return self._call_gateway(self._gateways[index], request, consume)
             except UnavailableError as error:
                 if attempt_count == 1:
                     # The time that the first attempt spent in a transfer is no part of the outage.
@@ -121,6 +128,26 @@ class Transport:
                     raise
             if attempt_count % len(self._gateways) == 0:
                 time.sleep(min(_MAX_BACKOFF_SECONDS, 0.02 * attempt_count))
+
+    def _watch_gateway(self, gateway: str, request: Request) -> AbstractContextManager[None]:
+        """A timeout that is longer than a ping's applies only while the gateway answers pings."""
+        if len(self._gateways) == 1 or request.timeout_seconds <= _PING.timeout_seconds:
+            return nullcontext()
+        interval_seconds = min(_PING_INTERVAL_SECONDS, _PING.timeout_seconds)
+        return watch_reads(interval_seconds, lambda: self._is_ping_unanswered(gateway))
+
+    def _is_ping_unanswered(self, gateway: str) -> bool:
+        """Repeat a ping that ends at the shorter timeout for connecting."""
+        deadline = time.monotonic() + _PING.timeout_seconds
+        while time.monotonic() < deadline:
+            try:
+                self._call_gateway(gateway, _PING, lambda response: response.read())
+                return False
+            except FencelineError as error:
+                # A refused connection raises a subclass of ConnectTimeoutError.
+                if type(error.__context__) not in (ReadTimeoutError, ConnectTimeoutError):
+                    return False
+        return True
 
     def _call_gateway(
         self, gateway: str, request: Request, consume: Callable[[BaseHTTPResponse], T]

@@ -3,6 +3,7 @@ package io.fenceline.client.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.fenceline.client.ClientConfig;
+import io.fenceline.client.cluster.ClusterApi;
 import io.fenceline.client.results.PackedArrowStream;
 import io.fenceline.client.results.PackedWindowWriter;
 import io.fenceline.core.Codec;
@@ -14,13 +15,16 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.HttpURLConnection;
+import java.net.SocketTimeoutException;
 import java.net.URI;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
+import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocketFactory;
@@ -42,10 +46,20 @@ final class HttpExchanges {
   private static final Duration MAX_WRITE_TIMEOUT = Duration.ofMinutes(2);
   private static final int MAX_ERROR_BYTES = 1 << 20;
 
+  private static final Duration PING_INTERVAL = Duration.ofSeconds(10);
+
+  private final List<String> gateways;
   private final String token;
+  private final Endpoint<?, ?> ping;
   private final @Nullable SSLSocketFactory socketFactory;
 
   HttpExchanges(ClientConfig config) {
+    this(config, ClusterApi.PING);
+  }
+
+  HttpExchanges(ClientConfig config, Endpoint<?, ?> ping) {
+    this.ping = ping;
+    gateways = config.gateways();
     token = config.token();
     String caCertificate = config.caCertificate();
     socketFactory = caCertificate == null ? null : createSocketFactory(caCertificate);
@@ -67,7 +81,7 @@ final class HttpExchanges {
       connection.connect();
       watchdog.runWrite(connection::getResponseCode);
     }
-    return readResponse(connection);
+    return awaitResponse(connection, url, endpoint);
   }
 
   /** Sends a request with a chunked body and returns the body of its successful response. */
@@ -90,7 +104,7 @@ final class HttpExchanges {
       watchdog.abortConnection();
       throw e;
     }
-    return readResponse(connection);
+    return awaitResponse(connection, url, endpoint);
   }
 
   private static Duration getWriteTimeout(Endpoint<?, ?> endpoint) {
@@ -117,7 +131,36 @@ final class HttpExchanges {
     return connection;
   }
 
-  private static InputStream readResponse(HttpURLConnection connection) throws IOException {
+  /** A timeout that is longer than a ping's applies only while the gateway answers pings. */
+  private InputStream awaitResponse(
+      HttpURLConnection connection, String url, Endpoint<?, ?> endpoint) throws IOException {
+    if (gateways.size() == 1 || endpoint.readTimeout().compareTo(ping.readTimeout()) <= 0) {
+      return readResponse(connection, UnaryOperator.identity());
+    }
+    var watchdog =
+        new ReadWatchdog(
+            Collections.min(List.of(PING_INTERVAL, ping.readTimeout())),
+            () ->
+                gateways.stream()
+                    .filter(gateway -> url.startsWith(gateway + "/"))
+                    .anyMatch(this::isPingUnanswered));
+    return watchdog.runRead(() -> readResponse(connection, watchdog::guardStream));
+  }
+
+  private boolean isPingUnanswered(String gateway) {
+    try {
+      HttpURLConnection connection = openConnection(gateway + ping.path(), ping);
+      connection.setConnectTimeout(connection.getReadTimeout());
+      connection.getResponseCode();
+      connection.disconnect();
+      return false;
+    } catch (IOException e) {
+      return e instanceof SocketTimeoutException;
+    }
+  }
+
+  private static InputStream readResponse(
+      HttpURLConnection connection, UnaryOperator<InputStream> guardBody) throws IOException {
     int status = connection.getResponseCode();
     if (status == HttpURLConnection.HTTP_OK) {
       // The JDK takes the end of the stream for the end of the headers.
@@ -127,7 +170,7 @@ final class HttpExchanges {
         throw new IOException(
             "its response has neither Content-Length nor chunked encoding, so it may be truncated");
       }
-      InputStream body = connection.getInputStream();
+      InputStream body = guardBody.apply(connection.getInputStream());
       return PackedWindowWriter.CONTENT_CODING.equals(connection.getContentEncoding())
           ? new PackedArrowStream(body)
           : body;
@@ -148,16 +191,26 @@ final class HttpExchanges {
     throw new IOException("HTTP status " + status);
   }
 
+  static KeyStore createTrustStore(String caCertificate)
+      throws GeneralSecurityException, IOException {
+    KeyStore trustStore = KeyStore.getInstance(KeyStore.getDefaultType());
+    trustStore.load(null, null);
+    var certificates =
+        CertificateFactory.getInstance("X.509")
+            .generateCertificates(new ByteArrayInputStream(caCertificate.getBytes(UTF_8)));
+    if (certificates.isEmpty()) {
+      throw new CertificateException("it is empty");
+    }
+    for (var certificate : certificates) {
+      trustStore.setCertificateEntry("ca" + trustStore.size(), certificate);
+    }
+    return trustStore;
+  }
+
   private static SSLSocketFactory createSocketFactory(String caCertificate) {
     try {
-      KeyStore trustStore = KeyStore.getInstance(KeyStore.getDefaultType());
-      trustStore.load(null, null);
-      trustStore.setCertificateEntry(
-          "ca",
-          CertificateFactory.getInstance("X.509")
-              .generateCertificate(new ByteArrayInputStream(caCertificate.getBytes(UTF_8))));
       var trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
-      trust.init(trustStore);
+      trust.init(createTrustStore(caCertificate));
       SSLContext context = SSLContext.getInstance("TLS");
       context.init(null, trust.getTrustManagers(), null);
       return context.getSocketFactory();

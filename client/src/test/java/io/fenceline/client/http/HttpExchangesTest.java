@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fenceline.client.ClientConfig;
+import io.fenceline.client.cluster.ClusterApi;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
@@ -14,11 +15,18 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.SocketTimeoutException;
 import java.net.URI;
+import java.security.KeyStore;
 import java.time.Duration;
+import java.util.Base64;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
+import javax.net.ssl.TrustManagerFactory;
+import javax.net.ssl.X509TrustManager;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A listener that never reads stands for a paused gateway. */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -57,6 +65,49 @@ class HttpExchangesTest {
             .isInstanceOf(SocketTimeoutException.class);
       }
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n2\r\nok\r\n"})
+  void endsALongWaitForAGatewayThatAnswersNoPing(String responsePrefix) throws Exception {
+    var download =
+        Endpoint.get("/download", Permission.READ, "", Empty.class, Empty.class)
+            .withReadTimeout(Duration.ofHours(1));
+    try (var listener = new ServerSocket(0, 16, InetAddress.ofLiteral("127.0.0.1"))) {
+      String url = "http://127.0.0.1:" + listener.getLocalPort();
+      var exchanges =
+          new HttpExchanges(
+              ClientConfig.of(List.of(url, url + "/other"), "token", null),
+              ClusterApi.PING.withReadTimeout(UPLOAD.readTimeout()));
+      var body =
+          new FutureTask<>(() -> {
+            try (var input = exchanges.sendBytes(url + download.path(), download, new byte[0])) {
+              return input.readAllBytes();
+            }
+          });
+      Thread.startVirtualThread(body);
+
+      try (var socket = listener.accept()) {
+        socket.getOutputStream().write(responsePrefix.getBytes(UTF_8));
+        assertThatThrownBy(body::get).hasCauseInstanceOf(SocketTimeoutException.class);
+      }
+    }
+  }
+
+  @Test
+  void trustsEveryCertificateOfABundle() throws Exception {
+    var factory = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+    factory.init((KeyStore) null);
+    var authorities = ((X509TrustManager) factory.getTrustManagers()[0]).getAcceptedIssuers();
+    var bundle = new StringBuilder();
+    for (int index = 0; index < 2; index++) {
+      bundle
+          .append("-----BEGIN CERTIFICATE-----\n")
+          .append(Base64.getMimeEncoder().encodeToString(authorities[index].getEncoded()))
+          .append("\n-----END CERTIFICATE-----\n");
+    }
+
+    assertThat(HttpExchanges.createTrustStore(bundle.toString()).size()).isEqualTo(2);
   }
 
   @Test
