@@ -54,7 +54,7 @@ final class BranchGuard {
   private FencelineException createError() {
     return new FencelineException(
         ErrorCode.INVALID_STATE,
-        "This coordinator has led alone from an old copy of its disk, and lacks commits that the node named in %s knows. Start it, and the stores that ran with it, on new, empty directories, and repeat the writes that it acknowledged. Keep the old directories until the cluster serves its data"
+        "This coordinator has led alone from an old copy of its disk, and lacks commits that the node named in %s knows. Start it, and the stores that ran with it, on new, empty directories, and repeat the writes that it acknowledged. Keep the old directories until the cluster serves its data. If that node has the old copy instead, stop it and delete the file"
             .formatted(markerFile));
   }
 }
