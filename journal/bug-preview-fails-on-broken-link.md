@@ -2,6 +2,6 @@
 
 - **Found by:** a tester, a model.
 - **Symptom:** It failed with `RUN_FAILED`, although another gateway was healthy.
-- **Cause:** The worker and the gateway both turned the transient error into a final one.
-- **Fix:** It stays `UNAVAILABLE`, so clients try another gateway.
+- **Cause:** The gateway reported every failure of its internal run as final.
+- **Fix:** It reports a failed delivery as `UNAVAILABLE`, so clients try another gateway.
 - **Test:** `PreviewIT.repeatsAPreviewWhoseWorkersCouldNotReachItsGateway`.

@@ -136,7 +136,7 @@ public final class PreviewSession implements AutoCloseable {
         }
         setCurrentRun(null);
         RunFailure cause = run.failure();
-        if (cause != null && cause.errorCode() == ErrorCode.UNAVAILABLE) {
+        if (cause != null && cause.message().contains(PreviewRequest.UNREACHABLE_MESSAGE)) {
           // The workers may reach another gateway, where the client repeats the request.
           throw new FencelineException(ErrorCode.UNAVAILABLE, cause.message());
         }

@@ -14,6 +14,9 @@ import java.util.List;
 public interface PreviewRequest<R> extends Request<R> {
   String BLOB_RESOURCE = "preview";
 
+  /** Marks a failed delivery. Its code is not retryable, because the gate would retry for 55 s. */
+  String UNREACHABLE_MESSAGE = "The preview's gateway is unreachable";
+
   @Override
   default Duration getSilenceTimeout() {
     return Duration.ofSeconds(5);

@@ -181,7 +181,7 @@ class PreviewIT {
     try (Subscription subscription = client.readWindows(submitPreview(text), null, null)) {
       waitUntil(() -> !pipelines.listRunningRuns().isEmpty());
       for (Run run : pipelines.listRunningRuns()) {
-        var failure = new RunFailure(ErrorCode.UNAVAILABLE, "The gateway is unreachable");
+        var failure = new RunFailure(ErrorCode.RUN_FAILED, PreviewRequest.UNREACHABLE_MESSAGE);
         cluster
             .getContext()
             .getGroupClient()

@@ -167,7 +167,7 @@ final class OutputCommitter {
     } catch (FencelineException e) {
       throw e.getErrorCode().isRetryable()
           ? new FencelineException(
-              ErrorCode.UNAVAILABLE, "The preview's gateway is unreachable: " + e.getMessage(), e)
+              ErrorCode.RUN_FAILED, PreviewRequest.UNREACHABLE_MESSAGE + ": " + e.getMessage(), e)
           : e;
     }
     lease.addProgress(part.content().length);
