@@ -60,10 +60,12 @@ final class HindsightEvaluator {
         !publishedPlan.hasStates(),
         "The flow has states, which revisions never restate; measure the drift of a flow without them");
     long newestKnownTime = publishedPlan.getSchedule().getAsOfTime(firstWindow);
+    long oldestEventTime = publishedPlan.getSchedule().getWindowEnd(firstWindow);
     for (Input input : publishedPlan.getInputs()) {
       Manifest manifest = getCurrentManifest(cluster, input);
       manifests.put(input.name(), manifest.segments());
       newestKnownTime = Math.max(newestKnownTime, manifest.dataset().statistics().maxKnownTime());
+      oldestEventTime = Math.min(oldestEventTime, manifest.dataset().statistics().minEventTime());
     }
     Schedule schedule = publishedPlan.getSchedule();
     // A first release is evaluated at its own bar's end plus the delay.
@@ -71,7 +73,9 @@ final class HindsightEvaluator {
         Math.max(
             schedule.getFirstBar(),
             schedule.getLastBarOfWindow(firstWindow) - publishedPlan.getLookbackBars());
-    plan = publishedPlan.withDelay(newestKnownTime - schedule.getBarEnd(firstBar));
+    plan =
+        publishedPlan.withDelay(
+            newestKnownTime - Math.max(oldestEventTime, schedule.getBarEnd(firstBar)));
     scratchMemory = new ScratchMemory(cluster.node().getDataDirectory());
     blobs = cluster.blobs();
   }

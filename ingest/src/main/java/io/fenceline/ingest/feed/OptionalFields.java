@@ -106,10 +106,10 @@ public final class OptionalFields {
     // A swap of two letters counts as two edits.
     boolean isAnagram =
         Arrays.equals(name.chars().sorted().toArray(), field.chars().sorted().toArray());
+    // Short names with different initials, such as bid and mid, are distinct.
+    int weightedLength = name.length() + (name.regionMatches(0, field, 0, 1) ? 1 : 0);
     int maxEditCount =
-        isAnagram
-            ? MAX_EDIT_COUNT
-            : Math.min(MAX_EDIT_COUNT, (name.length() + 1) / CHARACTERS_PER_EDIT);
+        isAnagram ? MAX_EDIT_COUNT : Math.min(MAX_EDIT_COUNT, weightedLength / CHARACTERS_PER_EDIT);
     return EditDistance.computeDistance(name, field) <= maxEditCount
         && !name.replaceAll("\\d", "").equals(field.replaceAll("\\d", ""));
   }

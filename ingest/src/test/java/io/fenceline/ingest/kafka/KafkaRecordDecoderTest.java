@@ -165,6 +165,8 @@ class KafkaRecordDecoderTest {
         .hasMessageContaining("has field 'size'");
     assertThatThrownBy(() -> decodeRecords("{'columns': ['qtt']}", "'qty': 1"))
         .hasMessageContaining("has field 'qty'");
+    assertThat(decodeRecords("{'columns': ['price', 'bid']}", "'price': 1, 'id': 1, 'mid': 1"))
+        .isPresent();
   }
 
   @Test

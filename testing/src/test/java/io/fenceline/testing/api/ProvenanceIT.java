@@ -129,6 +129,19 @@ class ProvenanceIT {
         .isEqualTo(new DriftReport.ValueChange(Instant.parse("2024-01-03T00:00:00Z"), "A", 2, 100));
   }
 
+  @Test
+  void measuresDriftOfALookbackOfCenturies() {
+    importPrices("summed", "A,2024-01-02T00:00Z,2024-01-02T00:00Z,2\n");
+    String sumRunId = runDailyFlow("summed", "ts_sum(last(summed.close), 99000, min_count = 1)");
+
+    DriftReport report =
+        Codec.fromJson(
+            cluster.runCli("results", "drift", sumRunId, "--json").requireOutput(),
+            DriftReport.class);
+
+    assertThat(report.columns().getFirst().largestChange()).isNull();
+  }
+
   private static void importPrices(String dataset, String rows, String... options) {
     var arguments =
         new ArrayList<Object>(
