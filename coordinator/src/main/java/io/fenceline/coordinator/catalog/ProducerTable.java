@@ -224,7 +224,12 @@ final class ProducerTable {
             .statistics()
             .shiftOrdinals(content.statistics().rowCount())
             .withKnownTime(time.wallNanos());
-    long idBase = repeatRules.raiseRecordIdBase(dataset, List.of(staged), time);
+    long idBase =
+        repeatRules.raiseRecordIdBase(
+            dataset,
+            List.of(staged),
+            statistics.recordIdOffset() == SegmentStatistics.UNSTAMPED,
+            time);
     if (statistics.recordIdOffset() == SegmentStatistics.UNSTAMPED) {
       boolean isAfterAllRows = statistics.minEventTime() > content.statistics().maxEventTime();
       statistics =

@@ -19,8 +19,8 @@ final class RepeatRuleTable {
   /** {@code rowCount} is that of the dataset when the rule was stated. */
   record StoredRule(RepeatRule rule, long rowCount) {}
 
-  /** Releases before 0.5.0 kept no greatest id. Ids from here on are still exact as doubles. */
-  private static final long LEGACY_RECORD_ID_BASE = 1L << 52;
+  /** Separates assigned ids from users' later ids, and from the unknown ids of earlier releases. */
+  private static final long RECORD_ID_GAP = 1L << 52;
 
   private final RecordStore records;
 
@@ -92,8 +92,11 @@ final class RepeatRuleTable {
   /**
    * Returns a base such that each record id, including those of {@code segments}, is below the sum
    * of the base and the dataset's row count after that id's commit.
+   *
+   * @param isNumbered whether the ids of {@code segments} may be the cluster's own
    */
-  long raiseRecordIdBase(Dataset dataset, List<StagedSegment> segments, LogTime time) {
+  long raiseRecordIdBase(
+      Dataset dataset, List<StagedSegment> segments, boolean isNumbered, LogTime time) {
     if (!time.policy().isAtLeast(FeatureLevel.RELEASE_0_5)) {
       return 0;
     }
@@ -103,12 +106,15 @@ final class RepeatRuleTable {
         storedBase.orElseGet(() ->
             dataset.getRowCount() == 0 || findRuleAt(dataset, 0) == RepeatRule.RECORDS
                 ? 0
-                : LEGACY_RECORD_ID_BASE);
+                : RECORD_ID_GAP);
     long rowCount =
         dataset.getRowCount()
             + segments.stream().mapToLong(segment -> segment.statistics().rowCount()).sum();
     for (StagedSegment segment : segments) {
-      base = Math.max(base, segment.maxRecordId() + 1 - rowCount);
+      if (segment.maxRecordId() >= base + rowCount
+          || (base == 0 && segment.hasRecordIds() && !isNumbered)) {
+        base = segment.maxRecordId() + RECORD_ID_GAP;
+      }
     }
     if (!storedBase.equals(Optional.of(base))) {
       records.put(key, base);

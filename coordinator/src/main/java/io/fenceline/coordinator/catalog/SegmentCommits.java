@@ -12,6 +12,7 @@ import io.fenceline.protocol.catalog.CatalogCommand.FeedConflicts;
 import io.fenceline.protocol.catalog.CatalogCommand.ImportResult;
 import io.fenceline.protocol.catalog.DatasetInfo;
 import io.fenceline.protocol.catalog.DatasetStatistics;
+import io.fenceline.protocol.catalog.RepeatRule;
 import io.fenceline.protocol.catalog.StagedSegment;
 import io.fenceline.protocol.lease.Lease;
 import io.fenceline.raft.state.FeatureLevel;
@@ -122,7 +123,8 @@ final class SegmentCommits {
       datasets.recordStreamStop(dataset, commit.author().user());
     }
     files.addFiles(target, commit, time);
-    repeatRules.raiseRecordIdBase(dataset, commit.segments(), time);
+    repeatRules.raiseRecordIdBase(
+        dataset, commit.segments(), repeatRules.getRule(dataset, null) == RepeatRule.RECORDS, time);
     repeatRules.trackRecordIds(
         dataset, commit.segments().stream().anyMatch(StagedSegment::hasRecordIds), time);
     if (time.policy().isAtLeast(FeatureLevel.RELEASE_0_5)) {

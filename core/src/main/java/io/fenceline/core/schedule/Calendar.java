@@ -109,8 +109,8 @@ public record Calendar(long[] opens, long[] closes, @Nullable Lineage lineage) {
   }
 
   /**
-   * Lists the sessions near {@code change} that began before it was recorded. An extension still
-   * completes the outlooks that the calendar's end had cut short.
+   * Lists the sessions near {@code change} that began before it was recorded, except those whose
+   * outlook the calendar's end cuts short. An extension completes those.
    */
   private IntStream listBegunSessions(CalendarChange change) {
     Long recordTime = change.recordTime();
@@ -121,9 +121,7 @@ public record Calendar(long[] opens, long[] closes, @Nullable Lineage lineage) {
             countSessionsBefore(change.from() - OUTLOOK_DURATION),
             countSessionsBefore(Math.min(recordTime, change.to())))
         .filter(session ->
-            change.to() <= getLastClose()
-                || (session < opens.length - 1
-                    && !Double.isNaN(getOutlook(session).sessionsLeftInMonth())));
+            session < opens.length - 1 && !Double.isNaN(getOutlook(session).sessionsLeftInMonth()));
   }
 
   int countSessionsBefore(long time) {

@@ -73,10 +73,13 @@ class CalendarChangeTest {
         CalendarChange.findChange(truncated, XNYS, Long.MIN_VALUE).orElseThrow();
 
     Calendar changed =
-        truncated.applyChanges(List.of(extension.withRecordTime(Times.parse("2025-01-01"))));
+        truncated.applyChanges(
+            List.of(
+                createClosure("2024-05-21", "2020-01-01").withRecordTime(Times.parse("2025-01-01")),
+                extension.withRecordTime(Times.parse("2025-01-01"))));
 
-    assertThat(changed.getOutlook(count - 2)).isEqualTo(XNYS.getOutlook(count - 2));
-    assertThat(changed.getOutlook(count - 1)).isEqualTo(XNYS.getOutlook(count - 1));
+    assertThat(changed.getOutlook(count - 3)).isEqualTo(XNYS.getOutlook(count - 2));
+    assertThat(changed.getOutlook(count - 2)).isEqualTo(XNYS.getOutlook(count - 1));
   }
 
   private static long findNextEnd(Calendar calendar, Period period) {

@@ -123,9 +123,11 @@ class FeedRepeatIT {
 
     cluster.runCli("feed", "send", name, lateRow, "--repeats=records").requireOutput();
     cluster.runCli("feed", "send", name, lateRow, "--repeats=records").requireOutput();
+    Path nextRow = cluster.writeFile("next.csv", "symbol,event_time,record_id\n" + row + ",5");
+    cluster.runCli("feed", "send", name, nextRow).requireOutput();
 
     assertThat(Recordings.exportColumn(cluster, name, "record_id"))
-        .hasSize(5)
+        .hasSize(6)
         .doesNotHaveDuplicates();
   }
 

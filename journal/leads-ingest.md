@@ -1,0 +1,6 @@
+# Leads about loading and clients
+
+- A file whose known times are all local midnights is refused. It equals a data frame's dates, and `--known-time-of-day 00:00` accepts it.
+- `startFile` indexed all of a record's versions again for each file. It now adds only the new ones.
+- Java's `readWindows` skips a version's gaps. That is the documented `stop_at_cursor`.
+- Not examined: a text export with NUL characters cannot be imported again, and a first CLI call gives up after one round of truncated responses.
