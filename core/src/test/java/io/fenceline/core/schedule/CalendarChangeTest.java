@@ -78,6 +78,8 @@ class CalendarChangeTest {
                 createClosure("2024-05-21", "2020-01-01").withRecordTime(Times.parse("2025-01-01")),
                 extension.withRecordTime(Times.parse("2025-01-01"))));
 
+    int sessionBeforeClosure = changed.findSession(Times.parse("2024-05-20"));
+    assertThat(changed.getOutlook(sessionBeforeClosure).sessionsLeftInMonth()).isNotNaN();
     assertThat(changed.getOutlook(count - 3)).isEqualTo(XNYS.getOutlook(count - 2));
     assertThat(changed.getOutlook(count - 2)).isEqualTo(XNYS.getOutlook(count - 1));
   }
