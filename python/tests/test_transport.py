@@ -86,3 +86,16 @@ def test_long_request_leaves_gateways_that_answer_no_ping(monkeypatch):
 
         with pytest.raises(fenceline.UnavailableError):
             Transport(config, 0).fetch_text(Request("/", timeout_seconds=3_600))
+
+
+def test_threads_convert_dicts_while_pandas_is_imported():
+    script = """
+import sys, threading
+from fenceline.frames import convert_to_table
+threading.Thread(target=__import__, args=["pandas"]).start()
+while "pandas" not in sys.modules:
+    pass
+print(convert_to_table({"price": [1.5]}).num_rows)
+"""
+
+    assert int(subprocess.check_output([sys.executable, "-c", script])) == 1

@@ -1,9 +1,11 @@
 """Conversions between Arrow and data frames. pandas and Polars are optional."""
 
+import importlib
 import io
 import sys
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Iterator, Mapping
+from types import ModuleType
 from typing import TYPE_CHECKING, Any, TypeAlias
 
 import pyarrow as pa
@@ -58,7 +60,7 @@ def convert_to_polars(reader: pa.RecordBatchReader) -> "pl.DataFrame":
 
 def convert_to_table(frame: Frame) -> pa.Table:
     """Convert `frame`. The named levels of a pandas index become columns."""
-    pandas = sys.modules.get("pandas")
+    pandas = _find_pandas()
     if pandas and isinstance(frame, pandas.Series):
         frame = frame.to_frame()
     if pandas and isinstance(frame, pandas.DataFrame):
@@ -80,6 +82,11 @@ def decode_dictionaries(table: pa.Table) -> pa.Table:
     return _cast_columns(_cast_columns(table, _widen_dictionary_type), _get_value_type)
 
 
+def _find_pandas() -> ModuleType | None:
+    """Return pandas if it is in use. Importing it waits for another thread's import."""
+    return importlib.import_module("pandas") if sys.modules.get("pandas") else None
+
+
 def _check_column(name: str, column: Any) -> Any:
     """Refuse what Arrow would read as a dict's keys, as characters or in an arbitrary order."""
     if isinstance(column, Mapping | set | frozenset | str | bytes):
@@ -92,7 +99,7 @@ def _check_column(name: str, column: Any) -> Any:
 
 def _replace_nat(column: Any) -> Any:
     """Replace pandas' NaT with None. Outside a Series, Arrow reads it as the date 0001-01-01."""
-    pandas = sys.modules.get("pandas")
+    pandas = _find_pandas()
     if not pandas or isinstance(column, pandas.Series | pandas.Index) or not _holds_objects(column):
         return column
     if type(pandas.NaT) not in map(type, column):

@@ -72,6 +72,7 @@ final class HttpExchanges {
       return sendStream(url, endpoint, output -> output.write(body));
     }
     HttpURLConnection connection = openConnection(url, endpoint);
+    awaitHandshake(connection, url, endpoint);
     if (connection.getDoOutput()) {
       connection.getOutputStream().write(body);
     } else if (canBlock) {
@@ -88,6 +89,7 @@ final class HttpExchanges {
   InputStream sendStream(String url, Endpoint<?, ?> endpoint, BodyWriter body) throws IOException {
     HttpURLConnection connection = openConnection(url, endpoint);
     connection.setChunkedStreamingMode(UPLOAD_CHUNK_BYTES);
+    awaitHandshake(connection, url, endpoint);
     var watchdog = new WriteWatchdog(connection, getWriteTimeout(endpoint));
     try {
       if (url.length() > MAX_BUFFERED_REQUEST_BYTES) {
@@ -132,19 +134,36 @@ final class HttpExchanges {
   }
 
   /** A timeout that is longer than a ping's applies only while the gateway answers pings. */
+  private @Nullable ReadWatchdog createReadWatchdog(String url, Endpoint<?, ?> endpoint) {
+    if (gateways.size() == 1 || endpoint.readTimeout().compareTo(ping.readTimeout()) <= 0) {
+      return null;
+    }
+    return new ReadWatchdog(
+        Collections.min(List.of(PING_INTERVAL, ping.readTimeout())),
+        () ->
+            gateways.stream()
+                .filter(gateway -> url.startsWith(gateway + "/"))
+                .anyMatch(this::isPingUnanswered));
+  }
+
+  /** A TLS handshake has the endpoint's read timeout too. */
+  private void awaitHandshake(HttpURLConnection connection, String url, Endpoint<?, ?> endpoint)
+      throws IOException {
+    ReadWatchdog watchdog = createReadWatchdog(url, endpoint);
+    if (watchdog != null && connection instanceof HttpsURLConnection) {
+      watchdog.runRead(() -> {
+        connection.connect();
+        return true;
+      });
+    }
+  }
+
   private InputStream awaitResponse(
       HttpURLConnection connection, String url, Endpoint<?, ?> endpoint) throws IOException {
-    if (gateways.size() == 1 || endpoint.readTimeout().compareTo(ping.readTimeout()) <= 0) {
-      return readResponse(connection, UnaryOperator.identity());
-    }
-    var watchdog =
-        new ReadWatchdog(
-            Collections.min(List.of(PING_INTERVAL, ping.readTimeout())),
-            () ->
-                gateways.stream()
-                    .filter(gateway -> url.startsWith(gateway + "/"))
-                    .anyMatch(this::isPingUnanswered));
-    return watchdog.runRead(() -> readResponse(connection, watchdog::guardStream));
+    ReadWatchdog watchdog = createReadWatchdog(url, endpoint);
+    return watchdog == null
+        ? readResponse(connection, UnaryOperator.identity())
+        : watchdog.runRead(() -> readResponse(connection, watchdog::guardStream));
   }
 
   private boolean isPingUnanswered(String gateway) {

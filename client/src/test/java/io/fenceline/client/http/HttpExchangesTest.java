@@ -111,6 +111,25 @@ class HttpExchangesTest {
   }
 
   @Test
+  @Timeout(value = 20, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void endsAHandshakeWithAGatewayThatAnswersNoPing() throws IOException {
+    var upload = UPLOAD.withReadTimeout(Duration.ofHours(1));
+    try (var listener = new ServerSocket(0, 16, InetAddress.ofLiteral("127.0.0.1"))) {
+      String url = "https://127.0.0.1:" + listener.getLocalPort();
+      var exchanges =
+          new HttpExchanges(
+              ClientConfig.of(List.of(url, url + "/other"), "token", null),
+              ClusterApi.PING.withReadTimeout(UPLOAD.readTimeout()));
+
+      for (int byteCount : List.of(0, 1 << 20)) {
+        assertThatThrownBy(
+                () -> exchanges.sendBytes(url + upload.path(), upload, new byte[byteCount]))
+            .isInstanceOf(SocketTimeoutException.class);
+      }
+    }
+  }
+
+  @Test
   void refusesTruncatedResponse() throws IOException {
     for (String framing :
         List.of(
