@@ -18,6 +18,7 @@ import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.NodeId;
 import io.fenceline.protocol.catalog.CatalogCommand;
+import io.fenceline.protocol.catalog.CatalogQuery;
 import io.fenceline.testing.cluster.CliResult;
 import io.fenceline.testing.cluster.TestCluster;
 import java.nio.file.Path;
@@ -245,6 +246,7 @@ class OwnershipIT {
     assertThat(client.getDataset("ended").datasetId()).isNotEqualTo(oldId);
     revert.join().requireOutput();
     assertThat(runIds).map(client::getRun).allMatch(run -> run.state() == Run.State.SUCCEEDED);
+    assertThat(runIds).map(client::getRun).map(Run::stoppedBy).containsOnly("alice");
   }
 
   @Test
@@ -263,6 +265,16 @@ class OwnershipIT {
     var groups = cluster.getContext().getGroupClient();
     var lease = groups.call(new CatalogCommand.AcquireCatalogLease("revert", new NodeId("test")));
 
+    // A commit that the catalog refuses records no stop.
+    assertThatThrownBy(() ->
+            groups.call(
+                new CatalogCommand.RevertDataset(
+                    lease, "chained", null, 0, List.of(), "refused", "bob")))
+        .hasMessageContaining("acknowledged");
+    var datasetIds = List.of(client.getDataset("chained").datasetId());
+    assertThat(groups.call(new CatalogQuery.ListStreamStops(datasetIds))).isEmpty();
+    assertThat(runIds).map(client::getRun).allMatch(run -> run.state() == Run.State.RUNNING);
+
     groups.call(
         new CatalogCommand.RevertDataset(
             lease, "chained", snapshotId, 0, List.of(), "key", "alice"));
@@ -271,6 +283,7 @@ class OwnershipIT {
         .atMost(Duration.ofSeconds(60))
         .until(() ->
             runIds.stream().map(client::getRun).noneMatch(run -> run.state() == Run.State.RUNNING));
+    assertThat(runIds).map(client::getRun).allMatch(run -> run.state() == Run.State.SUCCEEDED);
     assertThat(runIds).map(client::getRun).map(Run::stoppedBy).containsOnly("alice");
     assertThat(cluster.runCli("runs", "list", "--state=failed").requireOutput())
         .doesNotContain("chained");

@@ -183,6 +183,11 @@ class AliasAndSealIT {
 
     assertThat(cluster.runCli("results", "get", "backtested@production").stderr())
         .contains("INVALID_STATE", "that end from " + getDay(7));
+    assertThat(cluster.runCli("results", "get", "backtested@1", "--to", getDay(6)).requireOutput())
+        .endsWith("A,6.0");
+    assertThat(
+            cluster.runCli("results", "get", "backtested@1", "--from", getDay(8)).requireOutput())
+        .endsWith("A,9.0");
   }
 
   @Test
