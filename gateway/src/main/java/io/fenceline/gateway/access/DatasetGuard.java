@@ -99,9 +99,14 @@ public final class DatasetGuard implements RouteFilter {
     }
     Set<String> names = FlowDefinition.decode(getSpec.get().flow().definition()).listSourceNames();
     names.forEach(createReadCheck(user));
-    call.addAccessCheck(() ->
-        names.forEach(
-            name -> recentAccess.get(name).ifPresent(access -> access.checkReader(user.name()))));
+    call.addAccessCheck(() -> names.forEach(name -> recheckReader(name, user.name())));
+  }
+
+  /** Only the catalog refuses a reader, because the cache can precede the reader's grant. */
+  private void recheckReader(String name, String user) {
+    if (recentAccess.get(name).filter(access -> !access.canRead(user)).isPresent()) {
+      loadAccess(name).ifPresent(access -> access.checkReader(user));
+    }
   }
 
   private Optional<DatasetAccess> loadAccess(String name) {

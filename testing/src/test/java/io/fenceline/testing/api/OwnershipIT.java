@@ -133,6 +133,24 @@ class OwnershipIT {
   }
 
   @Test
+  void keepsASubscriptionThatStartsRightAfterItsGrant() {
+    runCliAs(alice, "feed", "send", "granted", writeDays(1)).requireOutput();
+    runCliAs(alice, "dataset", "update", "granted", "--private").requireOutput();
+    String runId = runCliAs(alice, "live", "start", writeFlow("granted", "1s")).requireOutput();
+    var client = new FencelineClient(ClientConfig.read(bob));
+    assertThatThrownBy(() -> client.getDataset("granted"))
+        .hasFieldOrPropertyWithValue("errorCode", ErrorCode.PERMISSION_DENIED);
+
+    cluster
+        .getClient()
+        .changeAccess(DatasetApi.AccessChange.grantReading("granted", List.of("bob")));
+
+    try (Subscription subscription = client.subscribeResults(runId, null)) {
+      assertThat(Stream.generate(subscription::next).limit(4)).doesNotHaveDuplicates();
+    }
+  }
+
+  @Test
   void delayedRepeatOfARevertKeepsALaterImport() {
     cluster.runCli("import", "repeated", writeDays(1)).requireOutput();
     var request = new DatasetApi.RevertRequest("repeated", DatasetApi.RevertRequest.EMPTY, false);
