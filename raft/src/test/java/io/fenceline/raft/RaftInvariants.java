@@ -23,6 +23,8 @@ final class RaftInvariants {
     VOTER_HAS_CAUGHT_UP,
     /** A confirmed read sees every entry that was committed when it started. */
     READ_IS_CURRENT,
+    /** A quorum that may have erased a commit takes no part in the group. */
+    ERASED_QUORUM_STAYS_CLOSED,
     /** Once the faults end, every gate opens and every replica applies new entries. */
     GROUP_RECOVERS
   }

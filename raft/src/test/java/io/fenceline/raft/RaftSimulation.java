@@ -1,5 +1,6 @@
 package io.fenceline.raft;
 
+import io.fenceline.raft.storage.GroupSeeder;
 import io.fenceline.transport.Address;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -201,6 +202,17 @@ final class RaftSimulation {
         && invariants.getCommittedCount() > 0) {
       return;
     }
+    if (isQuorumErasedAfterElections()) {
+      List<SimulatedMember> erasedProcesses =
+          network.processes.values().stream().filter(each -> each.getTerm() == 0).toList();
+      network.runEvents(RECOVERY_TIMEOUT_SECONDS * 1_000L);
+      erasedProcesses.forEach(process ->
+          invariants.check(
+              process.getGate().getPhase() == VoteGate.Phase.CLOSED,
+              RaftInvariants.Invariant.ERASED_QUORUM_STAYS_CLOSED,
+              process));
+      return;
+    }
     long committedCount = invariants.getCommittedCount();
     Predicate<SimulatedMember> hasRecovered =
         process -> isOpen(process) && process.node.committedIndex > committedCount;
@@ -213,6 +225,16 @@ final class RaftSimulation {
     processes.forEach(process ->
         invariants.check(
             hasRecovered.test(process), RaftInvariants.Invariant.GROUP_RECOVERS, process));
+  }
+
+  /**
+   * Returns whether a quorum lost its disks after elections. The remaining disks would be the same
+   * if their entries had been committed.
+   */
+  private boolean isQuorumErasedAfterElections() {
+    return disks.values().stream().filter(disk -> disk.term == 0).count() > disks.size() / 2
+        && disks.values().stream()
+            .anyMatch(disk -> disk.getPosition().index() > GroupSeeder.LAST_INDEX);
   }
 
   private static boolean isOpen(SimulatedMember process) {

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RaftSimulationTest {
   private static final int SEED_COUNT = Integer.getInteger("fenceline.raft.seeds", 300);
@@ -26,6 +28,15 @@ class RaftSimulationTest {
                 .distinct())
         .as("situations that the seeds must reach")
         .contains("commit", "copied_snapshot", "election", "log_page", "read", "replaced_entry");
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {938, 963, 1405})
+  void quorumErasedBeforeTheFirstCommitStaysClosed(long seed) {
+    RaftSimulation.Report report = RaftSimulation.runSeed(seed);
+
+    assertThat(report.violation()).isEmpty();
+    assertThat(report.situationCounts()).containsKey("election").doesNotContainKey("commit");
   }
 
   @Test
