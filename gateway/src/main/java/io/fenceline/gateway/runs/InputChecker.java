@@ -8,7 +8,6 @@ import io.fenceline.core.Times;
 import io.fenceline.core.schedule.Schedule;
 import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.flow.UpstreamBinding;
-import io.fenceline.flow.model.ModelDataset;
 import io.fenceline.gateway.flows.BoundFlow;
 import io.fenceline.gateway.flows.InputReads;
 import io.fenceline.gateway.http.Arguments;
@@ -59,7 +58,7 @@ final class InputChecker {
     WindowRange windows = WindowResolver.resolveLiveWindows(schedule, from, now);
     startTime = Arguments.toNanos(from, now);
     runCheck(delays::checkDefaultDelay);
-    checkModels(windows);
+    ModelRangeChecker.checkWindows(flow, windows);
     noteHindsight(windows);
     return windows;
   }
@@ -101,7 +100,7 @@ final class InputChecker {
                 ? WindowResolver.findFirstWindow(schedule, reads.listRangeDatasets())
                 : WindowResolver.selectWindows(schedule, from, null).start());
     if (windows.start() <= schedule.getLastWindow()) {
-      checkModels(windows);
+      ModelRangeChecker.checkWindows(flow, windows);
       noteHindsight(windows);
     }
     return windows;
@@ -137,25 +136,11 @@ final class InputChecker {
     WindowResolver.checkWindowCount(windows.getWindowCount());
     if (!windows.isEmpty()) {
       runCheck(() -> notes.addAll(delays.describeLateBars(windows)));
-      checkModels(windows);
+      ModelRangeChecker.checkWindows(flow, windows);
       noteHindsight(windows);
     }
     notes.addAll(sealed.describeUnsealedRows(flow.sources(), to == null));
     return windows;
-  }
-
-  /** A bar that ends before a model's record cannot read it, and would get null scores. */
-  private void checkModels(WindowRange windows) {
-    long lastWindow =
-        Math.min(windows.end() - 1, schedule.findWindowAtOrBefore(ModelDataset.EVENT_TIME - 1));
-    for (DatasetInfo input : inputs) {
-      Arguments.checkArgument(
-          lastWindow < windows.start()
-              || !input.schema().equals(ModelDataset.SCHEMA)
-              || schedule.getAsOfTime(lastWindow) < input.statistics().minKnownTime(),
-          "Model '%s' cannot score windows that end before 1970; pass --from 1970-01-01"
-              .formatted(input.name()));
-    }
   }
 
   private void noteHindsight(WindowRange windows) {

@@ -9,6 +9,8 @@ import io.fenceline.client.runs.RunRequest;
 import io.fenceline.testing.cluster.TestCluster;
 import java.time.Instant;
 import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -36,24 +38,79 @@ class ModelRangeIT {
       A,1969-12-30T12:00Z,1969-12-30T12:00Z,2
       A,1970-01-02T12:00Z,1970-01-02T12:00Z,2
       """;
-  private static final String FLOW =
-      "input prices\ninput ranker\nbar 1d\noutput x = predict(ranker, [last(prices.price)])";
+  private static final String SCORE =
+      "input prices\ninput ranker\nbar 1d\nlet score = predict(ranker, [last(prices.price)])\n";
+
+  @AutoClose private static TestCluster cluster;
+
+  @BeforeAll
+  static void importPricesAndModel() {
+    cluster = TestCluster.builder().coordinators(1).start();
+    cluster.runCli("import", "prices", cluster.writeFile("prices.csv", ROWS)).requireOutput();
+    String recentRows = ROWS.replace("1969-12-30", "1970-01-01");
+    cluster.runCli("import", "recent", cluster.writeFile("recent.csv", recentRows)).requireOutput();
+    var client = cluster.getClient();
+    client.addModel(
+        new ExtensionApi.AddModelRequest("ranker", Instant.parse("1960-01-01T12:00:00Z"), false),
+        cluster.writeFile("model.txt", MODEL));
+    client.sealSnapshot(List.of(), Instant.parse("1970-01-07T00:00:00Z"));
+  }
 
   @Test
   void refusesToScoreWindowsBefore1970() {
-    try (TestCluster cluster = TestCluster.builder().coordinators(1).start()) {
-      cluster.runCli("import", "prices", cluster.writeFile("prices.csv", ROWS)).requireOutput();
-      var client = cluster.getClient();
-      client.addModel(
-          new ExtensionApi.AddModelRequest("ranker", Instant.parse("1960-01-01T12:00:00Z"), false),
-          cluster.writeFile("model.txt", MODEL));
-      client.sealSnapshot(List.of(), Instant.parse("1970-01-03T00:00:00Z"));
+    String flow = SCORE + "output x = score";
 
-      assertThatThrownBy(() -> client.runFlow(RunRequest.builder(FLOW).build()))
-          .hasMessageContaining("--from 1970-01-01");
+    assertThatThrownBy(() -> cluster.getClient().runFlow(RunRequest.builder(flow).build()))
+        .hasMessageContaining("--from 1970-01-01");
+    assertThat(runFlow(flow, 1)).contains("A,7");
+  }
 
-      Run run = client.runFlow(RunRequest.builder(FLOW).setFrom(Instant.EPOCH).build());
-      assertThat(cluster.runCli("results", "get", run.runId()).requireOutput()).contains("A,7");
-    }
+  @Test
+  void refusesALookbackOverScoresBefore1970() {
+    String flow = SCORE + "output x = ts_sum(score, 4, min_count = 1)";
+
+    assertThatThrownBy(() -> runFlow(flow, 2)).hasMessageContaining("--from 1970-01-03");
+    assertThat(runFlow(flow, 3)).contains("A,7");
+  }
+
+  @Test
+  void acceptsALookbackThatFindsNoRecordBefore1970() {
+    String flow = SCORE.replace("prices", "recent") + "output x = ts_sum(score, 9, min_count = 1)";
+
+    assertThat(runFlow(flow, 1)).contains("A,14");
+  }
+
+  @Test
+  void refusesAStateOverScoresBefore1970() {
+    String flow =
+        SCORE
+            + "start 1969-12-29\nstate total = coalesce(prior(total), 0) + coalesce(%s, 0)\noutput x = total + %s";
+
+    assertThatThrownBy(() -> runFlow(flow.formatted("score", "0"), 2))
+        .hasMessageContaining("'start' to 1970-01-01");
+    assertThat(runFlow(flow.formatted("last(prices.price)", "score"), 2)).contains("A,11");
+  }
+
+  @Test
+  void refusesToReadAnInputFlowsScoresBefore1970() {
+    runFlow("flow scores\n" + SCORE + "output x = 2 * score", 1);
+    String flow =
+        "input \"scores@1\" as up\nbar 1d\noutput x = ts_sum(last(up.x), 4, min_count = 1)";
+
+    assertThatThrownBy(() -> runFlow(flow, 2)).hasMessageContaining("'scores' reads before 1970");
+    assertThat(runFlow(flow, 3)).contains("A,14");
+  }
+
+  /**
+   * Returns the rows of the windows that end after the start of {@code fromDay} in January 1970.
+   */
+  private static String runFlow(String flow, int fromDay) {
+    RunRequest request =
+        RunRequest.builder(flow)
+            .setFrom(Instant.parse("1970-01-0%dT00:00:00Z".formatted(fromDay)))
+            .setTo(Instant.parse("1970-01-06T00:00:00Z"))
+            .build();
+    Run run = cluster.getClient().runFlow(request);
+    return cluster.runCli("results", "get", run.runId()).requireOutput();
   }
 }
