@@ -4,4 +4,4 @@
 - **Symptom:** With one of two gateways full, about half of all previews failed with `RUN_FAILED`.
 - **Cause:** A lack of space was reported as a preview that is too large.
 - **Fix:** The preview's request fails with `DISK_FULL`, so clients try another gateway.
-- **Test:** `PreviewSpoolTest` covers the error code of an I/O error. A full disk needs a mount, so only the tester's script covers it.
+- **Test:** `PreviewSpoolTest` and `PreviewIT.repeatsAPreviewWhoseGatewayHasNoDiskSpace`. They remove the spool's directory, whose usable space is then 0 bytes.

@@ -18,4 +18,18 @@ class PreviewSpoolTest {
         .extracting("errorCode")
         .isEqualTo(ErrorCode.DISK_FULL);
   }
+
+  @Test
+  void reportsAFullDiskAsRetryable(@TempDir Path parent) throws IOException {
+    Path directory = parent.resolve("spool");
+    try (var spool = new PreviewSpool(directory)) {
+      // A missing directory has 0 usable bytes, and the spool's unlinked file stays writable.
+      Files.delete(directory);
+
+      assertThatThrownBy(() -> spool.addBlob(new byte[1]))
+          .hasMessageContaining("no space")
+          .extracting("errorCode")
+          .isEqualTo(ErrorCode.DISK_FULL);
+    }
+  }
 }

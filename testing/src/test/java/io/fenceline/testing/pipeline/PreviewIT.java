@@ -25,6 +25,7 @@ import io.fenceline.transport.Payload;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -191,6 +192,34 @@ class PreviewIT {
       subscription.forEachRemaining(window -> hashes.put(window.windowEnd(), window.contentHash()));
     } finally {
       workers.forEach(NodeProcess::resume);
+    }
+
+    assertThat(hashes).isEqualTo(client.readHashes(pipelines.runFlow(text).runId()));
+  }
+
+  @Test
+  void repeatsAPreviewWhoseGatewayHasNoDiskSpace() throws IOException {
+    String text = FLOW.formatted("spooled", 12);
+    List<NodeProcess> workers = cluster.listNodes(NodeRole.WORKER);
+    var movedDirectories = new TreeMap<Path, Path>();
+    var hashes = new TreeMap<Instant, ContentHash>();
+    waitUntil(() -> pipelines.listRunningRuns().isEmpty());
+    workers.forEach(NodeProcess::pause);
+
+    try (Subscription subscription = client.readWindows(submitPreview(text), null, null)) {
+      waitUntil(() -> !pipelines.listRunningRuns().isEmpty());
+      // A missing directory has 0 usable bytes, until the next preview creates it again.
+      for (NodeProcess gateway : cluster.listNodes(NodeRole.GATEWAY)) {
+        Path directory = gateway.getDataDirectory();
+        movedDirectories.put(directory, Files.move(directory, Path.of(directory + ".moved")));
+      }
+      workers.forEach(NodeProcess::resume);
+      subscription.forEachRemaining(window -> hashes.put(window.windowEnd(), window.contentHash()));
+    } finally {
+      workers.forEach(NodeProcess::resume);
+      for (var entry : movedDirectories.entrySet()) {
+        Files.move(entry.getValue(), entry.getKey(), StandardCopyOption.REPLACE_EXISTING);
+      }
     }
 
     assertThat(hashes).isEqualTo(client.readHashes(pipelines.runFlow(text).runId()));
