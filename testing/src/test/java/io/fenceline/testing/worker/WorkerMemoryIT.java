@@ -89,26 +89,60 @@ class WorkerMemoryIT {
   }
 
   /** Each {@code max_age} has its own scan, which searches all records of the key. */
-  @Test
-  void replaysSeveralScansOfABusyKey() {
+  @ParameterizedTest
+  @ValueSource(ints = {8, 48})
+  void replaysSeveralScansOfABusyKey(int scanCount) {
     int rowCount = 300_000;
     importRows(
-        "busy",
+        "busy" + scanCount,
         rowCount,
         row -> "%1$s,%1$s,%2$d".formatted(END.minusSeconds(10).minusMillis(row), row));
     String terms =
-        IntStream.rangeClosed(1, 8)
+        IntStream.rangeClosed(1, scanCount)
             .mapToObj(hours ->
                 "latest(busy.price, %dh, where = busy.price == %d)".formatted(hours, rowCount - 1))
             .collect(Collectors.joining(" + "));
 
     double total =
         runFlow(
-            RunRequest.builder("input busy\nbar 1s\noutput x = " + terms)
+            RunRequest.builder(
+                    "input busy%d as busy\nbar 1s\noutput x = %s".formatted(scanCount, terms))
                 .setMode(Run.Mode.REPLAY)
                 .setFrom(END.minusSeconds(3)));
 
-    assertThat(total).isEqualTo(8.0 * (rowCount - 1));
+    assertThat(total).isEqualTo(scanCount * (rowCount - 1.0));
+  }
+
+  /** Two imports overlap, and all their records become known after their bar's first release. */
+  @Test
+  void failsABatchRunWhoseLateRecordsExceedTheHeap() {
+    Instant lastTime = END.minus(Duration.ofHours(30));
+    for (int offsetNanos : new int[] {0, 1}) {
+      importRows(
+          "late",
+          600_000,
+          row -> "%s,%s,1".formatted(lastTime.minusMillis(row).minusNanos(offsetNanos), END));
+    }
+
+    assertThatThrownBy(() -> runFlow("input late\nbar 1d\noutput x = lag(sum(late.price), 1)"))
+        .hasMessageContaining("1200000 record versions of one key");
+    assertThat(cluster.listNodes(NodeRole.WORKER)).allMatch(NodeProcess::isRunning);
+  }
+
+  @Test
+  void startsAReplayAfterABurstOfOneKey() {
+    importRows(
+        "burst",
+        1_800_000,
+        row -> "%1$s,%1$s,7".formatted(END.minusSeconds(61).minusNanos(1_000L * row)));
+
+    double price =
+        runFlow(
+            RunRequest.builder("input burst\nbar 1m\noutput x = latest(burst.price, 1h)")
+                .setMode(Run.Mode.REPLAY)
+                .setFrom(END.minusSeconds(60)));
+
+    assertThat(price).isEqualTo(7);
   }
 
   @Test

@@ -15,6 +15,9 @@ import java.util.List;
  * several merged keys. Not thread-safe.
  */
 final class RunMerger {
+  /** The size of one element of each of its arrays. */
+  static final int BYTES_PER_ROW = 48;
+
   private record RowRange(int from, int to) {}
 
   private final IndexedRange range;

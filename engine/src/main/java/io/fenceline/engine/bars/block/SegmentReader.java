@@ -24,6 +24,15 @@ final class SegmentReader extends RecordReader {
   /** A batch amortizes the calls of the kernels, and its buffers still fit the CPU cache. */
   private static final int BATCH_ROW_COUNT = 2048;
 
+  /**
+   * A larger key has a batch of its own. Its load may be repeated after a reservation, and the
+   * cursors cannot return to an earlier key.
+   */
+  private static final int MAX_BATCHED_KEY_ROW_COUNT =
+      RecordTable.MAX_UNRESERVED_IRREGULAR_COUNT - BATCH_ROW_COUNT;
+
+  private static final int MAX_UNRESERVED_BYTE_COUNT = 8 << 20;
+
   private final BitSet includedSlots;
   private final StringDictionary strings;
   private final StringTable keys;
@@ -35,9 +44,11 @@ final class SegmentReader extends RecordReader {
 
   private final List<Run> runs = new ArrayList<>();
   private final IntArrayList runCursorIndexes = new IntArrayList();
-  private final RunMerger merger;
+  private final IndexedRange indexedRange;
   private final SegmentCursor.RowBuffers rowBuffers;
   private final Map<String, ColumnDecoder[]> decodersByColumn = new HashMap<>();
+  private RunMerger merger;
+  private int mergedRowByteCount;
   private int rowCount;
   private long[] eventTimes = {};
 
@@ -58,6 +69,7 @@ final class SegmentReader extends RecordReader {
         this.cursors,
         Comparator.comparingLong(cursor -> cursor.segment.getStatistics().maxEventTime()));
     cursorSlots = Arrays.stream(this.cursors).mapToInt(each -> each.advanceToSlot(0)).toArray();
+    indexedRange = range;
     merger = new RunMerger(range);
     rowBuffers = SegmentCursor.RowBuffers.create(range.bars);
   }
@@ -65,20 +77,25 @@ final class SegmentReader extends RecordReader {
   @Override
   protected void loadRows(int slot, BarRange range, long afterTime) {
     clearRows();
-    addKey(slot, 0, range, afterTime);
-    readEventTimes();
+    if (tryAddKey(slot, 0, range, afterTime)) {
+      readEventTimes();
+    }
   }
 
   @Override
   protected int loadBatchRows(int firstSlot, BarRange range) {
     clearRows();
-    int slot = firstSlot;
-    int lastSlot;
-    do {
-      addKey(slot, slot - firstSlot, range, range.getStartTime(0));
+    if (!tryAddKey(firstSlot, 0, range, range.getStartTime(0))) {
+      return firstSlot;
+    }
+    int lastSlot = firstSlot;
+    while (rowCount < BATCH_ROW_COUNT) {
+      int slot = includedSlots.nextSetBit(lastSlot + 1);
+      if (slot < 0 || !tryAddKey(slot, slot - firstSlot, range, range.getStartTime(0))) {
+        break;
+      }
       lastSlot = slot;
-      slot = includedSlots.nextSetBit(slot + 1);
-    } while (slot >= 0 && rowCount < BATCH_ROW_COUNT);
+    }
     readEventTimes();
     return lastSlot;
   }
@@ -99,6 +116,17 @@ final class SegmentReader extends RecordReader {
     return cutoffs == null
         ? afterTime
         : cutoffs.limitLoad(keys.getString(slot), afterTime, minRowCount);
+  }
+
+  @Override
+  protected int getRowByteCount() {
+    return mergedRowByteCount;
+  }
+
+  @Override
+  protected void releaseRows() {
+    merger = new RunMerger(indexedRange);
+    eventTimes = LongArrays.EMPTY_ARRAY;
   }
 
   @Override
@@ -148,7 +176,8 @@ final class SegmentReader extends RecordReader {
     getTable().clear();
   }
 
-  private void addKey(int slot, int slotOffset, BarRange range, long afterTime) {
+  /** Returns false if the key needs a batch of its own, or a reservation. */
+  private boolean tryAddKey(int slot, int slotOffset, BarRange range, long afterTime) {
     int firstRun = runs.size();
     int firstRow = rowCount;
     boolean hasOverlap = false;
@@ -161,14 +190,29 @@ final class SegmentReader extends RecordReader {
         rowCount = firstRow + RecordTable.checkRowCount(run.getEndOffset() - firstRow);
       }
     }
+    if (slotOffset > 0
+        ? rowCount - firstRow > MAX_BATCHED_KEY_ROW_COUNT
+        : !requestBuffers(hasOverlap)) {
+      runs.subList(firstRun, runs.size()).clear();
+      runCursorIndexes.size(firstRun);
+      rowCount = firstRow;
+      return false;
+    }
     getTable().addKey(slotOffset, rowCount - firstRow, range);
     if (hasOverlap) {
       merger.mergeRuns(runs.subList(firstRun, runs.size()), getTable());
-      return;
+      return true;
     }
     for (int index = firstRun; index < runs.size(); index++) {
       runs.get(index).cursor().describeRun(runs.get(index), getTable(), rowBuffers);
     }
+    return true;
+  }
+
+  private boolean requestBuffers(boolean hasOverlap) {
+    mergedRowByteCount = hasOverlap ? RunMerger.BYTES_PER_ROW : 0;
+    long byteCount = (long) rowCount * (mergedRowByteCount + (needsEventTimes() ? Long.BYTES : 0));
+    return byteCount <= MAX_UNRESERVED_BYTE_COUNT || requestRows(rowCount);
   }
 
   private @Nullable Run selectRun(int cursorIndex, int slot, long afterTime, long throughTime) {

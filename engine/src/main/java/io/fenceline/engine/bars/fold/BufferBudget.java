@@ -12,7 +12,7 @@ import java.util.stream.Stream;
  * Bounds the heap of a {@link KeyAggregator}, whose every term has a buffer as long as the loaded
  * table. Up to a fixed size the aggregator reuses them. Above it, one aggregate at a time gets
  * temporary buffers, from a budget that all threads share. So do the large tables of a reader that
- * copies its rows. Not thread-safe.
+ * copies its rows, and tables with many irregular rows. Not thread-safe.
  */
 final class BufferBudget {
   static final long MAX_REUSED_BYTE_COUNT = 32 << 20;
@@ -29,6 +29,12 @@ final class BufferBudget {
 
   /** The output row of a {@link RecordJoin}, and the value that it reads. */
   private static final int BYTES_PER_JOINED_ROW = 40;
+
+  /** An irregular row in the growing arrays of a {@link RecordTable}. */
+  private static final int TABLE_BYTES_PER_IRREGULAR_ROW = 24;
+
+  /** An irregular row's changes in a {@link ChangeIndex}, and their results. */
+  private static final int CHANGE_BYTES_PER_IRREGULAR_ROW = 96;
 
   private final List<Node.Aggregate> aggregates;
   private final long bytesPerRow;
@@ -59,18 +65,24 @@ final class BufferBudget {
    */
   void reserveTables(RecordReader[] readers) {
     releaseTables();
-    long maxTemporaryBytesPerRow =
-        aggregates.stream().mapToLong(BufferBudget::countTemporaryBytesPerRow).max().orElseThrow();
     long tableByteCount = 0;
     long temporaryByteCount = 0;
     for (RecordReader reader : readers) {
       long rowCount = reader.getAllowedRowCount();
-      tableByteCount += rowCount * (reader.getRowByteCount() + Long.BYTES);
-      // A load holds its rows twice, and frees one copy before the first aggregate is folded.
+      long irregularCount = reader.getTable().allowedIrregularCount;
+      tableByteCount +=
+          rowCount * (reader.getRowByteCount() + Long.BYTES)
+              + irregularCount * TABLE_BYTES_PER_IRREGULAR_ROW;
+      // A load frees its temporary copy before the first aggregate is folded.
       temporaryByteCount =
-          Math.max(
-              temporaryByteCount,
-              rowCount * Math.max(reader.getRowByteCount(), maxTemporaryBytesPerRow));
+          Math.max(temporaryByteCount, rowCount * reader.getTemporaryRowByteCount());
+      for (Node.Aggregate aggregate : aggregates) {
+        temporaryByteCount =
+            Math.max(
+                temporaryByteCount,
+                rowCount * countTemporaryBytesPerRow(aggregate)
+                    + irregularCount * countTemporaryBytesPerIrregularRow(aggregate));
+      }
     }
     reservedMibCount =
         acquireMibs(
@@ -107,8 +119,16 @@ final class BufferBudget {
                   + " %d MiB; use a shorter bar or max_age, fewer columns or joins, or a larger worker heap")
               .formatted(aggregate.input().name(), mibCount, rowCount, SHARED_MIB_COUNT));
     }
-    FREE_MIBS.acquireUninterruptibly((int) mibCount);
-    return (int) mibCount;
+    double overheadFactor = HeapRegions.computeOverheadFactor((long) Long.BYTES * rowCount);
+    int acquiredMibCount = (int) Math.min(SHARED_MIB_COUNT, mibCount * overheadFactor);
+    FREE_MIBS.acquireUninterruptibly(acquiredMibCount);
+    return acquiredMibCount;
+  }
+
+  private static long countTemporaryBytesPerIrregularRow(Node.Aggregate aggregate) {
+    // An aggregate with a maxAge sweeps a timeline, and needs no change index.
+    return (aggregate.maxAge() == 0 ? CHANGE_BYTES_PER_IRREGULAR_ROW : 0)
+        + getJoinBytesPerRow(new InputUsage(List.of(aggregate)));
   }
 
   private static long countTemporaryBytesPerRow(Node.Aggregate aggregate) {

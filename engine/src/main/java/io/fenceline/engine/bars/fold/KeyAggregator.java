@@ -230,6 +230,10 @@ public final class KeyAggregator {
 
   /** Returns true if {@code reader} needed a reservation. All tables must then be loaded again. */
   private boolean reserveRequestedRows(RecordReader reader) {
+    if (budget.hasReservedTables()) {
+      // The aggregates' buffers get no reservation of their own.
+      reader.requestLoadedRows();
+    }
     if (!reader.takeReservationRequest()) {
       return false;
     }

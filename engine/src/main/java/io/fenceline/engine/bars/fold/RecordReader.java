@@ -23,6 +23,7 @@ public abstract class RecordReader {
   /** Creates a reader to which the keys that fail {@code isIncludedSlot} have no records. */
   protected RecordReader(IntPredicate isIncludedSlot) {
     this.isIncludedSlot = isIncludedSlot;
+    table.allowedIrregularCount = 0;
   }
 
   /**
@@ -52,6 +53,11 @@ public abstract class RecordReader {
     return 0;
   }
 
+  /** Returns the further bytes that each row takes only during a load. */
+  protected int getTemporaryRowByteCount() {
+    return 0;
+  }
+
   /** Frees its copies of rows. */
   protected void releaseRows() {}
 
@@ -76,9 +82,19 @@ public abstract class RecordReader {
     return allowedRowCount;
   }
 
+  /** Asks for a reservation that covers the loaded rows, even if they are read in place. */
+  final void requestLoadedRows() {
+    requestRows(table.rowCount);
+  }
+
   /** Tells whether the last load was incomplete, and lets the next one copy its rows. */
   final boolean takeReservationRequest() {
     boolean isRequested = needsReservation;
+    if (table.omittedIrregularCount > 0) {
+      table.allowedIrregularCount = table.omittedIrregularCount + table.irregularCount;
+      allowedRowCount = Math.max(allowedRowCount, table.rowCount);
+      isRequested = true;
+    }
     needsReservation = false;
     return isRequested;
   }
@@ -92,6 +108,7 @@ public abstract class RecordReader {
 
   final void resetAllowedRowCount() {
     allowedRowCount = MAX_UNRESERVED_ROW_COUNT;
+    table.allowedIrregularCount = 0;
     needsReservation = false;
   }
 

@@ -25,6 +25,9 @@ public final class RecordTable {
 
   private static final int SEARCH_STRIDE = 16;
 
+  /** A table with more irregular rows may be loaded again, once their memory is reserved. */
+  public static final int MAX_UNRESERVED_IRREGULAR_COUNT = 1 << 16;
+
   int rowCount;
 
   /** Valid only if the reader was asked for event times. */
@@ -50,6 +53,12 @@ public final class RecordTable {
 
   int[] fromSteps = {};
   int[] untilSteps = {};
+
+  /** The irregular rows whose memory is reserved. Only a reader limits them: it can load again. */
+  int allowedIrregularCount = Integer.MAX_VALUE;
+
+  /** The irregular rows that were only counted, for lack of a reservation. Valid tables have 0. */
+  int omittedIrregularCount;
 
   private ChangeIndex changeIndex = new ChangeIndex();
   private boolean hasChangeIndex;
@@ -93,6 +102,7 @@ public final class RecordTable {
     completeAfterTime = Long.MIN_VALUE;
     cellCount = 0;
     irregularCount = 0;
+    omittedIrregularCount = 0;
     nextCell = 0;
     hasChangeIndex = false;
   }
@@ -194,6 +204,11 @@ public final class RecordTable {
   }
 
   private void growIrregularRows() {
+    if (irregularCount > Math.max(allowedIrregularCount, MAX_UNRESERVED_IRREGULAR_COUNT)) {
+      omittedIrregularCount += irregularCount;
+      irregularCount = 0;
+      return;
+    }
     irregularRows = IntArrays.grow(irregularRows, irregularCount + 1);
     irregularCells = Arrays.copyOf(irregularCells, irregularRows.length);
     fromSteps = Arrays.copyOf(fromSteps, irregularRows.length);

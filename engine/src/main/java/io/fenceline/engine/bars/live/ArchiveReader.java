@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 final class ArchiveReader {
   private static final int CHUNK_ROW_COUNT = 256;
 
+  /** Bounds {@link #latestTimes}, which every scan keeps without a reservation. */
+  private static final int MAX_QUEUED_TIME_COUNT = 2048;
+
   /** Receives one key's rows [fromRow, toRow) of a segment. */
   @FunctionalInterface
   private interface RunVisitor {
@@ -46,14 +49,19 @@ final class ArchiveReader {
   /**
    * Returns a time of at least {@code earliestTime} that {@code rowCount} of the key's known
    * versions up to {@code time} follow, or {@code earliestTime} if there are fewer. A version that
-   * the archive repeats may count twice.
+   * the archive repeats may count twice. Above {@link #MAX_QUEUED_TIME_COUNT}, versions that are
+   * not yet known may count too.
    */
   long findCutoffTime(int slot, long earliestTime, long time, int rowCount) {
     for (RecordArchive.Level level : view.getArchive().getLevels()) {
       long afterTime = Math.max(earliestTime, level.getCompleteAfterTime(slot));
-      collectLatestTimes(level, slot, afterTime, time, rowCount);
-      if (latestTimes.size() == rowCount) {
-        return latestTimes.firstLong() - 1;
+      if (rowCount <= MAX_QUEUED_TIME_COUNT) {
+        collectLatestTimes(level, slot, afterTime, time, rowCount);
+        if (latestTimes.size() == rowCount) {
+          return latestTimes.firstLong() - 1;
+        }
+      } else if (afterTime < time && hasRows(level, slot, afterTime, time, rowCount)) {
+        return bisectCutoffTime(level, slot, afterTime, time, rowCount);
       }
       if (afterTime == earliestTime) {
         break;
@@ -91,6 +99,35 @@ final class ArchiveReader {
       }
     }
     return rowCount;
+  }
+
+  /** Returns the greatest time that {@code rowCount} rows follow, as they do {@code afterTime}. */
+  private long bisectCutoffTime(
+      RecordArchive.Level level, int slot, long afterTime, long throughTime, int rowCount) {
+    long low = afterTime;
+    long high = throughTime;
+    while (low + 1 < high) {
+      long middle = low + ((high - low) >>> 1);
+      if (hasRows(level, slot, middle, throughTime, rowCount)) {
+        low = middle;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
+  /** Opens no further segment once it has counted {@code minRowCount} rows. */
+  private boolean hasRows(
+      RecordArchive.Level level, int slot, long afterTime, long throughTime, int minRowCount) {
+    long rowCount = 0;
+    for (ArchivedSegment source : level.segments()) {
+      if (rowCount >= minRowCount || source.statistics.maxEventTime() <= afterTime) {
+        break;
+      }
+      rowCount += visitRun(source, slot, afterTime, throughTime, (_, _, _) -> {});
+    }
+    return rowCount >= minRowCount;
   }
 
   private void collectLatestTimes(

@@ -20,6 +20,9 @@ final class LiveDataset {
   /** The rows before the recent ones that each key starts with, if a scan looks back. */
   private static final int EARLIER_ROW_COUNT = 8;
 
+  /** A key with more recent rows stays in the archive, because loading them has no reservation. */
+  private static final int MAX_LOADED_ROW_COUNT = 1 << 16;
+
   /** A longer bar is folded from the archive. */
   private static final long MAX_RECENT_BAR_DURATION = 65 * Times.SECOND;
 
@@ -215,7 +218,8 @@ final class LiveDataset {
       if (looksBack) {
         afterTime = reader.findCutoffTime(slot, view.getExpiryTime(), afterTime, EARLIER_ROW_COUNT);
       }
-      if (afterTime < view.getCompleteAfterTime(slot)) {
+      if (afterTime < view.getCompleteAfterTime(slot)
+          && reader.countRows(slot, afterTime, Long.MAX_VALUE) <= MAX_LOADED_ROW_COUNT) {
         runs.clear();
         reader.readRuns(slot, afterTime, Long.MAX_VALUE, runs);
         long[] fields = new long[runs.getRowCount() * fieldCount];

@@ -111,6 +111,11 @@ final class ViewReader extends RecordReader {
   }
 
   @Override
+  protected int getTemporaryRowByteCount() {
+    return getRowByteCount();
+  }
+
+  @Override
   protected void releaseRows() {
     fields = LongArrays.EMPTY_ARRAY;
     eventTimes = LongArrays.EMPTY_ARRAY;
