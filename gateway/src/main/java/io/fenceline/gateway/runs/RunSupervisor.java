@@ -209,7 +209,7 @@ final class RunSupervisor implements AutoCloseable {
   /** Returns the runs after whose end {@code run} needs attention again. */
   private List<RunId> provideInputs(RunningRun run) {
     RunStatus status = run.status();
-    List<UpstreamLink> links = RunLinks.of(status).upstreams();
+    List<UpstreamLink> links = upstreams.listLinks(status);
     if (status.mode() == RunMode.LIVE) {
       links.forEach(link -> upstreams.shareOrStartStream(run, link));
       return List.of();
@@ -218,10 +218,7 @@ final class RunSupervisor implements AutoCloseable {
       sealFollower.publishSealedWindows(run);
       return List.of();
     }
-    // A restore or forced recovery can lose a released run's inputs. A batch run then fails.
-    if (!run.isHeld() && status.mode() != RunMode.REPLAY) {
-      return List.of();
-    }
+    // A released run can lack inputs again after a calendar change, restore or forced recovery.
     List<RunId> awaitedIds =
         links.stream()
             .flatMap(link -> upstreams.publishWindows(run, link, status.snapshotId()).stream())

@@ -60,6 +60,15 @@ final class UpstreamRuns {
     this.onStart = onStart;
   }
 
+  /** Returns what {@code run} reads now. A change of its calendar can lengthen its lookback. */
+  List<UpstreamLink> listLinks(RunStatus run) {
+    List<UpstreamLink> links = RunLinks.of(run).upstreams();
+    return links.isEmpty() || RunMetadata.decode(run.metadata()).calendarName() == null
+        ? links
+        : RunLinks.listUpstreams(
+            storedFlows.getFlow(run.runId().text()).plan(), run.windows(), run.mode());
+  }
+
   /** Returns the batch run to wait for, or nothing once the link's windows are ready. */
   Optional<RunId> publishWindows(
       RunningRun reader, UpstreamLink link, @Nullable ContentHash snapshotId) {
@@ -71,7 +80,12 @@ final class UpstreamRuns {
       var missing = new WindowRange(state.gaps().getFirst().start(), state.gaps().getLast().end());
       for (RunningRun other : state.runs()) {
         RunStatus run = other.status();
-        if (run.mode() == RunMode.BATCH && !isUnbounded(run) && run.windows().contains(missing)) {
+        // Any other run can be queued for long. The gate still computes each window only once.
+        if (run.mode() == RunMode.BATCH
+            && run.owner().equals(reader.status().owner())
+            && link.windows().contains(run.windows())
+            && run.windows().contains(missing)
+            && RunLinks.of(run).origin() != null) {
           return Optional.of(run.runId());
         }
       }
@@ -87,7 +101,9 @@ final class UpstreamRuns {
     long end = WindowRange.UNBOUNDED_END;
     for (RunningRun other : state.runs()) {
       RunStatus run = other.status();
-      if (run.mode() == RunMode.LIVE && run.windows().contains(firstMissing)) {
+      if (run.mode() == RunMode.LIVE
+          && run.windows().contains(firstMissing)
+          && run.cursor() == firstMissing) {
         return;
       }
       if (run.mode() == RunMode.LIVE && run.windows().start() > firstMissing) {
@@ -118,13 +134,14 @@ final class UpstreamRuns {
             other.mode() == RunMode.LIVE
                 && isUnbounded(other)
                 && other.windows().start() <= stream.cursor()
+                && other.cursor() >= stream.cursor()
                 && (RunLinks.of(other).origin() == null
                     || other.submitTime() < stream.submitTime()));
   }
 
   /** Returns the first input of a running run that lacks a window which the run needs now. */
   @Nullable String findAwaitedInput(RunStatus run, Schedule schedule) {
-    for (UpstreamLink link : RunLinks.of(run).upstreams()) {
+    for (UpstreamLink link : listLinks(run)) {
       WindowRange windows = link.windows();
       if (run.mode() == RunMode.LIVE) {
         long time =

@@ -1,6 +1,8 @@
 package io.fenceline.testing.pipeline;
 
 import static io.fenceline.testing.pipeline.Pipelines.waitUntil;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -10,12 +12,17 @@ import io.fenceline.client.ingest.ImportApi;
 import io.fenceline.client.results.ResultApi;
 import io.fenceline.client.runs.Run;
 import io.fenceline.client.runs.RunRequest;
+import io.fenceline.core.Futures;
+import io.fenceline.node.launcher.NodeProcess;
 import io.fenceline.protocol.cluster.NodeRole;
 import io.fenceline.testing.cluster.TestCluster;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -166,6 +173,99 @@ class LivePipelineIT {
 
     awaitRow(run, "A,-2.0");
     assertThat(pipelines.readRows(run.runId())).startsWith("A,-1.0");
+  }
+
+  private static List<String> listRunningIds() {
+    return pipelines.listRunningRuns().stream().map(Run::runId).toList();
+  }
+
+  @Test
+  void readerHasItsOwnUpstreamStreamUntilAnotherHasCaughtUp() {
+    sendPrice("marks", 1);
+    cluster.listNodes(NodeRole.WORKER).forEach(NodeProcess::kill);
+    pipelines.startStream(
+        "flow behind\ninput marks\nbar 200ms\noutput x = latest(marks.price, 1h)",
+        Instant.now().minusSeconds(60));
+
+    Run run =
+        pipelines.startStream("input \"behind@1\" as up\nbar 200ms\noutput x = last(up.x)", null);
+
+    await().atMost(Duration.ofMinutes(1)).until(() -> listRunningIds().size() == 3);
+    List<String> runIds = listRunningIds();
+    // Several scans of the supervisor must leave that stream running.
+    Futures.sleep(Duration.ofSeconds(3));
+    assertThat(listRunningIds()).hasSize(3).isEqualTo(runIds);
+    cluster.startAllNodes();
+    awaitRow(run, "A,1.0");
+    waitUntil(() -> listRunningIds().size() == 2);
+  }
+
+  @Test
+  void readersShareTheirOwnUpstreamRunInsteadOfAQueuedOne() {
+    pipelines.importDays("levels", 1, 9);
+    cluster.listNodes(NodeRole.WORKER).forEach(NodeProcess::kill);
+    client.submitRun(
+        RunRequest.builder("flow queued\ninput levels\nbar 1d\noutput x = last(levels.price)")
+            .build());
+    String text = "input \"queued@1\" as up\nbar 1d\noutput x = last(up.x) * ";
+    Instant from = Instant.parse("2024-01-08T00:00:00Z");
+
+    Run first = client.submitRun(RunRequest.builder(text + 2).setFrom(from).build());
+    await().atMost(Duration.ofMinutes(1)).until(() -> listRunningIds().size() == 3);
+    Run second = client.submitRun(RunRequest.builder(text + 3).setFrom(from).build());
+
+    // Several scans of the supervisor must start no further run.
+    Futures.sleep(Duration.ofSeconds(3));
+    assertThat(listRunningIds()).hasSize(4);
+    cluster.startAllNodes();
+    waitUntil(() -> listRunningIds().isEmpty());
+    assertThat(pipelines.readRows(first.runId())).containsExactly("A,18.0");
+    assertThat(pipelines.readRows(second.runId())).containsExactly("A,27.0");
+  }
+
+  @Test
+  void readerGetsTheUpstreamWindowsThatALongerSessionAddsToItsLookback() {
+    sendPrice("closes", 1);
+    Instant start = Instant.now().truncatedTo(ChronoUnit.SECONDS);
+    IntFunction<String> formatSession =
+        index -> start.plusSeconds(10L * index) + "," + start.plusSeconds(10L * index + 10);
+    client.addCalendar(
+        "DESK",
+        IntStream.range(-10, 60)
+            .mapToObj(formatSession)
+            .collect(joining("\n", "open,close\n", "\n"))
+            .getBytes(UTF_8));
+    pipelines.startStream(
+        "flow close\ninput closes\ncalendar DESK\nbar 1s\noutput x = latest(closes.price, 1h)",
+        null);
+    Run run =
+        pipelines.startStream(
+            """
+            input "close@1" as up
+            calendar DESK
+            bar 1s
+            start %s
+            state total = coalesce(prior(total), 0) + lag(last(up.x), 1, scope = "time_of_day")
+            output total = total
+            """
+                .formatted(start),
+            null);
+    waitUntil(() -> client.getRun(run.runId()).checkNotFailed().windowCount() > 0);
+
+    client.updateCalendar(
+        "DESK",
+        "open,close\n%s,%s\n"
+            .formatted(start.plusSeconds(600), start.plusSeconds(615))
+            .getBytes(UTF_8));
+    // The next attempt has the extended calendar.
+    cluster.listNodes(NodeRole.WORKER).forEach(NodeProcess::kill);
+    Instant changeTime = Instant.now();
+    cluster.startAllNodes();
+
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(() ->
+            client.getRun(run.runId()).checkNotFailed().publishedThrough().isAfter(changeTime));
   }
 
   @Test
