@@ -2,11 +2,15 @@ package io.fenceline.protocol.gate;
 
 import io.fenceline.core.BlobRef;
 import io.fenceline.core.ContentHash;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
 import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.protocol.lease.Lease;
 import io.fenceline.transport.Ack;
+import io.fenceline.transport.Address;
 import io.fenceline.transport.Payload;
 import io.fenceline.transport.Request;
+import io.fenceline.transport.Transport;
 import java.time.Duration;
 import java.util.List;
 
@@ -14,7 +18,7 @@ import java.util.List;
 public interface PreviewRequest<R> extends Request<R> {
   String BLOB_RESOURCE = "preview";
 
-  /** Marks a failed delivery. Its code is not retryable, because the gate would retry for 55 s. */
+  /** Marks a failed request. Its code is not retryable, because the gate would retry for 55 s. */
   String UNREACHABLE_MESSAGE = "The preview's gateway is unreachable";
 
   @Override
@@ -25,6 +29,18 @@ public interface PreviewRequest<R> extends Request<R> {
   @Override
   default boolean isBulk() {
     return true;
+  }
+
+  /** Nobody reads a preview whose gateway is gone, so that failure is not retried for long. */
+  default R callGateway(Transport transport, Address gateway) {
+    try {
+      return transport.call(gateway, this);
+    } catch (FencelineException e) {
+      throw e.getErrorCode().isRetryable()
+          ? new FencelineException(
+              ErrorCode.RUN_FAILED, UNREACHABLE_MESSAGE + ": " + e.getMessage(), e)
+          : e;
+    }
   }
 
   /** Hands over the task's next windows. The gateway confirms them at the gate under the lease. */

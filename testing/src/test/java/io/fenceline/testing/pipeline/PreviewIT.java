@@ -15,6 +15,7 @@ import io.fenceline.core.ErrorCode;
 import io.fenceline.node.launcher.NodeProcess;
 import io.fenceline.protocol.cluster.NodeRole;
 import io.fenceline.protocol.gate.GateCommand;
+import io.fenceline.protocol.gate.GateQuery;
 import io.fenceline.protocol.gate.PreviewRequest;
 import io.fenceline.protocol.gate.RunFailure;
 import io.fenceline.protocol.gate.RunId;
@@ -195,6 +196,30 @@ class PreviewIT {
     }
 
     assertThat(hashes).isEqualTo(client.readHashes(pipelines.runFlow(text).runId()));
+  }
+
+  @Test
+  void failsThePreviewOfAChainWhoseGatewayIsUnreachable() {
+    pipelines.runFlow(FLOW.formatted("source", 13));
+    String text =
+        "input \"source@1\" as up\nbar 5m\nstart 2024-01-02\nstate total = coalesce(prior(total), 0) + last(up.x)\noutput x = total";
+    List<NodeProcess> workers = cluster.listNodes(NodeRole.WORKER);
+    waitUntil(() -> pipelines.listRunningRuns().isEmpty());
+    workers.forEach(NodeProcess::pause);
+    RunId runId;
+
+    try (Subscription _ = client.readWindows(submitPreview(text), null, null)) {
+      waitUntil(() -> !pipelines.listRunningRuns().isEmpty());
+      runId = RunId.parse(pipelines.listRunningRuns().getFirst().runId());
+      cluster.listNodes(NodeRole.GATEWAY).forEach(NodeProcess::kill);
+    } finally {
+      workers.forEach(NodeProcess::resume);
+    }
+
+    var groups = cluster.getContext().getGroupClient();
+    waitUntil(() -> groups.call(new GateQuery.GetRun(runId, 0)).failure() != null);
+    assertThat(groups.call(new GateQuery.GetRun(runId, 0)).failure().message())
+        .contains(PreviewRequest.UNREACHABLE_MESSAGE);
   }
 
   @Test

@@ -37,8 +37,8 @@ record FlowOrigin(ContentHash flowId, @Nullable Address previewGateway, @Nullabl
   List<Publication> listPublications(GateClient gate, Transport transport, WindowRange windows) {
     return previewGateway == null || previewId == null
         ? gate.streamPublications(flowId, windows).toList()
-        : transport.call(
-            previewGateway, new PreviewRequest.ListPreviewInput(previewId, flowId, windows));
+        : new PreviewRequest.ListPreviewInput(previewId, flowId, windows)
+            .callGateway(transport, previewGateway);
   }
 
   List<byte[]> readBlobs(BlobClient blobs, Transport transport, List<BlobRef> references) {
@@ -49,8 +49,8 @@ record FlowOrigin(ContentHash flowId, @Nullable Address previewGateway, @Nullabl
     for (BlobRef blob : references) {
       contents.add(
           blob.blobId().resource().equals(PreviewRequest.BLOB_RESOURCE)
-              ? transport
-                  .call(previewGateway, new PreviewRequest.ReadPreviewPart(previewId, blob))
+              ? new PreviewRequest.ReadPreviewPart(previewId, blob)
+                  .callGateway(transport, previewGateway)
                   .resultBlob()
                   .getBytes()
               : blobs.read(blob));

@@ -2,8 +2,6 @@ package io.fenceline.worker.session;
 
 import io.fenceline.cluster.blob.BlobWriter;
 import io.fenceline.core.ContentHash;
-import io.fenceline.core.ErrorCode;
-import io.fenceline.core.FencelineException;
 import io.fenceline.core.Futures;
 import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.protocol.blob.SpacePriority;
@@ -154,7 +152,6 @@ final class OutputCommitter {
     return services.commitLatencies().measureCall(() -> lease.callGate(commit)).overlaps();
   }
 
-  /** Nobody reads a preview whose gateway is gone, so that failure is not retried for long. */
   private void deliverPart(Address gateway, ResultPart part) {
     var delivery =
         new PreviewRequest.DeliverPreview(
@@ -162,14 +159,7 @@ final class OutputCommitter {
             assignment.lease(),
             part.windows(),
             Payload.of(part.content()));
-    try {
-      services.transport().call(gateway, delivery);
-    } catch (FencelineException e) {
-      throw e.getErrorCode().isRetryable()
-          ? new FencelineException(
-              ErrorCode.RUN_FAILED, PreviewRequest.UNREACHABLE_MESSAGE + ": " + e.getMessage(), e)
-          : e;
-    }
+    delivery.callGateway(services.transport(), gateway);
     lease.addProgress(part.content().length);
   }
 
