@@ -73,9 +73,9 @@ final class HindsightEvaluator {
         Math.max(
             schedule.getFirstBar(),
             schedule.getLastBarOfWindow(firstWindow) - publishedPlan.getLookbackBars());
-    plan =
-        publishedPlan.withDelay(
-            newestKnownTime - Math.max(oldestEventTime, schedule.getBarEnd(firstBar)));
+    long delay = newestKnownTime - Math.max(oldestEventTime, schedule.getBarEnd(firstBar));
+    checkTimeRange(delay >= 0);
+    plan = publishedPlan.withDelay(delay);
     scratchMemory = new ScratchMemory(cluster.node().getDataDirectory());
     blobs = cluster.blobs();
   }
@@ -102,6 +102,7 @@ final class HindsightEvaluator {
   }
 
   WindowResult evaluateWindow(long window) {
+    checkTimeRange(window <= plan.getSchedule().getLastWindow());
     List<BarBlockGroup> groups = BarBlockPlanner.planGroups(plan, manifests, window, window);
     List<List<ContentHash>> groupBlockIds =
         groups.stream()
@@ -143,6 +144,14 @@ final class HindsightEvaluator {
                   .withArena(arena)
                   .openSegment(blobs.read(segment.blob()), segment.statistics());
       return loader.readVerified(source -> BarBlockComputer.computeBlocks(group, source));
+    }
+  }
+
+  private static void checkTimeRange(boolean isRepresentable) {
+    if (!isRepresentable) {
+      throw new FencelineException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "The drift's first window is so long before the newest record that its as-of times overflow. Pass a later --from");
     }
   }
 

@@ -142,6 +142,27 @@ class ProvenanceIT {
     assertThat(report.columns().getFirst().largestChange()).isNull();
   }
 
+  /** The first year overflows the delay, and the second only the later windows' as-of times. */
+  @Test
+  void refusesADriftOverCenturies() {
+    for (int year : new int[] {1694, 1750}) {
+      String dataset = "rates" + year;
+      importPrices(
+          dataset,
+          "A,%1$d-01-02T00:00Z,%1$d-01-02T00:00Z,1\nA,2024-01-02T00:00Z,2024-01-02T00:00Z,2\n"
+              .formatted(year));
+      String text = "input %1$s\nbar 365d\noutput x = last(%1$s.close)".formatted(dataset);
+      String ratesRunId =
+          cluster
+              .runCli("run", cluster.writeFile("rates.flow", text), "--from", year + "-01-01")
+              .requireOutput();
+
+      assertThat(cluster.runCli("results", "drift", ratesRunId).stderr())
+          .contains("LIMIT_EXCEEDED", "--from");
+      cluster.runCli("results", "drift", ratesRunId, "--from", "1800-01-01").requireOutput();
+    }
+  }
+
   private static void importPrices(String dataset, String rows, String... options) {
     var arguments =
         new ArrayList<Object>(
