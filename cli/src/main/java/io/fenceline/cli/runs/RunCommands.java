@@ -123,6 +123,7 @@ public final class RunCommands {
       if (run.waitingFor() != null) {
         table.addRow("waiting for", run.waitingFor());
       }
+      run.notes().forEach(note -> table.addRow("note", note));
       if (run.error() != null) {
         table.addRow("error", "[%s] %s".formatted(run.error().code(), run.error().message()));
       }

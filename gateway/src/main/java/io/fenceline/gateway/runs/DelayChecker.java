@@ -43,8 +43,16 @@ final class DelayChecker {
 
   /** Refuses a flow without a {@code delay} statement if most records just miss their own bar. */
   void checkDefaultDelay() {
+    Optional<String> problem = describeMissingDelay();
+    if (problem.isPresent()) {
+      throw new FencelineException(ErrorCode.INVALID_ARGUMENT, problem.get());
+    }
+  }
+
+  /** Returns the message with which {@link #checkDefaultDelay} would refuse the flow. */
+  Optional<String> describeMissingDelay() {
     if (schedule.getDelay() > 0) {
-      return;
+      return Optional.empty();
     }
     var names = new ArrayList<String>();
     long requiredDelay = 0;
@@ -72,11 +80,11 @@ final class DelayChecker {
       }
     }
     if (!names.isEmpty() && !hasDelayStatement(flow.definition().source())) {
-      throw new FencelineException(
-          ErrorCode.INVALID_ARGUMENT,
+      return Optional.of(
           "Most records of %s become known after their own bar has ended, so a flow without a delay does not see them in that bar. Add the statement 'delay %s' to wait for them, or 'delay 0s' to use only what is known at the bar's end"
               .formatted(String.join(" and ", names), formatDelay(requiredDelay)));
     }
+    return Optional.empty();
   }
 
   /** Describes, for each input, the bars of {@code windows} whose records were all late. */

@@ -49,6 +49,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
@@ -68,6 +69,7 @@ public final class RunRoutes implements RouteGroup {
   private final VerificationPlanner verifications;
   private final RunSubmitter submitter;
   private final RunSupervisor supervisor;
+  private final StreamNotes streamNotes;
 
   public RunRoutes(
       ClusterClients cluster,
@@ -89,6 +91,7 @@ public final class RunRoutes implements RouteGroup {
     supervisor = new RunSupervisor(cluster, binder.getStoredFlows(), admission, sealReader);
     planner = new RunPlanner(cluster, binder, inputTimes, supervisor.getHolds(), sealReader);
     verifications = new VerificationPlanner(cluster, binder);
+    streamNotes = new StreamNotes(binder.getStoredFlows(), inputTimes);
     submitter = new RunSubmitter(cluster, admission);
   }
 
@@ -96,14 +99,15 @@ public final class RunRoutes implements RouteGroup {
   public void registerRoutes(Router router) {
     router.add(RunApi.SUBMIT_RUN, (call, request) -> describeRun(submitAndAwaitRun(call, request)));
     router.add(RunApi.SUBMIT_SWEEP, (call, request) -> describeRuns(submitSweep(call, request)));
-    router.add(RunApi.LIST_RUNS, (_, request) -> explainRuns(listRuns(request)));
+    router.add(RunApi.LIST_RUNS, (_, request) -> explainRuns(listRuns(request), _ -> List.of()));
     router.add(
         RunApi.GET_RUN,
         (_, request) ->
             explainRuns(
                     List.of(
                         gate.awaitRun(
-                            RunId.parse(request.runId()), resolveWait(request.waitMillis()))))
+                            RunId.parse(request.runId()), resolveWait(request.waitMillis()))),
+                    streamNotes::listNotes)
                 .runs()
                 .getFirst());
     router.add(
@@ -399,18 +403,21 @@ public final class RunRoutes implements RouteGroup {
   }
 
   /** Also says why runs wait, which a run that was just submitted or changed has no answer to. */
-  private RunApi.RunList explainRuns(List<RunStatus> runs) {
+  private RunApi.RunList explainRuns(
+      List<RunStatus> runs, Function<RunStatus, List<String>> currentNotes) {
     Map<RunId, String> reasons = new HashMap<>(gate.listWaitReasons(runs));
     runs.forEach(run -> reasons.computeIfAbsent(run.runId(), _ -> supervisor.findHoldReason(run)));
     return new RunApi.RunList(
-        runs.stream().map(run -> describeRun(run, reasons.get(run.runId()))).toList());
+        runs.stream()
+            .map(run -> describeRun(run, reasons.get(run.runId()), currentNotes.apply(run)))
+            .toList());
   }
 
   private Run describeRun(RunStatus run) {
-    return describeRun(run, null);
+    return describeRun(run, null, List.of());
   }
 
-  private Run describeRun(RunStatus run, @Nullable String waitReason) {
+  private Run describeRun(RunStatus run, @Nullable String waitReason, List<String> currentNotes) {
     RunMetadata metadata = RunMetadata.decode(run.metadata());
     Schedule schedule = metadata.createSchedule(calendars::findCalendar);
     RunFailure failure = run.failure();
@@ -437,7 +444,9 @@ public final class RunRoutes implements RouteGroup {
         run.stopTime() == null ? null : Times.toInstant(run.stopTime()),
         run.stoppedBy(),
         failure == null ? null : ErrorResponse.of(failure.errorCode(), failure.message()),
-        Objects.requireNonNullElse(metadata.notes(), List.of()),
+        Stream.concat(
+                Stream.ofNullable(metadata.notes()).flatMap(List::stream), currentNotes.stream())
+            .toList(),
         supervisor.findAwaitedInput(run, schedule),
         Objects.requireNonNullElse(metadata.sharedColumns(), List.of()),
         describeTimes(run.taskTimes()),

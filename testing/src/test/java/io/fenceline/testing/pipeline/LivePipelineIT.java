@@ -50,9 +50,13 @@ class LivePipelineIT {
   }
 
   private static void sendPrice(String dataset, int price) {
+    sendPrice(dataset, price, Instant.now());
+  }
+
+  private static void sendPrice(String dataset, int price, Instant eventTime) {
     Path file =
         cluster.writeFile(
-            "feed.csv", "symbol,event_time,price\nA,%s,%d\n".formatted(Instant.now(), price));
+            "feed.csv", "symbol,event_time,price\nA,%s,%d\n".formatted(eventTime, price));
     cluster.runCli("feed", "send", dataset, file, "--repeats", "records").requireOutput();
   }
 
@@ -153,6 +157,48 @@ class LivePipelineIT {
 
     waitUntil(() -> client.getRun(run.runId()).checkNotFailed().windowCount() > 5);
     assertThat(client.getRun(run.runId()).publishedThrough()).isBeforeOrEqualTo(Instant.now());
+  }
+
+  @Test
+  void readerOfWindowsThatABatchRunPublishedEarlyDoesNotRunAheadOfTheClock() {
+    pipelines.importDays("levels", 1, 2);
+    Instant from = Instant.now();
+    cluster.runCli("dataset", "open", "levels").requireOutput();
+    cluster.runCli("snapshot", "seal", "levels").requireOutput();
+    pipelines.runFlow("flow rare\ninput levels\nbar 10000d\noutput x = last(levels.price)");
+    client.runFlow(
+        RunRequest.builder(
+                "flow early\ninput \"rare@1\" as up\nbar 1s\noutput x = latest(up.x, 10000d)")
+            .setFrom(from.minusSeconds(5))
+            .setTo(from.plusSeconds(600))
+            .build());
+
+    Run run = pipelines.startStream("input \"early@1\" as up\nbar 1s\noutput x = last(up.x)", null);
+
+    waitUntil(() -> client.getRun(run.runId()).checkNotFailed().windowCount() > 2);
+    assertThat(client.getRun(run.runId()).publishedThrough()).isBeforeOrEqualTo(Instant.now());
+  }
+
+  @Test
+  void streamThatStartsBeforeItsFeedNotesRecordsThatMissTheirBar() {
+    sendPrice("slow_feed", 1);
+    String text = "input slow_feed\nbar 4s\noutput x = last(slow_feed.price)";
+    Run run = pipelines.startStream(text, null);
+    Run explicitRun = pipelines.startStream(text + " + 1\ndelay 0s", null);
+    assertThat(run.notes()).isEmpty();
+
+    // A record with the last bar's end as its event time misses that bar.
+    waitUntil(() -> {
+      sendPrice("slow_feed", 2, Instant.ofEpochSecond(Instant.now().getEpochSecond() / 4 * 4));
+      return !client.getRun(run.runId()).checkNotFailed().notes().isEmpty();
+    });
+
+    assertThat(client.getRun(explicitRun.runId()).notes()).isEmpty();
+    waitUntil(() ->
+        cluster
+            .runCli("runs", "show", run.runId())
+            .requireOutput()
+            .contains("Most records of 'slow_feed'"));
   }
 
   @Test

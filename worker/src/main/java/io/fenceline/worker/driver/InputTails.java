@@ -55,11 +55,6 @@ final class InputTails implements StepInputs {
   private interface Tail {
     boolean isComplete(long asOfTime);
 
-    /** Tells whether a tail that is complete shows that {@code asOfTime} has passed. */
-    default boolean hasPassed(long asOfTime) {
-      return true;
-    }
-
     /** Returns the next segments, after a wait of up to {@link #POLL_TIMEOUT}. */
     List<SegmentRef> pollSegments(long asOfTime);
 
@@ -162,8 +157,9 @@ final class InputTails implements StepInputs {
       polls.forEach(
           (name, poll) -> Futures.await(poll).forEach(segment -> appender.accept(name, segment)));
     }
-    if (tails.values().stream().noneMatch(tail -> tail.hasPassed(asOfTime))) {
+    if (tails.values().stream().noneMatch(DatasetTail.class::isInstance)) {
       // An input flow is complete up to its next window, which can be days ahead, or never come.
+      // A batch run can also have published its windows before their as-of times.
       task.idleUntilTime(asOfTime);
     }
     List<Manifest> manifests =
@@ -228,7 +224,6 @@ final class InputTails implements StepInputs {
     private final @Nullable FlowRecording recording;
     private final NavigableMap<Long, List<String>> silentProducersByWindow = new TreeMap<>();
     private long nextWindow;
-    private long lastAsOfTime = Long.MIN_VALUE;
 
     FlowTail(Upstream upstream, long firstWindow, @Nullable FlowRecording recording) {
       this.recording = recording;
@@ -242,11 +237,6 @@ final class InputTails implements StepInputs {
     }
 
     @Override
-    public boolean hasPassed(long asOfTime) {
-      return lastAsOfTime >= asOfTime;
-    }
-
-    @Override
     public List<SegmentRef> pollSegments(long asOfTime) {
       List<Publication> publications =
           Futures.await(
@@ -254,7 +244,6 @@ final class InputTails implements StepInputs {
                   upstream.getFlowId(), WindowRange.startingAt(nextWindow), POLL_TIMEOUT));
       if (!publications.isEmpty()) {
         nextWindow = publications.getLast().windows().end();
-        lastAsOfTime = upstream.getSchedule().getAsOfTime(nextWindow - 1);
       }
       for (Publication publication : publications) {
         Provenance provenance = publication.provenance();
