@@ -51,7 +51,7 @@ public final class ImportCommand extends ClientCommand {
       names = "--overlap",
       paramLabel = "skip|keep",
       description =
-          "With --repeats records: skip rows that equal stored ones, or store them again.")
+          "With --repeats records: skip rows that equal stored ones, or store them again. With record ids, keep adds a row whose id is the index of a numbered record.")
   private @Nullable Overlap overlap;
 
   @Option(

@@ -39,7 +39,7 @@ final class CatalogKeys {
   static final Key DATASETS_WITH_RECORD_IDS = Key.of(63);
   static final Key RECENT_BATCH_COUNTS = Key.of(66);
   static final Key RECENT_BATCHES = Key.of(67);
-  static final Key RECORD_ID_BASES = Key.of(68);
+  static final Key USED_ASSIGNED_IDS = Key.of(68);
   static final Key DATASETS_WITH_TRACKED_RECORD_IDS = Key.of(69);
   static final Key USER_TOKEN_EPOCHS = Key.of(75);
   static final Key ATTACHMENTS = Key.of(90);

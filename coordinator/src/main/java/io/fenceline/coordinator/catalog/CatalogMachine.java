@@ -78,6 +78,7 @@ public final class CatalogMachine implements StateMachine<CatalogEntry> {
   private final ByteQuotas quotas;
   private final Reverts reverts;
   private final RepeatRuleTable repeatRules;
+  private final AssignedIdTable assignedIds;
   private final ProducerTable producers;
   private final SnapshotTable snapshots;
   private final LiveHoldTable holds;
@@ -98,6 +99,7 @@ public final class CatalogMachine implements StateMachine<CatalogEntry> {
     attachments = new AttachmentTable(records, blobs);
     quotas = new ByteQuotas(datasets, access, attachments);
     repeatRules = new RepeatRuleTable(records);
+    assignedIds = new AssignedIdTable(records);
     commits = new SegmentCommits(records, datasets, leases, blobs, repeatRules, files);
     producers = new ProducerTable(records, datasets, leases, blobs, repeatRules);
     snapshots = new SnapshotTable(records, datasets);
@@ -203,6 +205,8 @@ public final class CatalogMachine implements StateMachine<CatalogEntry> {
               .orElse(RepeatRule.UNSTATED);
       case CatalogQuery.HasRecordIds request ->
           repeatRules.hasRecordIds(datasets.getDataset(request.datasetName()));
+      case CatalogQuery.GetMaxImportedId request ->
+          assignedIds.getMaxImportedId(datasets.getDataset(request.datasetName()));
       case GetProducer request ->
           producers.getProducer(request.datasetName(), request.producerId());
       case GetAppendResult request ->

@@ -49,6 +49,7 @@ final class ProducerTable {
   private final Registry registry;
   private final RecentBatchTable recentBatches;
   private final RepeatRuleTable repeatRules;
+  private final AssignedIdTable assignedIds;
 
   ProducerTable(
       RecordStore records,
@@ -57,6 +58,7 @@ final class ProducerTable {
       BlobLedger blobs,
       RepeatRuleTable repeatRules) {
     this.records = records;
+    assignedIds = new AssignedIdTable(records);
     this.datasets = datasets;
     this.leases = leases;
     this.blobs = blobs;
@@ -218,23 +220,19 @@ final class ProducerTable {
     checkConcurrentRows(batch, dataset, time);
     StagedSegment staged = batch.segment();
     SegmentTotals.of(List.of(staged.statistics())).checkOrdinals();
-    blobs.commitBlobs(lease, List.of(staged.blob()), time);
     SegmentStatistics statistics =
         staged
             .statistics()
             .shiftOrdinals(content.statistics().rowCount())
             .withKnownTime(time.wallNanos());
-    long idBase =
-        repeatRules.raiseRecordIdBase(
-            dataset,
-            List.of(staged),
-            statistics.recordIdOffset() == SegmentStatistics.UNSTAMPED,
-            time);
+    long maxRecordId = staged.maxRecordId();
     if (statistics.recordIdOffset() == SegmentStatistics.UNSTAMPED) {
-      boolean isAfterAllRows = statistics.minEventTime() > content.statistics().maxEventTime();
       statistics =
-          statistics.withRecordIdOffset(isAfterAllRows ? 0 : idBase + statistics.minOrdinal());
+          statistics.withRecordIdOffset(assignedIds.selectOffset(dataset, statistics, time));
+      maxRecordId = statistics.recordIdOffset() + statistics.rowCount() - 1;
     }
+    blobs.commitBlobs(lease, List.of(staged.blob()), time);
+    assignedIds.recordMaxId(dataset, maxRecordId, false);
     if (batch.checkedRows() != null && time.policy().isAtLeast(FeatureLevel.RELEASE_0_5)) {
       recentBatches.addBatch(dataset, statistics, batch.checkedRows().hashes());
     }

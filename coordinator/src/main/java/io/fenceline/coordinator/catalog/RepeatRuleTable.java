@@ -1,13 +1,11 @@
 package io.fenceline.coordinator.catalog;
 
 import io.fenceline.protocol.catalog.RepeatRule;
-import io.fenceline.protocol.catalog.StagedSegment;
 import io.fenceline.raft.state.FeatureLevel;
 import io.fenceline.raft.state.Key;
 import io.fenceline.raft.state.LogTime;
 import io.fenceline.raft.state.RecordStore;
 import io.fenceline.transport.Ack;
-import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -18,9 +16,6 @@ import org.jspecify.annotations.Nullable;
 final class RepeatRuleTable {
   /** {@code rowCount} is that of the dataset when the rule was stated. */
   record StoredRule(RepeatRule rule, long rowCount) {}
-
-  /** Separates assigned ids from users' later ids, and from the unknown ids of earlier releases. */
-  private static final long RECORD_ID_GAP = 1L << 52;
 
   private final RecordStore records;
 
@@ -87,39 +82,6 @@ final class RepeatRuleTable {
     } else if (dataset.getRowCount() == 0) {
       records.put(CatalogKeys.DATASETS_WITH_TRACKED_RECORD_IDS.add(dataset.name()), Ack.INSTANCE);
     }
-  }
-
-  /**
-   * Returns a base such that each record id, including those of {@code segments}, is below the sum
-   * of the base and the dataset's row count after that id's commit.
-   *
-   * @param isNumbered whether the ids of {@code segments} may be the cluster's own
-   */
-  long raiseRecordIdBase(
-      Dataset dataset, List<StagedSegment> segments, boolean isNumbered, LogTime time) {
-    if (!time.policy().isAtLeast(FeatureLevel.RELEASE_0_5)) {
-      return 0;
-    }
-    Key key = CatalogKeys.RECORD_ID_BASES.add(dataset.name());
-    Optional<Long> storedBase = records.find(key, Long.class);
-    long base =
-        storedBase.orElseGet(() ->
-            dataset.getRowCount() == 0 || findRuleAt(dataset, 0) == RepeatRule.RECORDS
-                ? 0
-                : RECORD_ID_GAP);
-    long rowCount =
-        dataset.getRowCount()
-            + segments.stream().mapToLong(segment -> segment.statistics().rowCount()).sum();
-    for (StagedSegment segment : segments) {
-      if (segment.maxRecordId() >= base + rowCount
-          || (base == 0 && segment.hasRecordIds() && !isNumbered)) {
-        base = segment.maxRecordId() + RECORD_ID_GAP;
-      }
-    }
-    if (!storedBase.equals(Optional.of(base))) {
-      records.put(key, base);
-    }
-    return base;
   }
 
   /** Any row that a release before 0.5.0 stored can have an id. */

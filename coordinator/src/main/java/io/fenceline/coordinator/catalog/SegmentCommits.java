@@ -12,7 +12,6 @@ import io.fenceline.protocol.catalog.CatalogCommand.FeedConflicts;
 import io.fenceline.protocol.catalog.CatalogCommand.ImportResult;
 import io.fenceline.protocol.catalog.DatasetInfo;
 import io.fenceline.protocol.catalog.DatasetStatistics;
-import io.fenceline.protocol.catalog.RepeatRule;
 import io.fenceline.protocol.catalog.StagedSegment;
 import io.fenceline.protocol.lease.Lease;
 import io.fenceline.raft.state.FeatureLevel;
@@ -36,6 +35,7 @@ final class SegmentCommits {
   private final BlobLedger blobs;
   private final Registry registry;
   private final RepeatRuleTable repeatRules;
+  private final AssignedIdTable assignedIds;
   private final FileTable files;
 
   SegmentCommits(
@@ -47,6 +47,7 @@ final class SegmentCommits {
       FileTable files) {
     this.files = files;
     this.records = records;
+    assignedIds = new AssignedIdTable(records);
     this.datasets = datasets;
     this.leases = leases;
     this.blobs = blobs;
@@ -123,8 +124,9 @@ final class SegmentCommits {
       datasets.recordStreamStop(dataset, commit.author().user());
     }
     files.addFiles(target, commit, time);
-    repeatRules.raiseRecordIdBase(
-        dataset, commit.segments(), repeatRules.getRule(dataset, null) == RepeatRule.RECORDS, time);
+    commit
+        .segments()
+        .forEach(staged -> assignedIds.recordMaxId(dataset, staged.maxRecordId(), true));
     repeatRules.trackRecordIds(
         dataset, commit.segments().stream().anyMatch(StagedSegment::hasRecordIds), time);
     if (time.policy().isAtLeast(FeatureLevel.RELEASE_0_5)) {

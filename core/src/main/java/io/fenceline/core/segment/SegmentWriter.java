@@ -1,6 +1,7 @@
 package io.fenceline.core.segment;
 
 import io.fenceline.core.ContentHash;
+import io.fenceline.core.record.AssignedIds;
 import io.fenceline.core.record.RecordBatch;
 import io.fenceline.core.record.ValueColumn;
 import java.lang.foreign.MemorySegment;
@@ -90,7 +91,7 @@ public final class SegmentWriter {
     long maxId = 0;
     for (int row = 0; row < batch.rowCount(); row++) {
       long id = batch.recordIds()[row];
-      maxId = id < EncodedSegment.RECORD_ID_LIMIT ? Math.max(maxId, id) : maxId;
+      maxId = AssignedIds.isReserved(id) ? Math.max(maxId, id) : maxId;
     }
     return maxId;
   }

@@ -2,13 +2,19 @@ package io.fenceline.ingest.feed;
 
 import io.fenceline.client.ingest.ImportApi.Repeats;
 import io.fenceline.core.Times;
+import io.fenceline.core.record.AssignedIds;
 import io.fenceline.core.record.RecordBatch;
+import io.fenceline.core.segment.BinarySearch;
+import io.fenceline.core.segment.PackedLongs;
 import io.fenceline.core.segment.Segment;
+import io.fenceline.core.segment.SegmentRef;
 import io.fenceline.ingest.IngestContext;
 import io.fenceline.ingest.keys.KeySpellingCheck;
 import io.fenceline.protocol.catalog.CatalogQuery;
 import io.fenceline.protocol.catalog.DatasetInfo;
 import java.time.Duration;
+import java.util.BitSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -41,7 +47,8 @@ public final class RevisionChecks {
    */
   public Optional<String> findError(
       DatasetInfo dataset, String producerId, RecordBatch batch, boolean acceptsOmissions) {
-    return findError(dataset, 0, producerId, batch, acceptsOmissions);
+    return findError(dataset, 0, producerId, batch, acceptsOmissions)
+        .or(() -> findAmbiguousIndex(dataset, batch));
   }
 
   /** Skips the segments that end before {@code fromOrdinal}. */
@@ -72,16 +79,7 @@ public final class RevisionChecks {
     }
     return Optional.ofNullable(
         reader.findError(
-            () ->
-                context
-                    .catalog()
-                    .tailManifest(
-                        dataset.datasetId(),
-                        fromOrdinal,
-                        DatasetInfo.NO_FRONTIER,
-                        false,
-                        Duration.ZERO)
-                    .segments(),
+            () -> listSegments(dataset, fromOrdinal),
             batch,
             listRows(batch).filter(needsCheck),
             (row, segment, fromRow, toRow) -> {
@@ -91,6 +89,64 @@ public final class RevisionChecks {
                   ? idError
                   : omissionCheck.findStoredError(row, segment, fromRow, toRow);
             }));
+  }
+
+  /** Finds a row whose id is new, but is the index of a record that an import numbered. */
+  private Optional<String> findAmbiguousIndex(DatasetInfo dataset, RecordBatch batch) {
+    long[] ids = batch.recordIds();
+    IntPredicate isLateIndex =
+        row ->
+            AssignedIds.canBeIndex(ids[row])
+                && ids[row] < dataset.statistics().rowCount()
+                && batch.eventTimes()[row] <= dataset.statistics().maxEventTime();
+    if (listRows(batch).noneMatch(isLateIndex)) {
+      return Optional.empty();
+    }
+    long maxId = context.catalog().call(new CatalogQuery.GetMaxImportedId(dataset.name()));
+    IntPredicate needsCheck = isLateIndex.and(row -> AssignedIds.START + ids[row] <= maxId);
+    if (listRows(batch).noneMatch(needsCheck)) {
+      return Optional.empty();
+    }
+
+    var indexRows = new BitSet();
+    var revisionRows = new BitSet();
+    var _ =
+        reader.findError(
+            () -> listSegments(dataset, 0),
+            batch,
+            listRows(batch).filter(needsCheck),
+            (row, segment, fromRow, toRow) -> {
+              if (hasRecordId(segment, fromRow, toRow, AssignedIds.START + ids[row])) {
+                indexRows.set(row);
+              }
+              if (hasRecordId(segment, fromRow, toRow, ids[row])) {
+                revisionRows.set(row);
+              }
+              return null;
+            });
+    indexRows.andNot(revisionRows);
+    return indexRows.stream()
+        .mapToObj(row ->
+            "Key '%s' at event_time %s %s"
+                .formatted(
+                    batch.getKey(row),
+                    Times.format(batch.eventTimes()[row]),
+                    AssignedIds.describeAmbiguousIndex(ids[row])))
+        .findFirst();
+  }
+
+  private static boolean hasRecordId(Segment segment, int fromRow, int toRow, long recordId) {
+    PackedLongs ids = segment.getRecordIds();
+    int row = BinarySearch.findFirst(fromRow, toRow, each -> ids.get(each) >= recordId);
+    return row < toRow && ids.get(row) == recordId;
+  }
+
+  private List<SegmentRef> listSegments(DatasetInfo dataset, long fromOrdinal) {
+    return context
+        .catalog()
+        .tailManifest(
+            dataset.datasetId(), fromOrdinal, DatasetInfo.NO_FRONTIER, false, Duration.ZERO)
+        .segments();
   }
 
   private static @Nullable String findIdError(

@@ -33,7 +33,7 @@ record LegacyRows(long rowCount, long historyFrontier, long maxDeferredTime) {
   }
 
   /** An import that reuses these ordinals after a revert stores its source times. */
-  private boolean containsRow(RowVersion version) {
+  boolean containsRow(RowVersion version) {
     return version.isStored() && version.getOrdinal() < rowCount && !version.hasSourceKnownTime();
   }
 

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Times;
+import io.fenceline.core.record.AssignedIds;
 import io.fenceline.core.record.ColumnType;
 import io.fenceline.core.record.RecordBatch;
 import io.fenceline.core.record.RecordBatchBuilder;
@@ -88,6 +89,9 @@ final class PartitionResolver implements RepeatRules.Outcomes {
   /** Returns the rows to store, or refuses the first invalid row in append order. */
   RecordBatch resolveRows(StoredRecords storedRecords) {
     rules.deferral().deferRows(partition);
+    if (rules.policy() == RepeatPolicy.NUMBER_AS_RECORD) {
+      Arrays.fill(partition.recordIds(), 0, partition.rowCount(), AssignedIds.START);
+    }
     StoredRecords candidates =
         storedRecords.selectRange(LongRange.of(partition.eventTimes(), 0, partition.rowCount()));
     if (!candidates.segments().isEmpty()
@@ -300,7 +304,7 @@ final class PartitionResolver implements RepeatRules.Outcomes {
       }
       case NUMBER_AS_RECORD -> {
         for (int index = from; index < to; index++) {
-          partition.recordIds()[rows.getInt(index)] = (long) index - from;
+          partition.recordIds()[rows.getInt(index)] = AssignedIds.START + index - from;
         }
         yield true;
       }

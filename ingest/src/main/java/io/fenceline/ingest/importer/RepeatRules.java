@@ -6,6 +6,7 @@ import io.fenceline.client.ingest.ImportApi.Overlap;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Times;
+import io.fenceline.core.record.AssignedIds;
 import io.fenceline.core.record.RecordBatch;
 import io.fenceline.core.record.Schema;
 import io.fenceline.ingest.importer.VersionMatcher.Match;
@@ -16,6 +17,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -61,10 +63,24 @@ record RepeatRules(
     for (RowVersion version : stored) {
       histories.computeIfAbsent(getIdentity(version), _ -> new History()).addVersion(version);
     }
+    boolean lacksRecordIds = policy.comparesRecordIds() && !sources.hasRecordIds();
+    // A revision without an id names the only record, if that had no id either.
+    long defaultId =
+        stored.stream()
+            .mapToLong(RowVersion::getRecordId)
+            .filter(AssignedIds::isReserved)
+            .min()
+            .orElse(0);
     boolean needsRecordId =
-        policy.comparesRecordIds()
-            && !sources.hasRecordIds()
-            && stored.stream().anyMatch(version -> version.getRecordId() != 0);
+        lacksRecordIds && stored.stream().anyMatch(version -> version.getRecordId() != defaultId);
+    for (RowVersion version : imported) {
+      if (lacksRecordIds) {
+        version.batch().recordIds()[version.row()] = defaultId;
+      } else if (isAmbiguousIndex(version.getRecordId(), histories.keySet())) {
+        outcomes.refuseRow(
+            version, () -> AssignedIds.describeAmbiguousIndex(version.getRecordId()));
+      }
+    }
     for (RowVersion version : imported) {
       histories
           .computeIfAbsent(getIdentity(version), _ -> new History())
@@ -88,6 +104,13 @@ record RepeatRules(
                 batch.getKey(row),
                 Times.format(batch.eventTimes()[row]),
                 reason));
+  }
+
+  private boolean isAmbiguousIndex(long recordId, Set<Long> storedIds) {
+    return AssignedIds.canBeIndex(recordId)
+        && request.overlap() != Overlap.KEEP
+        && storedIds.contains(AssignedIds.START + recordId)
+        && !storedIds.contains(recordId);
   }
 
   private long getIdentity(RowVersion version) {
@@ -116,12 +139,29 @@ record RepeatRules(
 
     private int indexedVersionCount;
     private long fileStart = -1;
-    private long nextRecordId;
+    private long nextRecordId = AssignedIds.START;
 
     void addVersion(RowVersion version) {
       versions.add(version);
       lastByKnownTime.put(version.sourceKnownTime(), version);
-      nextRecordId = Math.max(nextRecordId, version.getRecordId() + 1);
+      if (policy == RepeatPolicy.NUMBER_AS_RECORD) {
+        nextRecordId = Math.max(nextRecordId, findIdAfter(version));
+      }
+    }
+
+    /** Continues the indexes of rows without ids, which 0.4.0 stored as 0, 1, 2. */
+    private long findIdAfter(RowVersion version) {
+      long id = version.getRecordId();
+      if (AssignedIds.isReserved(id)) {
+        return id + 1;
+      }
+      boolean isIndex =
+          id == 0
+              || (id > 0
+                  && id <= nextRecordId - AssignedIds.START
+                  && AssignedIds.canBeIndex(id)
+                  && legacyRows.containsRow(version));
+      return isIndex ? AssignedIds.START + id + 1 : AssignedIds.SEQUENCE_START;
     }
 
     void resolveRow(RowVersion version, boolean needsRecordId, Outcomes outcomes) {
@@ -140,7 +180,7 @@ record RepeatRules(
                     + " the revised record in a --record-id column");
       }
       if (policy == RepeatPolicy.NUMBER_AS_RECORD) {
-        version.batch().recordIds()[version.row()] = nextRecordId;
+        version.batch().recordIds()[version.row()] = AssignedIds.requireReserved(nextRecordId);
       } else if (!versions.isEmpty()) {
         checkRepeat(version, outcomes);
       }

@@ -85,10 +85,10 @@ class ImportRulesTest {
 
     assertThat(fixture.importText(REPEATED))
         .map(ImportRulesTest::getRecordId)
-        .containsExactly("0", "0", "1");
+        .containsExactly("900000000000000", "900000000000000", "900000000000001");
     assertThat(fixture.importText(REPEATED))
         .map(ImportRulesTest::getRecordId)
-        .containsExactly("2", "1", "3");
+        .containsExactly("900000000000002", "900000000000001", "900000000000003");
   }
 
   @Test

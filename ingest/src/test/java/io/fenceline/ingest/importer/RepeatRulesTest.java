@@ -94,8 +94,33 @@ class RepeatRulesTest {
             "2 rows", "from 1970-01-01T00:00:01Z to 1970-01-01T00:00:02Z", "--overlap");
     assertThat(fixture.withRequest(request -> request.withOverlap(Overlap.SKIP)).importText(text))
         .containsExactly(
-            "A|1970-01-01T00:00:02Z|1970-01-01T00:00:02Z|1|false|6.0",
-            "A|1970-01-01T00:00:03Z|1970-01-01T00:00:03Z|0|false|7.0");
+            "A|1970-01-01T00:00:02Z|1970-01-01T00:00:02Z|900000000000001|false|6.0",
+            "A|1970-01-01T00:00:03Z|1970-01-01T00:00:03Z|900000000000000|false|7.0");
+  }
+
+  @Test
+  void revisesTheOnlyNumberedRecordWithoutAnId() {
+    fixture.withRepeats(Repeats.RECORDS).importText(CLOSE + "A,1,1,5\nA,2,2,6\nA,2,2,7");
+    fixture.withRepeats(Repeats.REVISIONS);
+
+    assertThat(fixture.importText(CLOSE + "A,1,1,5\nA,1,3,8"))
+        .containsExactly("A|1970-01-01T00:00:01Z|1970-01-01T00:00:03Z|900000000000000|false|8.0");
+    assertThatThrownBy(() -> fixture.importText(CLOSE + "A,2,3,8"))
+        .hasMessageContaining("--record-id");
+  }
+
+  @Test
+  void continuesTheNumberingOfAnEarlierRelease() {
+    fixture.importText(HEADER + "record_id,close\nA,1,1,0,5\nA,1,1,1,6");
+    fixture
+        .withUpgrade(10)
+        .withRepeats(Repeats.RECORDS)
+        .withRequest(request -> request.withOverlap(Overlap.SKIP));
+    String text = CLOSE + "A,1,1,5\nA,1,1,6\nA,1,1,7";
+
+    assertThat(fixture.importText(text))
+        .containsExactly("A|1970-01-01T00:00:01Z|1970-01-01T00:00:01Z|900000000000002|false|7.0");
+    assertThat(fixture.importText(text)).isEmpty();
   }
 
   @Test

@@ -78,6 +78,9 @@ public sealed interface CatalogQuery {
   /** Tells whether a dataset can have a record id other than 0. */
   record HasRecordIds(String datasetName) implements CatalogQuery, CatalogRequest<Boolean> {}
 
+  /** Reads the greatest reserved record id that an import stored in a dataset, or 0. */
+  record GetMaxImportedId(String datasetName) implements CatalogQuery, CatalogRequest<Long> {}
+
   /** Reads the attachment whose content has a hash, or fails with {@code NOT_FOUND}. */
   record GetAttachment(ContentHash contentHash)
       implements CatalogQuery, CatalogRequest<StoredAttachment> {}

@@ -11,11 +11,17 @@ import io.fenceline.client.ingest.FeedApi.ProducerState;
 import io.fenceline.client.ingest.ImportApi.Repeats;
 import io.fenceline.client.ingest.ReadOptions;
 import io.fenceline.core.ErrorCode;
+import io.fenceline.core.record.AssignedIds;
+import io.fenceline.testing.cluster.CliResult;
 import io.fenceline.testing.cluster.TestCluster;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -25,6 +31,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A producer repeats a batch after another producer has changed the dataset's schema. */
 class FeedRepeatIT {
   private static final String HEADER = "symbol,event_time,price,note\n";
+  private static final String ROW = "A,2024-01-02T10:00Z";
   private static TestCluster cluster;
 
   @BeforeAll
@@ -129,6 +136,80 @@ class FeedRepeatIT {
     assertThat(Recordings.exportColumn(cluster, name, "record_id"))
         .hasSize(6)
         .doesNotHaveDuplicates();
+  }
+
+  /**
+   * Each writer adds a row without an id, and then the ids that a count or a maximum would give.
+   */
+  @ParameterizedTest
+  @ValueSource(strings = {"import", "feed"})
+  void assignsNoRecordIdThatAUserSendsLater(String writer) {
+    String name = "mixed_" + writer;
+    writeRows("import", name, "symbol,event_time\nB,2024-01-01T10:00Z").requireOutput();
+    writeRows("import", name, formatRows(1, 2, 3)).requireOutput();
+
+    writeRows(writer, name, "symbol,event_time,size\n" + ROW + ",7").requireOutput();
+    writeRows(writer, name, formatRows(0, 4, 5)).requireOutput();
+
+    assertThat(listRecordIds(name)).hasSize(8).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void assignsRecordIdsAboveThoseOfACopiedExport() {
+    long copiedId = AssignedIds.SEQUENCE_START;
+    writeRows("import", "copied", formatRows(copiedId, copiedId + 2)).requireOutput();
+
+    for (String writer : List.of("feed", "import", "feed", "feed")) {
+      String row = ROW + "," + writer.length() + "\n";
+      writeRows(writer, "copied", "symbol,event_time,size\n" + row + row).requireOutput();
+    }
+
+    assertThat(listRecordIds("copied"))
+        .hasSize(10)
+        .doesNotHaveDuplicates()
+        .allMatch(AssignedIds::isReserved);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"import", "feed"})
+  void refusesANewRecordIdThatIsTheIndexOfAnImportedRecord(String writer) {
+    String name = "indexed_" + writer;
+    writeRows("import", name, "symbol,event_time,size\n%1$s,7\n%1$s,8".formatted(ROW))
+        .requireOutput();
+
+    assertThatThrownBy(() -> writeRows(writer, name, formatRows(1)).requireOutput())
+        .hasMessageContaining("use the id 900000000000001");
+    writeRows(writer, name, formatRows(2)).requireOutput();
+    writeRows("import", name, formatRows(1), "--overlap=keep").requireOutput();
+    writeRows("feed", name, formatRows(1, AssignedIds.START)).requireOutput();
+
+    assertThat(listRecordIds(name))
+        .containsExactlyInAnyOrder(
+            1L, 1L, 2L, AssignedIds.START, AssignedIds.START, AssignedIds.START + 1);
+  }
+
+  private static String formatRows(long... recordIds) {
+    return LongStream.of(recordIds)
+        .mapToObj(id -> "%s,%d,100\n".formatted(ROW, id))
+        .collect(Collectors.joining("", "symbol,event_time,record_id,size\n", ""));
+  }
+
+  private static CliResult writeRows(String writer, String dataset, String text, String... flags) {
+    List<Object> arguments =
+        new ArrayList<>(
+            writer.equals("feed")
+                ? List.of("feed", "send")
+                : List.of("import", "--known-delay=0s", "--backfill"));
+    arguments.addAll(List.of(dataset, cluster.writeFile("rows.csv", text), "--repeats=records"));
+    arguments.addAll(List.of(flags));
+    return cluster.runCli(arguments.toArray());
+  }
+
+  private static List<Long> listRecordIds(String dataset) {
+    cluster.runCli("snapshot", "seal", dataset).requireOutput();
+    return Recordings.exportColumn(cluster, dataset, "record_id").stream()
+        .map(Long::valueOf)
+        .toList();
   }
 
   private static AppendRequest openProducer(String dataset, String producerId, String sessionId) {
