@@ -5,4 +5,4 @@
 - **Cause:** A regression of [keeping the values of begun sessions](bug-closure-known-before-it-was-recorded.md): only an extension left out the incomplete ones.
 - **Fix:** Every change leaves them out.
 - **Test:** `CalendarChangeTest.lateExtensionCompletesTheLastWeekAndMonth`.
-- **Cost:** Sessions of that month that no run has used know the closure early. Extending the calendar first avoids it.
+- **Cost:** Sessions of that month that no run has used [knew the closure early](bug-closure-known-early-in-incomplete-month.md), until that was fixed too.

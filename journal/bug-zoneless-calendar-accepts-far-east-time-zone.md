@@ -1,9 +1,8 @@
-# A calendar without a zone accepts a wrong time zone far to its east
+# A calendar without a zone accepted a wrong time zone far to its east
 
-Open.
-
-- **Found by:** the developer of [the check for added calendars](bug-added-calendar-accepts-wrong-time-zone.md), a model. Reproduced.
-- **Symptom:** With New York's extended hours, `--session-close` and `--timezone Pacific/Auckland`, the row of 4 January gets the close of 3 January. It is visible a day early.
-- **Cause:** A session that closes after noon of the next day passes the check, because Auckland's own sessions look the same.
-- **Workaround:** Add the calendar with `--timezone`.
-- **Test:** `known-bugs/zoneless-calendar-accepts-far-east-time-zone/repro.py`.
+- **Found by:** the developer of [the check for added calendars](bug-added-calendar-accepts-wrong-time-zone.md), a model.
+- **Symptom:** With New York's extended hours, `--session-close` and `--timezone Pacific/Auckland`, the row of 4 January got the close of 3 January.
+- **Cause:** A session that closed after noon of the next day passed the check.
+- **Fix:** Without a stored zone, a row gets only a session whose UTC middle is on the row's date. The exception was needless: Auckland's regular sessions meet that rule.
+- **Test:** `TimeImportTest.checksTheTimeZoneOfAnAddedCalendar`.
+- **Cost:** Auckland's half days need the calendar's zone. The refusal names the command that sets it.

@@ -16,11 +16,9 @@ OUTCOMES = {0: "passes", 1: EXPECTED_OUTCOME}
 
 # These bugs show on every run. The others depend on timing, so their outcome is only reported.
 STRICT_SLUGS: set[str] = {
-    "closure-known-early-in-incomplete-month",
     "recovery-keeps-blobs-of-lost-tokens",
     "restart-beside-down-coordinator-has-no-quorum",
     "xgboost-missing-value-is-not-recorded",
-    "zoneless-calendar-accepts-far-east-time-zone",
 }
 
 

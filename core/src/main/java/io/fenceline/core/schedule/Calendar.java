@@ -8,11 +8,13 @@ import java.nio.ByteBuffer;
 import java.time.LocalDate;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,9 +36,14 @@ public record Calendar(long[] opens, long[] closes, @Nullable Lineage lineage) {
    * What a changed calendar keeps of its earlier versions.
    *
    * @param fixedOutlooks by the open of their sessions
+   * @param incompleteViews by the open of each begun session whose outlook the calendar's end cuts
+   *     short: the sessions as it knew them. Only an extension changes such an outlook
    */
   public record Lineage(
-      ContentHash originalId, ContentHash version, Map<Long, Outlook> fixedOutlooks) {}
+      ContentHash originalId,
+      ContentHash version,
+      Map<Long, Outlook> fixedOutlooks,
+      Map<Long, Calendar> incompleteViews) {}
 
   public Calendar(long[] opens, long[] closes) {
     this(opens, closes, null);
@@ -76,7 +83,8 @@ public record Calendar(long[] opens, long[] closes, @Nullable Lineage lineage) {
     Calendar calendar =
         lineage != null
             ? this
-            : new Calendar(opens, closes, new Lineage(getId(), ContentHash.ZERO, Map.of()));
+            : new Calendar(
+                opens, closes, new Lineage(getId(), ContentHash.ZERO, Map.of(), Map.of()));
     for (CalendarChange change : changes) {
       calendar = calendar.applyChange(change);
     }
@@ -91,8 +99,28 @@ public record Calendar(long[] opens, long[] closes, @Nullable Lineage lineage) {
         session--) {
       outlooks.put(opens[session], getOutlook(session));
     }
-    listBegunSessions(change).forEach(session -> outlooks.put(opens[session], getOutlook(session)));
     Calendar changed = change.replaceSessions(this);
+    Map<Long, Calendar> views = new HashMap<>(lineage == null ? Map.of() : lineage.incompleteViews);
+    views.keySet().removeIf(open -> open < change.fixedTime());
+    var currentView = new Calendar(opens, closes);
+    for (int session :
+        listBegunSessions(change).filter(each -> !outlooks.containsKey(opens[each])).toArray()) {
+      outlooks.put(opens[session], getOutlook(session));
+      if (!hasCompleteOutlook(session)) {
+        views.put(opens[session], currentView);
+      }
+    }
+    var extendedViews = new IdentityHashMap<Calendar, Calendar>();
+    views.replaceAll((_, view) ->
+        extendedViews.computeIfAbsent(view, _ -> view.appendSessions(changed, getLastClose())));
+    views.forEach(
+        (open, view) -> outlooks.put(open, view.getOutlook(view.countSessionsBefore(open))));
+    views
+        .entrySet()
+        .removeIf(entry ->
+            entry
+                .getValue()
+                .hasCompleteOutlook(entry.getValue().countSessionsBefore(entry.getKey())));
     return new Calendar(
         changed.opens,
         changed.closes,
@@ -105,23 +133,35 @@ public record Calendar(long[] opens, long[] closes, @Nullable Lineage lineage) {
                         changed.getId(),
                         change.fixedTime(),
                         change.recordTime() == null ? "" : " " + change.recordTime())),
-            Map.copyOf(outlooks)));
+            Map.copyOf(outlooks),
+            Map.copyOf(views)));
   }
 
   /**
-   * Lists the sessions near {@code change} that began before it was recorded, except those whose
-   * outlook the calendar's end cuts short. An extension completes those.
+   * Returns this calendar followed by the sessions of {@code source} that open from {@code time}
+   * on.
    */
+  private Calendar appendSessions(Calendar source, long time) {
+    int start = source.countSessionsBefore(Math.max(time, getLastClose()));
+    return new Calendar(
+        LongStream.concat(LongStream.of(opens), LongStream.of(source.opens).skip(start)).toArray(),
+        LongStream.concat(LongStream.of(closes), LongStream.of(source.closes).skip(start))
+            .toArray());
+  }
+
+  private boolean hasCompleteOutlook(int session) {
+    return session < opens.length - 1 && !Double.isNaN(getOutlook(session).sessionsLeftInMonth());
+  }
+
+  /** Lists the sessions near {@code change} that began before it was recorded. */
   private IntStream listBegunSessions(CalendarChange change) {
     Long recordTime = change.recordTime();
     if (recordTime == null) {
       return IntStream.empty();
     }
     return IntStream.range(
-            countSessionsBefore(change.from() - OUTLOOK_DURATION),
-            countSessionsBefore(Math.min(recordTime, change.to())))
-        .filter(session ->
-            session < opens.length - 1 && !Double.isNaN(getOutlook(session).sessionsLeftInMonth()));
+        countSessionsBefore(change.from() - OUTLOOK_DURATION),
+        countSessionsBefore(Math.min(recordTime, change.to())));
   }
 
   int countSessionsBefore(long time) {
@@ -171,8 +211,11 @@ public record Calendar(long[] opens, long[] closes, @Nullable Lineage lineage) {
 
   /** Returns the UTC date of the middle of a session. */
   public LocalDate getDate(int session) {
-    long middle = opens[session] + (closes[session] - opens[session]) / 2;
-    return LocalDate.ofEpochDay(Math.floorDiv(middle, Times.DAY));
+    return LocalDate.ofEpochDay(Math.floorDiv(getMiddle(session), Times.DAY));
+  }
+
+  public long getMiddle(int session) {
+    return opens[session] + (closes[session] - opens[session]) / 2;
   }
 
   public boolean isInSession(long time) {

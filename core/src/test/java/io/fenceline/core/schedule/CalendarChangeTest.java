@@ -79,9 +79,41 @@ class CalendarChangeTest {
                 extension.withRecordTime(Times.parse("2025-01-01"))));
 
     int sessionBeforeClosure = changed.findSession(Times.parse("2024-05-20"));
-    assertThat(changed.getOutlook(sessionBeforeClosure).sessionsLeftInMonth()).isNotNaN();
+    assertThat(changed.getOutlook(sessionBeforeClosure))
+        .isEqualTo(XNYS.getOutlook(sessionBeforeClosure));
     assertThat(changed.getOutlook(count - 3)).isEqualTo(XNYS.getOutlook(count - 2));
     assertThat(changed.getOutlook(count - 2)).isEqualTo(XNYS.getOutlook(count - 1));
+  }
+
+  /** Friday 2024-05-10 is closed, and then two extensions complete the month. */
+  @ParameterizedTest
+  @CsvSource({"2020-01-01, 15", "2024-05-09T20:00Z, NaN"})
+  void incompleteMonthDoesNotKnowALaterClosure(String fixedTime, double expectedCount) {
+    long recordTime = Times.parse("2025-01-01");
+    int start = XNYS.findSession(Times.parse("2024-05-15"));
+    Calendar calendar =
+        new Calendar(Arrays.copyOf(XNYS.opens(), start), Arrays.copyOf(XNYS.closes(), start))
+            .applyChanges(
+                List.of(createClosure("2024-05-10", "2020-01-01").withRecordTime(recordTime)));
+
+    for (int end : new int[] {start + 3, start + 30}) {
+      long[] opens = Arrays.copyOfRange(XNYS.opens(), start, end);
+      long[] closes = Arrays.copyOfRange(XNYS.closes(), start, end);
+      calendar =
+          calendar.applyChanges(
+              List.of(
+                  new CalendarChange(
+                      opens[0],
+                      XNYS.closes()[end - 1],
+                      opens,
+                      closes,
+                      Times.parse(fixedTime),
+                      recordTime)));
+      start = end;
+    }
+
+    assertThat(calendar.getOutlook(calendar.findSession(Times.parse("2024-05-09"))))
+        .isEqualTo(new Outlook(false, false, expectedCount));
   }
 
   private static long findNextEnd(Calendar calendar, Period period) {

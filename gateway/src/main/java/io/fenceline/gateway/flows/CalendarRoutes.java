@@ -137,31 +137,37 @@ public final class CalendarRoutes implements RouteGroup {
     LocalDate date =
         LocalDate.ofEpochDay(
             Math.floorDiv(Times.parse(Objects.requireNonNull(request.date())), Times.DAY));
+    TimeZoneRules zone =
+        TimeZoneRules.parseName(registry.findTimeZone(request.name()).orElse("UTC"));
     // The date of an earlier closure is accepted, because the request may be a repeat.
     Arguments.checkArgument(
-        hasSession(calendar, date) || wasClosed(request.name(), date),
+        hasSession(calendar, date, zone) || wasClosed(request.name(), date, zone),
         "Calendar %s has no session on date=%s".formatted(request.name(), date));
     int[] kept =
         IntStream.range(0, calendar.getSessionCount())
-            .filter(session -> !calendar.getDate(session).equals(date))
+            .filter(session -> !getLocalDate(calendar, session, zone).equals(date))
             .toArray();
     return new Calendar(
         IntStream.of(kept).mapToLong(session -> calendar.opens()[session]).toArray(),
         IntStream.of(kept).mapToLong(session -> calendar.closes()[session]).toArray());
   }
 
-  private static boolean hasSession(Calendar calendar, LocalDate date) {
+  private static LocalDate getLocalDate(Calendar calendar, int session, TimeZoneRules zone) {
+    return zone.toLocalTime(Times.toInstant(calendar.getMiddle(session))).toLocalDate();
+  }
+
+  private static boolean hasSession(Calendar calendar, LocalDate date, TimeZoneRules zone) {
     return IntStream.range(0, calendar.getSessionCount())
-        .mapToObj(calendar::getDate)
+        .mapToObj(session -> getLocalDate(calendar, session, zone))
         .anyMatch(date::equals);
   }
 
-  private boolean wasClosed(String name, LocalDate date) {
-    return hasSession(registry.findOriginal(name).orElseThrow(), date)
+  private boolean wasClosed(String name, LocalDate date, TimeZoneRules zone) {
+    return hasSession(registry.findOriginal(name).orElseThrow(), date, zone)
         || registry.listChanges(registry.findChangeKey(name).orElseThrow()).stream()
             .anyMatch(change ->
                 change.opens().length > 0
-                    && hasSession(new Calendar(change.opens(), change.closes()), date));
+                    && hasSession(new Calendar(change.opens(), change.closes()), date, zone));
   }
 
   private CalendarApi.CalendarSummary changeCalendar(String name, UnaryOperator<Calendar> edit) {

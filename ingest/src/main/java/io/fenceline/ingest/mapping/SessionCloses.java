@@ -10,7 +10,6 @@ import io.fenceline.core.schedule.Calendar;
 import java.time.Duration;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
-import java.time.LocalTime;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -112,17 +111,14 @@ final class SessionCloses implements TimeMeaning {
 
   /**
    * Without {@link #exchangeZone}, refuses a session that {@code --timezone} moves to another date
-   * than UTC does: a night session looks like a day session of another zone. An afternoon close on
-   * the next date is a day session far east of UTC.
+   * than UTC does: a night session looks like a day session of another zone.
    */
   private void checkUnambiguousDate(int session) {
     long close = calendar.closes()[session];
     long middle = close - Math.min(close - calendar.opens()[session], Times.DAY) / 2;
     LocalDate utcDate = LocalDate.ofEpochDay(Math.floorDiv(middle, Times.DAY));
     LocalDate date = getDate(session);
-    if (exchangeZone == null
-        && !date.equals(utcDate)
-        && toLocalTime(close).isBefore(utcDate.plusDays(1).atTime(LocalTime.NOON))) {
+    if (exchangeZone == null && !date.equals(utcDate)) {
       throw new CellException(
           ("would get the close %1$s of calendar %2$s, whose session is on %3$s in --timezone %4$s but on %5$s in UTC."
                   + " Pass the exchange's --timezone. If that is %4$s, state it once with"

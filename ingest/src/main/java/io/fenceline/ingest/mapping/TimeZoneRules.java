@@ -62,7 +62,7 @@ public record TimeZoneRules(String name, ZoneRules rules) {
     throw createNameError(name);
   }
 
-  LocalDateTime toLocalTime(Instant instant) {
+  public LocalDateTime toLocalTime(Instant instant) {
     return LocalDateTime.ofInstant(instant, rules.getOffset(instant));
   }
 
