@@ -19,18 +19,21 @@ import io.fenceline.protocol.catalog.CatalogQuery;
 import io.fenceline.protocol.catalog.ProducerInfo;
 import io.fenceline.protocol.catalog.RegistryEntry;
 import io.fenceline.protocol.catalog.RepeatRule;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /** The Kafka sources and their current errors, in the catalog's registry. Thread-safe. */
 public final class KafkaRegistry {
   private static final int FORMAT_VERSION = 1;
   private static final String SOURCES = "kafka-source";
   private static final String ERRORS = "kafka-error";
+  private static final String CLAIMS = "kafka-topic-claim";
   private static final Pattern NAME = Pattern.compile("[A-Za-z0-9._-]{1,100}");
 
   private record StoredSource(int formatVersion, KafkaSource source) {}
@@ -56,8 +59,11 @@ public final class KafkaRegistry {
       connection.createConsumer(TopicReader.TARGET_POLL_BYTE_COUNT).close();
       identity = connection.describeTopic().identity();
     }
-    if (findProducer(source).isEmpty()) {
+    if (!hasTopic(readPosition(source).getCheckpoint(), source.topic(), identity)
+        && !findTopic(source.dataset(), source.name()).equals(Optional.of(source.topic()))) {
       checkRepeatedTopic(source, identity);
+    }
+    if (findProducer(source).isEmpty()) {
       openProducer(source, UUID.randomUUID().toString(), false);
     }
     byte[] value = Codec.encode(new StoredSource(FORMAT_VERSION, source));
@@ -76,6 +82,40 @@ public final class KafkaRegistry {
     if (rule != RepeatRule.RECORDS) {
       return;
     }
+    // Of concurrent requests, the later one sees the claim of the earlier.
+    String claimKey = source.dataset() + "/" + identity.topicId();
+    while (true) {
+      Optional<RegistryEntry> claim = catalog.findEntry(CLAIMS, claimKey);
+      checkOtherSources(
+          source,
+          identity,
+          claim
+              .map(entry -> new String(entry.value(), UTF_8))
+              .filter(name ->
+                  findTopic(source.dataset(), name).map(source.topic()::equals).orElse(true)));
+      try {
+        catalog.putEntry(
+            CLAIMS,
+            claimKey,
+            source.name().getBytes(UTF_8),
+            claim.map(RegistryEntry::version).orElse(RegistryEntry.ABSENT));
+        return;
+      } catch (FencelineException e) {
+        if (e.getErrorCode() != ErrorCode.SEQUENCE_CONFLICT) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  private Optional<String> findTopic(String dataset, String name) {
+    return catalog
+        .findEntry(SOURCES, getKey(dataset, name))
+        .map(entry -> decodeSource(entry).topic());
+  }
+
+  private void checkOtherSources(
+      KafkaSource source, KafkaCheckpoint.TopicIdentity identity, Optional<String> claimantName) {
     // A registered source may not have had a session or a batch yet.
     List<String> readerNames =
         listSources().stream()
@@ -85,7 +125,8 @@ public final class KafkaRegistry {
                 other.bootstrapServers().equals(source.bootstrapServers())
                     || hasTopic(readPosition(other).getCheckpoint(), source.topic(), identity))
             .map(KafkaSource::name)
-            .toList();
+            .collect(Collectors.toCollection(ArrayList::new));
+    claimantName.ifPresent(readerNames::add);
     var names = new TreeSet<>(readerNames);
     names.addAll(SourcePosition.listSourceNames(catalog, source.dataset()));
     names.remove(source.name());
@@ -110,6 +151,11 @@ public final class KafkaRegistry {
   }
 
   public void removeSource(String dataset, String name) {
+    for (RegistryEntry claim : catalog.listEntries(CLAIMS, dataset + "/")) {
+      if (new String(claim.value(), UTF_8).equals(name)) {
+        catalog.call(new CatalogCommand.DeleteEntry(CLAIMS, claim.key()));
+      }
+    }
     catalog.call(new CatalogCommand.DeleteEntry(SOURCES, getKey(dataset, name)));
     catalog.call(new CatalogCommand.DeleteEntry(ERRORS, getKey(dataset, name)));
   }

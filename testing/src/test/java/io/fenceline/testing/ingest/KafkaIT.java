@@ -25,6 +25,8 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.RepeatedTest;
+import org.junit.jupiter.api.RepetitionInfo;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
@@ -214,6 +216,38 @@ class KafkaIT {
 
     assertThatThrownBy(() -> addSource("twice", "--repeats=records", "--name=other"))
         .hasMessageContaining("--name twice");
+  }
+
+  @RepeatedTest(3)
+  void acceptsOneOfSeveralConcurrentNames(RepetitionInfo repetition) {
+    String topic = "raced" + repetition.getCurrentRepetition();
+    producer.partitionsFor(topic);
+
+    List<CompletableFuture<Boolean>> requests =
+        IntStream.range(0, 16)
+            .mapToObj(index ->
+                CompletableFuture.runAsync(
+                    () -> addSource(topic, "--repeats=records", "--name=n" + index),
+                    Thread::startVirtualThread))
+            .map(request -> request.handle((_, failure) -> failure == null))
+            .toList();
+
+    assertThat(requests).map(CompletableFuture::join).containsOnlyOnce(true);
+  }
+
+  @Test
+  void refusesARemovedNameBesideItsSuccessor() {
+    producer.partitionsFor("replaced");
+    addSource("replaced", "--repeats=records");
+    cluster.runCli("kafka", "remove", "replaced", "replaced").requireOutput();
+
+    assertThatThrownBy(
+            () -> {
+              // The first is refused instead if the removed source had saved a position.
+              addSource("replaced", "--name=other");
+              addSource("replaced");
+            })
+        .hasMessageContaining("would store them twice");
   }
 
   @Test
