@@ -70,6 +70,7 @@ public final class Main {
       // The JVM decodes arguments in the locale's charset, and replaces invalid bytes.
       if (argument.contains("\uFFFD")) {
         main.printError(
+            ErrorCode.INVALID_ARGUMENT,
             "The argument '%s' has bytes that the locale cannot decode. Pass UTF-8 text under a UTF-8 locale, such as LC_ALL=C.UTF-8"
                 .formatted(argument));
         return EXIT_INVALID;
@@ -118,7 +119,7 @@ public final class Main {
   }
 
   private int reportUsageError(ParameterException failure) {
-    printError(String.valueOf(failure.getMessage()));
+    printError(ErrorCode.INVALID_ARGUMENT, String.valueOf(failure.getMessage()));
     CommandLine command = failure.getCommandLine();
     if (!CommandLine.UnmatchedArgumentException.printSuggestions(failure, command.getErr())
         && !command.getSubcommands().isEmpty()) {
@@ -135,25 +136,26 @@ public final class Main {
         return reportFailure(Objects.requireNonNull(unchecked.getCause()));
       }
       case FencelineException coded -> {
-        printError("[%s] %s".formatted(coded.getErrorCode(), coded.getMessage()));
+        printError(coded.getErrorCode(), String.valueOf(coded.getMessage()));
         return coded.getErrorCode().getCategory() == ErrorCode.Category.USER
             ? EXIT_INVALID
             : EXIT_FAILED;
       }
       case NoSuchFileException missing -> {
-        printError("No such file or directory: " + missing.getFile());
+        printError(ErrorCode.NOT_FOUND, "No such file or directory: " + missing.getFile());
         return EXIT_INVALID;
       }
-      case AccessDeniedException denied -> printError("Permission denied: " + denied.getFile());
+      case AccessDeniedException denied ->
+          printError(ErrorCode.PERMISSION_DENIED, "Permission denied: " + denied.getFile());
       // The reader of stdout, such as head, has all that it asked for.
       case IOException io when "Broken pipe".equals(io.getMessage()) -> {}
-      case IOException io -> printError(String.valueOf(io.getMessage()));
+      case IOException io -> printError(ErrorCode.UNAVAILABLE, String.valueOf(io.getMessage()));
       default -> failure.printStackTrace(terminal.err());
     }
     return EXIT_FAILED;
   }
 
-  private void printError(String message) {
-    terminal.err().println("error: " + TerminalText.escapeControls(message));
+  private void printError(ErrorCode code, String message) {
+    terminal.err().println("error: [" + code + "] " + TerminalText.escapeControls(message));
   }
 }

@@ -63,7 +63,7 @@ class MainTest {
           run a.flow --snapshot abc          | expected 64 hexadecimal digits
           run a.flow --param n=NaN           | 'NaN' is not a number
           run absent.flow                    | absent.flow does not exist
-          calendar add X absent.csv          | No such file or directory: absent.csv
+          calendar add X absent.csv          | error: [NOT_FOUND] No such file or directory: absent.csv
           """)
   void reportsAMistakeOnStderrWithExitCodeTwo(String commandLine, String expectedMessage) {
     assertThat(runCommand(commandLine)).isEqualTo(2);

@@ -29,7 +29,7 @@ public final class GetResultsCommand extends ResultCommand {
 
   @Override
   protected void execute() throws IOException {
-    if (follow && output.getFormat() == TableFormat.PARQUET && isRunId()) {
+    if (follow && output.getFormat() == TableFormat.PARQUET) {
       // A Parquet file is readable only when it is complete.
       awaitWindows();
     } else if (follow) {
@@ -47,7 +47,8 @@ public final class GetResultsCommand extends ResultCommand {
   /** Waits until the windows up to {@code --to} are published, or the run has ended. */
   private void awaitWindows() {
     FencelineClient client = createClient();
-    if (windows.getTo() == null || client.getRun(source).state() == Run.State.SUCCEEDED) {
+    if (isRunId()
+        && (windows.getTo() == null || client.getRun(source).state() == Run.State.SUCCEEDED)) {
       client.awaitRun(source).checkNotFailed();
       return;
     }

@@ -178,11 +178,15 @@ public final class GatewayConnection {
     return errorCode.isRetryable() && errorCode != ErrorCode.QUOTA_EXCEEDED;
   }
 
-  private static <R> R parseResponse(Endpoint<?, R> endpoint, InputStream body) throws IOException {
+  private <R> R parseResponse(Endpoint<?, R> endpoint, InputStream body) throws IOException {
     try (body) {
       return Codec.getJsonMapper().readValue(body.readAllBytes(), endpoint.responseType());
     } catch (JacksonException e) {
       throw new IOException("the response to %s is not the expected JSON".formatted(endpoint), e);
+    } catch (IOException e) {
+      // A truncated response shows that a gateway is running.
+      hasConnected = true;
+      throw e;
     }
   }
 }

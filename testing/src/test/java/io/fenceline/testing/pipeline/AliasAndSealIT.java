@@ -361,6 +361,13 @@ class AliasAndSealIT {
     cluster.runCli("results", "get", runId, "--to", getDay(3), "-o", downloaded).requireOutput();
     assertThat(client.getRun(runId).publishedThrough()).isAfterOrEqualTo(getDay(3));
     assertThat(followed).isNotEmptyFile().hasSameBinaryContentAs(downloaded);
+
+    Path ofVersion = cluster.writeFile("version.parquet", "");
+    String version = client.getRun(runId).flowName() + "@1";
+    cluster
+        .runCli("results", "get", version, "--follow", "--to", getDay(3), "-o", ofVersion)
+        .requireOutput();
+    assertThat(ofVersion).hasSameBinaryContentAs(downloaded);
   }
 
   @Test
