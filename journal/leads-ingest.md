@@ -4,5 +4,5 @@
 - `startFile` indexed all of a record's versions again for each file. It now adds only the new ones, and 2,000 vintages of 100 keys import in 0.8 s.
 - 32 producers that each add a key like `150.0` in every batch still get 108 batches/s, against 674 with `150`. Such commits advance one version, so that two spellings cannot both be stored, and so succeed one at a time.
 - Java's `readWindows` skips a version's gaps. That is the documented `stop_at_cursor`.
-- Not examined: a text export with NUL characters cannot be imported again, and a first CLI call gives up after one round of truncated responses.
+- The note on deferred rows suggested `--backfill`, which skips rows that are stored already. It now names `dataset revert` first.
 - `NaT` in a nested field raises Arrow's `ValueError`. A frame's nested columns cannot be imported, with or without it.

@@ -1,5 +1,6 @@
 from datetime import UTC, date, datetime, time
 
+import numpy as np
 import pandas as pd
 import polars as pl
 import pyarrow as pa
@@ -87,3 +88,12 @@ def test_number_among_times_is_refused() -> None:
 def test_dict_of_dicts_is_refused() -> None:
     with pytest.raises(TypeError, match="'price' is a dict"):
         convert_to_table(pd.DataFrame({"price": [10.5, 11.5]}).to_dict())
+
+
+@pytest.mark.parametrize("unit", ["D", "ns"])
+def test_nat_in_a_masked_array_is_null(unit):
+    times = np.array(["2024-01-02", "NaT", "2024-01-03"], f"datetime64[{unit}]")
+
+    table = convert_to_table({"time": np.ma.array(times, mask=[False, False, True])})
+
+    assert table["time"].is_null().to_pylist() == [False, True, True]

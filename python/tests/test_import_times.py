@@ -91,6 +91,35 @@ def test_night_session_needs_the_calendars_time_zone(client, tmp_path):
     assert export_times(client, "nights", "event_time") == [datetime(2024, 1, 3, 21, tzinfo=UTC)]
 
 
+def test_closure_uses_the_calendars_time_zone(client, tmp_path):
+    closes = {22: "16:45", 23: "16:45", 24: "12:45", 29: "16:45"}
+    sessions = tmp_path / "sessions.csv"
+    rows = [f"2025-12-{day}T10:00+13:00,2025-12-{day}T{end}+13:00" for day, end in closes.items()]
+    sessions.write_text("\n".join(["open,close", *rows]))
+    client.add_calendar("HALF", sessions, timezone="Pacific/Auckland")
+    frame = {"symbol": ["A"], "event_time": [date(2025, 12, 24)]}
+
+    client.close_session("HALF", date(2025, 12, 23))
+
+    client.import_frame(
+        "half", frame, timezone="Pacific/Auckland", session_close="HALF", known_delay="0s"
+    )
+    expected_close = datetime(2025, 12, 23, 23, 45, tzinfo=UTC)
+    assert export_times(client, "half", "event_time") == [expected_close]
+
+
+def test_known_at_refuses_a_midnight_without_a_zone(client):
+    frame = {"symbol": ["A"], "event_time": [date(2024, 1, 2)]}
+    options = {"timezone": "UTC", "known_at": pd.Timestamp("2024-01-03")}
+
+    with pytest.raises(fenceline.InvalidRequestError, match="known_time_of_day"):
+        client.import_frame("midnight_vintage", frame, **options)
+    client.import_frame("midnight_vintage", frame, known_time_of_day="00:00", **options)
+
+    expected_time = datetime(2024, 1, 3, tzinfo=UTC)
+    assert export_times(client, "midnight_vintage", "known_time") == [expected_time]
+
+
 def test_nat_in_a_dict_column_is_null(client):
     now = datetime(2024, 1, 2, tzinfo=UTC)
     frame = {

@@ -2,6 +2,7 @@
 
 import warnings
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from datetime import datetime, time
 from pathlib import Path
 from typing import Any, Literal, TypedDict
 
@@ -85,6 +86,21 @@ def _encode_option(name: str, value: Any) -> Any:
     return list_names(value) if name in _LIST_OPTIONS else value
 
 
+def _check_known_at(options: Mapping[str, object]) -> None:
+    known_at = options.get("known_at")
+    if (
+        isinstance(known_at, datetime)
+        and known_at.tzinfo is None
+        and known_at.time() == time.min
+        and options.get("known_time_of_day") is None
+    ):
+        raise InvalidRequestError(
+            "INVALID_ARGUMENT",
+            f"known_at={known_at} is a midnight without a time zone, which is how a data frame"
+            ' holds a date. Pass known_at.date(), or known_time_of_day="00:00" for midnight',
+        )
+
+
 def upload_history(
     transport: Transport,
     dataset: str,
@@ -92,6 +108,7 @@ def upload_history(
     query: Json,
     options: Mapping[str, object],
 ) -> Json:
+    _check_known_at(options)
     read_options = encode_read_options(options)
     rules = {name: read_options.pop(name) for name in _REQUEST_OPTIONS & read_options.keys()}
     rules["is_private"] = rules.pop("private", None)

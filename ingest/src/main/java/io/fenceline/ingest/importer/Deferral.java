@@ -70,7 +70,7 @@ final class Deferral {
   /** Returns the note for an import that has moved known times. */
   String describeDeferral() {
     return isActive()
-        ? "Live streams have read the dataset beyond the known times of these rows, so the rows are known from %s. With --backfill, an import keeps its known times in a new generation"
+        ? "Live streams have read the dataset beyond the known times of these rows, so the rows are known from %s. To keep the files' known times, undo this import with `dataset revert`, and then import with --backfill"
             .formatted(Times.format(earliestTime))
         : "Some rows revise rows that live streams made known later than their files did, so they are known just after those";
   }

@@ -32,6 +32,15 @@ record LegacyRows(long rowCount, long historyFrontier, long maxDeferredTime) {
         : new BitSet();
   }
 
+  /**
+   * Returns the columns that {@code --missing-columns keep} may have copied into {@code version}.
+   */
+  BitSet findPossibleCopies(RowVersion version) {
+    var columns = new BitSet();
+    columns.set(0, version.values().size(), containsRow(version) && version.values().size() > 1);
+    return columns;
+  }
+
   /** An import that reuses these ordinals after a revert stores its source times. */
   boolean containsRow(RowVersion version) {
     return version.isStored() && version.getOrdinal() < rowCount && !version.hasSourceKnownTime();

@@ -131,6 +131,9 @@ final class RevisionChain {
               : listStaleColumns(changed, version, omittedColumns, storedValues);
       if (changed != null && !hasTiedSuccessor(index)) {
         BitSet unknownColumns = rules.legacyRows().findPossibleOmissions(version);
+        if (rules.request().missingColumns() == MissingColumns.KEEP) {
+          unknownColumns.or(rules.legacyRows().findPossibleCopies(version));
+        }
         unknownColumns.andNot(version.omittedColumns());
         refuseUnknownOmissions(
             requireNonNull(imported),
@@ -158,7 +161,7 @@ final class RevisionChain {
       outcomes.refuseRow(
           imported,
           () ->
-              ("precedes the dataset's revision with known_time %s, which is null in the columns %s. A release before"
+              ("precedes the dataset's revision with known_time %s, which is null or unchanged in the columns %s. A release before"
                       + " 0.5.0 did not record whether its file omitted them. Pass --missing-columns null to leave it as it is,"
                       + " or add that revision to this import, with all its values, and pass --ties last")
                   .formatted(Times.format(stored.sourceKnownTime()), listNames(columns)));

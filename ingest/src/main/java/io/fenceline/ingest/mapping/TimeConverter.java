@@ -31,6 +31,8 @@ final class TimeConverter {
   private static final List<ChronoField> TIME_FIELDS =
       List.of(ChronoField.HOUR_OF_DAY, ChronoField.HOUR_OF_AMPM, ChronoField.MINUTE_OF_HOUR);
   private static final Pattern EPOCH_NUMBER = Pattern.compile("[+-]?\\d{1,30}(\\.\\d{1,30})?");
+  private static final List<LocalTime> SHIFTED_MIDNIGHTS =
+      List.of(LocalTime.of(23, 0), LocalTime.of(1, 0));
 
   private final TimeNotation notation;
   private final @Nullable TimeZoneRules zone;
@@ -262,6 +264,15 @@ final class TimeConverter {
         throw new CellException(
             "is midnight in UTC and has a time of day in --timezone, but --known-time-of-day needs"
                 + " dates or midnights there. Write the column without a zone, or as text with its offset");
+      }
+      if (!hasWrittenOffset
+          && meaning instanceof TimeMeaning.KnownTime(LocalTime timeOfDay)
+          && !LocalTime.MIDNIGHT.equals(timeOfDay)
+          && SHIFTED_MIDNIGHTS.contains(local.toLocalTime())) {
+        throw new CellException(
+            ("is %s in --timezone, so it can be a date of a zone with other daylight-saving rules, to which"
+                    + " --known-time-of-day would not apply. Write the column without a zone, or as text with its offset")
+                .formatted(local.toLocalTime()));
       }
     }
     return meaning.resolveInstant(time);

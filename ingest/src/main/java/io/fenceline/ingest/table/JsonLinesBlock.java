@@ -210,7 +210,8 @@ final class JsonLinesBlock {
         } else {
           String text =
               token.isStructStart() ? parser.readValueAsTree().toString() : parser.getString();
-          file.checkEncoding(lineNumber, text);
+          // The parser accepts a NUL only as an escape, which is no sign of a wrong encoding.
+          file.checkEncoding(lineNumber, text.replace('\0', ' '));
           if (builder.hasCell(row)) {
             throw file.createLineError(lineNumber, "two fields have the path '" + path + "'");
           }

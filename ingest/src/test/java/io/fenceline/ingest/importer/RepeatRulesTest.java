@@ -110,6 +110,19 @@ class RepeatRulesTest {
   }
 
   @Test
+  void refusesToKeepAValueThatAnEarlierReleaseMayHaveCopied() {
+    String header = HEADER + "close,vwap\n";
+    fixture.withRepeats(Repeats.REVISIONS).importText(header + "A,1,2,10,20\nA,1,6,10,21");
+    fixture.withUpgrade(10).withRequest(request -> request.withMissingColumns(MissingColumns.KEEP));
+
+    assertThatThrownBy(() -> fixture.importText(CLOSE + "A,1,4,11"))
+        .hasMessageContainingAll("unchanged in the columns [close]", "--ties last");
+    fixture.withRequest(
+        request -> request.withMissingColumns(MissingColumns.KEEP).withTies(Ties.LAST));
+    assertThat(fixture.importText(header + "A,1,4,11,20\nA,1,6,11,21")).hasSize(2);
+  }
+
+  @Test
   void continuesTheNumberingOfAnEarlierRelease() {
     fixture.importText(HEADER + "record_id,close\nA,1,1,0,5\nA,1,1,1,6");
     fixture

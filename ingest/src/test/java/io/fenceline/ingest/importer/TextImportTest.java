@@ -10,6 +10,7 @@ import io.fenceline.core.record.Schema;
 import io.fenceline.ingest.table.SourceFile;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
@@ -161,6 +162,18 @@ class TextImportTest {
 
     assertThatThrownBy(() -> new ImportFixture("").importText(text))
         .hasMessageStartingWith("t.csv, " + expectedMessage);
+  }
+
+  @Test
+  void acceptsAnEscapedNulInJsonLines() {
+    String line = "{'symbol': 'A', 'event_time': 1, 'known_time': 1, 'note': 'a\\u0000b'}";
+
+    assertThat(
+            new ImportFixture("'time_unit': 's'")
+                .importBytes("t.jsonl", line.replace('\'', '"').getBytes(StandardCharsets.UTF_8)))
+        .singleElement()
+        .asString()
+        .endsWith("|a\0b");
   }
 
   @Test

@@ -133,6 +133,18 @@ class TimeImportTest {
     assertThat(london.importText(winter + "B,1706745600,2024-08-01T01:00:00+01:00")).hasSize(2);
   }
 
+  /** The second time is London's midnight in summer. */
+  @Test
+  void refusesAMidnightOfAZoneWithOtherDaylightSavingRules() {
+    var utc =
+        new ImportFixture("'time_unit': 's', 'timezone': 'UTC', 'known_time_of_day': '18:00'");
+    String winter = "symbol,event_time,known_time\nA,1706745600,1706745600\n";
+
+    assertThatThrownBy(() -> utc.importText(winter + "B,1706745600,1722466800"))
+        .hasMessageContainingAll("line 3", "daylight-saving");
+    assertThat(utc.importText(winter + "B,1706745600,2024-07-31T23:00:00Z")).hasSize(2);
+  }
+
   @Test
   void refusesAZoneNameThatOnlyContainsTheExpectedName() {
     var newYork =
@@ -150,6 +162,8 @@ class TimeImportTest {
           03T14:30, 03T21:00, , Asia/Singapore, 04, calendar add ADDED FILE --timezone
           03T14:30, 03T21:00, , Asia/Singapore, 01, calendar add ADDED FILE --timezone
           03T14:30, 03T21:00, , Pacific/Auckland, 04, calendar add ADDED FILE --timezone
+          03T09:00, 04T01:00, , Pacific/Auckland, 04, calendar add ADDED FILE --timezone
+          03T21:00, 04T03:45, , Pacific/Auckland, 04,
           03T00:00, 03T06:00, , America/Los_Angeles, 02, calendar add ADDED FILE --timezone
           03T09:00, 04T01:00, America/New_York, Pacific/Auckland, 04, Pass --timezone America/New_York
           03T14:30, 03T21:00, Asia/Singapore, Asia/Singapore, 04,
