@@ -50,7 +50,7 @@ public record CheckedCommit(RevisionChecks checks, DatasetInfo dataset) {
           throw e;
         }
       }
-      Optional<String> error = checks.findError(checked, rowCount, producerId, batch, false);
+      Optional<String> error = checks.findLaterError(checked, rowCount, producerId, batch);
       if (error.isPresent()) {
         throw new FencelineException(ErrorCode.INVALID_INPUT, error.get());
       }

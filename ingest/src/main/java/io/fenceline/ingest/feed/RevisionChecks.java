@@ -13,10 +13,12 @@ import io.fenceline.ingest.keys.KeySpellingCheck;
 import io.fenceline.protocol.catalog.CatalogQuery;
 import io.fenceline.protocol.catalog.DatasetInfo;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -41,23 +43,32 @@ public final class RevisionChecks {
   }
 
   /**
-   * Returns why a row of {@code batch} must be refused. A failure to find out is thrown.
+   * Returns why a row of {@code batch} must be refused. A failure to find out is thrown. If a
+   * revision without an id names the only record, whose id is assigned, it sets the batch's ids.
    *
    * @param acceptsOmissions whether the sender has said that an omitted column is a null
    */
   public Optional<String> findError(
       DatasetInfo dataset, String producerId, RecordBatch batch, boolean acceptsOmissions) {
-    return findError(dataset, 0, producerId, batch, acceptsOmissions)
+    return findError(dataset, 0, producerId, batch, acceptsOmissions, true)
         .or(() -> findAmbiguousIndex(dataset, batch));
   }
 
-  /** Skips the segments that end before {@code fromOrdinal}. */
-  Optional<String> findError(
+  /**
+   * Checks an encoded batch again, against the segments that end at or after {@code fromOrdinal}.
+   */
+  Optional<String> findLaterError(
+      DatasetInfo dataset, long fromOrdinal, String producerId, RecordBatch batch) {
+    return findError(dataset, fromOrdinal, producerId, batch, false, false);
+  }
+
+  private Optional<String> findError(
       DatasetInfo dataset,
       long fromOrdinal,
       String producerId,
       RecordBatch batch,
-      boolean acceptsOmissions) {
+      boolean acceptsOmissions,
+      boolean isFirstCheck) {
     var omissionCheck = new OmittedColumnCheck(batch, dataset.schema());
     IntPredicate isPartial = row -> !acceptsOmissions && omissionCheck.isPartialRow(row);
     IntPredicate isLate = row -> batch.eventTimes()[row] <= dataset.statistics().maxEventTime();
@@ -77,18 +88,53 @@ public final class RevisionChecks {
     if (batchError != null || listRows(batch).noneMatch(needsCheck)) {
       return Optional.ofNullable(batchError);
     }
-    return Optional.ofNullable(
+    if (checksIds) {
+      String idError =
+          resolveRecordIds(() -> listSegments(dataset, fromOrdinal), batch, isLate, isFirstCheck);
+      if (idError != null) {
+        return Optional.of(idError);
+      }
+    }
+    return listRows(batch).noneMatch(isLate.and(isPartial))
+        ? Optional.empty()
+        : Optional.ofNullable(
+            reader.findError(
+                () -> listSegments(dataset, fromOrdinal),
+                batch,
+                listRows(batch).filter(isLate.and(isPartial)),
+                omissionCheck::findStoredError));
+  }
+
+  /**
+   * Returns an error unless each late row has at most one stored record, which had no id either.
+   */
+  private @Nullable String resolveRecordIds(
+      Supplier<List<SegmentRef>> segments,
+      RecordBatch batch,
+      IntPredicate isLate,
+      boolean canSetIds) {
+    long[] storedIds = new long[batch.rowCount()];
+    var matchedRows = new BitSet();
+    String error =
         reader.findError(
-            () -> listSegments(dataset, fromOrdinal),
+            segments,
             batch,
-            listRows(batch).filter(needsCheck),
+            listRows(batch).filter(isLate),
             (row, segment, fromRow, toRow) -> {
-              String idError =
-                  lacksRecordIds ? findIdError(batch, row, segment, fromRow, toRow) : null;
-              return idError != null || acceptsOmissions
-                  ? idError
-                  : omissionCheck.findStoredError(row, segment, fromRow, toRow);
-            }));
+              long id = segment.getRecordIds().get(fromRow);
+              if (id != segment.getRecordIds().get(toRow - 1)
+                  || (matchedRows.get(row) && id != storedIds[row])
+                  || (id != 0 && !(canSetIds && AssignedIds.isReserved(id)))) {
+                return describeMissingId(batch, row);
+              }
+              matchedRows.set(row);
+              storedIds[row] = id;
+              return null;
+            });
+    if (error == null && Arrays.stream(storedIds).anyMatch(id -> id != 0)) {
+      System.arraycopy(storedIds, 0, batch.recordIds(), 0, storedIds.length);
+    }
+    return error;
   }
 
   /** Finds a row whose id is new, but is the index of a record that an import numbered. */
@@ -149,13 +195,10 @@ public final class RevisionChecks {
         .segments();
   }
 
-  private static @Nullable String findIdError(
-      RecordBatch batch, int row, Segment segment, int fromRow, int toRow) {
-    return segment.getRecordIds().get(fromRow) == 0 && segment.getRecordIds().get(toRow - 1) == 0
-        ? null
-        : ("Key '%s' at event_time %s has no record id, but the dataset's records with this key and"
-                + " event time do. Name the revised record in a --record-id column; `dataset history` shows the ids")
-            .formatted(batch.getKey(row), Times.format(batch.eventTimes()[row]));
+  private static String describeMissingId(RecordBatch batch, int row) {
+    return ("Key '%s' at event_time %s has no record id, but the dataset's records with this key and"
+            + " event time do. Name the revised record in a --record-id column; `dataset history` shows the ids")
+        .formatted(batch.getKey(row), Times.format(batch.eventTimes()[row]));
   }
 
   private static IntStream listRows(RecordBatch batch) {

@@ -173,7 +173,7 @@ class TextImportTest {
                 .importBytes("t.jsonl", line.replace('\'', '"').getBytes(StandardCharsets.UTF_8)))
         .singleElement()
         .asString()
-        .endsWith("|a\0b");
+        .endsWith("|'a\0b'");
   }
 
   @Test

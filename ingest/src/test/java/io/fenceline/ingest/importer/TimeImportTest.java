@@ -170,7 +170,8 @@ class TimeImportTest {
           03T09:00, 04T01:00, , America/New_York, 03,
           02T23:00, 03T22:00, , America/Chicago, 03,
           03T01:00, 03T09:00, , America/New_York, 03,
-          02T07:30, 03T06:15, , Asia/Tokyo, 03,
+          02T07:30, 03T06:15, , Asia/Tokyo, 03, calendar add ADDED FILE --timezone
+          02T07:30, 03T06:15, Asia/Tokyo, Asia/Tokyo, 03,
           07T22:00, 12T15:00, , America/New_York, 12,
           """)
   void checksTheTimeZoneOfAnAddedCalendar(

@@ -283,7 +283,8 @@ class RepeatedRowsIT {
             writeRows(FIRST_DAY + 100),
             remembersRevisions ? "--repeats=revisions" : "--repeats=records")
         .requireOutput();
-    Path numbered = writeRows("B" + FIRST_DAY.substring(1) + 200);
+    Path numbered =
+        writeRows("B" + FIRST_DAY.substring(1) + 200, "B" + FIRST_DAY.substring(1) + 201);
     cluster.runCli("feed", "send", dataset, numbered, "--repeats=records").requireOutput();
 
     assertThat(cluster.runCli("feed", "send", dataset, numbered, "--repeats=revisions").stderr())
@@ -291,7 +292,7 @@ class RepeatedRowsIT {
     cluster
         .runCli("feed", "send", dataset, writeRows(FIRST_DAY + 150), "--repeats=revisions")
         .requireOutput();
-    assertThat(readSizes(dataset)).containsExactly(150, 200);
+    assertThat(readSizes(dataset)).containsExactly(150, 200, 201);
   }
 
   @Test
