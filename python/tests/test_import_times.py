@@ -108,6 +108,39 @@ def test_closure_uses_the_calendars_time_zone(client, tmp_path):
     assert export_times(client, "half", "event_time") == [expected_close]
 
 
+def write_sessions(directory, days):
+    file = directory / "sessions.csv"
+    file.write_text("open,close\n" + "".join(f"{day}T09:00Z,{day}T16:00Z\n" for day in days))
+    return file
+
+
+def test_update_corrects_the_past_month_ends(client, tmp_path):
+    days = ["2023-01-27", "2023-01-30", "2023-01-31", "2023-02-01"]
+    client.add_calendar("AMENDED", write_sessions(tmp_path, [*days[:2], days[3]]))
+
+    client.update_calendar("AMENDED", write_sessions(tmp_path, days))
+
+    frame = {"symbol": ["A"] * 4, "event_time": days, "price": [1.0] * 4}
+    client.import_frame("amended", frame, session_close="AMENDED", known_delay="0s")
+    client.seal_snapshot("amended")
+    flow = "input amended\ncalendar AMENDED\nbar 1d\nwindow month\noutput x = last(amended.price)"
+    window_ends = client.run_flow(flow).to_arrow()["window_end"].to_pylist()
+    assert window_ends == [datetime(2023, 1, 31, 16, tzinfo=UTC)]
+
+
+def test_redelivered_date_keeps_its_stored_close(client, tmp_path):
+    days = ["2023-03-01", "2023-03-02", "2023-03-03"]
+    client.add_calendar("MOVED", write_sessions(tmp_path, days))
+    options = {"session_close": "MOVED", "known_delay": "0s"}
+    client.import_frame("moved", {"symbol": ["A"], "event_time": days[1:2]}, **options)
+    for day in days[1:]:
+        client.close_session("MOVED", f"{day}T13:00Z")
+
+    client.import_frame("moved", {"symbol": ["A"] * 2, "event_time": days[1:]}, **options)
+
+    assert [close.hour for close in export_times(client, "moved", "event_time")] == [16, 13]
+
+
 def test_known_at_refuses_a_midnight_without_a_zone(client):
     frame = {"symbol": ["A"], "event_time": [date(2024, 1, 2)]}
     options = {"timezone": "UTC", "known_at": pd.Timestamp("2024-01-03")}

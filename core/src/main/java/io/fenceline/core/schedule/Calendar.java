@@ -13,8 +13,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,12 +41,14 @@ public record Calendar(long[] opens, long[] closes, @Nullable Lineage lineage) {
    * @param fixedOutlooks by the open of their sessions
    * @param incompleteViews by the open of each begun session whose outlook the calendar's end cuts
    *     short: the sessions as it knew them. Only an extension changes such an outlook
+   * @param formerCloses the times that were the last close of a date before a change
    */
   public record Lineage(
       ContentHash originalId,
       ContentHash version,
       Map<Long, Outlook> fixedOutlooks,
-      Map<Long, Calendar> incompleteViews) {}
+      Map<Long, Calendar> incompleteViews,
+      Set<Long> formerCloses) {}
 
   public Calendar(long[] opens, long[] closes) {
     this(opens, closes, null);
@@ -84,7 +89,9 @@ public record Calendar(long[] opens, long[] closes, @Nullable Lineage lineage) {
         lineage != null
             ? this
             : new Calendar(
-                opens, closes, new Lineage(getId(), ContentHash.ZERO, Map.of(), Map.of()));
+                opens,
+                closes,
+                new Lineage(getId(), ContentHash.ZERO, Map.of(), Map.of(), Set.of()));
     for (CalendarChange change : changes) {
       calendar = calendar.applyChange(change);
     }
@@ -134,7 +141,28 @@ public record Calendar(long[] opens, long[] closes, @Nullable Lineage lineage) {
                         change.fixedTime(),
                         change.recordTime() == null ? "" : " " + change.recordTime())),
             Map.copyOf(outlooks),
-            Map.copyOf(views)));
+            Map.copyOf(views),
+            collectFormerCloses(change, changed)));
+  }
+
+  private Set<Long> collectFormerCloses(CalendarChange change, Calendar changed) {
+    Stream<Long> movedCloses =
+        IntStream.range(
+                Math.max(0, findSession(change.from()) - 1), countSessionsBefore(change.to()))
+            .mapToObj(session -> closes[session])
+            .filter(close -> isLastCloseOfDate(close) && !changed.isLastCloseOfDate(close));
+    return Stream.concat(getFormerCloses().stream(), movedCloses)
+        .collect(Collectors.toUnmodifiableSet());
+  }
+
+  private boolean isLastCloseOfDate(long time) {
+    int session = Arrays.binarySearch(closes, time);
+    return session >= 0
+        && (session == closes.length - 1 || !getDate(session).equals(getDate(session + 1)));
+  }
+
+  public Set<Long> getFormerCloses() {
+    return lineage == null ? Set.of() : lineage.formerCloses;
   }
 
   /**

@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  * Replaces a calendar's sessions that overlap the time between {@code from} and {@code to}.
  *
  * @param fixedTime the time through which results may have been published before this change
- * @param recordTime when it was recorded, or null if a release before 0.5.0 did
+ * @param recordTime when it was recorded, or null for a correction of the past, or if a release
+ *     before 0.5.0 recorded it
  */
 public record CalendarChange(
     long from, long to, long[] opens, long[] closes, long fixedTime, @Nullable Long recordTime) {

@@ -68,12 +68,12 @@ public final class CalendarRoutes implements RouteGroup {
                   sessions.opens(),
                   sessions.closes(),
                   0);
-          return changeCalendar(request.name(), replacement::replaceSessions);
+          return changeCalendar(request.name(), replacement::replaceSessions, true);
         });
     router.add(
         CalendarApi.CLOSE_SESSION,
         (_, request) ->
-            changeCalendar(request.name(), calendar -> closeSession(calendar, request)));
+            changeCalendar(request.name(), calendar -> closeSession(calendar, request), false));
     router.add(CalendarApi.LIST_CALENDARS, (_, _) -> registry.listCalendars());
   }
 
@@ -170,7 +170,9 @@ public final class CalendarRoutes implements RouteGroup {
                     && hasSession(new Calendar(change.opens(), change.closes()), date, zone));
   }
 
-  private CalendarApi.CalendarSummary changeCalendar(String name, UnaryOperator<Calendar> edit) {
+  /** With {@code isUpdate}, a change of the past is a correction, which earlier sessions know. */
+  private CalendarApi.CalendarSummary changeCalendar(
+      String name, UnaryOperator<Calendar> edit, boolean isUpdate) {
     Calendar original =
         registry
             .findOriginal(name)
@@ -191,9 +193,10 @@ public final class CalendarRoutes implements RouteGroup {
               Optional<CalendarChange> change =
                   CalendarChange.findChange(
                           calendar, edit.apply(calendar), Math.max(usedTime, state.fixedTime()))
-                      .map(found ->
-                          found.withRecordTime(
-                              cluster.catalog().call(new CatalogQuery.GetLogTime())));
+                      .map(found -> {
+                        long now = cluster.catalog().call(new CatalogQuery.GetLogTime());
+                        return isUpdate && found.from() < now ? found : found.withRecordTime(now);
+                      });
               change.ifPresent(found -> {
                 found.checkApplicable(
                     BuiltInCalendars.getChangeBase(original).applyChanges(state.changes()));

@@ -29,6 +29,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -71,7 +72,11 @@ final class ImportAttempt {
     this.request = request;
 
     dataset = context.findDataset(request.dataset());
-    rules = ImportRules.of(request, context.findRepeats(request.dataset(), null), timeContext);
+    rules =
+        ImportRules.of(
+            request,
+            context.findRepeats(request.dataset(), null),
+            timeContext.withStoredEventTimes(this::isStoredEventTime));
     files = new FileSelection(context.catalog(), request, rules);
     deferral =
         dataset
@@ -281,6 +286,17 @@ final class ImportAttempt {
     if (deferral.isActive() && committed.isLive()) {
       Futures.sleep(Duration.ofNanos(deferral.getEarliestTime() - committed.frontier()));
     }
+  }
+
+  private boolean isStoredEventTime(long time) {
+    return listSegments(dataset).stream()
+        .filter(reference -> reference.statistics().overlapsEventTimes(time - 1, time))
+        .map(context::loadSegment)
+        .anyMatch(segment ->
+            IntStream.range(0, segment.getKeys().size())
+                .anyMatch(key ->
+                    segment.findFirstRowAfter(key, time - 1)
+                        < segment.findFirstRowAfter(key, time)));
   }
 
   private List<SegmentRef> listSegments(Optional<DatasetInfo> info) {

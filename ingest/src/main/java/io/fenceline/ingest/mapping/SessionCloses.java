@@ -11,8 +11,13 @@ import java.time.Duration;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongPredicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +31,9 @@ final class SessionCloses implements TimeMeaning {
   private final @Nullable TimeZoneRules exchangeZone;
   private final long shiftNanos;
   private final Map<LocalDate, Integer> sessionsByDate = new HashMap<>();
+  private final LongPredicate isStoredEventTime;
+  private final Map<LocalDate, List<Long>> formerClosesByDate;
+  private final Map<LocalDate, Long> selectedCloses = new ConcurrentHashMap<>();
   private final LocalDate firstDate;
   private final LocalDate lastDate;
   private final Duration latestClosingTime;
@@ -37,7 +45,9 @@ final class SessionCloses implements TimeMeaning {
       Calendar calendar,
       @Nullable TimeZoneRules exchangeZone,
       @Nullable TimeZoneRules zone,
-      long shiftNanos) {
+      long shiftNanos,
+      LongPredicate isStoredEventTime) {
+    this.isStoredEventTime = isStoredEventTime;
     this.exchangeZone = exchangeZone;
     this.name = name;
     this.calendar = calendar;
@@ -58,6 +68,10 @@ final class SessionCloses implements TimeMeaning {
     }
     latestClosingTime = latest;
     latestClosingSession = latestSession;
+    formerClosesByDate =
+        calendar.getFormerCloses().stream()
+            .sorted()
+            .collect(Collectors.groupingBy(close -> toLocalTime(close - 1).toLocalDate()));
     firstDate = getDate(0);
     lastDate = getDate(calendar.getSessionCount() - 1);
   }
@@ -155,7 +169,21 @@ final class SessionCloses implements TimeMeaning {
               .formatted(name));
     }
     checkUnambiguousDate(session);
-    return calendar.closes()[session];
+    return selectStoredClose(date, calendar.closes()[session]);
+  }
+
+  /** Prefers the close at which the dataset has the date's rows, so that a repeat stays one. */
+  private long selectStoredClose(LocalDate date, long close) {
+    List<Long> formerCloses = formerClosesByDate.get(date);
+    return formerCloses == null
+        ? close
+        : selectedCloses.computeIfAbsent(
+            date,
+            _ ->
+                Stream.concat(Stream.of(close), formerCloses.stream())
+                    .filter(time -> isStoredEventTime.test(TimeRange.addDuration(time, shiftNanos)))
+                    .findFirst()
+                    .orElse(close));
   }
 
   private LocalDate getDate(int session) {

@@ -148,6 +148,7 @@ public final class TimeRules {
         BuiltInCalendars.NAMES.contains(name)
             ? TimeZoneRules.parseName("America/New_York")
             : context.calendarZones().apply(name).map(TimeZoneRules::parseName).orElse(null);
-    return new SessionCloses(name, calendar, exchangeZone, zone, shiftNanos);
+    return new SessionCloses(
+        name, calendar, exchangeZone, zone, shiftNanos, context.isStoredEventTime());
   }
 }
