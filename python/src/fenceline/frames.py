@@ -100,8 +100,10 @@ def _check_column(name: str, column: Any) -> Any:
 def _replace_nat(column: Any) -> Any:
     """Replace pandas' NaT with None. Outside a Series, Arrow reads it as the date 0001-01-01."""
     if hasattr(column, "filled") and column.dtype.kind in "mM":
-        # Arrow takes the nulls of a NumPy masked array from its mask alone.
-        return column.filled(column.dtype.type("NaT"))
+        import numpy as np
+
+        # Arrow takes the nulls of a masked array from its mask alone.
+        return column.filled(np.array("NaT", column.dtype))
     pandas = _find_pandas()
     if not pandas or isinstance(column, pandas.Series | pandas.Index) or not _holds_objects(column):
         return column
