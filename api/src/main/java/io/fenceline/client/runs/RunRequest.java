@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * Asks for the windows of a flow that end in (from, to].
  *
  * @param snapshotId by default each input's newest seal; not for a live run
- * @param from by default the start of the data, or the present for a live run
+ * @param from by default the start of the data, or for a live run the present minus the delay
  * @param to by default all that the snapshot covers; not for a live run
  * @param mode by default batch
  * @param recompute whether a batch run computes published windows again and compares their hashes

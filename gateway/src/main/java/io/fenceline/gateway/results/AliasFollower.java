@@ -69,8 +69,16 @@ final class AliasFollower {
   private void checkNoGap(ResultSource version, long window) {
     FlowState state = flows.getFlowState(version.getFlowId(), WindowRange.startingAt(window));
     long end = state.gaps().getFirst().end();
-    if (state.isStalled(window) && end < WindowRange.UNBOUNDED_END) {
-      throw version.createGapError(window, end - 1);
+    if (state.isStalled(window)
+        && (end < WindowRange.UNBOUNDED_END || hasPublishedVersionAfter(window))) {
+      throw version.createGapError(window, Math.min(end, version.scope().end()) - 1);
     }
+  }
+
+  private boolean hasPublishedVersionAfter(long window) {
+    return versions.stream()
+        .filter(version -> version.scope().start() > window)
+        .anyMatch(version ->
+            FlowAliases.findPublishedEnd(flows, version.getFlowId()) > version.scope().start());
   }
 }

@@ -238,7 +238,8 @@ final class SubscriptionSession {
 
   /** Throws if a gap precedes the version's newest stream or the requested end. */
   private void checkNoGapBeforeEnd() {
-    checkNoGapBefore(Math.max(nextWindow, Math.min(endWindow, source.run().windows().start())));
+    RunStatus lastRun = streamFinder.apply(endWindow - 1).orElse(source.run());
+    checkNoGapBefore(Math.max(nextWindow, Math.min(endWindow, lastRun.windows().start())));
     if (source.isFlowVersion() && request.to() != null) {
       WindowRange gap = findNextGap();
       if (gap.start() < endWindow && gap.end() < WindowRange.UNBOUNDED_END) {

@@ -54,7 +54,9 @@ final class InputChecker {
   }
 
   WindowRange resolveLiveWindows(@Nullable Instant requestedFrom, long now) {
-    Instant from = limitToStart(requireNonNullElse(requestedFrom, Times.toInstant(now)));
+    Instant from =
+        limitToStart(
+            requireNonNullElse(requestedFrom, WindowResolver.findLiveStart(schedule, now)));
     WindowRange windows = WindowResolver.resolveLiveWindows(schedule, from, now);
     startTime = Arguments.toNanos(from, now);
     runCheck(delays::checkDefaultDelay);

@@ -85,12 +85,19 @@ public final class WindowResolver {
     return schedule.findWindowAtOrBefore(Schedule.subtractSaturating(eventTime, 1)) + 1;
   }
 
-  /** Returns the windows of a live run. By default it starts with the first that ends after now. */
+  /** Returns a live run's default start, which gives it the next window of a running stream. */
+  static Instant findLiveStart(Schedule schedule, long now) {
+    long time = Schedule.subtractSaturating(now, schedule.getDelay());
+    long firstBarStart = schedule.getBarStart(schedule.getFirstBar());
+    return Times.toInstant(Math.min(now, Math.max(time, firstBarStart)));
+  }
+
+  /** Returns the windows of a live run. Only those that are already due count toward the limit. */
   static WindowRange resolveLiveWindows(Schedule schedule, @Nullable Instant from, long now) {
     requireCovered(schedule, "from", from);
     schedule.requireCovered("now", now);
     long start = schedule.findWindowAtOrBefore(Arguments.toNanos(from, now)) + 1;
-    checkWindowCount(schedule.findWindowAtOrBefore(now) - start);
+    checkWindowCount(schedule.findLastSealedWindow(now) - start);
     return WindowRange.startingAt(start);
   }
 
