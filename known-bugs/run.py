@@ -18,7 +18,6 @@ OUTCOMES = {0: "passes", 1: EXPECTED_OUTCOME}
 STRICT_SLUGS: set[str] = {
     "recovery-keeps-blobs-of-lost-tokens",
     "restart-beside-down-coordinator-has-no-quorum",
-    "xgboost-missing-value-is-not-recorded",
 }
 
 

@@ -61,6 +61,21 @@ def test_counts_the_latest_windows_of_a_calendar_flow(browser, open_page, client
     assert "x of A in 300 windows" in get_texts(browser, RESULTS)[0]
 
 
+def test_chart_has_no_value_in_windows_without_a_row(browser, open_page, client):
+    times = pd.date_range("2024-01-01", periods=5, tz="UTC")[[0, 1, 4]]
+    client.import_frame("halted", create_versions(times, times, level=[1.0, 2.0, 5.0]))
+    run = client.run_flow(
+        "flow halted\ninput halted\nbar 1d\noutput x = last(halted.level)",
+        snapshot=client.seal_snapshot("halted"),
+    )
+
+    open_page(f"runs/{run.run_id}")
+
+    wait_for_text(browser, RESULTS, "2024-01-05T00:00:00Z: 5")
+    _, values = browser.find_element(By.TAG_NAME, "line-chart").get_property("data")
+    assert values == [1, 2, None, None, 5]
+
+
 def test_charts_any_range_with_distinct_labels(browser, open_page, client):
     times = pd.date_range("2024-01-01 00:01", periods=2_000, freq="min", tz="UTC")
     levels = [5_000_100 + index / 8 for index in range(len(times))]

@@ -34,6 +34,16 @@ def test_subscription_follows_an_alias_over_on_seal_runs(client):
         run.cancel()
 
 
+def test_download_warns_of_a_gap_before_a_readers_range(client):
+    seal_days(client, "spaced", 1, 2, 3, 4)
+    flow = "flow spaced\ninput spaced\nbar 1d\noutput x = last(spaced.price)"
+    client.run_flow(flow, end="2024-01-02")
+    client.run_flow('input "spaced@1" as s\nbar 1d\noutput y = last(s.x)', start="2024-01-03")
+
+    with pytest.warns(UserWarning, match="1 gap.* from 2024-01-03"):
+        assert client.get_results("spaced@1").to_polars()["x"].to_list() == [1, 2, 4]
+
+
 @pytest.mark.filterwarnings("error")
 def test_preview_has_the_rows_and_hashes_of_a_run_but_no_version(client):
     flow = "flow draft\ninput drafts\nbar 1d\noutput x = 2 * last(drafts.price)"

@@ -4,10 +4,12 @@ import json
 import os
 import random
 import time
+import warnings
 from collections.abc import Callable, Iterable, Mapping
 from contextlib import AbstractContextManager, nullcontext
 from dataclasses import dataclass, field
 from typing import TypeVar
+from urllib.parse import unquote
 
 import pyarrow as pa
 import urllib3
@@ -85,7 +87,9 @@ class Transport:
                     (open_packed_stream if is_packed else pa.ipc.open_stream)(response)
                 )
                 response.read()  # Raises unless the final HTTP chunk arrives.
-                return result
+            if note := response.headers.get("Fenceline-Note"):
+                warnings.warn(f"{unquote(request.path)}: {note}", stacklevel=1)
+            return result
 
         return self._call_with_failover(request, read_batches)
 

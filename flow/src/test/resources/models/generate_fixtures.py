@@ -1,7 +1,7 @@
 """Train small models and record each library's own predictions, for TreeModelTest.
 
-Needs numpy, xgboost and lightgbm. The committed files come from XGBoost 2.1.4 and LightGBM 4.7.0,
-except xgboost_weighted.json, which has the dart layout of XGBoost 3.4.2.
+Needs numpy, pandas, xgboost and lightgbm. The committed files come from XGBoost 2.1.4 and
+LightGBM 4.7.0, except xgboost_weighted.json, which has the dart layout of XGBoost 3.4.2.
 """
 
 import json
@@ -10,6 +10,7 @@ from typing import Any
 
 import lightgbm
 import numpy as np
+import pandas as pd
 import xgboost
 from numpy.typing import NDArray
 
@@ -92,6 +93,26 @@ def write_categorical_cases() -> None:
     write_expected("expected_categorical.json", features, predictions)
 
 
+def write_reloaded_cases() -> None:
+    """Predict from files that omit a training setting: missing=0, and a frame's categories."""
+    random = np.random.default_rng(3)
+    training = random.integers(5, size=(1000, 3))
+    labels = random.random(5)[training].mean(axis=1)
+    features = random.choice([*range(7), np.nan], size=(60, 3))
+    frame = pd.DataFrame(training + 1, columns=["a", "b", "c"]).astype("category")
+    cases = {
+        "xgboost_missing_zero.json": xgboost.DMatrix(training, labels, missing=0),
+        "xgboost_category_frame.json": xgboost.DMatrix(frame, labels, enable_categorical=True),
+    }
+    predictions = {}
+    for name, data in cases.items():
+        xgboost.train({"max_depth": 2, "nthread": 1}, data, TREE_COUNT).save_model(DIRECTORY / name)
+        booster = xgboost.Booster(model_file=DIRECTORY / name)
+        predictions[name] = booster.inplace_predict(features).tolist()
+    write_expected("expected_reloaded.json", features, predictions)
+
+
 if __name__ == "__main__":
     main()
     write_categorical_cases()
+    write_reloaded_cases()

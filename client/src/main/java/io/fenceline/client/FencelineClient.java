@@ -17,6 +17,7 @@ import io.fenceline.client.http.ByteStream;
 import io.fenceline.client.http.Empty;
 import io.fenceline.client.http.Endpoint;
 import io.fenceline.client.http.GatewayConnection;
+import io.fenceline.client.http.ResponseStream;
 import io.fenceline.client.ingest.FeedProducer;
 import io.fenceline.client.ingest.ImportApi;
 import io.fenceline.client.ingest.ImportClient;
@@ -206,20 +207,22 @@ public final class FencelineClient {
 
   /** Starts one run for each combination of the values in {@code grid}, without waiting. */
   public List<Run> submitSweep(RunRequest request, Map<String, List<Double>> grid) {
+    return submitSweep(request, grid, RunApi.SUBMIT_SWEEP.readTimeout());
+  }
+
+  List<Run> submitSweep(RunRequest request, Map<String, List<Double>> grid, Duration baseTimeout) {
     return connection
         .call(
-            RunApi.SUBMIT_SWEEP.withReadTimeout(computeSweepTimeout(grid)),
+            RunApi.SUBMIT_SWEEP.withReadTimeout(computeSweepTimeout(grid, baseTimeout)),
             new RunApi.SweepRequest(request.prepareSubmission(Duration.ZERO), grid))
         .runs();
   }
 
   /** The gateway compiles every combination before it answers, so each adds a second. */
-  static Duration computeSweepTimeout(Map<String, List<Double>> grid) {
+  static Duration computeSweepTimeout(Map<String, List<Double>> grid, Duration baseTimeout) {
     double runCount =
         grid.values().stream().mapToDouble(List::size).reduce(1, (left, right) -> left * right);
-    return RunApi.SUBMIT_SWEEP
-        .readTimeout()
-        .plusSeconds(Math.min((long) runCount, Duration.ofDays(1).toSeconds()));
+    return baseTimeout.plusSeconds(Math.min((long) runCount, Duration.ofDays(1).toSeconds()));
   }
 
   public Run getRun(String runId) {
@@ -268,8 +271,21 @@ public final class FencelineClient {
     return downloadResults(ResultApi.DownloadRequest.of(source, format));
   }
 
+  /** Logs a warning if the results have a gap. */
   public InputStream downloadResults(ResultApi.DownloadRequest request) {
-    return openDownload(ResultApi.DOWNLOAD_RESULTS, request.source(), request);
+    return downloadResults(
+        request,
+        note ->
+            System.getLogger(FencelineClient.class.getName())
+                .log(System.Logger.Level.WARNING, request.source() + ": " + note));
+  }
+
+  /** Calls {@code noteListener} before it returns if the results have a gap. */
+  public InputStream downloadResults(
+      ResultApi.DownloadRequest request, Consumer<String> noteListener) {
+    ResponseStream response = openDownload(ResultApi.DOWNLOAD_RESULTS, request.source(), request);
+    response.getNote().ifPresent(noteListener);
+    return response;
   }
 
   /** Streams one line for each window, with its end and its content hash. */
@@ -277,7 +293,7 @@ public final class FencelineClient {
     return openDownload(ResultApi.DOWNLOAD_HASHES, request.source(), request);
   }
 
-  <Q extends Record> InputStream openDownload(
+  <Q extends Record> ResponseStream openDownload(
       Endpoint<Q, ByteStream> endpoint, String source, Q request) {
     boolean isPreview = ResultApi.isRunId(source) && getRun(source).preview();
     return connection.openStream(

@@ -9,6 +9,7 @@ import io.fenceline.client.http.Empty;
 import io.fenceline.client.http.Endpoint;
 import io.fenceline.client.http.Permission;
 import io.fenceline.client.results.ResultApi;
+import io.fenceline.client.runs.RunRequest;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Futures;
 import io.fenceline.core.record.RecordBatchBuilder;
@@ -18,7 +19,9 @@ import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
@@ -132,6 +135,22 @@ class SlowGatewayTest {
     client.getConnection().call(endpoint, new Empty());
 
     assertThat(requestCount).hasValue(3);
+  }
+
+  @Test
+  void sweepMayOutlastTheBaseTimeout() {
+    addRoute(
+        "/v1/sweeps",
+        () -> {
+          Futures.sleep(Duration.ofSeconds(1));
+          return "{\"runs\": [%s]}".formatted(RUN_JSON.formatted("0".repeat(64), false));
+        });
+    var grid = Map.of("n", Collections.nCopies(50, 1.0));
+
+    assertThat(
+            client.submitSweep(
+                RunRequest.builder("flow draft").build(), grid, Duration.ofMillis(1)))
+        .hasSize(1);
   }
 
   @Test

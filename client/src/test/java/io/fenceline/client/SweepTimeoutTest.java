@@ -2,6 +2,7 @@ package io.fenceline.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.Collections;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -11,6 +12,6 @@ class SweepTimeoutTest {
   void addsASecondForEachCombination() {
     var grid = Map.of("n", Collections.nCopies(50, 1.0), "k", Collections.nCopies(20, 1.0));
 
-    assertThat(FencelineClient.computeSweepTimeout(grid)).hasSeconds(1_060);
+    assertThat(FencelineClient.computeSweepTimeout(grid, Duration.ofMinutes(1))).hasSeconds(1_060);
   }
 }

@@ -11,11 +11,15 @@ import java.security.KeyStore;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
+import org.bouncycastle.asn1.x509.GeneralName;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,16 +43,46 @@ public record TlsFiles(Path directory) {
 
   /** Returns when the nodes' certificate expires. The key store must exist. */
   public Instant readExpiryTime() {
+    return readCertificates().stream()
+        .map(certificate -> certificate.getNotAfter().toInstant())
+        .min(Comparator.naturalOrder())
+        .orElse(Instant.MAX);
+  }
+
+  /** Returns the DNS names and IP addresses of the nodes' certificate, if there is a key store. */
+  public List<String> readHosts() {
+    List<String> hosts = new ArrayList<>();
+    if (!Files.exists(getNodeKeyStoreFile())) {
+      return hosts;
+    }
+    try {
+      for (X509Certificate certificate : readCertificates()) {
+        for (List<?> name :
+            Objects.requireNonNullElse(
+                certificate.getSubjectAlternativeNames(), List.<List<?>>of())) {
+          if (name.getFirst() instanceof Integer type
+              && (type == GeneralName.dNSName || type == GeneralName.iPAddress)) {
+            hosts.add((String) name.get(1));
+          }
+        }
+      }
+      return hosts;
+    } catch (GeneralSecurityException e) {
+      throw createLoadError(e);
+    }
+  }
+
+  private List<X509Certificate> readCertificates() {
     try {
       var keyStore =
           KeyStore.getInstance(getNodeKeyStoreFile().toFile(), KEY_STORE_PASSWORD.toCharArray());
-      Instant expiryTime = Instant.MAX;
+      List<X509Certificate> certificates = new ArrayList<>();
       for (String alias : Collections.list(keyStore.aliases())) {
         if (keyStore.getCertificate(alias) instanceof X509Certificate certificate) {
-          expiryTime = Collections.min(List.of(expiryTime, certificate.getNotAfter().toInstant()));
+          certificates.add(certificate);
         }
       }
-      return expiryTime;
+      return certificates;
     } catch (IOException | GeneralSecurityException e) {
       throw createLoadError(e);
     }

@@ -29,6 +29,9 @@ public record Endpoint<Q extends Record, R>(
     boolean isUpload,
     List<String> responseMediaTypes,
     Duration readTimeout) {
+  /** The response header with a warning about a download, for the client to show. */
+  public static final String NOTE_HEADER = "Fenceline-Note";
+
   public static final String JSON_MEDIA_TYPE = "application/json";
   public static final String BINARY_MEDIA_TYPE = "application/octet-stream";
 

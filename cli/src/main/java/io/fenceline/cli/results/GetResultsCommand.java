@@ -41,7 +41,9 @@ public final class GetResultsCommand extends ResultCommand {
     var request =
         new ResultApi.DownloadRequest(
             source, output.getFormat(), windows.getFrom(), windows.getTo(), keys);
-    output.saveDownload(createClient().downloadResults(request), getTerminal());
+    output.saveDownload(
+        createClient().downloadResults(request, note -> printStatus("warning: " + note)),
+        getTerminal());
   }
 
   /** Waits until the windows up to {@code --to} are published, or the run has ended. */

@@ -11,6 +11,7 @@ import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import java.io.BufferedOutputStream;
 import java.io.ByteArrayInputStream;
+import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -53,6 +54,16 @@ final class HttpExchanges {
   private final Endpoint<?, ?> ping;
   private final @Nullable SSLSocketFactory socketFactory;
 
+  /** A successful response's body, and its {@link Endpoint#NOTE_HEADER}. */
+  static final class Response extends FilterInputStream {
+    final @Nullable String note;
+
+    Response(InputStream body, @Nullable String note) {
+      super(body);
+      this.note = note;
+    }
+  }
+
   HttpExchanges(ClientConfig config) {
     this(config, ClusterApi.PING);
   }
@@ -66,7 +77,7 @@ final class HttpExchanges {
   }
 
   /** Sends a request and returns the body of its successful response. */
-  InputStream sendBytes(String url, Endpoint<?, ?> endpoint, byte[] body) throws IOException {
+  Response sendBytes(String url, Endpoint<?, ?> endpoint, byte[] body) throws IOException {
     boolean canBlock = url.length() + body.length > MAX_BUFFERED_REQUEST_BYTES;
     if (canBlock && endpoint.method().equals("POST")) {
       return sendStream(url, endpoint, output -> output.write(body));
@@ -86,7 +97,7 @@ final class HttpExchanges {
   }
 
   /** Sends a request with a chunked body and returns the body of its successful response. */
-  InputStream sendStream(String url, Endpoint<?, ?> endpoint, BodyWriter body) throws IOException {
+  Response sendStream(String url, Endpoint<?, ?> endpoint, BodyWriter body) throws IOException {
     HttpURLConnection connection = openConnection(url, endpoint);
     connection.setChunkedStreamingMode(UPLOAD_CHUNK_BYTES);
     awaitHandshake(connection, url, endpoint);
@@ -158,8 +169,8 @@ final class HttpExchanges {
     }
   }
 
-  private InputStream awaitResponse(
-      HttpURLConnection connection, String url, Endpoint<?, ?> endpoint) throws IOException {
+  private Response awaitResponse(HttpURLConnection connection, String url, Endpoint<?, ?> endpoint)
+      throws IOException {
     ReadWatchdog watchdog = createReadWatchdog(url, endpoint);
     return watchdog == null
         ? readResponse(connection, UnaryOperator.identity())
@@ -178,7 +189,7 @@ final class HttpExchanges {
     }
   }
 
-  private static InputStream readResponse(
+  private static Response readResponse(
       HttpURLConnection connection, UnaryOperator<InputStream> guardBody) throws IOException {
     int status = connection.getResponseCode();
     if (status == HttpURLConnection.HTTP_OK) {
@@ -190,9 +201,11 @@ final class HttpExchanges {
             "its response has neither Content-Length nor chunked encoding, so it may be truncated");
       }
       InputStream body = guardBody.apply(connection.getInputStream());
-      return PackedWindowWriter.CONTENT_CODING.equals(connection.getContentEncoding())
-          ? new PackedArrowStream(body)
-          : body;
+      return new Response(
+          PackedWindowWriter.CONTENT_CODING.equals(connection.getContentEncoding())
+              ? new PackedArrowStream(body)
+              : body,
+          connection.getHeaderField(Endpoint.NOTE_HEADER));
     }
     try (InputStream body = connection.getErrorStream()) {
       if (body != null) {

@@ -2,8 +2,9 @@ package io.fenceline.client.http;
 
 import java.io.FilterInputStream;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.OutputStream;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** The body of a streamed response. A failed read names the gateway, and reports it as broken. */
 public final class ResponseStream extends FilterInputStream {
@@ -11,11 +12,18 @@ public final class ResponseStream extends FilterInputStream {
 
   private final String gateway;
   private final Runnable onFailure;
+  private final @Nullable String note;
 
-  ResponseStream(InputStream body, String gateway, Runnable onFailure) {
+  ResponseStream(HttpExchanges.Response body, String gateway, Runnable onFailure) {
     super(body);
     this.gateway = gateway;
     this.onFailure = onFailure;
+    note = body.note;
+  }
+
+  /** Returns the gateway's warning about this response, such as a gap in downloaded results. */
+  public Optional<String> getNote() {
+    return Optional.ofNullable(note);
   }
 
   /** Sends later requests to another gateway, after a failure that the body itself describes. */

@@ -39,7 +39,7 @@ class TreeModelTest {
   private record Expected(double[][] features, Map<String, double[]> predictions) {}
 
   @ParameterizedTest
-  @CsvSource({"expected.json, 12", "expected_categorical.json, 2"})
+  @CsvSource({"expected.json, 12", "expected_categorical.json, 2", "expected_reloaded.json, 2"})
   void matchesThePredictionsOfTheLibraries(String fileName, int modelCount) throws IOException {
     Expected expected = Codec.fromJson(readFile(fileName), Expected.class);
     double[][] columns =

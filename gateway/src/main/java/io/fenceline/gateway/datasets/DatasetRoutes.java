@@ -21,6 +21,7 @@ import io.fenceline.protocol.catalog.DatasetAccess;
 import io.fenceline.protocol.catalog.DatasetInfo;
 import io.fenceline.protocol.catalog.DatasetStatistics;
 import io.fenceline.protocol.catalog.Snapshot;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -36,10 +37,6 @@ import org.jspecify.annotations.Nullable;
 /** Lists, opens, seals and shares datasets. */
 public final class DatasetRoutes implements RouteGroup {
   private static final int MAX_LISTED_DATASET_COUNT = 200_000;
-  private static final long MAX_UNRESERVED_BYTE_COUNT = 4 << 20;
-
-  /** A listed schema is decoded, encoded and copied into the response. */
-  private static final long LISTED_SCHEMA_COPY_COUNT = 3;
 
   private final CatalogClient catalog;
   private final DatasetGuard guard;
@@ -63,7 +60,7 @@ public final class DatasetRoutes implements RouteGroup {
 
   @Override
   public void registerRoutes(Router router) {
-    router.add(DatasetApi.LIST_DATASETS, (call, _) -> listDatasets(call));
+    router.addJsonStream(DatasetApi.LIST_DATASETS, (call, _) -> listDatasets(call));
     router.add(
         DatasetApi.GET_DATASET,
         (_, request) ->
@@ -92,29 +89,26 @@ public final class DatasetRoutes implements RouteGroup {
             listSnapshots(call.getPrincipal(), Arguments.resolveLimit(request.limit())));
   }
 
-  private DatasetApi.DatasetList listDatasets(HttpCall call) {
+  private void listDatasets(HttpCall call) throws IOException {
     Principal user = call.getPrincipal();
     Map<String, DatasetAccess> readable =
         catalog.call(new CatalogQuery.ListAccess(false)).stream()
             .filter(access -> user.isAdmin() || access.canRead(user.name()))
             .collect(Collectors.toMap(DatasetAccess::name, Function.identity()));
-    List<Dataset> datasets = new ArrayList<>();
-    long byteCount = 0;
+    var writer = new DatasetListWriter(call);
     List<DatasetInfo> page = catalog.call(new CatalogQuery.ListDatasets());
     while (!page.isEmpty()) {
       for (DatasetInfo dataset : page) {
         if (readable.containsKey(dataset.name())) {
-          datasets.add(describeDataset(dataset, readable.get(dataset.name())));
-          byteCount += LISTED_SCHEMA_COPY_COUNT * dataset.schema().estimateByteCount();
+          writer.addDataset(
+              describeDataset(dataset, readable.get(dataset.name())),
+              dataset.schema().estimateByteCount());
         }
       }
-      // A small listing does not wait for downloads.
-      if (byteCount > MAX_UNRESERVED_BYTE_COUNT) {
-        call.getMemory().reserveAtLeast(byteCount);
-      }
+      writer.finishPage();
       page = catalog.call(new CatalogQuery.ListDatasets(page.getLast().name()));
     }
-    return new DatasetApi.DatasetList(datasets);
+    writer.finishList();
   }
 
   private DatasetApi.Access changeAccess(HttpCall call, DatasetApi.AccessChange change) {

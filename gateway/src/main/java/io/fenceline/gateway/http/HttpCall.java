@@ -177,7 +177,12 @@ public final class HttpCall {
     return isAccepted;
   }
 
-  void setJsonResponse(Record response) {
+  /** Sets {@link Endpoint#NOTE_HEADER}. {@code note} must be ASCII. */
+  public void setResponseNote(String note) {
+    context.header(Endpoint.NOTE_HEADER, note);
+  }
+
+  public void setJsonResponse(Record response) {
     jsonResponse = response;
   }
 

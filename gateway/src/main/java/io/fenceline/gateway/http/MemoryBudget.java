@@ -22,8 +22,14 @@ public final class MemoryBudget {
   private static final Duration WAIT_TIMEOUT = Duration.ofSeconds(10);
   private static final int USER_SHARE_PERCENT = 60;
 
-  /** Up to this usage, a user's first download starts. It exceeds one other user's share. */
+  /** Up to this usage, a user's first download starts. It exceeds each share. */
   private static final int FIRST_DOWNLOAD_PERCENT = 70;
+
+  /** The share of all users' subscriptions together. */
+  private static final int SUBSCRIPTION_SHARE_PERCENT = 60;
+
+  /** The part of that share for users whose subscriptions hold at most a fifth of this part. */
+  private static final int SUBSCRIPTION_RESERVE_PERCENT = 10;
 
   /** The kinds of buffers, from the lowest priority. */
   public enum Priority {
@@ -44,22 +50,34 @@ public final class MemoryBudget {
   private final long capacity;
   private final Map<String, Long> downloadBytesByUser = new HashMap<>();
   private final Map<String, MemoryBudget> sharesByUser = new ConcurrentHashMap<>();
+  private final Map<String, MemoryBudget> subscriptionSharesByUser = new ConcurrentHashMap<>();
   private final @Nullable MemoryBudget parent;
+  private final boolean isSubscriptionShare;
   private long usedByteCount;
 
+  /** In the root, the sum of all subscription shares. */
+  private long subscriptionByteCount;
+
   public MemoryBudget(long capacity) {
-    this(capacity, null);
+    this(capacity, null, false);
   }
 
-  private MemoryBudget(long capacity, @Nullable MemoryBudget parent) {
+  private MemoryBudget(long capacity, @Nullable MemoryBudget parent, boolean isSubscriptionShare) {
     this.capacity = capacity;
     this.parent = parent;
+    this.isSubscriptionShare = isSubscriptionShare;
   }
 
   /** Returns the part of this budget that one user's readers of results may hold. */
   public MemoryBudget getShare(String user) {
     return sharesByUser.computeIfAbsent(
-        user, _ -> new MemoryBudget(capacity / 100 * USER_SHARE_PERCENT, this));
+        user, _ -> new MemoryBudget(capacity / 100 * USER_SHARE_PERCENT, this, false));
+  }
+
+  /** As {@link #getShare}, and within the share of all users' subscriptions. */
+  public MemoryBudget getSubscriptionShare(String user) {
+    return subscriptionSharesByUser.computeIfAbsent(
+        user, _ -> new MemoryBudget(capacity, getShare(user), true));
   }
 
   /** Leaves the rest of the heap to imports, drift reports and the collector. */
@@ -86,28 +104,43 @@ public final class MemoryBudget {
     MemoryBudget root = getRoot();
     synchronized (root) {
       if ((usedByteCount > 0 && usedByteCount + byteCount > capacity / 100 * maxUsedPercent)
+          || (isSubscriptionShare && !fitsSubscriptionShare(byteCount, maxUsedPercent))
           || (parent != null && !parent.tryAcquireBytes(byteCount, maxUsedPercent))) {
         return false;
       }
       usedByteCount += byteCount;
+      root.subscriptionByteCount += isSubscriptionShare ? byteCount : 0;
       return true;
     }
+  }
+
+  private boolean fitsSubscriptionShare(long byteCount, int maxUsedPercent) {
+    MemoryBudget root = getRoot();
+    long limit = capacity / 100 * SUBSCRIPTION_SHARE_PERCENT;
+    long reserve = capacity / 100 * SUBSCRIPTION_RESERVE_PERCENT;
+    return root.subscriptionByteCount == 0
+        || root.subscriptionByteCount + byteCount
+            <= (usedByteCount + byteCount <= reserve / 5 ? limit : limit - reserve)
+                / 100
+                * maxUsedPercent;
   }
 
   public void releaseBytes(long byteCount) {
     MemoryBudget root = getRoot();
     synchronized (root) {
       usedByteCount -= byteCount;
-      if (parent != null) {
-        parent.usedByteCount -= byteCount;
+      root.subscriptionByteCount -= isSubscriptionShare ? byteCount : 0;
+      if (parent == null) {
+        root.notifyAll();
+      } else {
+        parent.releaseBytes(byteCount);
       }
-      root.notifyAll();
     }
   }
 
   /** Returns the whole budget, whose monitor also guards its shares. */
   private MemoryBudget getRoot() {
-    return parent == null ? this : parent;
+    return parent == null ? this : parent.getRoot();
   }
 
   public synchronized long getUsedByteCount() {

@@ -43,6 +43,12 @@ public final class Router {
     addRoute(endpoint, handler);
   }
 
+  /** Adds a handler that streams a large JSON response, and sets a small one on its call. */
+  public <Q extends Record, R extends Record> void addJsonStream(
+      Endpoint<Q, R> endpoint, StreamHandler<Q> handler) {
+    addRoute(endpoint, handler);
+  }
+
   /** Lists the endpoints of the API, without the console's pages. */
   public List<Endpoint<?, ?>> listEndpoints() {
     return routes.stream()

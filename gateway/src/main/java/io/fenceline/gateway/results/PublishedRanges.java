@@ -9,7 +9,7 @@ import io.fenceline.gateway.runs.WindowResolver;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -38,33 +38,49 @@ final class PublishedRanges {
   }
 
   /**
-   * Returns the range to download, and refuses a gap in it, which a table would show as windows
-   * without rows. An omitted start extends across a gap only to reach the versions' own runs.
+   * Returns the span of all published windows in (from, to]. A table shows a gap as windows without
+   * rows, so one is refused if it lies within the explicit bounds and the owner's runs. Any user's
+   * run can add a gap outside those, so such a gap is only passed to {@code noteConsumer}.
    */
-  WindowRange selectRange(@Nullable Instant from, @Nullable Instant to) {
-    WindowRange selected = WindowResolver.selectWindows(versions.getFirst().schedule(), from, to);
-    if (from == null && findGap(selected).isPresent()) {
-      selected = trimStart(selected);
-    }
-    WindowRange gap = findGap(selected).orElse(null);
-    if (gap != null) {
-      throw ResultSource.findVersion(versions, gap.start())
-          .createGapError(gap.start(), gap.end() - 1);
+  WindowRange selectRange(
+      @Nullable Instant from, @Nullable Instant to, Consumer<String> noteConsumer) {
+    ResultSource source = versions.getFirst();
+    WindowRange selected = WindowResolver.selectWindows(source.schedule(), from, to);
+    List<WindowRange> gaps = listGaps(selected);
+    if (!gaps.isEmpty()) {
+      requireNoGap(
+          from != null && to != null
+              ? selected
+              : findRequiredRange(selected, from != null, to != null));
+      noteConsumer.accept(
+          "The results have %d gap(s) of unpublished windows. The first has the windows that end from %s to %s"
+              .formatted(
+                  gaps.size(),
+                  source.getWindowEnd(gaps.getFirst().start()),
+                  source.getWindowEnd(gaps.getFirst().end() - 1)));
     }
     return ranges.stream().reduce(WindowRange::span).map(selected::intersect).orElse(EMPTY);
   }
 
-  /** Drops the ranges before the first one that has an own run, if any has. */
-  private WindowRange trimStart(WindowRange requested) {
-    List<WindowRange> ownWindows = versions.stream().flatMap(this::streamOwnWindows).toList();
-    List<WindowRange> selected =
-        ranges.stream().filter(range -> range.start() < requested.end()).toList();
-    WindowRange first =
-        selected.stream()
-            .filter(range -> ownWindows.stream().anyMatch(own -> !own.intersect(range).isEmpty()))
-            .findFirst()
-            .orElse(selected.getFirst());
-    return new WindowRange(first.start(), requested.end());
+  /** Returns the span of the owner's runs in {@code selected}, and of its explicit bounds. */
+  private WindowRange findRequiredRange(WindowRange selected, boolean hasStart, boolean hasEnd) {
+    return Stream.concat(
+            versions.stream().flatMap(this::streamOwnWindows).map(selected::intersect),
+            Stream.of(
+                hasStart ? new WindowRange(selected.start(), selected.start() + 1) : EMPTY,
+                hasEnd ? new WindowRange(selected.end() - 1, selected.end()) : EMPTY))
+        .filter(range -> !range.isEmpty())
+        .reduce(WindowRange::span)
+        .orElse(EMPTY);
+  }
+
+  private void requireNoGap(WindowRange windows) {
+    List<WindowRange> gaps = listGaps(windows);
+    if (!gaps.isEmpty()) {
+      WindowRange gap = gaps.getFirst();
+      throw ResultSource.findVersion(versions, gap.start())
+          .createGapError(gap.start(), gap.end() - 1);
+    }
   }
 
   /** Streams the windows of the runs that the version's owner submitted under its name. */
@@ -81,11 +97,11 @@ final class PublishedRanges {
         .map(version.scope()::intersect);
   }
 
-  private Optional<WindowRange> findGap(WindowRange windows) {
+  private List<WindowRange> listGaps(WindowRange windows) {
     return IntStream.range(1, ranges.size())
         .mapToObj(index -> new WindowRange(ranges.get(index - 1).end(), ranges.get(index).start()))
         .filter(gap -> !gap.intersect(windows).isEmpty())
-        .findFirst();
+        .toList();
   }
 
   private void appendRange(long start, long end) {

@@ -84,6 +84,7 @@ public final class ResultRoutes implements RouteGroup {
 
   private void serveSubscriber(HttpCall call, ResultApi.SubscribeRequest request)
       throws IOException {
+    WindowReader subscriptionReader = reader.limitToSubscriptionShare(call.getPrincipal().name());
     FlowReference alias = SourceResolver.findAlias(call, request.source()).orElse(null);
     if (alias == null) {
       ResultSource source = sources.resolveVersions(call, request.source()).getFirst();
@@ -91,7 +92,7 @@ public final class ResultRoutes implements RouteGroup {
           new SubscriptionSession(
               gate,
               flows,
-              getReader(call),
+              subscriptionReader,
               poller,
               source.reference(),
               source,
@@ -115,7 +116,7 @@ public final class ResultRoutes implements RouteGroup {
     new SubscriptionSession(
             gate,
             flows,
-            getReader(call),
+            subscriptionReader,
             poller,
             alias.toString(),
             current,
@@ -180,7 +181,8 @@ public final class ResultRoutes implements RouteGroup {
             version.selectLatestWindows(request.from(), request.to(), request.latestWindowCount());
     WindowRange published =
         versions.getFirst().isFlowVersion()
-            ? new PublishedRanges(gate, flows, versions).selectRange(request.from(), request.to())
+            ? new PublishedRanges(gate, flows, versions)
+                .selectRange(request.from(), request.to(), call::setResponseNote)
             : WindowRange.ALL;
     try (WindowScan scan = openScan(call, versions, requested.andThen(published::intersect))) {
       writeRows(call, request, scan, versions.getFirst());

@@ -82,6 +82,12 @@ final class WindowReader {
         storage, fetcher, memory.getShare(user), largeWindowMemory.getShare(user));
   }
 
+  /** As {@link #limitToShare}, for a subscription. */
+  WindowReader limitToSubscriptionShare(String user) {
+    return new WindowReader(
+        storage, fetcher, memory.getSubscriptionShare(user), largeWindowMemory.getShare(user));
+  }
+
   /** Returns the budget for a window whose decoding and encoding need {@code byteCount}. */
   MemoryBudget selectMemory(long byteCount) {
     return byteCount > MAX_LIVE_BYTE_COUNT ? largeWindowMemory : memory;

@@ -40,9 +40,8 @@ final class OutputAdmission {
     return WINDOW_OVERHEAD_BYTE_COUNT + Double.BYTES * rowCount * flow.plan().getOutputs().size();
   }
 
-  /** Checks a run that the cluster starts for a user. */
-  void checkOutput(RunSpec spec) {
-    checkOutput(spec.owner(), usage.getQuota(spec.owner()), List.of(spec));
+  Quota getQuota(String user) {
+    return usage.getQuota(user);
   }
 
   void checkOutput(String user, Quota quota, List<RunSpec> specs) {
@@ -60,10 +59,12 @@ final class OutputAdmission {
     double byteCount =
         specs.stream()
             .mapToDouble(spec ->
-                (isUnbounded ? 1.0 : spec.windows().getWindowCount()) * getWindowBytes(spec))
+                (isUnbounded ? 1.0 : spec.windows().getWindowCount())
+                    * RunOutput.of(spec).windowByteCount())
             .sum();
     if (!isUnbounded && byteCount > Math.min(freeByteCount, remainingByteCount)) {
-      byteCount = specs.stream().mapToDouble(this::estimateUnpublishedBytes).sum();
+      byteCount =
+          specs.stream().map(RunOutput::of).mapToDouble(this::estimateUnpublishedBytes).sum();
     }
     String cause = "The output is an estimated " + ByteSizes.format((long) byteCount);
     if (byteCount > remainingByteCount) {
@@ -79,13 +80,36 @@ final class OutputAdmission {
     }
   }
 
+  /**
+   * Refuses {@code outputs} unless the quota has room for all of {@code pendingOutputs}, which
+   * include them. The usage is read last, so that it has each window that an estimate leaves out.
+   */
+  void checkPendingOutputs(
+      String user, Quota quota, List<RunOutput> outputs, List<RunOutput> pendingOutputs) {
+    if (pendingOutputs.stream().mapToDouble(RunOutput::estimateByteCount).sum()
+        <= usage.getRemainingByteCount(user, quota)) {
+      return;
+    }
+    double byteCount = pendingOutputs.stream().mapToDouble(this::estimateUnpublishedBytes).sum();
+    long remainingByteCount = usage.getRemainingByteCount(user, quota);
+    if (byteCount > remainingByteCount
+        && outputs.stream().anyMatch(output -> estimateUnpublishedBytes(output) > 0)) {
+      throw StorageUsage.createQuotaError(
+          "Wait for unfinished runs, or cancel them: with theirs, the output is an estimated "
+              + ByteSizes.format((long) byteCount),
+          user,
+          quota,
+          remainingByteCount);
+    }
+  }
+
   /** Leaves out the windows that are published, and takes the size of the others from them. */
-  private double estimateUnpublishedBytes(RunSpec spec) {
-    ContentHash flowId = spec.flow().flowId();
+  private double estimateUnpublishedBytes(RunOutput output) {
+    ContentHash flowId = output.flowId();
     long publishedCount =
         cluster
             .gate()
-            .streamPublications(flowId, spec.windows())
+            .streamPublications(flowId, output.windows())
             .mapToLong(each -> each.windows().getWindowCount())
             .sum();
     List<Publication> samples =
@@ -96,11 +120,7 @@ final class OutputAdmission {
             .mapToDouble(each -> (double) each.blob().byteCount() / each.windows().getWindowCount())
             .max()
             .orElse(Double.MAX_VALUE);
-    return (spec.windows().getWindowCount() - publishedCount)
-        * Math.min(windowBytes, getWindowBytes(spec));
-  }
-
-  private static double getWindowBytes(RunSpec spec) {
-    return (double) RunMetadata.decode(spec.metadata()).estimatedWindowBytes();
+    return (output.windows().getWindowCount() - publishedCount)
+        * Math.min(windowBytes, (double) output.windowByteCount());
   }
 }

@@ -2,6 +2,7 @@ package io.fenceline.gateway.runs;
 
 import static io.fenceline.gateway.http.Arguments.checkArgument;
 
+import io.fenceline.client.flows.FlowFiles;
 import io.fenceline.client.http.IdempotencyKeys;
 import io.fenceline.client.runs.Run;
 import io.fenceline.client.runs.RunApi;
@@ -10,6 +11,7 @@ import io.fenceline.cluster.gate.FlowClient;
 import io.fenceline.core.Codec;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.Futures;
+import io.fenceline.core.Times;
 import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.gateway.ClusterClients;
 import io.fenceline.gateway.VersionedRecords;
@@ -32,9 +34,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -45,6 +49,11 @@ final class RunPlanner {
   private static final long MAX_SWEEP_DEFINITION_BYTES = 64 << 20;
   private static final int PLANNING_THREAD_COUNT = 4;
   private static final long MAX_RETAINED_PLAN_BYTES = 64 << 20;
+
+  /**
+   * A sweep's runs start concurrently. A repeat is planned again if one preceded the first by more.
+   */
+  private static final long SWEEP_SEARCH_NANOS = 60 * Times.SECOND;
 
   private final ClusterClients cluster;
   private final FlowBinder binder;
@@ -85,6 +94,22 @@ final class RunPlanner {
     IntFunction<BoundFlow> compiler =
         index ->
             binder.compileFlow(owner, request.flow(), combinations.get(index), datasets, readCheck);
+    BiFunction<ContentHash, Integer, RunId> runIds =
+        (flowId, index) -> cluster.gate().createRunId(flowId, owner, idempotencyKey + "/" + index);
+    RunId firstRunId =
+        grid.isEmpty() ? null : runIds.apply(compiler.apply(0).plan().getFlowId(), 0);
+    ContentHash sweepId = firstRunId == null ? null : createSweepId(firstRunId, request.flow());
+    if (firstRunId != null) {
+      List<RunStatus> runs =
+          flows
+              .findRun(firstRunId)
+              .map(first -> findSweepRuns(first, sweepId, combinations, runIds))
+              .orElse(List.of());
+      if (runs.size() == combinations.size()) {
+        runs.forEach(run -> RunSubmitter.checkRepeat(run, hashRequest(request), request.preview()));
+        return runs.stream().<Submission>map(Submission.Repeat::new).toList();
+      }
+    }
     // Shared columns are chosen after all flows are counted. Large plans are compiled again for
     // that.
     List<Optional<BoundFlow>> retainedFlows =
@@ -106,15 +131,11 @@ final class RunPlanner {
               return Optional.of(flow)
                   .filter(_ -> planBytes <= MAX_RETAINED_PLAN_BYTES / combinations.size());
             });
-    ContentHash sweepId = grid.isEmpty() ? null : ContentHash.of(owner + "\n" + idempotencyKey);
     return mapConcurrently(
         combinations.size(),
         index -> {
           BoundFlow flow = retainedFlows.get(index).orElseGet(() -> compiler.apply(index));
-          RunId runId =
-              cluster
-                  .gate()
-                  .createRunId(flow.plan().getFlowId(), owner, idempotencyKey + "/" + index);
+          RunId runId = runIds.apply(flow.plan().getFlowId(), index);
           Optional<RunStatus> existing =
               request.idempotencyKey() == null ? Optional.empty() : flows.findRun(runId);
           if (existing.isPresent()) {
@@ -123,6 +144,44 @@ final class RunPlanner {
           }
           return new Submission.NewRun(createSpec(runId, owner, flow, sealed, request, sweepId));
         });
+  }
+
+  /** Differs between sweeps that share an idempotency key, but not their source or inputs. */
+  private static ContentHash createSweepId(RunId firstRunId, FlowFiles files) {
+    return ContentHash.of(
+        Codec.toJson(List.of(firstRunId.text(), files.text(), new TreeMap<>(files.includes()))));
+  }
+
+  /**
+   * Returns the runs that earlier attempts started, in the grid's order, without compiling them.
+   */
+  private List<RunStatus> findSweepRuns(
+      RunStatus firstRun,
+      @Nullable ContentHash sweepId,
+      List<Map<String, Double>> combinations,
+      BiFunction<ContentHash, Integer, RunId> runIds) {
+    record Candidate(RunStatus run, Map<String, Double> params) {}
+    List<Candidate> candidates = new ArrayList<>();
+    cluster
+        .gate()
+        .streamRuns(firstRun.owner(), null)
+        .takeWhile(run -> run.submitTime() >= firstRun.submitTime() - SWEEP_SEARCH_NANOS)
+        .forEach(run -> {
+          RunMetadata metadata = RunMetadata.decode(run.metadata());
+          if (Objects.equals(metadata.sweepId(), sweepId)) {
+            candidates.add(new Candidate(run, metadata.params()));
+          }
+        });
+    return IntStream.range(0, combinations.size())
+        .boxed()
+        .flatMap(index ->
+            candidates.stream()
+                .filter(each ->
+                    each.params().entrySet().containsAll(combinations.get(index).entrySet()))
+                .map(Candidate::run)
+                .filter(run -> run.runId().equals(runIds.apply(run.flowId(), index)))
+                .limit(1))
+        .toList();
   }
 
   private static RunMode resolveMode(RunRequest request) {

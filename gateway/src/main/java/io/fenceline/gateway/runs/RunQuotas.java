@@ -1,15 +1,16 @@
 package io.fenceline.gateway.runs;
 
+import io.fenceline.client.users.Quota;
 import io.fenceline.cluster.RequestFence;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Times;
 import io.fenceline.gateway.ClusterClients;
 import io.fenceline.gateway.VersionedRecords;
-import io.fenceline.gateway.http.Principal;
 import io.fenceline.protocol.catalog.RegistryEntry;
 import io.fenceline.protocol.gate.RunMode;
 import io.fenceline.protocol.gate.RunSpec;
+import io.fenceline.protocol.gate.RunStatus;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -20,6 +21,7 @@ import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,26 +39,37 @@ final class RunQuotas {
   /** Ends the reservation of a gateway that has died. */
   private static final long RESERVATION_DURATION = 60 * Times.SECOND;
 
-  record Reservation(String requestId, long expiryTime, boolean isLive, List<String> runIds) {}
+  record Reservation(
+      String requestId,
+      long expiryTime,
+      boolean isLive,
+      List<String> runIds,
+      List<RunOutput> outputs) {}
 
   /** A catalog entry. See docs/formats/gateway.md. */
   record Reservations(List<Reservation> reservations) {}
 
   private final ClusterClients cluster;
+  private final OutputAdmission admission;
 
   /** Keeps a gateway's requests for one user from repeating each other's writes. */
   private final Map<String, Object> locksByUser = new ConcurrentHashMap<>();
 
-  RunQuotas(ClusterClients cluster) {
+  RunQuotas(ClusterClients cluster, OutputAdmission admission) {
+    this.admission = admission;
     this.cluster = cluster;
   }
 
   /** Calls {@code submitter}, or refuses if {@code specs} would exceed a quota. */
-  <R> R submitWithinQuota(Principal user, List<RunSpec> specs, Supplier<R> submitter) {
-    Integer maxActiveRuns = user.quota().maxActiveRuns();
+  <R> R submitWithinQuota(String user, Quota quota, List<RunSpec> specs, Supplier<R> submitter) {
+    Integer maxActiveRuns = quota.maxActiveRuns();
     boolean isLive = specs.getFirst().mode() == RunMode.LIVE;
-    Integer maxLiveStreams = isLive ? user.quota().maxLiveStreams() : null;
-    if (maxLiveStreams == null && maxActiveRuns == null) {
+    Integer maxLiveStreams = isLive ? quota.maxLiveStreams() : null;
+    List<RunOutput> outputs =
+        quota.maxStoredBytes() == null
+            ? List.of()
+            : specs.stream().map(RunOutput::of).filter(RunOutput::isBounded).toList();
+    if (maxLiveStreams == null && maxActiveRuns == null && outputs.isEmpty()) {
       return submitter.get();
     }
     var reservation =
@@ -64,24 +77,39 @@ final class RunQuotas {
             UUID.randomUUID().toString(),
             cluster.getWallNanos() + RESERVATION_DURATION,
             isLive,
-            specs.stream().map(spec -> spec.runId().text()).toList());
+            specs.stream().map(spec -> spec.runId().text()).toList(),
+            outputs);
     updateReservations(
-        user.name(),
+        user,
         reservations -> {
           reservations.add(reservation);
-          checkQuotas(user.name(), reservations, maxActiveRuns, maxLiveStreams);
+          List<RunStatus> runningRuns = cluster.gate().listRunningRuns(user);
+          checkQuotas(user, reservations, runningRuns, maxActiveRuns, maxLiveStreams);
+          if (!outputs.isEmpty()) {
+            admission.checkPendingOutputs(
+                user, quota, outputs, collectOutputs(reservations, runningRuns));
+          }
         });
     try {
       return submitter.get();
     } finally {
-      releaseReservation(user.name(), reservation);
+      releaseReservation(user, reservation);
     }
+  }
+
+  private static List<RunOutput> collectOutputs(
+      List<Reservation> reservations, List<RunStatus> runningRuns) {
+    return RunOutput.mergeOverlaps(
+        Stream.concat(
+            reservations.stream().flatMap(reservation -> reservation.outputs().stream()),
+            runningRuns.stream().map(RunOutput::of).filter(RunOutput::isBounded)));
   }
 
   /** Counts distinct ids, so that the repeat of an admitted request is admitted again. */
   private void checkQuotas(
       String user,
       List<Reservation> reservations,
+      List<RunStatus> runningRuns,
       @Nullable Integer maxActiveRuns,
       @Nullable Integer maxLiveStreams) {
     Set<String> runIds = new HashSet<>();
@@ -89,10 +117,8 @@ final class RunQuotas {
     for (Reservation reservation : reservations) {
       (reservation.isLive() ? streamIds : runIds).addAll(reservation.runIds());
     }
-    cluster
-        .gate()
-        .listRunningRuns(user)
-        .forEach(run -> (run.mode() == RunMode.LIVE ? streamIds : runIds).add(run.runId().text()));
+    runningRuns.forEach(
+        run -> (run.mode() == RunMode.LIVE ? streamIds : runIds).add(run.runId().text()));
     checkQuota(user, "max_active_runs", maxActiveRuns, runIds.size() + streamIds.size());
     checkQuota(user, "max_live_streams", maxLiveStreams, streamIds.size());
   }

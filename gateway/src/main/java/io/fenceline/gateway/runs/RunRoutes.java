@@ -9,6 +9,7 @@ import io.fenceline.client.runs.RunApi;
 import io.fenceline.client.runs.RunRequest;
 import io.fenceline.cluster.RequestFence;
 import io.fenceline.cluster.gate.GateClient;
+import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Futures;
@@ -184,7 +185,11 @@ public final class RunRoutes implements RouteGroup {
         planner.planRuns(user.name(), guard.createReadCheck(user), request, grid);
     // Planning waits for the coordinators, which can outlast the client's timeout.
     call.checkConnection();
-    submissions.forEach(each -> prepareVersion(each, fence, submissions.size() == 1));
+    if (grid.isEmpty()
+        && submissions.getFirst() instanceof Submission.NewRun(RunSpec spec)
+        && !spec.isPreview()) {
+      claimNewVersion(spec.owner(), spec.metadata(), spec.flow().flowId(), fence);
+    }
     return confirmStarts(
         admitRuns(
             call,
@@ -195,18 +200,14 @@ public final class RunRoutes implements RouteGroup {
   }
 
   /**
-   * Orders a request that can add a version, before it starts a run. A sweep makes no claim: its
-   * planning takes so long that single runs could overtake every repeat.
+   * Orders a request that can add a version. A sweep calls this only after its runs have started:
+   * its repeat then needs no planning, which single runs could overtake again.
    */
-  private void prepareVersion(Submission submission, SubmissionFence fence, boolean claimsName) {
-    if (submission instanceof Submission.NewRun(RunSpec spec) && !spec.isPreview()) {
-      var flow = new NamedFlow(spec.owner(), RunMetadata.decode(spec.metadata()).flowName());
-      if (!flowRegistry.hasCachedVersion(flow, spec.flow().flowId())) {
-        RequestFence requestFence = fence.get();
-        if (claimsName) {
-          flowRegistry.claimName(flow, requestFence);
-        }
-      }
+  private void claimNewVersion(
+      String owner, byte[] metadata, ContentHash flowId, SubmissionFence fence) {
+    var flow = new NamedFlow(owner, RunMetadata.decode(metadata).flowName());
+    if (!flowRegistry.hasCachedVersion(flow, flowId) && fence.addClaim(flow)) {
+      flowRegistry.claimName(flow, fence.get());
     }
   }
 
@@ -323,6 +324,7 @@ public final class RunRoutes implements RouteGroup {
   private void registerVersion(RunStatus run, SubmissionFence fence) {
     RunMetadata metadata = RunMetadata.decode(run.metadata());
     if (Previews.findPreviewWindows(run) == null) {
+      claimNewVersion(run.owner(), run.metadata(), run.flowId(), fence);
       flowRegistry.registerRun(metadata.flowName(), metadata.params(), run, fence);
     }
   }

@@ -21,7 +21,7 @@ final class RunSubmitter {
   RunSubmitter(ClusterClients cluster, OutputAdmission output) {
     this.output = output;
     gate = cluster.gate();
-    quotas = new RunQuotas(cluster);
+    quotas = new RunQuotas(cluster, output);
   }
 
   /** Calls {@code submitter}, unless the runs fit no worker or exceed the user's quota. */
@@ -35,7 +35,7 @@ final class RunSubmitter {
               .formatted(memoryBytes >> 20, load.maxWorkerMemoryBytes() >> 20));
     }
     output.checkOutput(user.name(), user.quota(), specs);
-    return quotas.submitWithinQuota(user, specs, submitter);
+    return quotas.submitWithinQuota(user.name(), user.quota(), specs, submitter);
   }
 
   /**

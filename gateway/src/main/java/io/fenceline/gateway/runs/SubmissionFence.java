@@ -1,9 +1,12 @@
 package io.fenceline.gateway.runs;
 
+import io.fenceline.client.flows.FlowApi.NamedFlow;
 import io.fenceline.cluster.RequestFence;
 import io.fenceline.gateway.ClusterClients;
 import io.fenceline.gateway.access.AuditLog;
 import io.fenceline.gateway.http.HttpCall;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -11,11 +14,17 @@ import org.jspecify.annotations.Nullable;
 final class SubmissionFence implements Supplier<RequestFence> {
   private final ClusterClients cluster;
   private final HttpCall call;
+  private final Set<NamedFlow> claimedFlows = new HashSet<>();
   private @Nullable RequestFence fence;
 
   SubmissionFence(ClusterClients cluster, HttpCall call) {
     this.cluster = cluster;
     this.call = call;
+  }
+
+  /** Returns false if the request has already claimed the name of {@code flow}. */
+  boolean addClaim(NamedFlow flow) {
+    return claimedFlows.add(flow);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.fenceline.gateway.runs;
 
+import io.fenceline.client.users.Quota;
 import io.fenceline.cluster.gate.FlowClient;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
@@ -24,6 +25,7 @@ import io.fenceline.protocol.gate.RunStatus;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +38,7 @@ final class UpstreamRuns {
   private final FlowClient flows;
   private final StoredFlows storedFlows;
   private final OutputAdmission admission;
+  private final RunQuotas quotas;
   private final Consumer<RunStatus> onStart;
 
   /** Tells that a run can never get its inputs, and so must fail. */
@@ -54,6 +57,7 @@ final class UpstreamRuns {
       OutputAdmission admission,
       Consumer<RunStatus> onStart) {
     this.admission = admission;
+    quotas = new RunQuotas(cluster, admission);
     this.cluster = cluster;
     this.flows = flows;
     this.storedFlows = storedFlows;
@@ -187,8 +191,7 @@ final class UpstreamRuns {
     RunStatus run = flows.findRun(runId).orElse(null);
     if (run == null) {
       RunSpec spec = createSpec(runId, status, origin, link, windows, snapshotId);
-      checkOutput(spec, link);
-      run = cluster.gate().submitRun(spec);
+      run = submitWithinQuota(spec, link, isUnbounded(status));
       onStart.accept(run);
     }
     RunFailure failure = run.failure();
@@ -204,17 +207,29 @@ final class UpstreamRuns {
     return run;
   }
 
-  private void checkOutput(RunSpec spec, UpstreamLink link) {
+  /** Unfinished runs' estimates do not count if {@code isForStream}, so they fail no stream. */
+  private RunStatus submitWithinQuota(RunSpec spec, UpstreamLink link, boolean isForStream) {
+    var isAdmitted = new AtomicBoolean();
     try {
-      admission.checkOutput(spec);
+      var quota =
+          new Quota(null, null, null, null, admission.getQuota(spec.owner()).maxStoredBytes());
+      admission.checkOutput(spec.owner(), quota, List.of(spec));
+      return quotas.submitWithinQuota(
+          spec.owner(),
+          isForStream ? Quota.UNSET : quota,
+          List.of(spec),
+          () -> {
+            isAdmitted.set(true);
+            return cluster.gate().submitRun(spec);
+          });
     } catch (FencelineException e) {
-      // Here this code means max_stored_bytes, which does not end a running stream.
+      // Before admission this code means max_stored_bytes, which does not end a running stream.
       boolean isOverQuota = e.getErrorCode() == ErrorCode.QUOTA_EXCEEDED;
-      if (isOverQuota && spec.mode() == RunMode.LIVE) {
-        return;
-      }
-      if (!isOverQuota && e.getErrorCode().isRetryable()) {
+      if (isAdmitted.get() || (!isOverQuota && e.getErrorCode().isRetryable())) {
         throw e;
+      }
+      if (isOverQuota && spec.mode() == RunMode.LIVE) {
+        return cluster.gate().submitRun(spec);
       }
       throw new UpstreamException(
           e.getErrorCode(), "Cannot publish '%s': %s".formatted(link.reference(), e.getMessage()));

@@ -13,6 +13,10 @@ export async function fetchJson(segments, query = {}) {
   return (await sendRequest(segments, query, AbortSignal.timeout(JSON_TIMEOUT_MILLIS))).json();
 }
 
+export async function fetchText(segments, query) {
+  return (await sendRequest(segments, query)).text();
+}
+
 /** Yields the rows of a table as they arrive. `reviver` is that of `JSON.parse`. */
 export async function* streamRows(segments, query, reviver) {
   const response = await sendRequest(segments, { ...query, format: "jsonl" });

@@ -1,6 +1,6 @@
 // The chart of one output for one instrument.
 
-import { fetchJson, streamRows } from "./api.js";
+import { fetchJson, fetchText, streamRows } from "./api.js";
 import { createLineChart } from "./chart.js";
 import { createInput, createNote, createSelect, createTimeInput } from "./elements.js";
 import { formatCount, formatTime } from "./format.js";
@@ -36,7 +36,10 @@ export function createResultPanel(runId, definition) {
     }
     const selectedKey = key ?? keys[0];
     const rows = await Array.fromAsync(streamRows(path, { ...windows, key: selectedKey }));
-    return { key: selectedKey, rows };
+    // The hashes also list the windows in which the key has no row.
+    const range = { from: rows[0]?.window_end, to: rows.at(-1)?.window_end };
+    const hashes = rows.length > 1 ? await fetchText([...path, "hashes"], range) : "";
+    return { key: selectedKey, rows, laterWindowEnds: hashes.match(/^\S+/gm) ?? [] };
   }
 
   return createPanel("Results", controls, async (parameters) => {
@@ -55,15 +58,17 @@ export function createResultPanel(runId, definition) {
   });
 }
 
-function describeSeries({ key, rows }, column) {
+function describeSeries({ key, rows, laterWindowEnds }, column) {
   const lastRow = rows.findLast((row) => row[column] != null);
   if (!lastRow) return createNote("No published values for this instrument in these windows.");
   const label = key ? `${column} of ${key}` : column;
+  const times = [rows[0].window_end, ...laterWindowEnds].map((end) => Date.parse(end));
+  const valuesByTime = new Map(rows.map((row) => [Date.parse(row.window_end), row[column]]));
   return [
     createLineChart(
       label,
-      rows.map((row) => Date.parse(row.window_end)),
-      rows.map((row) => row[column]),
+      times,
+      times.map((time) => valuesByTime.get(time) ?? null),
     ),
     createNote(
       `${label} in ${formatCount(rows.length)} windows from ${formatTime(rows[0].window_end)}. ` +

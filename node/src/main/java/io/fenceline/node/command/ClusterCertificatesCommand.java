@@ -1,5 +1,6 @@
 package io.fenceline.node.command;
 
+import io.fenceline.core.FencelineException;
 import io.fenceline.node.config.ClusterDirectory;
 import io.fenceline.node.config.Topology;
 import io.fenceline.transport.CertificateGenerator;
@@ -15,7 +16,7 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "certificates",
     description = {
-      "Create a new certificate authority and a TLS certificate for the topology's hosts.",
+      "Create a new certificate authority and a TLS certificate for the hosts of the topology and of the current certificate.",
       "Then copy ca.crt and node.p12 to every host, restart all nodes, and give clients the new ca.crt."
     })
 public final class ClusterCertificatesCommand implements Callable<Integer> {
@@ -30,8 +31,17 @@ public final class ClusterCertificatesCommand implements Callable<Integer> {
     try (var _ = directoryOption.lockDirectory()) {
       Topology topology = directory.readTopology();
       List<String> hosts = new ArrayList<>(topology.listHosts());
+      try {
+        hosts.addAll(directory.getTlsFiles().readHosts());
+      } catch (FencelineException e) {
+        throw new FencelineException(
+            e.getErrorCode(),
+            e.getMessage() + ". Delete node.p12, and pass its host names again",
+            e);
+      }
       hosts.addAll(extraHosts);
-      CertificateGenerator.generateFiles(directory.getTlsFiles(), hosts);
+      CertificateGenerator.generateFiles(
+          directory.getTlsFiles(), hosts.stream().distinct().toList());
       directory.writeTopology(topology);
     }
     return 0;

@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 
 import io.fenceline.client.cluster.NodeApi;
 import io.fenceline.client.runs.Run;
+import io.fenceline.client.runs.RunApi;
 import io.fenceline.client.runs.RunRequest;
 import io.fenceline.core.Codec;
 import io.fenceline.core.Futures;
@@ -16,6 +17,8 @@ import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpResponse;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
@@ -132,6 +135,29 @@ class AbandonedRequestIT {
         () -> cluster.getClient().runFlow(RunRequest.builder(text + 3).build()));
 
     assertThat(cluster.runCli("results", "get", "edited@latest").requireOutput()).endsWith(",3.0");
+  }
+
+  @Test
+  void delayedSweepAddsVersionsOnlyIfItsClientRepeatsIt() throws IOException {
+    importDay("swept", 1);
+    cluster.runCli("snapshot", "seal", "swept").requireOutput();
+    String text = "flow swept\ninput swept\nbar 1d\nparam n = 3\noutput x = last(swept.price) * n";
+    RunRequest request = RunRequest.builder(text).setIdempotencyKey("sweep").build();
+    var grid = Map.of("n", List.of(7.0, 5.0, 7.0, 6.0));
+    var client = cluster.getClient();
+
+    assertOvertaken(
+        "/v1/sweeps",
+        Codec.toJson(new RunApi.SweepRequest(request, grid)),
+        () -> client.runFlow(RunRequest.builder(text).build()));
+
+    assertThat(cluster.runCli("results", "get", "swept@latest").requireOutput()).endsWith(",3.0");
+    List<Run> runs = client.submitSweep(request, grid);
+    runs.forEach(run -> client.awaitRun(run.runId()));
+    assertThat(runs.stream().map(run -> run.params().get("n"))).isEqualTo(grid.get("n"));
+    assertThat(runs).extracting(Run::runId).doesNotHaveDuplicates();
+    assertThat(cluster.runCli("results", "get", "swept@2").requireOutput()).endsWith(",7.0");
+    assertThat(cluster.runCli("results", "get", "swept@latest").requireOutput()).endsWith(",6.0");
   }
 
   @Test

@@ -37,6 +37,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
@@ -224,6 +225,59 @@ class AccessControlIT {
             .toList();
 
     assertThat(statusCodes).containsOnly(200, 429).filteredOn(code -> code == 200).hasSize(2);
+  }
+
+  @Test
+  void unfinishedRunsCountTowardTheStoredByteQuota() {
+    Path config = ApiCluster.addUser(cluster, "tess", "analyst", "--max-stored-bytes", "200000");
+    String token = ClientConfig.read(config).token();
+    String rows =
+        IntStream.range(0, 10_000)
+            .mapToObj(
+                id -> "K%d,2024-01-%02dT00:00Z,%s".formatted(id / 25, id % 25 + 1, Math.sin(id)))
+            .collect(Collectors.joining("\n", "symbol,event_time,price\n", "\n"));
+    cluster
+        .runCli("import", "panel", cluster.writeFile("panel.csv", rows), "--known-delay=0s")
+        .requireOutput();
+    cluster.runCli("snapshot", "seal", "panel").requireOutput();
+    // A result has about 80,000 bytes. At speed=1, a replay publishes one window a day.
+    String text = "flow signal\ninput panel\nbar 1d\noutput x = last(panel.price) * 1.";
+    Function<Integer, HttpResponse<String>> submitReplay =
+        index ->
+            ApiCluster.sendRequest(
+                cluster,
+                token,
+                "POST",
+                "/v1/runs",
+                Codec.toJson(
+                    RunRequest.builder(text + index)
+                        .setMode(Run.Mode.REPLAY)
+                        .setSpeed(1.0)
+                        .build()));
+
+    List<String> runIds =
+        IntStream.range(0, 8)
+            .boxed()
+            .gather(Gatherers.mapConcurrent(8, submitReplay))
+            .filter(response -> !response.body().contains("max_stored_bytes=200000"))
+            .map(response -> Codec.fromJson(response.body(), Run.class).runId())
+            .toList();
+
+    assertThat(runIds).hasSize(2);
+    cluster
+        .runCli("run", cluster.writeFile("signal.flow", text + 9), "--to=2024-01-02")
+        .requireOutput();
+    Path reader =
+        cluster.writeFile(
+            "mean.flow",
+            "input \"admin:signal@1\" as s\nbar 1d\noutput y = ts_mean(last(s.x), 25)");
+    assertFailure(
+        runCliAs(config, "run", reader, "--from=2024-01-24"),
+        1,
+        "Cannot publish",
+        "max_stored_bytes=200000");
+    runIds.forEach(cluster.getClient()::cancelRun);
+    runCliAs(config, "run", reader, "--from=2024-01-24").requireOutput();
   }
 
   @Test

@@ -8,7 +8,10 @@ import io.fenceline.client.runs.Run;
 import io.fenceline.client.runs.RunApi;
 import io.fenceline.client.runs.RunRequest;
 import io.fenceline.core.Codec;
+import io.fenceline.core.record.ColumnType;
+import io.fenceline.core.record.Schema;
 import io.fenceline.node.launcher.LocalCluster.ExtraOptions;
+import io.fenceline.protocol.catalog.CatalogCommand;
 import io.fenceline.protocol.cluster.NodeRole;
 import io.fenceline.testing.cluster.TestCluster;
 import java.io.IOException;
@@ -39,7 +42,7 @@ class GatewayHeapIT {
 
   @Test
   void plansASweepOfLargeFlows() {
-    importPrices(1);
+    importPrices(1, 1);
     String text =
         "input prices\nbar 1d\nparam k = 1\nlet close = last(prices.price)\nfor n in %s\noutput z_{n} = (close * n - k) / (k * n + close) * sign(close - n - k)\nend"
             .formatted(IntStream.range(2, 500).boxed().toList());
@@ -129,6 +132,57 @@ class GatewayHeapIT {
   }
 
   @Test
+  void severalUsersStalledSubscribersBlockNoDownloadOrSmallSubscription() throws IOException {
+    String runId = runWideFlow(400, 31);
+    String smallFlow = "input prices\nbar 1d\noutput x = last(prices.price)";
+    String smallRunId = cluster.getClient().runFlow(RunRequest.builder(smallFlow).build()).runId();
+    List<String> tokens =
+        IntStream.range(0, 5)
+            .mapToObj(index -> ApiCluster.addUser(cluster, "user" + index, "analyst"))
+            .map(config -> ClientConfig.read(config).token())
+            .toList();
+    List<Socket> sockets = new ArrayList<>();
+    try {
+      for (int index = 0; index < 40; index++) {
+        sockets.add(openSubscription(runId, "", tokens.get(index % 4)));
+        assertThat(new String(sockets.getLast().getInputStream().readNBytes(500), UTF_8))
+            .contains("start");
+      }
+
+      for (String target : List.of(runId + "?key=K1", smallRunId + "/subscription?key=K1")) {
+        assertThat(
+                ApiCluster.sendRequest(
+                        cluster, tokens.getLast(), "GET", "/v1/results/" + target, "")
+                    .body())
+            .contains("K1", "2024-01-31")
+            .doesNotContain("OVERLOADED");
+      }
+    } finally {
+      for (Socket socket : sockets) {
+        socket.close();
+      }
+    }
+  }
+
+  @Test
+  void listsManyWideDatasets() {
+    var schema =
+        new Schema(
+            IntStream.range(0, 4_000)
+                .mapToObj(index -> new Schema.Column("x".repeat(50) + index, ColumnType.FLOAT64))
+                .toList());
+    List<String> names = IntStream.range(100, 300).mapToObj("wide%d"::formatted).toList();
+    var groups = cluster.getContext().getGroupClient();
+    names.forEach(name ->
+        groups.call(new CatalogCommand.OpenProducer(name, schema, "feed", "session", false)));
+
+    var datasets = cluster.getClient().listDatasets();
+
+    assertThat(datasets.stream().map(dataset -> dataset.name())).isEqualTo(names);
+    assertThat(datasets.getLast().columns()).isEqualTo(schema.columns());
+  }
+
+  @Test
   void sendsAWindowThatExceedsTheMemoryBudgetToASoleSubscriber() throws IOException {
     try (Socket socket = openSubscription(runWideFlow(), "?row_format=jsonl")) {
       assertThat(new String(socket.getInputStream().readNBytes(20_000), UTF_8))
@@ -188,7 +242,11 @@ class GatewayHeapIT {
   }
 
   private String runWideFlow() {
-    importPrices(8_000);
+    return runWideFlow(8_000, 1);
+  }
+
+  private String runWideFlow(int keyCount, int dayCount) {
+    importPrices(keyCount, dayCount);
     String text =
         "input prices\nbar 1d\nfor n in %s\noutput x_{n} = sqrt(last(prices.price) + n)\nend"
             .formatted(IntStream.range(0, 100).boxed().toList());
@@ -196,6 +254,10 @@ class GatewayHeapIT {
   }
 
   private Socket openSubscription(String runId, String query) throws IOException {
+    return openSubscription(runId, query, ApiCluster.readConfig(cluster).token());
+  }
+
+  private Socket openSubscription(String runId, String query, String token) throws IOException {
     ClientConfig config = ApiCluster.readConfig(cluster);
     URI gateway = URI.create(config.gateways().getFirst());
     var socket = new Socket();
@@ -205,15 +267,17 @@ class GatewayHeapIT {
         .getOutputStream()
         .write(
             "GET /v1/results/%s/subscription%s HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\nAuthorization: Bearer %s\r\n\r\n"
-                .formatted(runId, query, config.token())
+                .formatted(runId, query, token)
                 .getBytes(UTF_8));
     return socket;
   }
 
-  private void importPrices(int keyCount) {
+  private void importPrices(int keyCount, int dayCount) {
     String rows =
-        IntStream.range(0, keyCount)
-            .mapToObj("K%1$d,2024-01-01T00:00Z,2024-01-01T00:00Z,%1$d\n"::formatted)
+        IntStream.range(0, keyCount * dayCount)
+            .mapToObj(index ->
+                "K%1$d,2024-01-%2$02dT00:00Z,2024-01-%2$02dT00:00Z,%3$d\n"
+                    .formatted(index % keyCount, index / keyCount + 1, index))
             .collect(Collectors.joining("", "symbol,event_time,known_time,price\n", ""));
     cluster.runCli("import", "prices", cluster.writeFile("prices.csv", rows)).requireOutput();
     cluster.runCli("snapshot", "seal", "prices").requireOutput();

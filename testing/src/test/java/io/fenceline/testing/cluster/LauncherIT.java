@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.fenceline.node.config.NodeSpec;
 import io.fenceline.node.launcher.NodeProcess;
 import io.fenceline.protocol.cluster.NodeRole;
+import io.fenceline.transport.TlsFiles;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.KeyStore;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -17,7 +19,7 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(300)
 class LauncherIT {
   @Test
-  void keepsDataAndPortsAcrossRestartWithTlsAndAnotherWorker() {
+  void keepsDataAndPortsAcrossRestartWithTlsAndAnotherWorker() throws Exception {
     try (TestCluster cluster = TestCluster.builder().coordinators(1).stores(1).workers(0).start()) {
       Path directory = cluster.getDirectory().path();
       Path ticks =
@@ -32,7 +34,16 @@ class LauncherIT {
 
       cluster.runCli("cluster", "down", "--dir", directory).requireOutput();
       assertThat(cluster.listNodes()).noneMatch(NodeProcess::isRunning);
-      cluster.runCli("cluster", "certificates", "--dir", directory).requireOutput();
+      cluster
+          .runCli("cluster", "certificates", "--dir", directory, "api.test", "192.0.2.1")
+          .requireOutput();
+      cluster.runCli("cluster", "certificates", "--dir", directory, "console.test").requireOutput();
+      var keyStore =
+          KeyStore.getInstance(
+              cluster.getDirectory().getTlsFiles().getNodeKeyStoreFile().toFile(),
+              TlsFiles.KEY_STORE_PASSWORD.toCharArray());
+      assertThat(keyStore.getCertificate("node").toString())
+          .contains("api.test", "192.0.2.1", "console.test");
       cluster.runCli("cluster", "up", "--dir", directory, "--workers=1").requireOutput();
 
       assertThat(cluster.getDirectory().readTopology().nodes()).containsAll(originalNodes);

@@ -165,29 +165,42 @@ class AliasAndSealIT {
   }
 
   @Test
-  void defaultDownloadOmitsOnlyEarlierRangesOfOtherRuns() {
-    pipelines.importDays("backtested", 1, 9);
-    var flow = cluster.writeFile("backtested.flow", SCALED.formatted("backtested", 1));
+  void defaultDownloadHasTheWindowsOfOtherRunsAndReportsTheirGaps() {
+    pipelines.importDays("backtested", 1, 12);
+    String text = SCALED.formatted("backtested", 1);
+    var flow = cluster.writeFile("backtested.flow", text);
     cluster.runCli("run", flow, "--from", getDay(4), "--to", getDay(6)).requireOutput();
     client.setAlias("backtested@1", "production", null);
     var reader =
         cluster.writeFile(
             "reader.flow", "input \"backtested@production\" as b\nbar 1d\noutput y = last(b.x)");
+    var copy = cluster.writeFile("copy.flow", text.replace("flow backtested", "flow copy"));
     cluster.runCli("run", reader, "--to", getDay(2)).requireOutput();
+    cluster.runCli("run", copy, "--from", getDay(8), "--to", getDay(9)).requireOutput();
+    cluster.runCli("run", reader, "--from", getDay(11)).requireOutput();
 
-    assertThat(pipelines.readRows("backtested@production")).containsExactly("A,5.0", "A,6.0");
-    assertThat(cluster.runCli("results", "get", "backtested@1", "--from", getDay(1)).stderr())
-        .contains("INVALID_STATE", "that end from " + getDay(3));
-
-    cluster.runCli("run", reader, "--from", getDay(8)).requireOutput();
-
-    assertThat(cluster.runCli("results", "get", "backtested@production").stderr())
-        .contains("INVALID_STATE", "that end from " + getDay(7));
-    assertThat(cluster.runCli("results", "get", "backtested@1", "--to", getDay(6)).requireOutput())
-        .endsWith("A,6.0");
-    assertThat(
-            cluster.runCli("results", "get", "backtested@1", "--from", getDay(8)).requireOutput())
-        .endsWith("A,9.0");
+    for (String source : List.of("backtested@1", "backtested@production")) {
+      assertThat(pipelines.readRows(source))
+          .containsExactly("A,1.0", "A,2.0", "A,5.0", "A,6.0", "A,9.0", "A,12.0");
+      assertThat(cluster.runCli("results", "get", source).stderr())
+          .contains("warning", "3 gap(s)", "from %s to %s".formatted(getDay(3), getDay(4)));
+      assertThat(cluster.runCli("results", "get", source, "--to", getDay(6)).requireOutput())
+          .endsWith("A,6.0");
+      for (int day : List.of(5, 8)) {
+        assertThat(cluster.runCli("results", "get", source, "--from", getDay(day)).requireOutput())
+            .contains("A," + (day + 1.0))
+            .doesNotContain("A,5.0")
+            .endsWith("A,12.0");
+      }
+      CliResult contiguous =
+          cluster.runCli("results", "get", source, "--from", getDay(4), "--to", getDay(6));
+      assertThat(contiguous.requireOutput().lines()).hasSize(3);
+      assertThat(contiguous.stderr()).isEmpty();
+      assertThat(cluster.runCli("results", "get", source, "--from", getDay(1)).stderr())
+          .contains("INVALID_STATE", "that end from " + getDay(3));
+      assertThat(cluster.runCli("results", "get", source, "--to", getDay(9)).stderr())
+          .contains("INVALID_STATE", "that end from " + getDay(7));
+    }
   }
 
   @Test
