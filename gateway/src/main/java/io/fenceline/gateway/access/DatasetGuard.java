@@ -1,12 +1,11 @@
 package io.fenceline.gateway.access;
 
-import com.github.benmanes.caffeine.cache.Caffeine;
-import com.github.benmanes.caffeine.cache.LoadingCache;
 import io.fenceline.client.datasets.DatasetApi;
 import io.fenceline.client.http.Endpoint;
 import io.fenceline.client.http.Permission;
 import io.fenceline.client.ingest.FeedApi;
 import io.fenceline.cluster.catalog.CatalogClient;
+import io.fenceline.core.TimeSource;
 import io.fenceline.flow.FlowDefinition;
 import io.fenceline.gateway.http.HttpCall;
 import io.fenceline.gateway.http.Principal;
@@ -16,7 +15,6 @@ import io.fenceline.protocol.catalog.CatalogQuery;
 import io.fenceline.protocol.catalog.DatasetAccess;
 import io.fenceline.protocol.gate.RunSpec;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -30,19 +28,13 @@ import java.util.stream.Collectors;
  * one that needs READ reads it, and any other changes it. Thread-safe.
  */
 public final class DatasetGuard implements RouteFilter {
-  /** How long a feed or a subscription continues after its grant is revoked. */
-  private static final Duration MAX_CACHE_AGE = Duration.ofSeconds(2);
-
   private final CatalogClient catalog;
-  private final LoadingCache<String, Optional<DatasetAccess>> recentAccess;
+  private final AccessCache recentAccess;
 
   public DatasetGuard(CatalogClient catalog) {
     this.catalog = catalog;
     recentAccess =
-        Caffeine.newBuilder()
-            .expireAfterWrite(MAX_CACHE_AGE)
-            .maximumSize(10_000)
-            .build(name -> catalog.find(new CatalogQuery.GetAccess(name)));
+        new AccessCache(name -> catalog.find(new CatalogQuery.GetAccess(name)), TimeSource.SYSTEM);
   }
 
   public static Author createAuthor(HttpCall call, boolean makesPrivate) {
@@ -60,10 +52,10 @@ public final class DatasetGuard implements RouteFilter {
     }
     String user = call.getPrincipal().name();
     if (endpoint.permission() == Permission.READ) {
-      loadAccess(name).ifPresent(access -> access.checkReader(user));
+      recentAccess.loadAccess(name).ifPresent(access -> access.checkReader(user));
     } else if (!endpoint.equals(DatasetApi.CHANGE_ACCESS)
         && !(endpoint.equals(FeedApi.APPEND)
-            && recentAccess.get(name).filter(access -> access.canWrite(user)).isPresent())) {
+            && recentAccess.getAccess(name).filter(access -> access.canWrite(user)).isPresent())) {
       checkWriter(call, name);
     }
     chain.proceed();
@@ -71,7 +63,9 @@ public final class DatasetGuard implements RouteFilter {
 
   /** Accepts a dataset that does not exist: the catalog checks the command that creates it. */
   public void checkWriter(HttpCall call, String name) {
-    loadAccess(name).ifPresent(access -> access.checkWriter(createAuthor(call, false)));
+    recentAccess
+        .loadAccess(name)
+        .ifPresent(access -> access.checkWriter(createAuthor(call, false)));
   }
 
   /** Returns a check that throws for the name of a dataset that {@code user} may not read. */
@@ -104,14 +98,8 @@ public final class DatasetGuard implements RouteFilter {
 
   /** Only the catalog refuses a reader, because the cache can precede the reader's grant. */
   private void recheckReader(String name, String user) {
-    if (recentAccess.get(name).filter(access -> !access.canRead(user)).isPresent()) {
-      loadAccess(name).ifPresent(access -> access.checkReader(user));
+    if (recentAccess.getAccess(name).filter(access -> !access.canRead(user)).isPresent()) {
+      recentAccess.loadAccess(name).ifPresent(access -> access.checkReader(user));
     }
-  }
-
-  private Optional<DatasetAccess> loadAccess(String name) {
-    Optional<DatasetAccess> access = catalog.find(new CatalogQuery.GetAccess(name));
-    recentAccess.put(name, access);
-    return access;
   }
 }

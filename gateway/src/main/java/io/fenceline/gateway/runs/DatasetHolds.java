@@ -4,6 +4,8 @@ import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Times;
+import io.fenceline.flow.FlowDefinition;
+import io.fenceline.flow.UpstreamBinding.SourceDataset;
 import io.fenceline.gateway.ClusterClients;
 import io.fenceline.gateway.access.AuditLog;
 import io.fenceline.gateway.access.DatasetGuard;
@@ -85,8 +87,28 @@ final class DatasetHolds {
               "hold",
               names,
               "run " + spec.runId(),
-              () -> cluster.catalog().call(command),
+              () -> {
+                checkGenerations(spec, names);
+                return cluster.catalog().call(command);
+              },
               _ -> "");
+    }
+  }
+
+  /** A hold applies to the current generation, which a retried stream need not read. */
+  private void checkGenerations(RunSpec spec, List<String> names) {
+    Set<ContentHash> currentIds =
+        cluster.catalog().call(new CatalogQuery.ListSeals(names)).stream()
+            .map(seal -> seal.current().datasetId())
+            .collect(Collectors.toSet());
+    for (SourceDataset source :
+        FlowDefinition.decode(spec.flow().definition()).listSourceDatasets()) {
+      if (names.contains(source.name()) && !currentIds.contains(source.datasetId())) {
+        throw new FencelineException(
+            ErrorCode.INVALID_STATE,
+            "A backfill, revert or restore has superseded the generation of dataset '%s' that run %s reads. Start a new stream"
+                .formatted(source.name(), spec.runId()));
+      }
     }
   }
 

@@ -30,6 +30,14 @@ record SealFollower(
     RunStatus status = run.status();
     SealedInputs sealed = readSeals(status);
     BoundFlow flow = bindInputs(status, sealed);
+    for (DatasetInfo source : flow.sources()) {
+      if (sealed.getDataset(source.name()).generation() > source.generation()) {
+        throw new UpstreamRuns.UpstreamException(
+            ErrorCode.INVALID_STATE,
+            "A backfill, revert or restore has superseded the generation of dataset '%s' that the flow reads. Run the flow, and those that it reads, again"
+                .formatted(source.name()));
+      }
+    }
     long end = flow.plan().getSchedule().findLastSealedWindow(flow.getFrontier()) + 1;
     if (status.cursor() < end) {
       var link =
@@ -40,15 +48,6 @@ record SealFollower(
               new WindowRange(status.windows().start(), end));
       flow.fixCalendars(cluster.calendars(), link.windows());
       upstreams.publishWindows(run, link, sealed.resolveSnapshot(flow.sources()));
-      return;
-    }
-    for (DatasetInfo source : flow.sources()) {
-      if (sealed.getDataset(source.name()).generation() > source.generation()) {
-        throw new UpstreamRuns.UpstreamException(
-            ErrorCode.INVALID_STATE,
-            "A backfill, revert or restore has superseded the generation of dataset '%s' that the flow reads. Run the flow, and those that it reads, again"
-                .formatted(source.name()));
-      }
     }
   }
 

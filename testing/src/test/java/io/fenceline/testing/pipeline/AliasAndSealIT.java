@@ -384,6 +384,39 @@ class AliasAndSealIT {
   }
 
   @Test
+  void retriedOnSealRunPublishesNoRevertedRow() {
+    pipelines.importDays("undone", 1, 1);
+    Run run =
+        client.submitRun(RunRequest.builder(SCALED.formatted("undone", 1)).setOnSeal(true).build());
+    waitUntil(() -> client.getRun(run.runId()).publishedWindowCount() == 1);
+    client.cancelRun(run.runId());
+    pipelines.importDays("undone", 2, 2);
+    cluster.runCli("dataset", "revert", "undone", "--to", run.snapshotId()).requireOutput();
+
+    client.retryRun(run.runId());
+
+    assertThat(client.awaitRun(run.runId()).error().message()).contains("'undone'", "superseded");
+    assertThat(pipelines.readRows("undone@1")).containsExactly("A,1.0");
+  }
+
+  @Test
+  void retriedStreamDoesNotMoveARevertedFrontier() {
+    pipelines.importDays("pulse", 1, 1);
+    client.openDataset("pulse");
+    pipelines.importDays("weights", 1, 1);
+    String snapshotId = cluster.runCli("snapshot", "seal", "weights").requireOutput();
+    String text =
+        "input pulse\ninput weights\nbar 1s\noutput x = last(pulse.price) * last(weights.price)";
+    String runId =
+        client.submitRun(RunRequest.builder(text).setMode(Run.Mode.LIVE).build()).runId();
+    client.cancelRun(runId);
+    cluster.runCli("dataset", "revert", "weights", "--to", snapshotId).requireOutput();
+
+    assertThat(cluster.runCli("runs", "retry", runId).stderr()).contains("'weights'", "superseded");
+    assertThat(client.getDataset("weights").frontier()).isEqualTo(getDay(1));
+  }
+
+  @Test
   void onSealRunFailsOnceABackfillIsSealed() {
     pipelines.importDays("history", 2, 2);
     Run run =
