@@ -98,8 +98,7 @@ public final class ResultRoutes implements RouteGroup {
               source,
               null,
               request,
-              sources.createCalendarCheck(source, request),
-              sources.createStreamFinder(source));
+              sources);
       if (source.isPreview()) {
         try (var preview =
             openPreview(source, source.selectReadableWindows(request.after(), request.to()))) {
@@ -122,8 +121,7 @@ public final class ResultRoutes implements RouteGroup {
             current,
             follower,
             request,
-            sources.createCalendarCheck(current, request),
-            sources.createStreamFinder(current))
+            sources)
         .serveSubscriber(call);
   }
 

@@ -18,6 +18,7 @@ import io.fenceline.gateway.http.HttpCall;
 import io.fenceline.gateway.runs.RunMetadata;
 import io.fenceline.protocol.gate.RunId;
 import io.fenceline.protocol.gate.RunStatus;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -83,6 +84,29 @@ final class SourceResolver {
       }
       checkedVersion.set(calendar.getVersion());
     };
+  }
+
+  /**
+   * Fails if an extension of the calendar can give a stream more windows that end by {@code to}.
+   */
+  void checkCalendarEnd(ResultSource source, Instant to) {
+    String name = RunMetadata.decode(source.run().metadata()).calendarName();
+    if (name == null || source.run().windows().end() != WindowRange.UNBOUNDED_END) {
+      return;
+    }
+    long lastClose = calendars.readCalendar(name).orElseThrow().getLastClose();
+    if (Times.toNanos(to) > lastClose) {
+      throw new FencelineException(
+          ErrorCode.OUTSIDE_CALENDAR,
+          "to=%s is after the last close of calendar %s, %s. Extend it with 'fenceline calendar update', and subscribe again"
+              .formatted(to, name, Times.format(lastClose)));
+    }
+  }
+
+  /** Returns the run that a new request for the flow version {@code source} would follow. */
+  RunStatus readCurrentRun(ResultSource source) {
+    FlowReference flow = FlowReference.parseOrRefuse(source.reference(), source.run().owner());
+    return gate.getRun(RunId.parse(flowRegistry.getVersion(flow).runId()));
   }
 
   /** Returns a lookup of the running stream that publishes a window of a flow version first. */

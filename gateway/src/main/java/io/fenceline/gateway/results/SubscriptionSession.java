@@ -57,6 +57,7 @@ final class SubscriptionSession {
   private final ResultApi.SubscribeRequest request;
   private final RowSelection selection;
   private final KeySelector keySelector;
+  private final SourceResolver sources;
   private final Runnable calendarCheck;
   private final LongFunction<Optional<RunStatus>> streamFinder;
   private final long endWindow;
@@ -74,11 +75,11 @@ final class SubscriptionSession {
       ResultSource source,
       @Nullable AliasFollower alias,
       ResultApi.SubscribeRequest request,
-      Runnable calendarCheck,
-      LongFunction<Optional<RunStatus>> streamFinder) {
-    this.streamFinder = streamFinder;
+      SourceResolver sources) {
+    this.sources = sources;
+    streamFinder = sources.createStreamFinder(source);
     followedRun = source.run();
-    this.calendarCheck = calendarCheck;
+    calendarCheck = sources.createCalendarCheck(source, request);
     this.reference = reference;
     this.alias = alias;
     this.gate = gate;
@@ -104,7 +105,11 @@ final class SubscriptionSession {
       return source.schedule().getFirstWindow();
     }
     if (!coversAllRuns()) {
-      return runStart;
+      // A stream that waits for its start has not replaced the running one yet.
+      long dueWindow = source.schedule().findLastSealedWindow(TimeSource.SYSTEM.getWallNanos()) + 1;
+      return runStart > dueWindow
+          ? streamFinder.apply(dueWindow).map(run -> run.windows().start()).orElse(runStart)
+          : runStart;
     }
     return gate.streamPublications(
             source.getFlowId(), new WindowRange(WindowRange.ALL.start(), runStart))
@@ -174,11 +179,18 @@ final class SubscriptionSession {
             selection,
             (blob, window) -> sendWindow(events, version, blob, window));
       }
-    } else if (alias != null) {
+      return;
+    }
+    if (alias != null) {
       followAlias(call, events, alias);
     } else {
       sendEarlierRuns(events);
       followRun(call, events);
+    }
+    Instant to = request.to();
+    if (to != null && nextWindow > source.schedule().getLastWindow()) {
+      sources.checkCalendarEnd(source, to);
+      calendarCheck.run();
     }
   }
 
@@ -216,6 +228,20 @@ final class SubscriptionSession {
     Optional<RunStatus> stream = streamFinder.apply(nextWindow);
     followedRun = stream.orElse(followedRun);
     return stream.isPresent();
+  }
+
+  /** Returns whether another stream has ended at the next window, and then follows it. */
+  private boolean followLastStream() {
+    if (!source.isFlowVersion() || coversAllRuns()) {
+      return false;
+    }
+    RunStatus run = sources.readCurrentRun(source);
+    boolean isLast =
+        run.cursor() >= nextWindow
+            && run.windows().start() <= nextWindow
+            && !run.runId().equals(followedRun.runId());
+    followedRun = isLast ? run : followedRun;
+    return isLast;
   }
 
   /**
@@ -256,6 +282,9 @@ final class SubscriptionSession {
           && nextWindow >= page.cursor()
           && nextWindow < endWindow
           && !continueWithOtherRuns(events)) {
+        if (nextWindow > page.cursor() && followLastStream()) {
+          continue;
+        }
         finishRun(events, page);
         checkNoGapBeforeEnd();
         return;

@@ -1,15 +1,20 @@
 package io.fenceline.testing.pipeline;
 
 import static io.fenceline.testing.pipeline.Pipelines.waitUntil;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.results.Subscription;
 import io.fenceline.client.runs.Run;
+import io.fenceline.cluster.gate.GateClient;
+import io.fenceline.protocol.gate.RunId;
 import io.fenceline.testing.cluster.TestCluster;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -93,6 +98,70 @@ class StreamHandoverIT {
 
       assertThatThrownBy(() -> subscription.forEachRemaining(_ -> {}))
           .hasMessageContaining("No run has published the windows of admin:replaced@1");
+    }
+  }
+
+  @Test
+  void streamWithAFutureStartDoesNotHideTheRunningOne() {
+    String text = FLOW.formatted("scheduled", "0s", 4);
+    Instant to = awaitWindow(pipelines.startStream(text, null)).publishedThrough();
+    client.setAlias("scheduled@1", "production", null);
+
+    pipelines.startStream(text, Instant.now().plus(Duration.ofHours(1)));
+
+    for (String source : List.of("scheduled@1", "scheduled@production")) {
+      assertThat(cluster.runCli("results", "get", source, "--follow", "--to", to).requireOutput())
+          .contains("A,4.0");
+    }
+  }
+
+  @Test
+  void slowSubscriberGetsTheOutcomeOfTheLastStream() {
+    String text = FLOW.formatted("slow", "0s", 5);
+    Instant from = Instant.now();
+    RunId firstId = RunId.parse(pipelines.startStream(text, from).runId());
+    RunId lastId = RunId.parse(client.cancelRun(pipelines.startStream(text, from).runId()).runId());
+    var gate = new GateClient(cluster.getContext());
+    try (Subscription subscription = client.subscribeResults("slow@1", null)) {
+      assertThat(subscription.next()).isNotNull();
+
+      // The session sees the last stream only once it has ended, as when its socket is blocked.
+      gate.retryRun(lastId);
+      cluster.getNode("gateway-1").pause();
+      try {
+        long cursor = gate.stopStream(firstId, "admin").cursor();
+        waitUntil(() -> gate.getRun(lastId).cursor() > cursor);
+        gate.cancelRun(lastId);
+      } finally {
+        cluster.getNode("gateway-1").resume();
+      }
+
+      assertThatThrownBy(() -> subscription.forEachRemaining(_ -> {}))
+          .hasMessageContaining(lastId.text())
+          .hasMessageContaining("cancelled");
+    }
+  }
+
+  @Test
+  void subscriberFailsIfTheCalendarEndsBeforeItsBound() {
+    Instant close = Instant.now().truncatedTo(ChronoUnit.SECONDS);
+    Instant open = close.minusSeconds(1);
+    client.addCalendar("VENUE", "open,close\n%s,%s\n".formatted(open, close).getBytes(UTF_8));
+    pipelines.startStream(FLOW.formatted("closed", "0s", 6) + "\ncalendar VENUE", open);
+    client.setAlias("closed@1", "production", open);
+
+    for (String source : List.of("closed@1", "closed@production")) {
+      assertThat(
+              cluster
+                  .runCli("results", "get", source, "--follow", "--to", close)
+                  .requireOutput()
+                  .lines())
+          .hasSize(6);
+      assertThat(
+              cluster
+                  .runCli("results", "get", source, "--follow", "--to", close.plusSeconds(60))
+                  .stderr())
+          .contains("OUTSIDE_CALENDAR", "calendar update");
     }
   }
 }
