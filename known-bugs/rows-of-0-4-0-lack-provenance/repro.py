@@ -3,6 +3,7 @@
 backup.tar.gz is that release's backup after the imports of HISTORY. The control runs them now.
 """
 
+import shutil
 import sys
 import tarfile
 from pathlib import Path
@@ -15,7 +16,6 @@ HISTORY = [
     ("close,vwap", 2, "10,20", "--repeats=revisions"),
     ("vwap", 6, "21", "--missing-columns=keep"),
 ]
-OPTIONS = ["--workers=1", "--worker-heap=950", "--gate-shards=1"]
 
 
 def write_row(cluster: Cluster, columns: str, day: int, values: str) -> Path:
@@ -24,7 +24,7 @@ def write_row(cluster: Cluster, columns: str, day: int, values: str) -> Path:
 
 
 def main() -> None:
-    with Cluster(*OPTIONS, is_started=IS_CONTROL) as cluster:
+    with Cluster("--workers=1", "--gate-shards=1") as cluster:
         if IS_CONTROL:
             for columns, day, values, flag in HISTORY:
                 file = write_row(cluster, columns, day, values)
@@ -32,10 +32,10 @@ def main() -> None:
         else:
             with tarfile.open(Path(__file__).with_name("backup.tar.gz")) as archive:
                 archive.extractall(cluster.directory, filter="data")
+            cluster.run_command("cluster", "down", "--dir", cluster.cluster_directory)
+            shutil.rmtree(cluster.cluster_directory / "nodes")
             backup = cluster.directory / "backup"
-            cluster.run_command(
-                "cluster", "restore", backup, "--dir", cluster.cluster_directory, *OPTIONS
-            )
+            cluster.run_command("cluster", "restore", backup, "--dir", cluster.cluster_directory)
         correction = write_row(cluster, "close,vwap", 4, "11,20")
         result = cluster.try_command("import", "prices", correction)
         assert result.returncode == 0 or "--missing-columns" in result.stderr, result.stderr
