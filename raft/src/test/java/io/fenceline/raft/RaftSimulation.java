@@ -196,21 +196,23 @@ final class RaftSimulation {
   private void awaitRecovery() {
     network.partitionedMembers.clear();
     network.slowFraction = 0;
+    if (invariants.getCommittedCount() == 0 && isQuorumErasedAfterElections()) {
+      List<Address> erasedMembers =
+          network.members.stream().filter(member -> disks.get(member).term == 0).toList();
+      network.runEvents(MAX_OUTAGE_MILLIS + RECOVERY_TIMEOUT_SECONDS * 1_000L);
+      for (Address member : erasedMembers) {
+        SimulatedMember process = network.processes.get(member);
+        invariants.check(
+            process.getGate().getPhase() == VoteGate.Phase.CLOSED,
+            RaftInvariants.Invariant.ERASED_QUORUM_STAYS_CLOSED,
+            process);
+      }
+      return;
+    }
     network.runEvents(MAX_OUTAGE_MILLIS);
     // A group with a quorum of empty disks waits for a forced recovery.
     if (disks.values().stream().filter(SimulatedDisk::isEmpty).count() > disks.size() / 2
         && invariants.getCommittedCount() > 0) {
-      return;
-    }
-    if (isQuorumErasedAfterElections()) {
-      List<SimulatedMember> erasedProcesses =
-          network.processes.values().stream().filter(each -> each.getTerm() == 0).toList();
-      network.runEvents(RECOVERY_TIMEOUT_SECONDS * 1_000L);
-      erasedProcesses.forEach(process ->
-          invariants.check(
-              process.getGate().getPhase() == VoteGate.Phase.CLOSED,
-              RaftInvariants.Invariant.ERASED_QUORUM_STAYS_CLOSED,
-              process));
       return;
     }
     long committedCount = invariants.getCommittedCount();
