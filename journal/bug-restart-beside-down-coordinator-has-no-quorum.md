@@ -6,7 +6,7 @@ No fix is safe while a node may return with an old disk. Suppose that A runs, B 
 
 | Option | Why not |
 |---|---|
-| A marker of a clean shutdown, or the directory's inode | A volume's snapshot has them too |
+| A marker of a clean shutdown, the directory's inode, file times or the machine's id | A volume that is rolled back on the same machine has them too |
 | The positions that stores witness | They are polled each second, so they lack the newest commits |
 | Stores acknowledge every commit as witnesses | That makes them voters, which five coordinators already are |
 | Commit only on all three | Then one coordinator that is down stops all writes |

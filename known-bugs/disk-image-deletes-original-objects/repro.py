@@ -1,4 +1,7 @@
-"""A copy at the original's path deletes its objects. The control has its own prefix."""
+"""An image with the original's paths, inodes and host deletes its objects.
+
+The control has its own prefix.
+"""
 
 import contextlib
 import re
@@ -42,9 +45,8 @@ def main() -> None:
         original_keys = list_keys()
 
         saved_directory = cluster.cluster_directory.with_name("saved")
-        cluster.cluster_directory.rename(saved_directory)
         shutil.copytree(
-            saved_directory, cluster.cluster_directory, ignore=shutil.ignore_patterns("*.pid")
+            cluster.cluster_directory, saved_directory, ignore=shutil.ignore_patterns("*.pid")
         )
         if IS_CONTROL:
             for key in original_keys:
@@ -67,8 +69,12 @@ def main() -> None:
         cluster.try_command("cluster", "down", "--dir", cluster.cluster_directory)
         deleted_keys = original_keys - list_keys()
 
-        shutil.rmtree(cluster.cluster_directory)
-        saved_directory.rename(cluster.cluster_directory)
+        for path in list(cluster.cluster_directory.glob("nodes/*/*")):
+            if path.is_dir():
+                shutil.rmtree(path)
+            else:
+                path.unlink()
+        shutil.copytree(saved_directory, cluster.cluster_directory, dirs_exist_ok=True)
         start = cluster.try_command("cluster", "up", "--dir", cluster.cluster_directory)
         check_promise(
             not deleted_keys,

@@ -52,7 +52,9 @@ def main() -> None:
         topology_file.write_text(json.dumps(reduced_topology))
         cluster.run_command("cluster", "down", "--dir", root)
         for name in host_nodes:
-            shutil.copytree(root / "nodes" / name, cluster.directory / name)
+            # The image keeps the files' creation times, as a volume's snapshot does.
+            (root / "nodes" / name).rename(cluster.directory / name)
+            shutil.copytree(cluster.directory / name, root / "nodes" / name)
 
         topology_file.write_text(full_topology)  # Two new hosts replace the lost ones.
         cluster.start_nodes()

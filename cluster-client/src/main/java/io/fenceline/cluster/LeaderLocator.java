@@ -40,6 +40,7 @@ final class LeaderLocator {
   private final Map<Address, Address> relaysByLeader = new ConcurrentHashMap<>();
   private final Map<Address, String> namesByAddress = new HashMap<>();
   private volatile List<Address> awaitedAddresses = List.of();
+  private volatile String historyConflict = "";
   private volatile long lastQueryNanos = System.nanoTime() - MIN_QUERY_INTERVAL_NANOS;
 
   LeaderLocator(Transport transport, ClusterConfig config) {
@@ -126,6 +127,13 @@ final class LeaderLocator {
   private void recordLeadership(Address address, Leadership leadership) {
     coordinatorAddresses.addAll(leadership.coordinatorAddresses());
     awaitedAddresses = leadership.awaitedAddresses();
+    historyConflict =
+        leadership.foreignAddresses().isEmpty()
+            ? ""
+            : ". %s ignores %s, because their data is from different foundings or restores. Start each coordinator that has the wrong data on an empty directory"
+                .formatted(
+                    describeCoordinators(List.of(address)),
+                    describeCoordinators(leadership.foreignAddresses()));
     for (GroupId groupId : leadership.ledGroupIds()) {
       if (!getLeaderFuture(groupId).complete(address)) {
         leaders.computeIfPresent(
@@ -147,7 +155,7 @@ final class LeaderLocator {
     List<Address> addresses = awaitedAddresses;
     return addresses.isEmpty()
         ? "it needs a quorum of " + describeCoordinators(coordinatorAddresses)
-        : "the quorum is waiting for " + describeCoordinators(addresses);
+        : "the quorum is waiting for " + describeCoordinators(addresses) + historyConflict;
   }
 
   private String describeCoordinators(Collection<Address> addresses) {

@@ -36,6 +36,8 @@ public final class NodeContext implements AutoCloseable {
   private final NodeMetrics metrics = new NodeMetrics();
   private volatile @Nullable PeriodicTask heartbeats;
   private volatile boolean isDraining;
+  private volatile boolean isRegistered;
+  private volatile Runnable registrationCheck = () -> {};
 
   /** Takes ownership of {@code server}, which {@code nodeInfo.address()} must reach. */
   public NodeContext(
@@ -58,6 +60,13 @@ public final class NodeContext implements AutoCloseable {
     Runtime runtime = Runtime.getRuntime();
     metrics.registerGauge("heap_used_bytes", () -> runtime.totalMemory() - runtime.freeMemory());
     server.getRouter().register(GetMetrics.class, _ -> metrics.readValues());
+  }
+
+  /**
+   * Makes {@code check} run before the first heartbeat, and before each that follows a failed one.
+   */
+  public void setRegistrationCheck(Runnable check) {
+    registrationCheck = check;
   }
 
   /** Registers the node in the catalog and keeps it marked as up. */
@@ -131,8 +140,13 @@ public final class NodeContext implements AutoCloseable {
   }
 
   private void sendHeartbeat() {
+    if (!isRegistered) {
+      registrationCheck.run();
+    }
+    isRegistered = false;
     long sendNanos = timeSource.getMonotonicNanos();
     HeartbeatReply reply = groupClient.call(new Heartbeat(nodeInfo, metrics.readValues()));
+    isRegistered = true;
     timeSource.recordSample(reply.wallNanos(), sendNanos);
     isDraining = reply.isDraining();
     groupClient.addCoordinatorAddresses(reply.coordinatorAddresses());

@@ -91,7 +91,8 @@ class GroupClientTest {
             isLeader ? List.of(GroupId.CATALOG) : List.of(),
             List.of(),
             Map.of(),
-            isLeader ? List.of() : List.of(leader));
+            isLeader ? List.of() : List.of(leader),
+            List.of());
       }
       attempts.add(address);
       if (!isLeader || !((Locate) request).isValid()) {

@@ -55,7 +55,7 @@ class NodeDirectoryTest {
         return (CompletableFuture<R>) listing;
       }
       return CompletableFuture.completedFuture(
-          (R) new Leadership(List.of(GroupId.CATALOG), List.of(), Map.of(), List.of()));
+          (R) new Leadership(List.of(GroupId.CATALOG), List.of(), Map.of(), List.of(), List.of()));
     }
 
     @Override

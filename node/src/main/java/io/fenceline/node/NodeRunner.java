@@ -23,6 +23,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.ServiceLoader;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -79,7 +80,8 @@ public record NodeRunner(
           .claimDirectory(dataDirectory);
       TierSettings tier = directory.readTierSettings();
       if (tier != null) {
-        BucketClaim.createForLocalHost(tier.getPath()).claimDirectory(dataDirectory);
+        BucketClaim.createForLocalHost(tier.getPath())
+            .claimDirectory(dataDirectory, listStorageDirectories());
       }
     }
     var context =
@@ -99,6 +101,14 @@ public record NodeRunner(
               () -> Duration.between(Instant.now(), expiryTime).toSeconds());
     }
     return context;
+  }
+
+  /** Returns the paths that the data of all coordinators and stores has on a single host. */
+  private List<Path> listStorageDirectories() {
+    return directory.readTopology().nodes().stream()
+        .filter(node -> node.role() == NodeRole.COORDINATOR || node.role() == NodeRole.STORE)
+        .map(node -> dataDirectory.resolveSibling(node.nodeId().name()))
+        .toList();
   }
 
   /** Waits briefly, because a killed predecessor holds the lock until the kernel has freed it. */

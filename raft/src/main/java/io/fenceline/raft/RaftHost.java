@@ -58,6 +58,7 @@ public final class RaftHost implements AutoCloseable {
   private @Nullable PeriodicTask supervisor;
   private boolean isClosed;
   private boolean isSoleVoter;
+  private boolean isUnconfirmedCopy;
 
   private RaftHost(NodeContext context, RaftSettings settings, RaftDirectory directory) {
     branchGuard = new BranchGuard(directory.getSupersededFile(), this::getBranchState);
@@ -75,6 +76,14 @@ public final class RaftHost implements AutoCloseable {
     readTransport = new SocketTransport(context.getCredentials());
     var leadershipCheck =
         new LeadershipCheck(peer -> readTransport.send(peer, new LeadershipCheck.GetTerms()));
+    isUnconfirmedCopy = directory.isCopyOfSoleVoter();
+    if (isUnconfirmedCopy && founders.size() > 1 && !settings.trustsDisk()) {
+      LOGGER.warn(
+          "{} is a copy of a sole voter's directory, so it waits for all coordinators of cluster.json. If they are lost and the copy is current, start it once with --trust-disk",
+          context.getDataDirectory());
+    }
+    // The stores cannot confirm a copy, because they can be from the same image.
+    List<Address> witnesses = isUnconfirmedCopy ? List.of() : settings.storeAddresses();
     resources =
         new HostResources(
             context.getNodeInfo().address(),
@@ -83,7 +92,7 @@ public final class RaftHost implements AutoCloseable {
             logDatabase,
             transport,
             leadershipCheck,
-            new SoleVoterCheck(founders, settings.storeAddresses(), transport),
+            new SoleVoterCheck(founders, witnesses, transport),
             new StoredHistoryId(logDatabase),
             clock);
     peers = new PeerMonitor(resources, clock, this::listMembers, branchGuard);
@@ -240,7 +249,12 @@ public final class RaftHost implements AutoCloseable {
     boolean hasSoleGroup =
         listLocalMembers().stream()
             .anyMatch(member -> member.listMembers().equals(List.of(resources.address())));
-    if (hasSoleGroup != isSoleVoter) {
+    boolean isCopyConfirmed =
+        isUnconfirmedCopy
+            && listLocalMembers().stream()
+                .noneMatch(member -> member.getGate().getPhase() == VoteGate.Phase.CLOSED);
+    if (hasSoleGroup != isSoleVoter || isCopyConfirmed) {
+      isUnconfirmedCopy = false;
       resources.directory().setSoleVoter(hasSoleGroup);
       resources.logDatabase().setReplicated(!hasSoleGroup);
       isSoleVoter = hasSoleGroup;
@@ -311,7 +325,11 @@ public final class RaftHost implements AutoCloseable {
       }
     }
     return new Leadership(
-        listLedGroupIds(), listMembers(), followedLeaders, List.copyOf(awaitedAddresses));
+        listLedGroupIds(),
+        listMembers(),
+        followedLeaders,
+        List.copyOf(awaitedAddresses),
+        peers.getReports().listForeignPeers());
   }
 
   private void registerMetrics(NodeContext context, List<RaftMember> members) {

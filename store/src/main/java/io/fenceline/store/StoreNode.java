@@ -18,6 +18,7 @@ import io.fenceline.protocol.blob.StoreProtocol.CopyBlob;
 import io.fenceline.protocol.blob.StoreProtocol.DiskStall;
 import io.fenceline.protocol.blob.StoreProtocol.FindBlobs;
 import io.fenceline.protocol.blob.StoreProtocol.GetDiskStall;
+import io.fenceline.protocol.blob.StoreProtocol.GetStoreInfo;
 import io.fenceline.protocol.blob.StoreProtocol.IsRepaired;
 import io.fenceline.protocol.blob.StoreProtocol.ListWitnessedPositions;
 import io.fenceline.protocol.blob.StoreProtocol.ReadBlob;
@@ -49,7 +50,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Assembles a store: its disk, request handlers and background tasks. */
 public final class StoreNode implements AutoCloseable {
-  private static final int HALT_EXIT_CODE = 70;
+  static final int HALT_EXIT_CODE = 70;
   private static final int DISK_THREAD_COUNT = 32;
   private static final long MAX_REPAIR_STALL_MILLIS = 500;
   private static final Duration TASK_INTERVAL = Duration.ofSeconds(1);
@@ -107,6 +108,9 @@ public final class StoreNode implements AutoCloseable {
   }
 
   public static StoreNode start(NodeContext context, StoreOptions options) {
+    var nameGuard = new DuplicateNameGuard(context);
+    nameGuard.checkNotRefused();
+    context.setRegistrationCheck(nameGuard::haltIfDuplicate);
     try {
       var node = new StoreNode(context, options);
       node.registerHandlers(context.getRouter());
@@ -147,6 +151,7 @@ public final class StoreNode implements AutoCloseable {
     router.register(
         ListWitnessedPositions.class,
         _ -> bindings.values().stream().map(GroupBinding::getWitnessedPosition).toList());
+    router.register(GetStoreInfo.class, _ -> context.getNodeInfo());
     router.register(IsRepaired.class, _ -> replicator.isRepaired());
     router.register(VerifyOtherCopies.class, _ -> verifier.verifyOtherCopies());
     router.register(FindBlobs.class, this::findBlobs);

@@ -69,7 +69,7 @@ final class StoreFixture implements AutoCloseable {
     RequestRouter router = coordinator.getRouter();
     router.register(
         GetLeadership.class,
-        _ -> new Leadership(config.listGroupIds(), List.of(), Map.of(), List.of()));
+        _ -> new Leadership(config.listGroupIds(), List.of(), Map.of(), List.of(), List.of()));
     router.register(
         Heartbeat.class,
         heartbeat -> {

@@ -39,7 +39,9 @@ class BackupWriterTest {
       var hasExported = new AtomicBoolean();
       router.register(
           GetLeadership.class,
-          _ -> new Leadership(context.getConfig().listGroupIds(), List.of(), Map.of(), List.of()));
+          _ ->
+              new Leadership(
+                  context.getConfig().listGroupIds(), List.of(), Map.of(), List.of(), List.of()));
       router.register(
           GetGroupStatus.class, _ -> new GroupStatus(history, 1, 1, 1, 1, 0, List.of()));
       router.register(

@@ -6,11 +6,13 @@ import io.fenceline.core.ContentHash;
 import io.fenceline.core.DurableFiles;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
+import io.fenceline.core.MachineIds;
 import io.fenceline.core.NodeId;
 import io.fenceline.store.tier.TierSettings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -20,16 +22,16 @@ import java.util.regex.Pattern;
  *
  * @param bucketPath the bucket's name and prefix
  */
-public record BucketClaim(String bucketPath, String hostName) {
+public record BucketClaim(String bucketPath, String hostName, String machineId) {
   private static final Path HOST_NAME_FILE = Path.of("/proc/sys/kernel/hostname");
 
   /** The file holds its line twice. A corrupt one counts as missing. */
   private static final Pattern CONTENT =
-      Pattern.compile("((?<inode>\\S+) (?<host>\\S*) (?<path>.+)\n)\\1");
+      Pattern.compile("((?<inode>\\S+) (?<host>\\S*) (?<machine>\\w+) (?<path>.+)\n)\\1");
 
   /** Reads the host's name without a DNS lookup. It is empty except on Linux. */
   public static BucketClaim createForLocalHost(String bucketPath) throws IOException {
-    return new BucketClaim(bucketPath, readText(HOST_NAME_FILE).strip());
+    return new BucketClaim(bucketPath, readText(HOST_NAME_FILE).strip(), MachineIds.readLocalId());
   }
 
   /**
@@ -54,8 +56,13 @@ public record BucketClaim(String bucketPath, String hostName) {
     }
   }
 
-  /** Fails with {@code INVALID_STATE} for a copy. A renamed directory or replaced disk is none. */
-  public void claimDirectory(Path dataDirectory) throws IOException {
+  /**
+   * Fails with {@code INVALID_STATE} for a copy. A renamed directory or host is none. Nor is a
+   * replaced disk, unless all of {@code clusterDirectories} are replaced.
+   *
+   * @param clusterDirectories the data directories of all coordinators and stores
+   */
+  public void claimDirectory(Path dataDirectory, List<Path> clusterDirectories) throws IOException {
     Path file = getFile(dataDirectory);
     String storedText = readText(file);
     Matcher stored = CONTENT.matcher(storedText);
@@ -64,9 +71,13 @@ public record BucketClaim(String bucketPath, String hostName) {
       boolean isAtOriginalPath =
           Files.exists(original) && Files.isSameFile(original, dataDirectory);
       boolean hasOriginal = !isAtOriginalPath && readText(getFile(original)).equals(storedText);
-      boolean hasMoved = !isAtOriginalPath || !stored.group("host").equals(hostName);
-      // A rename, or a volume that is attached to another host, keeps the inode.
-      if (hasOriginal || (hasMoved && !stored.group("inode").equals(readInode(dataDirectory)))) {
+      boolean hasOtherHostName = !stored.group("host").equals(hostName);
+      // Either can change alone at a restart: a container's name, or a diskless machine's id.
+      boolean isOnOtherMachine = hasOtherHostName && !stored.group("machine").equals(machineId);
+      boolean isFileCopy =
+          hasOtherInode(dataDirectory)
+              && (!isAtOriginalPath || hasOtherHostName || areAllReplaced(clusterDirectories));
+      if (hasOriginal || isOnOtherMachine || isFileCopy) {
         throw new FencelineException(
             ErrorCode.INVALID_STATE,
             "%s is a copy of %s on host '%s', and would delete that cluster's objects in s3://%s. Copy the objects to another prefix and edit url in object-store.json or, if the original will never run again, delete %s"
@@ -79,12 +90,39 @@ public record BucketClaim(String bucketPath, String hostName) {
     }
   }
 
+  private boolean areAllReplaced(List<Path> dataDirectories) {
+    for (Path dataDirectory : dataDirectories) {
+      try {
+        if (!hasOtherInode(dataDirectory)) {
+          return false;
+        }
+      } catch (IOException _) {
+        // Another node's failed disk must not stop this one.
+        return false;
+      }
+    }
+    return !dataDirectories.isEmpty();
+  }
+
+  private boolean hasOtherInode(Path dataDirectory) throws IOException {
+    Matcher stored = CONTENT.matcher(readText(getFile(dataDirectory)));
+    return stored.matches() && !stored.group("inode").equals(readInode(dataDirectory));
+  }
+
   private Path getFile(Path dataDirectory) {
     return dataDirectory.resolve("bucket-" + ContentHash.of(bucketPath.getBytes(UTF_8)));
   }
 
   private String formatLocation(Path directory) throws IOException {
-    return (readInode(directory) + " " + hostName + " " + directory.toRealPath() + "\n").repeat(2);
+    return (readInode(directory)
+            + " "
+            + hostName
+            + " "
+            + machineId
+            + " "
+            + directory.toRealPath()
+            + "\n")
+        .repeat(2);
   }
 
   private static String readInode(Path directory) throws IOException {

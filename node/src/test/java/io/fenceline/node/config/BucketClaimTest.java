@@ -6,13 +6,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class BucketClaimTest {
-  private static final BucketClaim CLAIM = new BucketClaim("bucket/prefix", "a");
+  private static final BucketClaim CLAIM = new BucketClaim("bucket/prefix", "a", "1");
 
   private Path original;
   private Path copy;
@@ -22,7 +23,7 @@ class BucketClaimTest {
   void copyClaimedDirectory(@TempDir Path parent) throws IOException {
     original = Files.createDirectory(parent.resolve("original data"));
     copy = Files.createDirectory(parent.resolve("copy"));
-    CLAIM.claimDirectory(original);
+    CLAIM.claimDirectory(original, List.of());
     try (Stream<Path> files = Files.list(original)) {
       fileName = files.findAny().orElseThrow().getFileName();
     }
@@ -31,17 +32,19 @@ class BucketClaimTest {
 
   @Test
   void refusesCopyAlsoAfterItHasUsedAnotherPrefix() throws IOException {
-    new BucketClaim("bucket/other", "a").claimDirectory(copy);
+    new BucketClaim("bucket/other", "a", "1").claimDirectory(copy, List.of());
 
-    assertThatThrownBy(() -> CLAIM.claimDirectory(copy)).hasMessageContaining("is a copy of");
+    assertThatThrownBy(() -> CLAIM.claimDirectory(copy, List.of()))
+        .hasMessageContaining("is a copy of");
   }
 
   @Test
   void acceptsRenamedOriginalAndStillRefusesItsCopy() throws IOException {
     Path renamed = Files.move(original, original.resolveSibling("renamed"));
 
-    assertThatThrownBy(() -> CLAIM.claimDirectory(copy)).hasMessageContaining("is a copy of");
-    assertThatCode(() -> CLAIM.claimDirectory(renamed)).doesNotThrowAnyException();
+    assertThatThrownBy(() -> CLAIM.claimDirectory(copy, List.of()))
+        .hasMessageContaining("is a copy of");
+    assertThatCode(() -> CLAIM.claimDirectory(renamed, List.of())).doesNotThrowAnyException();
   }
 
   @Test
@@ -49,14 +52,38 @@ class BucketClaimTest {
     Files.move(original, original.resolveSibling("replaced"));
     Files.move(copy, original);
 
-    assertThatThrownBy(() -> new BucketClaim("bucket/prefix", "b").claimDirectory(original))
+    assertThatThrownBy(
+            () -> new BucketClaim("bucket/prefix", "b", "1").claimDirectory(original, List.of()))
         .hasMessageContaining("is a copy of");
-    assertThatCode(() -> CLAIM.claimDirectory(original)).doesNotThrowAnyException();
+    assertThatCode(() -> CLAIM.claimDirectory(original, List.of())).doesNotThrowAnyException();
   }
 
   @Test
   void acceptsRenamedHost() {
-    assertThatCode(() -> new BucketClaim("bucket/prefix", "b").claimDirectory(original))
+    assertThatCode(
+            () -> new BucketClaim("bucket/prefix", "b", "1").claimDirectory(original, List.of()))
+        .doesNotThrowAnyException();
+  }
+
+  @Test
+  void refusesVolumeOnlyIfHostNameAndMachineIdHaveChanged() {
+    assertThatThrownBy(
+            () -> new BucketClaim("bucket/prefix", "b", "2").claimDirectory(original, List.of()))
+        .hasMessageContaining("is a copy of");
+    assertThatCode(
+            () -> new BucketClaim("bucket/prefix", "a", "2").claimDirectory(original, List.of()))
+        .doesNotThrowAnyException();
+  }
+
+  @Test
+  void refusesReplacedDiskOnlyIfNoOtherNodeHasItsOriginal(@TempDir Path peer) throws IOException {
+    CLAIM.claimDirectory(peer, List.of());
+    Files.move(original, original.resolveSibling("replaced"));
+    Files.move(copy, original);
+
+    assertThatThrownBy(() -> CLAIM.claimDirectory(original, List.of(original)))
+        .hasMessageContaining("is a copy of");
+    assertThatCode(() -> CLAIM.claimDirectory(original, List.of(original, peer)))
         .doesNotThrowAnyException();
   }
 }

@@ -4,6 +4,7 @@ import io.fenceline.core.BlobId;
 import io.fenceline.core.ByteRange;
 import io.fenceline.core.GroupId;
 import io.fenceline.core.NodeId;
+import io.fenceline.protocol.cluster.NodeInfo;
 import io.fenceline.transport.Ack;
 import io.fenceline.transport.Payload;
 import io.fenceline.transport.Request;
@@ -100,6 +101,9 @@ public final class StoreProtocol {
    * Makes the store check its copy now, and discard it if it is corrupt or not the committed one.
    */
   public record ScrubBlob(BlobId blobId) implements Request<Ack> {}
+
+  /** Asks which store listens at an address. */
+  public record GetStoreInfo() implements Request<NodeInfo> {}
 
   /** Asks whether every blob of a store has all its copies, on stores that answer. */
   public record IsRepaired() implements Request<Boolean> {}

@@ -23,12 +23,14 @@ public final class MembershipProtocol {
    *
    * @param followedLeaders the other groups' leaders that it reaches, and can relay requests to
    * @param awaitedAddresses while one of its groups has no leader, the members that do not answer
+   * @param foreignAddresses the coordinators that it ignores, because they have another history
    */
   public record Leadership(
       List<GroupId> ledGroupIds,
       List<Address> coordinatorAddresses,
       Map<GroupId, Address> followedLeaders,
-      List<Address> awaitedAddresses) {}
+      List<Address> awaitedAddresses,
+      List<Address> foreignAddresses) {}
 
   /** Registers a node, or reports that it is still alive. */
   public record Heartbeat(NodeInfo node, Map<String, Long> metrics)

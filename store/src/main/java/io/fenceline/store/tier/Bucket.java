@@ -11,7 +11,10 @@ import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
@@ -32,7 +35,9 @@ import software.amazon.awssdk.profiles.ProfileFile;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
+import software.amazon.awssdk.services.s3.model.CopyObjectResponse;
 import software.amazon.awssdk.services.s3.model.GetObjectRequest;
+import software.amazon.awssdk.services.s3.model.MetadataDirective;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.utils.Md5Utils;
@@ -53,13 +58,16 @@ final class Bucket implements AutoCloseable {
   private static final int PRECONDITION_FAILED = 412;
   private static final int RANGE_NOT_SATISFIABLE = 416;
 
+  /** The user metadata whose value, in hexadecimal, overrides the content of a revision. */
+  private static final String REVISION_METADATA_KEY = "revision";
+
   /** Consumes a response's body. It is called again if the request is retried. */
   interface BodyReader<T> {
     T readBody(InputStream body) throws IOException;
   }
 
   /** The content of a small, replaceable object. */
-  record Revision(String text, String entityTag) {}
+  record Revision(String text, String entityTag, Instant modifiedTime) {}
 
   private final TierSettings settings;
   private final String name;
@@ -152,27 +160,17 @@ final class Bucket implements AutoCloseable {
   }
 
   /**
-   * Writes {@code text} if the object still has {@code entityTag}, or is missing if that is null.
-   * Returns false otherwise, which an attempt whose response was lost can also cause.
+   * Writes {@code text} if the object is still at {@code expected}, or is missing if that is null.
+   * Returns false otherwise. It can also return false after it has written {@code text}.
    */
-  boolean replaceRevision(String key, @Nullable String entityTag, String text) {
+  boolean replaceRevision(String key, @Nullable Revision expected, String text) {
     byte[] content = text.getBytes(StandardCharsets.ISO_8859_1);
     return sendRequest(
         "PUT",
         key,
         () -> {
           try {
-            client.putObject(
-                request ->
-                    request
-                        .bucket(name)
-                        .key(prefix + key)
-                        .ifMatch(entityTag)
-                        .ifNoneMatch(entityTag == null ? "*" : null)
-                        .contentMD5(Md5Utils.md5AsBase64(content))
-                        .overrideConfiguration(limitTime(0)),
-                RequestBody.fromBytes(content));
-            return true;
+            return writeRevision(key, expected, content);
           } catch (S3Exception e) {
             if (e.statusCode() != PRECONDITION_FAILED) {
               throw e;
@@ -239,16 +237,67 @@ final class Bucket implements AutoCloseable {
     }
   }
 
+  private boolean writeRevision(String key, @Nullable Revision expected, byte[] content) {
+    try {
+      client.putObject(
+          request ->
+              request
+                  .bucket(name)
+                  .key(prefix + key)
+                  .ifMatch(expected == null ? null : expected.entityTag())
+                  .ifNoneMatch(expected == null ? "*" : null)
+                  .contentMD5(Md5Utils.md5AsBase64(content))
+                  .overrideConfiguration(limitTime(0)),
+          RequestBody.fromBytes(content));
+      return true;
+    } catch (S3Exception e) {
+      if (expected == null
+          || !String.valueOf(e.awsErrorDetails().errorCode()).endsWith("QuotaExceeded")) {
+        throw e;
+      }
+      return writeRevisionMetadata(key, expected, content);
+    }
+  }
+
+  /**
+   * Copies the object onto itself, which a quota permits. That keeps the entity tag, so the copy
+   * excludes a concurrent one only if it advances the modification time, which has whole seconds.
+   */
+  private boolean writeRevisionMetadata(String key, Revision expected, byte[] content) {
+    CopyObjectResponse response =
+        client.copyObject(request ->
+            request
+                .sourceBucket(name)
+                .sourceKey(prefix + key)
+                .destinationBucket(name)
+                .destinationKey(prefix + key)
+                .copySourceIfMatch(expected.entityTag())
+                .copySourceIfUnmodifiedSince(expected.modifiedTime())
+                .metadataDirective(MetadataDirective.REPLACE)
+                .metadata(Map.of(REVISION_METADATA_KEY, HexFormat.of().formatHex(content)))
+                .overrideConfiguration(limitTime(0)));
+    return response.copyObjectResult().lastModified().getEpochSecond()
+        > expected.modifiedTime().getEpochSecond();
+  }
+
   private Optional<Revision> readRevision(String key) {
     try {
       return client.getObject(
           createGetRequest(key, 0).build(),
-          (response, body) ->
-              Optional.of(
-                  new Revision(
-                      new String(
-                          body.readNBytes(MAX_REVISION_BYTE_COUNT), StandardCharsets.ISO_8859_1),
-                      response.eTag())));
+          (response, body) -> {
+            byte[] content = body.readNBytes(MAX_REVISION_BYTE_COUNT);
+            for (Map.Entry<String, String> entry : response.metadata().entrySet()) {
+              // A proxy can change the case of a header's name.
+              if (entry.getKey().equalsIgnoreCase(REVISION_METADATA_KEY)) {
+                content = HexFormat.of().parseHex(entry.getValue());
+              }
+            }
+            return Optional.of(
+                new Revision(
+                    new String(content, StandardCharsets.ISO_8859_1),
+                    response.eTag(),
+                    response.lastModified()));
+          });
     } catch (NoSuchKeyException _) {
       return Optional.empty();
     }

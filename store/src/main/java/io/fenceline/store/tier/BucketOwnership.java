@@ -33,8 +33,9 @@ final class BucketOwnership {
   private static final int MAX_REPLICATION_POLL_COUNT = 6;
   private static final OwnerMarker MISSING_MARKER = new OwnerMarker(-1, 0, 0);
 
-  /** {@code entityTag} is null if the bucket has no marker. */
-  private record Observation(OwnerState state, OwnerMarker marker, @Nullable String entityTag) {
+  /** {@code revision} is null if the bucket has no marker. */
+  private record Observation(
+      OwnerState state, OwnerMarker marker, Bucket.@Nullable Revision revision) {
     boolean isMarkerCurrent() {
       return marker.token() == state.token();
     }
@@ -87,7 +88,7 @@ final class BucketOwnership {
     if (observation.state().namespace() == null) {
       return false;
     }
-    boolean isNewMarker = observation.entityTag() == null;
+    boolean isNewMarker = observation.revision() == null;
     if (isNewMarker) {
       bucketCheck.run();
     }
@@ -117,7 +118,7 @@ final class BucketOwnership {
     OwnerState state = groupClient.call(new TierQuery.GetOwnerState(groupId));
     while (true) {
       Observation observation = readMarker(state);
-      if (observation.entityTag() == null || observation.marker().belongsTo(state)) {
+      if (observation.revision() == null || observation.marker().belongsTo(state)) {
         hasBeenOwner = true;
         supersededNanos = null;
         return observation;
@@ -144,7 +145,7 @@ final class BucketOwnership {
                       ErrorCode.CORRUPT_DATA,
                       "The owner marker %s is corrupt. Delete it if no copy of this cluster has run"
                           .formatted(bucket.formatUrl(formatKey(state)))));
-      return new Observation(state, marker, revision.entityTag());
+      return new Observation(state, marker, revision);
     } catch (RuntimeException e) {
       hasReadFailed = true;
       throw e;
@@ -157,7 +158,7 @@ final class BucketOwnership {
             state.token(),
             isReplicated ? state.token() : replaced.marker().replicatedToken(),
             state.recoveryCount());
-    return bucket.replaceRevision(formatKey(state), replaced.entityTag(), marker.formatText());
+    return bucket.replaceRevision(formatKey(state), replaced.revision(), marker.formatText());
   }
 
   private String formatKey(OwnerState state) {

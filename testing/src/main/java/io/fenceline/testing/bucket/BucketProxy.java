@@ -18,10 +18,6 @@ import java.util.concurrent.atomic.AtomicLong;
 public final class BucketProxy implements AutoCloseable {
   private static final int BUFFER_BYTE_COUNT = 16 << 10;
   private static final Duration CHUNK_DELAY = Duration.ofMillis(200);
-  private static final String SLOW_DOWN_BODY = "<Error><Code>SlowDown</Code></Error>";
-  private static final String SLOW_DOWN_RESPONSE =
-      "HTTP/1.1 503 Slow Down\r\nConnection: close\r\nContent-Length: %d\r\n\r\n%s"
-          .formatted(SLOW_DOWN_BODY.length(), SLOW_DOWN_BODY);
 
   /** How the object store behaves. */
   public enum Fault {
@@ -47,6 +43,7 @@ public final class BucketProxy implements AutoCloseable {
       new ServerSocket(0, 1_024, InetAddress.getLoopbackAddress());
   private final AtomicLong faultCount = new AtomicLong();
   private volatile Fault fault = Fault.NONE;
+  private volatile boolean isAtQuota;
 
   BucketProxy(int serverPort) throws IOException {
     this.serverPort = serverPort;
@@ -55,6 +52,11 @@ public final class BucketProxy implements AutoCloseable {
 
   public void setFault(Fault newFault) {
     fault = newFault;
+  }
+
+  /** While {@code isAtQuota} is true, uploads fail as they do at MinIO's hard quota. */
+  public void setAtQuota(boolean isAtQuota) {
+    this.isAtQuota = isAtQuota;
   }
 
   /** Returns how often a fault has affected traffic. */
@@ -107,6 +109,11 @@ public final class BucketProxy implements AutoCloseable {
         carriesObject = isHead ? start.startsWith(objectStart) : carriesObject;
         // A chunk with only a message's head ends with a line feed.
         boolean endsWithContent = carriesObject && !(isHead && chunk[length - 1] == '\n');
+        if (isAtQuota && isUpload(chunk, length)) {
+          faultCount.incrementAndGet();
+          sendError(source, "400 Bad Request", "XMinioAdminBucketQuotaExceeded");
+          return;
+        }
         Fault current = fault;
         if (affectsChunk(current, isRequest, endsWithContent)) {
           faultCount.incrementAndGet();
@@ -119,6 +126,20 @@ public final class BucketProxy implements AutoCloseable {
     } catch (IOException _) {
       // Either side may close its connection.
     }
+  }
+
+  private static boolean isUpload(byte[] chunk, int length) {
+    String head = new String(chunk, 0, length, ISO_8859_1);
+    return head.startsWith("PUT ") && !head.contains("x-amz-copy-source:");
+  }
+
+  private static void sendError(Socket client, String status, String errorCode) throws IOException {
+    String body = "<Error><Code>%s</Code></Error>".formatted(errorCode);
+    String response =
+        "HTTP/1.1 %s\r\nConnection: close\r\nContent-Length: %d\r\n\r\n%s"
+            .formatted(status, body.length(), body);
+    client.getOutputStream().write(response.getBytes(ISO_8859_1));
+    client.getInputStream().transferTo(OutputStream.nullOutputStream());
   }
 
   private static boolean affectsChunk(Fault current, boolean isRequest, boolean endsWithContent) {
@@ -144,8 +165,7 @@ public final class BucketProxy implements AutoCloseable {
       case SLOW -> Futures.sleep(CHUNK_DELAY);
       case DAMAGED_UPLOADS, DAMAGED_DOWNLOADS -> chunk[length - 1] ^= 1;
       case THROTTLING -> {
-        source.getOutputStream().write(SLOW_DOWN_RESPONSE.getBytes(ISO_8859_1));
-        source.getInputStream().transferTo(OutputStream.nullOutputStream());
+        sendError(source, "503 Slow Down", "SlowDown");
         return false;
       }
       case NONE, DOWN, LOST_RESPONSES -> {

@@ -6,12 +6,15 @@ import static org.awaitility.Awaitility.await;
 
 import io.fenceline.client.ClientConfig;
 import io.fenceline.client.FencelineClient;
+import io.fenceline.cluster.GroupClient;
 import io.fenceline.cluster.catalog.CatalogClient;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.node.config.ClusterDirectory;
 import io.fenceline.node.config.NodeCounts;
 import io.fenceline.node.launcher.NodeProcess;
+import io.fenceline.protocol.cluster.MembershipProtocol.ListNodes;
+import io.fenceline.protocol.cluster.NodeRole;
 import io.fenceline.protocol.lease.Lease;
 import io.fenceline.testing.cluster.CliResult;
 import io.fenceline.testing.cluster.TestCluster;
@@ -160,6 +163,38 @@ class DisasterRecoveryIT {
   }
 
   @Test
+  void copyOfSoleSurvivorWaitsAlthoughItsStoreAnswers(@TempDir Path imageDirectory)
+      throws IOException {
+    try (TestCluster cluster = TestCluster.builder().stores(1).workers(0).start()) {
+      NodeProcess survivor = cluster.getNode("coordinator-3");
+      List<NodeProcess> hostNodes = List.of(survivor, cluster.getNode("store-1"));
+      cluster.restartNode(survivor);
+      cluster.getNode("coordinator-1").kill();
+      cluster.getNode("coordinator-2").kill();
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .untilAsserted(
+              () -> runOnDirectory(cluster, "recover", "--accept-data-loss").requireOutput());
+      cluster.restartNode(survivor);
+      var image = DiskImage.capture(cluster, hostNodes, imageDirectory);
+      cluster.getLauncher().startNodes(hostNodes);
+      cluster.getLauncher().awaitReady(hostNodes);
+
+      image.restoreDisks();
+      Files.delete(survivor.getLogFile());
+      cluster.getLauncher().startNodes(hostNodes);
+
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .untilAsserted(() ->
+              assertThat(survivor.getLogFile())
+                  .content()
+                  .contains("--trust-disk", "catalog is waiting"));
+      assertThat(cluster.readMetric(survivor, "led_group_count")).isZero();
+    }
+  }
+
+  @Test
   void reportsStoreThatWasLostWithTheCoordinators() {
     try (TestCluster cluster = TestCluster.builder().stores(1).workers(0).start()) {
       cluster.restartNode(cluster.getNode("coordinator-3"));
@@ -228,6 +263,26 @@ class DisasterRecoveryIT {
                   .content()
                   .contains("another founding or restore"));
       history.verifyAndExtend(cluster);
+    }
+  }
+
+  @Test
+  void outageNamesCoordinatorOfAnotherFounding(@TempDir Path imageDirectory) throws IOException {
+    try (TestCluster cluster = TestCluster.builder().stores(1).workers(0).start()) {
+      var image =
+          DiskImage.capture(cluster, List.of(cluster.getNode("coordinator-3")), imageDirectory);
+      cluster.listNodes().forEach(cluster::wipeNode);
+      cluster.startAllNodes();
+      image.restoreDisks();
+
+      cluster.getLauncher().startNodes(cluster.listNodes(NodeRole.COORDINATOR));
+
+      GroupClient groups = cluster.getContext().getGroupClient();
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .untilAsserted(() ->
+              assertThatThrownBy(() -> groups.call(new ListNodes(null), Duration.ZERO))
+                  .hasMessageContaining("different foundings or restores"));
     }
   }
 

@@ -20,10 +20,11 @@ record DiskImage(TestCluster cluster, List<NodeProcess> nodes, Path directory) {
     return image;
   }
 
+  /** Keeps the data directories' inodes, as the rollback of a volume does. */
   void restoreDisks() throws IOException {
     cluster.killAllNodes();
     for (NodeProcess node : nodes) {
-      cluster.wipeNode(node);
+      FileUtils.cleanDirectory(node.getDataDirectory().toFile());
       FileUtils.copyDirectory(getNodeDirectory(node), node.getDataDirectory().toFile());
     }
   }

@@ -1,6 +1,7 @@
 package io.fenceline.testing.operations;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.fenceline.cluster.GroupClient;
@@ -128,7 +129,7 @@ class NodeIdentityIT {
   }
 
   @Test
-  void secondStoreWithTheSameNameJoinsOnlyOnceTheFirstIsDown(@TempDir Path parent)
+  void secondStoreWithTheSameNameStaysRefusedUntilItsMarkerIsDeleted(@TempDir Path parent)
       throws IOException {
     try (TestCluster cluster = createBuilder().coordinators(1).start()) {
       Path copyDirectory = parent.resolve("copy-" + parent.getFileName());
@@ -153,19 +154,32 @@ class NodeIdentityIT {
         NodeProcess second = copy.getNode("store-1");
         copy.getLauncher().startNodes(List.of(second));
 
-        await()
-            .atMost(TIMEOUT)
-            .untilAsserted(() ->
-                assertThat(second.getLogFile())
-                    .content()
-                    .contains(
-                        "heartbeat failed: Another store",
-                        "collect-catalog failed: Another store"));
+        await().atMost(TIMEOUT).until(() -> !second.isRunning());
+        assertThat(second.getLogFile()).content().contains("Another store named store-1");
         assertThat(groups.call(epochQuery)).isEqualTo(expectedEpoch);
 
         first.kill();
+        assertThatThrownBy(() -> copy.startNode(second)).hasMessageContaining("duplicate_name");
+        Files.delete(second.getDataDirectory().resolve("duplicate_name"));
         copy.startNode(second);
       }
+    }
+  }
+
+  @Test
+  void storesThatSwapAddressesAreNoDuplicates() throws IOException {
+    try (TestCluster cluster = createBuilder().coordinators(1).stores(2).start()) {
+      Address first = cluster.getNode("store-1").getSpec().address();
+      Address second = cluster.getNode("store-2").getSpec().address();
+      cluster.killAllNodes();
+      replaceNode(
+          cluster, "store-1", spec -> new NodeSpec(spec.nodeId(), spec.role(), second, null, "a"));
+      replaceNode(
+          cluster, "store-2", spec -> new NodeSpec(spec.nodeId(), spec.role(), first, null, "b"));
+
+      cluster.startAllNodes();
+
+      assertThat(cluster.listNodes(NodeRole.STORE)).allMatch(NodeProcess::isRunning);
     }
   }
 

@@ -308,6 +308,58 @@ class ObjectStoreIT {
   }
 
   @Test
+  void refusesCopyOfAllNodesAtTheOriginalPath() throws IOException {
+    try (var tier = TieredCluster.start(createSmallCluster().create(), BUCKET, "swapped", SOON)) {
+      TestCluster cluster = tier.cluster();
+      cluster.killAllNodes();
+      Path storeDirectory = cluster.getNode("store-1").getDataDirectory();
+      Path nodes = storeDirectory.getParent();
+      Path original = Files.move(nodes, nodes.resolveSibling("original"));
+      FileUtils.copyDirectory(original.toFile(), nodes.toFile());
+
+      assertThatThrownBy(cluster::startAllNodes).hasMessageContaining("is a copy of");
+
+      cluster.killAllNodes();
+      try (var claims = Files.newDirectoryStream(storeDirectory, "bucket-*")) {
+        Files.delete(claims.iterator().next());
+      }
+      cluster.startAllNodes();
+    }
+  }
+
+  @Test
+  void bucketAtQuotaLosesDeadObjectsAndSupersedesImages(@TempDir Path images) throws IOException {
+    try (var tier = TieredCluster.start(createSmallCluster().create(), BUCKET, "quota", SOON)) {
+      TestCluster cluster = tier.cluster();
+      for (int price = 0; price < 3; price++) {
+        Path rows =
+            cluster.writeFile(
+                "ticks.csv", "symbol,event_time,price\nA,%s,%d\n".formatted(Instant.now(), price));
+        cluster.runCli("feed", "send", "ticks", rows, "--repeats=records").requireOutput();
+        tier.awaitAllMoved();
+      }
+      awaitNewOwnerMarker(cluster);
+      int objectCount = tier.listObjects().size();
+      var image = DiskImage.capture(cluster, cluster.listNodes(), images.resolve("image"));
+      BUCKET.getProxy().setAtQuota(true);
+      cluster.startAllNodes();
+
+      cluster.runCli("dataset", "compact", "ticks").requireOutput();
+
+      await().atMost(TieredCluster.TIMEOUT).until(() -> tier.listObjects().size() < objectCount);
+      var original = DiskImage.capture(cluster, cluster.listNodes(), images.resolve("original"));
+      image.restoreDisks();
+      assertThatThrownBy(cluster::startAllNodes).hasMessageContaining("is superseded");
+      original.restoreDisks();
+      BUCKET.getProxy().setAtQuota(false);
+      cluster.startAllNodes();
+      awaitNewOwnerMarker(cluster);
+    } finally {
+      BUCKET.getProxy().setAtQuota(false);
+    }
+  }
+
+  @Test
   void refusesDiskImageOnceTheOriginalHasRunOn(@TempDir Path images) throws IOException {
     try (var tier = TieredCluster.start(createSmallCluster().create(), BUCKET, "image", SOON)) {
       TestCluster cluster = tier.cluster();
@@ -413,6 +465,24 @@ class ObjectStoreIT {
                   .doesNotContain("private-text"));
       assertThat(cluster.getDirectory().readTierSettings())
           .isEqualTo(BUCKET.createSettings("first", SOON));
+    }
+  }
+
+  @Test
+  void clusterUpNeedsCredentialsOnlyToStartAStore(@TempDir Path directory) throws IOException {
+    Path keys = Files.copy(BUCKET.getCredentialsFile(), directory.resolve("keys"));
+    try (TestCluster cluster = createSmallCluster().create()) {
+      Path root = cluster.getDirectory().path();
+      cluster.getDirectory().writeTierSettings(BUCKET.createSettings("keyless", SOON));
+      cluster.runCli("cluster", "up", "--dir", root, "--s3-credentials", keys).requireOutput();
+      Files.delete(keys);
+
+      cluster.getNode("worker-1").kill();
+      cluster.runCli("cluster", "up", "--dir", root).requireOutput();
+
+      cluster.getNode("store-1").kill();
+      assertThat(cluster.runCli("cluster", "up", "--dir", root).stderr())
+          .contains("INVALID_ARGUMENT", "credentials");
     }
   }
 
