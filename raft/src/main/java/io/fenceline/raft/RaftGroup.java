@@ -5,6 +5,7 @@ import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.GroupId;
 import io.fenceline.raft.state.GroupListener;
+import io.fenceline.raft.state.LogCutoffs;
 import io.fenceline.raft.state.LoggedCommand;
 import io.fenceline.raft.state.Replica;
 import io.fenceline.raft.state.ReplicatedGroup;
@@ -111,6 +112,10 @@ public final class RaftGroup<C, M extends StateMachine<C>> implements Replicated
 
   public List<Long> getBranchIds() {
     return replica.getLineage().branchIds();
+  }
+
+  CompletableFuture<LogCutoffs> readCutoffs() {
+    return read((_, _) -> replica.readCutoffs());
   }
 
   /** Starts a branch if the group has begun or ceased to have a sole voter. */

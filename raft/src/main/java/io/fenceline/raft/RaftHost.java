@@ -308,6 +308,8 @@ public final class RaftHost implements AutoCloseable {
         (_, _) ->
             CompletableFuture.completedFuture(
                 members.stream().map(RaftMember::getKnownTerm).toList()));
+    router.registerAsync(
+        GetLogCutoffs.class, (request, _) -> getGroup(request.groupId()).readCutoffs());
     router.register(GetLeadership.class, _ -> describeLeadership());
     Relay.registerRoute(router, context.getTransport());
   }

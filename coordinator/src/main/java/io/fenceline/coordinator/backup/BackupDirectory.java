@@ -109,26 +109,28 @@ public record BackupDirectory(Path path) {
     if (summary.history() != null) {
       return summary.history();
     }
-    return readCatalog(summary, store -> new LeaseTable(GroupId.CATALOG, store).getHistory());
+    return readCheckpoint(
+        summary, GroupId.CATALOG, store -> new LeaseTable(GroupId.CATALOG, store).getHistory());
   }
 
   /** Returns the ids of the first page of datasets. Each derives from a creation time. */
   List<ContentHash> readDatasetIds(Summary summary, ReceiptPolicy policy) {
     var page =
         (List<?>)
-            readCatalog(
+            readCheckpoint(
                 summary,
+                GroupId.CATALOG,
                 store ->
                     new CatalogMachine(store, policy)
                         .executeQuery(new CatalogQuery.ListDatasets()));
     return page.stream().map(dataset -> ((DatasetInfo) dataset).datasetId()).toList();
   }
 
-  private <T> T readCatalog(Summary summary, Function<KeyValueStore, T> reader) {
+  <T> T readCheckpoint(Summary summary, GroupId groupId, Function<KeyValueStore, T> reader) {
     try (var store =
         new RocksKeyValueStore(
-            new RaftDirectory(getWorkDirectory()).getStateDirectory(GroupId.CATALOG),
-            getCheckpoint(summary.startTime(), GroupId.CATALOG))) {
+            new RaftDirectory(getWorkDirectory()).getStateDirectory(groupId),
+            getCheckpoint(summary.startTime(), groupId))) {
       return reader.apply(store);
     } finally {
       Directories.deleteRecursively(getWorkDirectory());

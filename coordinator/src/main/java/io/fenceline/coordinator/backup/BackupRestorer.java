@@ -11,6 +11,7 @@ import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Futures;
 import io.fenceline.core.GroupId;
+import io.fenceline.protocol.blob.FencingProtocol.GetGroupStatus;
 import io.fenceline.protocol.blob.StoreProtocol.CopyBlob;
 import io.fenceline.protocol.cluster.ClusterConfig;
 import io.fenceline.protocol.cluster.MembershipProtocol.ListNodes;
@@ -81,9 +82,15 @@ public final class BackupRestorer {
         : Optional.empty();
   }
 
-  /** Returns whether an unfinished restore of this backup has created the data directory. */
+  /**
+   * Returns whether an unfinished restore has created the data directory, from this backup or from
+   * the one that the backed-up cluster was restored from.
+   */
   public boolean isMetadataRestored() {
-    return Files.exists(getMarkerFile(dataDirectory));
+    return Files.exists(getMarkerFile(dataDirectory))
+        || (summary.history() != null
+            && Files.exists(
+                dataDirectory.resolve(MARKER_PREFIX + summary.history().getHistoryId())));
   }
 
   /** Creates the data directory atomically. The other coordinators copy it when they start. */
@@ -117,6 +124,18 @@ public final class BackupRestorer {
 
   /** Writes every referenced blob to the running cluster's stores, and so ends the restore. */
   public void restoreBlobs(NodeContext context) throws IOException {
+    if (!Files.exists(getMarkerFile(dataDirectory))
+        && summary.history() != null
+        && !context
+            .getGroupClient()
+            .call(new GetGroupStatus(GroupId.CATALOG))
+            .history()
+            .isDescendantOf(summary.history())) {
+      throw new FencelineException(
+          ErrorCode.INVALID_ARGUMENT,
+          "%s is a backup of another restore. Repeat 'cluster restore' with the backup that it began with"
+              .formatted(backup.path()));
+    }
     List<NodeInfo> stores =
         context.getGroupClient().call(new ListNodes(NodeRole.STORE)).stream()
             .filter(NodeStatus::isUp)
@@ -130,7 +149,7 @@ public final class BackupRestorer {
           groupId,
           blob -> restoreBlob(blob, stores, context));
     }
-    Files.delete(getMarkerFile(dataDirectory));
+    Files.delete(findMarkerFile(dataDirectory).orElseThrow());
     DurableFiles.syncPath(dataDirectory);
   }
 

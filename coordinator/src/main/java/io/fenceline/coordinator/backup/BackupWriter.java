@@ -18,6 +18,7 @@ import io.fenceline.protocol.admin.AdminProtocol.StateExport;
 import io.fenceline.protocol.blob.FencingProtocol.GetGroupStatus;
 import io.fenceline.protocol.blob.GroupHistory;
 import io.fenceline.protocol.catalog.CatalogQuery;
+import io.fenceline.raft.GetLogCutoffs;
 import io.fenceline.raft.storage.RaftDirectory;
 import io.fenceline.transport.Payload;
 import java.io.IOException;
@@ -86,7 +87,10 @@ public final class BackupWriter {
   private void checkReplaceable(GroupHistory history) throws IOException {
     if (Files.exists(backup.getSummaryFile())) {
       BackupDirectory.Summary summary = backup.readSummary();
-      if (!history.isDescendantOf(backup.readHistory(summary), summary.startTime())
+      GroupHistory backupHistory = backup.readHistory(summary);
+      if (!history.isDescendantOf(backupHistory)
+          || (!history.firstTokens().equals(backupHistory.firstTokens())
+              && hasLostEntriesOf(summary))
           || (summary.history() == null && !hasDatasetsOf(summary))) {
         throw new FencelineException(
             ErrorCode.ALREADY_EXISTS,
@@ -94,6 +98,16 @@ public final class BackupWriter {
                 .formatted(backup.path()));
       }
     }
+  }
+
+  private boolean hasLostEntriesOf(BackupDirectory.Summary summary) {
+    return summary.gateShardCount() != context.getConfig().gateShardCount()
+        || context.getConfig().listGroupIds().stream()
+            .anyMatch(groupId ->
+                backup.readCheckpoint(
+                    summary,
+                    groupId,
+                    context.getGroupClient().call(new GetLogCutoffs(groupId))::dropsEntriesOf));
   }
 
   /** Identifies the cluster of a backup from before release 0.5.0, which has no history id. */

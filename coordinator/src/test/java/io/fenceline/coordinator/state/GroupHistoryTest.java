@@ -12,19 +12,18 @@ class GroupHistoryTest {
       new GroupHistory(List.of(100L), List.of(8L), List.of());
 
   @Test
-  void descendsFromBackupThatItWasRestoredFromButNotFromLaterOne() {
+  void descendsFromBackupThatItWasRestoredFromButNotViceVersa() {
     var restored = new GroupHistory(List.of(100L, BACKUP_TIME), List.of(8L, 901L), List.of(900L));
 
-    assertThat(restored.isDescendantOf(BACKUP, BACKUP_TIME)).isTrue();
-    assertThat(restored.isDescendantOf(BACKUP, BACKUP_TIME + 1)).isFalse();
-    assertThat(BACKUP.isDescendantOf(restored, BACKUP_TIME + 1)).isFalse();
+    assertThat(restored.isDescendantOf(BACKUP)).isTrue();
+    assertThat(BACKUP.isDescendantOf(restored)).isFalse();
   }
 
   @Test
   void doesNotDescendFromBackupWhoseTokensAForcedRecoveryHasLost() {
     var recovered = new GroupHistory(List.of(100L), List.of(7L, 950L), List.of(900L));
 
-    assertThat(recovered.isDescendantOf(BACKUP, BACKUP_TIME)).isFalse();
+    assertThat(recovered.isDescendantOf(BACKUP)).isFalse();
   }
 
   @Test
@@ -32,7 +31,7 @@ class GroupHistoryTest {
     var released = new GroupHistory(List.of(), List.of(8L), List.of());
     var empty = new GroupHistory(List.of(900L), List.of(1L), List.of());
 
-    assertThat(BACKUP.isDescendantOf(released, BACKUP_TIME)).isTrue();
-    assertThat(empty.isDescendantOf(released, BACKUP_TIME)).isFalse();
+    assertThat(BACKUP.isDescendantOf(released)).isTrue();
+    assertThat(empty.isDescendantOf(released)).isFalse();
   }
 }

@@ -24,14 +24,10 @@ public record GroupHistory(List<Long> historyIds, List<Long> nextTokens, List<Lo
     return historyIds.size() == 1 && firstTokens.contains(getHistoryId() / 1_000);
   }
 
-  /** Returns whether this state derives from {@code backup}, the state at {@code backupTime}. */
-  public boolean isDescendantOf(GroupHistory backup, long backupTime) {
-    int restoreIndex = backup.historyIds.size();
+  /** Returns whether this state has the history ids, epochs and tokens of {@code backup}. */
+  public boolean isDescendantOf(GroupHistory backup) {
     int epochIndex = backup.firstTokens.size();
     return startsWith(historyIds, backup.historyIds)
-        && (restoreIndex == 0
-            || restoreIndex == historyIds.size()
-            || historyIds.get(restoreIndex) >= backupTime)
         && startsWith(firstTokens, backup.firstTokens)
         && nextTokens.get(epochIndex) >= backup.nextTokens.get(epochIndex);
   }

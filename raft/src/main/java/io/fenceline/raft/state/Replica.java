@@ -42,8 +42,16 @@ public final class Replica<C, M extends StateMachine<C>> {
     records = new RecordStore(store);
     machine = machineFactory.apply(store);
     lineage = Lineage.read(records);
-    appliedTime = records.find(TIME_KEY, LogTime.class).orElse(LogTime.ZERO);
+    appliedTime = readAppliedTime(records);
     advanceElapsedTime(appliedTime.elapsedNanos());
+  }
+
+  static LogTime readAppliedTime(RecordStore records) {
+    return records.find(TIME_KEY, LogTime.class).orElse(LogTime.ZERO);
+  }
+
+  public LogCutoffs readCutoffs() {
+    return LogCutoffs.readCutoffs(records);
   }
 
   /** Thread-safe. */
@@ -77,6 +85,7 @@ public final class Replica<C, M extends StateMachine<C>> {
 
   /** Applies a committed entry, and returns its reply or throws its rejection. */
   public Object applyEntry(LoggedCommand<C> entry) {
+    long previousWallNanos = appliedTime.wallNanos();
     LogTime time = appliedTime.advanceTo(entry.time());
     appliedTime = time;
     advanceElapsedTime(time.elapsedNanos());
@@ -91,6 +100,9 @@ public final class Replica<C, M extends StateMachine<C>> {
     C command = entry.command();
     if (command == null) {
       machine.startTokenEpoch(time);
+      if (time.policy().isAtLeast(FeatureLevel.RELEASE_0_5)) {
+        LogCutoffs.addCutoff(records, previousWallNanos);
+      }
       if (lineage.isTokenEpochPending()) {
         lineage =
             new Lineage(lineage.historyIds(), false, time.wallNanos(), List.of(), false)

@@ -8,6 +8,7 @@ import io.fenceline.client.ClientConfig;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.cluster.GroupClient;
 import io.fenceline.cluster.catalog.CatalogClient;
+import io.fenceline.coordinator.backup.BackupDirectory;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.node.config.ClusterDirectory;
@@ -342,6 +343,70 @@ class DisasterRecoveryIT {
       history.verifyAndExtend(restored);
 
       runOnDirectory(restored, "backup", backup).requireOutput();
+    }
+  }
+
+  @Test
+  void replacesOlderBackupButNotNewerOneWhateverTheirStartTimes(
+      @TempDir Path older, @TempDir Path source, @TempDir Path newer) throws IOException {
+    try (TestCluster original = createSmallCluster().start()) {
+      runOnDirectory(original, "backup", older).requireOutput();
+      original.runCli("user", "add", "alice", "--role=reader").requireOutput();
+      runOnDirectory(original, "backup", source).requireOutput();
+      original.runCli("user", "add", "bob", "--role=reader").requireOutput();
+      runOnDirectory(original, "backup", newer).requireOutput();
+    }
+    shiftStartTime(newer, Duration.ofHours(-1));
+    try (TestCluster restored = createSmallCluster().create()) {
+      runOnDirectory(restored, "restore", source).requireOutput();
+
+      assertThat(runOnDirectory(restored, "backup", newer).stderr()).contains("has lost");
+      runOnDirectory(restored, "backup", older).requireOutput();
+      runOnDirectory(restored, "backup", older).requireOutput();
+    }
+  }
+
+  /** Rewrites {@code backup} as if its host's clock had been wrong by {@code offset}. */
+  private static void shiftStartTime(Path backup, Duration offset) throws IOException {
+    long startTime = new BackupDirectory(backup).readSummary().startTime();
+    String oldText = Long.toString(startTime);
+    String newText = Long.toString(startTime + offset.toNanos());
+    Path summary = backup.resolve("backup.json");
+    Files.writeString(summary, Files.readString(summary).replace(oldText, newText));
+    try (Stream<Path> checkpoints = Files.list(backup.resolve("state"))) {
+      for (Path checkpoint : checkpoints.toList()) {
+        String name = checkpoint.getFileName().toString();
+        Files.move(checkpoint, checkpoint.resolveSibling(name.replace(oldText, newText)));
+      }
+    }
+  }
+
+  @Test
+  void continuesRestoreFromItsOwnLaterBackup(@TempDir Path backup, @TempDir Path otherBackup)
+      throws IOException {
+    try (TestCluster original = createSmallCluster().start()) {
+      history.publishNextDay(original);
+      runOnDirectory(original, "backup", backup).requireOutput();
+    }
+    long sourceTime = new BackupDirectory(backup).readSummary().startTime();
+    try (TestCluster other = createSmallCluster().create()) {
+      runOnDirectory(other, "restore", backup).requireOutput();
+      runOnDirectory(other, "backup", otherBackup).requireOutput();
+    }
+    try (TestCluster restored = createSmallCluster().create()) {
+      runOnDirectory(restored, "restore", backup).requireOutput();
+      runOnDirectory(restored, "backup", backup).requireOutput();
+      // Recreates the state of a restore that was interrupted before its blobs.
+      restored.killAllNodes();
+      restored.wipeNode(restored.getNode("store-1"));
+      Files.createFile(
+          restored.getNode("coordinator-1").getDataDirectory().resolve("restoring-" + sourceTime));
+
+      assertThat(runOnDirectory(restored, "restore", otherBackup).stderr())
+          .contains("another restore");
+      runOnDirectory(restored, "restore", backup).requireOutput();
+
+      history.verifyAndExtend(restored);
     }
   }
 
