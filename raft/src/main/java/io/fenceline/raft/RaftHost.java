@@ -82,8 +82,6 @@ public final class RaftHost implements AutoCloseable {
           "{} is a copy of a sole voter's directory, so it waits for all coordinators of cluster.json. If they are lost and the copy is current, start it once with --trust-disk",
           context.getDataDirectory());
     }
-    // The stores cannot confirm a copy, because they can be from the same image.
-    List<Address> witnesses = isUnconfirmedCopy ? List.of() : settings.storeAddresses();
     resources =
         new HostResources(
             context.getNodeInfo().address(),
@@ -92,7 +90,7 @@ public final class RaftHost implements AutoCloseable {
             logDatabase,
             transport,
             leadershipCheck,
-            new SoleVoterCheck(founders, witnesses, transport),
+            new SoleVoterCheck(founders, settings.storeAddresses(), isUnconfirmedCopy, transport),
             new StoredHistoryId(logDatabase),
             clock);
     peers = new PeerMonitor(resources, clock, this::listMembers, branchGuard);

@@ -28,6 +28,7 @@ final class SoleVoterCheck {
 
   private final List<Address> coordinators;
   private final List<Address> stores;
+  private final boolean isCopy;
   private final Transport transport;
   private final Map<GroupId, LogPosition> witnessedPositions = new ConcurrentHashMap<>();
   private final Set<GroupId> outdatedGroupIds = new HashSet<>();
@@ -35,7 +36,10 @@ final class SoleVoterCheck {
   private long queryNanos = System.nanoTime() - QUERY_INTERVAL_NANOS;
   private volatile long answerCount;
 
-  SoleVoterCheck(List<Address> coordinators, List<Address> stores, Transport transport) {
+  /** If {@code isCopy}, {@code stores} cannot confirm the log, because they can be copies too. */
+  SoleVoterCheck(
+      List<Address> coordinators, List<Address> stores, boolean isCopy, Transport transport) {
+    this.isCopy = isCopy;
     this.coordinators = coordinators;
     this.stores = stores;
     this.transport = transport;
@@ -57,7 +61,7 @@ final class SoleVoterCheck {
     boolean hasEnoughAnswers = answerCount > stores.size() / 2;
     LogPosition witnessed = witnessedPositions.getOrDefault(groupId, LogPosition.EMPTY);
     if (replica.lastPosition().isAtLeast(witnessed)) {
-      return hasEnoughAnswers;
+      return hasEnoughAnswers && !isCopy;
     }
     if (outdatedGroupIds.add(groupId)) {
       LOGGER.warn(

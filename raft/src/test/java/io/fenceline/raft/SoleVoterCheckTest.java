@@ -45,7 +45,7 @@ class SoleVoterCheckTest {
             false,
             false,
             0);
-    return new SoleVoterCheck(HOSTS, HOSTS, transport)
+    return new SoleVoterCheck(HOSTS, HOSTS, false, transport)
         .listAwaitedPeers(GroupId.CATALOG, List.of(survivor));
   }
 }
