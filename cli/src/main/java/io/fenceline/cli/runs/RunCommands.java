@@ -8,6 +8,8 @@ import io.fenceline.cli.TextTable;
 import io.fenceline.client.runs.Run;
 import io.fenceline.client.runs.RunApi;
 import io.fenceline.client.runs.TaskAttempt;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
@@ -184,7 +186,14 @@ public final class RunCommands {
   public static final class Retry extends RunAction {
     @Override
     protected void execute() throws IOException {
-      printRun(createClient().retryRun(runId));
+      Run run = createClient().retryRun(runId);
+      if (run.stopTime() != null) {
+        throw new FencelineException(
+            ErrorCode.INVALID_STATE,
+            "Run %s is a stopped stream, which cannot resume. Continue it with 'fenceline live start --from'"
+                .formatted(runId));
+      }
+      printRun(run);
     }
   }
 

@@ -75,6 +75,7 @@ class IndirectAccessIT {
             .until(() -> client.getDataset("stopped"), dataset -> !dataset.isLive());
 
     assertThat(client.retryRun(runId).state()).isEqualTo(Run.State.SUCCEEDED);
+    assertFailure(runCliAs(alice, "runs", "retry", runId), 1, "live start --from");
     assertThat(client.getDataset("stopped")).isEqualTo(expected);
   }
 
