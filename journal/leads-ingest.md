@@ -6,3 +6,5 @@
 - Java's `readWindows` skips a version's gaps. That is the documented `stop_at_cursor`.
 - The note on deferred rows suggested `--backfill`, which skips rows that are stored already. It now names `dataset revert` first.
 - `NaT` in a nested field raises Arrow's `ValueError`. A frame's nested columns cannot be imported, with or without it.
+- An export with one time in 1970 among modern ones is refused like any such file, by reading. It equals a file with a placeholder, and the error says to import those rows on their own.
+- Not examined: `NAME@1 --follow` with a `--from` before the version's first window. The manual says that it fails at a gap.

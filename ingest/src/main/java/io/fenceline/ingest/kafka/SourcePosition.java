@@ -1,5 +1,6 @@
 package io.fenceline.ingest.kafka;
 
+import io.fenceline.client.ingest.ImportApi.Repeats;
 import io.fenceline.client.ingest.KafkaApi.KafkaSource;
 import io.fenceline.client.ingest.ReadOptions;
 import io.fenceline.cluster.catalog.CatalogClient;
@@ -35,7 +36,8 @@ final class SourcePosition {
       long nextSequence,
       KafkaCheckpoint checkpoint,
       @Nullable Discontinuity discontinuity,
-      @Nullable ReadOptions options) {}
+      @Nullable ReadOptions options,
+      @Nullable Repeats repeats) {}
 
   private final CatalogClient catalog;
   private final KafkaSource source;
@@ -57,7 +59,7 @@ final class SourcePosition {
             .map(stored -> stored.decodeValue(StoredPosition.class))
             .filter(stored -> stored.nextSequence() == nextSequence)
             .filter(stored -> !hasSkippedWithOtherOptions(stored, checkpoint))
-            .orElse(new StoredPosition(nextSequence, checkpoint, null, options));
+            .orElse(new StoredPosition(nextSequence, checkpoint, null, options, source.repeats()));
     position.checkpoint().checkFormatVersion();
   }
 
@@ -65,7 +67,7 @@ final class SourcePosition {
     return stored.discontinuity() == null
         && stored.checkpoint().skippedRecordCount() > committed.skippedRecordCount()
         && stored.options() != null
-        && !stored.options().equals(options);
+        && (!stored.options().equals(options) || stored.repeats() != source.repeats());
   }
 
   /** Returns the names of the dataset's sources that ever had a session, also removed ones. */
@@ -103,12 +105,14 @@ final class SourcePosition {
 
   /** Notes that the next batch was committed with {@code checkpoint}. */
   void recordBatch(KafkaCheckpoint checkpoint) {
-    position = new StoredPosition(getNextSequence() + 1, checkpoint, null, options);
+    position =
+        new StoredPosition(getNextSequence() + 1, checkpoint, null, options, source.repeats());
   }
 
   /** Stores {@code checkpoint}, which no row may separate from the current one. */
   void saveCheckpoint(KafkaCheckpoint checkpoint) {
-    savePosition(new StoredPosition(getNextSequence(), checkpoint, null, options));
+    savePosition(
+        new StoredPosition(getNextSequence(), checkpoint, null, options, source.repeats()));
   }
 
   void saveDiscontinuity(DiscontinuityException failure) {
@@ -118,7 +122,9 @@ final class SourcePosition {
             source.topic(),
             failure.getDescription(),
             failure.getResumeCheckpoint());
-    savePosition(new StoredPosition(getNextSequence(), getCheckpoint(), discontinuity, options));
+    savePosition(
+        new StoredPosition(
+            getNextSequence(), getCheckpoint(), discontinuity, options, source.repeats()));
   }
 
   private void savePosition(StoredPosition next) {

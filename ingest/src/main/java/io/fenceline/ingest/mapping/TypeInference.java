@@ -58,7 +58,9 @@ final class TypeInference {
       String text = column.getText(row);
       if (text == null || spelling.isNull(text, false, ColumnType.FLOAT64)) {
         // Some writers spell a missing number "", which must not outvote a sparse column's numbers.
-        hasLiteralNull |= column.isLiteral()[row];
+        hasLiteralNull |=
+            column.isLiteral()[row]
+                && (text == null || !spelling.isNull(text, true, ColumnType.STRING));
       } else if (column.isLiteral()[row]) {
         literalCount++;
       } else {

@@ -45,6 +45,14 @@ class KafkaRecordDecoderTest {
   }
 
   @Test
+  void nullMarkerDecidesNoType() {
+    RecordBatch batch =
+        decodeRecords("{'null_values': ['-']}", "'price': 1, 'bid': '-'").orElseThrow();
+
+    assertThat(SourceMetadata.getValueSchema(batch.schema())).isEqualTo(PRICES);
+  }
+
+  @Test
   void doesNotLetLaterRecordsDecideTheTypeOfANewColumn() {
     assertThat(decodeRecords("{}", "'code': 1.5", "'code': 'x'", "'code': 'y'")).isEmpty();
     assertThat(

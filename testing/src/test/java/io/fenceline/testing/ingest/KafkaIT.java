@@ -136,6 +136,19 @@ class KafkaIT {
   }
 
   @Test
+  void readsSkippedRecordsAgainWithRepeats() {
+    sendRecord("stated", 0, formatRecord(1));
+    sendRecord("stated", 0, formatRecord(2).replace("record_id", "size"));
+    addSource("stated", "--skip-invalid");
+    Recordings.waitUntil(() -> getStatus("stated").skippedRecordCount() == 1);
+
+    addSource("stated", "--skip-invalid", "--repeats=records");
+    waitUntilReadOrStopped("stated", 2);
+
+    assertThat(cluster.getClient().getDataset("stated").rowCount()).isEqualTo(2);
+  }
+
+  @Test
   void skipsRecordWithoutRecordId() {
     assertSecondRecordSkipped(
         "unnumbered", formatRecord(1), formatRecord(2).replace("record_id", "size"));
