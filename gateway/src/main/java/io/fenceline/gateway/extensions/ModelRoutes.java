@@ -84,7 +84,10 @@ public final class ModelRoutes implements RouteGroup {
         "Pass either --known-time, with the time from which the version existed, or --live");
     Arguments.checkArgument(
         context.findDataset(name).stream()
-            .allMatch(dataset -> dataset.schema().equals(ModelDataset.SCHEMA)),
+            .allMatch(dataset ->
+                dataset.schema().equals(ModelDataset.SCHEMA)
+                    || (dataset.schema().columns().isEmpty()
+                        && dataset.statistics().rowCount() == 0)),
         "Dataset '%s' exists and is not a model".formatted(name));
     TreeModel model = readModel(call);
     context.findDataset(name).ifPresent(dataset -> checkFeatureOrder(model, dataset));
@@ -122,10 +125,7 @@ public final class ModelRoutes implements RouteGroup {
     long frontier =
         context.findDataset(name).map(DatasetInfo::frontier).orElse(DatasetInfo.NO_FRONTIER);
     if (knownTime != null && Times.toNanos(knownTime) <= frontier) {
-      throw new FencelineException(
-          ErrorCode.BEHIND_FRONTIER,
-          "known_time %s is at or before the frontier %s of model '%s'"
-              .formatted(knownTime, Times.format(frontier), name));
+      throw createFrontierError(name, Times.toNanos(knownTime));
     }
     usage.checkImport(
         user,
@@ -210,7 +210,22 @@ public final class ModelRoutes implements RouteGroup {
               null,
               null,
               null));
+    } catch (FencelineException e) {
+      // The catalog's message recommends --backfill, which models lack.
+      throw e.getErrorCode() == ErrorCode.BEHIND_FRONTIER
+          ? createFrontierError(name, knownTime)
+          : e;
     }
+  }
+
+  private FencelineException createFrontierError(String name, long knownTime) {
+    return new FencelineException(
+        ErrorCode.BEHIND_FRONTIER,
+        "known_time %s is at or before the frontier %s of model '%s'. Pass a later --known-time, or use `dataset revert` first"
+            .formatted(
+                Times.format(knownTime),
+                Times.format(context.findDataset(name).orElseThrow().frontier()),
+                name));
   }
 
   /** Returns the known time. A retried request appends the same model again, which is harmless. */

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.runs.Run;
 import io.fenceline.client.runs.RunRequest;
+import io.fenceline.testing.cluster.CliResult;
 import io.fenceline.testing.cluster.TestCluster;
 import java.nio.file.Path;
 import java.util.List;
@@ -69,12 +70,35 @@ class RepeatedRequestIT {
     assertThat(pipelines.readRows(run.runId())).containsExactly("A,1.0");
   }
 
+  @Test
+  void versionBehindTheFrontierNamesARemedyForModels() {
+    tryAddModel("ranker", 1).requireOutput();
+    cluster.runCli("snapshot", "seal", "ranker").requireOutput();
+    assertThat(tryAddModel("ranker", 2).stderr())
+        .contains("BEHIND_FRONTIER", "dataset revert")
+        .doesNotContain("--backfill");
+  }
+
+  @Test
+  void modelThatWasRevertedToEmptyAcceptsAVersion() {
+    for (int score : List.of(1, 2, 1)) {
+      tryAddModel("emptied", score).requireOutput();
+      assertThat(client.getDataset("emptied").rowCount()).isEqualTo(1);
+      cluster.runCli("snapshot", "seal", "emptied").requireOutput();
+      cluster.runCli("dataset", "revert", "emptied", "--to=empty").requireOutput();
+    }
+  }
+
   private static void addModel(int score) {
+    tryAddModel("signal", score).requireOutput();
+  }
+
+  private static CliResult tryAddModel(String name, int score) {
     Path file =
         cluster.writeFile(
             "model.txt",
             "tree\nnum_class=1\nmax_feature_idx=0\nobjective=regression\nTree=0\nsplit_feature=0\nthreshold=0.5\ndecision_type=2\nleft_child=-1\nright_child=-2\nleaf_value=0 %d\n\nend of trees\n"
                 .formatted(score));
-    cluster.runCli("model", "add", "signal", file, "--known-time=2024-01-01").requireOutput();
+    return cluster.runCli("model", "add", name, file, "--known-time=2024-01-01");
   }
 }
