@@ -6,3 +6,4 @@
 - **Fix:** A request for one stream's status repeats the check, and gets its message as a note. The stream continues, because its windows are those that its flow defines.
 - **Test:** `LivePipelineIT.streamThatStartsBeforeItsFeedNotesRecordsThatMissTheirBar`.
 - **Cost:** For a stream without a delay, one such request in 10 s reads the catalog and waits up to 1 s. The sample of records is renewed when the dataset has doubled.
+- **Large ranges:** A submission still reads at most 1 GiB of an input for this check, which is a stated limit. A longer range was skipped silently, and now has a note that says so: `InputTimesTest.reportsARangeAboveTheScanLimitAsUnchecked`.

@@ -92,6 +92,11 @@ final class DelayChecker {
     var notes = new ArrayList<String>();
     for (Input input : reads.listCurrentBarInputs()) {
       LateBars bars = findLateBars(input, windows);
+      if (bars.isUnchecked()) {
+        notes.add(
+            "The range has too many records of '%s' to check whether all of a bar's records miss the delay. Run it in parts to check that"
+                .formatted(input.name()));
+      }
       // `latest` finds a late record in a later bar, which is its purpose if most are late.
       if (bars.getLateBarCount() > 0
           && (reads.isAggregated(input) || 2 * bars.getLateBarCount() <= bars.getBarCount())) {

@@ -135,7 +135,7 @@ public final class InputTimes {
   }
 
   /**
-   * Considers the records of {@code keys}, or all if that is null. Finds none if that would read
+   * Considers the records of {@code keys}, or all if that is null. Checks none if that would read
    * more than {@link DatasetTimes} scans.
    */
   LateBars findLateBars(
@@ -167,7 +167,7 @@ public final class InputTimes {
             .summaryStatistics();
     if (reads.getSum() > DatasetTimes.MAX_SCANNED_BYTE_COUNT
         || reads.getCount() > DatasetTimes.MAX_SCANNED_SEGMENT_COUNT) {
-      return new LateBars();
+      return LateBars.createUnchecked();
     }
     return countLateBars(
         schedule,

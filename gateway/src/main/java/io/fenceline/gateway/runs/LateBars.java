@@ -12,6 +12,18 @@ final class LateBars {
   private long barCount;
   private long lateBarCount;
   private long requiredDelay;
+  private boolean isUnchecked;
+
+  /** Returns the result for a range whose records are too many to read. */
+  static LateBars createUnchecked() {
+    var bars = new LateBars();
+    bars.isUnchecked = true;
+    return bars;
+  }
+
+  boolean isUnchecked() {
+    return isUnchecked;
+  }
 
   /** Adds windows that follow those added before. */
   void addWindows(Schedule schedule, LastBarTimes times) {

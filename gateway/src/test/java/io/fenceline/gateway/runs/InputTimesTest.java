@@ -7,6 +7,8 @@ import io.fenceline.core.ContentHash;
 import io.fenceline.core.Times;
 import io.fenceline.core.record.RecordBatchBuilder;
 import io.fenceline.core.record.Schema;
+import io.fenceline.core.schedule.Schedule;
+import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.core.segment.EncodedSegment;
 import io.fenceline.core.segment.Segment;
 import io.fenceline.core.segment.SegmentRef;
@@ -24,8 +26,8 @@ import org.junit.jupiter.api.Test;
 class InputTimesTest {
   private static final int SEGMENT_COUNT = 20;
   private static final int ROW_COUNT = 1_000;
-  private static final int CLAIMED_BYTE_COUNT = 10 << 20;
 
+  private int claimedByteCount = 10 << 20;
   private final Map<SegmentRef, Segment> segments = new LinkedHashMap<>();
   private final AtomicInteger loadCount = new AtomicInteger();
   private final InputTimes inputTimes =
@@ -51,7 +53,7 @@ class InputTimesTest {
         rows.addRow("K" + row, time, 0, time + Times.HOUR, false);
       }
       EncodedSegment encoded = SegmentWriter.write(rows.build());
-      var blob = new BlobRef(null, ContentHash.of("day" + day), CLAIMED_BYTE_COUNT, List.of());
+      var blob = new BlobRef(null, ContentHash.of("day" + day), claimedByteCount, List.of());
       segments.put(
           new SegmentRef(blob, encoded.statistics()),
           Segment.open(encoded.bytes(), encoded.statistics()));
@@ -83,6 +85,20 @@ class InputTimesTest {
         .hasSize(SEGMENT_COUNT)
         .containsEntry(7 * Times.DAY, 7 * Times.DAY + Times.HOUR);
     assertThat(loadCount).hasValue(SEGMENT_COUNT);
+  }
+
+  @Test
+  void reportsARangeAboveTheScanLimitAsUnchecked() {
+    claimedByteCount = 60 << 20;
+    DatasetInfo ticks = createDataset(row -> (row + 1) * Times.SECOND);
+    var schedule = new Schedule(null, Times.HOUR, Times.HOUR, 0);
+
+    LateBars all = inputTimes.findLateBars(ticks, null, schedule, new WindowRange(0, 24 * 20));
+    LateBars part = inputTimes.findLateBars(ticks, null, schedule, new WindowRange(0, 24 * 10));
+
+    assertThat(all.isUnchecked()).isTrue();
+    assertThat(part.isUnchecked()).isFalse();
+    assertThat(part.getLateBarCount()).isEqualTo(10);
   }
 
   @Test
