@@ -7,3 +7,7 @@
 | It is absent for a stream that starts before its feed | [Fixed](bug-stream-before-feed-lacks-late-bar-note.md). |
 | A calendar's first bar covers a whole long session | Deliberate and released: it would otherwise omit records of its own session. The manual said one day, and is corrected. |
 | `explain` lists only a state's last records | It states the range of event times that it lists. The manual now says so for states. |
+| Streams with `asof` or `previous` on an input flow lag for minutes | Partly reproduced, with 2,000 keys and 200 ms bars on a busy machine. A join on a value that is present lagged at most 47 ms. One on a value that is null for minutes lagged up to 6 s after 4 minutes, against 0.5 s on 0.4.0. That matches the [stated cost](bug-asof-of-flow-exhausts-record-memory.md) of reading older windows from the results. Not changed. |
+| A replay takes much longer than on 0.4.0 | Two replays with lookbacks of 3,000 and 10,000 bars took 9 and 8 s, against 6 and 5 s, with no more CPU time. One with 40 aggregates took 82 s, because [each folds its lookback again](bug-replay-lookback-exceeds-worker-heap.md). On 0.4.0 it ended the worker. Not changed. |
+| A worker's cache reached 18,360 files | No bug by reading: `DiskCache` allows 30,000 segments and 200,000 blocks. The streams above added 19 files in 4 minutes. |
+| A submission that plans slowly starves while a feed commits | Not reproduced. Live submissions that waited 4 s for paused stores succeeded beside a feed. Beside new versions of the same flow name they got one `TIMEOUT`, and their repeat succeeded. |

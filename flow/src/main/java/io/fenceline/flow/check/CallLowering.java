@@ -77,7 +77,8 @@ final class CallLowering {
                     operand.value() instanceof Value.Bars each
                         ? getFactorPower(each.term())
                         : FactorPower.NONE)
-                .toList()));
+                .toList(),
+            declarations.getVersion()));
     return new Value.Bars(
         bars.term(),
         bars.constant(),

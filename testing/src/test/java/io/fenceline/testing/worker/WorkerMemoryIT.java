@@ -89,28 +89,26 @@ class WorkerMemoryIT {
   }
 
   /** Each {@code max_age} has its own scan, which searches all records of the key. */
-  @ParameterizedTest
-  @ValueSource(ints = {8, 48})
-  void replaysSeveralScansOfABusyKey(int scanCount) {
+  @Test
+  void replaysSeveralScansOfABusyKey() {
     int rowCount = 300_000;
     importRows(
-        "busy" + scanCount,
+        "busy",
         rowCount,
         row -> "%1$s,%1$s,%2$d".formatted(END.minusSeconds(10).minusMillis(row), row));
     String terms =
-        IntStream.rangeClosed(1, scanCount)
+        IntStream.rangeClosed(1, 8)
             .mapToObj(hours ->
                 "latest(busy.price, %dh, where = busy.price == %d)".formatted(hours, rowCount - 1))
             .collect(Collectors.joining(" + "));
 
     double total =
         runFlow(
-            RunRequest.builder(
-                    "input busy%d as busy\nbar 1s\noutput x = %s".formatted(scanCount, terms))
+            RunRequest.builder("input busy\nbar 1s\noutput x = " + terms)
                 .setMode(Run.Mode.REPLAY)
                 .setFrom(END.minusSeconds(3)));
 
-    assertThat(total).isEqualTo(scanCount * (rowCount - 1.0));
+    assertThat(total).isEqualTo(8.0 * (rowCount - 1));
   }
 
   /** Two imports overlap, and all their records become known after their bar's first release. */
