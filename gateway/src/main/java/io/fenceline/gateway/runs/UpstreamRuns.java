@@ -87,7 +87,6 @@ final class UpstreamRuns {
         // Any other run can be queued for long. The gate still computes each window only once.
         if (run.mode() == RunMode.BATCH
             && run.owner().equals(reader.status().owner())
-            && link.windows().contains(run.windows())
             && run.windows().contains(missing)
             && RunLinks.of(run).origin() != null) {
           return Optional.of(run.runId());

@@ -256,7 +256,9 @@ class LivePipelineIT {
     String text = "input \"queued@1\" as up\nbar 1d\noutput x = last(up.x) * ";
     Instant from = Instant.parse("2024-01-08T00:00:00Z");
 
-    Run first = client.submitRun(RunRequest.builder(text + 2).setFrom(from).build());
+    Run first =
+        client.submitRun(
+            RunRequest.builder(text + "ts_count(last(up.x), 2)").setFrom(from).build());
     await().atMost(Duration.ofMinutes(1)).until(() -> listRunningIds().size() == 3);
     Run second = client.submitRun(RunRequest.builder(text + 3).setFrom(from).build());
 
