@@ -206,7 +206,10 @@ public final class FlowRegistry {
     return versions;
   }
 
-  /** Prefers a running stream of the version, then its last stream, and then its first run. */
+  /**
+   * Prefers a running stream of the version, then its last stream if that has windows, and then its
+   * first run.
+   */
   private Optional<RunStatus> resolveRun(NamedFlow flow, String key, StoredVersion version) {
     Optional<RunId> streamId = findStreamId(key);
     Optional<RunStatus> lastStream = streamId.flatMap(flows::findRun);
@@ -216,8 +219,9 @@ public final class FlowRegistry {
             streamId.flatMap(_ ->
                 listRunningStreams(flow, version.flowId()).stream()
                     .max(Comparator.comparingLong(RunStatus::submitTime))))
-        .or(() -> lastStream)
-        .or(() -> flows.findRun(version.runId()));
+        .or(() -> lastStream.filter(stream -> !stream.windows().isEmpty()))
+        .or(() -> flows.findRun(version.runId()))
+        .or(() -> lastStream);
   }
 
   /** Lists the running live and on-seal runs of a version. */

@@ -62,6 +62,20 @@ final class PublishedRanges {
     return ranges.stream().reduce(WindowRange::span).map(selected::intersect).orElse(EMPTY);
   }
 
+  /** Returns the start of the first published range that one of the owner's runs reaches. */
+  long findOwnStart() {
+    long ownStart =
+        versions.stream()
+            .flatMap(this::streamOwnWindows)
+            .mapToLong(WindowRange::start)
+            .reduce(versions.getFirst().run().windows().start(), Math::min);
+    return ranges.stream()
+        .filter(range -> range.end() >= ownStart)
+        .mapToLong(WindowRange::start)
+        .findFirst()
+        .orElse(WindowRange.UNBOUNDED_END);
+  }
+
   /** Returns the span of the owner's runs in {@code selected}, and of its explicit bounds. */
   private WindowRange findRequiredRange(WindowRange selected, boolean hasStart, boolean hasEnd) {
     return Stream.concat(

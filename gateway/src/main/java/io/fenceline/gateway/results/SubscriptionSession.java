@@ -111,11 +111,10 @@ final class SubscriptionSession {
           ? streamFinder.apply(dueWindow).map(run -> run.windows().start()).orElse(runStart)
           : runStart;
     }
-    return gate.streamPublications(
-            source.getFlowId(), new WindowRange(WindowRange.ALL.start(), runStart))
-        .mapToLong(publication -> publication.windows().start())
-        .findFirst()
-        .orElse(runStart);
+    var earlierWindows = new WindowRange(WindowRange.ALL.start(), runStart);
+    return gate.streamPublications(source.getFlowId(), earlierWindows).findAny().isEmpty()
+        ? runStart
+        : Math.min(runStart, new PublishedRanges(gate, flows, List.of(source)).findOwnStart());
   }
 
   /** A version that never ran live names its first run, which need not hold all its windows. */

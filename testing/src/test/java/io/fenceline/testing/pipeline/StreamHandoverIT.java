@@ -164,4 +164,34 @@ class StreamHandoverIT {
           .contains("OUTSIDE_CALENDAR", "calendar update");
     }
   }
+
+  @Test
+  void streamThatWasStoppedBeforeItsStartHidesNoWindow() {
+    String text = FLOW.formatted("unused", "0s", 7);
+    client.stopStream(awaitWindow(pipelines.startStream(text, null)).runId());
+
+    client.stopStream(pipelines.startStream(text, Instant.now().plus(Duration.ofHours(1))).runId());
+
+    assertThat(cluster.runCli("results", "get", "unused@1", "--follow").requireOutput())
+        .contains("A,7.0");
+  }
+
+  @Test
+  void defaultStartIgnoresSeparateWindowsThatOnlyAReaderNeeded() {
+    Instant from = Instant.parse("2024-02-01T00:00:00Z");
+    client.runFlow(
+        RunRequest.builder(FLOW.formatted("read", "0s", 8))
+            .setFrom(from)
+            .setTo(from.plusSeconds(1))
+            .build());
+
+    client.runFlow(
+        RunRequest.builder("input \"read@1\" as up\nbar 1s\noutput x = last(up.x)")
+            .setFrom(from.minusSeconds(60))
+            .setTo(from.minusSeconds(59))
+            .build());
+
+    assertThat(cluster.runCli("results", "get", "read@1", "--follow").requireOutput().lines())
+        .hasSize(6);
+  }
 }
