@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.results.Subscription;
 import io.fenceline.client.runs.Run;
+import io.fenceline.client.runs.RunRequest;
 import io.fenceline.cluster.gate.GateClient;
 import io.fenceline.protocol.gate.RunId;
 import io.fenceline.testing.cluster.TestCluster;
