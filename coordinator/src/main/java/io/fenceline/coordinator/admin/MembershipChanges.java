@@ -15,6 +15,7 @@ import io.fenceline.protocol.admin.AdminProtocol.ListVoters;
 import io.fenceline.protocol.catalog.FencedCatalogCommand;
 import io.fenceline.protocol.cluster.MembershipProtocol.NodeStatus;
 import io.fenceline.protocol.cluster.NodeRole;
+import io.fenceline.protocol.tier.TierMetrics;
 import io.fenceline.raft.RaftGroup;
 import io.fenceline.raft.RaftHost;
 import io.fenceline.raft.RaftMember;
@@ -85,6 +86,7 @@ public final class MembershipChanges {
   private static void checkRemainingStores(NodeContext context, NodeId nodeId) {
     List<NodeStatus> stores =
         new ArrayList<>(context.getNodeDirectory().reloadNodes(NodeRole.STORE));
+    boolean hadBucketReader = hasBucketReader(stores);
     boolean isStore = stores.removeIf(store -> store.node().nodeId().equals(nodeId));
     long domainCount = NodeStatus.countFailureDomains(stores);
     int copyCount = context.getConfig().copyCount();
@@ -94,6 +96,17 @@ public final class MembershipChanges {
           "Without %s, stores are up in %d failure domains, but each blob needs %d; add a store first"
               .formatted(nodeId, domainCount, copyCount));
     }
+    if (hadBucketReader && !hasBucketReader(stores)) {
+      throw new FencelineException(
+          ErrorCode.INVALID_STATE,
+          "Without %s, no store in service can read the object store; restart one with object-store.json first"
+              .formatted(nodeId));
+    }
+  }
+
+  private static boolean hasBucketReader(List<NodeStatus> stores) {
+    return stores.stream()
+        .anyMatch(store -> store.isInService() && TierMetrics.hasBucket(store.metrics()));
   }
 
   /** Fails unless this coordinator leads the group. */

@@ -233,6 +233,20 @@ class ObjectStoreIT {
   }
 
   @Test
+  void drainsStoreWithTheBucketOnlyOnceAnotherHasIt() throws IOException {
+    try (TestCluster cluster = createSmallCluster().stores(4).start()) {
+      cluster.getDirectory().writeTierSettings(BUCKET.createSettings("drained", SOON));
+      cluster.restartNode(cluster.getNode("store-1"));
+
+      assertThat(cluster.runCli("cluster", "drain", "store-1").stderr())
+          .contains("can read the object store");
+
+      cluster.restartNode(cluster.getNode("store-2"));
+      cluster.runCli("cluster", "drain", "store-1").requireOutput();
+    }
+  }
+
+  @Test
   void reportsTruncatedObjectAsCorrupt() throws IOException {
     try (var tier = TieredCluster.start(createSmallCluster().create(), BUCKET, "short", SOON)) {
       tier.importPrices("prices", 10);
