@@ -179,6 +179,7 @@ class StreamHandoverIT {
 
   @Test
   void defaultStartIgnoresSeparateWindowsThatOnlyAReaderNeeded() {
+    cluster.runCli("snapshot", "seal").requireOutput();
     Instant from = Instant.parse("2024-02-01T00:00:00Z");
     client.runFlow(
         RunRequest.builder(FLOW.formatted("read", "0s", 8))
