@@ -4,14 +4,23 @@ import static io.fenceline.core.Times.SECOND;
 import static io.fenceline.engine.bars.AggregatorFixture.SCHEMA;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
 import io.fenceline.core.record.RecordBatchBuilder;
+import io.fenceline.core.segment.SegmentWriter;
 import io.fenceline.engine.Evaluator;
 import io.fenceline.engine.bars.block.BlockBarSource;
 import io.fenceline.flow.plan.Plan;
+import io.fenceline.reference.TestCatalog;
+import io.fenceline.reference.TestDataset;
 import io.fenceline.reference.WindowRows;
+import io.fenceline.reference.generator.TestSegments;
 import java.lang.foreign.Arena;
+import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -51,5 +60,56 @@ class ReservedTablesTest {
         assertThat(values.get("K" + key)).containsExactly(slope * ROW_COUNTS[key] + intercept);
       }
     }
+  }
+
+  /** Each large load allocates its rows, so the allocated bytes measure the loads. */
+  @Test
+  void revisesARareLatestWithoutASearchForEachPart() {
+    Plan plan =
+        AggregatorFixture.compileOutput("lag(latest(trades.size, 1h, where = trades.size > 1), 1)");
+    var fixture = new AggregatorFixture(plan, Arena.ofAuto());
+    var rows = new RecordBatchBuilder(SCHEMA);
+    for (int row = 1; row <= 100_000; row++) {
+      rows.addRow("A", row, 0, SECOND, false).setLong(0, row == 1 ? 5 : 1);
+    }
+    fixture.appendRows(rows, 1);
+    var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long startByteCount = threads.getCurrentThreadAllocatedBytes();
+
+    fixture.appendRows(AggregatorFixture.createTrade(2, 2, 7), 2);
+
+    assertThat(threads.getCurrentThreadAllocatedBytes() - startByteCount).isLessThan(300 << 20);
+    assertThat(new Evaluator(plan, fixture.source).evaluateWindow(2).columns()[0])
+        .containsExactly(7);
+  }
+
+  /** The joins would exceed the budget if they were as long as the quotes. */
+  @Test
+  void reservesJoinsForTheRowsOfTheirOwnInput() {
+    String terms =
+        IntStream.rangeClosed(1, 150)
+            .mapToObj("asof(quotes.size, %ds)"::formatted)
+            .collect(Collectors.joining(", "));
+    Plan plan =
+        TestCatalog.of(
+                new TestDataset("trades", SCHEMA, List.of()),
+                new TestDataset("quotes", SCHEMA, List.of()))
+            .compileFlow(
+                "input trades\ninput quotes\nbar 1s\noutput x = sum(trades.size + coalesce(%s))"
+                    .formatted(terms));
+    var quotes = new RecordBatchBuilder(SCHEMA);
+    for (int row = 1; row <= 300_000; row++) {
+      quotes.addRow("A", row, 0, row, false).setLong(0, 1);
+    }
+    var segments = new TestSegments();
+    segments.addSegment("quotes", SegmentWriter.write(quotes.build()));
+    segments.addSegment(
+        "quotes", SegmentWriter.write(AggregatorFixture.createTrade(50, 1, 2).build()));
+    segments.addSegment(
+        "trades", SegmentWriter.write(AggregatorFixture.createTrade(50, 1, 10).build()));
+
+    BarSource blocks = BlockBarSource.compute(plan, segments.getManifests(), segments, 1, 1);
+
+    assertThat(new Evaluator(plan, blocks).evaluateWindow(1).columns()[0]).containsExactly(12);
   }
 }

@@ -2,6 +2,7 @@ package io.fenceline.engine.bars.fold;
 
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
+import io.fenceline.flow.plan.Input;
 import io.fenceline.flow.plan.Node;
 import java.util.List;
 import java.util.concurrent.Semaphore;
@@ -37,11 +38,16 @@ final class BufferBudget {
   private static final int CHANGE_BYTES_PER_IRREGULAR_ROW = 96;
 
   private final List<Node.Aggregate> aggregates;
+
+  /** The input of each reader. */
+  private final List<Input> inputs;
+
   private final long bytesPerRow;
   private int reservedMibCount;
 
   BufferBudget(List<Node.Aggregate> aggregates, InputUsage usage) {
     this.aggregates = aggregates;
+    inputs = List.copyOf(usage.getReaches().keySet());
     bytesPerRow = (long) Double.BYTES * usage.getTermCount() + getJoinBytesPerRow(usage);
   }
 
@@ -76,13 +82,9 @@ final class BufferBudget {
       // A load frees its temporary copy before the first aggregate is folded.
       temporaryByteCount =
           Math.max(temporaryByteCount, rowCount * reader.getTemporaryRowByteCount());
-      for (Node.Aggregate aggregate : aggregates) {
-        temporaryByteCount =
-            Math.max(
-                temporaryByteCount,
-                rowCount * countTemporaryBytesPerRow(aggregate)
-                    + irregularCount * countTemporaryBytesPerIrregularRow(aggregate));
-      }
+    }
+    for (Node.Aggregate aggregate : aggregates) {
+      temporaryByteCount = Math.max(temporaryByteCount, countTemporaryBytes(aggregate, readers));
     }
     reservedMibCount =
         acquireMibs(
@@ -123,6 +125,25 @@ final class BufferBudget {
     int acquiredMibCount = (int) Math.min(SHARED_MIB_COUNT, mibCount * overheadFactor);
     FREE_MIBS.acquireUninterruptibly(acquiredMibCount);
     return acquiredMibCount;
+  }
+
+  /** A column or join is as long as its own input's table, and the result at most the longest. */
+  private long countTemporaryBytes(Node.Aggregate aggregate, RecordReader[] readers) {
+    var usage = new InputUsage(List.of(aggregate));
+    long byteCount = 0;
+    long maxRowCount = 0;
+    for (int index = 0; index < readers.length; index++) {
+      Input input = inputs.get(index);
+      long rowCount = readers[index].getAllowedRowCount();
+      maxRowCount = Math.max(maxRowCount, rowCount);
+      byteCount +=
+          rowCount * Double.BYTES * usage.getColumnNames(input).size()
+              + rowCount * BYTES_PER_JOINED_ROW * usage.getJoinCount(input)
+              + readers[index].getTable().allowedIrregularCount
+                  * countTemporaryBytesPerIrregularRow(aggregate);
+    }
+    return byteCount
+        + (usage.getTermCount() > usage.getColumnCount() ? maxRowCount * Double.BYTES : 0);
   }
 
   private static long countTemporaryBytesPerIrregularRow(Node.Aggregate aggregate) {

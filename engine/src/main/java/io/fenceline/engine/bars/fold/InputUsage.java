@@ -22,6 +22,7 @@ import java.util.stream.Collectors;
 public final class InputUsage {
   private final Map<Input, Long> reaches = new LinkedHashMap<>();
   private final Map<Input, Set<String>> columnNames = new HashMap<>();
+  private final Map<Input, Integer> joinCountsByInput = new HashMap<>();
   private int termCount;
   private int joinCount;
   private boolean readsEventTimes;
@@ -97,6 +98,11 @@ public final class InputUsage {
     return joinCount;
   }
 
+  /** Returns the number of joins that are evaluated for each row of {@code input}. */
+  int getJoinCount(Input input) {
+    return joinCountsByInput.getOrDefault(input, 0);
+  }
+
   private void visitTerm(
       RecordExpression expression, Input input, long reach, Set<RecordExpression> joins) {
     reaches.merge(input, reach, Math::max);
@@ -107,11 +113,11 @@ public final class InputUsage {
       case RecordExpression.Elementwise call ->
           call.arguments().forEach(argument -> visitTerm(argument, input, reach, joins));
       case RecordExpression.Previous join -> {
-        joins.add(join);
+        joinCountsByInput.merge(input, joins.add(join) ? 1 : 0, Integer::sum);
         visitTerm(join.value(), input, BarRange.addSaturating(reach, join.maxAge()), joins);
       }
       case RecordExpression.AsOf join -> {
-        joins.add(join);
+        joinCountsByInput.merge(input, joins.add(join) ? 1 : 0, Integer::sum);
         visitTerm(join.value(), join.input(), BarRange.addSaturating(reach, join.maxAge()), joins);
       }
       case RecordExpression.InSession _ -> readsEventTimes = true;

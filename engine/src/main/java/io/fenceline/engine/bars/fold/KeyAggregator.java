@@ -175,6 +175,11 @@ public final class KeyAggregator {
     return readers[0].getTable().cellCount > 0;
   }
 
+  /** Returns the row count of the last fold's largest table. */
+  int getLoadedRowCount() {
+    return findLargestTable().rowCount;
+  }
+
   /** Returns how long before a bar's start any input is read, in nanoseconds. */
   long getMaxReach() {
     return maxReach;

@@ -27,6 +27,11 @@ public final class RecordAggregator {
   /** Chosen by measurement: journal/live-revisions.md. */
   public static final int DEFAULT_PART_ROW_COUNT = 96;
 
+  /** The parts of one cell may load this many rows, and a few times the cell's estimated rows. */
+  private static final int MIN_REFOLDED_ROW_COUNT = 8192;
+
+  private static final int MAX_REFOLDED_ROW_FACTOR = 4;
+
   private final KeyAggregator aggregator;
   private final List<CellRow> rows;
   private final List<AggregateKernel> kernels;
@@ -112,11 +117,8 @@ public final class RecordAggregator {
    * @param parts those of an earlier fold of the cell, in which all changes since then are marked
    */
   public @Nullable CellParts foldCell(int slot, BarRange bar, @Nullable CellParts parts) {
-    if (parts != null) {
-      refoldChangedParts(slot, bar, parts);
-      if (tryMergeParts(slot, parts)) {
-        return parts;
-      }
+    if (parts != null && tryRefoldChangedParts(slot, bar, parts) && tryMergeParts(slot, parts)) {
+      return parts;
     }
     clearValues(slot);
     dependencyBound = OptionalLong.empty();
@@ -137,13 +139,19 @@ public final class RecordAggregator {
     return dependencyBound.orElseGet(aggregator::findDependencyBound);
   }
 
-  private void refoldChangedParts(int slot, BarRange bar, CellParts parts) {
+  /** Returns false once the parts' searches for earlier rows cost more than a whole fold. */
+  private boolean tryRefoldChangedParts(int slot, BarRange bar, CellParts parts) {
     long bound = Long.MIN_VALUE;
     long changedTime = Long.MIN_VALUE;
     int partRowCount = Math.max(minPartRowCount, parts.getCount());
+    long remainingRowCount =
+        MIN_REFOLDED_ROW_COUNT + (long) MAX_REFOLDED_ROW_FACTOR * partRowCount * parts.getCount();
     for (int part = 0; part < parts.getCount(); part++) {
       changedTime = Math.max(changedTime, parts.getChangedTime(part));
       if (changedTime > bound) {
+        if (remainingRowCount < 0) {
+          return false;
+        }
         BarRange interval =
             bar.selectInterval(
                 part == 0 ? bar.getStartTime(0) : parts.getEndTime(part - 1),
@@ -152,11 +160,13 @@ public final class RecordAggregator {
             aggregator.foldKey(slot, interval, table -> splitRows(table, interval, partRowCount));
         replacement = replacement == null ? createEmptyPart(interval.getEndTime()) : replacement;
         bound = Math.max(bound, aggregator.findDependencyBound());
+        remainingRowCount -= aggregator.getLoadedRowCount();
         parts.replacePart(part, replacement);
         part += replacement.getCount() - 1;
       }
     }
     dependencyBound = OptionalLong.of(bound);
+    return true;
   }
 
   private boolean tryMergeParts(int slot, CellParts parts) {
