@@ -20,8 +20,10 @@ import io.fenceline.protocol.gate.RunMode;
 import io.fenceline.protocol.gate.RunSpec;
 import io.fenceline.protocol.gate.RunStatus;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** Plans the runs that verify other runs. Thread-safe. */
 record VerificationPlanner(ClusterClients cluster, FlowBinder binder) {
@@ -80,7 +82,7 @@ record VerificationPlanner(ClusterClients cluster, FlowBinder binder) {
             .toList();
     Snapshot snapshot = cluster.catalog().call(new CatalogCommand.CaptureSnapshot(datasetIds));
     var lastReadTimes = new HashMap<ContentHash, Long>();
-    collectLastReadTimes(flow.plan(), windows, lastReadTimes);
+    collectLastReadTimes(flow.plan(), windows, lastReadTimes, new HashSet<>());
     for (DatasetInfo dataset : snapshot.datasets()) {
       // A restore or forced recovery can keep windows whose input it has lost.
       if (!dataset.isLive()
@@ -96,15 +98,18 @@ record VerificationPlanner(ClusterClients cluster, FlowBinder binder) {
 
   /** Finds the last as-of time at which each dataset is read, directly or by an upstream flow. */
   private void collectLastReadTimes(
-      Plan plan, WindowRange windows, Map<ContentHash, Long> timesById) {
-    if (windows.isEmpty()) {
+      Plan plan,
+      WindowRange windows,
+      Map<ContentHash, Long> timesById,
+      Set<Map.Entry<ContentHash, Long>> visitedEnds) {
+    if (windows.isEmpty() || !visitedEnds.add(Map.entry(plan.getFlowId(), windows.end()))) {
       return;
     }
     long asOfTime = plan.getSchedule().getAsOfTime(windows.end() - 1);
     plan.getInputs().forEach(input -> timesById.merge(input.datasetId(), asOfTime, Math::max));
     for (RunLinks.UpstreamLink link : RunLinks.listUpstreams(plan, windows, RunMode.BATCH)) {
       collectLastReadTimes(
-          link.loadFlow(binder.getStoredFlows()).plan(), link.windows(), timesById);
+          link.loadFlow(binder.getStoredFlows()).plan(), link.windows(), timesById, visitedEnds);
     }
   }
 }

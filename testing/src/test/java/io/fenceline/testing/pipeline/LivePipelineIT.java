@@ -87,6 +87,31 @@ class LivePipelineIT {
   }
 
   @Test
+  void verifiesADeepChainWithSharedInputs() {
+    sendPrice("lattice", 1);
+    String runId = "";
+    for (int level = 0; level < 32; level++) {
+      var text =
+          new StringBuilder(
+              "flow level%d\ninput lattice\nbar 1s\noutput x = last(lattice.price)\n"
+                  .formatted(level));
+      for (int input = Math.max(0, level - 4); input < level; input++) {
+        text.append(
+            "input \"level%1$d@1\" as u%1$d\noutput x%1$d = last(u%1$d.x)\n".formatted(input));
+      }
+      runId =
+          client
+              .submitRun(RunRequest.builder(text.toString()).setMode(Run.Mode.LIVE).build())
+              .runId();
+    }
+    String lastRunId = runId;
+    waitUntil(() -> client.getRun(lastRunId).publishedWindowCount() > 0);
+    pipelines.listRunningRuns().forEach(run -> client.stopStream(run.runId()));
+
+    assertThat(cluster.runCli("results", "verify", lastRunId).exitCode()).isZero();
+  }
+
+  @Test
   void streamReadsAnImportedDatasetAndItsLaterDeliveries() {
     pipelines.importDays("weights", 1, 2);
     sendPrice("quotes", 100);
