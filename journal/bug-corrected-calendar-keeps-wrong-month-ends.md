@@ -5,4 +5,3 @@
 - **Cause:** A regression of [keeping the values of begun sessions](bug-closure-known-before-it-was-recorded.md), which treated a correction as news.
 - **Fix:** An update that starts in the past keeps only the values that a run has used, as in 0.4.0. `calendar close` and updates of the future are unchanged.
 - **Test:** `test_update_corrects_the_past_month_ends`.
-- **Cost:** One update that changes both the past and the future counts as a correction as a whole.

@@ -137,8 +137,10 @@ def test_redelivered_date_keeps_its_stored_close(client, tmp_path):
         client.close_session("MOVED", f"{day}T13:00Z")
 
     client.import_frame("moved", {"symbol": ["A"] * 2, "event_time": days[1:]}, **options)
+    client.import_frame("moved", {"symbol": ["B"], "event_time": days[1:2]}, **options)
 
-    assert [close.hour for close in export_times(client, "moved", "event_time")] == [16, 13]
+    closes = export_times(client, "moved", "event_time")
+    assert sorted((close.day, close.hour) for close in closes) == [(2, 13), (2, 16), (3, 13)]
 
 
 def test_known_at_refuses_a_midnight_without_a_zone(client):

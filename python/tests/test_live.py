@@ -69,7 +69,7 @@ def test_rows_without_record_ids_need_repeats(client):
         producer.append_frame(rows)
 
     record_ids = client.read_history("unnumbered_feed", "A").to_arrow()["record_id"]
-    assert record_ids.to_pylist() == [900_001_000_000_000 + index for index in range(4)]
+    assert record_ids.to_pylist() == [900_001_100_000_000 + index for index in range(4)]
 
 
 def test_new_producer_fences_the_old_one(client):

@@ -125,22 +125,23 @@ public final class CalendarClient {
   }
 
   /**
-   * Appends the change, if any, that {@code findChange} derives from the current entry. Without one
-   * it still writes the entry, which fences earlier requests.
+   * Appends the changes that {@code findChanges} derives from the current entry. Without one it
+   * still writes the entry, which fences earlier requests.
    */
-  public void appendChange(
-      ContentHash changeKey, Function<State, Optional<CalendarChange>> findChange) {
+  public void appendChanges(
+      ContentHash changeKey, Function<State, List<CalendarChange>> findChanges) {
     updateEntry(
         changeKey,
-        old ->
-            findChange
-                .apply(old)
-                .map(change ->
-                    new State(
-                        FORMAT_VERSION,
-                        change.fixedTime(),
-                        Stream.concat(old.changes.stream(), Stream.of(change)).toList()))
-                .or(() -> Optional.of(old)));
+        old -> {
+          List<CalendarChange> added = findChanges.apply(old);
+          return Optional.of(
+              added.isEmpty()
+                  ? old
+                  : new State(
+                      FORMAT_VERSION,
+                      added.getLast().fixedTime(),
+                      Stream.concat(old.changes.stream(), added.stream()).toList()));
+        });
   }
 
   private State updateEntry(ContentHash changeKey, Function<State, Optional<State>> update) {

@@ -9,7 +9,7 @@ import io.fenceline.core.FencelineException;
  */
 public final class AssignedIds {
   /** An import gives the record at index n of its key and event time the id {@code START + n}. */
-  public static final long START = 900_000_000_000_000L;
+  public static final long START = 900_000_100_000_000L;
 
   /** The ids from here on stand for no index: those of feeds, and those beside a user's ids. */
   public static final long SEQUENCE_START = START + 1_000_000_000;
@@ -28,6 +28,11 @@ public final class AssignedIds {
     return recordId >= 0 && recordId < SEQUENCE_START - START;
   }
 
+  /** Tells whether {@code recordId} is one of the two starts in 6 significant digits. */
+  public static boolean isRoundedStart(long recordId) {
+    return recordId == 900_000_000_000_000L || recordId == 900_001_000_000_000L;
+  }
+
   /** Returns {@code recordId}, or refuses it if the range is exhausted. */
   public static long requireReserved(long recordId) {
     if (!isReserved(recordId)) {
@@ -42,7 +47,8 @@ public final class AssignedIds {
   /** Describes a row whose new id {@code index} is also the index of a stored record. */
   public static String describeAmbiguousIndex(long index) {
     return ("has the record id %1$d, which can mean a new record, or the one that an import without ids"
-            + " stored as %2$d. To revise that record, use the id %2$d. To add a new one, use another id,"
+            + " stored as %2$d. To revise that record, use the id %2$d, or add a Kafka source again with"
+            + " --repeats revisions. To add a new one, use another id,"
             + " or import it with --overlap keep")
         .formatted(index, START + index);
   }

@@ -41,7 +41,7 @@ public record Calendar(long[] opens, long[] closes, @Nullable Lineage lineage) {
    * @param fixedOutlooks by the open of their sessions
    * @param incompleteViews by the open of each begun session whose outlook the calendar's end cuts
    *     short: the sessions as it knew them. Only an extension changes such an outlook
-   * @param formerCloses the times that were the last close of a date before a change
+   * @param formerCloses the closes that a change has removed, or given another next session
    */
   public record Lineage(
       ContentHash originalId,
@@ -150,15 +150,16 @@ public record Calendar(long[] opens, long[] closes, @Nullable Lineage lineage) {
         IntStream.range(
                 Math.max(0, findSession(change.from()) - 1), countSessionsBefore(change.to()))
             .mapToObj(session -> closes[session])
-            .filter(close -> isLastCloseOfDate(close) && !changed.isLastCloseOfDate(close));
+            .filter(close ->
+                Arrays.binarySearch(changed.closes, close) < 0
+                    || findNextOpen(close) != changed.findNextOpen(close));
     return Stream.concat(getFormerCloses().stream(), movedCloses)
         .collect(Collectors.toUnmodifiableSet());
   }
 
-  private boolean isLastCloseOfDate(long time) {
-    int session = Arrays.binarySearch(closes, time);
-    return session >= 0
-        && (session == closes.length - 1 || !getDate(session).equals(getDate(session + 1)));
+  private long findNextOpen(long time) {
+    int session = countSessionsBefore(time);
+    return session < opens.length ? opens[session] : Long.MAX_VALUE;
   }
 
   public Set<Long> getFormerCloses() {
@@ -169,7 +170,7 @@ public record Calendar(long[] opens, long[] closes, @Nullable Lineage lineage) {
    * Returns this calendar followed by the sessions of {@code source} that open from {@code time}
    * on.
    */
-  private Calendar appendSessions(Calendar source, long time) {
+  Calendar appendSessions(Calendar source, long time) {
     int start = source.countSessionsBefore(Math.max(time, getLastClose()));
     return new Calendar(
         LongStream.concat(LongStream.of(opens), LongStream.of(source.opens).skip(start)).toArray(),

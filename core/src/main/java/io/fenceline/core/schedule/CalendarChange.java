@@ -4,10 +4,12 @@ import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Times;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,6 +59,29 @@ public record CalendarChange(
             Arrays.copyOfRange(target.opens(), start, targetEnd),
             Arrays.copyOfRange(target.closes(), start, targetEnd),
             fixedTime));
+  }
+
+  /**
+   * Splits an update of {@code calendar} into a correction of the sessions that opened before
+   * {@code now}, and a change of the later ones that is recorded at {@code now}.
+   */
+  public List<CalendarChange> splitUpdate(Calendar calendar, long now) {
+    if (from >= now) {
+      return List.of(withRecordTime(now));
+    }
+    Calendar target = replaceSessions(calendar);
+    int begunCount = target.countSessionsBefore(now);
+    Calendar corrected =
+        new Calendar(
+                Arrays.copyOf(target.opens(), begunCount),
+                Arrays.copyOf(target.closes(), begunCount))
+            .appendSessions(calendar, now);
+    return Stream.concat(
+            findChange(calendar, corrected, fixedTime).stream(),
+            findChange(corrected, target, fixedTime)
+                .map(change -> change.withRecordTime(now))
+                .stream())
+        .toList();
   }
 
   private static boolean isSameSession(

@@ -116,6 +116,19 @@ class CalendarChangeTest {
         .isEqualTo(new Outlook(false, false, expectedCount));
   }
 
+  @Test
+  void updateCorrectsThePastAndHidesAFutureClosure() {
+    Calendar corrected = createClosure("2024-05-10", "2020-01-01").replaceSessions(XNYS);
+    Calendar target = createClosure("2024-05-31", "2020-01-01").replaceSessions(corrected);
+    CalendarChange update = CalendarChange.findChange(XNYS, target, Long.MIN_VALUE).orElseThrow();
+
+    Calendar changed = XNYS.applyChanges(update.splitUpdate(XNYS, Times.parse("2024-05-20")));
+
+    int session = XNYS.findSession(Times.parse("2024-05-09"));
+    assertThat(changed.closes()).isEqualTo(target.closes());
+    assertThat(changed.getOutlook(session)).isEqualTo(corrected.getOutlook(session));
+  }
+
   private static long findNextEnd(Calendar calendar, Period period) {
     var schedule = new Schedule(calendar, Times.DAY, period.getDuration(), 0);
     return schedule.getWindowEnd(schedule.findWindowAtOrBefore(Times.parse("2024-05-29")) + 1);

@@ -139,7 +139,7 @@ public final class CalendarRegistry {
 
   /** Reads a calendar, and makes each change of it that is under way repeat its checks. */
   public Optional<Calendar> fenceChanges(String name) {
-    findChangeKey(name).ifPresent(key -> changes.appendChange(key, _ -> Optional.empty()));
+    findChangeKey(name).ifPresent(key -> changes.appendChanges(key, _ -> List.of()));
     return readCalendar(name);
   }
 }

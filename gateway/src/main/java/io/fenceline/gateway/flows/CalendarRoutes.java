@@ -186,17 +186,13 @@ public final class CalendarRoutes implements RouteGroup {
     long usedTime = usage.findLastUsedTime(changeKey);
     cluster
         .calendars()
-        .appendChange(
+        .appendChanges(
             changeKey,
             state -> {
               Calendar calendar = original.applyChanges(state.changes());
               Optional<CalendarChange> change =
                   CalendarChange.findChange(
-                          calendar, edit.apply(calendar), Math.max(usedTime, state.fixedTime()))
-                      .map(found -> {
-                        long now = cluster.catalog().call(new CatalogQuery.GetLogTime());
-                        return isUpdate && found.from() < now ? found : found.withRecordTime(now);
-                      });
+                      calendar, edit.apply(calendar), Math.max(usedTime, state.fixedTime()));
               change.ifPresent(found -> {
                 found.checkApplicable(
                     BuiltInCalendars.getChangeBase(original).applyChanges(state.changes()));
@@ -206,13 +202,19 @@ public final class CalendarRoutes implements RouteGroup {
                     .listRunningRuns(null)
                     .forEach(run -> checkRunStart(run, changeKey, state.changes(), found));
               });
-              if (change.isPresent() && state.changes().size() == MAX_CHANGE_COUNT) {
+              if (change.isPresent() && state.changes().size() >= MAX_CHANGE_COUNT) {
                 throw new FencelineException(
                     ErrorCode.LIMIT_EXCEEDED,
                     "Calendar %s has had %d changes, which is the limit"
                         .formatted(name, MAX_CHANGE_COUNT));
               }
-              return change;
+              long now = cluster.catalog().call(new CatalogQuery.GetLogTime());
+              return change
+                  .map(found ->
+                      isUpdate
+                          ? found.splitUpdate(calendar, now)
+                          : List.of(found.withRecordTime(now)))
+                  .orElse(List.of());
             });
     // After the reply, no gateway has the earlier version.
     Futures.sleep(CalendarClient.MAX_AGE);

@@ -137,8 +137,8 @@ public final class RevisionChecks {
     return error;
   }
 
-  /** Finds a row whose id is new, but is the index of a record that an import numbered. */
-  private Optional<String> findAmbiguousIndex(DatasetInfo dataset, RecordBatch batch) {
+  /** Finds each row whose id is new, but is the index of a record that an import numbered. */
+  private BitSet findIndexRows(DatasetInfo dataset, RecordBatch batch) {
     long[] ids = batch.recordIds();
     IntPredicate isLateIndex =
         row ->
@@ -146,12 +146,12 @@ public final class RevisionChecks {
                 && ids[row] < dataset.statistics().rowCount()
                 && batch.eventTimes()[row] <= dataset.statistics().maxEventTime();
     if (listRows(batch).noneMatch(isLateIndex)) {
-      return Optional.empty();
+      return new BitSet();
     }
     long maxId = context.catalog().call(new CatalogQuery.GetMaxImportedId(dataset.name()));
     IntPredicate needsCheck = isLateIndex.and(row -> AssignedIds.START + ids[row] <= maxId);
     if (listRows(batch).noneMatch(needsCheck)) {
-      return Optional.empty();
+      return new BitSet();
     }
 
     var indexRows = new BitSet();
@@ -171,13 +171,23 @@ public final class RevisionChecks {
               return null;
             });
     indexRows.andNot(revisionRows);
-    return indexRows.stream()
+    return indexRows;
+  }
+
+  /** Makes each row whose id is the index of a numbered record a revision of that record. */
+  public void resolveIndexes(DatasetInfo dataset, RecordBatch batch) {
+    findIndexRows(dataset, batch).stream()
+        .forEach(row -> batch.recordIds()[row] += AssignedIds.START);
+  }
+
+  private Optional<String> findAmbiguousIndex(DatasetInfo dataset, RecordBatch batch) {
+    return findIndexRows(dataset, batch).stream()
         .mapToObj(row ->
             "Key '%s' at event_time %s %s"
                 .formatted(
                     batch.getKey(row),
                     Times.format(batch.eventTimes()[row]),
-                    AssignedIds.describeAmbiguousIndex(ids[row])))
+                    AssignedIds.describeAmbiguousIndex(batch.recordIds()[row])))
         .findFirst();
   }
 

@@ -29,6 +29,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -76,7 +77,7 @@ final class ImportAttempt {
         ImportRules.of(
             request,
             context.findRepeats(request.dataset(), null),
-            timeContext.withStoredEventTimes(this::isStoredEventTime));
+            timeContext.withStoredKeys(this::listStoredKeys));
     files = new FileSelection(context.catalog(), request, rules);
     deferral =
         dataset
@@ -288,15 +289,16 @@ final class ImportAttempt {
     }
   }
 
-  private boolean isStoredEventTime(long time) {
+  private Set<String> listStoredKeys(long time) {
     return listSegments(dataset).stream()
         .filter(reference -> reference.statistics().overlapsEventTimes(time - 1, time))
         .map(context::loadSegment)
-        .anyMatch(segment ->
+        .flatMap(segment ->
             IntStream.range(0, segment.getKeys().size())
-                .anyMatch(key ->
-                    segment.findFirstRowAfter(key, time - 1)
-                        < segment.findFirstRowAfter(key, time)));
+                .filter(key ->
+                    segment.findFirstRowAfter(key, time - 1) < segment.findFirstRowAfter(key, time))
+                .mapToObj(key -> segment.getKeys().getString(key)))
+        .collect(Collectors.toSet());
   }
 
   private List<SegmentRef> listSegments(Optional<DatasetInfo> info) {

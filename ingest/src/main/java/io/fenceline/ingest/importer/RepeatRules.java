@@ -68,7 +68,7 @@ record RepeatRules(
     long defaultId =
         stored.stream()
             .mapToLong(RowVersion::getRecordId)
-            .filter(AssignedIds::isReserved)
+            .filter(id -> id == 0 || AssignedIds.isReserved(id))
             .min()
             .orElse(0);
     boolean needsRecordId =
@@ -155,12 +155,12 @@ record RepeatRules(
       if (AssignedIds.isReserved(id)) {
         return id + 1;
       }
+      long nextIndex = nextRecordId - AssignedIds.START;
       boolean isIndex =
-          id == 0
-              || (id > 0
-                  && id <= nextRecordId - AssignedIds.START
-                  && AssignedIds.canBeIndex(id)
-                  && legacyRows.containsRow(version));
+          AssignedIds.canBeIndex(id)
+              && (id == 0
+                  || id < nextIndex
+                  || (id == nextIndex && legacyRows.containsRow(version)));
       return isIndex ? AssignedIds.START + id + 1 : AssignedIds.SEQUENCE_START;
     }
 

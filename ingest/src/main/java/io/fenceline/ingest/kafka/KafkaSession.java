@@ -1,6 +1,7 @@
 package io.fenceline.ingest.kafka;
 
 import io.fenceline.client.ingest.FeedApi;
+import io.fenceline.client.ingest.ImportApi.Repeats;
 import io.fenceline.client.ingest.KafkaApi.KafkaSource;
 import io.fenceline.client.ingest.ReadOptions;
 import io.fenceline.core.Codec;
@@ -210,6 +211,9 @@ final class KafkaSession {
 
   /** Skipping would drop a valid correction, so this is a fault of the source's options. */
   private Optional<FencelineException> findRevisionError(DatasetInfo dataset, RecordBatch batch) {
+    if (source.repeats() == Repeats.REVISIONS) {
+      revisionChecks.resolveIndexes(dataset, batch);
+    }
     return revisionChecks
         .findError(dataset, producer.producerId(), batch, source.absentAsNull())
         .map(reason ->

@@ -5,6 +5,7 @@ import io.fenceline.core.Times;
 import io.fenceline.ingest.table.SourceChunk;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.stream.Stream;
 
 /** Converts and checks the event and known times of one file's chunks. Thread-safe. */
@@ -123,5 +124,20 @@ public final class FileTimes {
   private static boolean hasTwoDigitYears(TimeConverter converter) {
     String pattern = converter.getNotation().pattern();
     return pattern != null && TimeFormats.hasTwoDigitYear(pattern);
+  }
+
+  /** Moves each row to the former session close at which its key is stored, if there is one. */
+  void restoreStoredTimes(ChunkTimes times, int rowCount, IntFunction<String> getKey) {
+    rules
+        .findMovedCloses()
+        .ifPresent(closes -> {
+          for (int row = 0; row < rowCount; row++) {
+            long time = closes.selectStoredTime(getKey.apply(row), times.eventTimes()[row]);
+            if (getKnownTimeRule() instanceof KnownTimeRule.Delayed) {
+              times.knownTimes()[row] += time - times.eventTimes()[row];
+            }
+            times.eventTimes()[row] = time;
+          }
+        });
   }
 }

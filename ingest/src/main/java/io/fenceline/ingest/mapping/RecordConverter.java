@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.fenceline.client.ingest.ReadOptions;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
+import io.fenceline.core.record.AssignedIds;
 import io.fenceline.core.record.ColumnType;
 import io.fenceline.core.record.RecordBatch;
 import io.fenceline.core.record.Schema;
@@ -89,6 +90,7 @@ public final class RecordConverter {
     int rowCount = chunk.rowCount();
     ValueColumn keys = convertKeys(chunk);
     FileTimes.ChunkTimes chunkTimes = times.convertChunk(chunk, firstOrdinal);
+    times.restoreStoredTimes(chunkTimes, rowCount, row -> String.valueOf(keys.getValue(row)));
     return new RecordBatch(
         schema,
         rowCount,
@@ -191,6 +193,14 @@ public final class RecordConverter {
     if (nullRow >= 0) {
       throw cells.createError(
           ErrorCode.INVALID_INPUT, nullRow, "is null, but every row needs a record id");
+    }
+    for (int row = 0; row < chunk.rowCount(); row++) {
+      if (AssignedIds.isRoundedStart(ids.values()[row])) {
+        throw cells.createError(
+            ErrorCode.INVALID_INPUT,
+            row,
+            "is an assigned record id that a spreadsheet has rounded. Export the rows again, and keep this column as text");
+      }
     }
     return ids.values();
   }

@@ -14,8 +14,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.LongPredicate;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -31,9 +32,9 @@ final class SessionCloses implements TimeMeaning {
   private final @Nullable TimeZoneRules exchangeZone;
   private final long shiftNanos;
   private final Map<LocalDate, Integer> sessionsByDate = new HashMap<>();
-  private final LongPredicate isStoredEventTime;
+  private final Function<Long, Set<String>> listStoredKeys;
   private final Map<LocalDate, List<Long>> formerClosesByDate;
-  private final Map<LocalDate, Long> selectedCloses = new ConcurrentHashMap<>();
+  private final Map<Long, Set<String>> storedKeysByTime = new ConcurrentHashMap<>();
   private final LocalDate firstDate;
   private final LocalDate lastDate;
   private final Duration latestClosingTime;
@@ -46,8 +47,8 @@ final class SessionCloses implements TimeMeaning {
       @Nullable TimeZoneRules exchangeZone,
       @Nullable TimeZoneRules zone,
       long shiftNanos,
-      LongPredicate isStoredEventTime) {
-    this.isStoredEventTime = isStoredEventTime;
+      Function<Long, Set<String>> listStoredKeys) {
+    this.listStoredKeys = listStoredKeys;
     this.exchangeZone = exchangeZone;
     this.name = name;
     this.calendar = calendar;
@@ -169,21 +170,27 @@ final class SessionCloses implements TimeMeaning {
               .formatted(name));
     }
     checkUnambiguousDate(session);
-    return selectStoredClose(date, calendar.closes()[session]);
+    return calendar.closes()[session];
   }
 
-  /** Prefers the close at which the dataset has the date's rows, so that a repeat stays one. */
-  private long selectStoredClose(LocalDate date, long close) {
-    List<Long> formerCloses = formerClosesByDate.get(date);
+  boolean hasFormerCloses() {
+    return !formerClosesByDate.isEmpty();
+  }
+
+  /**
+   * Prefers the close at which the dataset has the key's row of that date, so that a repeat stays
+   * one.
+   */
+  long selectStoredTime(String key, long eventTime) {
+    List<Long> formerCloses =
+        formerClosesByDate.get(toLocalTime(eventTime - shiftNanos - 1).toLocalDate());
     return formerCloses == null
-        ? close
-        : selectedCloses.computeIfAbsent(
-            date,
-            _ ->
-                Stream.concat(Stream.of(close), formerCloses.stream())
-                    .filter(time -> isStoredEventTime.test(TimeRange.addDuration(time, shiftNanos)))
-                    .findFirst()
-                    .orElse(close));
+        ? eventTime
+        : Stream.concat(
+                Stream.of(eventTime), formerCloses.stream().map(close -> close + shiftNanos))
+            .filter(time -> storedKeysByTime.computeIfAbsent(time, listStoredKeys).contains(key))
+            .findFirst()
+            .orElse(eventTime);
   }
 
   private LocalDate getDate(int session) {

@@ -4,8 +4,8 @@ import io.fenceline.core.TimeSource;
 import io.fenceline.core.schedule.BuiltInCalendars;
 import io.fenceline.core.schedule.Calendar;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
-import java.util.function.LongPredicate;
 
 /**
  * The cluster's clock and its calendars by name.
@@ -16,17 +16,17 @@ public record TimeContext(
     long nowNanos,
     Function<String, Optional<Calendar>> calendars,
     Function<String, Optional<String>> calendarZones,
-    LongPredicate isStoredEventTime) {
+    Function<Long, Set<String>> listStoredKeys) {
   public TimeContext(
       long nowNanos,
       Function<String, Optional<Calendar>> calendars,
       Function<String, Optional<String>> calendarZones) {
-    this(nowNanos, calendars, calendarZones, _ -> false);
+    this(nowNanos, calendars, calendarZones, _ -> Set.of());
   }
 
-  /** {@code predicate} tells whether the dataset has a row with an event time. */
-  public TimeContext withStoredEventTimes(LongPredicate predicate) {
-    return new TimeContext(nowNanos, calendars, calendarZones, predicate);
+  /** {@code listKeys} returns the keys of the dataset's rows with an event time. */
+  public TimeContext withStoredKeys(Function<Long, Set<String>> listKeys) {
+    return new TimeContext(nowNanos, calendars, calendarZones, listKeys);
   }
 
   /** Creates the context of a feed, whose rows a client may decode without a cluster. */

@@ -86,6 +86,12 @@ public final class TimeRules {
     return knownConverter;
   }
 
+  Optional<SessionCloses> findMovedCloses() {
+    return eventMeaning instanceof SessionCloses closes && closes.hasFormerCloses()
+        ? Optional.of(closes)
+        : Optional.empty();
+  }
+
   /** Describes what was assumed for the rows that were converted so far. */
   public Optional<String> findNote() {
     return eventMeaning instanceof SessionCloses closes ? closes.findNote() : Optional.empty();
@@ -149,6 +155,6 @@ public final class TimeRules {
             ? TimeZoneRules.parseName("America/New_York")
             : context.calendarZones().apply(name).map(TimeZoneRules::parseName).orElse(null);
     return new SessionCloses(
-        name, calendar, exchangeZone, zone, shiftNanos, context.isStoredEventTime());
+        name, calendar, exchangeZone, zone, shiftNanos, context.listStoredKeys());
   }
 }

@@ -85,10 +85,10 @@ class ImportRulesTest {
 
     assertThat(fixture.importText(REPEATED))
         .map(ImportRulesTest::getRecordId)
-        .containsExactly("900000000000000", "900000000000000", "900000000000001");
+        .containsExactly("900000100000000", "900000100000000", "900000100000001");
     assertThat(fixture.importText(REPEATED))
         .map(ImportRulesTest::getRecordId)
-        .containsExactly("900000000000002", "900000000000001", "900000000000003");
+        .containsExactly("900000100000002", "900000100000001", "900000100000003");
   }
 
   @Test

@@ -94,8 +94,8 @@ class RepeatRulesTest {
             "2 rows", "from 1970-01-01T00:00:01Z to 1970-01-01T00:00:02Z", "--overlap");
     assertThat(fixture.withRequest(request -> request.withOverlap(Overlap.SKIP)).importText(text))
         .containsExactly(
-            "A|1970-01-01T00:00:02Z|1970-01-01T00:00:02Z|900000000000001|false|6.0",
-            "A|1970-01-01T00:00:03Z|1970-01-01T00:00:03Z|900000000000000|false|7.0");
+            "A|1970-01-01T00:00:02Z|1970-01-01T00:00:02Z|900000100000001|false|6.0",
+            "A|1970-01-01T00:00:03Z|1970-01-01T00:00:03Z|900000100000000|false|7.0");
   }
 
   @Test
@@ -104,7 +104,7 @@ class RepeatRulesTest {
     fixture.withRepeats(Repeats.REVISIONS);
 
     assertThat(fixture.importText(CLOSE + "A,1,1,5\nA,1,3,8"))
-        .containsExactly("A|1970-01-01T00:00:01Z|1970-01-01T00:00:03Z|900000000000000|false|8.0");
+        .containsExactly("A|1970-01-01T00:00:01Z|1970-01-01T00:00:03Z|900000100000000|false|8.0");
     assertThatThrownBy(() -> fixture.importText(CLOSE + "A,2,3,8"))
         .hasMessageContaining("--record-id");
   }
@@ -123,6 +123,31 @@ class RepeatRulesTest {
   }
 
   @Test
+  void refusesARoundedAssignedId() {
+    assertThatThrownBy(() -> fixture.importText(HEADER + "record_id\nA,1,1,900000000000000"))
+        .hasMessageContaining("spreadsheet");
+  }
+
+  @Test
+  void skipsAnEqualRevisionBesideAnAssignedId() {
+    fixture.withRepeats(Repeats.REVISIONS).importText(CLOSE + "A,1,1,5");
+    fixture.withRepeats(Repeats.RECORDS).importText(CLOSE + "A,1,1,6");
+
+    assertThat(fixture.withRepeats(Repeats.REVISIONS).importText(CLOSE + "A,1,1,5")).isEmpty();
+  }
+
+  @Test
+  void continuesTheNumberingAfterACorrection() {
+    String header = HEADER + "record_id,close\n";
+    fixture.importText(header + "A,1,1,0,5\nA,1,1,1,6");
+    fixture.withUpgrade(10).importText(header + "A,1,2,1,60");
+    fixture.withRepeats(Repeats.RECORDS).importText(CLOSE + "A,1,3,7");
+
+    assertThatThrownBy(() -> fixture.importText(header + "A,1,4,2,70"))
+        .hasMessageContaining("use the id 900000100000002");
+  }
+
+  @Test
   void continuesTheNumberingOfAnEarlierRelease() {
     fixture.importText(HEADER + "record_id,close\nA,1,1,0,5\nA,1,1,1,6");
     fixture
@@ -132,7 +157,7 @@ class RepeatRulesTest {
     String text = CLOSE + "A,1,1,5\nA,1,1,6\nA,1,1,7";
 
     assertThat(fixture.importText(text))
-        .containsExactly("A|1970-01-01T00:00:01Z|1970-01-01T00:00:01Z|900000000000002|false|7.0");
+        .containsExactly("A|1970-01-01T00:00:01Z|1970-01-01T00:00:01Z|900000100000002|false|7.0");
     assertThat(fixture.importText(text)).isEmpty();
   }
 

@@ -178,7 +178,7 @@ class FeedRepeatIT {
         .requireOutput();
 
     assertThatThrownBy(() -> writeRows(writer, name, formatRows(1)).requireOutput())
-        .hasMessageContaining("use the id 900000000000001");
+        .hasMessageContaining("use the id 900000100000001");
     writeRows(writer, name, formatRows(2)).requireOutput();
     writeRows("import", name, formatRows(1), "--overlap=keep").requireOutput();
     writeRows("feed", name, formatRows(1, AssignedIds.START)).requireOutput();

@@ -149,6 +149,22 @@ class KafkaIT {
   }
 
   @Test
+  void revisesANumberedRecordByItsIndexUnderRevisions() {
+    var file = cluster.writeFile("indexed.csv", "symbol,event_time,price\nA,1700000000000,1");
+    cluster
+        .runCli(
+            "import", "indexed", file, "--time-unit=ms", "--known-delay=0s", "--repeats=records")
+        .requireOutput();
+    sendRecord("indexed", 0, formatRecord(0));
+
+    addSource("indexed", "--repeats=revisions");
+    waitUntilReadOrStopped("indexed", 1);
+
+    assertThat(Recordings.exportColumn(cluster, "indexed", "record_id"))
+        .containsExactly("900000100000000", "900000100000000");
+  }
+
+  @Test
   void skipsRecordWithoutRecordId() {
     assertSecondRecordSkipped(
         "unnumbered", formatRecord(1), formatRecord(2).replace("record_id", "size"));

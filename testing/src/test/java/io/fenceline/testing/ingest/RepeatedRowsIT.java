@@ -95,7 +95,7 @@ class RepeatedRowsIT {
     }
 
     assertThat(Recordings.exportColumn(cluster, "ticks", "record_id"))
-        .startsWith("900000000000000", "900000000000001", "900001000000000", "900001000000001");
+        .startsWith("900000100000000", "900000100000001", "900001100000000", "900001100000001");
     assertThat(readSizes("ticks")).containsExactly(1, 2, 6, 3, 4, 5, 7);
     cluster.runCli("dataset", "compact", "ticks").requireOutput();
     assertThat(readSizes("ticks")).containsExactly(1, 2, 6, 3, 4, 5, 7);
