@@ -76,7 +76,7 @@ class RealDataImportTest {
     assertThat(
             fixture.withRepeats(Repeats.RECORDS).importFile(DATA.resolve("ticks/tardis/" + name)))
         .hasSize(9_999)
-        .filteredOn(row -> !row.contains("Z|900000000000000|false"))
+        .filteredOn(row -> !row.contains("Z|900000100000000|false"))
         .hasSize(repeatCount);
   }
 
