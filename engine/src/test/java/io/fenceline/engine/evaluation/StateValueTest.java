@@ -85,22 +85,12 @@ class StateValueTest {
           state s = coalesce(prior(s), 0) + 1;output y = cs_rank(s) | needs a key-bound argument
           state s = greatest(prior(s), x / adjustment_factor(t.x)) | keeps an adjusted price
           state s = ts_mean(log(x / adjustment_factor(t.x)), 3) | keeps an adjusted price
-          state s = log(x / adjustment_factor(t.x)) / log(10) | keeps an adjusted price
-          state s = 100 * log(x / adjustment_factor(t.x)) | keeps an adjusted price
           calendar XNYS;state s = x;output y = s | is outside the flow's calendar
           """)
   void refusesWithTheCause(String body, String message) {
     assertThatThrownBy(() -> compileBody(body))
         .isInstanceOf(CompileException.class)
         .hasMessageContaining(message);
-  }
-
-  @Test
-  void acceptsScaledLogarithmsThatCancel() {
-    String body =
-        "let l = log(x / adjustment_factor(t.x))\nstate s = 0.1 * l + lag(l, 1) * 0.2 - 3 * lag(l, 2) / 10 + 100 * diff(l, 1)\noutput y = s";
-
-    assertThat(compileBody(body).hasStates()).isTrue();
   }
 
   @Test

@@ -77,8 +77,7 @@ final class CallLowering {
                     operand.value() instanceof Value.Bars each
                         ? getFactorPower(each.term())
                         : FactorPower.NONE)
-                .toList(),
-            declarations.getVersion()));
+                .toList()));
     return new Value.Bars(
         bars.term(),
         bars.constant(),

@@ -1,6 +1,5 @@
 package io.fenceline.flow.check;
 
-import io.fenceline.flow.operator.LanguageVersion;
 import io.fenceline.flow.plan.RecordExpression;
 import java.util.List;
 import java.util.Set;
@@ -12,8 +11,6 @@ import java.util.Set;
  */
 record FactorPower(double power, double logPower) {
   static final FactorPower NONE = new FactorPower(0, 0);
-
-  private static final double MAX_ROUNDING_ERROR = 1e-9;
 
   /** The operators whose result is in the unit of their first operand. */
   private static final Set<String> LEVELS =
@@ -36,32 +33,18 @@ record FactorPower(double power, double logPower) {
 
   FactorPower {
     power += 0.0;
-    // Scaled logarithms can cancel up to a rounding error.
-    logPower = Math.abs(logPower) > MAX_ROUNDING_ERROR ? logPower : 0;
+    logPower += 0.0;
   }
 
   /** {@code operands} has the powers of the call's operands. */
-  static FactorPower deriveFromCall(
-      BoundCall call, List<FactorPower> operands, LanguageVersion version) {
+  static FactorPower deriveFromCall(BoundCall call, List<FactorPower> operands) {
     String name = call.getOperator().getName();
     FactorPower x = operands.isEmpty() ? NONE : operands.getFirst();
     FactorPower y = operands.isEmpty() ? NONE : operands.getLast();
-    // Stored flows of earlier versions can have a state with a scaled logarithm.
-    boolean scalesLogarithms = version.isAtLeast(LanguageVersion.V4);
     return switch (name) {
       case "adjustment_factor" -> new FactorPower(1, 0);
-      case "*" ->
-          new FactorPower(
-              x.power + y.power,
-              scalesLogarithms
-                  ? x.logPower * getConstant(call, 1) + y.logPower * getConstant(call, 0)
-                  : 0);
-      case "/" ->
-          new FactorPower(
-              x.power - y.power,
-              scalesLogarithms && getConstant(call, 1) != 0
-                  ? x.logPower / getConstant(call, 1)
-                  : 0);
+      case "*" -> new FactorPower(x.power + y.power, 0);
+      case "/" -> new FactorPower(x.power - y.power, 0);
       case "+" -> new FactorPower(x.power == 0 ? y.power : x.power, x.logPower + y.logPower);
       case "-" -> new FactorPower(x.power == 0 ? y.power : x.power, x.logPower - y.logPower);
       case "negate" -> new FactorPower(x.power, -x.logPower);
@@ -85,14 +68,5 @@ record FactorPower(double power, double logPower) {
               .orElse(NONE);
       default -> LEVELS.contains(name) ? x : NONE;
     };
-  }
-
-  /** Returns 0 if the operand is not a finite constant. */
-  private static double getConstant(BoundCall call, int operandIndex) {
-    return call.getOperands().get(operandIndex).findConstant()
-                instanceof RecordExpression.Constant(double value)
-            && Double.isFinite(value)
-        ? value
-        : 0;
   }
 }
