@@ -74,10 +74,13 @@ public final class MemoryBudget {
         user, _ -> new MemoryBudget(capacity / 100 * USER_SHARE_PERCENT, this, false));
   }
 
-  /** As {@link #getShare}, and within the share of all users' subscriptions. */
+  /** As {@link #getShare}, and at most half of the share of all users' subscriptions. */
   public MemoryBudget getSubscriptionShare(String user) {
     return subscriptionSharesByUser.computeIfAbsent(
-        user, _ -> new MemoryBudget(capacity, getShare(user), true));
+        user,
+        _ ->
+            new MemoryBudget(
+                capacity / 100 * SUBSCRIPTION_SHARE_PERCENT / 2, getShare(user), true));
   }
 
   /** Leaves the rest of the heap to imports, drift reports and the collector. */
@@ -116,8 +119,8 @@ public final class MemoryBudget {
 
   private boolean fitsSubscriptionShare(long byteCount, int maxUsedPercent) {
     MemoryBudget root = getRoot();
-    long limit = capacity / 100 * SUBSCRIPTION_SHARE_PERCENT;
-    long reserve = capacity / 100 * SUBSCRIPTION_RESERVE_PERCENT;
+    long limit = root.capacity / 100 * SUBSCRIPTION_SHARE_PERCENT;
+    long reserve = root.capacity / 100 * SUBSCRIPTION_RESERVE_PERCENT;
     return root.subscriptionByteCount == 0
         || root.subscriptionByteCount + byteCount
             <= (usedByteCount + byteCount <= reserve / 5 ? limit : limit - reserve)

@@ -95,8 +95,8 @@ final class DatasetHolds {
     }
   }
 
-  /** A hold applies to the current generation, which a retried stream need not read. */
-  private void checkGenerations(RunSpec spec, List<String> names) {
+  /** Refuses a stream that reads a superseded generation of one of {@code names}. */
+  void checkGenerations(RunSpec spec, List<String> names) {
     Set<ContentHash> currentIds =
         cluster.catalog().call(new CatalogQuery.ListSeals(names)).stream()
             .map(seal -> seal.current().datasetId())

@@ -12,17 +12,22 @@ import java.util.Map;
 import java.util.stream.Stream;
 
 /** The windows that a run publishes, and the estimated size of each. */
-record RunOutput(ContentHash flowId, WindowRange windows, long windowByteCount) {
+record RunOutput(
+    ContentHash flowId, WindowRange windows, long windowByteCount, boolean hasUpstreams) {
   static RunOutput of(RunSpec spec) {
     return new RunOutput(
         spec.flow().flowId(),
         spec.windows(),
-        RunMetadata.decode(spec.metadata()).estimatedWindowBytes());
+        RunMetadata.decode(spec.metadata()).estimatedWindowBytes(),
+        !RunLinks.decode(spec.metadata()).upstreams().isEmpty());
   }
 
   static RunOutput of(RunStatus run) {
     return new RunOutput(
-        run.flowId(), run.windows(), RunMetadata.decode(run.metadata()).estimatedWindowBytes());
+        run.flowId(),
+        run.windows(),
+        RunMetadata.decode(run.metadata()).estimatedWindowBytes(),
+        !RunLinks.decode(run.metadata()).upstreams().isEmpty());
   }
 
   /** Merges the overlapping ranges of each flow, because a window is stored once. */
@@ -38,7 +43,8 @@ record RunOutput(ContentHash flowId, WindowRange windows, long windowByteCount) 
             new RunOutput(
                 output.flowId,
                 last.windows.span(output.windows),
-                Math.max(last.windowByteCount, output.windowByteCount)));
+                Math.max(last.windowByteCount, output.windowByteCount),
+                output.hasUpstreams));
       } else if (last != null) {
         merged.add(last);
       }

@@ -86,8 +86,16 @@ final class RunQuotas {
           List<RunStatus> runningRuns = cluster.gate().listRunningRuns(user);
           checkQuotas(user, reservations, runningRuns, maxActiveRuns, maxLiveStreams);
           if (!outputs.isEmpty()) {
-            admission.checkPendingOutputs(
-                user, quota, outputs, collectOutputs(reservations, runningRuns));
+            // Readers wait for an upstream run, so their estimates must not refuse it.
+            boolean isUpstream = RunLinks.decode(specs.getFirst().metadata()).origin() != null;
+            List<RunOutput> pendingOutputs =
+                collectOutputs(reservations, runningRuns).stream()
+                    .filter(output ->
+                        !isUpstream
+                            || !output.hasUpstreams()
+                            || output.flowId().equals(outputs.getFirst().flowId()))
+                    .toList();
+            admission.checkPendingOutputs(user, quota, outputs, pendingOutputs);
           }
         });
     try {

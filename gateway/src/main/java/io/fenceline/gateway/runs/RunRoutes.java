@@ -23,6 +23,7 @@ import io.fenceline.flow.UpstreamBinding;
 import io.fenceline.gateway.ClusterClients;
 import io.fenceline.gateway.access.DatasetGuard;
 import io.fenceline.gateway.access.StorageUsage;
+import io.fenceline.gateway.datasets.LiveStreams;
 import io.fenceline.gateway.flows.CalendarRegistry;
 import io.fenceline.gateway.flows.FlowBinder;
 import io.fenceline.gateway.flows.FlowRegistry;
@@ -342,6 +343,9 @@ public final class RunRoutes implements RouteGroup {
       // Nothing resumes, so a stopped stream must not move the frontiers of its imported datasets.
       call.setChangeOutcome(null);
       return run;
+    }
+    if (run.mode() == RunMode.LIVE) {
+      supervisor.getHolds().checkGenerations(spec, List.copyOf(LiveStreams.listInputNames(spec)));
     }
     RunStatus retried =
         submitter.admitRuns(

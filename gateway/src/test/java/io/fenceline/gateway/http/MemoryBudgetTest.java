@@ -48,6 +48,16 @@ class MemoryBudgetTest {
   }
 
   @Test
+  void leavesMemoryToOtherUsersLargeSubscriptions() {
+    for (int count = 0; count < 100; count++) {
+      budget.getSubscriptionShare("alice").tryAcquireBytes(MEGABYTE, Priority.LIVE);
+    }
+
+    assertThat(budget.getSubscriptionShare("bob").tryAcquireBytes(10 * MEGABYTE, Priority.REQUEST))
+        .isTrue();
+  }
+
+  @Test
   void stopsReadingABodyThatExceedsTheBudget() {
     var body = new ByteArrayInputStream(new byte[30 * MEGABYTE]);
 

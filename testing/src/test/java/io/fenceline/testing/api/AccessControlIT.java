@@ -277,7 +277,12 @@ class AccessControlIT {
         "Cannot publish",
         "max_stored_bytes=200000");
     runIds.forEach(cluster.getClient()::cancelRun);
-    runCliAs(config, "run", reader, "--from=2024-01-24").requireOutput();
+    // This reader's estimate and its input's exceed the quota together, but their results do not.
+    Path filtered =
+        cluster.writeFile(
+            "top.flow",
+            "input \"admin:signal@1\" as s\nbar 1d\noutput y = last(s.x)\noutput z = -y\nfilter cs_top(y, 1)");
+    runCliAs(config, "run", filtered).requireOutput();
   }
 
   @Test

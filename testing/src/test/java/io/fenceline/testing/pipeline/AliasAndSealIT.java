@@ -417,6 +417,20 @@ class AliasAndSealIT {
   }
 
   @Test
+  void refusesToRetryAStreamOverARevertedLiveDataset() {
+    pipelines.importDays("opened", 1, 1);
+    client.openDataset("opened");
+    String text = "input opened\nbar 1s\noutput x = last(opened.price)";
+    String runId =
+        client.submitRun(RunRequest.builder(text).setMode(Run.Mode.LIVE).build()).runId();
+    client.cancelRun(runId);
+    cluster.runCli("dataset", "revert", "opened", "--to=empty").requireOutput();
+
+    assertThat(cluster.runCli("runs", "retry", runId).stderr()).contains("Start a new stream");
+    assertThat(client.getRun(runId).state()).isEqualTo(Run.State.CANCELLED);
+  }
+
+  @Test
   void onSealRunFailsOnceABackfillIsSealed() {
     pipelines.importDays("history", 2, 2);
     Run run =
