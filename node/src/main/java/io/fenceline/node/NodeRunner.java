@@ -103,12 +103,15 @@ public record NodeRunner(
     return context;
   }
 
-  /** Returns the paths that the data of all coordinators and stores has on a single host. */
+  /** Returns the data directories of all coordinators and stores, or none if they span hosts. */
   private List<Path> listStorageDirectories() {
-    return directory.readTopology().nodes().stream()
-        .filter(node -> node.role() == NodeRole.COORDINATOR || node.role() == NodeRole.STORE)
-        .map(node -> dataDirectory.resolveSibling(node.nodeId().name()))
-        .toList();
+    List<NodeSpec> nodes =
+        directory.readTopology().nodes().stream()
+            .filter(node -> node.role() == NodeRole.COORDINATOR || node.role() == NodeRole.STORE)
+            .toList();
+    return nodes.stream().allMatch(node -> node.address().host().equals(spec.address().host()))
+        ? nodes.stream().map(node -> dataDirectory.resolveSibling(node.nodeId().name())).toList()
+        : List.of();
   }
 
   /** Waits briefly, because a killed predecessor holds the lock until the kernel has freed it. */

@@ -13,6 +13,8 @@ import io.fenceline.protocol.cluster.NodeRole;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,6 +27,7 @@ final class DuplicateNameGuard {
 
   private final NodeContext context;
   private final Path markerFile;
+  private final Map<NodeInfo, Long> uptimesByStore = new ConcurrentHashMap<>();
 
   DuplicateNameGuard(NodeContext context) {
     this.context = context;
@@ -39,14 +42,22 @@ final class DuplicateNameGuard {
 
   void haltIfDuplicate() {
     context.getNodeDirectory().reloadNodes(NodeRole.STORE).stream()
+        .filter(store -> isDuplicate(store.node()))
+        .filter(store -> recordHeartbeat(store) || hasRunningDuplicate(store.node()))
         .map(NodeStatus::node)
-        .filter(store -> isDuplicate(store) && hasRunningDuplicate(store))
         .forEach(this::haltProcess);
   }
 
   private boolean isDuplicate(NodeInfo store) {
     return store.nodeId().equals(context.getNodeId())
         && !store.address().equals(context.getNodeInfo().address());
+  }
+
+  /** Returns whether {@code store} has sent the catalog a heartbeat since the previous call. */
+  private boolean recordHeartbeat(NodeStatus store) {
+    Long uptime = store.metrics().get(NodeContext.UPTIME_METRIC);
+    Long previousUptime = uptime == null ? null : uptimesByStore.put(store.node(), uptime);
+    return previousUptime != null && !previousUptime.equals(uptime);
   }
 
   /** The address of {@code registered} can belong to another store by now, or to this one. */

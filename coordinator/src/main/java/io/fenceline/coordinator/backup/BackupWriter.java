@@ -90,14 +90,21 @@ public final class BackupWriter {
       GroupHistory backupHistory = backup.readHistory(summary);
       if (!history.isDescendantOf(backupHistory)
           || (!history.firstTokens().equals(backupHistory.firstTokens())
-              && hasLostEntriesOf(summary))
+              && (lacksCutoff(history, backupHistory) || hasLostEntriesOf(summary)))
           || (summary.history() == null && !hasDatasetsOf(summary))) {
         throw new FencelineException(
             ErrorCode.ALREADY_EXISTS,
-            "%s holds a backup of another cluster, or of writes that this cluster has lost. Back up into another directory, or delete that backup first"
+            "%s holds a backup of another cluster, or of writes that this cluster has lost, or it precedes a restore or forced recovery by an earlier release. Back up into another directory, or delete that backup first"
                 .formatted(backup.path()));
       }
     }
+  }
+
+  /** Returns whether the first epoch after {@code backupHistory} precedes release 0.5.0. */
+  private boolean lacksCutoff(GroupHistory history, GroupHistory backupHistory) {
+    int cutoffCount =
+        context.getGroupClient().call(new GetLogCutoffs(GroupId.CATALOG)).wallTimes().size();
+    return history.firstTokens().size() - backupHistory.firstTokens().size() > cutoffCount;
   }
 
   private boolean hasLostEntriesOf(BackupDirectory.Summary summary) {

@@ -3,6 +3,7 @@ package io.fenceline.coordinator.backup;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fenceline.cluster.NodeContext;
+import io.fenceline.core.Codec;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.NodeId;
@@ -18,11 +19,15 @@ import io.fenceline.protocol.cluster.MembershipProtocol.GetLeadership;
 import io.fenceline.protocol.cluster.MembershipProtocol.Leadership;
 import io.fenceline.protocol.cluster.NodeInfo;
 import io.fenceline.protocol.cluster.NodeRole;
+import io.fenceline.raft.GetLogCutoffs;
+import io.fenceline.raft.state.LogCutoffs;
 import io.fenceline.transport.Address;
 import io.fenceline.transport.ClusterSecret;
 import io.fenceline.transport.NodeCredentials;
 import io.fenceline.transport.RequestRouter;
 import io.fenceline.transport.RpcServer;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -64,6 +69,31 @@ class BackupWriterTest {
               new BackupWriter(context, new BackupDirectory(directory.resolve("backup")))
                   ::writeBackup)
           .hasMessageContaining("Received a second ExportState");
+    }
+  }
+
+  @Test
+  void keepsBackupFromBeforeAnEpochWithoutCutoff(@TempDir Path directory) throws IOException {
+    var backup = new BackupDirectory(directory);
+    var backupHistory = new GroupHistory(List.of(), List.of(1L), List.of());
+    Files.createFile(backup.getLockFile());
+    Files.writeString(
+        backup.getSummaryFile(),
+        Codec.toJson(new BackupDirectory.Summary(1, 5, 1, 0, 0, backupHistory)));
+    try (NodeContext context = openCoordinator(directory)) {
+      RequestRouter router = context.getRouter();
+      var history = new GroupHistory(List.of(20L), List.of(1L, 10L), List.of(10L));
+      router.register(
+          GetLeadership.class,
+          _ ->
+              new Leadership(
+                  context.getConfig().listGroupIds(), List.of(), Map.of(), List.of(), List.of()));
+      router.register(
+          GetGroupStatus.class, _ -> new GroupStatus(history, 1, 1, 1, 1, 0, List.of()));
+      router.register(GetLogCutoffs.class, _ -> new LogCutoffs(List.of()));
+
+      assertThatThrownBy(new BackupWriter(context, backup)::writeBackup)
+          .hasMessageContaining("Back up into another directory");
     }
   }
 

@@ -12,6 +12,7 @@ import io.fenceline.store.tier.TierSettings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -60,7 +61,8 @@ public record BucketClaim(String bucketPath, String hostName, String machineId) 
    * Fails with {@code INVALID_STATE} for a copy. A renamed directory or host is none. Nor is a
    * replaced disk, unless all of {@code clusterDirectories} are replaced.
    *
-   * @param clusterDirectories the data directories of all coordinators and stores
+   * @param clusterDirectories the data directories of all coordinators and stores, or none if they
+   *     are on several hosts
    */
   public void claimDirectory(Path dataDirectory, List<Path> clusterDirectories) throws IOException {
     Path file = getFile(dataDirectory);
@@ -74,14 +76,21 @@ public record BucketClaim(String bucketPath, String hostName, String machineId) 
       boolean hasOtherHostName = !stored.group("host").equals(hostName);
       // Either can change alone at a restart: a container's name, or a diskless machine's id.
       boolean isOnOtherMachine = hasOtherHostName && !stored.group("machine").equals(machineId);
+      boolean hasOtherInode = !stored.group("inode").equals(readInode(dataDirectory));
+      List<Path> replacedClaims =
+          hasOtherInode ? listReplacedClaims(clusterDirectories) : List.of();
       boolean isFileCopy =
-          hasOtherInode(dataDirectory)
-              && (!isAtOriginalPath || hasOtherHostName || areAllReplaced(clusterDirectories));
+          hasOtherInode && (!isAtOriginalPath || hasOtherHostName || !replacedClaims.isEmpty());
       if (hasOriginal || isOnOtherMachine || isFileCopy) {
         throw new FencelineException(
             ErrorCode.INVALID_STATE,
             "%s is a copy of %s on host '%s', and would delete that cluster's objects in s3://%s. Copy the objects to another prefix and edit url in object-store.json or, if the original will never run again, delete %s"
-                .formatted(dataDirectory, original, stored.group("host"), bucketPath, file));
+                .formatted(
+                    dataDirectory,
+                    original,
+                    stored.group("host"),
+                    bucketPath,
+                    replacedClaims.contains(file) ? replacedClaims : file));
       }
     }
     String text = formatLocation(dataDirectory);
@@ -90,23 +99,26 @@ public record BucketClaim(String bucketPath, String hostName, String machineId) 
     }
   }
 
-  private boolean areAllReplaced(List<Path> dataDirectories) {
+  /**
+   * Returns the claim files of {@code dataDirectories} if all have new inodes, and otherwise none.
+   */
+  private List<Path> listReplacedClaims(List<Path> dataDirectories) {
+    List<Path> files = new ArrayList<>();
     for (Path dataDirectory : dataDirectories) {
       try {
-        if (!hasOtherInode(dataDirectory)) {
-          return false;
+        Matcher stored = CONTENT.matcher(readText(getFile(dataDirectory)));
+        if (stored.matches()) {
+          if (stored.group("inode").equals(readInode(dataDirectory))) {
+            return List.of();
+          }
+          files.add(getFile(dataDirectory));
         }
       } catch (IOException _) {
         // Another node's failed disk must not stop this one.
-        return false;
+        return List.of();
       }
     }
-    return !dataDirectories.isEmpty();
-  }
-
-  private boolean hasOtherInode(Path dataDirectory) throws IOException {
-    Matcher stored = CONTENT.matcher(readText(getFile(dataDirectory)));
-    return stored.matches() && !stored.group("inode").equals(readInode(dataDirectory));
+    return files;
   }
 
   private Path getFile(Path dataDirectory) {

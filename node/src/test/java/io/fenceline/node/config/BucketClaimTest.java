@@ -76,6 +76,17 @@ class BucketClaimTest {
   }
 
   @Test
+  void nodeWithoutClaimIsNoOriginal(@TempDir Path unclaimed) throws IOException {
+    Files.move(original, original.resolveSibling("replaced"));
+    Files.move(copy, original);
+
+    assertThatThrownBy(() ->
+            CLAIM.claimDirectory(
+                original, List.of(original, unclaimed, unclaimed.resolve("missing"))))
+        .hasMessageContaining("is a copy of");
+  }
+
+  @Test
   void refusesReplacedDiskOnlyIfNoOtherNodeHasItsOriginal(@TempDir Path peer) throws IOException {
     CLAIM.claimDirectory(peer, List.of());
     Files.move(original, original.resolveSibling("replaced"));

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.fenceline.cluster.GroupClient;
+import io.fenceline.cluster.NodeContext;
 import io.fenceline.core.GroupId;
 import io.fenceline.core.NodeId;
 import io.fenceline.node.config.ClusterDirectory;
@@ -18,6 +19,8 @@ import io.fenceline.protocol.admin.AdminProtocol.DrainNode;
 import io.fenceline.protocol.admin.AdminProtocol.ListVoters;
 import io.fenceline.protocol.blob.FencingProtocol;
 import io.fenceline.protocol.cluster.MembershipProtocol.GetLeadership;
+import io.fenceline.protocol.cluster.MembershipProtocol.Heartbeat;
+import io.fenceline.protocol.cluster.NodeInfo;
 import io.fenceline.protocol.cluster.NodeRole;
 import io.fenceline.testing.cluster.CliResult;
 import io.fenceline.testing.cluster.TestCluster;
@@ -30,8 +33,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.UnaryOperator;
 import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.Test;
@@ -163,6 +168,41 @@ class NodeIdentityIT {
         Files.delete(second.getDataDirectory().resolve("duplicate_name"));
         copy.startNode(second);
       }
+    }
+  }
+
+  @Test
+  void storeExitsIfUnreachableStoreWithItsNameSendsHeartbeats() {
+    try (TestCluster cluster = createBuilder().coordinators(1).start()) {
+      NodeProcess store = cluster.getNode("store-1");
+      NodeProcess worker = cluster.getNode("worker-1");
+      store.kill();
+      worker.kill();
+      NodeInfo unreachable =
+          NodeInfo.create(
+              store.getNodeId(),
+              NodeRole.STORE,
+              worker.getSpec().address(),
+              "b",
+              worker.getDataDirectory());
+      GroupClient groups = cluster.getContext().getGroupClient();
+      var uptime = new AtomicLong();
+      Runnable sendHeartbeat =
+          () ->
+              groups.call(
+                  new Heartbeat(
+                      unreachable, Map.of(NodeContext.UPTIME_METRIC, uptime.incrementAndGet())));
+      await().atMost(TIMEOUT).ignoreExceptions().untilAsserted(sendHeartbeat::run);
+
+      cluster.getLauncher().startNodes(List.of(store));
+
+      await()
+          .atMost(TIMEOUT)
+          .until(() -> {
+            sendHeartbeat.run();
+            return !store.isRunning();
+          });
+      assertThat(store.getDataDirectory().resolve("duplicate_name")).exists();
     }
   }
 

@@ -334,8 +334,10 @@ class ObjectStoreIT {
       assertThatThrownBy(cluster::startAllNodes).hasMessageContaining("is a copy of");
 
       cluster.killAllNodes();
-      try (var claims = Files.newDirectoryStream(storeDirectory, "bucket-*")) {
-        Files.delete(claims.iterator().next());
+      for (Path dataDirectory : List.of(storeDirectory, nodes.resolve("coordinator-1"))) {
+        try (var claims = Files.newDirectoryStream(dataDirectory, "bucket-*")) {
+          Files.delete(claims.iterator().next());
+        }
       }
       cluster.startAllNodes();
     }
