@@ -16,6 +16,7 @@ OUTCOMES = {0: "passes", 1: EXPECTED_OUTCOME}
 
 # These bugs show on every run. The others depend on timing, so their outcome is only reported.
 STRICT_SLUGS: set[str] = {
+    "epoch-known-dates-are-visible-early",
     "recovery-keeps-blobs-of-lost-tokens",
     "restart-beside-down-coordinator-has-no-quorum",
 }
