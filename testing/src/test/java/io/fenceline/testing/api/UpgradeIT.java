@@ -44,7 +44,7 @@ import tools.jackson.databind.JsonNode;
  */
 @Timeout(600)
 class UpgradeIT {
-  static final List<String> RELEASES = List.of("0.1.0", "0.2.0", "0.3.0", "0.4.0");
+  static final List<String> RELEASES = List.of("0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0");
   private static final Duration TIMEOUT = Duration.ofMinutes(4);
 
   /** An archive's nodes have the ports that follow this one. Binding it excludes other builds. */

@@ -56,7 +56,7 @@ class LogReplayTest {
   private static final int LAST_TABLE_TAG = 27;
 
   @ParameterizedTest
-  @ValueSource(strings = {"0.3.0", "0.4.0"})
+  @ValueSource(strings = {"0.3.0", "0.4.0", "0.5.0"})
   void releasedLogsReplayToSameOutcomesAndState(String release)
       throws IOException, ClassNotFoundException {
     List<RecordedLog> logs;
@@ -116,8 +116,9 @@ class LogReplayTest {
     }
     var store = new InMemoryKeyValueStore();
     log.state().forEach(entry -> store.put(entry.key(), entry.value()));
+    Key prefix = tag == 0 ? Key.of(tag).add("time") : Key.of(tag);
     return new RecordStore(store)
-        .listPrefix(Key.of(tag), Class.forName("io.fenceline." + typeName)).stream()
+        .listPrefix(prefix, Class.forName("io.fenceline." + typeName)).stream()
             .map(Codec::toJson)
             .toList();
   }
