@@ -145,6 +145,7 @@ public record Calendar(long[] opens, long[] closes, @Nullable Lineage lineage) {
             collectFormerCloses(change, changed)));
   }
 
+  /** Adds the closes that {@code change} removes, or after which it inserts a session. */
   private Set<Long> collectFormerCloses(CalendarChange change, Calendar changed) {
     Stream<Long> movedCloses =
         IntStream.range(
@@ -152,13 +153,20 @@ public record Calendar(long[] opens, long[] closes, @Nullable Lineage lineage) {
             .mapToObj(session -> closes[session])
             .filter(close ->
                 Arrays.binarySearch(changed.closes, close) < 0
-                    || findNextOpen(close) != changed.findNextOpen(close));
+                    || changed.countClosedSessions(findUnclosedOpen(close))
+                        > changed.countClosedSessions(close));
     return Stream.concat(getFormerCloses().stream(), movedCloses)
         .collect(Collectors.toUnmodifiableSet());
   }
 
-  private long findNextOpen(long time) {
-    int session = countSessionsBefore(time);
+  private int countClosedSessions(long time) {
+    int index = Arrays.binarySearch(closes, time);
+    return index >= 0 ? index + 1 : -index - 1;
+  }
+
+  /** Returns the open of the first session that closes after {@code time}. */
+  long findUnclosedOpen(long time) {
+    int session = countClosedSessions(time);
     return session < opens.length ? opens[session] : Long.MAX_VALUE;
   }
 

@@ -62,20 +62,22 @@ public record CalendarChange(
   }
 
   /**
-   * Splits an update of {@code calendar} into a correction of the sessions that opened before
-   * {@code now}, and a change of the later ones that is recorded at {@code now}.
+   * Splits an update of {@code calendar} into a correction of the sessions that closed by {@code
+   * now}, and a change of the later ones that is recorded at {@code now}.
    */
   public List<CalendarChange> splitUpdate(Calendar calendar, long now) {
-    if (from >= now) {
+    Calendar target = replaceSessions(calendar);
+    long splitTime =
+        Math.min(now, Math.min(calendar.findUnclosedOpen(now), target.findUnclosedOpen(now)));
+    if (from >= splitTime) {
       return List.of(withRecordTime(now));
     }
-    Calendar target = replaceSessions(calendar);
-    int begunCount = target.countSessionsBefore(now);
+    int begunCount = target.countSessionsBefore(splitTime);
     Calendar corrected =
         new Calendar(
                 Arrays.copyOf(target.opens(), begunCount),
                 Arrays.copyOf(target.closes(), begunCount))
-            .appendSessions(calendar, now);
+            .appendSessions(calendar, splitTime);
     return Stream.concat(
             findChange(calendar, corrected, fixedTime).stream(),
             findChange(corrected, target, fixedTime)

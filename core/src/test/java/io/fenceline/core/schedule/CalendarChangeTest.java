@@ -129,6 +129,28 @@ class CalendarChangeTest {
     assertThat(changed.getOutlook(session)).isEqualTo(corrected.getOutlook(session));
   }
 
+  private static Calendar moveOpen(String open, String now) {
+    long[] opens = XNYS.opens().clone();
+    opens[XNYS.findSession(Times.parse("2024-05-10"))] = Times.parse(open);
+    CalendarChange update =
+        CalendarChange.findChange(XNYS, new Calendar(opens, XNYS.closes()), Long.MIN_VALUE)
+            .orElseThrow();
+    return XNYS.applyChanges(update.splitUpdate(XNYS, Times.parse(now)));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2024-05-10T16:00Z, 2024-05-10T14:00Z", "2024-05-10T12:00Z, 2024-05-10T13:00Z"})
+  void openThatMovesAcrossThePresentChangesNoOutlook(String open, String now) {
+    int session = XNYS.findSession(Times.parse("2024-05-09"));
+
+    assertThat(moveOpen(open, now).getOutlook(session)).isEqualTo(XNYS.getOutlook(session));
+  }
+
+  @Test
+  void movedOpenMakesNoFormerClose() {
+    assertThat(moveOpen("2024-05-10T16:00Z", "2024-05-01").getFormerCloses()).isEmpty();
+  }
+
   private static long findNextEnd(Calendar calendar, Period period) {
     var schedule = new Schedule(calendar, Times.DAY, period.getDuration(), 0);
     return schedule.getWindowEnd(schedule.findWindowAtOrBefore(Times.parse("2024-05-29")) + 1);

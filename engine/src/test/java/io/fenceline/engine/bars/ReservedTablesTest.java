@@ -3,8 +3,11 @@ package io.fenceline.engine.bars;
 import static io.fenceline.core.Times.SECOND;
 import static io.fenceline.engine.bars.AggregatorFixture.SCHEMA;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.management.ThreadMXBean;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
 import io.fenceline.core.record.RecordBatchBuilder;
 import io.fenceline.core.segment.SegmentWriter;
 import io.fenceline.engine.Evaluator;
@@ -26,6 +29,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Folds keys whose loads are repeated after a reservation, between keys that need none. */
 class ReservedTablesTest {
+  private static final int JOIN_COUNT = 150;
+
   private static final int[] ROW_COUNTS = {3, 60_000, 5, 200_000, 110_000, 7};
 
   /** Step 2 corrects every size from 1 to 2. Each key's value is linear in its row count. */
@@ -86,9 +91,23 @@ class ReservedTablesTest {
   /** The joins would exceed the budget if they were as long as the quotes. */
   @Test
   void reservesJoinsForTheRowsOfTheirOwnInput() {
+    assertThat(evaluateJoins("asof(quotes.size, %ds)", 300_000)).containsExactly(12);
+  }
+
+  @Test
+  void reservesComputedValuesForTheRowsOfTheJoinedInput() {
+    int quoteCount = (int) (0.55 * Runtime.getRuntime().maxMemory() / JOIN_COUNT / Double.BYTES);
+
+    assertThatThrownBy(() -> evaluateJoins("asof(quotes.size + %d, 1s)", quoteCount))
+        .isInstanceOfSatisfying(
+            FencelineException.class,
+            error -> assertThat(error.getErrorCode()).isEqualTo(ErrorCode.LIMIT_EXCEEDED));
+  }
+
+  private static double[] evaluateJoins(String joinFormat, int quoteCount) {
     String terms =
-        IntStream.rangeClosed(1, 150)
-            .mapToObj("asof(quotes.size, %ds)"::formatted)
+        IntStream.rangeClosed(1, JOIN_COUNT)
+            .mapToObj(joinFormat::formatted)
             .collect(Collectors.joining(", "));
     Plan plan =
         TestCatalog.of(
@@ -98,7 +117,7 @@ class ReservedTablesTest {
                 "input trades\ninput quotes\nbar 1s\noutput x = sum(trades.size + coalesce(%s))"
                     .formatted(terms));
     var quotes = new RecordBatchBuilder(SCHEMA);
-    for (int row = 1; row <= 300_000; row++) {
+    for (int row = 1; row <= quoteCount; row++) {
       quotes.addRow("A", row, 0, row, false).setLong(0, 1);
     }
     var segments = new TestSegments();
@@ -110,6 +129,6 @@ class ReservedTablesTest {
 
     BarSource blocks = BlockBarSource.compute(plan, segments.getManifests(), segments, 1, 1);
 
-    assertThat(new Evaluator(plan, blocks).evaluateWindow(1).columns()[0]).containsExactly(12);
+    return new Evaluator(plan, blocks).evaluateWindow(1).columns()[0];
   }
 }

@@ -137,7 +137,9 @@ final class BufferBudget {
       long rowCount = readers[index].getAllowedRowCount();
       maxRowCount = Math.max(maxRowCount, rowCount);
       byteCount +=
-          rowCount * Double.BYTES * usage.getColumnNames(input).size()
+          rowCount
+                  * Double.BYTES
+                  * (usage.getColumnNames(input).size() + usage.getComputedJoinCount(input))
               + rowCount * BYTES_PER_JOINED_ROW * usage.getJoinCount(input)
               + readers[index].getTable().allowedIrregularCount
                   * countTemporaryBytesPerIrregularRow(aggregate);

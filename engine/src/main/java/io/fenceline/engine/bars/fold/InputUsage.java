@@ -23,6 +23,7 @@ public final class InputUsage {
   private final Map<Input, Long> reaches = new LinkedHashMap<>();
   private final Map<Input, Set<String>> columnNames = new HashMap<>();
   private final Map<Input, Integer> joinCountsByInput = new HashMap<>();
+  private final Map<Input, Set<RecordExpression>> computedJoins = new HashMap<>();
   private int termCount;
   private int joinCount;
   private boolean readsEventTimes;
@@ -103,6 +104,11 @@ public final class InputUsage {
     return joinCountsByInput.getOrDefault(input, 0);
   }
 
+  /** Returns the number of joins whose value is computed for each row of {@code input}. */
+  int getComputedJoinCount(Input input) {
+    return computedJoins.getOrDefault(input, Set.of()).size();
+  }
+
   private void visitTerm(
       RecordExpression expression, Input input, long reach, Set<RecordExpression> joins) {
     reaches.merge(input, reach, Math::max);
@@ -118,6 +124,9 @@ public final class InputUsage {
       }
       case RecordExpression.AsOf join -> {
         joinCountsByInput.merge(input, joins.add(join) ? 1 : 0, Integer::sum);
+        if (!(join.value() instanceof RecordExpression.Column)) {
+          computedJoins.computeIfAbsent(join.input(), _ -> new HashSet<>()).add(join);
+        }
         visitTerm(join.value(), join.input(), BarRange.addSaturating(reach, join.maxAge()), joins);
       }
       case RecordExpression.InSession _ -> readsEventTimes = true;
