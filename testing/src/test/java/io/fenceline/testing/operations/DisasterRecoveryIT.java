@@ -177,6 +177,12 @@ class DisasterRecoveryIT {
           .untilAsserted(
               () -> runOnDirectory(cluster, "recover", "--accept-data-loss").requireOutput());
       cluster.restartNode(survivor);
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .ignoreExceptions()
+          .untilAsserted(() ->
+              assertThat(survivor.getDataDirectory())
+                  .isDirectoryRecursivelyContaining("glob:**sole_voter_origin"));
       var image = DiskImage.capture(cluster, hostNodes, imageDirectory);
       cluster.getLauncher().startNodes(hostNodes);
       cluster.getLauncher().awaitReady(hostNodes);

@@ -215,6 +215,8 @@ class LivePipelineIT {
     // A record with the last bar's end as its event time misses that bar.
     waitUntil(() -> {
       sendPrice("slow_feed", 2, Instant.ofEpochSecond(Instant.now().getEpochSecond() / 4 * 4));
+      // The gateway samples again only once the row count has doubled, so it must stay small.
+      Futures.sleep(Duration.ofSeconds(1));
       return !client.getRun(run.runId()).checkNotFailed().notes().isEmpty();
     });
 
@@ -273,10 +275,10 @@ class LivePipelineIT {
 
   @Test
   void readersShareTheirOwnUpstreamRunInsteadOfAQueuedOne() {
-    pipelines.importDays("levels", 1, 9);
+    pipelines.importDays("queued", 1, 9);
     cluster.listNodes(NodeRole.WORKER).forEach(NodeProcess::kill);
     client.submitRun(
-        RunRequest.builder("flow queued\ninput levels\nbar 1d\noutput x = last(levels.price)")
+        RunRequest.builder("flow queued\ninput queued\nbar 1d\noutput x = last(queued.price)")
             .build());
     String text = "input \"queued@1\" as up\nbar 1d\noutput x = last(up.x) * ";
     Instant from = Instant.parse("2024-01-08T00:00:00Z");

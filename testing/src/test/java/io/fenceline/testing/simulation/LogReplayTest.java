@@ -1,5 +1,6 @@
 package io.fenceline.testing.simulation;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Map.entry;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -75,6 +76,7 @@ class LogReplayTest {
 
       assertThat(actual.outcomes()).isEqualTo(expected.outcomes());
       assertThat(listKeys(actual)).isEqualTo(listKeys(expected));
+      assertThat(listHistoryValues(actual)).isEqualTo(listHistoryValues(expected));
       for (int tag = 0; tag <= LAST_TABLE_TAG; tag++) {
         assertThat(describeTable(actual, tag))
             .as("table %d of %s", tag, expected.groupId())
@@ -99,6 +101,14 @@ class LogReplayTest {
     return log.state().stream()
         .filter(entry -> entry.key()[0] <= LAST_TABLE_TAG)
         .map(entry -> HexFormat.of().formatHex(entry.key()))
+        .toList();
+  }
+
+  /** Returns the values of table 0 other than the log's time. */
+  private static List<String> listHistoryValues(RecordedLog log) {
+    return log.state().stream()
+        .filter(entry -> entry.key()[0] == 0 && !new String(entry.key(), UTF_8).contains("time"))
+        .map(entry -> HexFormat.of().formatHex(entry.value()))
         .toList();
   }
 
