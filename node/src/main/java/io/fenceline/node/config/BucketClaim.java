@@ -82,21 +82,29 @@ public record BucketClaim(String bucketPath, String hostName, String machineId) 
       boolean isFileCopy =
           hasOtherInode && (!isAtOriginalPath || hasOtherHostName || !replacedClaims.isEmpty());
       if (hasOriginal || isOnOtherMachine || isFileCopy) {
-        throw new FencelineException(
-            ErrorCode.INVALID_STATE,
-            "%s is a copy of %s on host '%s', and would delete that cluster's objects in s3://%s. Copy the objects to another prefix and edit url in object-store.json or, if the original will never run again, delete %s"
-                .formatted(
-                    dataDirectory,
-                    original,
-                    stored.group("host"),
-                    bucketPath,
-                    replacedClaims.contains(file) ? replacedClaims : file));
+        throw createCopyError(
+            dataDirectory,
+            "%s on host '%s'".formatted(original, stored.group("host")),
+            replacedClaims.contains(file) ? replacedClaims : file);
+      }
+    } else {
+      // A new claim would make the other nodes take the copy for the original.
+      List<Path> replacedClaims = listReplacedClaims(clusterDirectories);
+      if (!replacedClaims.isEmpty()) {
+        throw createCopyError(dataDirectory, "a node of another cluster", replacedClaims);
       }
     }
     String text = formatLocation(dataDirectory);
     if (!text.equals(storedText)) {
       DurableFiles.writeAtomically(file, text.getBytes(UTF_8));
     }
+  }
+
+  private FencelineException createCopyError(Path dataDirectory, String original, Object files) {
+    return new FencelineException(
+        ErrorCode.INVALID_STATE,
+        "%s is a copy of %s, and would delete that cluster's objects in s3://%s. Copy the objects to another prefix and edit url in object-store.json or, if the original will never run again, delete %s"
+            .formatted(dataDirectory, original, bucketPath, files));
   }
 
   /**

@@ -97,4 +97,23 @@ class BucketClaimTest {
     assertThatCode(() -> CLAIM.claimDirectory(original, List.of(original, peer)))
         .doesNotThrowAnyException();
   }
+
+  @Test
+  void unclaimedNodeOfACopyIsRefusedBeforeItWritesAClaim(@TempDir Path parent) throws IOException {
+    var localClaim = new BucketClaim("bucket/prefix", "host", "machine");
+    Path store = Files.createDirectory(parent.resolve("store"));
+    Path coordinator = Files.createDirectory(parent.resolve("coordinator"));
+    List<Path> directories = List.of(coordinator, store);
+    localClaim.claimDirectory(store, directories);
+    Path originalStore = Files.move(store, parent.resolve("original-store"));
+    Files.createDirectory(store);
+    for (String name : originalStore.toFile().list()) {
+      Files.copy(originalStore.resolve(name), store.resolve(name));
+    }
+
+    for (Path dataDirectory : directories) {
+      assertThatThrownBy(() -> localClaim.claimDirectory(dataDirectory, directories))
+          .hasMessageContaining("is a copy of");
+    }
+  }
 }
