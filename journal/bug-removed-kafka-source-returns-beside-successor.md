@@ -1,9 +1,8 @@
-# A removed Kafka source can return beside its successor
-
-Open.
+# A removed Kafka source could return beside its successor
 
 - **Found by:** one of three CI runs, on a busy machine.
 - **Symptom:** A source was added and removed at once. Another name and then the first name were both accepted for the topic, so both would store its records.
-- **Cause:** By reading, the removed source's session saved a position after its successor was added, and `KafkaRegistry` skips the check for a name with a position.
-- **Attempt:** None. A name with a position should still be compared with the registered sources.
-- **Test:** `KafkaIT.refusesARemovedNameBesideItsSuccessor` is skipped when the race occurs. Its assumption must go with the fix.
+- **Cause:** The removed source's session ran until its gateway noticed the removal, and saved a position after the successor was added. `KafkaRegistry` skipped its check for a name with a position. That session could also commit its first batch then, which the successor stored again.
+- **Fix:** A name with a position is checked too. Removal ends the producer's lease, and a session checks its registration after each grant of a lease, so it commits nothing once `kafka remove` has returned.
+- **Test:** `RemovedSourceIT`, and `KafkaIT.refusesARemovedNameBesideItsSuccessor` without its assumption.
+- **Cost:** A source reads one more catalog entry every 2 seconds.

@@ -59,8 +59,11 @@ public final class KafkaRegistry {
       connection.createConsumer(TopicReader.TARGET_POLL_BYTE_COUNT).close();
       identity = connection.describeTopic().identity();
     }
-    if (!hasTopic(readPosition(source).getCheckpoint(), source.topic(), identity)
-        && !findTopic(source.dataset(), source.name()).equals(Optional.of(source.topic()))) {
+    KafkaCheckpoint checkpoint = readPosition(source).getCheckpoint();
+    boolean hasRecordIds =
+        hasTopic(checkpoint, source.topic(), identity)
+            && checkpoint.seenFields().contains(ReadOptions.RECORD_ID);
+    if (!hasRecordIds && !isRegistered(source)) {
       checkRepeatedTopic(source, identity);
     }
     if (findProducer(source).isEmpty()) {
@@ -70,7 +73,7 @@ public final class KafkaRegistry {
     catalog.putEntry(SOURCES, getKey(source), value, RegistryEntry.ANY_VERSION);
   }
 
-  /** Refuses a new name for a topic whose stored records it would duplicate as separate records. */
+  /** Refuses a source that would store another name's records again as separate records. */
   private void checkRepeatedTopic(KafkaSource source, KafkaCheckpoint.TopicIdentity identity) {
     if (identity.topicId() == null || ReadOptions.orDefault(source.options()).recordId() != null) {
       return;
@@ -128,12 +131,13 @@ public final class KafkaRegistry {
             .collect(Collectors.toCollection(ArrayList::new));
     claimantName.ifPresent(readerNames::add);
     var names = new TreeSet<>(readerNames);
-    names.addAll(SourcePosition.listSourceNames(catalog, source.dataset()));
+    // Of several removed names that have all stored records, any one may continue.
+    if (!hasTopic(readBatchCheckpoint(source.dataset(), source.name()), source.topic(), identity)) {
+      names.addAll(SourcePosition.listSourceNames(catalog, source.dataset()));
+    }
     names.remove(source.name());
     for (String name : names) {
-      var checkpoint =
-          KafkaCheckpoint.parseJson(
-              findProducer(source.dataset(), name).map(ProducerInfo::checkpoint).orElse(null));
+      KafkaCheckpoint checkpoint = readBatchCheckpoint(source.dataset(), name);
       if ((readerNames.contains(name) || hasTopic(checkpoint, source.topic(), identity))
           && !checkpoint.seenFields().contains(ReadOptions.RECORD_ID)) {
         throw new FencelineException(
@@ -144,19 +148,26 @@ public final class KafkaRegistry {
     }
   }
 
+  private KafkaCheckpoint readBatchCheckpoint(String dataset, String name) {
+    return KafkaCheckpoint.parseJson(
+        findProducer(dataset, name).map(ProducerInfo::checkpoint).orElse(null));
+  }
+
   private static boolean hasTopic(
       KafkaCheckpoint checkpoint, String topic, KafkaCheckpoint.TopicIdentity identity) {
     var known = checkpoint.topics().get(topic);
     return known != null && Objects.equals(known.topicId(), identity.topicId());
   }
 
+  /** Ends the source's lease before its claim, so that a successor's check sees its last batch. */
   public void removeSource(String dataset, String name) {
+    catalog.call(new CatalogCommand.DeleteEntry(SOURCES, getKey(dataset, name)));
+    findProducer(dataset, name).ifPresent(producer -> closeProducer(dataset, producer));
     for (RegistryEntry claim : catalog.listEntries(CLAIMS, dataset + "/")) {
       if (new String(claim.value(), UTF_8).equals(name)) {
         catalog.call(new CatalogCommand.DeleteEntry(CLAIMS, claim.key()));
       }
     }
-    catalog.call(new CatalogCommand.DeleteEntry(SOURCES, getKey(dataset, name)));
     catalog.call(new CatalogCommand.DeleteEntry(ERRORS, getKey(dataset, name)));
   }
 
@@ -188,7 +199,28 @@ public final class KafkaRegistry {
     return new SourcePosition(catalog, source, findProducer(source).orElse(null));
   }
 
-  ProducerInfo openProducer(KafkaSource source, String sessionId, boolean isResume) {
+  boolean isRegistered(KafkaSource source) {
+    return findTopic(source.dataset(), source.name()).equals(Optional.of(source.topic()));
+  }
+
+  /** Checks the source after the grant, since {@link #removeSource} ends only an earlier lease. */
+  ProducerInfo acquireLease(KafkaSource source, String sessionId, boolean isResume) {
+    ProducerInfo producer = openProducer(source, sessionId, isResume);
+    if (!isRegistered(source)) {
+      closeProducer(source.dataset(), producer);
+      throw new FencelineException(
+          ErrorCode.STALE_FENCE_TOKEN, "Kafka source '%s' was removed".formatted(source.name()));
+    }
+    return producer;
+  }
+
+  void closeProducer(String dataset, ProducerInfo producer) {
+    catalog.call(
+        new CatalogCommand.CloseProducer(
+            dataset, producer.producerId(), producer.lease().fenceToken()));
+  }
+
+  private ProducerInfo openProducer(KafkaSource source, String sessionId, boolean isResume) {
     return catalog.call(
         new CatalogCommand.OpenProducer(
             source.dataset(),

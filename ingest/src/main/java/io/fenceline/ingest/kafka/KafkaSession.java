@@ -16,7 +16,6 @@ import io.fenceline.ingest.feed.FeedAppender;
 import io.fenceline.ingest.feed.RevisionChecks;
 import io.fenceline.ingest.keys.CheckedKeys;
 import io.fenceline.ingest.keys.IncomingKeys;
-import io.fenceline.protocol.catalog.CatalogCommand;
 import io.fenceline.protocol.catalog.CatalogQuery;
 import io.fenceline.protocol.catalog.DatasetInfo;
 import io.fenceline.protocol.catalog.ProducerInfo;
@@ -69,7 +68,7 @@ final class KafkaSession {
     this.registry = registry;
     this.source = source;
     decoder = new KafkaRecordDecoder(ReadOptions.orDefault(source.options()));
-    producer = registry.openProducer(source, UUID.randomUUID().toString(), false);
+    producer = registry.acquireLease(source, UUID.randomUUID().toString(), false);
     position = new SourcePosition(context.catalog(), source, producer);
     checkpoint = position.getCheckpoint();
   }
@@ -103,11 +102,7 @@ final class KafkaSession {
       registry.clearError(source);
       return;
     }
-    context
-        .catalog()
-        .call(
-            new CatalogCommand.CloseProducer(
-                source.dataset(), producer.producerId(), producer.lease().fenceToken()));
+    registry.closeProducer(source.dataset(), producer);
   }
 
   /** Returns the names of the partitions that cannot be read. */
@@ -243,7 +238,7 @@ final class KafkaSession {
   }
 
   private void renewLease() {
-    producer = registry.openProducer(source, producer.sessionId(), true);
+    producer = registry.acquireLease(source, producer.sessionId(), true);
     position.checkSequence(producer);
     renewalNanos = System.nanoTime();
   }

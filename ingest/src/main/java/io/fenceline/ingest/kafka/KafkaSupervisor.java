@@ -94,7 +94,7 @@ public final class KafkaSupervisor implements AutoCloseable {
         }
       } catch (RuntimeException e) {
         FencelineException failure = FencelineException.from(e);
-        if (!isStopped) {
+        if (!isStopped && registry.isRegistered(source)) {
           registry.recordError(source, failure.getMessage());
         }
         if (failure.getMessage().equals(lastError) && !failure.getErrorCode().isRetryable()) {

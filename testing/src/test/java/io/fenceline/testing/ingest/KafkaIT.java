@@ -2,8 +2,6 @@ package io.fenceline.testing.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.fenceline.client.http.Empty;
 import io.fenceline.client.ingest.KafkaApi;
@@ -272,17 +270,13 @@ class KafkaIT {
     addSource("replaced", "--repeats=records");
     cluster.runCli("kafka", "remove", "replaced", "replaced").requireOutput();
 
-    Throwable error =
-        catchThrowable(() -> {
-          // The first is refused instead if the removed source had saved a position.
-          addSource("replaced", "--name=other");
-          addSource("replaced");
-        });
-
-    assumeTrue(
-        error != null,
-        "Expected failure: journal/bug-removed-kafka-source-returns-beside-successor.md");
-    assertThat(error).hasMessageContaining("would store them twice");
+    assertThatThrownBy(
+            () -> {
+              // The first is refused instead if the removed source had saved a position.
+              addSource("replaced", "--name=other");
+              addSource("replaced");
+            })
+        .hasMessageContaining("would store them twice");
   }
 
   @Test
