@@ -31,6 +31,7 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 
 /** The blocking client of the catalog. See each request's record for its rules. Thread-safe. */
 public final class CatalogClient {
@@ -146,6 +147,15 @@ public final class CatalogClient {
                     distinctDetails.computeIfAbsent(file.details(), details -> details),
                     file.datasetRule()))
         .toList();
+  }
+
+  /** Reads a dataset's files lazily, a page at a time. They have no {@code datasetRule}. */
+  public Stream<ImportedFile> streamImportedFiles(String datasetName) {
+    return Stream.iterate(
+            call(new CatalogQuery.ListImportedFiles(datasetName, null)),
+            page -> !page.isEmpty(),
+            page -> call(new CatalogQuery.ListImportedFiles(datasetName, page.getLast().fileId())))
+        .flatMap(List::stream);
   }
 
   private Lease acquireLease(String resource) {

@@ -182,6 +182,11 @@ public final class CatalogMachine implements StateMachine<CatalogEntry> {
       case CatalogQuery.ListSeals request -> snapshots.listSeals(request.names(), holds::isHeld);
       case CatalogQuery.GetSealedDataset request ->
           snapshots.getSealedDataset(request.snapshotId(), request.name());
+      case CatalogQuery.ListImportedFiles request ->
+          datasets
+              .findDataset(request.datasetName())
+              .map(dataset -> files.listFiles(dataset, request.afterFileId()))
+              .orElse(List.of());
       case FindImportedFiles request ->
           datasets
               .findDataset(request.datasetName())

@@ -11,8 +11,8 @@ import io.fenceline.raft.state.RecordStore;
 import io.fenceline.transport.Ack;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The files that each generation has imported. Confined to its state machine. */
 final class FileTable {
@@ -31,6 +31,10 @@ final class FileTable {
 
   List<ImportedFile> findFiles(Dataset dataset, List<ContentHash> fileIds) {
     return fileIds.stream().flatMap(fileId -> findFile(dataset, fileId).stream()).toList();
+  }
+
+  List<ImportedFile> listFiles(Dataset dataset, @Nullable ContentHash afterFileId) {
+    return readPage(dataset, afterFileId).stream().map(FileEntry::file).toList();
   }
 
   /** Holds one entry at a time. */
@@ -88,14 +92,17 @@ final class FileTable {
 
   /** Holds one page at a time. No scan is open while the consumer runs, so it may write. */
   private Stream<FileEntry> streamEntries(Dataset dataset) {
-    Key prefix = createPrefix(dataset);
-    Function<Key, List<FileEntry>> pageReader =
-        fromKey -> records.listRange(fromKey, prefix.getPrefixEnd(), PAGE_SIZE, FileEntry.class);
     return Stream.iterate(
-            pageReader.apply(prefix),
+            readPage(dataset, null),
             page -> !page.isEmpty(),
-            page -> pageReader.apply(prefix.add(page.getLast().file().fileId()).getPrefixEnd()))
+            page -> readPage(dataset, page.getLast().file().fileId()))
         .flatMap(List::stream);
+  }
+
+  private List<FileEntry> readPage(Dataset dataset, @Nullable ContentHash afterFileId) {
+    Key prefix = createPrefix(dataset);
+    Key fromKey = afterFileId == null ? prefix : prefix.add(afterFileId).getPrefixEnd();
+    return records.listRange(fromKey, prefix.getPrefixEnd(), PAGE_SIZE, FileEntry.class);
   }
 
   private void putEntry(Dataset dataset, FileEntry entry) {

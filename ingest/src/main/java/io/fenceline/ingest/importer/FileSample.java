@@ -4,12 +4,14 @@ import io.fenceline.core.record.ColumnType;
 import io.fenceline.ingest.mapping.AmbiguousPoints;
 import io.fenceline.ingest.mapping.ColumnMapping;
 import io.fenceline.ingest.mapping.FileTimes;
+import io.fenceline.ingest.mapping.KnownMidnightCheck;
 import io.fenceline.ingest.mapping.SchemaResolver;
 import io.fenceline.ingest.mapping.TimeSampleChecks;
 import io.fenceline.ingest.table.SourceChunk;
 import io.fenceline.ingest.table.SourceFile;
 import io.fenceline.ingest.table.TableReader;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,7 +33,8 @@ record FileSample(
     Map<Integer, ColumnType> typesByIndex,
     List<String> notes,
     OptionalInt rowCount,
-    boolean hasOptionalFields) {
+    boolean hasOptionalFields,
+    KnownMidnightCheck.FileEvidence knownTimeEvidence) {
 
   /** Does not change {@code resolver}, so files can be read in parallel. */
   static FileSample read(SourceFile file, ImportRules rules, SchemaResolver resolver) {
@@ -40,7 +43,15 @@ record FileSample(
       FileTimes times = rules.createFileTimes(file, mapping);
       SourceChunk chunk = table.readChunk(mapping.listSelectedIndexes());
       if (chunk == null) {
-        return new FileSample(file, mapping, times, Map.of(), List.of(), OptionalInt.of(0), false);
+        return new FileSample(
+            file,
+            mapping,
+            times,
+            Map.of(),
+            List.of(),
+            OptionalInt.of(0),
+            false,
+            KnownMidnightCheck.FileEvidence.NONE);
       }
       List<String> notes =
           new ArrayList<>(TimeSampleChecks.checkChunk(rules.times(), mapping, chunk));
@@ -50,12 +61,15 @@ record FileSample(
       }
 
       SourceChunk secondChunk = table.readChunk(mapping.listSelectedIndexes());
-      TimeSampleChecks.checkKnownMidnights(
-          rules.times(),
-          mapping,
-          chunk,
+      var pendingChunks = Collections.singleton(secondChunk).iterator();
+      Stream<SourceChunk> chunks =
           Stream.iterate(
-              secondChunk, Objects::nonNull, _ -> table.readChunk(mapping.listSelectedIndexes())));
+              chunk,
+              Objects::nonNull,
+              _ ->
+                  pendingChunks.hasNext()
+                      ? pendingChunks.next()
+                      : table.readChunk(mapping.listSelectedIndexes()));
       return new FileSample(
           file,
           mapping,
@@ -63,7 +77,8 @@ record FileSample(
           inferTypes(mapping, chunk, resolver),
           notes,
           secondChunk == null ? OptionalInt.of(chunk.rowCount()) : OptionalInt.empty(),
-          chunk.fieldSets() != null);
+          chunk.fieldSets() != null,
+          new KnownMidnightCheck(rules.times()).checkFile(file, mapping, times, chunks.iterator()));
     }
   }
 

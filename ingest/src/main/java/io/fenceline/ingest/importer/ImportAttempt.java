@@ -123,6 +123,7 @@ final class ImportAttempt {
               () -> dataset.filter(keyCheck::hasTypedSpelling).isPresent(),
               tasks);
     }
+    sources.checkKnownMidnights(new StoredKnownTimes(context, request, storedSegments)::hasTime);
 
     var repeats =
         new RepeatResolver(

@@ -6,6 +6,7 @@ import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.protocol.catalog.ImportDetails;
 import io.fenceline.protocol.catalog.RepeatRule;
+import java.time.LocalTime;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -26,6 +27,17 @@ record ImportFlags(SortedMap<String, String> valuesByName) {
 
   private static final Map<String, String> SINGULAR_NAMES =
       Map.of("types", "type", "null_values", "null_value");
+
+  private static final Set<String> KNOWN_TIME_NAMES =
+      Set.of(
+          "known_time",
+          "known_time_unit",
+          "known_time_format",
+          "known_time_from_filename",
+          "known_delay",
+          "time_unit",
+          "time_format",
+          "timezone");
 
   static ImportFlags of(ImportRequest request) {
     var flags = new ImportFlags(new TreeMap<>());
@@ -52,6 +64,19 @@ record ImportFlags(SortedMap<String, String> valuesByName) {
   boolean hasSameKnownAt(@Nullable ImportDetails earlier) {
     return earlier != null
         && Objects.equals(earlier.flags().get("known_at"), valuesByName.get("known_at"));
+  }
+
+  /** Tells whether an earlier import found and read its known times as this one does. */
+  boolean hasSameKnownTimeFlags(ImportDetails earlier) {
+    return earlier.flags().containsKey("known_at") == valuesByName.containsKey("known_at")
+        && KNOWN_TIME_NAMES.stream()
+            .allMatch(name -> Objects.equals(earlier.flags().get(name), valuesByName.get(name)));
+  }
+
+  /** Tells whether an import gave known dates a time of day. */
+  static boolean hasKnownDates(ImportDetails details) {
+    String timeOfDay = details.flags().get("known_time_of_day");
+    return timeOfDay != null && !LocalTime.parse(timeOfDay).equals(LocalTime.MIDNIGHT);
   }
 
   /** Refuses to skip a file that was imported with other flags. */

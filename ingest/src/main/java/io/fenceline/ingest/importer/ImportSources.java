@@ -9,6 +9,7 @@ import io.fenceline.ingest.SourceMetadata;
 import io.fenceline.ingest.keys.IncomingKeys;
 import io.fenceline.ingest.mapping.ColumnMapping;
 import io.fenceline.ingest.mapping.FileTimes;
+import io.fenceline.ingest.mapping.KnownMidnightCheck;
 import io.fenceline.ingest.mapping.RecordConverter;
 import io.fenceline.ingest.mapping.SchemaResolver;
 import io.fenceline.ingest.sort.TaskGroup;
@@ -27,6 +28,8 @@ import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /** The files of one import, with their common schema. Rows are numbered across the files. */
@@ -73,6 +76,14 @@ final class ImportSources {
     if (hasRecordIds() && rules.isRepeatsStated()) {
       notes.add("--repeats has no effect, because the record id column identifies the records");
     }
+  }
+
+  /** {@code hasStoredTime} is that of {@link KnownMidnightCheck#checkImport}. */
+  void checkKnownMidnights(Predicate<LongPredicate> hasStoredTime) {
+    new KnownMidnightCheck(rules.times())
+        .checkImport(
+            sources.stream().map(source -> source.sample().knownTimeEvidence()).toList(),
+            hasStoredTime);
   }
 
   Schema getSchema() {

@@ -275,7 +275,7 @@ final class TimeConverter {
                 .formatted(local.toLocalTime()));
       }
     }
-    return meaning.resolveInstant(time);
+    return hasWrittenOffset ? meaning.resolveInstant(time) : meaning.resolveEpochTime(time);
   }
 
   private boolean isMidnightDate(@Nullable LocalTime time) {

@@ -12,6 +12,11 @@ interface TimeMeaning {
     return time;
   }
 
+  /** Resolves a count since the epoch, which has no written offset. */
+  default long resolveEpochTime(long time) {
+    return resolveInstant(time);
+  }
+
   /** Resolves a midnight without an offset, unless {@link #readsMidnightAsDate}. */
   default long resolveLocalMidnight(LocalDate date, TimeZoneRules zone) {
     return resolveInstant(TimeRange.toNanos(zone.toInstant(date.atStartOfDay())));

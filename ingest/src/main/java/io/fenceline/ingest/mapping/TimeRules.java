@@ -62,7 +62,7 @@ public final class TimeRules {
               .formatted(flag, mapping.joinNames(mapping.knownTimeIndexes())));
     }
     return delayNanos == null
-        ? new KnownTimeRule.Fixed(parseFileTime(flag, file))
+        ? new KnownTimeRule.Fixed(parseFileTime(file, knownMeaning))
         : new KnownTimeRule.Delayed(delayNanos);
   }
 
@@ -112,15 +112,15 @@ public final class TimeRules {
         .orElse(null);
   }
 
-  private long parseFileTime(String flag, SourceFile file) {
+  long parseFileTime(SourceFile file, TimeMeaning meaning) {
     String regex = options.knownTimeFromFilename();
+    String flag = regex == null ? "--known-at" : FileNameTimes.FLAG;
     String text =
         regex == null
             ? Objects.requireNonNull(options.knownAt())
             : FileNameTimes.extractTime(regex, file);
     try {
-      return new TimeConverter(TimeNotation.ofKnownTime(options), zone, knownMeaning)
-          .parseTime(text);
+      return new TimeConverter(TimeNotation.ofKnownTime(options), zone, meaning).parseTime(text);
     } catch (CellException e) {
       throw file.createError("the time '%s' of %s %s".formatted(text, flag, e.getMessage()));
     }

@@ -11,10 +11,8 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
-import java.util.LongSummaryStatistics;
 import java.util.Optional;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Checks a file's first chunk for times that are valid, but not read as the user intends. */
@@ -106,38 +104,6 @@ public final class TimeSampleChecks {
     }
   }
 
-  /**
-   * Refuses known times that are all midnights without an offset, apart from any dates. It reads
-   * {@code laterChunks} only if those of {@code firstChunk} are.
-   */
-  public static void checkKnownMidnights(
-      TimeRules rules,
-      ColumnMapping mapping,
-      SourceChunk firstChunk,
-      Stream<SourceChunk> laterChunks) {
-    if (mapping.knownTimeIndexes().isEmpty()
-        || rules.getOptions().knownTimeOfDay() != null
-        || rules.getZone() == null) {
-      return;
-    }
-    TimeConverter indicator = rules.getKnownConverter().withMeaning(new LocalMidnightIndicator());
-    ColumnCells cells = TimeCells.decode(mapping, firstChunk, mapping.knownTimeIndexes());
-    LongSummaryStatistics kinds = Arrays.stream(indicator.convertTimes(cells)).summaryStatistics();
-    if (kinds.getMin() >= 0
-        && kinds.getMax() > 0
-        && laterChunks
-            .map(chunk -> TimeCells.decode(mapping, chunk, mapping.knownTimeIndexes()))
-            .map(indicator::convertTimes)
-            .flatMapToLong(Arrays::stream)
-            .allMatch(kind -> kind >= 0)) {
-      throw cells.createError(
-          ErrorCode.INVALID_INPUT,
-          0,
-          "and the times after it are all midnight, which is how a data frame holds dates. Say when"
-              + " in its day a row was known, as in --known-time-of-day 23:59, or 00:00 for midnight");
-    }
-  }
-
   /** Counts the dates and midnights. */
   static long countDates(TimeConverter converter, ColumnCells cells) {
     return Arrays.stream(converter.withMeaning(new DateIndicator()).convertTimes(cells)).sum();
@@ -156,29 +122,6 @@ public final class TimeSampleChecks {
 
   private static String extractLetters(String name) {
     return NON_LETTERS.matcher(name.toLowerCase(Locale.ROOT)).replaceAll("");
-  }
-
-  /** Gives 1 for a midnight without an offset, 0 for a date, and -1 for any other time. */
-  private record LocalMidnightIndicator() implements TimeMeaning {
-    @Override
-    public long resolveLocalMidnight(LocalDate date, TimeZoneRules zone) {
-      return 1;
-    }
-
-    @Override
-    public long resolveDate(LocalDate date, @Nullable TimeZoneRules zone) {
-      return 0;
-    }
-
-    @Override
-    public long resolveInstant(long time) {
-      return -1;
-    }
-
-    @Override
-    public boolean keepsInstants() {
-      return false;
-    }
   }
 
   /** Gives 1 for a date or midnight, and 0 for any other time. */

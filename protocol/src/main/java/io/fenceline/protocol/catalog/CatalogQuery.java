@@ -67,6 +67,10 @@ public sealed interface CatalogQuery {
     public static final int MAX_FILE_COUNT = 128;
   }
 
+  /** Lists one page of the files that a dataset has imported since release 0.4.0, in id order. */
+  record ListImportedFiles(String datasetName, @Nullable ContentHash afterFileId)
+      implements CatalogQuery, CatalogRequest<List<ImportedFile>> {}
+
   /** Reads the rule of a producer, or else of its dataset, which need not exist. */
   record GetRepeatRule(String datasetName, @Nullable String producerId)
       implements CatalogQuery, CatalogRequest<RepeatRule> {}

@@ -1,0 +1,45 @@
+package io.fenceline.ingest.importer;
+
+import io.fenceline.client.ingest.ImportApi.ImportRequest;
+import io.fenceline.core.segment.SegmentRef;
+import io.fenceline.ingest.IngestContext;
+import io.fenceline.protocol.catalog.ImportedFile;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.LongPredicate;
+
+/** Searches a dataset's known times for evidence of how an import's source writes them. */
+record StoredKnownTimes(IngestContext context, ImportRequest request, List<SegmentRef> segments) {
+  private static final int MAX_SAMPLE_FILE_COUNT = 1_000;
+
+  /** Returns false if the stored times may come from another source, or from a flag. */
+  boolean hasTime(LongPredicate predicate) {
+    if (!hasSameSource()) {
+      return false;
+    }
+    return segments.stream()
+            .map(SegmentRef::statistics)
+            .anyMatch(
+                each -> predicate.test(each.minKnownTime()) || predicate.test(each.maxKnownTime()))
+        || segments.reversed().stream()
+            .filter(each -> each.statistics().minKnownTime() < each.statistics().maxKnownTime())
+            .map(each -> context.loadSegment(each).readKnownTimes())
+            .anyMatch(times -> Arrays.stream(times).anyMatch(predicate));
+  }
+
+  private boolean hasSameSource() {
+    var flags = ImportFlags.of(request);
+    return context
+        .catalog()
+        .streamImportedFiles(request.dataset())
+        .map(ImportedFile::details)
+        .filter(Objects::nonNull)
+        .filter(
+            earlier -> flags.hasSameKnownTimeFlags(earlier) || ImportFlags.hasKnownDates(earlier))
+        .limit(MAX_SAMPLE_FILE_COUNT)
+        .map(earlier -> !ImportFlags.hasKnownDates(earlier))
+        .reduce(Boolean::logicalAnd)
+        .orElse(false);
+  }
+}
