@@ -69,8 +69,19 @@ final class ImportSources {
       }
     }
     schema = resolver.buildSchema(ColumnType.FLOAT64);
+    List<String> untypedNames =
+        sources.stream()
+            .flatMap(source -> source.valueIndexesByName().keySet().stream())
+            .distinct()
+            .filter(name -> schema.indexOf(name) < 0)
+            .toList();
+    if (!untypedNames.isEmpty()) {
+      notes.add(
+          "The columns %s have only --null-value markers, so the dataset gets each with its first value. To add one before that, import with its --type"
+              .formatted(untypedNames));
+    }
     batchSchema =
-        sources.stream().anyMatch(this::canOmitColumns)
+        !untypedNames.isEmpty() || sources.stream().anyMatch(this::canOmitColumns)
             ? SourceMetadata.appendColumns(schema, SourceMetadata.COLUMN_NAMES)
             : schema;
     if (hasRecordIds() && rules.isRepeatsStated()) {

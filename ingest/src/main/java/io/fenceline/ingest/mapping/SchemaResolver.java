@@ -8,9 +8,11 @@ import io.fenceline.core.record.Schema;
 import io.fenceline.ingest.SourceMetadata;
 import io.fenceline.ingest.table.ColumnNames;
 import io.fenceline.ingest.table.SourceChunk;
+import io.fenceline.ingest.table.SourceColumn;
 import io.fenceline.ingest.table.SourceFile;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -18,6 +20,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +38,9 @@ public final class SchemaResolver {
   private final Map<String, ColumnType> fixedTypes = new HashMap<>();
   private final Map<String, ColumnType> inferredTypes = new HashMap<>();
   private final Set<String> unusedTypeNames;
+
+  /** The columns with a quoted {@code --null-value}, which can stand for text or for a number. */
+  private final Set<String> markerNames = new HashSet<>();
 
   public SchemaResolver(Schema datasetSchema, ReadOptions options) {
     this.options = options;
@@ -72,7 +78,15 @@ public final class SchemaResolver {
 
   /** Learns types from {@code chunk}. Returns whether all the file's columns now have one. */
   public boolean inferTypes(Map<String, Integer> indexesByName, SourceChunk chunk) {
-    return addTypes(indexesByName, index -> inferType(chunk, index));
+    boolean isComplete = addTypes(indexesByName, index -> inferType(chunk, index));
+    indexesByName.forEach((name, index) -> {
+      if (findType(name) == null
+          && chunk.decoder().apply(index) instanceof SourceColumn.Text text
+          && IntStream.range(0, chunk.rowCount()).anyMatch(row -> text.isLiteral()[row])) {
+        markerNames.add(name);
+      }
+    });
+    return isComplete;
   }
 
   /** Returns null if the column holds only nulls of no declared type. Thread-safe. */
@@ -108,7 +122,7 @@ public final class SchemaResolver {
   /**
    * Returns the columns of the added files.
    *
-   * @param defaultType the type of a column that held only nulls; null omits such a column
+   * @param defaultType the type of a column that held only unquoted nulls; null omits such a column
    */
   public Schema buildSchema(@Nullable ColumnType defaultType) {
     if (!unusedTypeNames.isEmpty()) {
@@ -118,7 +132,8 @@ public final class SchemaResolver {
     }
     List<Schema.Column> columns = new ArrayList<>();
     for (String name : usedNames) {
-      ColumnType type = findType(name) == null ? defaultType : findType(name);
+      ColumnType type =
+          findType(name) == null && !markerNames.contains(name) ? defaultType : findType(name);
       if (type != null) {
         columns.add(new Schema.Column(name, type));
       }

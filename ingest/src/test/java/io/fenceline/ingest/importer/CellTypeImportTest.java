@@ -5,6 +5,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.fenceline.client.ingest.ImportApi.Repeats;
+import io.fenceline.core.record.ColumnType;
+import io.fenceline.core.record.Schema;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -32,6 +35,29 @@ class CellTypeImportTest {
       {"symbol":"A","event_time":"@","known_time":"@","rate":1.5,"order":1234567890123456789,"name":"%s"}
       {"symbol":"B","event_time":"@","known_time":"@","rate":-99.99,"order":5,"name":"%s"}
       """;
+
+  @ParameterizedTest
+  @CsvSource({"OPEN, STRING", "1.5, FLOAT64"})
+  void nullMarkersLeaveTheTypeToTheFirstValue(String value, ColumnType expectedType) {
+    var fixture = new ImportFixture("'null_values': ['-']").withRepeats(Repeats.REVISIONS);
+    importCode(fixture, 5, "-");
+    assertThat(fixture.getNotes()).singleElement().asString().contains("code", "--type");
+
+    // The stored revision states a null, so it may follow this row without --missing-columns.
+    assertThat(importCode(fixture, 4, value)).singleElement().asString().contains(value);
+
+    assertThat(fixture.getSchema()).isEqualTo(Schema.of(new Schema.Column("code", expectedType)));
+    assertThat(importCode(fixture, 5, "-")).isEmpty();
+  }
+
+  private static List<String> importCode(ImportFixture fixture, int knownDay, String code) {
+    String line =
+        """
+        {"symbol":"A","event_time":"2024-01-02T10:00Z","known_time":"2024-01-0%dT10:00Z","code":"%s"}
+        """
+            .formatted(knownDay, code);
+    return fixture.importBytes("t.jsonl", line.getBytes(UTF_8));
+  }
 
   @ParameterizedTest
   @CsvSource({"rate, 1.5, null", "order, 1234567890123456789, 5", "name, , "})
