@@ -108,6 +108,31 @@ def test_closure_uses_the_calendars_time_zone(client, tmp_path):
     assert export_times(client, "half", "event_time") == [expected_close]
 
 
+@pytest.mark.parametrize(
+    ("name", "hours", "last_hours"),
+    [
+        ("ZONELESS_HALF", [("10:00", "16:45")], [("10:00", "12:45")]),
+        ("ZONELESS_LUNCH", [("10:00", "12:00"), ("13:00", "17:00")], [("10:00", "17:00")]),
+    ],
+)
+def test_closure_refuses_an_ambiguous_utc_date(client, tmp_path, name, hours, last_hours):
+    rows = [
+        f"2025-12-{day}T{start}+13:00,2025-12-{day}T{end}+13:00"
+        for day in (19, 22, 23, 24, 29)
+        for start, end in (last_hours if day == 24 else hours)
+    ]
+    sessions = tmp_path / "sessions.csv"
+    sessions.write_text("\n".join(["open,close", *rows]))
+    client.add_calendar(name, sessions)
+
+    with pytest.raises(fenceline.InvalidRequestError, match=f"calendar add {name}"):
+        client.close_session(name, date(2025, 12, 23))
+    client.add_calendar(name, sessions, timezone="Pacific/Auckland")
+
+    summary = client.close_session(name, date(2025, 12, 23))
+    assert summary["session_count"] == len(rows) - len(hours)
+
+
 def write_sessions(directory, days):
     file = directory / "sessions.csv"
     file.write_text("open,close\n" + "".join(f"{day}T09:00Z,{day}T16:00Z\n" for day in days))
@@ -141,6 +166,20 @@ def test_redelivered_date_keeps_its_stored_close(client, tmp_path):
 
     closes = export_times(client, "moved", "event_time")
     assert sorted((close.day, close.hour) for close in closes) == [(2, 13), (2, 16), (3, 13)]
+
+
+def test_new_record_id_does_not_take_a_former_close(client, tmp_path):
+    sessions = write_sessions(tmp_path, ["2023-04-03", "2023-04-04", "2023-04-05"])
+    client.add_calendar("UNDONE", sessions)
+    client.close_session("UNDONE", "2023-04-04T13:00Z")
+    client.update_calendar("UNDONE", sessions)
+    stored = {"symbol": ["A"], "event_time": ["2023-04-04T13:00Z"], "record_id": [1]}
+    client.import_frame("undone", stored, known_delay="0s")
+
+    daily = {"symbol": ["A"] * 2, "event_time": ["2023-04-04"] * 2, "record_id": [1, 2]}
+    client.import_frame("undone", daily, session_close="UNDONE", known_delay="0s")
+
+    assert [time.hour for time in export_times(client, "undone", "event_time")] == [13, 16]
 
 
 def test_known_at_refuses_a_midnight_without_a_zone(client):

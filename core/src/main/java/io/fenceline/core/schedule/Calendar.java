@@ -7,16 +7,11 @@ import io.fenceline.core.Times;
 import java.nio.ByteBuffer;
 import java.time.LocalDate;
 import java.util.Arrays;
-import java.util.HashMap;
-import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -32,23 +27,19 @@ import org.jspecify.annotations.Nullable;
 public record Calendar(long[] opens, long[] closes, @Nullable Lineage lineage) {
   public static final int MAX_SESSION_COUNT = 40_000;
 
-  /** An outlook reads at most the rest of a month, and the next session. */
-  private static final long OUTLOOK_DURATION = 40 * Times.DAY;
-
   /**
    * What a changed calendar keeps of its earlier versions.
    *
-   * @param fixedOutlooks by the open of their sessions
-   * @param incompleteViews by the open of each begun session whose outlook the calendar's end cuts
-   *     short: the sessions as it knew them. Only an extension changes such an outlook
-   * @param formerCloses the closes that a change has removed, or given another next session
+   * @param fixedOutlooks those that the current sessions do not give, by the open of their sessions
+   * @param formerCloses see {@link #getFormerCloses}
    */
   public record Lineage(
       ContentHash originalId,
       ContentHash version,
+      Calendar original,
+      List<CalendarChange> changes,
       Map<Long, Outlook> fixedOutlooks,
-      Map<Long, Calendar> incompleteViews,
-      Set<Long> formerCloses) {}
+      Map<Long, Long> formerCloses) {}
 
   public Calendar(long[] opens, long[] closes) {
     this(opens, closes, null);
@@ -85,120 +76,30 @@ public record Calendar(long[] opens, long[] closes, @Nullable Lineage lineage) {
 
   /** Returns the calendar after {@code changes}, which knows this one's id without hashing. */
   public Calendar applyChanges(List<CalendarChange> changes) {
-    Calendar calendar =
-        lineage != null
-            ? this
-            : new Calendar(
-                opens,
-                closes,
-                new Lineage(getId(), ContentHash.ZERO, Map.of(), Map.of(), Set.of()));
-    for (CalendarChange change : changes) {
-      calendar = calendar.applyChange(change);
+    if (lineage == null) {
+      return new Calendar(
+              opens,
+              closes,
+              new Lineage(getId(), ContentHash.ZERO, this, List.of(), Map.of(), Map.of()))
+          .applyChanges(changes);
     }
-    return calendar;
+    return changes.isEmpty()
+        ? this
+        : CalendarHistory.replayChanges(
+            lineage.original, Stream.concat(lineage.changes.stream(), changes.stream()).toList());
   }
 
-  private Calendar applyChange(CalendarChange change) {
-    Map<Long, Outlook> outlooks = new HashMap<>(lineage == null ? Map.of() : lineage.fixedOutlooks);
-    int lastFixed = countSessionsBefore(change.fixedTime()) - 1;
-    for (int session = lastFixed;
-        session >= 0 && opens[lastFixed] - opens[session] < OUTLOOK_DURATION;
-        session--) {
-      outlooks.put(opens[session], getOutlook(session));
-    }
-    Calendar changed = change.replaceSessions(this);
-    Map<Long, Calendar> views = new HashMap<>(lineage == null ? Map.of() : lineage.incompleteViews);
-    views.keySet().removeIf(open -> open < change.fixedTime());
-    var currentView = new Calendar(opens, closes);
-    for (int session :
-        listBegunSessions(change).filter(each -> !outlooks.containsKey(opens[each])).toArray()) {
-      outlooks.put(opens[session], getOutlook(session));
-      if (!hasCompleteOutlook(session)) {
-        views.put(opens[session], currentView);
-      }
-    }
-    var extendedViews = new IdentityHashMap<Calendar, Calendar>();
-    views.replaceAll((_, view) ->
-        extendedViews.computeIfAbsent(view, _ -> view.appendSessions(changed, getLastClose())));
-    views.forEach(
-        (open, view) -> outlooks.put(open, view.getOutlook(view.countSessionsBefore(open))));
-    views
-        .entrySet()
-        .removeIf(entry ->
-            entry
-                .getValue()
-                .hasCompleteOutlook(entry.getValue().countSessionsBefore(entry.getKey())));
-    return new Calendar(
-        changed.opens,
-        changed.closes,
-        new Lineage(
-            getId(),
-            ContentHash.of(
-                "%s %s %s%s"
-                    .formatted(
-                        getVersion(),
-                        changed.getId(),
-                        change.fixedTime(),
-                        change.recordTime() == null ? "" : " " + change.recordTime())),
-            Map.copyOf(outlooks),
-            Map.copyOf(views),
-            collectFormerCloses(change, changed)));
-  }
-
-  /** Adds the closes that {@code change} removes, or after which it inserts a session. */
-  private Set<Long> collectFormerCloses(CalendarChange change, Calendar changed) {
-    Stream<Long> movedCloses =
-        IntStream.range(
-                Math.max(0, findSession(change.from()) - 1), countSessionsBefore(change.to()))
-            .mapToObj(session -> closes[session])
-            .filter(close ->
-                Arrays.binarySearch(changed.closes, close) < 0
-                    || changed.countClosedSessions(findUnclosedOpen(close))
-                        > changed.countClosedSessions(close));
-    return Stream.concat(getFormerCloses().stream(), movedCloses)
-        .collect(Collectors.toUnmodifiableSet());
-  }
-
-  private int countClosedSessions(long time) {
+  int countClosedSessions(long time) {
     int index = Arrays.binarySearch(closes, time);
     return index >= 0 ? index + 1 : -index - 1;
   }
 
-  /** Returns the open of the first session that closes after {@code time}. */
-  long findUnclosedOpen(long time) {
-    int session = countClosedSessions(time);
-    return session < opens.length ? opens[session] : Long.MAX_VALUE;
-  }
-
-  public Set<Long> getFormerCloses() {
-    return lineage == null ? Set.of() : lineage.formerCloses;
-  }
-
   /**
-   * Returns this calendar followed by the sessions of {@code source} that open from {@code time}
-   * on.
+   * Maps each close that a change has replaced, or given another next session, to the latest close
+   * that directly followed it in an earlier version, or {@link Long#MAX_VALUE} if it ended one.
    */
-  Calendar appendSessions(Calendar source, long time) {
-    int start = source.countSessionsBefore(Math.max(time, getLastClose()));
-    return new Calendar(
-        LongStream.concat(LongStream.of(opens), LongStream.of(source.opens).skip(start)).toArray(),
-        LongStream.concat(LongStream.of(closes), LongStream.of(source.closes).skip(start))
-            .toArray());
-  }
-
-  private boolean hasCompleteOutlook(int session) {
-    return session < opens.length - 1 && !Double.isNaN(getOutlook(session).sessionsLeftInMonth());
-  }
-
-  /** Lists the sessions near {@code change} that began before it was recorded. */
-  private IntStream listBegunSessions(CalendarChange change) {
-    Long recordTime = change.recordTime();
-    if (recordTime == null) {
-      return IntStream.empty();
-    }
-    return IntStream.range(
-        countSessionsBefore(change.from() - OUTLOOK_DURATION),
-        countSessionsBefore(Math.min(recordTime, change.to())));
+  public Map<Long, Long> getFormerCloses() {
+    return lineage == null ? Map.of() : lineage.formerCloses;
   }
 
   int countSessionsBefore(long time) {
@@ -212,7 +113,12 @@ public record Calendar(long[] opens, long[] closes, @Nullable Lineage lineage) {
   }
 
   Outlook getOutlook(int session) {
-    return findFixedOutlook(session).orElseGet(() -> Outlook.computeOutlook(this, session));
+    return findFixedOutlook(session)
+        .orElseGet(() ->
+            Outlook.computeOutlook(
+                getDate(session),
+                opens.length - session - 1,
+                offset -> getDate(session + 1 + offset)));
   }
 
   Optional<Outlook> findFixedOutlook(int session) {
@@ -248,11 +154,11 @@ public record Calendar(long[] opens, long[] closes, @Nullable Lineage lineage) {
 
   /** Returns the UTC date of the middle of a session. */
   public LocalDate getDate(int session) {
-    return LocalDate.ofEpochDay(Math.floorDiv(getMiddle(session), Times.DAY));
+    return new Session(opens[session], closes[session]).getDate();
   }
 
   public long getMiddle(int session) {
-    return opens[session] + (closes[session] - opens[session]) / 2;
+    return new Session(opens[session], closes[session]).getMiddle();
   }
 
   public boolean isInSession(long time) {

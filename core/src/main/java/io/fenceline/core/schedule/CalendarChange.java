@@ -4,30 +4,35 @@ import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Times;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Replaces a calendar's sessions that overlap the time between {@code from} and {@code to}.
  *
  * @param fixedTime the time through which results may have been published before this change
- * @param recordTime when it was recorded, or null for a correction of the past, or if a release
- *     before 0.5.0 recorded it
+ * @param recordTime when it was recorded, or null if a release before 0.5.0 recorded it
+ * @param correctionEnd the start of the first UTC date that an update does not correct, or null if
+ *     it is no update
  */
 public record CalendarChange(
-    long from, long to, long[] opens, long[] closes, long fixedTime, @Nullable Long recordTime) {
+    long from,
+    long to,
+    long[] opens,
+    long[] closes,
+    long fixedTime,
+    @Nullable Long recordTime,
+    @Nullable Long correctionEnd) {
 
   public CalendarChange(long from, long to, long[] opens, long[] closes, long fixedTime) {
-    this(from, to, opens, closes, fixedTime, null);
+    this(from, to, opens, closes, fixedTime, null, null);
   }
 
   public CalendarChange withRecordTime(long time) {
-    return new CalendarChange(from, to, opens, closes, fixedTime, time);
+    return new CalendarChange(from, to, opens, closes, fixedTime, time, null);
   }
 
   /** Returns the least change that gives {@code calendar} the sessions of {@code target}. */
@@ -62,28 +67,25 @@ public record CalendarChange(
   }
 
   /**
-   * Splits an update of {@code calendar} into a correction of the sessions that closed by {@code
-   * now}, and a change of the later ones that is recorded at {@code now}.
+   * Returns this change as an update of {@code calendar} that is recorded at {@code now}. It
+   * corrects the dates whose sessions have all closed by then, both before and after the change.
    */
-  public List<CalendarChange> splitUpdate(Calendar calendar, long now) {
-    Calendar target = replaceSessions(calendar);
-    long splitTime =
-        Math.min(now, Math.min(calendar.findUnclosedOpen(now), target.findUnclosedOpen(now)));
-    if (from >= splitTime) {
-      return List.of(withRecordTime(now));
-    }
-    int begunCount = target.countSessionsBefore(splitTime);
-    Calendar corrected =
-        new Calendar(
-                Arrays.copyOf(target.opens(), begunCount),
-                Arrays.copyOf(target.closes(), begunCount))
-            .appendSessions(calendar, splitTime);
-    return Stream.concat(
-            findChange(calendar, corrected, fixedTime).stream(),
-            findChange(corrected, target, fixedTime)
-                .map(change -> change.withRecordTime(now))
-                .stream())
-        .toList();
+  public CalendarChange toUpdate(Calendar calendar, long now) {
+    long end =
+        Math.min(findUnclosedDate(calendar, now), findUnclosedDate(replaceSessions(calendar), now));
+    return new CalendarChange(from, to, opens, closes, fixedTime, now, end);
+  }
+
+  /** Returns the start of the date of the first session that closes after {@code time}. */
+  private static long findUnclosedDate(Calendar calendar, long time) {
+    int session = calendar.countClosedSessions(time);
+    return session < calendar.getSessionCount()
+        ? calendar.getDate(session).toEpochDay() * Times.DAY
+        : Long.MAX_VALUE;
+  }
+
+  boolean correctsSession(Session session) {
+    return correctionEnd != null && session.getMiddle() < correctionEnd;
   }
 
   private static boolean isSameSession(
@@ -94,8 +96,8 @@ public record CalendarChange(
 
   /** Returns the sessions of {@code calendar} after this change, as a new calendar. */
   public Calendar replaceSessions(Calendar calendar) {
-    int start = (int) LongStream.of(calendar.closes()).filter(close -> close <= from).count();
-    int end = (int) LongStream.of(calendar.opens()).filter(open -> open < to).count();
+    int start = calendar.countClosedSessions(from);
+    int end = calendar.countSessionsBefore(to);
     return new Calendar(
         replaceRange(calendar.opens(), start, end, opens),
         replaceRange(calendar.closes(), start, end, closes));
@@ -142,6 +144,7 @@ public record CalendarChange(
         && to == change.to
         && fixedTime == change.fixedTime
         && Objects.equals(recordTime, change.recordTime)
+        && Objects.equals(correctionEnd, change.correctionEnd)
         && Arrays.equals(opens, change.opens)
         && Arrays.equals(closes, change.closes);
   }

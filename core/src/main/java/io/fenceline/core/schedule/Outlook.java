@@ -2,26 +2,30 @@ package io.fenceline.core.schedule;
 
 import java.time.LocalDate;
 import java.time.YearMonth;
+import java.util.function.IntFunction;
 
 /**
- * The properties of a session that depend on later sessions. A change of the calendar keeps those
- * of the sessions that have begun, since published results may have used them.
+ * The properties of a session that depend on later sessions. {@link CalendarHistory} defines them
+ * for a changed calendar.
  *
  * @param sessionsLeftInMonth NaN if the calendar ends before the month does
  */
 public record Outlook(boolean endsWeek, boolean endsMonth, double sessionsLeftInMonth) {
 
-  static Outlook computeOutlook(Calendar calendar, int session) {
-    int lastSession = calendar.getSessionCount() - 1;
-    LocalDate date = calendar.getDate(session);
+  /**
+   * {@code getLaterDate} gives the dates of the {@code laterCount} later sessions, from offset 0.
+   */
+  static Outlook computeOutlook(
+      LocalDate date, int laterCount, IntFunction<LocalDate> getLaterDate) {
     LocalDate monthEnd = YearMonth.from(date).atEndOfMonth();
-    int end = session + 1;
-    while (end <= lastSession && !calendar.getDate(end).isAfter(monthEnd)) {
-      end++;
+    int count = 0;
+    while (count < laterCount && !getLaterDate.apply(count).isAfter(monthEnd)) {
+      count++;
     }
+    LocalDate lastDate = laterCount == 0 ? date : getLaterDate.apply(laterCount - 1);
     return new Outlook(
-        Period.WEEK.isLastSession(calendar, session),
-        Period.MONTH.isLastSession(calendar, session),
-        calendar.getDate(lastSession).isBefore(monthEnd) ? Double.NaN : end - session - 1);
+        laterCount == 0 || Period.WEEK.separatesDates(date, getLaterDate.apply(0)),
+        count == 0,
+        lastDate.isBefore(monthEnd) ? Double.NaN : count);
   }
 }

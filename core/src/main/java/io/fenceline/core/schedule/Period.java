@@ -41,8 +41,11 @@ public enum Period {
 
   boolean isLastSession(Calendar calendar, int session) {
     return session == calendar.getSessionCount() - 1
-        || !findFirstDate(calendar.getDate(session))
-            .equals(findFirstDate(calendar.getDate(session + 1)));
+        || separatesDates(calendar.getDate(session), calendar.getDate(session + 1));
+  }
+
+  boolean separatesDates(LocalDate date, LocalDate nextDate) {
+    return findFirstDate(nextDate).isAfter(date);
   }
 
   private LocalDate findFirstDate(LocalDate date) {

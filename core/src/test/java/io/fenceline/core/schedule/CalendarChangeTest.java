@@ -103,12 +103,8 @@ class CalendarChangeTest {
           calendar.applyChanges(
               List.of(
                   new CalendarChange(
-                      opens[0],
-                      XNYS.closes()[end - 1],
-                      opens,
-                      closes,
-                      Times.parse(fixedTime),
-                      recordTime)));
+                          opens[0], XNYS.closes()[end - 1], opens, closes, Times.parse(fixedTime))
+                      .withRecordTime(recordTime)));
       start = end;
     }
 
@@ -122,7 +118,7 @@ class CalendarChangeTest {
     Calendar target = createClosure("2024-05-31", "2020-01-01").replaceSessions(corrected);
     CalendarChange update = CalendarChange.findChange(XNYS, target, Long.MIN_VALUE).orElseThrow();
 
-    Calendar changed = XNYS.applyChanges(update.splitUpdate(XNYS, Times.parse("2024-05-20")));
+    Calendar changed = XNYS.applyChanges(List.of(update.toUpdate(XNYS, Times.parse("2024-05-20"))));
 
     int session = XNYS.findSession(Times.parse("2024-05-09"));
     assertThat(changed.closes()).isEqualTo(target.closes());
@@ -135,7 +131,7 @@ class CalendarChangeTest {
     CalendarChange update =
         CalendarChange.findChange(XNYS, new Calendar(opens, XNYS.closes()), Long.MIN_VALUE)
             .orElseThrow();
-    return XNYS.applyChanges(update.splitUpdate(XNYS, Times.parse(now)));
+    return XNYS.applyChanges(List.of(update.toUpdate(XNYS, Times.parse(now))));
   }
 
   @ParameterizedTest
@@ -146,9 +142,24 @@ class CalendarChangeTest {
     assertThat(moveOpen(open, now).getOutlook(session)).isEqualTo(XNYS.getOutlook(session));
   }
 
-  @Test
-  void movedOpenMakesNoFormerClose() {
-    assertThat(moveOpen("2024-05-10T16:00Z", "2024-05-01").getFormerCloses()).isEmpty();
+  /** One update moves the session of 2024-05-10, from 13:30 to 20:00, and closes 2024-05-31. */
+  @ParameterizedTest
+  @CsvSource({"21:00, 20:30, 22:00", "13:00, 10:00, 12:00", "15:00, 14:00, 20:00"})
+  void movedSessionIsCountedOnceAndDoesNotKnowALaterClosure(String now, String open, String close) {
+    int session = XNYS.findSession(Times.parse("2024-05-10"));
+    long[] opens = XNYS.opens().clone();
+    long[] closes = XNYS.closes().clone();
+    opens[session] = Times.parse("2024-05-10T" + open + "Z");
+    closes[session] = Times.parse("2024-05-10T" + close + "Z");
+    Calendar target =
+        createClosure("2024-05-31", "2020-01-01").replaceSessions(new Calendar(opens, closes));
+    CalendarChange update = CalendarChange.findChange(XNYS, target, Long.MIN_VALUE).orElseThrow();
+
+    Calendar changed =
+        XNYS.applyChanges(List.of(update.toUpdate(XNYS, Times.parse("2024-05-10T" + now + "Z"))));
+
+    assertThat(changed.getOutlook(session - 1)).isEqualTo(XNYS.getOutlook(session - 1));
+    assertThat(changed.getOutlook(session)).isEqualTo(XNYS.getOutlook(session));
   }
 
   private static long findNextEnd(Calendar calendar, Period period) {

@@ -25,6 +25,7 @@ import java.time.LocalDate;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.IntPredicate;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -33,6 +34,9 @@ import java.util.stream.IntStream;
 public final class CalendarRoutes implements RouteGroup {
   private static final Pattern NAME = Pattern.compile("[A-Za-z_][A-Za-z0-9_]{0,63}");
   private static final int MAX_CHANGE_COUNT = 1_000;
+
+  /** A longer gap between two sessions can separate trading days. */
+  private static final long MAX_BREAK_NANOS = Times.DAY / 2;
 
   private final ClusterClients cluster;
   private final CalendarRegistry registry;
@@ -137,8 +141,11 @@ public final class CalendarRoutes implements RouteGroup {
     LocalDate date =
         LocalDate.ofEpochDay(
             Math.floorDiv(Times.parse(Objects.requireNonNull(request.date())), Times.DAY));
-    TimeZoneRules zone =
-        TimeZoneRules.parseName(registry.findTimeZone(request.name()).orElse("UTC"));
+    Optional<String> zoneName = registry.findTimeZone(request.name());
+    if (zoneName.isEmpty()) {
+      checkUnambiguousDate(request.name(), calendar, date);
+    }
+    TimeZoneRules zone = TimeZoneRules.parseName(zoneName.orElse("UTC"));
     // The date of an earlier closure is accepted, because the request may be a repeat.
     Arguments.checkArgument(
         hasSession(calendar, date, zone) || wasClosed(request.name(), date, zone),
@@ -150,6 +157,35 @@ public final class CalendarRoutes implements RouteGroup {
     return new Calendar(
         IntStream.of(kept).mapToLong(session -> calendar.opens()[session]).toArray(),
         IntStream.of(kept).mapToLong(session -> calendar.closes()[session]).toArray());
+  }
+
+  /**
+   * Refuses {@code date} if its sessions, or the one that a break joins to them, share a UTC date
+   * with a session of another trading day.
+   */
+  private static void checkUnambiguousDate(String name, Calendar calendar, LocalDate date) {
+    int count = calendar.getSessionCount();
+    IntPredicate isSelected =
+        session -> session >= 0 && session < count && calendar.getDate(session).equals(date);
+    IntPredicate followsBreak =
+        session -> calendar.opens()[session] - calendar.closes()[session - 1] <= MAX_BREAK_NANOS;
+    for (int session = 1; session < count; session++) {
+      if (!followsBreak.test(session)
+          && calendar.getDate(session).equals(calendar.getDate(session - 1))
+          && (isSelected.test(session)
+              || (isSelected.test(session - 2) && followsBreak.test(session - 1))
+              || (isSelected.test(session + 1) && followsBreak.test(session + 1)))) {
+        throw new FencelineException(
+            ErrorCode.INVALID_ARGUMENT,
+            ("date=%1$s is ambiguous: calendar %2$s has no time zone, and its sessions that open at %3$s and %4$s have the same UTC date."
+                    + " State the zone once with 'fenceline calendar add %2$s FILE --timezone ZONE'")
+                .formatted(
+                    date,
+                    name,
+                    Times.format(calendar.opens()[session - 1]),
+                    Times.format(calendar.opens()[session])));
+      }
+    }
   }
 
   private static LocalDate getLocalDate(Calendar calendar, int session, TimeZoneRules zone) {
@@ -211,9 +247,7 @@ public final class CalendarRoutes implements RouteGroup {
               long now = cluster.catalog().call(new CatalogQuery.GetLogTime());
               return change
                   .map(found ->
-                      isUpdate
-                          ? found.splitUpdate(calendar, now)
-                          : List.of(found.withRecordTime(now)))
+                      List.of(isUpdate ? found.toUpdate(calendar, now) : found.withRecordTime(now)))
                   .orElse(List.of());
             });
     // After the reply, no gateway has the earlier version.

@@ -27,6 +27,7 @@ import io.fenceline.protocol.catalog.ImportDetails;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -290,16 +291,24 @@ final class ImportAttempt {
     }
   }
 
-  private Set<String> listStoredKeys(long time) {
+  private Map<String, Set<Long>> listStoredKeys(long time) {
     return listSegments(dataset).stream()
         .filter(reference -> reference.statistics().overlapsEventTimes(time - 1, time))
         .map(context::loadSegment)
         .flatMap(segment ->
             IntStream.range(0, segment.getKeys().size())
-                .filter(key ->
-                    segment.findFirstRowAfter(key, time - 1) < segment.findFirstRowAfter(key, time))
-                .mapToObj(key -> segment.getKeys().getString(key)))
-        .collect(Collectors.toSet());
+                .boxed()
+                .flatMap(key ->
+                    IntStream.range(
+                            segment.findFirstRowAfter(key, time - 1),
+                            segment.findFirstRowAfter(key, time))
+                        .mapToObj(row ->
+                            Map.entry(
+                                segment.getKeys().getString(key),
+                                segment.getRecordIds().get(row)))))
+        .collect(
+            Collectors.groupingBy(
+                Map.Entry::getKey, Collectors.mapping(Map.Entry::getValue, Collectors.toSet())));
   }
 
   private List<SegmentRef> listSegments(Optional<DatasetInfo> info) {

@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Converts and checks the event and known times of one file's chunks. Thread-safe. */
 public final class FileTimes {
@@ -126,13 +127,18 @@ public final class FileTimes {
     return pattern != null && TimeFormats.hasTwoDigitYear(pattern);
   }
 
-  /** Moves each row to the former session close at which its key is stored, if there is one. */
-  void restoreStoredTimes(ChunkTimes times, int rowCount, IntFunction<String> getKey) {
+  /** Moves each row to the former session close at which its record is stored, if there is one. */
+  void restoreStoredTimes(
+      ChunkTimes times, int rowCount, IntFunction<String> getKey, long @Nullable [] recordIds) {
     rules
         .findMovedCloses()
         .ifPresent(closes -> {
           for (int row = 0; row < rowCount; row++) {
-            long time = closes.selectStoredTime(getKey.apply(row), times.eventTimes()[row]);
+            long time =
+                closes.selectStoredTime(
+                    getKey.apply(row),
+                    recordIds == null ? null : recordIds[row],
+                    times.eventTimes()[row]);
             if (getKnownTimeRule() instanceof KnownTimeRule.Delayed) {
               times.knownTimes()[row] += time - times.eventTimes()[row];
             }

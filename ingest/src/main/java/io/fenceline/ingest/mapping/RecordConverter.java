@@ -90,14 +90,19 @@ public final class RecordConverter {
     int rowCount = chunk.rowCount();
     ValueColumn keys = convertKeys(chunk);
     FileTimes.ChunkTimes chunkTimes = times.convertChunk(chunk, firstOrdinal);
-    times.restoreStoredTimes(chunkTimes, rowCount, row -> String.valueOf(keys.getValue(row)));
+    long[] recordIds = convertRecordIds(chunk);
+    times.restoreStoredTimes(
+        chunkTimes,
+        rowCount,
+        row -> String.valueOf(keys.getValue(row)),
+        mapping.recordIdIndex() < 0 ? null : recordIds);
     return new RecordBatch(
         schema,
         rowCount,
         keys.dictionary(),
         keys.narrowCodes(),
         chunkTimes.eventTimes(),
-        convertRecordIds(chunk),
+        recordIds,
         chunkTimes.knownTimes(),
         listOrdinals(firstOrdinal, rowCount),
         convertDeleted(chunk),

@@ -10,6 +10,7 @@ import io.fenceline.core.schedule.Calendar;
 import java.time.Duration;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,9 +33,9 @@ final class SessionCloses implements TimeMeaning {
   private final @Nullable TimeZoneRules exchangeZone;
   private final long shiftNanos;
   private final Map<LocalDate, Integer> sessionsByDate = new HashMap<>();
-  private final Function<Long, Set<String>> listStoredKeys;
+  private final Function<Long, Map<String, Set<Long>>> listStoredKeys;
   private final Map<LocalDate, List<Long>> formerClosesByDate;
-  private final Map<Long, Set<String>> storedKeysByTime = new ConcurrentHashMap<>();
+  private final Map<Long, Map<String, Set<Long>>> storedKeysByTime = new ConcurrentHashMap<>();
   private final LocalDate firstDate;
   private final LocalDate lastDate;
   private final Duration latestClosingTime;
@@ -47,7 +48,7 @@ final class SessionCloses implements TimeMeaning {
       @Nullable TimeZoneRules exchangeZone,
       @Nullable TimeZoneRules zone,
       long shiftNanos,
-      Function<Long, Set<String>> listStoredKeys) {
+      Function<Long, Map<String, Set<Long>>> listStoredKeys) {
     this.listStoredKeys = listStoredKeys;
     this.exchangeZone = exchangeZone;
     this.name = name;
@@ -70,9 +71,12 @@ final class SessionCloses implements TimeMeaning {
     latestClosingTime = latest;
     latestClosingSession = latestSession;
     formerClosesByDate =
-        calendar.getFormerCloses().stream()
-            .sorted()
-            .collect(Collectors.groupingBy(close -> toLocalTime(close - 1).toLocalDate()));
+        calendar.getFormerCloses().entrySet().stream()
+            .filter(entry -> endsDate(entry.getKey(), entry.getValue()))
+            .map(Map.Entry::getKey)
+            .filter(close -> !isLastClose(close))
+            .sorted(Comparator.reverseOrder())
+            .collect(Collectors.groupingBy(this::getCloseDate));
     firstDate = getDate(0);
     lastDate = getDate(calendar.getSessionCount() - 1);
   }
@@ -179,22 +183,40 @@ final class SessionCloses implements TimeMeaning {
 
   /**
    * Prefers the close at which the dataset has the key's row of that date, so that a repeat stays
-   * one.
+   * one: the date's last close, or else the latest that was its last in an earlier version. A null
+   * {@code recordId} matches any.
    */
-  long selectStoredTime(String key, long eventTime) {
-    List<Long> formerCloses =
-        formerClosesByDate.get(toLocalTime(eventTime - shiftNanos - 1).toLocalDate());
+  long selectStoredTime(String key, @Nullable Long recordId, long eventTime) {
+    List<Long> formerCloses = formerClosesByDate.get(getCloseDate(eventTime - shiftNanos));
     return formerCloses == null
         ? eventTime
         : Stream.concat(
                 Stream.of(eventTime), formerCloses.stream().map(close -> close + shiftNanos))
-            .filter(time -> storedKeysByTime.computeIfAbsent(time, listStoredKeys).contains(key))
+            .filter(time -> isStored(key, recordId, time))
             .findFirst()
             .orElse(eventTime);
   }
 
+  private boolean isStored(String key, @Nullable Long recordId, long time) {
+    Set<Long> recordIds = storedKeysByTime.computeIfAbsent(time, listStoredKeys).get(key);
+    return recordIds != null && (recordId == null || recordIds.contains(recordId));
+  }
+
+  private boolean endsDate(long close, long nextClose) {
+    return nextClose == Long.MAX_VALUE || !getCloseDate(close).equals(getCloseDate(nextClose));
+  }
+
+  private boolean isLastClose(long close) {
+    Integer session = sessionsByDate.get(getCloseDate(close));
+    return session != null && calendar.closes()[session] == close;
+  }
+
   private LocalDate getDate(int session) {
-    return toLocalTime(calendar.closes()[session] - 1).toLocalDate();
+    return getCloseDate(calendar.closes()[session]);
+  }
+
+  private LocalDate getCloseDate(long close) {
+    return toLocalTime(close - 1).toLocalDate();
   }
 
   private LocalDateTime toLocalTime(long time) {

@@ -3,6 +3,7 @@ package io.fenceline.ingest.mapping;
 import io.fenceline.core.TimeSource;
 import io.fenceline.core.schedule.BuiltInCalendars;
 import io.fenceline.core.schedule.Calendar;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
@@ -16,16 +17,19 @@ public record TimeContext(
     long nowNanos,
     Function<String, Optional<Calendar>> calendars,
     Function<String, Optional<String>> calendarZones,
-    Function<Long, Set<String>> listStoredKeys) {
+    Function<Long, Map<String, Set<Long>>> listStoredKeys) {
   public TimeContext(
       long nowNanos,
       Function<String, Optional<Calendar>> calendars,
       Function<String, Optional<String>> calendarZones) {
-    this(nowNanos, calendars, calendarZones, _ -> Set.of());
+    this(nowNanos, calendars, calendarZones, _ -> Map.of());
   }
 
-  /** {@code listKeys} returns the keys of the dataset's rows with an event time. */
-  public TimeContext withStoredKeys(Function<Long, Set<String>> listKeys) {
+  /**
+   * {@code listKeys} returns the keys of the dataset's rows with an event time, each with its
+   * record ids.
+   */
+  public TimeContext withStoredKeys(Function<Long, Map<String, Set<Long>>> listKeys) {
     return new TimeContext(nowNanos, calendars, calendarZones, listKeys);
   }
 
