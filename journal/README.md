@@ -49,6 +49,7 @@ The manual in `docs/` describes the current design, and has the current figures.
 - [Changing an operator's bytes](language-versions.md)
 - [Checking a run's defaults against its data](run-defaults.md)
 - [Flows as inputs, and imported datasets in live flows](pipelines.md)
+- [Promises that no system can keep together](conflicting-promises.md)
 - [Changing a calendar under published windows](calendar-changes.md)
 - [Users' operators and tree models](plugins-and-models.md)
 

@@ -52,13 +52,16 @@ final class TaskTransitions {
             task.recovery(),
             new Task.Recovery(endNanos, endWallNanos, 0, 0, 0, attempt, "", false));
     boolean isReported = type == AttemptEvent.Type.FAILED;
+    boolean isDrain =
+        cause.message().equals(WorkProtocol.Revocation.DRAIN_REASON)
+            && time.policy().isAtLeast(FeatureLevel.RELEASE_0_5);
     var recovery =
         new Task.Recovery(
             previous.isOverdue() ? endNanos : previous.startNanos(),
             previous.isOverdue() ? endWallNanos : previous.startWallNanos(),
             previous.attemptCount() + 1,
             previous.errorCount() + (isReported && !cause.errorCode().isRetryable() ? 1 : 0),
-            previous.lostLeaseCount() + (isReported ? 0 : 1),
+            previous.lostLeaseCount() + (isReported || isDrain ? 0 : 1),
             attempt,
             cause.message(),
             false);

@@ -67,5 +67,8 @@ public final class WorkProtocol {
   }
 
   /** Ends a lease before its expiry. */
-  public record Revocation(long fenceToken, String reason) {}
+  public record Revocation(long fenceToken, String reason) {
+    /** The only reason that the task cannot have caused. The log stores this text. */
+    public static final String DRAIN_REASON = "the worker is draining";
+  }
 }

@@ -1,5 +1,6 @@
 package io.fenceline.coordinator.scheduler;
 
+import io.fenceline.coordinator.gate.WorkProtocol.Revocation;
 import io.fenceline.core.Times;
 import io.fenceline.protocol.gate.RunMode;
 import io.fenceline.protocol.gate.TaskKind;
@@ -50,7 +51,7 @@ final class LeaseRevoker {
       return "the worker's connection closed";
     }
     if (attempt.kind == TaskKind.STREAM && worker.isDraining() && canHandOver(attempt, nowNanos)) {
-      return "the worker is draining";
+      return Revocation.DRAIN_REASON;
     }
     if (isSilent(attempt, nowNanos)
         && workers.isSlownessCredible()

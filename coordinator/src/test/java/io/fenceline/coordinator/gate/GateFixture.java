@@ -155,8 +155,12 @@ public final class GateFixture implements TimeSource {
   }
 
   void revokeLease(Lease lease) {
+    revokeLease(lease, "test");
+  }
+
+  void revokeLease(Lease lease, String reason) {
     call(
-        new DispatchWork(GROUP_ID, List.of(), List.of(new Revocation(lease.fenceToken(), "test"))));
+        new DispatchWork(GROUP_ID, List.of(), List.of(new Revocation(lease.fenceToken(), reason))));
   }
 
   List<WorkEvent> readWorkSnapshot() {

@@ -136,6 +136,16 @@ class StreamCursorTest {
   }
 
   @Test
+  void drainsDoNotFailAStreamThatHasNotCaughtUp() {
+    gate.revokeLease(lease);
+    for (int count = 0; count < LogPolicy.CURRENT.recovery().maxLostLeaseCount(); count++) {
+      gate.revokeLease(gate.grantWaitingTask(WORKER_B), WorkProtocol.Revocation.DRAIN_REASON);
+
+      assertThat(gate.getRun(runId).state()).isEqualTo(RunState.RUNNING);
+    }
+  }
+
+  @Test
   void caughtUpStreamOutlivesRecoveryDeadlineWithoutCommit() {
     gate.revokeLease(lease);
     Lease successor = gate.grantWaitingTask(WORKER_B);
