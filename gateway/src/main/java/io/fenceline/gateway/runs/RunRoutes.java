@@ -186,6 +186,12 @@ public final class RunRoutes implements RouteGroup {
         planner.planRuns(user.name(), guard.createReadCheck(user), request, grid);
     // Planning waits for the coordinators, which can outlast the client's timeout.
     call.checkConnection();
+    if (request.idempotencyKey() != null
+        && submissions.stream()
+            .anyMatch(
+                each -> each instanceof Submission.NewRun(RunSpec spec) && canUndoStop(spec))) {
+      new SubmissionFence(cluster, call).claimKey(request.idempotencyKey());
+    }
     if (grid.isEmpty()
         && submissions.getFirst() instanceof Submission.NewRun(RunSpec spec)
         && !spec.isPreview()) {
@@ -313,11 +319,13 @@ public final class RunRoutes implements RouteGroup {
     };
   }
 
-  /**
-   * Only a run without an end can undo a stop. It has its own fence, because it has its own thread.
-   */
+  private static boolean canUndoStop(RunSpec spec) {
+    return spec.windows().end() == WindowRange.UNBOUNDED_END;
+  }
+
+  /** Each run has its own fence, because it has its own thread. */
   private RunStatus submitSpec(HttpCall call, RunSpec spec) {
-    return spec.windows().end() == WindowRange.UNBOUNDED_END
+    return canUndoStop(spec)
         ? new SubmissionFence(cluster, call).get().runAction(() -> submitter.submitRun(spec))
         : submitter.submitRun(spec);
   }

@@ -5,7 +5,9 @@ import io.fenceline.cluster.RequestFence;
 import io.fenceline.gateway.ClusterClients;
 import io.fenceline.gateway.access.AuditLog;
 import io.fenceline.gateway.http.HttpCall;
+import io.fenceline.protocol.catalog.CatalogCommand.ClaimTargets;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +27,14 @@ final class SubmissionFence implements Supplier<RequestFence> {
   /** Returns false if the request has already claimed the name of {@code flow}. */
   boolean addClaim(NamedFlow flow) {
     return claimedFlows.add(flow);
+  }
+
+  /** Refuses an attempt that its repeat has overtaken, whatever flow ids the two resolve to. */
+  void claimKey(String idempotencyKey) {
+    var claim =
+        new ClaimTargets(
+            List.of("submission\n" + call.getPrincipal().name() + "\n" + idempotencyKey));
+    get().runAction(() -> cluster.catalog().call(claim));
   }
 
   @Override

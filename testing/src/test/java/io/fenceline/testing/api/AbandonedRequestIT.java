@@ -177,6 +177,33 @@ class AbandonedRequestIT {
   }
 
   @Test
+  void delayedStreamDoesNotFollowItsRepeatOverAnotherGeneration() throws IOException {
+    importDay("clock", 1);
+    importDay("backfilled", 2);
+    var client = cluster.getClient();
+    client.openDataset("clock");
+    cluster.runCli("snapshot", "seal", "backfilled").requireOutput();
+    var request =
+        RunRequest.builder(
+                "flow repeated\ninput clock\ninput backfilled\nbar 1s\n"
+                    + "output x = last(clock.price) - last(backfilled.price)")
+            .setMode(Run.Mode.LIVE);
+    client.stopStream(client.submitRun(request.build()).runId());
+    RunRequest repeatedRequest = request.setIdempotencyKey("restart").build();
+
+    assertOvertaken(
+        "/v1/runs",
+        Codec.toJson(repeatedRequest),
+        () -> {
+          client.stopStream(client.submitRun(repeatedRequest).runId());
+          var file = cluster.writeFile("backfill.csv", createRows(1));
+          cluster.runCli("import", "backfilled", file, "--backfill").requireOutput();
+        });
+
+    assertThat(cluster.runCli("runs", "list", "--state=running", "--json").requireJson()).isEmpty();
+  }
+
+  @Test
   void delayedDrainDoesNotUndoALaterAdd() throws IOException {
     assertOvertaken(
         NodeApi.DRAIN_NODE.path().replace("{node}", "worker-1"),
