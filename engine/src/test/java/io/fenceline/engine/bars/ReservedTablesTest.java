@@ -26,6 +26,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Folds keys whose loads are repeated after a reservation, between keys that need none. */
 class ReservedTablesTest {
@@ -94,14 +95,34 @@ class ReservedTablesTest {
     assertThat(evaluateJoins("asof(quotes.size, %ds)", 300_000)).containsExactly(12);
   }
 
-  @Test
-  void reservesComputedValuesForTheRowsOfTheJoinedInput() {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "asof(quotes.size + %d, 1s)",
+        "previous(asof(quotes.size * 2, 1s), %ds)",
+        "previous(asof(previous(quotes.size, 1s), 1s), %ds)"
+      })
+  void reservesComputedValuesForTheRowsOfTheJoinedInput(String joinFormat) {
     int quoteCount = (int) (0.55 * Runtime.getRuntime().maxMemory() / JOIN_COUNT / Double.BYTES);
 
-    assertThatThrownBy(() -> evaluateJoins("asof(quotes.size + %d, 1s)", quoteCount))
+    assertThatThrownBy(() -> evaluateJoins(joinFormat, quoteCount))
         .isInstanceOfSatisfying(
             FencelineException.class,
             error -> assertThat(error.getErrorCode()).isEqualTo(ErrorCode.LIMIT_EXCEEDED));
+  }
+
+  /** Each join's terms fit the limit for unchunked evaluation, but those of all joins do not. */
+  @Test
+  void allocatesOneFullLengthArrayForEachComputedValue() {
+    int quoteCount = 100_000;
+    var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long startByteCount = threads.getCurrentThreadAllocatedBytes();
+
+    double[] values = evaluateJoins("asof(floor(abs(quotes.size + %d)), 1s)", quoteCount);
+
+    assertThat(threads.getCurrentThreadAllocatedBytes() - startByteCount)
+        .isLessThan(3L * JOIN_COUNT * quoteCount * Double.BYTES);
+    assertThat(values).containsExactly(13);
   }
 
   private static double[] evaluateJoins(String joinFormat, int quoteCount) {

@@ -96,7 +96,7 @@ final class InputTails implements StepInputs {
   private static boolean isJoined(Plan plan, Input input) {
     return plan.getAggregates().stream()
         .map(aggregate -> new InputUsage(List.of(aggregate)))
-        .filter(usage -> usage.getJoinCount() > 0)
+        .filter(InputUsage::hasJoins)
         .flatMap(usage -> usage.getReaches().keySet().stream())
         .anyMatch(each -> each.name().equals(input.name()));
   }

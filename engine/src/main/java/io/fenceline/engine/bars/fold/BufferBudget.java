@@ -7,6 +7,7 @@ import io.fenceline.flow.plan.Node;
 import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
+import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
 
 /**
@@ -29,7 +30,8 @@ final class BufferBudget {
   private static final int BYTES_PER_IRREGULAR_ROW = 16;
 
   /** The output row of a {@link RecordJoin}, and the value that it reads. */
-  private static final int BYTES_PER_JOINED_ROW = 40;
+  private static final int BYTES_PER_JOINED_ROW =
+      RecordValues.BYTES_PER_JOIN_OUTPUT_ROW + Double.BYTES;
 
   /** An irregular row in the growing arrays of a {@link RecordTable}. */
   private static final int TABLE_BYTES_PER_IRREGULAR_ROW = 24;
@@ -39,16 +41,22 @@ final class BufferBudget {
 
   private final List<Node.Aggregate> aggregates;
 
+  /** The compiled expression of each aggregate, which estimates its own buffers. */
+  private final List<RecordValues> expressions;
+
   /** The input of each reader. */
   private final List<Input> inputs;
 
   private final long bytesPerRow;
   private int reservedMibCount;
 
-  BufferBudget(List<Node.Aggregate> aggregates, InputUsage usage) {
+  BufferBudget(List<Node.Aggregate> aggregates, List<RecordValues> expressions, InputUsage usage) {
     this.aggregates = aggregates;
+    this.expressions = expressions;
     inputs = List.copyOf(usage.getReaches().keySet());
-    bytesPerRow = (long) Double.BYTES * usage.getTermCount() + getJoinBytesPerRow(usage);
+    bytesPerRow =
+        (long) Double.BYTES * usage.getTermCount()
+            + expressions.stream().mapToLong(BufferBudget::getJoinBytesPerRow).sum();
   }
 
   /** Tells whether all aggregates can keep buffers for {@code table} and its joined tables. */
@@ -83,8 +91,9 @@ final class BufferBudget {
       temporaryByteCount =
           Math.max(temporaryByteCount, rowCount * reader.getTemporaryRowByteCount());
     }
-    for (Node.Aggregate aggregate : aggregates) {
-      temporaryByteCount = Math.max(temporaryByteCount, countTemporaryBytes(aggregate, readers));
+    for (int index = 0; index < aggregates.size(); index++) {
+      long byteCount = countTemporaryBytes(index, readers, RecordReader::getAllowedRowCount);
+      temporaryByteCount = Math.max(temporaryByteCount, byteCount);
     }
     reservedMibCount =
         acquireMibs(
@@ -98,13 +107,17 @@ final class BufferBudget {
     reservedMibCount = 0;
   }
 
-  /** Calls {@code fold} once the temporary buffers of {@code aggregate} fit the shared budget. */
-  boolean callWithinBudget(Node.Aggregate aggregate, int rowCount, BooleanSupplier fold) {
+  /** Calls {@code fold} once an aggregate's temporary buffers fit the shared budget. */
+  boolean callWithinBudget(int aggregateIndex, RecordReader[] readers, BooleanSupplier fold) {
     if (hasReservedTables()) {
       return fold.getAsBoolean();
     }
+    ToIntFunction<RecordReader> rowCounts = reader -> reader.getTable().rowCount;
     int mibCount =
-        acquireMibs(aggregate, rowCount, rowCount * countTemporaryBytesPerRow(aggregate));
+        acquireMibs(
+            aggregates.get(aggregateIndex),
+            Stream.of(readers).mapToInt(rowCounts).max().orElseThrow(),
+            countTemporaryBytes(aggregateIndex, readers, rowCounts));
     try {
       return fold.getAsBoolean();
     } finally {
@@ -127,41 +140,26 @@ final class BufferBudget {
     return acquiredMibCount;
   }
 
-  /** A column or join is as long as its own input's table, and the result at most the longest. */
-  private long countTemporaryBytes(Node.Aggregate aggregate, RecordReader[] readers) {
+  /** Returns the size of an aggregate's buffers for tables of {@code rowCounts} rows. */
+  private long countTemporaryBytes(
+      int aggregateIndex, RecordReader[] readers, ToIntFunction<RecordReader> rowCounts) {
+    Node.Aggregate aggregate = aggregates.get(aggregateIndex);
+    RecordValues values = expressions.get(aggregateIndex);
     var usage = new InputUsage(List.of(aggregate));
-    long byteCount = 0;
-    long maxRowCount = 0;
-    for (int index = 0; index < readers.length; index++) {
-      Input input = inputs.get(index);
-      long rowCount = readers[index].getAllowedRowCount();
-      maxRowCount = Math.max(maxRowCount, rowCount);
-      byteCount +=
-          rowCount
-                  * Double.BYTES
-                  * (usage.getColumnNames(input).size() + usage.getComputedJoinCount(input))
-              + rowCount * BYTES_PER_JOINED_ROW * usage.getJoinCount(input)
-              + readers[index].getTable().allowedIrregularCount
-                  * countTemporaryBytesPerIrregularRow(aggregate);
-    }
-    return byteCount
-        + (usage.getTermCount() > usage.getColumnCount() ? maxRowCount * Double.BYTES : 0);
-  }
-
-  private static long countTemporaryBytesPerIrregularRow(Node.Aggregate aggregate) {
     // An aggregate with a maxAge sweeps a timeline, and needs no change index.
-    return (aggregate.maxAge() == 0 ? CHANGE_BYTES_PER_IRREGULAR_ROW : 0)
-        + getJoinBytesPerRow(new InputUsage(List.of(aggregate)));
+    long bytesPerIrregularRow =
+        (aggregate.maxAge() == 0 ? CHANGE_BYTES_PER_IRREGULAR_ROW : 0) + getJoinBytesPerRow(values);
+    long byteCount = values.estimateByteCount(rowCounts);
+    for (int index = 0; index < readers.length; index++) {
+      long rowCount = rowCounts.applyAsInt(readers[index]);
+      byteCount +=
+          rowCount * Double.BYTES * usage.getColumnNames(inputs.get(index)).size()
+              + readers[index].getTable().allowedIrregularCount * bytesPerIrregularRow;
+    }
+    return byteCount;
   }
 
-  private static long countTemporaryBytesPerRow(Node.Aggregate aggregate) {
-    var usage = new InputUsage(List.of(aggregate));
-    // Only columns and the result are as long as the table. Other terms are evaluated in chunks.
-    long arrayCount = Math.min(usage.getTermCount(), usage.getColumnCount() + 1);
-    return Double.BYTES * arrayCount + getJoinBytesPerRow(usage);
-  }
-
-  private static long getJoinBytesPerRow(InputUsage usage) {
-    return (long) BYTES_PER_JOINED_ROW * usage.getJoinCount();
+  private static long getJoinBytesPerRow(RecordValues values) {
+    return (long) BYTES_PER_JOINED_ROW * values.countJoins();
   }
 }

@@ -22,22 +22,18 @@ import java.util.stream.Collectors;
 public final class InputUsage {
   private final Map<Input, Long> reaches = new LinkedHashMap<>();
   private final Map<Input, Set<String>> columnNames = new HashMap<>();
-  private final Map<Input, Integer> joinCountsByInput = new HashMap<>();
-  private final Map<Input, Set<RecordExpression>> computedJoins = new HashMap<>();
   private int termCount;
-  private int joinCount;
+  private boolean hasJoins;
   private boolean readsEventTimes;
 
   public InputUsage(List<Node.Aggregate> aggregates) {
     for (Node.Aggregate aggregate : aggregates) {
-      Set<RecordExpression> joins = new HashSet<>();
-      visitTerm(aggregate.value(), aggregate.input(), aggregate.maxAge(), joins);
+      visitTerm(aggregate.value(), aggregate.input(), aggregate.maxAge());
       if (aggregate.where() != null) {
-        visitTerm(aggregate.where(), aggregate.input(), aggregate.maxAge(), joins);
+        visitTerm(aggregate.where(), aggregate.input(), aggregate.maxAge());
       }
-      joinCount += joins.size();
       readsEventTimes |=
-          !joins.isEmpty()
+          hasJoins
               || aggregate.operator().createKernel(Options.NONE, AggregateKernel.class)
                   instanceof AggregateKernel.Latest;
     }
@@ -83,51 +79,31 @@ public final class InputUsage {
     return readsEventTimes;
   }
 
-  int getColumnCount() {
-    return columnNames.values().stream().mapToInt(Set::size).sum();
-  }
-
   /** Returns the number of nodes in the aggregates' expression trees. */
   int getTermCount() {
     return termCount;
   }
 
-  /**
-   * Returns the number of {@code previous} and {@code asof}. An aggregate's equal ones count once.
-   */
-  public int getJoinCount() {
-    return joinCount;
+  /** Tells whether an aggregate has a {@code previous} or {@code asof}. */
+  public boolean hasJoins() {
+    return hasJoins;
   }
 
-  /** Returns the number of joins that are evaluated for each row of {@code input}. */
-  int getJoinCount(Input input) {
-    return joinCountsByInput.getOrDefault(input, 0);
-  }
-
-  /** Returns the number of joins whose value is computed for each row of {@code input}. */
-  int getComputedJoinCount(Input input) {
-    return computedJoins.getOrDefault(input, Set.of()).size();
-  }
-
-  private void visitTerm(
-      RecordExpression expression, Input input, long reach, Set<RecordExpression> joins) {
+  private void visitTerm(RecordExpression expression, Input input, long reach) {
     reaches.merge(input, reach, Math::max);
     termCount++;
     switch (expression) {
       case RecordExpression.Column column ->
           columnNames.computeIfAbsent(input, _ -> new HashSet<>()).add(column.name());
       case RecordExpression.Elementwise call ->
-          call.arguments().forEach(argument -> visitTerm(argument, input, reach, joins));
+          call.arguments().forEach(argument -> visitTerm(argument, input, reach));
       case RecordExpression.Previous join -> {
-        joinCountsByInput.merge(input, joins.add(join) ? 1 : 0, Integer::sum);
-        visitTerm(join.value(), input, BarRange.addSaturating(reach, join.maxAge()), joins);
+        hasJoins = true;
+        visitTerm(join.value(), input, BarRange.addSaturating(reach, join.maxAge()));
       }
       case RecordExpression.AsOf join -> {
-        joinCountsByInput.merge(input, joins.add(join) ? 1 : 0, Integer::sum);
-        if (!(join.value() instanceof RecordExpression.Column)) {
-          computedJoins.computeIfAbsent(join.input(), _ -> new HashSet<>()).add(join);
-        }
-        visitTerm(join.value(), join.input(), BarRange.addSaturating(reach, join.maxAge()), joins);
+        hasJoins = true;
+        visitTerm(join.value(), join.input(), BarRange.addSaturating(reach, join.maxAge()));
       }
       case RecordExpression.InSession _ -> readsEventTimes = true;
       case RecordExpression.Constant _, RecordExpression.Text _ -> {}

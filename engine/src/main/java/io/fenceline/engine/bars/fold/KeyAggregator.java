@@ -65,7 +65,6 @@ public final class KeyAggregator {
     this.aggregates = aggregates;
     this.sinks = sinks;
     var usage = new InputUsage(aggregates);
-    budget = new BufferBudget(aggregates, usage);
     Map<Input, Long> reachByInput = usage.getReaches();
     List<Input> inputs = List.copyOf(reachByInput.keySet());
     readers = inputs.stream().map(readerFactory).toArray(RecordReader[]::new);
@@ -79,17 +78,25 @@ public final class KeyAggregator {
             interner,
             timelines);
     aggregators = new Aggregator[aggregates.size()];
+    List<RecordValues> expressions = new ArrayList<>();
     for (int index = 0; index < aggregators.length; index++) {
-      aggregators[index] = createAggregator(context, aggregates.get(index), sinks.get(index));
+      expressions.add(compileValues(context, aggregates.get(index)));
+      aggregators[index] =
+          createAggregator(context, aggregates.get(index), expressions.getLast(), sinks.get(index));
     }
+    budget = new BufferBudget(aggregates, expressions, usage);
     if (!timelines.isEmpty()) {
       Arrays.stream(readers).forEach(RecordReader::requireEventTimes);
     }
   }
 
+  private static RecordValues compileValues(
+      RecordValues.Context context, Node.Aggregate aggregate) {
+    return new RecordValues(context, aggregate.input(), aggregate.value(), aggregate.where());
+  }
+
   private static Aggregator createAggregator(
-      RecordValues.Context context, Node.Aggregate aggregate, CellSink sink) {
-    var values = new RecordValues(context, aggregate.input(), aggregate.value(), aggregate.where());
+      RecordValues.Context context, Node.Aggregate aggregate, RecordValues values, CellSink sink) {
     return switch (aggregate.operator().createKernel(Options.NONE, AggregateKernel.class)) {
       case AggregateKernel.Fold kernel -> new CellAggregator(values, kernel, sink);
       case AggregateKernel.Latest kernel ->
@@ -275,13 +282,14 @@ public final class KeyAggregator {
     }
     Node.Aggregate aggregate = aggregates.get(index);
     return budget.callWithinBudget(
-        aggregate,
-        findLargestTable().rowCount,
+        index,
+        readers,
         () -> {
           RecordValues.Context ownContext = context.withOwnTimelines();
+          RecordValues values = compileValues(ownContext, aggregate);
           boolean isFolded =
               tryFold(
-                  createAggregator(ownContext, aggregate, sinks.get(index)),
+                  createAggregator(ownContext, aggregate, values, sinks.get(index)),
                   index,
                   slot,
                   range,

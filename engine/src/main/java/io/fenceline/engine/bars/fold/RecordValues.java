@@ -47,10 +47,13 @@ final class RecordValues {
     void writeRows(double[] result, int fromRow, int count);
   }
 
-  /** If the terms' buffers would hold more values, the rows are evaluated in chunks. */
+  /** If all terms of an aggregate would buffer more values, the rows are evaluated in chunks. */
   private static final int MAX_BUFFERED_VALUE_COUNT = 1 << 21;
 
   private static final int CHUNK_ROW_COUNT = 1024;
+
+  /** An output row in the growing arrays of a {@link RecordJoin}. */
+  static final int BYTES_PER_JOIN_OUTPUT_ROW = 32;
 
   private final Context context;
   private final Input input;
@@ -59,14 +62,43 @@ final class RecordValues {
   /** Each join reads the output table of the one before it. */
   private final List<RecordJoin> joins = new ArrayList<>();
 
+  /** The expression that each join reads. Equal joins are shared only within one expression. */
+  private final List<RecordValues> joinSources = new ArrayList<>();
+
   private final Map<RecordExpression, Integer> joinIndexes = new HashMap<>();
   private final Term root;
+
+  /** The aggregate's own expression, which is this one or has it as a nested join source. */
+  private final RecordValues outermost;
+
+  /** Whether the result needs an array of its own, unlike a column or a join. */
+  private final boolean isComputed;
+
+  /** In {@link #outermost}, the sum of {@link #bufferCount} over it and all nested expressions. */
+  private int totalBufferCount;
+
   private RecordTable table;
   private int bufferCount;
   private double[] concatenatedChunks = {};
 
   RecordValues(
       Context context, Input input, RecordExpression value, @Nullable RecordExpression where) {
+    this(context, input, value, where, null);
+  }
+
+  private RecordValues(
+      Context context,
+      Input input,
+      RecordExpression value,
+      @Nullable RecordExpression where,
+      @Nullable RecordValues outermost) {
+    this.outermost = outermost == null ? this : outermost;
+    isComputed =
+        switch (value) {
+          case RecordExpression.Column _, RecordExpression.Previous _, RecordExpression.AsOf _ ->
+              where != null;
+          default -> true;
+        };
     this.context = context;
     this.input = input;
     reader = context.readers().apply(input);
@@ -83,6 +115,28 @@ final class RecordValues {
     return !joins.isEmpty();
   }
 
+  /** Returns the number of joins that {@link #evaluate} runs, including nested ones. */
+  int countJoins() {
+    return joins.size() + joinSources.stream().mapToInt(RecordValues::countJoins).sum();
+  }
+
+  /**
+   * Returns the size of the results and join outputs that {@link #evaluate} allocates for tables of
+   * {@code rowCounts} rows. The other terms' buffers have a fixed bound.
+   */
+  long estimateByteCount(ToIntFunction<RecordReader> rowCounts) {
+    long rowCount = rowCounts.applyAsInt(reader);
+    long arrayByteCount = rowCount * Double.BYTES;
+    long byteCount = isComputed ? arrayByteCount : 0;
+    for (RecordValues source : joinSources) {
+      // The minimum covers the array that a growing output copies.
+      byteCount +=
+          rowCount * BYTES_PER_JOIN_OUTPUT_ROW
+              + Math.max(arrayByteCount, source.estimateByteCount(rowCounts));
+    }
+    return byteCount;
+  }
+
   /** Returns the row of the reader's table from which {@code row} derives. */
   int getReaderRow(int row) {
     return joins.isEmpty() ? row : joins.getLast().getReaderRow(row);
@@ -94,7 +148,8 @@ final class RecordValues {
       joins.get(index).evaluate(context.currentRange().get());
     }
     int rowCount = table.rowCount;
-    if (bufferCount == 1 || (long) rowCount * bufferCount <= MAX_BUFFERED_VALUE_COUNT) {
+    if (bufferCount == 1
+        || (long) rowCount * outermost.totalBufferCount <= MAX_BUFFERED_VALUE_COUNT) {
       return root.evaluateRows(0, rowCount);
     }
     concatenatedChunks = DoubleArrays.grow(concatenatedChunks, rowCount, 0);
@@ -171,8 +226,8 @@ final class RecordValues {
       RecordExpression expression, Input joinedInput, RecordExpression value, long maxAge) {
     int index = joinIndexes.computeIfAbsent(expression, _ -> joins.size());
     if (index == joins.size()) {
-      var timeline =
-          context.addTimeline(new RecordValues(context, joinedInput, value, null), maxAge);
+      joinSources.add(new RecordValues(context, joinedInput, value, null, outermost));
+      var timeline = context.addTimeline(joinSources.getLast(), maxAge);
       boolean isPrevious = expression instanceof RecordExpression.Previous;
       joins.add(new RecordJoin(table, index == 0 ? null : joins.getLast(), timeline, isPrevious));
       table = joins.getLast().output;
@@ -219,6 +274,7 @@ final class RecordValues {
     Buffer(TermWriter writer) {
       this.writer = writer;
       bufferCount++;
+      outermost.totalBufferCount++;
     }
 
     @Override

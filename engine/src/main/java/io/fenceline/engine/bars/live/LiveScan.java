@@ -77,7 +77,7 @@ final class LiveScan {
     reviser = new CellReviser(group, views, shardCount);
     Upstream upstream = first.aggregate().input().upstream();
     var usage = new InputUsage(group.stream().map(Series::aggregate).toList());
-    upstreamSchedule = upstream == null || usage.getJoinCount() > 0 ? null : upstream.getSchedule();
+    upstreamSchedule = upstream == null || usage.hasJoins() ? null : upstream.getSchedule();
     firstStep = first.findNextStep(time);
     moveToStep(firstStep);
   }
