@@ -239,6 +239,15 @@ class LanguageVersionTest {
         .containsExactly(movedWindow);
   }
 
+  @Test
+  void compilesAStoredStateOverAScaledLogarithm() {
+    String body =
+        "bar 1d; start 2024-01-01T00:00:00Z; state s = 100 * log(c / adjustment_factor(t.price)); output y = s";
+
+    assertThat(compileBody(body, 3).hasStates()).isTrue();
+    assertThatThrownBy(() -> compileBody(body, 4)).hasMessageContaining("keeps an adjusted price");
+  }
+
   private static Plan compileBody(String body, int version) {
     var dataset =
         new DatasetBinding(

@@ -20,6 +20,7 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * States with known values. Key B has records in the bars 3 and 4, and A's bar 2 is revised at bar
@@ -91,6 +92,64 @@ class StateValueTest {
     assertThatThrownBy(() -> compileBody(body))
         .isInstanceOf(CompileException.class)
         .hasMessageContaining(message);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "l / log(10)",
+        "100 * l",
+        "ts_sum(l, 5) / 5",
+        "2 * l - 3 * lag(l, 1)",
+        "exp(0.5 * (l + lag(l, 1)))",
+        "greatest(coalesce(prior(s), 100 * l), 100 * l - 2 * ts_std(l, 5))",
+        "0.9 * coalesce(prior(s), l) + 0.1 * l",
+        "prior(s) + 0.1 * (l - prior(s))",
+        "if(c > lag(c, 1), l / log(10), prior(s))",
+        "log((c + max(t.x) / adjustment_factor(t.x)) / 2) / log(2)"
+      })
+  void refusesAScaledLogarithmOfAnAdjustedPrice(String expression) {
+    assertThatThrownBy(() -> compileLogarithmState(expression))
+        .isInstanceOf(CompileException.class)
+        .hasMessageContaining("keeps an adjusted price");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "5 * l - ts_sum(l, 5)",
+        "ts_sum(l, 5) - lag(ts_sum(l, 5), 1)",
+        "ts_count(l, 5, min_count = 1) * l - ts_sum(l, 5, min_count = 1)",
+        "0.1 * l + lag(l, 1) * 0.2 - 3 * lag(l, 2) / 10 + 100 * diff(l, 1)",
+        "100 * (l - lag(l, 1))",
+        "100 * log(c / lag(c, 1))",
+        "100 * log(x / lag(c, 1))",
+        "100 * log(c / first(t.x))",
+        "100 * (log(x) - lag(l, 1))",
+        "100 * log(x / lag(x, 1) * lag(adjustment_factor(t.x), 1))",
+        "100 * log(c * adjustment_factor(t.x))",
+        "100 * log(c * (sum(t.x) / adjustment_factor(t.inverse)))",
+        "100 * l - 100 * ts_forecast(l, [lag(l, 1)], 9)",
+        "100 * l - coalesce(100 * lag(l, 1), 100 * l)",
+        "if(x > 1, 2 * l, 0) - if(x > 1, 2 * lag(l, 1), 0)",
+        "if(0, 100 * l, 1)",
+        "if(2 * l > 2 * lag(l, 1), 1, prior(s))",
+        "0 * l"
+      })
+  void acceptsScaledLogarithmsThatCancel(String expression) {
+    assertThat(compileLogarithmState(expression).hasStates()).isTrue();
+  }
+
+  private static Plan compileLogarithmState(String expression) {
+    Schema schema =
+        Schema.of(
+            new Schema.Column("x", ColumnType.FLOAT64),
+            new Schema.Column("inverse", ColumnType.FLOAT64));
+    return TestCatalog.of(new TestDataset("t", schema, List.of()))
+        .compileFlow(
+            HEADER
+                + "let c = x / adjustment_factor(t.x)\nlet l = log(c)\nstate s = %s\noutput y = s"
+                    .formatted(expression));
   }
 
   @Test

@@ -36,6 +36,7 @@ final class CallLowering {
 
   private final Declarations declarations;
   private final Map<Term, FactorPower> factorPowers = new HashMap<>();
+  private final Map<Term, FactorDependence> factorDependences = new HashMap<>();
 
   CallLowering(PlanBuilder builder, Declarations declarations) {
     this.builder = builder;
@@ -78,6 +79,12 @@ final class CallLowering {
                         ? getFactorPower(each.term())
                         : FactorPower.NONE)
                 .toList()));
+    if (declarations.getVersion().isAtLeast(LanguageVersion.V4)) {
+      List<FactorDependence> operands =
+          call.getOperands().stream().map(this::getFactorDependence).toList();
+      factorDependences.putIfAbsent(
+          bars.term(), FactorDependence.deriveFromCall(call, bars.term(), operands));
+    }
     return new Value.Bars(
         bars.term(),
         bars.constant(),
@@ -87,7 +94,22 @@ final class CallLowering {
 
   /** Tells whether {@code term} is known to be in the units of an {@code adjustment_factor}. */
   boolean isAdjusted(Term term) {
-    return !getFactorPower(term).equals(FactorPower.NONE);
+    return !getFactorPower(term).equals(FactorPower.NONE)
+        || factorDependences.getOrDefault(term, FactorDependence.UNKNOWN).isProvedDependent();
+  }
+
+  /** Records that no {@code adjustment_factor} changes {@code term}. */
+  void markInvariant(Term term) {
+    factorDependences.put(term, FactorDependence.INVARIANT);
+  }
+
+  private FactorDependence getFactorDependence(Argument operand) {
+    if (operand.findConstant() != null) {
+      return FactorDependence.INVARIANT;
+    }
+    return operand.value() instanceof Value.Bars bars
+        ? factorDependences.getOrDefault(bars.term(), FactorDependence.UNKNOWN)
+        : FactorDependence.UNADJUSTED;
   }
 
   private FactorPower getFactorPower(Term term) {

@@ -67,7 +67,9 @@ final class States {
     if (!indexes.containsKey(name)) {
       undefinedNames.put(name, position);
     }
-    return new Value.Bars(createPrior(name, getTyping(name)));
+    Term prior = createPrior(name, getTyping(name));
+    lowering.markInvariant(prior);
+    return new Value.Bars(prior);
   }
 
   /** {@code name} is qualified. */

@@ -128,7 +128,7 @@ public final class Term {
     return arguments;
   }
 
-  ContentHash getHash() {
+  public ContentHash getHash() {
     return hash;
   }
 
