@@ -84,11 +84,11 @@ final class VersionMatcher {
     Match match = Match.NONE;
     for (Group group : groupsByTime.getOrDefault(time, List.of())) {
       searchedGroups.add(group);
-      Deque<RowVersion> candidates = group.findEqualVersions(row, ignoredColumns);
+      Candidates candidates = group.findEqualVersions(row, ignoredColumns);
       if (candidates == null) {
         continue;
       }
-      for (Iterator<RowVersion> iterator = candidates.iterator(); iterator.hasNext(); ) {
+      for (Iterator<RowVersion> iterator = candidates.versions.iterator(); iterator.hasNext(); ) {
         RowVersion candidate = iterator.next();
         if (time != UNKNOWN_TIME || legacyRows.hasUnknownOrder(row, candidate)) {
           iterator.remove();
@@ -97,7 +97,11 @@ final class VersionMatcher {
           }
         }
       }
-      match = candidates.isEmpty() ? Match.SURPLUS : match;
+      // A row that became known after its equals were stored is a new version.
+      if (candidates.versions.isEmpty()
+          && (time != UNKNOWN_TIME || legacyRows.hasUnknownOrder(row, candidates.newestVersion))) {
+        match = Match.SURPLUS;
+      }
     }
     return match;
   }
@@ -113,18 +117,37 @@ final class VersionMatcher {
         : Match.EQUAL_EXCEPT_LEGACY_NULLS;
   }
 
+  /**
+   * Equal versions. A match removes one from {@code versions}, but leaves {@code newestVersion}.
+   */
+  private static final class Candidates {
+    private final Deque<RowVersion> versions = new ArrayDeque<>(1);
+    private RowVersion newestVersion;
+
+    Candidates(RowVersion newestVersion) {
+      this.newestVersion = newestVersion;
+    }
+
+    void addVersion(RowVersion version) {
+      versions.add(version);
+      if (version.getKnownTime() > newestVersion.getKnownTime()) {
+        newestVersion = version;
+      }
+    }
+  }
+
   /** The earlier versions that have one time and omit the same columns. */
   private static final class Group {
     private final BitSet omittedColumns;
     private final List<RowVersion> versions = new ArrayList<>();
-    private final Map<BitSet, Map<List<@Nullable Object>, Deque<RowVersion>>> indexesByMask =
+    private final Map<BitSet, Map<List<@Nullable Object>, Candidates>> indexesByMask =
         new HashMap<>();
 
     Group(BitSet omittedColumns) {
       this.omittedColumns = omittedColumns;
     }
 
-    @Nullable Deque<RowVersion> findEqualVersions(RowVersion row, BitSet ignoredColumns) {
+    @Nullable Candidates findEqualVersions(RowVersion row, BitSet ignoredColumns) {
       var mask = (BitSet) ignoredColumns.clone();
       // Rows that each have their own column, such as bids and asks in two files, are no overlap.
       if (row.omittedColumns().stream().allMatch(omittedColumns::get)) {
@@ -133,10 +156,12 @@ final class VersionMatcher {
       return indexesByMask.computeIfAbsent(mask, this::indexVersions).get(row.getContent(mask));
     }
 
-    private Map<List<@Nullable Object>, Deque<RowVersion>> indexVersions(BitSet mask) {
-      Map<List<@Nullable Object>, Deque<RowVersion>> index = new HashMap<>();
+    private Map<List<@Nullable Object>, Candidates> indexVersions(BitSet mask) {
+      Map<List<@Nullable Object>, Candidates> index = new HashMap<>();
       for (RowVersion version : versions) {
-        index.computeIfAbsent(version.getContent(mask), _ -> new ArrayDeque<>(1)).add(version);
+        index
+            .computeIfAbsent(version.getContent(mask), _ -> new Candidates(version))
+            .addVersion(version);
       }
       return index;
     }

@@ -328,6 +328,17 @@ class RepeatRulesTest {
   }
 
   @Test
+  void storesALaterCorrectionThatRestoresTheValuesOfALegacyRow() {
+    fixture.withRepeats(Repeats.REVISIONS).importText(CLOSE + "B,1,10.5,100");
+    String text = CLOSE + "B,1,2,100\nB,1,21,999";
+    fixture.withUpgrade(20).withDeferral(30).importText(text);
+
+    assertThat(getValues(fixture.withDeferral(40).importText(text + "\nB,1,31,100")))
+        .containsExactly("100.0");
+    assertThat(fixture.withDeferral(50).importText(text + "\nB,1,31,100")).isEmpty();
+  }
+
+  @Test
   void refusesOnlyTheBackfillWhoseOrderIsUnknown() {
     fixture.withRepeats(Repeats.REVISIONS).importText(CLOSE + "A,-9,10,2\nB,-9,10.5,2");
     fixture.withUpgrade(20).withBackfill().importText(CLOSE + "C,-9,10.5,2");
