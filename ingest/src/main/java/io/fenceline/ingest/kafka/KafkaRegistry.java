@@ -153,7 +153,7 @@ public final class KafkaRegistry {
         findProducer(dataset, name).map(ProducerInfo::checkpoint).orElse(null));
   }
 
-  private static boolean hasTopic(
+  static boolean hasTopic(
       KafkaCheckpoint checkpoint, String topic, KafkaCheckpoint.TopicIdentity identity) {
     var known = checkpoint.topics().get(topic);
     return known != null && Objects.equals(known.topicId(), identity.topicId());
@@ -182,9 +182,20 @@ public final class KafkaRegistry {
                     ErrorCode.NOT_FOUND,
                     "Dataset '%s' has no Kafka source '%s'".formatted(dataset, name)));
     SourcePosition position = readPosition(source);
-    Optional<Discontinuity> discontinuity = position.findDiscontinuity();
+    Optional<Discontinuity> discontinuity =
+        position.findDiscontinuity().map(found -> updateDiscontinuity(source, position, found));
     discontinuity.ifPresent(found -> position.saveCheckpoint(found.resumeCheckpoint()));
     return discontinuity.map(Discontinuity::description);
+  }
+
+  private static Discontinuity updateDiscontinuity(
+      KafkaSource source, SourcePosition position, Discontinuity discontinuity) {
+    try (var connection = new TopicConnection(source)) {
+      return TopicReader.addLaterDeletions(connection, position.getCheckpoint(), discontinuity);
+    } catch (FencelineException e) {
+      // The brokers are unreachable. If more offsets are lost, the source stops again.
+      return discontinuity;
+    }
   }
 
   public List<KafkaSourceStatus> listStatuses() {
@@ -258,7 +269,7 @@ public final class KafkaRegistry {
         position
             .findDiscontinuity()
             .map(found ->
-                "%s. To accept this and continue, run: fenceline kafka resume %s %s"
+                "%s. Retention can delete more records while the source is stopped. To accept this and continue, run: fenceline kafka resume %s %s"
                     .formatted(found.description(), source.dataset(), source.name()))
             .or(() ->
                 catalog

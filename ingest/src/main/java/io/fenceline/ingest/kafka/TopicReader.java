@@ -5,6 +5,7 @@ import static io.fenceline.ingest.kafka.KafkaCheckpoint.getPartitionName;
 import io.fenceline.client.ingest.KafkaApi.KafkaSource;
 import io.fenceline.core.Futures;
 import io.fenceline.ingest.kafka.KafkaCheckpoint.TopicIdentity;
+import io.fenceline.ingest.kafka.SourcePosition.Discontinuity;
 import io.fenceline.ingest.kafka.TopicConnection.TopicState;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -222,6 +223,7 @@ final class TopicReader implements AutoCloseable {
         failure instanceof LogTruncationException truncation
             ? truncation.divergentOffsets()
             : Map.of();
+    Map<TopicPartition, OffsetAndMetadata> resumePositions = new HashMap<>(divergentPositions);
     List<String> reasons = new ArrayList<>();
     List<TopicPartition> restartedPartitions = new ArrayList<>();
     for (TopicPartition partition : listPartitions(checkpoint)) {
@@ -235,10 +237,10 @@ final class TopicReader implements AutoCloseable {
                     + " Resuming reads the records that replaced those")
                 .formatted(name, divergent.offset(), nextOffset.orElseThrow()));
       } else if (startOffset != null && startOffset > nextOffset.orElse(startOffset)) {
-        reasons.add(
-            "Offsets %d to %d of partition %s were deleted before they were read"
-                .formatted(nextOffset.orElseThrow(), startOffset - 1, name));
+        reasons.add(describeDeletion(partition, nextOffset.orElseThrow(), startOffset));
         restartedPartitions.add(partition);
+        // Resuming skips only the reported offsets.
+        resumePositions.put(partition, new OffsetAndMetadata(startOffset));
       } else if (startOffset != null && failure.partitions().contains(partition)) {
         reasons.add(
             ("Partition %s no longer reaches offset %d, so it was recreated or truncated. Resuming"
@@ -251,7 +253,41 @@ final class TopicReader implements AutoCloseable {
         ? connection.createError(failure.toString())
         : new DiscontinuityException(
             String.join(". ", reasons),
-            checkpoint.withoutPositions(restartedPartitions).withPositions(divergentPositions));
+            checkpoint.withoutPositions(restartedPartitions).withPositions(resumePositions));
+  }
+
+  /** Extends a discontinuity by the offsets that were deleted from its partitions since. */
+  static Discontinuity addLaterDeletions(
+      TopicConnection connection, KafkaCheckpoint checkpoint, Discontinuity discontinuity) {
+    KafkaCheckpoint resumed = discontinuity.resumeCheckpoint();
+    TopicState state = connection.describeTopic();
+    if (!KafkaRegistry.hasTopic(resumed, discontinuity.topic(), state.identity())) {
+      return discontinuity;
+    }
+    List<String> reasons = new ArrayList<>(List.of(discontinuity.description()));
+    Map<TopicPartition, OffsetAndMetadata> positions = new HashMap<>();
+    connection
+        .listStartOffsets(state.ledPartitions())
+        .forEach((partition, startOffset) -> {
+          Optional<OffsetAndMetadata> position = resumed.findPosition(partition);
+          if (position.isPresent()
+              && position.get().offset() < startOffset
+              && !position.equals(checkpoint.findPosition(partition))) {
+            reasons.add(describeDeletion(partition, position.get().offset(), startOffset));
+            positions.put(partition, new OffsetAndMetadata(startOffset));
+          }
+        });
+    return new Discontinuity(
+        discontinuity.bootstrapServers(),
+        discontinuity.topic(),
+        String.join(". ", reasons),
+        resumed.withPositions(positions));
+  }
+
+  private static String describeDeletion(
+      TopicPartition partition, long fromOffset, long endOffset) {
+    return "Offsets %d to %d of partition %s were deleted before they were read"
+        .formatted(fromOffset, endOffset - 1, getPartitionName(partition));
   }
 
   private List<TopicPartition> listPartitions(KafkaCheckpoint checkpoint) {

@@ -67,6 +67,26 @@ class KafkaContinuityIT {
   }
 
   @Test
+  void reportsTheOffsetsThatExpireWhileTheSourceIsStopped() throws Exception {
+    createTopic("waiting", 1);
+    sendRecords("waiting", 0, 0, 5);
+    addSource("waiting");
+    waitForOffset("waiting", 0, 5);
+    stopSource("waiting");
+    sendRecords("waiting", 0, 5, 100);
+    deleteRecords("waiting", 0, 10);
+    addSource("waiting");
+    assertThat(waitForError("waiting", "kafka resume")).contains("Offsets 5 to 9 ");
+
+    deleteRecords("waiting", 0, 90);
+
+    assertThat(resumeSource("waiting").acceptedLoss())
+        .contains("Offsets 5 to 9 ", "Offsets 10 to 89 ");
+    waitForOffset("waiting", 0, 100);
+    assertThat(cluster.getClient().getDataset("waiting").rowCount()).isEqualTo(15);
+  }
+
+  @Test
   void continuesAfterAnIdleTransactionalPartitionExpires() throws Exception {
     createTopic("idle", 1, 1);
     try (var producer = createProducer(Map.of("transactional.id", "idle"))) {
