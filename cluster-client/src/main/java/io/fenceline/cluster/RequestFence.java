@@ -12,6 +12,7 @@ import io.fenceline.protocol.cluster.RequestToken;
 import io.fenceline.protocol.gate.GateCommand;
 import io.fenceline.protocol.gate.RunRequest;
 import io.fenceline.transport.NestedReplies;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -29,6 +30,7 @@ public final class RequestFence {
 
   private final GroupClient groups;
   private final Runnable connectionCheck;
+  private final long arrivalNanos;
   private RequestToken token;
   private boolean isConnectionConfirmed;
 
@@ -41,6 +43,7 @@ public final class RequestFence {
   public RequestFence(GroupClient groups, Runnable connectionCheck, long arrivalNanos) {
     this.groups = groups;
     this.connectionCheck = connectionCheck;
+    this.arrivalNanos = arrivalNanos;
     long startTime = groups.call(new CatalogQuery.GetLogTime());
     token = new RequestToken(startTime, startTime, startTime - (System.nanoTime() - arrivalNanos));
   }
@@ -64,6 +67,18 @@ public final class RequestFence {
     return CURRENT.isBound()
         ? Futures.await(CompletableFuture.supplyAsync(action, Thread::startVirtualThread))
         : action.get();
+  }
+
+  /**
+   * Returns the result of {@code query} if it precedes all that can overtake this thread's request.
+   */
+  public static <R> Optional<R> readBeforeLaterRequests(Supplier<Optional<R>> query) {
+    if (!CURRENT.isBound()) {
+      return Optional.empty();
+    }
+    Optional<R> result = query.get();
+    long ageNanos = System.nanoTime() - CURRENT.get().arrivalNanos;
+    return ageNanos < RequestToken.CONCURRENCY_INTERVAL_NANOS ? result : Optional.empty();
   }
 
   /** Calls a group, with the token of this thread's request if {@code request} needs one. */

@@ -1,9 +1,10 @@
 package io.fenceline.coordinator.lease;
 
+import static io.fenceline.protocol.cluster.RequestToken.CONCURRENCY_INTERVAL_NANOS;
+
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
-import io.fenceline.core.Times;
 import io.fenceline.protocol.catalog.FenceTargets;
 import io.fenceline.protocol.cluster.RequestToken;
 import io.fenceline.raft.state.Key;
@@ -13,12 +14,6 @@ import java.util.function.Supplier;
 
 /** The times of the newest request that changed each target. Confined to its state machine. */
 public record RequestFenceTable(RecordStore records, Key table) {
-  /**
-   * Requests that start within this interval are concurrent: it is below every timeout of the
-   * clients. After it, an open connection is no proof that the client still waits.
-   */
-  private static final long CONCURRENCY_INTERVAL_NANOS = 2 * Times.SECOND;
-
   private record Stamp(long startTime, long arrivalTime) {
     static final Stamp NONE = new Stamp(Long.MIN_VALUE, Long.MIN_VALUE);
 

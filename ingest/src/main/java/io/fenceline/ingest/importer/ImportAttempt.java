@@ -23,6 +23,7 @@ import io.fenceline.protocol.catalog.CatalogCommand;
 import io.fenceline.protocol.catalog.CatalogCommand.FeedConflicts;
 import io.fenceline.protocol.catalog.CatalogQuery;
 import io.fenceline.protocol.catalog.DatasetInfo;
+import io.fenceline.protocol.catalog.FenceTargets;
 import io.fenceline.protocol.catalog.ImportDetails;
 import java.time.Duration;
 import java.util.LinkedHashSet;
@@ -55,10 +56,15 @@ final class ImportAttempt {
   private final Optional<DatasetInfo> dataset;
   private final Deferral deferral;
   private final LegacyRows legacyRows;
+  private final long earlierRowCount;
   private final FileSelection files;
   private final Set<String> notes = new LinkedHashSet<>();
 
-  /** {@code margin} is that of {@link Deferral#create}. */
+  /**
+   * {@code margin} is that of {@link Deferral#create}.
+   *
+   * @param earlierRowCount the dataset's rows below this ordinal are from no later request
+   */
   ImportAttempt(
       IngestContext context,
       KeySpellingCheck keyCheck,
@@ -66,7 +72,9 @@ final class ImportAttempt {
       ImportAuthority authority,
       TimeContext timeContext,
       Duration margin,
-      LegacyRows legacyRows) {
+      LegacyRows legacyRows,
+      long earlierRowCount) {
+    this.earlierRowCount = earlierRowCount;
     this.legacyRows = legacyRows;
     this.keyCheck = keyCheck;
     this.authority = authority;
@@ -182,6 +190,12 @@ final class ImportAttempt {
         return true;
       }
       authority.sizeCheck().accept(session.getStagedByteCount());
+      if (repeats.hidesRowFrom(earlierRowCount)) {
+        // Fails if the row can be a later request's correction. One stored after this is a
+        // conflict.
+        var targets = List.of(FenceTargets.formatDataset(request.dataset()));
+        context.catalog().call(new CatalogCommand.ClaimTargets(targets));
+      }
       commitUnlessOverlapped(session, repeats, sources, checkedRowCount);
       return true;
     }

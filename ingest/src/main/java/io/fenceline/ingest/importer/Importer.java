@@ -2,6 +2,7 @@ package io.fenceline.ingest.importer;
 
 import io.fenceline.client.ingest.ImportApi.ImportRequest;
 import io.fenceline.client.ingest.ImportApi.ImportResult;
+import io.fenceline.cluster.RequestFence;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Futures;
@@ -60,9 +61,14 @@ public final class Importer {
 
   public ImportResult importFiles(
       ImportRequest request, ImportAuthority authority, InputStream body) throws IOException {
+    long earlierRowCount =
+        RequestFence.readBeforeLaterRequests(() -> context.findDataset(request.dataset()))
+            .map(info -> info.statistics().rowCount())
+            .orElse(0L);
     try (ScratchSpace uploadSpace = context.workspace().createScratchSpace();
         var receiver = new UploadReceiver(body, uploadSpace)) {
-      return runAttempts(request, authority, receiver.receiveFiles(request), uploadSpace);
+      return runAttempts(
+          request, authority, receiver.receiveFiles(request), uploadSpace, earlierRowCount);
     }
   }
 
@@ -70,7 +76,8 @@ public final class Importer {
       ImportRequest request,
       ImportAuthority authority,
       List<Upload> uploads,
-      ScratchSpace uploadSpace) {
+      ScratchSpace uploadSpace,
+      long earlierRowCount) {
     int faultCount = 0;
     int conflictCount = 0;
     int frontierMissCount = 0;
@@ -86,7 +93,8 @@ public final class Importer {
                       authority,
                       createTimeContext(),
                       margin,
-                      legacyRows.getRows(request.dataset()))
+                      legacyRows.getRows(request.dataset()),
+                      earlierRowCount)
                   .importFiles(uploads, uploadSpace);
       try {
         if (conflictCount < MAX_UNLOCKED_CONFLICT_COUNT && !locks.isLocked(request.dataset())) {

@@ -56,6 +56,7 @@ final class PartitionResolver implements RepeatRules.Outcomes {
   private final BitSet skipped = new BitSet();
   private final Int2ObjectMap<RowVersion> filledVersionsByRow = new Int2ObjectOpenHashMap<>();
   private @Nullable Refusal refusal;
+  private long maxHiddenOrdinal = -1;
 
   /**
    * Takes over the known times of {@code rows}, and adds to the import's {@code notes}.
@@ -150,6 +151,15 @@ final class PartitionResolver implements RepeatRules.Outcomes {
 
   private boolean needsWideSchema() {
     return !filledVersionsByRow.isEmpty() || restatedRows.getRowCount() > 0;
+  }
+
+  @Override
+  public void hideRow(RowVersion version) {
+    maxHiddenOrdinal = Math.max(maxHiddenOrdinal, version.getOrdinal());
+  }
+
+  long getMaxHiddenOrdinal() {
+    return maxHiddenOrdinal;
   }
 
   @Override

@@ -35,6 +35,7 @@ final class RepeatResolver {
   private final Set<LongRange> eventTimeRanges = ConcurrentHashMap.newKeySet();
   private final Set<String> notes = new ConcurrentSkipListSet<>();
   private final AtomicLong restatedRowCount = new AtomicLong();
+  private final AtomicLong maxHiddenOrdinal = new AtomicLong(-1);
 
   /** Only for a live dataset, whose feeds keep appending rows of the import's keys. */
   private final @Nullable RecordFilter records;
@@ -95,14 +96,15 @@ final class RepeatResolver {
       records.addRows(partition);
     }
     eventTimeRanges.add(LongRange.of(partition.eventTimes(), 0, partition.rowCount()));
-    RecordBatch rows =
+    var resolver =
         new PartitionResolver(
-                rules,
-                partition,
-                skippedRows,
-                notes,
-                () -> rules.sources().getRowCount() + restatedRowCount.getAndIncrement())
-            .resolveRows(storedRecords);
+            rules,
+            partition,
+            skippedRows,
+            notes,
+            () -> rules.sources().getRowCount() + restatedRowCount.getAndIncrement());
+    RecordBatch rows = resolver.resolveRows(storedRecords);
+    maxHiddenOrdinal.accumulateAndGet(resolver.getMaxHiddenOrdinal(), Math::max);
     if (isSecondPass) {
       skippedRows.renumberRows(rows);
     }
@@ -112,6 +114,11 @@ final class RepeatResolver {
     hasNewRows = true;
 
     return needsSecondPass() ? Optional.empty() : Optional.of(rows);
+  }
+
+  /** Tells whether a stored row from {@code minOrdinal} on would be hidden at every as-of time. */
+  boolean hidesRowFrom(long minOrdinal) {
+    return maxHiddenOrdinal.get() >= minOrdinal;
   }
 
   boolean hasNewRows() {

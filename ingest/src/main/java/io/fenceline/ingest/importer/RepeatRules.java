@@ -51,6 +51,9 @@ record RepeatRules(
     /** The stored {@code version} is appended again, with its new values. */
     void restateRow(RowVersion version, long knownTime);
 
+    /** An imported row hides the stored {@code version}, whose known time it has. */
+    void hideRow(RowVersion version);
+
     void addNote(String note);
 
     /** {@code reason} is computed for the first refused row only, because it reads a file. */
@@ -183,6 +186,10 @@ record RepeatRules(
         version.batch().recordIds()[version.row()] = AssignedIds.requireReserved(nextRecordId);
       } else if (!versions.isEmpty()) {
         checkRepeat(version, outcomes);
+        RowVersion tied = lastByKnownTime.get(version.sourceKnownTime());
+        if (tied != null && tied.isStored() && differsFromTie(version)) {
+          outcomes.hideRow(tied);
+        }
       }
       addVersion(version);
     }

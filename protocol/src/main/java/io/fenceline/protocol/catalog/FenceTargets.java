@@ -15,6 +15,7 @@ public record FenceTargets(List<String> changed, List<String> superseding) {
   /** Returns no targets for a command that a lease fences, or that undoes nothing. */
   public static FenceTargets of(CatalogCommand command) {
     return switch (command) {
+      case CatalogCommand.CommitImport commit when isModelVersion(commit) -> ofModelVersion(commit);
       case CatalogCommand.CommitImport commit -> ofDatasetContent(commit.datasetName());
       case CatalogCommand.MarkSparse mark -> ofDatasetContent(mark.datasetName());
       case CatalogCommand.OpenDataset open -> ofDatasetContent(open.datasetName());
@@ -56,6 +57,22 @@ public record FenceTargets(List<String> changed, List<String> superseding) {
     return new FenceTargets(List.of(formatDataset(name)), List.of(formatRevert(name)));
   }
 
+  /** A model's version is a single row, and has none of the details of an imported file. */
+  private static boolean isModelVersion(CatalogCommand.CommitImport commit) {
+    return commit.details() == null
+        && commit.segments().size() == 1
+        && commit.segments().getFirst().statistics().rowCount() == 1;
+  }
+
+  /** A version replaces the one with its known time. */
+  private static FenceTargets ofModelVersion(CatalogCommand.CommitImport commit) {
+    String dataset = formatDataset(commit.datasetName());
+    String version =
+        dataset + "\nversion\n" + commit.segments().getFirst().statistics().minKnownTime();
+    return new FenceTargets(
+        List.of(dataset, version), List.of(formatRevert(commit.datasetName()), version));
+  }
+
   private static FenceTargets ofDatasetPart(String name, String part) {
     String target = formatDataset(name) + "\n" + part;
     return new FenceTargets(List.of(formatDataset(name), target), List.of(target));
@@ -65,7 +82,7 @@ public record FenceTargets(List<String> changed, List<String> superseding) {
     return of(List.of("entry\n" + namespace + "\n" + key));
   }
 
-  private static String formatDataset(String name) {
+  public static String formatDataset(String name) {
     return "dataset\n" + name;
   }
 

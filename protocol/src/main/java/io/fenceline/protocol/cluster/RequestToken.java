@@ -1,5 +1,7 @@
 package io.fenceline.protocol.cluster;
 
+import io.fenceline.core.Times;
+
 /**
  * Orders a user's request against those that began after its client abandoned it. All times are the
  * catalog's log times.
@@ -10,4 +12,10 @@ package io.fenceline.protocol.cluster;
  * @param arrivalTime {@code startTime} less the time for which the request had waited at its
  *     gateway
  */
-public record RequestToken(long startTime, long checkTime, long arrivalTime) {}
+public record RequestToken(long startTime, long checkTime, long arrivalTime) {
+  /**
+   * Requests that start within this interval are concurrent: it is below every timeout of the
+   * clients. After it, an open connection is no proof that the client still waits.
+   */
+  public static final long CONCURRENCY_INTERVAL_NANOS = 2 * Times.SECOND;
+}

@@ -67,6 +67,48 @@ class AbandonedRequestIT {
   }
 
   @Test
+  void delayedImportDoesNotHideALaterCorrection() throws IOException {
+    String target = "/v1/datasets/corrected/import?repeats=revisions&ties=last";
+    String correction = createRows(1).replace(",1\n", ",2\n");
+
+    assertOvertaken(target, createRows(1), () -> sendPost(target, correction));
+
+    assertThat(cluster.getClient().getDataset("corrected").rowCount()).isEqualTo(1);
+    assertThat(sendPost(target, createRows(1)).statusCode()).isEqualTo(200);
+  }
+
+  @Test
+  void delayedModelDoesNotReplaceALaterVersion() throws IOException {
+    String target = "/v1/models/ranker?known_time=2024-02-01";
+
+    assertOvertaken(target, createModel(999), () -> sendPost(target, createModel(2)));
+
+    assertThat(cluster.getClient().getDataset("ranker").rowCount()).isEqualTo(1);
+  }
+
+  private static String createModel(int score) {
+    return """
+    tree
+    version=v4
+    num_class=1
+    max_feature_idx=0
+    objective=regression
+
+    Tree=0
+    num_leaves=1
+    split_feature=
+    threshold=
+    decision_type=
+    left_child=
+    right_child=
+    leaf_value=%d
+
+    end of trees
+    """
+        .formatted(score);
+  }
+
+  @Test
   void datesARequestFromItsArrivalAndNotFromItsAuditEntry() throws IOException {
     importDay("late", 1);
     String body = "{\"datasets\": [\"late\"]}";
