@@ -200,6 +200,8 @@ public final class CatalogMachine implements StateMachine<CatalogEntry> {
       case CatalogQuery.GetAttachment request -> attachments.getAttachment(request.contentHash());
       case CatalogQuery.FindRevert request ->
           reverts.findResult(request.datasetName(), request.idempotencyKey()).stream().toList();
+      case CatalogQuery.FindLastRevert request ->
+          reverts.findLastRevert(request.datasetName(), request.maxGeneration()).stream().toList();
       case GetRevertTarget request ->
           reverts.checkTarget(request.datasetName(), request.snapshotId());
       case ListAuditEntries request -> audit.listEntries(request.beforeTime());

@@ -16,6 +16,7 @@ import io.fenceline.raft.state.FeatureLevel;
 import io.fenceline.raft.state.Key;
 import io.fenceline.raft.state.LogTime;
 import io.fenceline.raft.state.RecordStore;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -85,6 +86,13 @@ final class Reverts {
     return records
         .find(createKey(name, idempotencyKey), ContentHash.class)
         .map(snapshots::getSnapshot);
+  }
+
+  Optional<DatasetInfo> findLastRevert(String name, int maxGeneration) {
+    return records.listPrefix(CatalogKeys.REVERT_RESULTS.add(name), ContentHash.class).stream()
+        .flatMap(snapshotId -> snapshots.getSnapshot(snapshotId).findDataset(name).stream())
+        .filter(dataset -> dataset.generation() <= maxGeneration)
+        .max(Comparator.comparingInt(DatasetInfo::generation));
   }
 
   /** A delayed repeat changes nothing, or it would drop the imports that followed the revert. */

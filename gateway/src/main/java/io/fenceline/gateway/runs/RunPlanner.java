@@ -241,6 +241,7 @@ final class RunPlanner {
                 ? checker.resolveOnSealWindows(sealed, request.from())
                 : checker.resolveSealedWindows(sealed, request.from(), request.to());
     if (sealed != null && !request.onSeal()) {
+      new RevertChecker(cluster.catalog(), flows).checkUpstreams(flow, sealed, windows);
       flow.fixCalendars(cluster.calendars(), windows);
     }
     RunMode mode = resolveMode(request);

@@ -277,6 +277,55 @@ class FlowInputIT {
   }
 
   @Test
+  void readerPublishesNoUpstreamWindowFromRevertedRows() {
+    pipelines.importDays("reverted", 1, 1);
+    pipelines.runFlow("flow rates\ninput reverted\nbar 1d\noutput x = last(reverted.price)");
+    pipelines.importDays("reverted", 2, 2);
+    String targetId = sealDataset("reverted");
+    pipelines.importDays("reverted", 3, 3);
+    String droppedId = sealDataset("reverted");
+    cluster.runCli("dataset", "revert", "reverted", "--to", targetId).requireOutput();
+    String text = "input \"rates@1\" as rates\nbar 1d\noutput x = last(rates.x)";
+
+    pipelines.assertRefused(text, "rates@1", "'reverted'", "revert", "2024-01-02T00:00:00Z");
+    cluster
+        .getClient()
+        .runFlow(RunRequest.builder(text).setTo(Instant.parse("2024-01-02T00:00:00Z")).build());
+    assertThat(pipelines.readRows("rates@1")).containsExactly("A,1.0", "A,2.0");
+
+    cluster.runCli("dataset", "revert", "reverted", "--to", droppedId).requireOutput();
+    assertThat(pipelines.readRows(pipelines.runFlow(text).runId())).endsWith("A,3.0");
+
+    // Published windows stay readable.
+    cluster.runCli("dataset", "revert", "reverted", "--to", targetId).requireOutput();
+    assertThat(pipelines.readRows(pipelines.runFlow(text + " * 2").runId())).endsWith("A,6.0");
+  }
+
+  @Test
+  void revertOfABackfillStopsOnlyTheUpstreamThatReadsIt() {
+    String upstream = "flow filled\ninput refilled\nbar 1d\noutput x = last(refilled.price)";
+    RunRequest.Builder firstDay =
+        RunRequest.builder(upstream).setTo(Instant.parse("2024-01-01T00:00:00Z"));
+    pipelines.importDays("refilled", 1, 2);
+    String targetId = sealDataset("refilled");
+    cluster.getClient().runFlow(firstDay.build());
+    pipelines.importRows(
+        "refilled", List.of("B,2024-01-02T00:00Z,2024-01-02T00:00Z,110"), "--backfill");
+    sealDataset("refilled");
+    cluster.getClient().runFlow(firstDay.build());
+    cluster.runCli("dataset", "revert", "refilled", "--to", targetId).requireOutput();
+    String text = "input \"filled@%d\" as filled\nbar 1d\noutput x = last(filled.x)";
+
+    pipelines.assertRefused(text.formatted(2), "filled@2", "'refilled'", "revert");
+    assertThat(pipelines.readRows(pipelines.runFlow(text.formatted(1)).runId()))
+        .containsExactly("A,1.0", "A,2.0");
+  }
+
+  private static String sealDataset(String name) {
+    return cluster.runCli("snapshot", "seal", name).requireOutput();
+  }
+
+  @Test
   void waitingRunNamesItsInputAndReportsItsEndUntilItIsRetried() {
     pipelines.importDays("waiting", 1, 1);
     pipelines.runFlow("flow awaited\ninput waiting\nbar 1d\noutput x = last(waiting.price)");
