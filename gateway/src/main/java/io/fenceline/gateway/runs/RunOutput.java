@@ -53,7 +53,7 @@ record RunOutput(
     return merged;
   }
 
-  /** False for a stream, which has no end, and for a preview, which has no windows. */
+  /** False for a stream, which has no end, and for a submitted preview, which has no windows. */
   boolean isBounded() {
     return !windows.isEmpty() && windows.end() != WindowRange.UNBOUNDED_END;
   }

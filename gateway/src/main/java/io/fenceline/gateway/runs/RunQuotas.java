@@ -110,7 +110,10 @@ final class RunQuotas {
     return RunOutput.mergeOverlaps(
         Stream.concat(
             reservations.stream().flatMap(reservation -> reservation.outputs().stream()),
-            runningRuns.stream().map(RunOutput::of).filter(RunOutput::isBounded)));
+            runningRuns.stream()
+                .filter(run -> Previews.findPreviewWindows(run) == null)
+                .map(RunOutput::of)
+                .filter(RunOutput::isBounded)));
   }
 
   /** Counts distinct ids, so that the repeat of an admitted request is admitted again. */

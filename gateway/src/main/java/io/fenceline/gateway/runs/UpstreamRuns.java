@@ -190,7 +190,10 @@ final class UpstreamRuns {
     RunStatus run = flows.findRun(runId).orElse(null);
     if (run == null) {
       RunSpec spec = createSpec(runId, status, origin, link, windows, snapshotId);
-      run = submitWithinQuota(spec, link, isUnbounded(status));
+      boolean isContinuous =
+          isUnbounded(status)
+              || flows.findRun(origin.runId()).filter(UpstreamRuns::isUnbounded).isPresent();
+      run = submitWithinQuota(spec, link, isContinuous);
       onStart.accept(run);
     }
     RunFailure failure = run.failure();
@@ -206,8 +209,11 @@ final class UpstreamRuns {
     return run;
   }
 
-  /** Unfinished runs' estimates do not count if {@code isForStream}, so they fail no stream. */
-  private RunStatus submitWithinQuota(RunSpec spec, UpstreamLink link, boolean isForStream) {
+  /**
+   * Unfinished runs' estimates do not count if {@code isContinuous}, so they fail no stream or
+   * on-seal run.
+   */
+  private RunStatus submitWithinQuota(RunSpec spec, UpstreamLink link, boolean isContinuous) {
     var isAdmitted = new AtomicBoolean();
     try {
       var quota =
@@ -215,7 +221,7 @@ final class UpstreamRuns {
       admission.checkOutput(spec.owner(), quota, List.of(spec));
       return quotas.submitWithinQuota(
           spec.owner(),
-          isForStream ? Quota.UNSET : quota,
+          isContinuous ? Quota.UNSET : quota,
           List.of(spec),
           () -> {
             isAdmitted.set(true);
