@@ -12,6 +12,7 @@ import io.fenceline.protocol.catalog.CatalogQuery;
 import io.fenceline.protocol.catalog.DatasetAccess;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -37,11 +38,12 @@ public final class AuditRoutes implements RouteGroup {
     long beforeTime = Arguments.toNanos(request.before(), Long.MAX_VALUE);
     return new AuditApi.ChangeList(
         Stream.iterate(
-                readPage(beforeTime),
+                readPage(caller.isAdmin() ? beforeTime : Long.MAX_VALUE),
                 page -> !page.isEmpty(),
                 page -> readPage(page.getLast().time()))
             .flatMap(List::stream)
             .filter(selectVisible(caller))
+            .filter(entry -> entry.time() < beforeTime)
             .filter(entry -> request.user() == null || request.user().equals(entry.user()))
             .filter(entry -> request.action() == null || request.action().equals(entry.action()))
             .filter(entry -> request.target() == null || entry.targets().contains(request.target()))
@@ -50,7 +52,10 @@ public final class AuditRoutes implements RouteGroup {
             .toList());
   }
 
-  /** Users see their own changes, and those of the datasets that they may change. */
+  /**
+   * Users see their own changes, and those of the datasets that they may change. The predicate must
+   * get all entries, newest first: those before a removal of the caller's name are another user's.
+   */
   private Predicate<AuditEntry> selectVisible(Principal caller) {
     if (caller.isAdmin()) {
       return _ -> true;
@@ -60,10 +65,15 @@ public final class AuditRoutes implements RouteGroup {
             .filter(access -> access.canWrite(caller.name()))
             .map(DatasetAccess::name)
             .collect(Collectors.toSet());
-    return entry ->
-        entry.user().equals(caller.name())
-            || (DATASET_ACTIONS.contains(entry.action())
-                && entry.targets().stream().anyMatch(writableNames::contains));
+    var isBeforeRemoval = new AtomicBoolean();
+    return entry -> {
+      if (entry.action().equals("user remove") && entry.targets().contains(caller.name())) {
+        isBeforeRemoval.set(true);
+      }
+      return (entry.user().equals(caller.name()) && !isBeforeRemoval.get())
+          || (DATASET_ACTIONS.contains(entry.action())
+              && entry.targets().stream().anyMatch(writableNames::contains));
+    };
   }
 
   private List<AuditEntry> readPage(long beforeTime) {

@@ -134,7 +134,10 @@ public final class DatasetRoutes implements RouteGroup {
                 change.revoked()));
     call.setChangeOutcome(
         "owner " + access.owner() + (access.isPrivate() ? ", private" : ", public"));
-    return describeAccess(access);
+    // The repeat of a transfer is recognized by the former owner's name, which a new user can have.
+    return call.getPrincipal().isAdmin() || access.canRead(call.getPrincipal().name())
+        ? describeAccess(access)
+        : new DatasetApi.Access(access.owner(), access.isPrivate(), List.of(), List.of());
   }
 
   private Snapshot sealSnapshot(HttpCall call, SnapshotApi.SealRequest request) {

@@ -111,7 +111,9 @@ public final class ModelRoutes implements RouteGroup {
             startByteCount < SMALL_FILE_BYTE_COUNT
                 ? (long) MEMORY_BYTES_PER_FILE_BYTE * startByteCount
                 : MAX_MEMORY_BYTE_COUNT);
-    return TreeModel.parseFile(body);
+    TreeModel model = TreeModel.parseFile(body);
+    call.finishUpload();
+    return model;
   }
 
   /** An attachment is never deleted, so a version that will be refused gets none. */

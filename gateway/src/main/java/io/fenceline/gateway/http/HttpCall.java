@@ -47,9 +47,16 @@ public final class HttpCall {
     memory = new RequestMemory(budget, principal.name());
   }
 
-  /** Repeats the access check, so that an endless response ends when its token is revoked. */
+  /**
+   * Repeats the access check, so that a long request or response ends when its token is revoked.
+   */
   public void recheckAccess() {
-    var _ = accessCheck.get();
+    if (!accessCheck.get().isAdmin() && principal.isAdmin()) {
+      throw new FencelineException(
+          ErrorCode.PERMISSION_DENIED,
+          "User %s lost the role admin during the request; send it again"
+              .formatted(principal.name()));
+    }
     furtherChecks.forEach(Runnable::run);
     lastCheckNanos = System.nanoTime();
   }
@@ -120,6 +127,12 @@ public final class HttpCall {
     return context.req().getInputStream();
   }
 
+  /** Waits for the end of the body, which its parser need not read, and then rechecks access. */
+  public void finishUpload() {
+    checkConnection();
+    recheckAccessIfDue();
+  }
+
   /** Reads the whole body, refusing one of more than {@code maxByteCount} bytes. */
   public byte[] readRequestBody(int maxByteCount) throws IOException {
     return readRequestBody(maxByteCount, MemoryBudget.Priority.REQUEST);
@@ -131,6 +144,7 @@ public final class HttpCall {
     if (context.req().getContentLengthLong() <= maxByteCount) {
       byte[] body = memory.readBody(openRequestBody(), maxByteCount + 1, priority);
       if (body.length <= maxByteCount) {
+        recheckAccessIfDue();
         return body;
       }
     }

@@ -60,9 +60,15 @@ final class HistoryRoutes implements RouteGroup {
         new ImportAuthority(
             author.withImportOptions(
                 usage.findDatasetByteLimit(call.getPrincipal(), name), request.stopStreams()),
-            byteCount -> usage.checkImport(call.getPrincipal(), name, byteCount),
+            byteCount -> {
+              call.finishUpload();
+              usage.checkImport(call.getPrincipal(), name, byteCount);
+            },
             () -> readers.addAll(streams.checkReaders(name, request.stopStreams())));
     ImportResult result = importer.importFiles(request, authority, call.openRequestBody());
+    if (result.rowCount() == 0) {
+      call.finishUpload();
+    }
     if (request.stopStreams()) {
       streams.finishStops(call.getPrincipal(), name, readers);
     }

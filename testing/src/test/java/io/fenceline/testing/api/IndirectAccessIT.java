@@ -13,10 +13,13 @@ import io.fenceline.client.runs.RunRequest;
 import io.fenceline.core.Futures;
 import io.fenceline.node.launcher.NodeProcess;
 import io.fenceline.testing.cluster.TestCluster;
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStreamReader;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Random;
@@ -27,6 +30,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Requests whose effects need more access than their routes. */
@@ -247,6 +251,83 @@ class IndirectAccessIT {
     cluster.getClient().stopStream(runId);
     cluster.runCli("user", "remove", "erin").requireOutput();
     assertFailure(cluster.runCli("user", "add", "erin", "--role=analyst"), 2, "owns runs");
+  }
+
+  @Test
+  void newUserReadsNeitherAuditEntriesNorGrantsOfARemovedOne() {
+    Path removedUser = ApiCluster.addUser(cluster, "grace", "analyst");
+    runCliAs(removedUser, "import", "deals", writeRows(1), "--private").requireOutput();
+    runCliAs(removedUser, "dataset", "grant", "deals", "bob", "--read").requireOutput();
+    runCliAs(removedUser, "dataset", "update", "deals", "--owner=alice").requireOutput();
+    String transferTime =
+        cluster.runCli("audit", "deals", "--json").requireJson().findValue("time").asString();
+    cluster.runCli("user", "remove", "grace").requireOutput();
+    Path user = ApiCluster.addUser(cluster, "grace", "analyst");
+    runCliAs(user, "import", "drafts", writeRows(1)).requireOutput();
+
+    assertThat(runCliAs(user, "audit").requireOutput()).contains("drafts").doesNotContain("deals");
+    String token = ClientConfig.read(user).token();
+    assertThat(
+            ApiCluster.sendRequest(cluster, token, "GET", "/v1/audit?before=" + transferTime, "")
+                .body())
+        .isEqualTo("{\"changes\":[]}");
+    assertThat(runCliAs(user, "dataset", "update", "deals", "--owner=alice").stdout())
+        .doesNotContain("bob");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "removed, analyst, user remove removed, 401",
+    "replaced, analyst, user token replaced, 401",
+    "demoted, analyst, user update demoted --role=reader, 403",
+    "former_admin, admin, user update former_admin --role=analyst, 403"
+  })
+  void revocationRefusesAnImportInProgress(
+      String name, String role, String command, int expectedStatus) throws IOException {
+    String response =
+        sendAroundRevocation(
+            ApiCluster.addUser(cluster, name, role),
+            "/v1/datasets/%s/import".formatted(name),
+            Files.readString(writeRows(1)),
+            command);
+
+    assertThat(response).startsWith("HTTP/1.1 " + expectedStatus);
+    assertFailure(cluster.runCli("dataset", "show", name), 2, "NOT_FOUND");
+  }
+
+  @Test
+  void revocationRefusesAJsonRequestInProgress() throws IOException {
+    String response =
+        sendAroundRevocation(
+            ApiCluster.addUser(cluster, "heidi", "admin"),
+            "/v1/users",
+            "{\"name\": \"ivan\", \"roles\": [\"admin\"]}",
+            "user remove heidi");
+
+    assertThat(response).startsWith("HTTP/1.1 401");
+  }
+
+  /**
+   * Runs {@code command} between a request's authentication and its body. Returns the status line.
+   */
+  private static String sendAroundRevocation(Path user, String path, String body, String command)
+      throws IOException {
+    ClientConfig config = ClientConfig.read(user);
+    URI gateway = URI.create(config.gateways().getFirst());
+    try (var socket = new Socket(gateway.getHost(), gateway.getPort());
+        var reader = new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8))) {
+      String head =
+          "POST %s HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer %s\r\nExpect: 100-continue\r\nContent-Length: %d\r\n\r\n"
+              .formatted(path, config.token(), body.length());
+      socket.getOutputStream().write(head.getBytes(UTF_8));
+      assertThat(reader.readLine()).startsWith("HTTP/1.1 100");
+      assertThat(reader.readLine()).isEmpty();
+      cluster.runCli((Object[]) command.split(" ", -1)).requireOutput();
+      // A revocation takes effect within 2 seconds.
+      Futures.sleep(Duration.ofMillis(2_100));
+      socket.getOutputStream().write(body.getBytes(UTF_8));
+      return reader.readLine();
+    }
   }
 
   @Test
