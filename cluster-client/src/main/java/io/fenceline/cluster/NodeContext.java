@@ -124,6 +124,11 @@ public final class NodeContext implements AutoCloseable {
     return metrics;
   }
 
+  /** Returns whether the catalog has answered the last heartbeat. */
+  public boolean isRegistered() {
+    return isRegistered;
+  }
+
   /** Returns whether the last heartbeat's reply said that the node should take no new work. */
   public boolean isDraining() {
     return isDraining;

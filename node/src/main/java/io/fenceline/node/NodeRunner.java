@@ -6,13 +6,11 @@ import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Futures;
 import io.fenceline.core.TimeSource;
-import io.fenceline.node.config.BucketClaim;
 import io.fenceline.node.config.ClusterDirectory;
 import io.fenceline.node.config.NodeSpec;
 import io.fenceline.protocol.cluster.ClusterConfig;
 import io.fenceline.protocol.cluster.NodeInfo;
 import io.fenceline.protocol.cluster.NodeRole;
-import io.fenceline.store.tier.TierSettings;
 import io.fenceline.transport.Address;
 import io.fenceline.transport.NodeCredentials;
 import io.fenceline.transport.RpcServer;
@@ -23,7 +21,6 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.List;
 import java.util.ServiceLoader;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -75,14 +72,10 @@ public record NodeRunner(
   private NodeContext openContext() throws IOException {
     ClusterConfig config = directory.readConfig();
     NodeCredentials credentials = directory.loadCredentials(spec.nodeId());
-    if (spec.role() == NodeRole.COORDINATOR || spec.role() == NodeRole.STORE) {
+    boolean isStorageNode = spec.role() == NodeRole.COORDINATOR || spec.role() == NodeRole.STORE;
+    if (isStorageNode) {
       new ClusterFingerprint(credentials.secret(), config.copyCount())
           .claimDirectory(dataDirectory);
-      TierSettings tier = directory.readTierSettings();
-      if (tier != null) {
-        BucketClaim.createForLocalHost(tier.getPath())
-            .claimDirectory(dataDirectory, listStorageDirectories());
-      }
     }
     var context =
         new NodeContext(
@@ -100,18 +93,10 @@ public record NodeRunner(
               TlsFiles.EXPIRY_METRIC,
               () -> Duration.between(Instant.now(), expiryTime).toSeconds());
     }
+    if (isStorageNode) {
+      new BucketClaimGuard(directory, context).checkDirectory();
+    }
     return context;
-  }
-
-  /** Returns the data directories of all coordinators and stores, or none if they span hosts. */
-  private List<Path> listStorageDirectories() {
-    List<NodeSpec> nodes =
-        directory.readTopology().nodes().stream()
-            .filter(node -> node.role() == NodeRole.COORDINATOR || node.role() == NodeRole.STORE)
-            .toList();
-    return nodes.stream().allMatch(node -> node.address().host().equals(spec.address().host()))
-        ? nodes.stream().map(node -> dataDirectory.resolveSibling(node.nodeId().name())).toList()
-        : List.of();
   }
 
   /** Waits briefly, because a killed predecessor holds the lock until the kernel has freed it. */

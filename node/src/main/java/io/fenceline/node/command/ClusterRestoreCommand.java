@@ -16,7 +16,6 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -65,6 +64,9 @@ public final class ClusterRestoreCommand implements Callable<Integer> {
         LocalCluster.initialize(directory, NodeCounts.getLocalDefault(), summary.gateShardCount());
       }
       var cluster = new LocalCluster(directory, host, _ -> LocalCluster.ExtraOptions.NONE);
+      if (tier == null) {
+        cluster.checkBucketCredentials();
+      }
       BackupRestorer restorer = restoreMetadata(cluster, backup);
       if (tier != null) {
         directory.writeTierSettings(tier);
@@ -74,8 +76,7 @@ public final class ClusterRestoreCommand implements Callable<Integer> {
         output.println("The metadata is restored. Run 'cluster up' on the other hosts now.");
       }
       // Workers start last, because an unfinished run would fail without its inputs.
-      List<NodeProcess> storageNodes = new ArrayList<>(cluster.listNodes(NodeRole.COORDINATOR));
-      storageNodes.addAll(cluster.listNodes(NodeRole.STORE));
+      List<NodeProcess> storageNodes = cluster.listStorageNodes();
       cluster.startNodes(storageNodes);
       cluster.awaitReady(storageNodes);
       try (NodeContext context = OperatorContext.open(directory)) {

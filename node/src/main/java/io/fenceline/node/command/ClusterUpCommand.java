@@ -16,7 +16,6 @@ import io.fenceline.node.launcher.LocalCluster.ExtraOptions;
 import io.fenceline.node.launcher.NodeProcess;
 import io.fenceline.protocol.cluster.ClusterConfig;
 import io.fenceline.protocol.cluster.NodeRole;
-import io.fenceline.store.tier.BucketCredentials;
 import io.fenceline.store.tier.TierSettings;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -106,7 +105,7 @@ public final class ClusterUpCommand implements Callable<Integer> {
       if (tier != null && !tier.equals(directory.readTierSettings())) {
         applyTierSettings(cluster, tier);
       }
-      checkBucketCredentials(cluster);
+      cluster.checkBucketCredentials();
       cluster.start();
       printSummary(cluster);
     }
@@ -145,15 +144,6 @@ public final class ClusterUpCommand implements Callable<Integer> {
           .commandLine()
           .getErr()
           .println("Restart the stores to apply the object store's new settings.");
-    }
-  }
-
-  /** A store inherits this process's environment, and reads no moved blob without the keys. */
-  private static void checkBucketCredentials(LocalCluster cluster) {
-    TierSettings tier = cluster.getDirectory().readTierSettings();
-    if (tier != null
-        && !cluster.listNodes(NodeRole.STORE).stream().allMatch(NodeProcess::isRunning)) {
-      BucketCredentials.read(tier);
     }
   }
 

@@ -30,6 +30,13 @@ public record BucketClaim(String bucketPath, String hostName, String machineId) 
   private static final Pattern CONTENT =
       Pattern.compile("((?<inode>\\S+) (?<host>\\S*) (?<machine>\\w+) (?<path>.+)\n)\\1");
 
+  /** Whether a directory has no claim, the inode of its claim, or another inode. */
+  public enum State {
+    UNCLAIMED,
+    ORIGINAL,
+    REPLACED
+  }
+
   /** Reads the host's name without a DNS lookup. It is empty except on Linux. */
   public static BucketClaim createForLocalHost(String bucketPath) throws IOException {
     return new BucketClaim(bucketPath, readText(HOST_NAME_FILE).strip(), MachineIds.readLocalId());
@@ -57,6 +64,12 @@ public record BucketClaim(String bucketPath, String hostName, String machineId) 
     }
   }
 
+  /** Writes the claim unless {@link #checkDirectory} fails. */
+  public void claimDirectory(Path dataDirectory, List<Path> clusterDirectories) throws IOException {
+    checkDirectory(dataDirectory, clusterDirectories);
+    writeClaim(dataDirectory);
+  }
+
   /**
    * Fails with {@code INVALID_STATE} for a copy. A renamed directory or host is none. Nor is a
    * replaced disk, unless all of {@code clusterDirectories} are replaced.
@@ -64,7 +77,7 @@ public record BucketClaim(String bucketPath, String hostName, String machineId) 
    * @param clusterDirectories the data directories of all coordinators and stores, or none if they
    *     are on several hosts
    */
-  public void claimDirectory(Path dataDirectory, List<Path> clusterDirectories) throws IOException {
+  public void checkDirectory(Path dataDirectory, List<Path> clusterDirectories) throws IOException {
     Path file = getFile(dataDirectory);
     String storedText = readText(file);
     Matcher stored = CONTENT.matcher(storedText);
@@ -94,13 +107,29 @@ public record BucketClaim(String bucketPath, String hostName, String machineId) 
         throw createCopyError(dataDirectory, "a node of another cluster", replacedClaims);
       }
     }
+  }
+
+  public void writeClaim(Path dataDirectory) throws IOException {
+    Path file = getFile(dataDirectory);
     String text = formatLocation(dataDirectory);
-    if (!text.equals(storedText)) {
+    if (!text.equals(readText(file))) {
       DurableFiles.writeAtomically(file, text.getBytes(UTF_8));
     }
   }
 
-  private FencelineException createCopyError(Path dataDirectory, String original, Object files) {
+  public State readState(Path dataDirectory) throws IOException {
+    Matcher stored = CONTENT.matcher(readText(getFile(dataDirectory)));
+    if (!stored.matches()) {
+      return State.UNCLAIMED;
+    }
+    return stored.group("inode").equals(readInode(dataDirectory)) ? State.ORIGINAL : State.REPLACED;
+  }
+
+  public String describeClusterFiles() {
+    return formatFileName() + " in the data directory of every coordinator and store";
+  }
+
+  public FencelineException createCopyError(Path dataDirectory, String original, Object files) {
     return new FencelineException(
         ErrorCode.INVALID_STATE,
         "%s is a copy of %s, and would delete that cluster's objects in s3://%s. Copy the objects to another prefix and edit url in object-store.json or, if the original will never run again, delete %s"
@@ -114,11 +143,11 @@ public record BucketClaim(String bucketPath, String hostName, String machineId) 
     List<Path> files = new ArrayList<>();
     for (Path dataDirectory : dataDirectories) {
       try {
-        Matcher stored = CONTENT.matcher(readText(getFile(dataDirectory)));
-        if (stored.matches()) {
-          if (stored.group("inode").equals(readInode(dataDirectory))) {
-            return List.of();
-          }
+        State state = readState(dataDirectory);
+        if (state == State.ORIGINAL) {
+          return List.of();
+        }
+        if (state == State.REPLACED) {
           files.add(getFile(dataDirectory));
         }
       } catch (IOException _) {
@@ -130,7 +159,11 @@ public record BucketClaim(String bucketPath, String hostName, String machineId) 
   }
 
   private Path getFile(Path dataDirectory) {
-    return dataDirectory.resolve("bucket-" + ContentHash.of(bucketPath.getBytes(UTF_8)));
+    return dataDirectory.resolve(formatFileName());
+  }
+
+  private String formatFileName() {
+    return "bucket-" + ContentHash.of(bucketPath.getBytes(UTF_8));
   }
 
   private String formatLocation(Path directory) throws IOException {

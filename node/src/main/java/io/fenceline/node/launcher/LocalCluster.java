@@ -11,6 +11,8 @@ import io.fenceline.node.config.NodeCounts;
 import io.fenceline.node.config.NodeSpec;
 import io.fenceline.node.config.Topology;
 import io.fenceline.protocol.cluster.NodeRole;
+import io.fenceline.store.tier.BucketCredentials;
+import io.fenceline.store.tier.TierSettings;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -20,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Starts and stops one host's nodes of a cluster directory. Thread-safe. */
@@ -90,6 +93,21 @@ public final class LocalCluster {
 
   public List<NodeProcess> listNodes(NodeRole role) {
     return listNodes().stream().filter(node -> node.getSpec().role() == role).toList();
+  }
+
+  /** Returns the coordinators, and then the stores. */
+  public List<NodeProcess> listStorageNodes() {
+    return Stream.of(NodeRole.COORDINATOR, NodeRole.STORE)
+        .flatMap(role -> listNodes(role).stream())
+        .toList();
+  }
+
+  /** A store inherits this process's environment, and reads no moved blob without the keys. */
+  public void checkBucketCredentials() {
+    TierSettings tier = directory.readTierSettings();
+    if (tier != null && !listNodes(NodeRole.STORE).stream().allMatch(NodeProcess::isRunning)) {
+      BucketCredentials.read(tier);
+    }
   }
 
   /** Starts the nodes that are not running, and waits until the cluster is ready. */

@@ -4,6 +4,7 @@ import io.fenceline.node.launcher.NodeProcess;
 import io.fenceline.testing.cluster.TestCluster;
 import java.io.File;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.apache.commons.io.FileUtils;
@@ -31,5 +32,14 @@ record DiskImage(TestCluster cluster, List<NodeProcess> nodes, Path directory) {
 
   private File getNodeDirectory(NodeProcess node) {
     return directory.resolve(node.getSpec().nodeId().name()).toFile();
+  }
+
+  /** Replaces the data directories of stopped nodes by copies, which have new inodes. */
+  static void replaceDisks(List<NodeProcess> nodes) throws IOException {
+    for (NodeProcess node : nodes) {
+      Path dataDirectory = node.getDataDirectory();
+      Path original = Files.createTempDirectory(dataDirectory.getParent(), "old").resolve("data");
+      FileUtils.copyDirectory(Files.move(dataDirectory, original).toFile(), dataDirectory.toFile());
+    }
   }
 }

@@ -344,6 +344,24 @@ class ObjectStoreIT {
   }
 
   @Test
+  void acceptsReplacedDiskOfOnlyStoreAfterBucketWasAdded() throws IOException {
+    try (TestCluster cluster = createSmallCluster().start()) {
+      NodeProcess store = cluster.getNode("store-1");
+      cluster.getDirectory().writeTierSettings(BUCKET.createSettings("added", SOON));
+      cluster.restartNode(store);
+      var tier = new TieredCluster(cluster, BUCKET, "added");
+      String expected = tier.importPrices("prices", 10);
+      tier.awaitAllMoved();
+      cluster.killAllNodes();
+      DiskImage.replaceDisks(List.of(store));
+
+      cluster.startAllNodes();
+
+      assertThat(tier.exportDataset("prices").requireOutput()).isEqualTo(expected);
+    }
+  }
+
+  @Test
   void bucketAtQuotaLosesDeadObjectsAndSupersedesImages(@TempDir Path images) throws IOException {
     try (var tier = TieredCluster.start(createSmallCluster().create(), BUCKET, "quota", SOON)) {
       TestCluster cluster = tier.cluster();
@@ -499,6 +517,33 @@ class ObjectStoreIT {
       cluster.getNode("store-1").kill();
       assertThat(cluster.runCli("cluster", "up", "--dir", root).stderr())
           .contains("INVALID_ARGUMENT", "credentials");
+    }
+  }
+
+  @Test
+  void restoreNeedsCredentialsOfTheDirectorysBucket(@TempDir Path directory) throws IOException {
+    Path backup = directory.resolve("backup");
+    try (TestCluster source = createSmallCluster().start()) {
+      source
+          .runCli("cluster", "backup", backup, "--dir", source.getDirectory().path())
+          .requireOutput();
+    }
+    try (TestCluster cluster = createSmallCluster().create()) {
+      Path root = cluster.getDirectory().path();
+      Path keys = directory.resolve("keys");
+      cluster.getDirectory().writeTierSettings(BUCKET.createSettings("restored", SOON));
+      Path settingsFile = root.resolve("object-store.json");
+      Files.writeString(
+          settingsFile,
+          Files.readString(settingsFile)
+              .replace(BUCKET.getCredentialsFile().toString(), keys.toString()));
+
+      assertThat(cluster.runCli("cluster", "restore", backup, "--dir", root).stderr())
+          .contains("INVALID_ARGUMENT", "credentials");
+      assertThat(cluster.listNodes()).noneMatch(NodeProcess::isRunning);
+
+      Files.copy(BUCKET.getCredentialsFile(), keys);
+      cluster.runCli("cluster", "restore", backup, "--dir", root).requireOutput();
     }
   }
 
