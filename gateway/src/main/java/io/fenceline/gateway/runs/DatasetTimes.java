@@ -36,19 +36,25 @@ record DatasetTimes(List<Sample> samples, @Nullable NavigableMap<Long, Long> fir
     if (byteCount <= SAMPLED_BYTE_COUNT && segments.size() <= MAX_SAMPLED_SEGMENT_COUNT) {
       return mergeAll(summarizer.apply(segments));
     }
-    int sampledCount =
-        Math.clamp(
-            SAMPLED_BYTE_COUNT * segments.size() / byteCount,
-            MIN_SAMPLED_SEGMENT_COUNT,
-            MAX_SAMPLED_SEGMENT_COUNT);
-    List<SegmentTimes> sampled = summarizer.apply(selectSegments(segments, sampledCount));
+    List<SegmentTimes> sampled = summarizer.apply(selectSegments(segments));
     if (byteCount <= MAX_SCANNED_BYTE_COUNT
         && segments.size() <= MAX_SCANNED_SEGMENT_COUNT
         && sampled.stream().allMatch(SegmentTimes::hasSharedEventTimes)) {
       return mergeAll(summarizer.apply(segments));
     }
+    return mergeSamples(sampled);
+  }
+
+  /** As {@link #summarizeDataset}, but reads only a sample of {@code segments}. */
+  static DatasetTimes sampleSegments(
+      List<SegmentRef> segments, Function<List<SegmentRef>, List<SegmentTimes>> summarizer) {
+    return mergeSamples(
+        segments.isEmpty() ? List.of() : summarizer.apply(selectSegments(segments)));
+  }
+
+  private static DatasetTimes mergeSamples(List<SegmentTimes> sampled) {
     var samples = new ArrayList<Sample>();
-    sampled.forEach(times -> addSamples(samples, times, SAMPLE_COUNT / sampledCount));
+    sampled.forEach(times -> addSamples(samples, times, SAMPLE_COUNT / sampled.size()));
     return new DatasetTimes(samples, null);
   }
 
@@ -57,7 +63,13 @@ record DatasetTimes(List<Sample> samples, @Nullable NavigableMap<Long, Long> fir
   }
 
   /** Returns the segments that hold evenly spaced rows, in order of event time. */
-  private static List<SegmentRef> selectSegments(List<SegmentRef> segments, int count) {
+  private static List<SegmentRef> selectSegments(List<SegmentRef> segments) {
+    long byteCount = segments.stream().mapToLong(segment -> segment.blob().byteCount()).sum();
+    int count =
+        Math.clamp(
+            SAMPLED_BYTE_COUNT * segments.size() / byteCount,
+            MIN_SAMPLED_SEGMENT_COUNT,
+            MAX_SAMPLED_SEGMENT_COUNT);
     long rowCount = segments.stream().mapToLong(each -> each.statistics().rowCount()).sum();
     var selected = new ArrayList<SegmentRef>();
     long endRow = 0;

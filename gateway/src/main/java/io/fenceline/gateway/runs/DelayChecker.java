@@ -18,6 +18,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Compares a flow's delay with the times at which its inputs' records became known. */
 final class DelayChecker {
@@ -51,6 +52,11 @@ final class DelayChecker {
 
   /** Returns the message with which {@link #checkDefaultDelay} would refuse the flow. */
   Optional<String> describeMissingDelay() {
+    return describeMissingDelay(null);
+  }
+
+  /** Considers the records known after {@code startTime}, or all if that is null. */
+  Optional<String> describeMissingDelay(@Nullable Long startTime) {
     if (schedule.getDelay() > 0) {
       return Optional.empty();
     }
@@ -58,14 +64,19 @@ final class DelayChecker {
     long requiredDelay = 0;
     for (Input input : reads.listCurrentBarInputs()) {
       DatasetInfo dataset = flow.getDataset(input);
-      List<Sample> samples = selectSamples(input);
+      List<Sample> samples =
+          selectSamples(
+              input,
+              startTime == null
+                  ? inputTimes.getTimes(dataset)
+                  : inputTimes.getRecentTimes(dataset, startTime));
       List<Sample> nearMisses =
           samples.stream()
               .filter(sample -> isNearMiss(measureLateness(sample.eventTime(), sample.knownTime())))
               .toList();
       boolean hasEvidence =
-          !dataset.isLive()
-              || dataset.statistics().rowCount() >= MIN_FEED_ROW_COUNT
+          (startTime == null
+                  && (!dataset.isLive() || dataset.statistics().rowCount() >= MIN_FEED_ROW_COUNT))
               || nearMisses.stream()
                       .map(sample -> schedule.findBar(sample.eventTime()))
                       .distinct()
@@ -81,8 +92,11 @@ final class DelayChecker {
     }
     if (!names.isEmpty() && !hasDelayStatement(flow.definition().source())) {
       return Optional.of(
-          "Most records of %s become known after their own bar has ended, so a flow without a delay does not see them in that bar. Add the statement 'delay %s' to wait for them, or 'delay 0s' to use only what is known at the bar's end"
-              .formatted(String.join(" and ", names), formatDelay(requiredDelay)));
+          "Most %s of %s become known after their own bar has ended, so a flow without a delay does not see them in that bar. Add the statement 'delay %s' to wait for them, or 'delay 0s' to use only what is known at the bar's end"
+              .formatted(
+                  startTime == null ? "records" : "recent records",
+                  String.join(" and ", names),
+                  formatDelay(requiredDelay)));
     }
     return Optional.empty();
   }
@@ -131,9 +145,8 @@ final class DelayChecker {
   }
 
   /** Returns the sampled first versions of the records that the flow reads. */
-  private List<Sample> selectSamples(Input input) {
+  private List<Sample> selectSamples(Input input, DatasetTimes times) {
     DatasetInfo dataset = flow.getDataset(input);
-    DatasetTimes times = inputTimes.getTimes(dataset);
     List<Sample> samples = dataset.isLive() ? omitFeedStart(times.samples()) : times.samples();
     List<String> keys = input.keys();
     List<Sample> selected =

@@ -51,6 +51,9 @@ public final class InputTimes {
     }
   }
 
+  /** The row count and duration since {@code startTime} are rounded down to powers of two. */
+  private record RecentKey(ContentHash datasetId, long startTime, long rowCount, long duration) {}
+
   /** Identifies the last bars of {@code windows}. */
   private record BarsKey(
       ContentHash calendarVersion, long barStep, long windowStep, WindowRange windows) {
@@ -71,6 +74,8 @@ public final class InputTimes {
   private final AsyncCache<SegmentRef, SegmentTimes> segmentTimes =
       createCache(SegmentTimes::estimateByteCount);
   private final AsyncCache<ContentKey, DatasetTimes> datasetTimes =
+      createCache(DatasetTimes::estimateByteCount);
+  private final AsyncCache<RecentKey, DatasetTimes> recentTimes =
       createCache(DatasetTimes::estimateByteCount);
   private final AsyncCache<ContentKey, List<Long>> earliestEventTimes =
       createCache(times -> 24 * times.size());
@@ -108,6 +113,35 @@ public final class InputTimes {
         datasetTimes,
         key,
         () -> readSegments(dataset, all -> DatasetTimes.summarizeDataset(all, this::summarize)));
+  }
+
+  /** Returns a sample of the rows that became known after {@code startTime}. */
+  DatasetTimes getRecentTimes(DatasetInfo dataset, long startTime) {
+    long maxKnownTime = dataset.statistics().maxKnownTime();
+    if (maxKnownTime <= startTime) {
+      return new DatasetTimes(List.of(), null);
+    }
+    DatasetTimes times =
+        readSegments(
+            dataset,
+            segments -> {
+              List<SegmentRef> recent =
+                  segments.stream()
+                      .filter(each -> each.statistics().maxKnownTime() > startTime)
+                      .toList();
+              long rowCount = recent.stream().mapToLong(each -> each.statistics().rowCount()).sum();
+              // The duration renews the sample even if a compaction has added many earlier rows.
+              var key =
+                  new RecentKey(
+                      dataset.datasetId(),
+                      startTime,
+                      Long.highestOneBit(rowCount),
+                      Long.highestOneBit(maxKnownTime - startTime));
+              return getOrLoad(
+                  recentTimes, key, () -> DatasetTimes.sampleSegments(recent, this::summarize));
+            });
+    return new DatasetTimes(
+        times.samples().stream().filter(sample -> sample.knownTime() > startTime).toList(), null);
   }
 
   /** Returns the sorted event times of the first {@link SegmentTimes#EARLIEST_ROW_COUNT} rows. */

@@ -23,18 +23,24 @@ final class StreamNotes {
   /** A run's status must not wait for a store that is down. */
   private static final int TIMEOUT_SECONDS = 1;
 
-  private final AsyncLoadingCache<RunId, List<String>> notesByRun;
+  private record StreamKey(RunId runId, long submitTime) {}
+
+  private final AsyncLoadingCache<StreamKey, List<String>> notesByRun;
 
   StreamNotes(StoredFlows storedFlows, InputTimes inputTimes) {
     notesByRun =
         Caffeine.newBuilder()
             .executor(Thread::startVirtualThread)
             .expireAfterWrite(CHECK_INTERVAL)
-            .buildAsync(runId -> {
+            .buildAsync(key -> {
               try {
-                BoundFlow flow = storedFlows.bindCurrentInputs(runId.text());
+                BoundFlow flow = storedFlows.bindCurrentInputs(key.runId().text());
                 var checker = new DelayChecker(flow, new InputReads(flow), inputTimes);
-                return checker.describeMissingDelay().stream().toList();
+                return checker
+                    .describeMissingDelay()
+                    .or(() -> checker.describeMissingDelay(key.submitTime()))
+                    .stream()
+                    .toList();
               } catch (FencelineException _) {
                 return List.of();
               }
@@ -46,10 +52,11 @@ final class StreamNotes {
     if (run.mode() != RunMode.LIVE || RunMetadata.decode(run.metadata()).delay() > 0) {
       return List.of();
     }
+    var key = new StreamKey(run.runId(), run.submitTime());
     // Only the request that starts a check waits for it.
-    int timeoutSeconds = notesByRun.getIfPresent(run.runId()) == null ? TIMEOUT_SECONDS : 0;
+    int timeoutSeconds = notesByRun.getIfPresent(key) == null ? TIMEOUT_SECONDS : 0;
     return notesByRun
-        .get(run.runId())
+        .get(key)
         .exceptionally(_ -> List.of())
         .completeOnTimeout(List.of(), timeoutSeconds, TimeUnit.SECONDS)
         .join();

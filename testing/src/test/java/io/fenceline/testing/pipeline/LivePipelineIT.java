@@ -229,6 +229,34 @@ class LivePipelineIT {
   }
 
   @Test
+  void punctualHistoryDoesNotHideAStreamsNoteOnRecordsThatMissTheirBar() {
+    pipelines.importRows(
+        "long_history",
+        IntStream.range(0, 10_000)
+            .mapToObj(
+                index -> "A,%1$s,%1$s,1".formatted(Instant.ofEpochSecond(1_700_000_000L + index)))
+            .toList());
+    sendPrice("long_history", 1);
+    Run run =
+        pipelines.startStream(
+            "input long_history\nbar 4s\noutput x = last(long_history.price)", null);
+    assertThat(run.notes()).isEmpty();
+
+    // A record with the last bar's end as its event time misses that bar.
+    waitUntil(() -> {
+      sendPrice("long_history", 2, Instant.ofEpochSecond(Instant.now().getEpochSecond() / 4 * 4));
+      Futures.sleep(Duration.ofSeconds(1));
+      return !client.getRun(run.runId()).checkNotFailed().notes().isEmpty();
+    });
+
+    waitUntil(() ->
+        cluster
+            .runCli("runs", "show", run.runId())
+            .requireOutput()
+            .contains("Most recent records of 'long_history'"));
+  }
+
+  @Test
   void streamSharesItsUpstreamsStreamAndOutlivesIt() {
     sendPrice("prices", 1);
     Instant from = Instant.now();
