@@ -11,3 +11,5 @@
 | A replay takes much longer than on 0.4.0 | Two replays with lookbacks of 3,000 and 10,000 bars took 9 and 8 s, against 6 and 5 s, with no more CPU time. One with 40 aggregates took 82 s, because [each folds its lookback again](bug-replay-lookback-exceeds-worker-heap.md). On 0.4.0 it ended the worker. Not changed. |
 | A worker's cache reached 18,360 files | No bug by reading: `DiskCache` allows 30,000 segments and 200,000 blocks. The streams above added 19 files in 4 minutes. |
 | A submission that plans slowly starves while a feed commits | Not reproduced. Live submissions that waited 4 s for paused stores succeeded beside a feed. Beside new versions of the same flow name they got one `TIMEOUT`, and their repeat succeeded. |
+| A LightGBM file from 0.3.0 cannot be added again | [Fixed](bug-model-of-0-3-0-is-not-a-repeat.md). |
+| One `ts_skew` differed by 4e-6 from an exact oracle | Not reproduced, and the lead's data was not available. Ten series of 30,000 bars, with offsets of 1e9, spikes of 1e12 and differences of one ulp, agreed with rational arithmetic to 5e-12 at lookbacks of 3 to 10,000. That ran on 0.4.0, whose kernel is unchanged. The manual promises 1e-9 on the operator's float64 inputs. |

@@ -136,6 +136,20 @@ public record TreeModel(
     }
   }
 
+  public TreeModel withFeatureNames(List<String> names) {
+    return new TreeModel(
+        formatVersion,
+        library,
+        featureCount,
+        bias,
+        scale,
+        link,
+        trees,
+        names,
+        treesHash,
+        missingValue);
+  }
+
   public Encoded encode() {
     if (trees.stream().mapToLong(List::size).sum() <= MAX_INLINE_NODE_COUNT) {
       return new Encoded(Codec.toJson(this), null, List.of());

@@ -92,6 +92,9 @@ public final class ModelRoutes implements RouteGroup {
     TreeModel model = readModel(call);
     context.findDataset(name).ifPresent(dataset -> checkFeatureOrder(model, dataset));
     TreeModel.Encoded encoded = model.encode();
+    if (knownTime != null && isSealedWithoutNames(name, model, Times.toNanos(knownTime))) {
+      return new ModelVersion(name, knownTime, model.trees().size(), model.featureCount());
+    }
     attachTrees(call.getPrincipal(), name, encoded, knownTime);
     if (knownTime == null) {
       knownTime = Times.toInstant(appendVersion(author, name, encoded.text()));
@@ -114,6 +117,18 @@ public final class ModelRoutes implements RouteGroup {
     TreeModel model = TreeModel.parseFile(body);
     call.finishUpload();
     return model;
+  }
+
+  /** Release 0.3.0 stored no feature names, so the catalog does not recognize such a repeat. */
+  private boolean isSealedWithoutNames(String name, TreeModel model, long knownTime) {
+    return context
+        .findDataset(name)
+        .filter(dataset -> knownTime <= dataset.frontier())
+        .map(dataset -> findLastVersion(dataset, knownTime))
+        // Encoding again detaches the trees of a large model, which 0.3.0 stored in the text.
+        .map(text -> TreeModel.decode(text).encode().text())
+        .filter(text -> text.equals(model.withFeatureNames(List.of()).encode().text()))
+        .isPresent();
   }
 
   /** An attachment is never deleted, so a version that will be refused gets none. */

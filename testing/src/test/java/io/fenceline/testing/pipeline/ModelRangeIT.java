@@ -101,6 +101,22 @@ class ModelRangeIT {
     assertThat(runFlow(flow, 3)).contains("A,14");
   }
 
+  /** Release 0.3.0 stored every file as {@link #MODEL} is stored, without feature names. */
+  @Test
+  void recognizesARepeatOfAVersionThatWasStoredWithoutFeatureNames() {
+    var client = cluster.getClient();
+    var request =
+        new ExtensionApi.AddModelRequest("ranker", Instant.parse("1960-01-01T12:00:00Z"), false);
+    String namedModel = MODEL.replace("objective=", "feature_names=Column_0\nobjective=");
+    var changedFile = cluster.writeFile("changed.txt", namedModel.replace("0 7", "0 8"));
+
+    client.addModel(request, cluster.writeFile("named.txt", namedModel));
+
+    assertThat(cluster.runCli("dataset", "export", "ranker").requireOutput().lines()).hasSize(2);
+    assertThatThrownBy(() -> client.addModel(request, changedFile))
+        .hasMessageContaining("at or before the frontier");
+  }
+
   /**
    * Returns the rows of the windows that end after the start of {@code fromDay} in January 1970.
    */
