@@ -4,11 +4,12 @@ import io.fenceline.core.result.WindowResult;
 import io.fenceline.flow.kernel.CrossSectionKernel;
 import io.fenceline.flow.kernel.Nulls;
 import io.fenceline.flow.kernel.Workspace;
+import io.fenceline.flow.kernel.series.FallibleWindowKernel;
 import io.fenceline.flow.kernel.series.History;
-import io.fenceline.flow.kernel.series.WindowKernel;
 import io.fenceline.flow.operator.Kernel;
 import io.fenceline.flow.operator.Options;
 import java.util.Arrays;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /** Creates the kernels that send one operator's calls to its child process. */
@@ -31,7 +32,7 @@ final class PluginKernels {
   static Kernel createKernel(PluginJar jar, PluginOperator operator, Options options) {
     var kernels = new PluginKernels(jar, operator, options);
     return operator.isTimeSeries()
-        ? (WindowKernel) kernels::applyTimeSeries
+        ? (FallibleWindowKernel) kernels::applyTimeSeries
         : (CrossSectionKernel.Transform) kernels::applyCrossSection;
   }
 
@@ -44,7 +45,8 @@ final class PluginKernels {
     }
   }
 
-  private void applyTimeSeries(History history, double[] result, Workspace workspace) {
+  private void applyTimeSeries(
+      History history, double[] result, Workspace workspace, IntPredicate isRequired) {
     int count = workspace.getCount();
     int n = options.getInt("n");
     double[][][] rows = new double[history.getArgumentCount()][n][];
@@ -55,7 +57,10 @@ final class PluginKernels {
     }
     int minCount = options.getInt("min_count");
     int[] keys =
-        IntStream.range(0, count).filter(key -> countObservations(rows, key) >= minCount).toArray();
+        IntStream.range(0, count)
+            .filter(isRequired)
+            .filter(key -> countObservations(rows, key) >= minCount)
+            .toArray();
     int batchKeyCount = Math.ceilDiv(MAX_BATCH_VALUE_COUNT, n * rows.length);
     Arrays.fill(result, 0, count, Double.NaN);
     for (int start = 0; start < keys.length; start += batchKeyCount) {

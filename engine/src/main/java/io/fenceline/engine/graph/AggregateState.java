@@ -38,6 +38,9 @@ final class AggregateState extends NodeState {
     if (pendingCount == MAX_PENDING_COUNT) {
       applyPendingRevisions();
     }
+    if (selection == context.keySelection) {
+      context.usedSlots.addValue(slot, value);
+    }
     pendingBars[pendingCount] = bar;
     pendingSlots[pendingCount] = slot;
     pendingValues[pendingCount++] = value;
@@ -73,6 +76,9 @@ final class AggregateState extends NodeState {
           firstBar,
           step,
           LongStream.rangeClosed(firstBar, step).mapToObj(this::getRow).toArray(double[][]::new));
+    }
+    for (long bar = firstBar; bar <= step && selection == context.keySelection; bar++) {
+      context.usedSlots.addRow(getRow(bar));
     }
   }
 }

@@ -20,6 +20,7 @@ final class CarriedState extends NodeState {
     for (int age = 0; age < checkpointRows.length && !spec.isGlobal(); age++) {
       // The last slot is a spare one, from which the row is widened.
       int keyCount = checkpointRows[age].length;
+      context.usedSlots.addFirstSlots(keyCount);
       checkpointRows[age] = Arrays.copyOf(checkpointRows[age], keyCount + 1);
       checkpointRows[age][keyCount] = Double.NaN;
     }

@@ -24,6 +24,7 @@ final class GraphContext {
   final IndexSorter sorter = new IndexSorter();
   final CellList cells = new CellList();
   final ActiveSlots activeSlots = new ActiveSlots();
+  final UsedSlots usedSlots = new UsedSlots();
 
   GraphContext(Schedule schedule, BarSource source) {
     this.schedule = schedule;

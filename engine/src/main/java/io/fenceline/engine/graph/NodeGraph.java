@@ -98,7 +98,14 @@ public final class NodeGraph {
             }
             case Node.Prior(int index) ->
                 new PriorState(spec, () -> states.get(plan.getStateIds().get(index)));
-            default -> createState(plan, node, spec, storage[id], sourceIndexes[originalId]);
+            default ->
+                createState(
+                    plan,
+                    node,
+                    spec,
+                    storage[id],
+                    sourceIndexes[originalId],
+                    plan.getTyping(id).keyBound());
           });
       windowStates[originalId] = states.getLast();
       if (separation.stepIds().get(id)) {
@@ -126,7 +133,12 @@ public final class NodeGraph {
   }
 
   private NodeState createState(
-      Plan plan, Node node, NodeSpec spec, RowStorage storage, int sourceIndex) {
+      Plan plan,
+      Node node,
+      NodeSpec spec,
+      RowStorage storage,
+      int sourceIndex,
+      boolean isKeyBound) {
     return switch (node) {
       case Node.Constant constant -> new ScalarState(spec, _ -> constant.value());
       case Node.Text text -> new ScalarState(spec, _ -> context.source.internString(text.value()));
@@ -153,7 +165,7 @@ public final class NodeGraph {
                   context.source::getString, call.scorers(), call.features().size()));
       case Node.TimeSeries call when storage == RowStorage.SHIFTED ->
           new LagState(spec, call.options().getInt("n"), call.options().getScope());
-      case Node.TimeSeries call -> createTimeSeriesState(call, spec);
+      case Node.TimeSeries call -> createTimeSeriesState(call, spec, isKeyBound);
       case Node.Panel call ->
           new PanelState(
               spec,
@@ -168,7 +180,8 @@ public final class NodeGraph {
     };
   }
 
-  private static NodeState createTimeSeriesState(Node.TimeSeries call, NodeSpec spec) {
+  private static NodeState createTimeSeriesState(
+      Node.TimeSeries call, NodeSpec spec, boolean isKeyBound) {
     Lookback lookback = Lookback.of(call.options());
     return switch (call.operator().createKernel(call.options(), TimeSeriesKernel.class)) {
       case ForwardFillKernel _ when lookback.scope() != Scope.TIME_OF_DAY && !spec.isGlobal() ->
@@ -177,7 +190,7 @@ public final class NodeGraph {
           new RunningExtremeState(spec, kernel, lookback);
       case ReductionKernel kernel -> new ReductionState(spec, kernel, lookback);
       case QuantileKernel kernel -> new QuantileState(spec, kernel, lookback);
-      case WindowKernel kernel -> new WindowState(spec, kernel, lookback.scope());
+      case WindowKernel kernel -> new WindowState(spec, kernel, lookback.scope(), isKeyBound);
     };
   }
 
@@ -203,6 +216,7 @@ public final class NodeGraph {
         step++) {
       runStep(step == windowBar ? states : stepStates, step, windowBar);
     }
+    context.usedSlots.checkDeferredFailure();
     lastStep = windowBar;
     for (GroupPairKernel kernel : pairKernels) {
       kernel.expireCodes(windowBar, lookbackBars);

@@ -167,6 +167,51 @@ class ExamplesIT {
     assertThat(faultyRun.join().stderr()).contains(expected);
   }
 
+  /** A has a price in each of 9 bars, and B from the sixth on. */
+  @Test
+  void operatorFailureForAKeyWithoutRecordsFailsOnlyARunThatHasTheKey(
+      @TempDir Path buildDirectory) {
+    addFaultyPlugin(buildDirectory, "return 60 / (int) arguments[0][0];").requireOutput();
+    var rows = new StringBuilder("symbol,event_time,price\n");
+    for (int day = 1; day <= 9; day++) {
+      for (String key : day < 6 ? List.of("A") : List.of("A", "B")) {
+        rows.append("%s,2024-01-0%dT00:00:00Z,%d\n".formatted(key, day, day));
+      }
+    }
+    Path file = cluster.writeFile("listed.csv", rows.toString());
+    cluster.runCli("import", "listed", file, "--known-delay", "0s").requireOutput();
+    cluster.runCli("snapshot", "seal", "listed").requireOutput();
+    Path flow =
+        cluster.writeFile(
+            "listed.flow",
+            "input listed\nplugin faulty\nbar 1d\noutput price = last(listed.price)\noutput x = faulty(coalesce(price, 0), 2)");
+
+    for (String mode : List.of("batch", "replay")) {
+      String runId =
+          cluster
+              .runCli(
+                  "run",
+                  flow,
+                  "--mode",
+                  mode,
+                  "--from",
+                  "2024-01-01T00:00:00Z",
+                  "--to",
+                  "2024-01-05T00:00:00Z")
+              .requireOutput()
+              .strip();
+
+      assertThat(cluster.runCli("results", "get", runId).requireOutput().lines().skip(1))
+          .map(line -> line.split(",", 3)[2])
+          .containsExactly("A,2.0,60.0", "A,3.0,30.0", "A,4.0,20.0", "A,5.0,15.0");
+      assertThat(
+              cluster
+                  .runCli("run", flow, "--mode", mode, "--from", "2024-01-01T00:00:00Z")
+                  .stderr())
+          .contains("OPERATOR_FAILED", "ArithmeticException");
+    }
+  }
+
   @Test
   void refusesOperatorThatReadsTheClock(@TempDir Path buildDirectory) {
     CliResult upload = addFaultyPlugin(buildDirectory, "return System.nanoTime();");
