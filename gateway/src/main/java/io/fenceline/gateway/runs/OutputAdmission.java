@@ -53,7 +53,7 @@ final class OutputAdmission {
     // Stores that move blobs to a bucket make room as a run needs it.
     long freeByteCount =
         space.isKnown() && stores.stream().noneMatch(TierMetrics::isMoving)
-            ? space.getUsableByteCount(isLive ? SpacePriority.CONTINUOUS : SpacePriority.BULK)
+            ? space.getWritableByteCount(isLive ? SpacePriority.CONTINUOUS : SpacePriority.BULK)
             : Long.MAX_VALUE;
     long remainingByteCount = usage.getRemainingByteCount(user, quota);
     double byteCount =

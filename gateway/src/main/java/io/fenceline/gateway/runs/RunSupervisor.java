@@ -202,8 +202,9 @@ final class RunSupervisor implements AutoCloseable {
     }
   }
 
+  /** A restore or forced recovery can lose a run and keep those that were started for it. */
   private boolean isRunning(RunId runId) {
-    return cluster.gate().getRun(runId).state() == RunState.RUNNING;
+    return flows.findRun(runId).filter(run -> run.state() == RunState.RUNNING).isPresent();
   }
 
   /** Returns the runs after whose end {@code run} needs attention again. */

@@ -193,7 +193,11 @@ final class UpstreamRuns {
       boolean isContinuous =
           isUnbounded(status)
               || flows.findRun(origin.runId()).filter(UpstreamRuns::isUnbounded).isPresent();
-      run = submitWithinQuota(spec, link, isContinuous);
+      // Neither a quota nor a lack of space ends a running stream.
+      run =
+          spec.mode() == RunMode.LIVE
+              ? cluster.gate().submitRun(spec)
+              : submitWithinQuota(spec, link, isContinuous);
       onStart.accept(run);
     }
     RunFailure failure = run.failure();
@@ -228,13 +232,10 @@ final class UpstreamRuns {
             return cluster.gate().submitRun(spec);
           });
     } catch (FencelineException e) {
-      // Before admission this code means max_stored_bytes, which does not end a running stream.
+      // Before admission this code means max_stored_bytes, which fails the reader.
       boolean isOverQuota = e.getErrorCode() == ErrorCode.QUOTA_EXCEEDED;
       if (isAdmitted.get() || (!isOverQuota && e.getErrorCode().isRetryable())) {
         throw e;
-      }
-      if (isOverQuota && spec.mode() == RunMode.LIVE) {
-        return cluster.gate().submitRun(spec);
       }
       throw new UpstreamException(
           e.getErrorCode(), "Cannot publish '%s': %s".formatted(link.reference(), e.getMessage()));

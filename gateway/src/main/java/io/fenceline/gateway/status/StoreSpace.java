@@ -74,18 +74,7 @@ public record StoreSpace(List<Store> stores, ClusterConfig config) {
 
   /** Each of the {@code copyCount} copies of a blob needs a failure domain of its own. */
   long getUsableByteCount(SpacePriority priority, int copyCount) {
-    List<Long> byteCounts =
-        stores.stream()
-            .collect(
-                Collectors.groupingBy(
-                    Store::failureDomain,
-                    Collectors.summingLong(store ->
-                        priority.getUsableByteCount(
-                            store.storedByteCount(), store.freeByteCount()))))
-            .values()
-            .stream()
-            .sorted(Comparator.reverseOrder())
-            .toList();
+    List<Long> byteCounts = listDomainByteCounts(priority);
     int reachableCount = Math.min(copyCount, byteCounts.size());
     // Whatever the largest domains hold, the others must hold the remaining copies.
     return IntStream.range(0, reachableCount)
@@ -94,5 +83,29 @@ public record StoreSpace(List<Store> stores, ClusterConfig config) {
                 / (reachableCount - largestCount))
         .min()
         .orElse(0);
+  }
+
+  /** Returns the size of the data that fits if writes leave out the full failure domains. */
+  public long getWritableByteCount(SpacePriority priority) {
+    return Math.max(
+        getUsableByteCount(priority),
+        listDomainByteCounts(priority).stream()
+            .skip(config.getMinCopyCount() - 1)
+            .findFirst()
+            .orElse(0L));
+  }
+
+  /** Lists the usable bytes of each failure domain, in descending order. */
+  private List<Long> listDomainByteCounts(SpacePriority priority) {
+    return stores.stream()
+        .collect(
+            Collectors.groupingBy(
+                Store::failureDomain,
+                Collectors.summingLong(store ->
+                    priority.getUsableByteCount(store.storedByteCount(), store.freeByteCount()))))
+        .values()
+        .stream()
+        .sorted(Comparator.reverseOrder())
+        .toList();
   }
 }

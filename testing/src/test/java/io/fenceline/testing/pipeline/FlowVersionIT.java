@@ -11,10 +11,19 @@ import io.fenceline.client.runs.RunRequest;
 import io.fenceline.cluster.catalog.CalendarClient;
 import io.fenceline.cluster.catalog.CatalogClient;
 import io.fenceline.cluster.gate.GateClient;
+import io.fenceline.core.Codec;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.schedule.BuiltInCalendars;
+import io.fenceline.gateway.ClusterClients;
+import io.fenceline.gateway.VersionedRecords;
+import io.fenceline.gateway.runs.RunLinks;
+import io.fenceline.gateway.runs.RunMetadata;
 import io.fenceline.protocol.catalog.CatalogCommand;
 import io.fenceline.protocol.catalog.RegistryEntry;
+import io.fenceline.protocol.gate.RunId;
+import io.fenceline.protocol.gate.RunSpec;
+import io.fenceline.protocol.gate.RunState;
+import io.fenceline.protocol.gate.Supervision;
 import io.fenceline.testing.cluster.TestCluster;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -27,6 +36,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Versions and calendars, also in the states that a restore or a forced recovery leaves. */
 @Timeout(120)
@@ -56,6 +66,39 @@ class FlowVersionIT {
     assertThat(listVersions("momentum"))
         .extracting(FlowApi.FlowVersion::version)
         .containsExactly(2L, 1L);
+  }
+
+  @Test
+  void cancelsAnUpstreamRunWhoseOriginWasLost() {
+    GateClient gate = ClusterClients.create(cluster.getContext()).gate();
+    RunRequest request = RunRequest.builder(FLOW.formatted("orphan", 99)).setPreview(true).build();
+    RunSpec preview = gate.getRunSpec(RunId.parse(cluster.getClient().submitRun(request).runId()));
+    ContentHash flowId = preview.flow().flowId();
+    RunMetadata metadata = RunMetadata.decode(preview.metadata());
+    var origin = new RunLinks.Origin(gate.createRunId(flowId, "admin", "lost"), "lost");
+    ObjectNode fields = Codec.getJsonMapper().valueToTree(metadata);
+    fields.set(
+        "links",
+        Codec.getJsonMapper().valueToTree(new RunLinks(List.of(), List.of(), false, origin, null)));
+    RunId runId = gate.createRunId(flowId, "admin", "orphan");
+
+    gate.submitRun(
+        new RunSpec(
+            runId,
+            "admin",
+            preview.flow(),
+            preview.snapshotId(),
+            preview.mode(),
+            metadata.links().previewWindows(),
+            false,
+            0,
+            VersionedRecords.encode(Codec.getJsonMapper().treeToValue(fields, RunMetadata.class)),
+            null,
+            Supervision.HELD));
+
+    await()
+        .atMost(Duration.ofSeconds(30))
+        .until(() -> gate.getRun(runId).state() == RunState.CANCELLED);
   }
 
   @Test
