@@ -8,14 +8,19 @@ import io.fenceline.client.results.ResultApi;
 import io.fenceline.client.results.Subscription;
 import io.fenceline.client.runs.Run;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(description = "Write the published rows, ordered by window and then by key.")
 public final class GetResultsCommand extends ResultCommand {
+  /** A time at which no window ends. */
+  private static final Instant NO_WINDOW_END = Instant.EPOCH.plusNanos(1);
+
   @Mixin private WindowOptions windows;
   @Mixin private OutputOptions output;
 
@@ -29,36 +34,44 @@ public final class GetResultsCommand extends ResultCommand {
 
   @Override
   protected void execute() throws IOException {
-    if (follow && output.getFormat() == TableFormat.PARQUET) {
-      // A Parquet file is readable only when it is complete.
-      awaitWindows();
-    } else if (follow) {
-      followWindows();
-      return;
-    } else {
+    if (!follow) {
       warnIfIncomplete();
+      downloadWindows(source, windows.getFrom(), windows.getTo());
+    } else if (output.getFormat() == TableFormat.PARQUET) {
+      // A Parquet file is readable only when it is complete.
+      downloadFollowedWindows();
+    } else {
+      followWindows();
     }
-    var request =
-        new ResultApi.DownloadRequest(
-            source, output.getFormat(), windows.getFrom(), windows.getTo(), keys);
+  }
+
+  private void downloadWindows(String reference, @Nullable Instant from, @Nullable Instant to)
+      throws IOException {
+    var request = new ResultApi.DownloadRequest(reference, output.getFormat(), from, to, keys);
     output.saveDownload(
         createClient().downloadResults(request, note -> printStatus("warning: " + note)),
         getTerminal());
   }
 
-  /** Waits until the windows up to {@code --to} are published, or the run has ended. */
-  private void awaitWindows() {
+  /** Waits for the end of the subscription, and downloads exactly the windows that it had. */
+  private void downloadFollowedWindows() throws IOException {
     FencelineClient client = createClient();
     if (isRunId()
         && (windows.getTo() == null || client.getRun(source).state() == Run.State.SUCCEEDED)) {
       client.awaitRun(source).checkNotFailed();
+      downloadWindows(source, windows.getFrom(), windows.getTo());
       return;
     }
     var request =
         new ResultApi.SubscribeRequest(
             source, windows.getFrom(), windows.getTo(), keys, false, null, null);
     try (var subscription = new Subscription(client.getConnection(), request)) {
-      subscription.forEachRemaining(_ -> {});
+      Instant firstEnd = subscription.hasNext() ? subscription.next().windowEnd() : NO_WINDOW_END;
+      Instant lastEnd = firstEnd;
+      while (subscription.hasNext()) {
+        lastEnd = subscription.next().windowEnd();
+      }
+      downloadWindows(subscription.getSource(), firstEnd.minusNanos(1), lastEnd);
     }
   }
 

@@ -3,12 +3,13 @@ package io.fenceline.gateway.results;
 import io.fenceline.cluster.gate.FlowClient;
 import io.fenceline.cluster.gate.GateClient;
 import io.fenceline.core.schedule.WindowRange;
-import io.fenceline.gateway.runs.Previews;
-import io.fenceline.gateway.runs.RunMetadata;
 import io.fenceline.gateway.runs.WindowResolver;
+import io.fenceline.protocol.gate.GateQuery.RunningRun;
+import io.fenceline.protocol.gate.RunStatus;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -18,7 +19,11 @@ import org.jspecify.annotations.Nullable;
 final class PublishedRanges {
   private static final WindowRange EMPTY = new WindowRange(0, 0);
 
+  /** The {@code windows} of {@code run} that are not published. */
+  record UnfinishedRun(RunStatus run, WindowRange windows) {}
+
   private final GateClient gate;
+  private final FlowClient flows;
   private final List<ResultSource> versions;
 
   /** In order, with a gap between each two. */
@@ -26,6 +31,7 @@ final class PublishedRanges {
 
   PublishedRanges(GateClient gate, FlowClient flows, List<ResultSource> versions) {
     this.gate = gate;
+    this.flows = flows;
     this.versions = versions;
     for (ResultSource version : versions) {
       long start = version.scope().start();
@@ -40,7 +46,8 @@ final class PublishedRanges {
   /**
    * Returns the span of all published windows in (from, to]. A table shows a gap as windows without
    * rows, so one is refused if it lies within the explicit bounds and the owner's runs. Any user's
-   * run can add a gap outside those, so such a gap is only passed to {@code noteConsumer}.
+   * run can add a gap outside those, so such a gap is only passed to {@code noteConsumer}, as is an
+   * unfinished run.
    */
   WindowRange selectRange(
       @Nullable Instant from, @Nullable Instant to, Consumer<String> noteConsumer) {
@@ -58,8 +65,64 @@ final class PublishedRanges {
                   gaps.size(),
                   source.getWindowEnd(gaps.getFirst().start()),
                   source.getWindowEnd(gaps.getFirst().end() - 1)));
+    } else {
+      findUnfinishedRun(selected)
+          .ifPresent(unfinished ->
+              noteConsumer.accept(
+                  "The results are incomplete: run %s has not published the windows that end from %s to %s"
+                      .formatted(
+                          unfinished.run().runId(),
+                          source.getWindowEnd(unfinished.windows().start()),
+                          source.getWindowEnd(unfinished.windows().end() - 1))));
     }
     return ranges.stream().reduce(WindowRange::span).map(selected::intersect).orElse(EMPTY);
+  }
+
+  /** Returns a bounded run of the owner that has unpublished windows in {@code selected}. */
+  Optional<UnfinishedRun> findUnfinishedRun(WindowRange selected) {
+    for (ResultSource version : versions) {
+      // The scope of an alias's last version can be cut to its published windows.
+      WindowRange scope =
+          version.equals(versions.getLast())
+              ? WindowRange.startingAt(version.scope().start())
+              : version.scope();
+      WindowRange windows = selected.intersect(scope);
+      if (findFirstMissing(windows).isEmpty()) {
+        continue;
+      }
+      for (RunStatus run : listRecentRuns(version)) {
+        WindowRange missing = findFirstMissing(windows.intersect(run.windows()));
+        if (run.windows().end() != WindowRange.UNBOUNDED_END && !missing.isEmpty()) {
+          return Optional.of(new UnfinishedRun(run, missing));
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  /**
+   * Lists the owner's running runs and, unless the version is a stream, the first and the newest
+   * run. A list of all would read the owner's whole history for each download.
+   */
+  private List<RunStatus> listRecentRuns(ResultSource version) {
+    var runs = new ArrayList<RunStatus>();
+    flows.getFlowState(version.getFlowId(), EMPTY).runs().stream()
+        .map(RunningRun::status)
+        .filter(version::isOwnRun)
+        .forEach(runs::add);
+    if (version.run().windows().end() != WindowRange.UNBOUNDED_END) {
+      streamOwnRuns(version).findFirst().ifPresent(runs::add);
+      runs.add(version.run());
+    }
+    return runs;
+  }
+
+  private WindowRange findFirstMissing(WindowRange windows) {
+    WindowRange missing = windows;
+    for (WindowRange range : ranges) {
+      missing = missing.subtract(range).stream().findFirst().orElse(EMPTY);
+    }
+    return missing;
   }
 
   /** Returns the start of the first published range that one of the owner's runs reaches. */
@@ -97,13 +160,14 @@ final class PublishedRanges {
     }
   }
 
+  private Stream<RunStatus> streamOwnRuns(ResultSource version) {
+    return gate.streamFlowRuns(version.run().owner(), version.getFlowId())
+        .filter(version::isOwnRun);
+  }
+
   /** Streams the windows of the runs that the version's owner submitted under its name. */
   private Stream<WindowRange> streamOwnWindows(ResultSource version) {
-    String flowName = RunMetadata.decode(version.run().metadata()).flowName();
-    return gate.streamFlowRuns(version.run().owner(), version.getFlowId())
-        .filter(run ->
-            Previews.findPreviewWindows(run) == null
-                && RunMetadata.decode(run.metadata()).isSubmittedAs(flowName))
+    return streamOwnRuns(version)
         .map(run ->
             run.windows().end() == WindowRange.UNBOUNDED_END
                 ? new WindowRange(run.windows().start(), run.cursor())

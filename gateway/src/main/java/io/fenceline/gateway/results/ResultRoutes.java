@@ -3,6 +3,7 @@ package io.fenceline.gateway.results;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.fenceline.client.TableFormat;
+import io.fenceline.client.results.DriftReport;
 import io.fenceline.client.results.Explanation;
 import io.fenceline.client.results.PackedWindowWriter;
 import io.fenceline.client.results.ResultApi;
@@ -29,9 +30,12 @@ import io.fenceline.gateway.table.TableWriter;
 import io.fenceline.protocol.gate.Publication;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.time.Instant;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Serves published windows. Blobs are reached only through the gate's publications. */
 public final class ResultRoutes implements RouteGroup {
@@ -72,14 +76,21 @@ public final class ResultRoutes implements RouteGroup {
   public void registerRoutes(Router router) {
     router.addStream(ResultApi.DOWNLOAD_RESULTS, this::sendRows);
     router.addStream(ResultApi.DOWNLOAD_HASHES, this::sendHashes);
-    router.add(
-        ResultApi.MEASURE_DRIFT,
-        (call, request) ->
-            driftMeter.measureDrift(
-                sources.resolveVersions(call, request.source()).getLast().requirePublished(),
-                request));
+    router.add(ResultApi.MEASURE_DRIFT, this::measureDrift);
     router.addStream(ResultApi.SUBSCRIBE, this::serveSubscriber);
     router.add(ResultApi.EXPLAIN_VALUE, this::explainValue);
+  }
+
+  private DriftReport measureDrift(HttpCall call, ResultApi.DriftRequest request)
+      throws IOException {
+    ResultSource newest =
+        sources
+            .resolveVersions(
+                call,
+                request.source(),
+                version -> version.scope().end() == WindowRange.UNBOUNDED_END)
+            .getLast();
+    return driftMeter.measureDrift(newest.withScope(WindowRange.ALL).requirePublished(), request);
   }
 
   private void serveSubscriber(HttpCall call, ResultApi.SubscribeRequest request)
@@ -87,7 +98,7 @@ public final class ResultRoutes implements RouteGroup {
     WindowReader subscriptionReader = reader.limitToSubscriptionShare(call.getPrincipal().name());
     FlowReference alias = SourceResolver.findAlias(call, request.source()).orElse(null);
     if (alias == null) {
-      ResultSource source = sources.resolveVersions(call, request.source()).getFirst();
+      ResultSource source = sources.resolveVersions(call, request.source(), _ -> true).getFirst();
       var session =
           new SubscriptionSession(
               gate,
@@ -109,9 +120,15 @@ public final class ResultRoutes implements RouteGroup {
       }
       return;
     }
-    var follower = new AliasFollower(flows, sources.createAliasReader(call, alias));
     ResultSource current =
-        ResultSource.findVersion(follower.getVersions(), Times.toInstant(cluster.getWallNanos()));
+        ResultSource.findVersion(
+            sources.resolveVersions(call, request.source(), _ -> false),
+            Times.toInstant(cluster.getWallNanos()));
+    boolean startsAtCurrent = request.after() == null && !request.stopAtCursor();
+    Predicate<ResultSource> isRead =
+        selectOverlapping(request.after(), request.to())
+            .and(version -> !startsAtCurrent || version.scope().end() > current.scope().start());
+    var follower = new AliasFollower(flows, sources.createAliasReader(call, alias, isRead));
     new SubscriptionSession(
             gate,
             flows,
@@ -129,16 +146,27 @@ public final class ResultRoutes implements RouteGroup {
       throws IOException {
     ResultSource source =
         ResultSource.findVersion(
-            sources.resolveVersions(call, request.source()), request.windowEnd());
+            sources.resolveVersions(
+                call,
+                request.source(),
+                version -> version.scope().contains(version.findWindow(request.windowEnd()))),
+            request.windowEnd());
     return explainer.explainValue(call.getMemory(), source.requirePublished(), request);
   }
 
-  private List<ResultSource> resolvePublishedVersions(HttpCall call, String reference) {
+  private static Predicate<ResultSource> selectOverlapping(
+      @Nullable Instant from, @Nullable Instant to) {
+    return version -> !version.selectReadableWindows(from, to).isEmpty();
+  }
+
+  private List<ResultSource> resolvePublishedVersions(
+      HttpCall call, String reference, @Nullable Instant from, @Nullable Instant to) {
+    Predicate<ResultSource> isRead = selectOverlapping(from, to);
     return SourceResolver.findAlias(call, reference)
         .map(alias ->
-            new AliasFollower(flows, sources.createAliasReader(call, alias))
+            new AliasFollower(flows, sources.createAliasReader(call, alias, isRead))
                 .readPublishedVersions())
-        .orElseGet(() -> sources.resolveVersions(call, reference));
+        .orElseGet(() -> sources.resolveVersions(call, reference, isRead));
   }
 
   private WindowReader getReader(HttpCall call) {
@@ -173,7 +201,8 @@ public final class ResultRoutes implements RouteGroup {
   }
 
   private void sendRows(HttpCall call, ResultApi.DownloadRequest request) throws IOException {
-    List<ResultSource> versions = resolvePublishedVersions(call, request.source());
+    List<ResultSource> versions =
+        resolvePublishedVersions(call, request.source(), request.from(), request.to());
     Function<ResultSource, WindowRange> requested =
         version ->
             version.selectLatestWindows(request.from(), request.to(), request.latestWindowCount());
@@ -245,7 +274,8 @@ public final class ResultRoutes implements RouteGroup {
   }
 
   private void sendHashes(HttpCall call, ResultApi.HashesRequest request) throws IOException {
-    List<ResultSource> versions = resolvePublishedVersions(call, request.source());
+    List<ResultSource> versions =
+        resolvePublishedVersions(call, request.source(), request.from(), request.to());
     ResultSource source = versions.getFirst();
     try (WindowScan scan =
         openScan(

@@ -8,6 +8,7 @@ import io.fenceline.core.schedule.Schedule;
 import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.gateway.http.Arguments;
 import io.fenceline.gateway.runs.Previews;
+import io.fenceline.gateway.runs.RunMetadata;
 import io.fenceline.gateway.runs.WindowResolver;
 import io.fenceline.protocol.gate.RunStatus;
 import java.time.Instant;
@@ -38,8 +39,7 @@ record ResultSource(
 
   /** Returns the version that has the last window which ends by {@code time}. */
   static ResultSource findVersion(List<ResultSource> versions, Instant time) {
-    return findVersion(
-        versions, versions.getFirst().schedule.findWindowAtOrBefore(Times.toNanos(time)));
+    return findVersion(versions, versions.getFirst().findWindow(time));
   }
 
   /** Returns the windows that end in (from, to], without those that a run has not finished. */
@@ -75,13 +75,24 @@ record ResultSource(
   }
 
   ResultSource withScopeEnd(long end) {
-    return new ResultSource(
-        reference,
-        run,
-        isFlowVersion,
-        schedule,
-        columns,
-        new WindowRange(scope.start(), Math.max(scope.start(), end)));
+    return withScope(new WindowRange(scope.start(), Math.max(scope.start(), end)));
+  }
+
+  ResultSource withScope(WindowRange newScope) {
+    return new ResultSource(reference, run, isFlowVersion, schedule, columns, newScope);
+  }
+
+  /** Returns the last window that ends by {@code time}. */
+  long findWindow(Instant time) {
+    return schedule.findWindowAtOrBefore(Times.toNanos(time));
+  }
+
+  /** Returns whether the version's owner submitted {@code other} to publish under its name. */
+  boolean isOwnRun(RunStatus other) {
+    return other.owner().equals(run.owner())
+        && Previews.findPreviewWindows(other) == null
+        && RunMetadata.decode(other.metadata())
+            .isSubmittedAs(RunMetadata.decode(run.metadata()).flowName());
   }
 
   boolean isPreview() {

@@ -28,6 +28,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongFunction;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -46,15 +47,20 @@ final class SourceResolver {
     this.flowRegistry = flowRegistry;
   }
 
-  /** Returns one source, or for an alias each of its versions, in order of their scopes. */
-  List<ResultSource> resolveVersions(HttpCall call, String reference) {
+  /**
+   * Returns one source, or for an alias each of its versions, in order of their scopes.
+   *
+   * @param isRead selects the versions of an alias that the request reads, and so needs access to
+   */
+  List<ResultSource> resolveVersions(
+      HttpCall call, String reference, Predicate<ResultSource> isRead) {
     if (!reference.contains("@")) {
       return List.of(checkReader(call, loadRun(reference)));
     }
     FlowReference flow = FlowReference.parseOrRefuse(reference, call.getPrincipal().name());
     return FlowReference.isAlias(flow.selector())
-        ? createAliasReader(call, flow).get()
-        : List.of(loadVersion(call, flow, WindowRange.ALL));
+        ? createAliasReader(call, flow, isRead).get()
+        : List.of(checkReader(call, loadVersion(flow, WindowRange.ALL)));
   }
 
   /**
@@ -130,18 +136,24 @@ final class SourceResolver {
   }
 
   /** Returns a reader of an alias's current versions, which gives the same list until it moves. */
-  Supplier<List<ResultSource>> createAliasReader(HttpCall call, FlowReference alias) {
+  Supplier<List<ResultSource>> createAliasReader(
+      HttpCall call, FlowReference alias, Predicate<ResultSource> isRead) {
     var versionsByMoves = new HashMap<List<FlowAliases.Move>, List<ResultSource>>();
     return () -> {
       List<FlowAliases.Move> moves =
           flowRegistry.getAliases().getMoves(alias, versionsByMoves.keySet());
       versionsByMoves.keySet().retainAll(Set.of(moves));
-      return versionsByMoves.computeIfAbsent(moves, _ -> loadVersions(call, alias, moves));
+      return versionsByMoves.computeIfAbsent(
+          moves,
+          _ -> {
+            List<ResultSource> versions = loadVersions(alias, moves);
+            versions.stream().filter(isRead).forEach(version -> checkReader(call, version));
+            return versions;
+          });
     };
   }
 
-  private List<ResultSource> loadVersions(
-      HttpCall call, FlowReference alias, List<FlowAliases.Move> moves) {
+  private List<ResultSource> loadVersions(FlowReference alias, List<FlowAliases.Move> moves) {
     var versions = new ArrayList<ResultSource>();
     for (int index = 0; index < moves.size(); index++) {
       var scope =
@@ -151,17 +163,15 @@ final class SourceResolver {
                   ? moves.get(index + 1).firstWindow()
                   : WindowRange.ALL.end());
       if (!scope.isEmpty()) {
-        versions.add(loadVersion(call, alias.withVersion(moves.get(index).version()), scope));
+        versions.add(loadVersion(alias.withVersion(moves.get(index).version()), scope));
       }
     }
     return versions;
   }
 
-  private ResultSource loadVersion(HttpCall call, FlowReference flow, WindowRange scope) {
+  private ResultSource loadVersion(FlowReference flow, WindowRange scope) {
     FlowApi.FlowVersion version = flowRegistry.getVersion(flow);
-    return checkReader(
-        call,
-        loadSource(flow.withVersion(version.version()).toString(), version.runId(), true, scope));
+    return loadSource(flow.withVersion(version.version()).toString(), version.runId(), true, scope);
   }
 
   private ResultSource checkReader(HttpCall call, ResultSource source) {

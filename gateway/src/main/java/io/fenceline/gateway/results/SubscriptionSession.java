@@ -15,6 +15,7 @@ import io.fenceline.gateway.http.MemoryBudget;
 import io.fenceline.gateway.runs.WindowResolver;
 import io.fenceline.protocol.gate.GateQuery.ReadRun;
 import io.fenceline.protocol.gate.GateQuery.RunPage;
+import io.fenceline.protocol.gate.GateQuery.RunningRun;
 import io.fenceline.protocol.gate.Publication;
 import io.fenceline.protocol.gate.RunFailure;
 import io.fenceline.protocol.gate.RunId;
@@ -26,6 +27,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -247,10 +249,25 @@ final class SubscriptionSession {
    * Returns whether other runs of the version continue where the followed one has ended or lags.
    */
   private boolean continueWithOtherRuns(EventWriter events) throws IOException {
-    if (source.isFlowVersion() && !coversAllRuns()) {
+    if (source.isFlowVersion()) {
       sendPublishedWindows(events, Math.min(findNextGap().start(), endWindow));
     }
-    return nextWindow >= endWindow || followRunningStream();
+    return nextWindow >= endWindow
+        || followRunningStream()
+        || (coversAllRuns() && followBoundedRun());
+  }
+
+  /**
+   * Returns whether a batch run or replay of the owner has the next window, and then follows it.
+   */
+  private boolean followBoundedRun() {
+    Optional<RunStatus> run =
+        flows.getFlowState(source.getFlowId(), new WindowRange(0, 0)).runs().stream()
+            .map(RunningRun::status)
+            .filter(each -> source.isOwnRun(each) && each.windows().contains(nextWindow))
+            .max(Comparator.comparingLong(RunStatus::cursor));
+    followedRun = run.orElse(followedRun);
+    return run.isPresent();
   }
 
   /** Returns the next unpublished windows, whose end is unbounded if no later one is published. */
@@ -269,6 +286,14 @@ final class SubscriptionSession {
       WindowRange gap = findNextGap();
       if (gap.start() < endWindow && gap.end() < WindowRange.UNBOUNDED_END) {
         throw source.createGapError(gap.start(), gap.end() - 1);
+      }
+      if (coversAllRuns() && nextWindow < endWindow) {
+        new PublishedRanges(gate, flows, List.of(source))
+            .findUnfinishedRun(new WindowRange(nextWindow, endWindow))
+            .map(PublishedRanges.UnfinishedRun::windows)
+            .ifPresent(missing -> {
+              throw source.createGapError(missing.start(), missing.end() - 1);
+            });
       }
     }
   }
@@ -320,14 +345,21 @@ final class SubscriptionSession {
   private void finishRun(EventWriter events, RunPage lastPage) throws IOException {
     if (coversAllRuns()) {
       sendPublishedWindows(events, endWindow);
-      if (nextWindow >= source.run().windows().end()) {
+      RunStatus firstRun = gate.getRun(source.run().runId());
+      if (nextWindow >= followedRun.windows().end()) {
+        if (nextWindow < firstRun.windows().end()) {
+          checkOutcome(firstRun.runId(), firstRun.state(), firstRun.failure());
+        }
         return;
       }
     }
-    RunFailure failure = lastPage.failure();
+    checkOutcome(followedRun.runId(), lastPage.state(), lastPage.failure());
+  }
+
+  private static void checkOutcome(RunId runId, RunState state, @Nullable RunFailure failure) {
     Run.checkOutcome(
-        followedRun.runId().text(),
-        Run.State.valueOf(lastPage.state().name()),
+        runId.text(),
+        Run.State.valueOf(state.name()),
         failure == null ? null : ErrorResponse.of(failure.errorCode(), failure.message()));
   }
 

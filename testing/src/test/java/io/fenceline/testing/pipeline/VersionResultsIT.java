@@ -1,0 +1,175 @@
+package io.fenceline.testing.pipeline;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.fenceline.client.ClientConfig;
+import io.fenceline.client.FencelineClient;
+import io.fenceline.client.results.ResultApi;
+import io.fenceline.client.results.Subscription;
+import io.fenceline.client.runs.Run;
+import io.fenceline.client.runs.RunRequest;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.testing.cluster.CliResult;
+import io.fenceline.testing.cluster.TestCluster;
+import java.io.InputStream;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Which windows a request for a version or an alias selects. */
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class VersionResultsIT {
+  private static final String FLOW = "flow %s\ninput %s\nbar 1d\noutput x = %d * last(%2$s.price)";
+
+  @AutoClose private static TestCluster cluster;
+  private static Pipelines pipelines;
+  private static FencelineClient client;
+  @TempDir private Path outputDirectory;
+
+  @BeforeAll
+  static void startCluster() {
+    cluster = TestCluster.builder().coordinators(1).stores(1).workers(1).gateways(1).start();
+    pipelines = new Pipelines(cluster);
+    client = cluster.getClient();
+    pipelines.importDays("prices", 1, 4);
+  }
+
+  @Test
+  void reportsTheMissingWindowsOfAnUnfinishedRun() {
+    client.runFlow(createRequest("partial", 1).setTo(getDay(1)).build());
+    String runId =
+        client
+            .submitRun(createRequest("partial", 1).setMode(Run.Mode.REPLAY).setSpeed(1.0).build())
+            .runId();
+
+    assertThat(cluster.runCli("results", "get", "partial@1").stderr()).contains("warning", runId);
+    client.cancelRun(runId);
+    client.setAlias("partial@1", "production", null);
+    for (String source : new String[] {"partial@1", "partial@production"}) {
+      CliResult result = cluster.runCli("results", "get", source, "--to", getDay(4));
+      assertThat(result.requireOutput().lines()).hasSize(2);
+      assertThat(result.stderr()).contains("warning", runId);
+      assertThat(cluster.runCli("results", "get", source, "--to", getDay(1)).stderr()).isEmpty();
+    }
+    assertThat(
+            cluster.runCli("results", "get", "partial@1", "--follow", "--to", getDay(4)).stderr())
+        .contains("No run has published");
+  }
+
+  @Test
+  void subscriptionContinuesWithASecondRun() {
+    client.runFlow(createRequest("continued", 2).setTo(getDay(1)).build());
+    client.submitRun(
+        createRequest("continued", 2).setMode(Run.Mode.REPLAY).setSpeed(86_400.0).build());
+
+    var request =
+        new ResultApi.SubscribeRequest(
+            "continued@1", null, getDay(4), List.of(), false, null, null);
+    var windowEnds = new ArrayList<Instant>();
+    try (var subscription = new Subscription(client.getConnection(), request)) {
+      subscription.forEachRemaining(window -> windowEnds.add(window.windowEnd()));
+    }
+
+    assertThat(windowEnds).containsExactly(getDay(1), getDay(2), getDay(3), getDay(4));
+  }
+
+  @Test
+  void parquetHasTheWindowsOfItsSubscription() {
+    createMovedAlias("followed", 3);
+    Path actual = outputDirectory.resolve("actual.parquet");
+    Path expected = outputDirectory.resolve("expected.parquet");
+
+    cluster
+        .runCli(
+            "results", "get", "followed@production", "--follow", "--to", getDay(4), "-o", actual)
+        .requireOutput();
+
+    cluster
+        .runCli("results", "get", "followed@production", "--from", getDay(2), "-o", expected)
+        .requireOutput();
+    assertThat(actual).hasSameBinaryContentAs(expected);
+
+    // This subscription begins after its end.
+    cluster
+        .runCli(
+            "results", "get", "followed@production", "--follow", "--to", getDay(1), "-o", actual)
+        .requireOutput();
+    cluster
+        .runCli("results", "get", "followed@production", "--from", getDay(4), "-o", expected)
+        .requireOutput();
+    assertThat(actual).hasSameBinaryContentAs(expected);
+  }
+
+  @Test
+  void driftOfAnAliasComparesAllWindowsOfItsNewestVersion() {
+    createMovedAlias("drifted", 4);
+
+    assertThat(cluster.runCli("results", "drift", "drifted@production", "--json").requireJson())
+        .isEqualTo(cluster.runCli("results", "drift", "drifted@2", "--json").requireJson());
+  }
+
+  @Test
+  void aliasNeedsAccessOnlyToTheVersionsOfTheRequestedWindows() {
+    Path user = outputDirectory.resolve("bob.json");
+    cluster.runCli("user", "add", "bob", "--role=analyst", "--output", user).requireOutput();
+    pipelines.importDays("licensed", 1, 2);
+    pipelines.runFlow(FLOW.formatted("signal", "licensed", 5));
+    client.setAlias("signal@1", "production", null);
+    client.runFlow(createRequest("signal", 5).build());
+    client.setAlias("signal@2", "production", null);
+    cluster.runCli("dataset", "update", "licensed", "--private").requireOutput();
+
+    for (String command :
+        List.of(
+            "get --from=2024-01-02",
+            "hashes --from=2024-01-02",
+            "get --follow --to=2024-01-04",
+            "get --follow --from=2024-01-02 --to=2024-01-04",
+            "explain --key=A --window=2024-01-03",
+            "drift")) {
+      readSignal(user, command).requireOutput();
+    }
+    for (String command :
+        List.of(
+            "get",
+            "hashes --from=2024-01-01",
+            "get --follow --from=2024-01-01 --to=2024-01-04",
+            "explain --key=A --window=2024-01-02")) {
+      assertThat(readSignal(user, command).stderr()).as(command).contains("PERMISSION_DENIED");
+    }
+    var request =
+        new ResultApi.SubscribeRequest(
+            "admin:signal@production", null, null, List.of(), true, null, null);
+    var connection = new FencelineClient(ClientConfig.read(user)).getConnection();
+    assertThatThrownBy(() -> new Subscription(connection, request).close())
+        .hasFieldOrPropertyWithValue("errorCode", ErrorCode.PERMISSION_DENIED);
+  }
+
+  private static CliResult readSignal(Path user, String command) {
+    var arguments = new ArrayList<Object>(List.of(("results " + command).split(" ", -1)));
+    arguments.addAll(List.of("admin:signal@production", "--config", user));
+    return CliResult.runCommand(InputStream.nullInputStream(), arguments);
+  }
+
+  private static void createMovedAlias(String name, int factor) {
+    client.runFlow(createRequest(name, factor).build());
+    client.runFlow(createRequest(name, -factor).build());
+    client.setAlias(name + "@1", "production", getDay(1));
+    client.setAlias(name + "@2", "production", getDay(2));
+  }
+
+  private static RunRequest.Builder createRequest(String name, int factor) {
+    return RunRequest.builder(FLOW.formatted(name, "prices", factor));
+  }
+
+  private static Instant getDay(int day) {
+    return Instant.parse("2024-01-%02dT00:00:00Z".formatted(day));
+  }
+}
