@@ -235,6 +235,7 @@ public final class RaftHost implements AutoCloseable {
     List<Long> storedIdentity = resources.historyId().get();
     return new BranchState(
         appliedIdentity.size() > storedIdentity.size() ? appliedIdentity : storedIdentity,
+        resources.historyId().getSharedBranchId(),
         catalog.getMember().getState());
   }
 
@@ -243,6 +244,7 @@ public final class RaftHost implements AutoCloseable {
     if (getGroup(GroupId.CATALOG).getMember().getGate().getPhase() != VoteGate.Phase.CLOSED) {
       resources.historyId().clearSeedTime();
     }
+    resources.historyId().updateSharedBranchId(getGroup(GroupId.CATALOG).getSharedBranchId());
     resources.historyId().update(getGroup(GroupId.CATALOG).getIdentity());
     boolean hasSoleGroup =
         listLocalMembers().stream()
@@ -290,7 +292,8 @@ public final class RaftHost implements AutoCloseable {
               clock.findEstablishedNanos(),
               System.nanoTime() - startNanos,
               members.stream().map(RaftMember::getState).toList(),
-              resources.historyId().get());
+              resources.historyId().get(),
+              resources.historyId().getSharedBranchId());
         });
     router.registerAsync(
         PeerMonitor.AnnounceLeadership.class,
