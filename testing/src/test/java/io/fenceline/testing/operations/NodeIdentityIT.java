@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.fenceline.cluster.GroupClient;
-import io.fenceline.cluster.NodeContext;
 import io.fenceline.core.GroupId;
 import io.fenceline.core.NodeId;
 import io.fenceline.node.config.ClusterDirectory;
@@ -13,14 +12,14 @@ import io.fenceline.node.config.NodeCounts;
 import io.fenceline.node.config.NodeSpec;
 import io.fenceline.node.config.Topology;
 import io.fenceline.node.launcher.LocalCluster;
+import io.fenceline.node.launcher.LocalCluster.ExtraOptions;
 import io.fenceline.node.launcher.NodeProcess;
 import io.fenceline.protocol.admin.AdminProtocol.ChangeMembership;
 import io.fenceline.protocol.admin.AdminProtocol.DrainNode;
 import io.fenceline.protocol.admin.AdminProtocol.ListVoters;
 import io.fenceline.protocol.blob.FencingProtocol;
 import io.fenceline.protocol.cluster.MembershipProtocol.GetLeadership;
-import io.fenceline.protocol.cluster.MembershipProtocol.Heartbeat;
-import io.fenceline.protocol.cluster.NodeInfo;
+import io.fenceline.protocol.cluster.MembershipProtocol.ListNodes;
 import io.fenceline.protocol.cluster.NodeRole;
 import io.fenceline.testing.cluster.CliResult;
 import io.fenceline.testing.cluster.TestCluster;
@@ -33,10 +32,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.UnaryOperator;
 import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.Test;
@@ -137,25 +134,12 @@ class NodeIdentityIT {
   void secondStoreWithTheSameNameStaysRefusedUntilItsMarkerIsDeleted(@TempDir Path parent)
       throws IOException {
     try (TestCluster cluster = createBuilder().coordinators(1).start()) {
-      Path copyDirectory = parent.resolve("copy-" + parent.getFileName());
-      FileUtils.copyDirectory(
-          cluster.getDirectory().path().toFile(), copyDirectory.toFile(), File::isFile);
       NodeProcess first = cluster.getNode("store-1");
-      Address address =
-          LocalCluster.growTopology(
-                  cluster.getDirectory().readTopology(),
-                  LocalCluster.LOOPBACK_HOST,
-                  new NodeCounts(0, 2, 0, 0))
-              .nodes()
-              .getLast()
-              .address();
       var epochQuery = new FencingProtocol.GetStoreEpoch(GroupId.CATALOG, first.getNodeId());
       GroupClient groups = cluster.getContext().getGroupClient();
       FencingProtocol.StoreEpoch expectedEpoch = groups.call(epochQuery);
 
-      try (TestCluster copy = TestCluster.builder().open(new ClusterDirectory(copyDirectory))) {
-        replaceNode(
-            copy, "store-1", spec -> new NodeSpec(spec.nodeId(), spec.role(), address, null, "b"));
+      try (TestCluster copy = copyWithOtherStoreAddress(cluster, parent)) {
         NodeProcess second = copy.getNode("store-1");
         copy.getLauncher().startNodes(List.of(second));
 
@@ -171,38 +155,41 @@ class NodeIdentityIT {
     }
   }
 
+  /** The first store listens on another port than it advertises. */
   @Test
-  void storeExitsIfUnreachableStoreWithItsNameSendsHeartbeats() {
-    try (TestCluster cluster = createBuilder().coordinators(1).start()) {
-      NodeProcess store = cluster.getNode("store-1");
-      NodeProcess worker = cluster.getNode("worker-1");
-      store.kill();
-      worker.kill();
-      NodeInfo unreachable =
-          NodeInfo.create(
-              store.getNodeId(),
-              NodeRole.STORE,
-              worker.getSpec().address(),
-              "b",
-              worker.getDataDirectory());
+  void storeExitsIfUnreachableStoreWithItsNameSendsHeartbeats(@TempDir Path parent)
+      throws IOException {
+    var listenOptions = new ExtraOptions(List.of(), List.of("--listen=127.0.0.1:0"));
+    try (TestCluster cluster =
+            createBuilder()
+                .coordinators(1)
+                .extraOptions(
+                    node -> node.role() == NodeRole.STORE ? listenOptions : ExtraOptions.NONE)
+                .create();
+        TestCluster copy = copyWithOtherStoreAddress(cluster, parent)) {
+      NodeProcess first = cluster.getNode("store-1");
+      NodeProcess second = copy.getNode("store-1");
+      cluster.startNode(cluster.getNode("coordinator-1"));
+      cluster.getLauncher().startNodes(List.of(first));
       GroupClient groups = cluster.getContext().getGroupClient();
-      var uptime = new AtomicLong();
-      Runnable sendHeartbeat =
-          () ->
-              groups.call(
-                  new Heartbeat(
-                      unreachable, Map.of(NodeContext.UPTIME_METRIC, uptime.incrementAndGet())));
-      await().atMost(TIMEOUT).ignoreExceptions().untilAsserted(sendHeartbeat::run);
-
-      cluster.getLauncher().startNodes(List.of(store));
-
+      var storeQuery = new ListNodes(NodeRole.STORE);
+      var epochQuery = new FencingProtocol.GetStoreEpoch(GroupId.CATALOG, first.getNodeId());
       await()
           .atMost(TIMEOUT)
-          .until(() -> {
-            sendHeartbeat.run();
-            return !store.isRunning();
-          });
-      assertThat(store.getDataDirectory().resolve("duplicate_name")).exists();
+          .until(() -> !groups.call(storeQuery).isEmpty() && groups.call(epochQuery).epoch() > 0);
+      FencingProtocol.StoreEpoch expectedEpoch = groups.call(epochQuery);
+
+      copy.getLauncher().startNodes(List.of(second));
+
+      await().atMost(TIMEOUT).until(() -> !second.isRunning());
+      assertThat(second.getDataDirectory().resolve("duplicate_name")).exists();
+      assertThat(second.getLogFile())
+          .content()
+          .contains("heartbeat failed: Another store", "collect-catalog failed: Another store");
+      assertThat(groups.call(epochQuery)).isEqualTo(expectedEpoch);
+      assertThat(groups.call(storeQuery))
+          .map(store -> store.node().address())
+          .containsExactly(first.getSpec().address());
     }
   }
 
@@ -328,6 +315,26 @@ class NodeIdentityIT {
 
   private static TestCluster.Builder createBuilder() {
     return TestCluster.builder().stores(1).workers(1).gateShards(1);
+  }
+
+  /** Copies the configuration of {@code cluster}, without its nodes' data. */
+  private static TestCluster copyWithOtherStoreAddress(TestCluster cluster, Path parent)
+      throws IOException {
+    Path copyDirectory = parent.resolve("copy-" + parent.getFileName());
+    FileUtils.copyDirectory(
+        cluster.getDirectory().path().toFile(), copyDirectory.toFile(), File::isFile);
+    Address address =
+        LocalCluster.growTopology(
+                cluster.getDirectory().readTopology(),
+                LocalCluster.LOOPBACK_HOST,
+                new NodeCounts(0, 2, 0, 0))
+            .nodes()
+            .getLast()
+            .address();
+    TestCluster copy = TestCluster.builder().open(new ClusterDirectory(copyDirectory));
+    replaceNode(
+        copy, "store-1", spec -> new NodeSpec(spec.nodeId(), spec.role(), address, null, "b"));
+    return copy;
   }
 
   private static String readStatus(TestCluster cluster) {
