@@ -1,8 +1,9 @@
-# An old image of a sole voter halted the current sole voter
+# An old image of a sole voter halts the current sole voter
+
+Open.
 
 - **Found by:** a tester, a model, as a lead. Reproduced.
-- **Symptom:** An image of a sole voter ran once. The current disk then returned, and the sole vote moved to another coordinator. When the image started again, that coordinator exited. Nothing was lost.
-- **Cause:** Of two sole voters with different branches, `BranchState` halted the one whose branch began later.
-- **Fix:** A vote moves only through a branch with several voters. Each group stores the last such id, and the sole voter that has one after the fork keeps running. The id is also beside the logs, because coordinators compare it before they apply any entry.
-- **Test:** `NodeReplacementIT.imageThatRanFirstHaltsWhenItMeetsTheMovedSoleVoter` and `BranchStateTest`.
-- **Cost:** Two optional keys, which only a cluster that has grown from a sole voter has, and one more field in probes.
+- **Symptom:** An image of a sole voter ran once. The current disk then returned, and the sole vote moved to another coordinator. When the image started again, that coordinator exited. Nothing was lost: all rows were served once the image and the file `raft/superseded` were deleted, as the error says.
+- **Cause:** Of two sole voters with different branches, `BranchState` halts the one whose branch began later.
+- **Attempt:** None was built. Sparing the one that already leads was rejected, because a stale leader would then go on acknowledging writes. Preferring the branch that has had several voters needs that fact stored for each branch.
+- **Test:** `known-bugs/stale-sole-voter-halts-current-one/repro.py`.

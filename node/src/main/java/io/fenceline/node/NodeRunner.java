@@ -8,7 +8,6 @@ import io.fenceline.core.Futures;
 import io.fenceline.core.TimeSource;
 import io.fenceline.node.config.ClusterDirectory;
 import io.fenceline.node.config.NodeSpec;
-import io.fenceline.node.launcher.PortAllocator;
 import io.fenceline.protocol.cluster.ClusterConfig;
 import io.fenceline.protocol.cluster.NodeInfo;
 import io.fenceline.protocol.cluster.NodeRole;
@@ -60,9 +59,6 @@ public record NodeRunner(
             StandardOpenOption.CREATE,
             StandardOpenOption.WRITE)) {
       lockDataDirectory(lockChannel);
-      if (spec.role() == NodeRole.COORDINATOR) {
-        PortAllocator.reservePorts(directory.readTopology());
-      }
       NodeContext context = openContext();
       AutoCloseable role = roleStarter.apply(context);
       Runtime.getRuntime().addShutdownHook(new Thread(() -> stopNode(role, context), "shutdown"));

@@ -4,12 +4,8 @@ import io.fenceline.raft.state.Lineage;
 import java.util.Arrays;
 import java.util.List;
 
-/**
- * A coordinator's catalog replica, and the {@link Lineage#getIdentity identity} of its state.
- *
- * @param sharedBranchId the id of the last branch with several voters, or 0
- */
-record BranchState(List<Long> identity, long sharedBranchId, ReplicaState replica) {
+/** A coordinator's catalog replica, and the {@link Lineage#getIdentity identity} of its state. */
+record BranchState(List<Long> identity, ReplicaState replica) {
   /**
    * Returns whether {@code peer} shows that this coordinator has led alone from an old copy of its
    * disk. {@code peer} must have been read before this state.
@@ -30,19 +26,6 @@ record BranchState(List<Long> identity, long sharedBranchId, ReplicaState replic
         ? hasPeerGrown
             && replica.isLeader()
             && !replica.lastPosition().isAtLeast(peer.replica.lastPosition())
-        : hasPeerGrown || peer.isPreferredTo(this, index);
-  }
-
-  /**
-   * Prefers the branch that has had several voters since {@code forkIndex}, and else the earlier.
-   */
-  private boolean isPreferredTo(BranchState other, int forkIndex) {
-    return hasGrownSince(forkIndex) == other.hasGrownSince(forkIndex)
-        ? identity.get(forkIndex) < other.identity.get(forkIndex)
-        : hasGrownSince(forkIndex);
-  }
-
-  private boolean hasGrownSince(int forkIndex) {
-    return identity.lastIndexOf(sharedBranchId) >= forkIndex;
+        : hasPeerGrown || peer.identity.get(index) < identity.get(index);
   }
 }

@@ -31,8 +31,7 @@ final class PeerMonitor {
       @Nullable Long clusterNanos,
       long uptimeNanos,
       List<ReplicaState> replicas,
-      List<Long> identity,
-      long sharedBranchId) {}
+      List<Long> identity) {}
 
   /** One heartbeat for all the groups that the sender leads. */
   record AnnounceLeadership(List<GroupId> groupIds) implements Request<Ack> {}
@@ -102,9 +101,7 @@ final class PeerMonitor {
             clock.recordSample(peer, state.wallNanos(), state.clusterNanos());
           }
           if (state != null) {
-            var branch =
-                new BranchState(
-                    state.identity(), state.sharedBranchId(), state.replicas().getFirst());
+            var branch = new BranchState(state.identity(), state.replicas().getFirst());
             // The check takes a lock of JRaft, which an I/O thread must not await.
             Thread.startVirtualThread(() -> branchGuard.checkPeer(branch));
           }

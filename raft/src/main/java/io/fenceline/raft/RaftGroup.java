@@ -114,10 +114,6 @@ public final class RaftGroup<C, M extends StateMachine<C>> implements Replicated
     return replica.getLineage().branchIds();
   }
 
-  long getSharedBranchId() {
-    return replica.getSharedBranchId();
-  }
-
   CompletableFuture<LogCutoffs> readCutoffs() {
     return read((_, _) -> replica.readCutoffs());
   }

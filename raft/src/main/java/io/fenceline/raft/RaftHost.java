@@ -235,7 +235,6 @@ public final class RaftHost implements AutoCloseable {
     List<Long> storedIdentity = resources.historyId().get();
     return new BranchState(
         appliedIdentity.size() > storedIdentity.size() ? appliedIdentity : storedIdentity,
-        resources.historyId().getSharedBranchId(),
         catalog.getMember().getState());
   }
 
@@ -244,7 +243,6 @@ public final class RaftHost implements AutoCloseable {
     if (getGroup(GroupId.CATALOG).getMember().getGate().getPhase() != VoteGate.Phase.CLOSED) {
       resources.historyId().clearSeedTime();
     }
-    resources.historyId().updateSharedBranchId(getGroup(GroupId.CATALOG).getSharedBranchId());
     resources.historyId().update(getGroup(GroupId.CATALOG).getIdentity());
     boolean hasSoleGroup =
         listLocalMembers().stream()
@@ -292,8 +290,7 @@ public final class RaftHost implements AutoCloseable {
               clock.findEstablishedNanos(),
               System.nanoTime() - startNanos,
               members.stream().map(RaftMember::getState).toList(),
-              resources.historyId().get(),
-              resources.historyId().getSharedBranchId());
+              resources.historyId().get());
         });
     router.registerAsync(
         PeerMonitor.AnnounceLeadership.class,

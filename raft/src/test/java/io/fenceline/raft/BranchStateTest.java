@@ -29,24 +29,6 @@ class BranchStateTest {
   }
 
   @Test
-  void soleBranchThatHasHadSeveralVotersSinceTheForkIsCurrent() {
-    BranchState moved = withSharedBranch(createState(1, true, 4, 1L, 0L, 10L, 30L, 40L, 50L), 40);
-    BranchState stale = withSharedBranch(createState(1, true, 9, 1L, 0L, 10L, 20L), 10);
-
-    assertThat(stale.isSupersededBy(moved)).isTrue();
-    assertThat(moved.isSupersededBy(stale)).isFalse();
-  }
-
-  @Test
-  void laterOfTwoSoleBranchesIsSupersededIfBothHaveHadSeveralVoters() {
-    BranchState earlier = withSharedBranch(createState(1, true, 4, 1L, 0L, 20L, 60L, 70L), 60);
-    BranchState later = withSharedBranch(createState(1, true, 9, 1L, 0L, 30L, 40L, 50L), 40);
-
-    assertThat(later.isSupersededBy(earlier)).isTrue();
-    assertThat(earlier.isSupersededBy(later)).isFalse();
-  }
-
-  @Test
   void prefixIsSupersededOnlyWhileItLeadsWithAnOlderLog() {
     assertThat(createState(1, false, 1, 1L, 0L, 10L).isSupersededBy(GROWN)).isFalse();
     assertThat(createState(1, true, 1, 1L, 0L, 10L).isSupersededBy(GROWN)).isTrue();
@@ -67,17 +49,12 @@ class BranchStateTest {
         .isFalse();
   }
 
-  private static BranchState withSharedBranch(BranchState state, long branchId) {
-    return new BranchState(state.identity(), branchId, state.replica());
-  }
-
   private static BranchState createState(
       int voterCount, boolean isLeader, long term, Long... identity) {
     List<Address> members =
         IntStream.rangeClosed(1, voterCount).mapToObj(port -> new Address("host", port)).toList();
     return new BranchState(
         List.of(identity),
-        0,
         new ReplicaState(
             members.getFirst(),
             VoteGate.Phase.OPEN,

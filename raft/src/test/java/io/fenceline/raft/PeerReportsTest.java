@@ -58,7 +58,7 @@ class PeerReportsTest {
     reports.recordAnswer(
         peer,
         probeNanos,
-        new PeerMonitor.HostState(0, null, uptimeNanos, List.of(replica), List.of(identity), 0));
+        new PeerMonitor.HostState(0, null, uptimeNanos, List.of(replica), List.of(identity)));
   }
 
   private List<Address> listAddresses() {

@@ -254,7 +254,7 @@ final class SimulatedMember implements LocalReplica, Executor {
 
   private PeerMonitor.HostState describeHost() {
     return new PeerMonitor.HostState(
-        0, null, network.getNanos() - startNanos, List.of(getState()), List.of(), 0);
+        0, null, network.getNanos() - startNanos, List.of(getState()), List.of());
   }
 
   private <R> CompletableFuture<R> askPeer(Address peer, Function<SimulatedMember, R> query) {

@@ -18,7 +18,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Replica<C, M extends StateMachine<C>> {
   private static final Key TIME_KEY = Key.of(0).add("time");
-  private static final Key SHARED_BRANCH_KEY = Key.of(0).add("shared-branch");
 
   private final Function<KeyValueStore, M> machineFactory;
   private final TimeSource timeSource;
@@ -26,7 +25,6 @@ public final class Replica<C, M extends StateMachine<C>> {
   private RecordStore records;
   private volatile M machine;
   private volatile Lineage lineage;
-  private volatile long sharedBranchId;
   private volatile LogTime appliedTime;
   private volatile long elapsedOffsetNanos;
   private volatile boolean isLeader;
@@ -43,7 +41,6 @@ public final class Replica<C, M extends StateMachine<C>> {
   public void loadState(KeyValueStore store) {
     records = new RecordStore(store);
     machine = machineFactory.apply(store);
-    sharedBranchId = records.find(SHARED_BRANCH_KEY, Long.class).orElse(0L);
     lineage = Lineage.read(records);
     appliedTime = readAppliedTime(records);
     advanceElapsedTime(appliedTime.elapsedNanos());
@@ -60,11 +57,6 @@ public final class Replica<C, M extends StateMachine<C>> {
   /** Thread-safe. */
   public Lineage getLineage() {
     return lineage;
-  }
-
-  /** Returns the id of the last branch with several voters, or 0. Thread-safe. */
-  public long getSharedBranchId() {
-    return sharedBranchId;
   }
 
   /** Returns the time with which to stamp an entry that is proposed now. */
@@ -102,10 +94,6 @@ public final class Replica<C, M extends StateMachine<C>> {
           new Lineage(List.of(time.wallNanos()), false, null, List.of(), false).write(records);
     }
     if (entry.hasSoleVoter() != null) {
-      if (!entry.hasSoleVoter()) {
-        sharedBranchId = time.wallNanos();
-        records.put(SHARED_BRANCH_KEY, time.wallNanos());
-      }
       lineage = lineage.startBranch(time.wallNanos(), entry.hasSoleVoter()).write(records);
       return time;
     }

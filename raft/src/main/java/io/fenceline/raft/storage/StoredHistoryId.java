@@ -10,11 +10,9 @@ import java.util.List;
  */
 public final class StoredHistoryId {
   private static final Key KEY = Key.of(7);
-  private static final Key SHARED_BRANCH_KEY = Key.of(8);
 
   private final LogDatabase database;
   private volatile List<Long> identity;
-  private volatile long sharedBranchId;
 
   public StoredHistoryId(LogDatabase database) {
     this.database = database;
@@ -23,8 +21,6 @@ public final class StoredHistoryId {
             .find(KEY)
             .map(bytes -> List.of(Codec.decode(bytes, Long[].class)))
             .orElse(List.of());
-    sharedBranchId =
-        database.find(SHARED_BRANCH_KEY).map(bytes -> Codec.decode(bytes, Long.class)).orElse(0L);
   }
 
   /** Returns the history, restore and branch ids, as far as they are stored. */
@@ -36,20 +32,6 @@ public final class StoredHistoryId {
   public synchronized void update(List<Long> appliedIdentity) {
     if (!appliedIdentity.isEmpty() && !identity.contains(appliedIdentity.getLast())) {
       writeIdentity(appliedIdentity);
-    }
-  }
-
-  /** Returns the stored id of the last branch with several voters, or 0. */
-  public long getSharedBranchId() {
-    return sharedBranchId;
-  }
-
-  /** Ignores a smaller {@code appliedId}, which the replay of the log passes. */
-  public synchronized void updateSharedBranchId(long appliedId) {
-    if (appliedId > sharedBranchId) {
-      database.writeDurably(
-          batch -> batch.put(SHARED_BRANCH_KEY.getBytes(), Codec.encode(appliedId)));
-      sharedBranchId = appliedId;
     }
   }
 

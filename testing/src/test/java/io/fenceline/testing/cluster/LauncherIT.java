@@ -1,17 +1,12 @@
 package io.fenceline.testing.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fenceline.node.config.NodeSpec;
-import io.fenceline.node.config.Topology;
 import io.fenceline.node.launcher.NodeProcess;
 import io.fenceline.protocol.cluster.NodeRole;
 import io.fenceline.transport.TlsFiles;
 import java.io.InputStream;
-import java.net.BindException;
-import java.net.DatagramSocket;
-import java.net.InetAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.KeyStore;
@@ -64,28 +59,6 @@ class LauncherIT {
       cluster.runCli("snapshot", "seal").requireOutput();
       String runId = cluster.runCli("run", flow, "--json").requireJson().get("run_id").asString();
       assertThat(cluster.runCli("results", "get", runId).requireOutput()).endsWith(",A,3.5");
-    }
-  }
-
-  /** The port is one that no launcher holds, as after the exit of {@code cluster up}. */
-  @Test
-  void coordinatorReservesThePortOfANodeThatIsDown() throws Exception {
-    try (TestCluster cluster =
-        TestCluster.builder().coordinators(1).stores(1).workers(0).create()) {
-      InetAddress host = InetAddress.ofLiteral("127.0.0.1");
-      int port;
-      try (var socket = new DatagramSocket(0, host)) {
-        port = socket.getLocalPort();
-      }
-      Topology topology = cluster.getDirectory().readTopology();
-      cluster
-          .getDirectory()
-          .writeTopology(topology.withNodes(NodeRole.WORKER, 1, "127.0.0.1", () -> port, null));
-
-      cluster.startNode(cluster.getNode("coordinator-1"));
-
-      assertThatThrownBy(() -> new DatagramSocket(port, host).close())
-          .isInstanceOf(BindException.class);
     }
   }
 

@@ -4,15 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
-import io.fenceline.cluster.GroupClient;
 import io.fenceline.core.Codec;
-import io.fenceline.core.GroupId;
 import io.fenceline.node.config.ClusterDirectory;
 import io.fenceline.node.config.NodeCounts;
 import io.fenceline.node.config.Topology;
 import io.fenceline.node.launcher.LocalCluster;
 import io.fenceline.node.launcher.NodeProcess;
-import io.fenceline.protocol.blob.FencingProtocol.GetGroupStatus;
 import io.fenceline.protocol.cluster.ClusterConfig;
 import io.fenceline.protocol.cluster.NodeRole;
 import io.fenceline.testing.cluster.TestCluster;
@@ -139,53 +136,6 @@ class NodeReplacementIT {
       cluster.startAllNodes();
       history.verifyAndExtend(cluster);
     }
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void imageThatRanFirstHaltsWhenItMeetsTheMovedSoleVoter(boolean isRestarted, @TempDir Path images)
-      throws IOException {
-    try (TestCluster cluster = TestCluster.builder().coordinators(2).stores(1).workers(1).start()) {
-      NodeProcess founder = cluster.getNode("coordinator-1");
-      NodeProcess successor = cluster.getNode("coordinator-2");
-      changeVoters(cluster, "drain", successor);
-      var current = DiskImage.capture(cluster, cluster.listNodes(), images.resolve("current"));
-      cluster.startAllNodes();
-      DiskImage.capture(cluster, List.of(founder), images);
-      current.restoreDisks();
-      cluster.startAllNodes();
-      changeVoters(cluster, "add", successor);
-      changeVoters(cluster, "drain", founder);
-      history.publishNextDay(cluster);
-      if (isRestarted) {
-        successor.kill();
-      }
-      cluster.wipeNode(founder);
-      FileUtils.copyDirectory(
-          images.resolve("coordinator-1").toFile(), founder.getDataDirectory().toFile());
-
-      cluster.getLauncher().startNodes(List.of(founder, successor));
-
-      await()
-          .atMost(Duration.ofMinutes(1))
-          .until(() -> !founder.isRunning() || !successor.isRunning());
-      assertThat(successor.isRunning()).isTrue();
-      assertThat(founder.getDataDirectory().resolve("raft/superseded")).exists();
-      cluster.wipeNode(founder);
-      cluster.startAllNodes();
-      history.verifyAndExtend(cluster);
-    }
-  }
-
-  /** Runs {@code cluster COMMAND NODE}, and waits for the branch that it starts. */
-  private static void changeVoters(TestCluster cluster, String command, NodeProcess node) {
-    var query = new GetGroupStatus(GroupId.CATALOG);
-    GroupClient groups = cluster.getContext().getGroupClient();
-    int branchCount = groups.call(query).branchIds().size();
-    cluster.runCli("cluster", command, node.getNodeId().name()).requireOutput();
-    await()
-        .atMost(Duration.ofMinutes(1))
-        .until(() -> groups.call(query).branchIds().size() > branchCount);
   }
 
   private static void growToThreeCoordinators(TestCluster cluster) throws IOException {
