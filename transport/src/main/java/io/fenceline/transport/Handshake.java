@@ -13,7 +13,7 @@ import java.util.UUID;
  */
 final class Handshake {
   /** "FLR" and the protocol version. */
-  private static final int PROTOCOL_MAGIC = 0x464c5204;
+  private static final int PROTOCOL_MAGIC = 0x464c5205;
 
   private Handshake() {}
 

@@ -21,9 +21,11 @@ public enum LanguageVersion {
    * A dataset's own column {@code in_session}, state activation by the result of an upstream {@code
    * latest}, and new ids for the flows that earlier releases could evaluate wrongly.
    */
-  V4(4);
+  V4(4),
+  /** Release 0.6.0; docs/formats/flow.md lists its rules. */
+  V5(5);
 
-  public static final LanguageVersion CURRENT = V4;
+  public static final LanguageVersion CURRENT = V5;
 
   private final int number;
 

@@ -12,8 +12,10 @@ public final class FeatureLevel {
 
   public static final int RELEASE_0_5 = 2;
 
+  public static final int RELEASE_0_6 = 3;
+
   /** The level that this release logs, and the greatest that it can apply. */
-  public static final int CURRENT = RELEASE_0_5;
+  public static final int CURRENT = RELEASE_0_6;
 
   private FeatureLevel() {}
 }

@@ -16,10 +16,10 @@ import java.util.stream.Stream;
 /** The layout of a coordinator's replicated state on disk; see docs/formats/coordinator.md. */
 public final class RaftDirectory {
 
-  private static final String FORMAT_VERSION = "5";
+  private static final String FORMAT_VERSION = "6";
 
   /** Their entries and values are read as they are, so an upgrade changes only the version file. */
-  private static final List<String> OLDER_FORMAT_VERSIONS = List.of("1", "2", "3", "4");
+  private static final List<String> OLDER_FORMAT_VERSIONS = List.of("1", "2", "3", "4", "5");
 
   private static final String QUARANTINE_PREFIX = "raft.corrupt-";
 

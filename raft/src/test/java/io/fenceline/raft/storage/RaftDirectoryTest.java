@@ -16,12 +16,12 @@ class RaftDirectoryTest {
   @Test
   void upgradesVersionFileOfEarlierReleases() throws IOException {
     var raftDirectory = new RaftDirectory(directory);
-    for (String content : List.of("1", "2 2", "3 3", "4 4")) {
+    for (String content : List.of("1", "2 2", "3 3", "4 4", "5 5")) {
       Path file = Files.writeString(directory.resolve("raft/format_version"), content);
 
       raftDirectory.checkFormatVersion();
 
-      assertThat(file).hasContent("5 5");
+      assertThat(file).hasContent("6 6");
     }
   }
 
