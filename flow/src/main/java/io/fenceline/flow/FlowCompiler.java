@@ -7,7 +7,6 @@ import io.fenceline.core.schedule.Calendar;
 import io.fenceline.core.schedule.CalendarChange;
 import io.fenceline.flow.check.FlowChecker;
 import io.fenceline.flow.model.TreeScorers;
-import io.fenceline.flow.operator.LanguageVersion;
 import io.fenceline.flow.plan.Plan;
 import java.util.Collection;
 import java.util.List;
@@ -33,25 +32,17 @@ public final class FlowCompiler {
             new TreeMap<>(),
             new TreeMap<>(),
             new TreeMap<>());
-    return new CompiledFlow(
+    return FlowChecker.checkFlow(
         definition,
-        FlowChecker.checkFlow(
-            source,
-            parameters,
-            new RecordingEnvironment(
-                environment,
-                environment::listCalendarChanges,
-                environment.getTreeScorers(),
-                definition),
-            LanguageVersion.CURRENT));
+        new RecordingEnvironment(
+            environment,
+            environment::listCalendarChanges,
+            environment.getTreeScorers(),
+            definition));
   }
 
   public static Plan compile(FlowDefinition definition) {
-    return FlowChecker.checkFlow(
-        definition.source(),
-        definition.parameters(),
-        definition,
-        LanguageVersion.of(definition.formatVersion()));
+    return FlowChecker.checkFlow(definition, definition).plan();
   }
 
   /** Compiles a stored flow with other changes of its calendars, and records those. */
@@ -68,13 +59,8 @@ public final class FlowCompiler {
             new TreeMap<>(),
             new TreeMap<>(),
             new TreeMap<>());
-    return new CompiledFlow(
-        definition,
-        FlowChecker.checkFlow(
-            stored.source(),
-            stored.parameters(),
-            new RecordingEnvironment(stored, calendarChanges, scorers, definition),
-            LanguageVersion.of(stored.formatVersion())));
+    return FlowChecker.checkFlow(
+        definition, new RecordingEnvironment(stored, calendarChanges, scorers, definition));
   }
 
   /** Copies each answer of {@code catalog} into {@code definition}. */

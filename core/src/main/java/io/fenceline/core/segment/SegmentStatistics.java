@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param recordIdOffset added to every record id that the segment holds
  * @param index null if the segment can only be read whole
+ * @param delays null for a feed batch, and for a segment that a release before 0.6.0 wrote
  */
 public record SegmentStatistics(
     int rowCount,
@@ -21,7 +22,8 @@ public record SegmentStatistics(
     long minOrdinal,
     long maxOrdinal,
     long recordIdOffset,
-    SegmentIndex.@Nullable Reference index) {
+    SegmentIndex.@Nullable Reference index,
+    @Nullable DelayHistogram delays) {
   /** The {@code recordIdOffset} of a feed batch whose commit must choose it. */
   public static final long UNSTAMPED = -1;
 
@@ -45,6 +47,7 @@ public record SegmentStatistics(
         minOrdinal,
         maxOrdinal,
         0,
+        null,
         null);
   }
 
@@ -59,7 +62,8 @@ public record SegmentStatistics(
         minOrdinal,
         maxOrdinal,
         offset,
-        index);
+        index,
+        delays);
   }
 
   /** Adds {@code offset}, the dataset's row count before the commit, to every ordinal. */
@@ -74,7 +78,8 @@ public record SegmentStatistics(
         minOrdinal + offset,
         maxOrdinal + offset,
         recordIdOffset,
-        index);
+        index,
+        delays);
   }
 
   /** Stamps every row of a feed batch with {@code knownTime}. */
@@ -89,7 +94,23 @@ public record SegmentStatistics(
         minOrdinal,
         maxOrdinal,
         recordIdOffset,
-        index);
+        index,
+        delays);
+  }
+
+  SegmentStatistics withDelays(DelayHistogram histogram) {
+    return new SegmentStatistics(
+        rowCount,
+        keyCount,
+        minEventTime,
+        maxEventTime,
+        minKnownTime,
+        maxKnownTime,
+        minOrdinal,
+        maxOrdinal,
+        recordIdOffset,
+        index,
+        histogram);
   }
 
   /** Tells whether a row can have an event time in (afterTime, throughTime]. */

@@ -79,9 +79,12 @@ public final class SegmentWriter {
       sections.addAll(ColumnEncoder.encode(column, order.rows(), buffer));
     }
     SegmentStatistics statistics = computeStatistics(ordinals, hasKnownTimes ? addIndex() : null);
+    byte[] bytes = Segment.FORMAT.joinSections(sections);
     return new EncodedSegment(
-        Segment.FORMAT.joinSections(sections),
-        statistics,
+        bytes,
+        hasKnownTimes
+            ? statistics.withDelays(DelayHistogram.of(Segment.open(bytes, statistics)))
+            : statistics,
         KeySketch.of(order.keys()),
         !LongRange.of(batch.recordIds(), 0, batch.rowCount()).equals(new LongRange(0, 0)),
         findMaxRecordId(batch));
@@ -120,7 +123,8 @@ public final class SegmentWriter {
         ordinals.min(),
         ordinals.max(),
         0,
-        index);
+        index,
+        null);
   }
 
   private void addVersions(boolean hasKnownTimes) {

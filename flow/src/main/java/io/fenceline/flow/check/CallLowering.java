@@ -63,6 +63,11 @@ final class CallLowering {
   }
 
   Value lowerCall(BoundCall call) {
+    if (call.getOperator().equals(OperatorCatalog.getDefinition("restated"))) {
+      Argument operand = call.getOperands().getFirst();
+      operand.requireTerm();
+      return operand.value();
+    }
     call.findArgument("refit").ifPresent(refit -> requireCalendar(refit.position(), "refit"));
     Value value = lowerByFamily(call);
     if (!(value instanceof Value.Bars bars)
@@ -89,7 +94,8 @@ final class CallLowering {
         bars.term(),
         bars.constant(),
         Adjustment.checkCall(call, builder.getSchedule()),
-        isUnboundByLogic(call, bars.term().getTyping()));
+        isUnboundByLogic(call, bars.term().getTyping()),
+        bars.lags());
   }
 
   /** Tells whether {@code term} is known to be in the units of an {@code adjustment_factor}. */

@@ -35,6 +35,7 @@ final class ExpressionChecker {
   private final Declarations declarations;
   private final CallLowering lowering;
   private final States states;
+  private final LagAnalysis lagAnalysis = new LagAnalysis();
   private final Map<String, Definition<Value>> values = new HashMap<>();
   private final Map<String, Definition<Statement.FunctionDeclaration>> functions = new HashMap<>();
   private final Set<String> namespaces = new HashSet<>();
@@ -273,8 +274,7 @@ final class ExpressionChecker {
         return states.lowerPrior(resolveStateName(call, frame), call.position());
       }
       if (operator != null) {
-        return lowering.lowerCall(
-            new BoundCall(operator, call, checkExpressions(arguments, frame)));
+        return lowerCall(new BoundCall(operator, call, checkExpressions(arguments, frame)));
       }
       throw call.position()
           .createError(
@@ -301,6 +301,13 @@ final class ExpressionChecker {
               .createError("Error in the function '%s'".formatted(call.name()), e.getMessage())
           : e;
     }
+  }
+
+  private Value lowerCall(BoundCall call) {
+    Value value = lowering.lowerCall(call);
+    return value instanceof Value.Bars bars
+        ? bars.withLags(lagAnalysis.deriveFromCall(call, bars.term()))
+        : value;
   }
 
   private static <T> Optional<T> findVisible(

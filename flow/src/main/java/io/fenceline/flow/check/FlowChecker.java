@@ -1,8 +1,11 @@
 package io.fenceline.flow.check;
 
 import io.fenceline.core.Times;
+import io.fenceline.flow.CompiledFlow;
+import io.fenceline.flow.FlowDefinition;
 import io.fenceline.flow.FlowEnvironment;
 import io.fenceline.flow.FlowSource;
+import io.fenceline.flow.RestatedLags;
 import io.fenceline.flow.operator.LanguageVersion;
 import io.fenceline.flow.operator.Typing;
 import io.fenceline.flow.plan.Input;
@@ -40,6 +43,9 @@ public final class FlowChecker {
   private final SequencedMap<String, Argument> outputs = new LinkedHashMap<>();
   private @Nullable Token filterKeyword;
 
+  /** Those of the outputs, the filter and the states; an unused definition does not count. */
+  private RestatedLags restatedLags = RestatedLags.NONE;
+
   private FlowChecker(
       Position flowStart,
       Map<String, Double> overrides,
@@ -54,11 +60,11 @@ public final class FlowChecker {
     this.expressions = new ExpressionChecker(declarations, lowering, states);
   }
 
-  public static Plan checkFlow(
-      FlowSource source,
-      Map<String, Double> overrides,
-      FlowEnvironment environment,
-      LanguageVersion version) {
+  /** Compiles the source of {@code definition}, whose names {@code environment} resolves. */
+  public static CompiledFlow checkFlow(FlowDefinition definition, FlowEnvironment environment) {
+    FlowSource source = definition.source();
+    Map<String, Double> overrides = definition.parameters();
+    LanguageVersion version = LanguageVersion.of(definition.formatVersion());
     List<Statement> statements =
         SourceExpander.parseWithIncludes(
             source.fileName(),
@@ -77,7 +83,7 @@ public final class FlowChecker {
     checker.checkRows();
     Plan plan = checker.buildPlan();
     UpstreamDelays.findLateInput(plan).ifPresent(checker::refuseLateInput);
-    return plan;
+    return new CompiledFlow(definition, plan, checker.restatedLags);
   }
 
   private void refuseLateInput(Input input) {
@@ -112,6 +118,7 @@ public final class FlowChecker {
     Argument condition =
         state.condition() == null ? null : expressions.checkExpression(state.condition());
     Value.Bars bars = states.defineState(name, value, condition);
+    addRestatedLags(bars);
     expressions.defineValue(state.name(), bars);
     builder.nameTerm(name.text(), bars.term());
     checkSize(name.position());
@@ -191,7 +198,14 @@ public final class FlowChecker {
               "The result already has a column '%s'".formatted(name.text()), "Rename this output.");
     }
     builder.addOutput(name.text(), argument.requireNumber().requireTerm());
+    addRestatedLags(argument.value());
     checkSize(name.position());
+  }
+
+  private void addRestatedLags(Value value) {
+    if (value instanceof Value.Bars bars) {
+      restatedLags = restatedLags.merge(bars.lags().findings());
+    }
   }
 
   private void checkFilter(Statement.Filter filter) {
@@ -203,8 +217,9 @@ public final class FlowChecker {
           .createError("The flow already has a filter", "Combine the conditions with 'and'.");
     }
     filterKeyword = filter.keyword();
-    builder.setFilter(
-        expressions.checkExpression(filter.condition()).requireNumber().requireTerm());
+    Argument condition = expressions.checkExpression(filter.condition());
+    builder.setFilter(condition.requireNumber().requireTerm());
+    addRestatedLags(condition.value());
     checkSize(filter.keyword().position());
   }
 

@@ -69,7 +69,7 @@ final class States {
     }
     Term prior = createPrior(name, getTyping(name));
     lowering.markInvariant(prior);
-    return new Value.Bars(prior);
+    return new Value.Bars(prior).withLags(LagDependence.ofAge(1));
   }
 
   /** {@code name} is qualified. */
@@ -104,7 +104,11 @@ final class States {
     Term state = createState(name.text(), getTyping(name.text()), term);
     undefinedNames.remove(name.text());
     definitions.put(state, name);
-    return new Value.Bars(state);
+    return new Value.Bars(state)
+        .withLags(
+            LagAnalysis.mergeArguments(
+                    Stream.concat(Stream.of(value), Stream.ofNullable(condition)))
+                .release());
   }
 
   /** Returns what the next pass assumes, or nothing if this pass has the right typings. */

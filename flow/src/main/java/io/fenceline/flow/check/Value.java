@@ -26,14 +26,19 @@ sealed interface Value {
       Term term,
       @Nullable RecordExpression constant,
       Adjustment adjustment,
-      boolean isUnboundByLogic)
+      boolean isUnboundByLogic,
+      LagDependence lags)
       implements Operand {
     Bars(Term term, @Nullable RecordExpression constant) {
-      this(term, constant, Adjustment.NONE, false);
+      this(term, constant, Adjustment.NONE, false, LagDependence.NONE);
     }
 
     Bars(Term term) {
       this(term, null);
+    }
+
+    Bars withLags(LagDependence newLags) {
+      return new Bars(term, constant, adjustment, isUnboundByLogic, newLags);
     }
 
     @Override

@@ -17,6 +17,11 @@ final class SpecialOperators {
                   "At each bar, x as it was first seen: over the records known at the bar's end plus the delay. Later revisions do not change it.")
               .values("x"),
           define(
+                  "restated",
+                  "x itself. Inside `lag`, `diff` or a forecast's regressor, it says that earlier bars are [meant as restated](language.md#lags-that-can-look-ahead). It changes no flow id.")
+              .since(LanguageVersion.V5)
+              .values("x"),
+          define(
                   "prior",
                   "The value of a [state](pipelines.md#state) at the previous bar, even if the state is declared later; null at the first bar.")
               .since(LanguageVersion.V2)

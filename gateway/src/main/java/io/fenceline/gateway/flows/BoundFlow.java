@@ -9,6 +9,7 @@ import io.fenceline.core.schedule.Calendar;
 import io.fenceline.core.schedule.CalendarChange;
 import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.flow.FlowDefinition;
+import io.fenceline.flow.RestatedLags;
 import io.fenceline.flow.fragment.Fragment;
 import io.fenceline.flow.fragment.FragmentPlanner;
 import io.fenceline.flow.plan.Input;
@@ -27,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * @param keyCount an estimate of the number of keys that it evaluates
  * @param sources the datasets that it reads, directly or through other flows
  * @param upstreams at least the flows that it reads, directly or through others
+ * @param restatedLags those of a flow that is being submitted; none for a stored flow
  */
 public record BoundFlow(
     FlowDefinition definition,
@@ -34,9 +36,14 @@ public record BoundFlow(
     Map<String, DatasetInfo> datasets,
     long keyCount,
     List<DatasetInfo> sources,
-    List<BoundFlow> upstreams) {
+    List<BoundFlow> upstreams,
+    RestatedLags restatedLags) {
   /** The generation by which a {@link DatasetInfo} describes an upstream flow. */
   public static final int FLOW_GENERATION = 0;
+
+  BoundFlow withRestatedLags(RestatedLags lags) {
+    return new BoundFlow(definition, plan, datasets, keyCount, sources, upstreams, lags);
+  }
 
   public DatasetInfo getDataset(Input input) {
     return Objects.requireNonNull(datasets.get(input.name()));

@@ -122,7 +122,9 @@ public final class FlowBinder {
         new FlowSource(
             Objects.requireNonNullElse(files.fileName(), "flow"), files.text(), files.includes());
     CompiledFlow compiled = FlowCompiler.compile(source, params, environment);
-    return storedFlows.bindInputs(compiled.definition(), compiled.plan(), datasets);
+    return storedFlows
+        .bindInputs(compiled.definition(), compiled.plan(), datasets)
+        .withRestatedLags(compiled.restatedLags());
   }
 
   /** A flow takes precedence, so that nobody can shadow it by creating a dataset of its name. */

@@ -10,6 +10,7 @@ import io.fenceline.flow.CompiledFlow;
 import io.fenceline.flow.DatasetBinding;
 import io.fenceline.flow.FlowCompiler;
 import io.fenceline.flow.FlowDefinition;
+import io.fenceline.flow.RestatedLags;
 import io.fenceline.flow.UpstreamBinding;
 import io.fenceline.flow.plan.Input;
 import io.fenceline.flow.plan.Plan;
@@ -197,7 +198,13 @@ public final class StoredFlows {
             .map(source -> Objects.requireNonNull(infosById.get(source.datasetId())))
             .toList();
     return new BoundFlow(
-        definition, plan, infosByName, keyCount, sources, List.copyOf(upstreamsById.values()));
+        definition,
+        plan,
+        infosByName,
+        keyCount,
+        sources,
+        List.copyOf(upstreamsById.values()),
+        RestatedLags.NONE);
   }
 
   private DatasetInfo getGeneration(ContentHash datasetId) {

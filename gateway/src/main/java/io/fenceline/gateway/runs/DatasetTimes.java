@@ -27,22 +27,32 @@ record DatasetTimes(List<Sample> samples, @Nullable NavigableMap<Long, Long> fir
   static final int MAX_SCANNED_SEGMENT_COUNT = 4_096;
   private static final int MAX_EVENT_TIME_COUNT = 1 << 16;
 
+  /** Unless it is complete, each of its segments stands for equally many rows, and can repeat. */
+  record Selection(List<SegmentRef> segments, boolean isComplete) {}
+
   static DatasetTimes summarizeDataset(
       List<SegmentRef> segments, Function<List<SegmentRef>, List<SegmentTimes>> summarizer) {
     if (segments.isEmpty()) {
       return new DatasetTimes(List.of(), null);
     }
+    Selection selection = selectSummarized(segments, summarizer);
+    List<SegmentTimes> summaries = summarizer.apply(selection.segments());
+    return selection.isComplete() ? mergeAll(summaries) : mergeSamples(summaries);
+  }
+
+  /** Selects all of {@code segments} if they are small or share event times, or else a sample. */
+  static Selection selectSummarized(
+      List<SegmentRef> segments, Function<List<SegmentRef>, List<SegmentTimes>> summarizer) {
     long byteCount = segments.stream().mapToLong(segment -> segment.blob().byteCount()).sum();
     if (byteCount <= SAMPLED_BYTE_COUNT && segments.size() <= MAX_SAMPLED_SEGMENT_COUNT) {
-      return mergeAll(summarizer.apply(segments));
+      return new Selection(segments, true);
     }
-    List<SegmentTimes> sampled = summarizer.apply(selectSegments(segments));
-    if (byteCount <= MAX_SCANNED_BYTE_COUNT
-        && segments.size() <= MAX_SCANNED_SEGMENT_COUNT
-        && sampled.stream().allMatch(SegmentTimes::hasSharedEventTimes)) {
-      return mergeAll(summarizer.apply(segments));
-    }
-    return mergeSamples(sampled);
+    List<SegmentRef> sampled = selectSegments(segments);
+    boolean isComplete =
+        byteCount <= MAX_SCANNED_BYTE_COUNT
+            && segments.size() <= MAX_SCANNED_SEGMENT_COUNT
+            && summarizer.apply(sampled).stream().allMatch(SegmentTimes::hasSharedEventTimes);
+    return new Selection(isComplete ? segments : sampled, isComplete);
   }
 
   /** As {@link #summarizeDataset}, but reads only a sample of {@code segments}. */

@@ -190,10 +190,13 @@ final class DelayChecker {
   static List<Sample> omitFeedStart(List<Sample> samples) {
     long firstKnownTime = samples.stream().mapToLong(Sample::knownTime).min().orElse(0);
     return samples.stream()
-        .filter(sample ->
-            (double) sample.knownTime() - Math.min(firstKnownTime, sample.eventTime())
-                >= FEED_START_DURATION)
+        .filter(sample -> !isFeedStart(firstKnownTime, sample.eventTime(), sample.knownTime()))
         .toList();
+  }
+
+  /** {@code firstKnownTime} is the least known time of the record's feed. */
+  static boolean isFeedStart(long firstKnownTime, long eventTime, long knownTime) {
+    return (double) knownTime - Math.min(firstKnownTime, eventTime) < FEED_START_DURATION;
   }
 
   private static boolean hasDelayStatement(FlowSource source) {

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * Resolves one run's windows. It refuses defaults that would publish nothing or the wrong range,
  * and collects notes on what the run leaves out. Not thread-safe.
  */
-final class InputChecker {
+public final class InputChecker {
   private final BoundFlow flow;
   private final InputTimes inputTimes;
   private final Schedule schedule;
@@ -34,7 +34,7 @@ final class InputChecker {
   private final Set<String> notes = new LinkedHashSet<>();
   private @Nullable Long startTime;
 
-  InputChecker(BoundFlow flow, InputTimes inputTimes) {
+  public InputChecker(BoundFlow flow, InputTimes inputTimes) {
     this.flow = flow;
     this.inputTimes = inputTimes;
     schedule = flow.plan().getSchedule();
@@ -51,6 +51,12 @@ final class InputChecker {
   /** Returns the time after which the resolved windows of a live or on-seal run end. */
   @Nullable Long getStartTime() {
     return startTime;
+  }
+
+  /** Refuses a lag that can look ahead, until the flow says which value it means. */
+  public void checkLookAhead() {
+    flow.restatedLags().checkBacktestLag();
+    runCheck(() -> LookAheadChecker.checkLateInputs(flow, inputTimes));
   }
 
   WindowRange resolveLiveWindows(@Nullable Instant requestedFrom, long now) {

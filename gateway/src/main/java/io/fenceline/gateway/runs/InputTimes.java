@@ -18,6 +18,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.NavigableMap;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -49,7 +50,17 @@ public final class InputTimes {
     static ContentKey of(DatasetInfo dataset) {
       return new ContentKey(dataset.datasetId(), dataset.statistics().rowCount());
     }
+
+    /** A live dataset grows all the time, so its key changes only when it has doubled. */
+    static ContentKey ofSummary(DatasetInfo dataset) {
+      long rowCount = dataset.statistics().rowCount();
+      return new ContentKey(
+          dataset.datasetId(), dataset.isLive() ? -Long.highestOneBit(rowCount) : rowCount);
+    }
   }
+
+  private record LatenessKey(
+      ContentKey content, ContentHash calendarVersion, long barStep, long delay) {}
 
   /** The row count and duration since {@code startTime} are rounded down to powers of two. */
   private record RecentKey(ContentHash datasetId, long startTime, long rowCount, long duration) {}
@@ -83,6 +94,8 @@ public final class InputTimes {
   private final AsyncCache<SegmentBarsKey, LastBarTimes> segmentBarTimes =
       createCache(LastBarTimes::estimateByteCount);
   private final AsyncCache<LateBarsKey, LateBars> lateBars = createCache(_ -> 256);
+  private final AsyncCache<LatenessKey, OptionalLong> usualLatenesses =
+      createCache(_ -> Long.BYTES);
 
   InputTimes(ManifestReader manifests, SegmentLoader loader) {
     this.manifests = manifests;
@@ -104,15 +117,24 @@ public final class InputTimes {
   }
 
   DatasetTimes getTimes(DatasetInfo dataset) {
-    long rowCount = dataset.statistics().rowCount();
-    // A live dataset grows all the time, so it is summarized again only when it has doubled.
-    var key =
-        new ContentKey(
-            dataset.datasetId(), dataset.isLive() ? -Long.highestOneBit(rowCount) : rowCount);
     return getOrLoad(
         datasetTimes,
-        key,
+        ContentKey.ofSummary(dataset),
         () -> readSegments(dataset, all -> DatasetTimes.summarizeDataset(all, this::summarize)));
+  }
+
+  /** See {@link DatasetDelays#findUsualLateness}. */
+  OptionalLong findUsualLateness(DatasetInfo dataset, Schedule schedule) {
+    return getOrLoad(
+        usualLatenesses,
+        new LatenessKey(
+            ContentKey.ofSummary(dataset),
+            schedule.getCalendarVersion(),
+            schedule.getBarStep(),
+            schedule.getDelay()),
+        () ->
+            readSegments(dataset, all -> new DatasetDelays(dataset, all, this::summarize))
+                .findUsualLateness(schedule));
   }
 
   /** Returns a sample of the rows that became known after {@code startTime}. */

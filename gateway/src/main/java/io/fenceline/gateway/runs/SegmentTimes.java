@@ -1,12 +1,14 @@
 package io.fenceline.gateway.runs;
 
+import io.fenceline.core.segment.DelayHistogram;
+import io.fenceline.core.segment.FirstVersions;
 import io.fenceline.core.segment.Segment;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.PriorityQueue;
-import java.util.Random;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,7 +22,8 @@ record SegmentTimes(
     int rowCount,
     List<Sample> samples,
     List<Long> earliestEventTimes,
-    @Nullable Long2LongOpenHashMap firstKnownTimes) {
+    @Nullable Long2LongOpenHashMap firstKnownTimes,
+    DelayHistogram delays) {
   static final int EARLIEST_ROW_COUNT = 101;
   private static final int SAMPLE_COUNT = 256;
   private static final int MAX_EVENT_TIME_COUNT = 1 << 15;
@@ -60,7 +63,9 @@ record SegmentTimes(
         rowCount,
         sampleRows(segment),
         List.copyOf(earliest),
-        firstKnownTimes.size() <= MAX_EVENT_TIME_COUNT ? firstKnownTimes : null);
+        firstKnownTimes.size() <= MAX_EVENT_TIME_COUNT ? firstKnownTimes : null,
+        Objects.requireNonNullElseGet(
+            segment.getStatistics().delays(), () -> DelayHistogram.of(segment)));
   }
 
   /** Returns whether many rows share each event time, as in a table of daily prices. */
@@ -70,31 +75,21 @@ record SegmentTimes(
 
   int estimateByteCount() {
     return 100 * samples.size()
+        + 40 * delays.buckets().size()
         + 24 * earliestEventTimes.size()
         + (firstKnownTimes == null ? 0 : 32 * firstKnownTimes.size());
   }
 
-  /** Takes one row of each stratum, and drops it if it is a revision. */
   private static List<Sample> sampleRows(Segment segment) {
-    long rowCount = segment.getStatistics().rowCount();
-    long stratumCount = Math.min(rowCount, SAMPLE_COUNT);
-    var random = new Random(rowCount);
     var samples = new ArrayList<Sample>();
     int keyIndex = 0;
-    for (long stratum = 0; stratum < stratumCount; stratum++) {
-      int row =
-          (int)
-              random.nextLong(
-                  stratum * rowCount / stratumCount, (stratum + 1) * rowCount / stratumCount);
+    for (int row : FirstVersions.sampleRows(segment, SAMPLE_COUNT)) {
       keyIndex = segment.findKeyIndex(row, keyIndex);
-      long eventTime = segment.getEventTimes().get(row);
-      if (row == segment.getKeyStart(keyIndex)
-          || eventTime != segment.getEventTimes().get(row - 1)
-          || segment.getRecordIds().get(row) != segment.getRecordIds().get(row - 1)) {
-        samples.add(
-            new Sample(
-                segment.getKeys().getString(keyIndex), eventTime, segment.getKnownTime(row)));
-      }
+      samples.add(
+          new Sample(
+              segment.getKeys().getString(keyIndex),
+              segment.getEventTimes().get(row),
+              segment.getKnownTime(row)));
     }
     return samples;
   }

@@ -175,7 +175,8 @@ public final class FlowGenerator {
     return switch (random.nextInt(14)) {
       case 0 -> generateAggregate();
       case 1, 2 -> generateCall(Family.ELEMENTWISE, this::generateOperand);
-      case 3, 4, 5, 6, 7 -> generateCall(Family.TIME_SERIES, this::generateOperand);
+      case 3, 4, 5, 6 -> generateCall(Family.TIME_SERIES, this::generateOperand);
+      case 7 -> generateCall(Family.TIME_SERIES, () -> "restated(" + generateOperand() + ")");
       case 8, 9, 10 ->
           generateCall(
               random.nextInt(12) == 0 ? Family.PANEL : Family.CROSS_SECTION, this::chooseName);

@@ -48,6 +48,7 @@ public final class OperatorCases {
           "x - at_key(x, \"S100000\")",
           "x - ts_std(cs_mean(x), 250)",
           "ts_sum(x, 40) + ts_median(x, 40) - lag(first_release(x), 2)",
+          "lag(restated(cs_rank(x)), 2) * restated(y)",
           "ts_mean(ts_median(x, 20), 20)",
           "ts_median(x - cs_mean(x), 37, min_count = 5)",
           "ts_quantile(cs_demean(x), 90, 0.02, min_count = 5)",

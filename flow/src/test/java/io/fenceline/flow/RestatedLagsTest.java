@@ -1,0 +1,170 @@
+package io.fenceline.flow;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.fenceline.flow.syntax.CompileException;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RestatedLagsTest {
+  private static final String HEADER =
+      TestFlows.HEADER
+          + """
+          let close = last(trades.price)
+          let ret = close / lag(first_release(close), 1) - 1
+          let ask = latest(quotes.ask, 9d)
+          let w = cs_demean(ask) / cs_sum(abs(cs_demean(ask)))
+          let top = cs_top(ask, 5)
+          let masked = if(top, close, null)
+          """;
+
+  private static CompiledFlow compileBody(String body) {
+    return TestFlows.compileSource(FlowSource.of(HEADER + body.replace(';', '\n')), Map.of());
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "output x = cs_sum(lag(w, 1) * ret)",
+        "output x = ret * lag(w, 2)",
+        "output x = lag(w, 1) * diff(close, 1)",
+        "output x = lag(w, 5) * ts_sum(ret, 5)",
+        "output x = lag(w, 2) * lag(ret, 1)",
+        "output x = lag(w, 1) * first_release(ret)",
+        "output x = first_release(lag(w, 1)) * ret",
+        "output x = first_release(lag(w, 1) * ret)",
+        "output x = restated(lag(w, 1)) * ret",
+        "output x = lag(ts_mean(w, 5), 1) * ret",
+        "output x = ts_mean(lag(w, 1), 5) * ret",
+        "output x = coalesce(-lag(w, 1), 0) / 2 * ret",
+        "output x = lag(w, 1) / lag(close, 1) * close",
+        "output x = lag(w, 1) / cs_sum(abs(w)) * ret",
+        "output x = if(is_null(w), null, lag(w, 1)) * ret",
+        "output x = lag(if(top, first_release(w), null), 1) * ret",
+        "output x = lag(first_release(w) + w, 1) * ret",
+        "output x = lag(cs_rank(diff(restated(ask), 4)), 1) * ret",
+        "output x = lag(panel_forecast(ret, [close], 9), 1) * ret",
+        "output x = cs_corr(cs_rank(lag(w, 1)), cs_rank(ret))",
+        "output x = ts_corr(ret, lag(w, 1), 9)",
+        "output x = ts_cov(lag(w, 1), ret, 9)",
+        "output x = ts_beta(ret, lag(cs_mean(ret), 1), 9)",
+        "output x = cs_slope(ret, [close, lag(w, 1)], 2)",
+        "output x = cs_residual(ret, [close], weight = lag(w, 1))",
+        "output x = panel_coefficient(ret, [lag(w, 1)], 9, 1, horizon = 0)",
+        "output x = ts_forecast(ret, [lag(w, 1)], 9)",
+        "output x = cs_mean(if(lag(top, 1), ret, null))",
+        "output x = cs_mean(ret, by = lag(floor(5 * cs_rank(ask)), 1))",
+        "let hold(a) = lag(a, 1); output x = hold(w) * ret",
+        "for n in [0, 1]; output x{n} = lag(w, n) * ret; end",
+        "output x = close; filter lag(w, 1) * ret > 0",
+        "start 2024-01-01; state s = cs_sum(lag(w, 1) * ret); output x = prior(s)",
+        "start 2024-01-01; state s = lag(w, 1); output x = s * ret"
+      })
+  void findsALaggedCrossSectionThatIsAppliedToALaterValue(String body) {
+    assertThatThrownBy(compileBody(body).restatedLags()::checkBacktestLag)
+        .isInstanceOf(CompileException.class)
+        .hasMessageContainingAll("lag(first_release(x), n)", "lag(restated(x), n)");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "output x = cs_sum(lag(first_release(w), 1) * ret)",
+        "output x = cs_sum(lag(restated(w), 1) * ret)",
+        "output x = lag(cs_rank(first_release(ask)), 1) * ret",
+        "output x = lag(cs_rank(restated(ask)), 1) * ret",
+        "output x = lag(first_release(lag(w, 1)), 1) * ret",
+        "output x = lag(close, 1) * ret",
+        "output x = lag(at_key(close, \"SPY\"), 1) * ret",
+        "output x = cs_rank(lag(close, 1)) * ret",
+        "output x = lag(w, 0) * ret",
+        "output x = lag(w, 1) * 2 * bar_index()",
+        "output x = lag(w, 1) * lag(ret, 1)",
+        "output x = lag(w, 1) + ret",
+        "output x = ts_mean(w, 5) * ret",
+        "output x = diff(w, 1) * close",
+        "output x = abs(w - lag(w, 1)) * close",
+        "output x = (masked / lag(masked, 1) - 1) * ret",
+        "output x = diff(masked, 1) / lag(masked, 1) * ret",
+        "output x = (log(masked) - lag(log(masked), 1)) * ret",
+        "output x = cs_mean(lag(w, 1), by = last(trades.venue))",
+        "output x = panel_forecast(ret, [w], 9)",
+        "let unused = lag(w, 1) * ret; output x = ret",
+        "start 2024-01-01; state s = w; output x = (prior(s) + lag(s, 2)) * ret"
+      })
+  void findsNoBacktestLag(String body) {
+    assertThat(compileBody(body).restatedLags().backtestLag()).isNull();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          lag(ask, 1)                                           | quotes
+          diff(ask, 4)                                          | quotes
+          lag(ts_mean(w, 3) * close, 1)                         | quotes trades
+          first_release(lag(ask, 1))                            | quotes
+          lag(first_release(ask) + ask, 1)                      | quotes
+          lag(sign(diff(restated(ask), 4)), 1)                  | quotes
+          lag(last(trades.price - asof(quotes.ask, 1d)), 1)     | quotes trades
+          lag(count(1, where = quotes.ask > 0), 1)              | quotes
+          lag(cs_rank(first_release(close), by = ask), 1)       | quotes
+          ts_forecast(close, [ask], 9)                          | quotes
+          panel_coefficient(close, [ask], 9, 1)                 | quotes
+          ts_forecast(close, [ret], 9, weight = ask)            | quotes trades
+          ts_forecast(ask, [first_release(ask)], 9)             | ''
+          ts_forecast(close, [ask], 9, horizon = 0)             | ''
+          lag(first_release(ask), 1) + diff(restated(ask), 4)   | ''
+          lag(ask, 0) + ts_mean(ask, 5) + ffill(ask, 5)         | ''
+          lag(close / adjustment_factor(quotes.ask), 1)         | trades
+          """)
+  void listsTheInputsThatALagReadsAsRestated(String expression, String expectedInputs) {
+    RestatedLags lags = compileBody("output x = " + expression).restatedLags();
+
+    assertThat(String.join(" ", lags.callsByInput().keySet().stream().sorted().toList()))
+        .isEqualTo(expectedInputs);
+  }
+
+  @Test
+  void reportsThePositionOfTheLagInAnIncludedFile() {
+    var source =
+        new FlowSource(
+            "main.flow",
+            HEADER + "include \"book.flow\" as book\noutput x = book.hold(w) * ret",
+            Map.of("book.flow", "param n = 0\nlet hold(a) = lag(a, n)"));
+
+    assertThat(TestFlows.compileSource(source, Map.of()).restatedLags().backtestLag()).isNull();
+    assertThatThrownBy(
+            TestFlows.compileSource(source, Map.of("book.n", 1.0)).restatedLags()::checkBacktestLag)
+        .hasMessageStartingWith("book.flow:2:15: 'lag' can look ahead");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "output x = lag(restated(w), restated(1)) * restated(restated(ret))",
+        "start 2024-01-01; state s = coalesce(restated(prior(s)), 0) + restated(ret); output x = s"
+      })
+  void restatedChangesNoFlowId(String body) {
+    assertThat(compileBody(body).plan().getFlowId())
+        .isEqualTo(compileBody(body.replace("restated", "")).plan().getFlowId());
+  }
+
+  @Test
+  void restatedNeedsAValuePerBar() {
+    assertThatThrownBy(() -> compileBody("output x = last(restated(trades.price))"))
+        .hasMessageContaining("Expected a value per bar");
+  }
+
+  @Test
+  void aFunctionCanBeNamedRestated() {
+    assertThat(
+            compileBody("let restated(a) = 2 * a; output x = restated(close)").plan().getFlowId())
+        .isEqualTo(compileBody("output x = 2 * close").plan().getFlowId());
+  }
+}
