@@ -25,6 +25,7 @@ import io.fenceline.client.ingest.ProducerOptions;
 import io.fenceline.client.results.ResultApi;
 import io.fenceline.client.results.ResultApi.SubscribeRequest;
 import io.fenceline.client.results.Subscription;
+import io.fenceline.client.runs.CriticalPath;
 import io.fenceline.client.runs.Run;
 import io.fenceline.client.runs.RunApi;
 import io.fenceline.client.runs.RunRequest;
@@ -258,6 +259,11 @@ public final class FencelineClient {
   /** Resumes a failed or cancelled run, without waiting. */
   public Run retryRun(String runId) {
     return connection.call(RunApi.RETRY_RUN, new RunApi.RunReference(runId));
+  }
+
+  /** Fails with {@code INVALID_STATE} for a stream, and for a run that has not ended. */
+  public CriticalPath getCriticalPath(String runId) {
+    return connection.call(RunApi.GET_CRITICAL_PATH, new RunApi.RunReference(runId));
   }
 
   public List<TaskAttempt> listAttempts(String runId) {

@@ -9,6 +9,7 @@ import io.fenceline.core.GroupId;
 import io.fenceline.protocol.blob.Receipt;
 import io.fenceline.protocol.blob.StagedBlob;
 import io.fenceline.protocol.blob.StoreProtocol.StageBlobs;
+import io.fenceline.protocol.blob.StoreProtocol.StagingReply;
 import io.fenceline.protocol.cluster.NodeInfo;
 import io.fenceline.store.disk.BlobDisk;
 import io.fenceline.transport.Payload;
@@ -41,7 +42,8 @@ final class StagingService {
     this.diskExecutor = diskExecutor;
   }
 
-  CompletableFuture<List<Receipt>> stageBlobs(StageBlobs request) {
+  CompletableFuture<StagingReply> stageBlobs(StageBlobs request) {
+    long startNanos = System.nanoTime();
     List<BlobId> blobIds = request.blobIds();
     BlobId blobId = blobIds.getFirst();
     TokenChecker tokenChecker = tokenCheckers.get(blobId.groupId());
@@ -63,14 +65,18 @@ final class StagingService {
                 contents.get(index),
                 BlobDisk.WriteKind.STAGING,
                 request.priority()));
+    CompletableFuture<Long> diskNanos =
+        CompletableFuture.allOf(writes).thenApply(_ -> System.nanoTime() - startNanos);
     CompletableFuture<Long> epoch = tokenChecker.confirmTokens(blobIds);
     CompletableFuture<List<StagedBlob>> hashed =
         CompletableFuture.supplyAsync(
             () -> describeBlobs(blobIds, contents),
             request.isBulk() ? diskExecutor : Runnable::run);
-    return CompletableFuture.allOf(epoch, CompletableFuture.allOf(writes), hashed)
-        .thenApply(
-            _ -> hashed.join().stream().map(blob -> signReceipt(blob, epoch.join())).toList());
+    return CompletableFuture.allOf(epoch, diskNanos, hashed)
+        .thenApply(_ ->
+            new StagingReply(
+                hashed.join().stream().map(blob -> signReceipt(blob, epoch.join())).toList(),
+                diskNanos.join()));
   }
 
   private static List<StagedBlob> describeBlobs(List<BlobId> blobIds, List<byte[]> contents) {

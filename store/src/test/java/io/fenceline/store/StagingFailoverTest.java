@@ -15,6 +15,7 @@ import io.fenceline.protocol.blob.StagedBlob;
 import io.fenceline.protocol.blob.StoreProtocol.DiskStall;
 import io.fenceline.protocol.blob.StoreProtocol.GetDiskStall;
 import io.fenceline.protocol.blob.StoreProtocol.StageBlobs;
+import io.fenceline.protocol.blob.StoreProtocol.StagingReply;
 import io.fenceline.protocol.cluster.NodeInfo;
 import io.fenceline.protocol.cluster.NodeRole;
 import java.io.IOException;
@@ -143,7 +144,7 @@ class StagingFailoverTest {
               StageBlobs.class,
               (request, _) -> {
                 writeCount.incrementAndGet();
-                return sync.thenApply(_ -> List.of(signReceipt(request)));
+                return sync.thenApply(_ -> new StagingReply(List.of(signReceipt(request)), 0));
               });
       context.getRouter().register(GetDiskStall.class, _ -> stall);
     }

@@ -6,6 +6,7 @@ import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.TimeSource;
 import io.fenceline.core.Times;
+import io.fenceline.core.trace.Trace;
 import io.fenceline.flow.FlowDefinition;
 import io.fenceline.flow.UpstreamBinding.SourceDataset;
 import io.fenceline.protocol.gate.RunMode;
@@ -37,7 +38,7 @@ record TaskRunner(
   private static final long BACKOFF_NANOS = 250 * Times.MILLISECOND;
 
   void runAttempt(TaskAttempt attempt) {
-    try {
+    try (var _ = Trace.start()) {
       RunSpec run = attempt.getAssignment().run();
       MemoryPool.Use use =
           switch (run.mode()) {

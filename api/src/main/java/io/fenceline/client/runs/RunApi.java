@@ -104,6 +104,13 @@ public final class RunApi {
           RunReference.class,
           AttemptList.class);
 
+  public static final Endpoint<RunReference, CriticalPath> GET_CRITICAL_PATH =
+      Endpoint.get(
+          "/v1/runs/{run_id}/critical-path",
+          Permission.READ,
+          "Divide the wait for an ended run into phases",
+          RunReference.class,
+          CriticalPath.class);
   public static final Endpoint<RunReference, Run> CANCEL_RUN =
       createAction("cancel", "Cancel a run (owner or admin)");
 

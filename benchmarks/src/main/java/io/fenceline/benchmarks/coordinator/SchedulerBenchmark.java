@@ -130,7 +130,7 @@ public final class SchedulerBenchmark implements Runnable {
     List<WorkEvent> events = new ArrayList<>();
     for (Grant grant : dispatch.grants()) {
       var lease = new Lease(SHARD, "task", grant.workerId(), eventCount + events.size());
-      var attempt = new Task.Attempt(lease, 0, WINDOWS, false, nowNanos);
+      var attempt = new Task.Attempt(lease, 0, WINDOWS, false, nowNanos, null);
       var task =
           new Task(lease.fenceToken(), grant.runId(), TaskKind.RANGE, WINDOWS, attempt, null);
       events.add(new WorkEvent.TaskChanged(task));

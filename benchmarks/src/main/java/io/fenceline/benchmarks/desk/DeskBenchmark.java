@@ -168,12 +168,16 @@ public final class DeskBenchmark implements Callable<Integer> {
     addFailures(
         Stream.concat(outcomes.stream(), wholeHistory.stream()).toList(), live.getStreams());
     report.formatDetails().forEach(System.out::println);
+    var paths = new PathReport(admin, clock, measured);
+    paths.formatDetails().forEach(System.out::println);
     TrialReport.formatErrors(errors.stream()).forEach(System.out::println);
     report.formatRuns().forEach(System.out::println);
     if (!live.getStreams().isEmpty()) {
       report.formatStreams().forEach(System.out::println);
     }
-    summary.forEach(System.out::println);
+    List<String> breakdowns = new ArrayList<>(paths.formatSummary());
+    // The checks take minutes, and can be interrupted.
+    printSummary(breakdowns, report);
     if (!skipsChecks) {
       try (var checks = new TrialChecks(admin, options.data, random)) {
         checks.checkRuns(
@@ -181,10 +185,20 @@ public final class DeskBenchmark implements Callable<Integer> {
         if (isLive) {
           checks.checkStreams(live.getStreams());
         }
-        return checks.awaitChecks() && errors.isEmpty();
+        boolean hasPassed = checks.awaitChecks(result -> addResult("checks", () -> result));
+        printSummary(breakdowns, report);
+        return hasPassed && errors.isEmpty();
       }
     }
     return errors.isEmpty();
+  }
+
+  /** It has under 1,900 characters with the default options. The targets come last. */
+  private void printSummary(List<String> breakdowns, TrialReport report) {
+    System.out.printf("Summary of seed %d, with %d errors%n", options.seed, errors.size());
+    Stream.of(breakdowns, report.formatTargets(), summary)
+        .flatMap(List::stream)
+        .forEach(System.out::println);
   }
 
   private List<CompletableFuture<Outcome>> scheduleRuns(
@@ -242,7 +256,7 @@ public final class DeskBenchmark implements Callable<Integer> {
   /** A failure here must not cost the rest of the report. */
   private void addResult(String name, Supplier<String> result) {
     try {
-      summary.add("%-17s %s".formatted(name, result.get()));
+      summary.add(name + ": " + result.get());
     } catch (RuntimeException e) {
       errors.add(name + ": " + e);
     }

@@ -29,6 +29,7 @@ record RunExecutor(ContentHash snapshotId, TrialClock clock, double deadlineSeco
    * What became of one submission.
    *
    * @param seconds from when it was due until its last window was read; infinite if it failed
+   * @param submitSeconds the part of {@code seconds} until the submission was answered
    * @param runs its runs, none if it failed
    * @param readSeconds the part of {@code seconds} that the last run's download took
    */
@@ -36,6 +37,7 @@ record RunExecutor(ContentHash snapshotId, TrialClock clock, double deadlineSeco
       GeneratedRun submission,
       double dueSecond,
       double seconds,
+      double submitSeconds,
       double readSeconds,
       List<Run> runs,
       long byteCount,
@@ -65,14 +67,19 @@ record RunExecutor(ContentHash snapshotId, TrialClock clock, double deadlineSeco
   Outcome executeRun(FencelineClient client, GeneratedRun submission, double dueSecond) {
     try {
       RunRequest request = submission.createRequest(snapshotId);
+      boolean isSweep = !submission.grid().isEmpty();
+      List<Run> runs =
+          isSweep
+              ? client.submitSweep(request, submission.grid())
+              : List.of(client.submitRun(request));
+      double submitSeconds = clock.getSecond() - dueSecond;
       List<Download> downloads =
-          submission.grid().isEmpty()
-              ? List.of(readRun(client, client.submitRun(request)))
-              : readSweep(client, client.submitSweep(request, submission.grid()));
+          isSweep ? readSweep(client, runs) : List.of(readRun(client, runs.getFirst()));
       return new Outcome(
           submission,
           dueSecond,
           clock.getSecond() - dueSecond,
+          submitSeconds,
           downloads.getLast().seconds(),
           downloads.stream().map(Download::run).toList(),
           downloads.stream().mapToLong(Download::byteCount).sum(),
@@ -83,7 +90,7 @@ record RunExecutor(ContentHash snapshotId, TrialClock clock, double deadlineSeco
   }
 
   private static Outcome createFailure(GeneratedRun submission, double dueSecond, String error) {
-    return new Outcome(submission, dueSecond, Double.POSITIVE_INFINITY, 0, List.of(), 0, error);
+    return new Outcome(submission, dueSecond, Double.POSITIVE_INFINITY, 0, 0, List.of(), 0, error);
   }
 
   private List<Download> readSweep(FencelineClient client, List<Run> runs) {

@@ -16,6 +16,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.stream.Stream;
 
@@ -84,8 +85,8 @@ final class TrialChecks implements AutoCloseable {
         });
   }
 
-  /** Prints the outcomes, and returns whether all checks passed. */
-  boolean awaitChecks() {
+  /** Prints the failures, passes a summary to {@code reporter}, and returns whether all passed. */
+  boolean awaitChecks(Consumer<String> reporter) {
     long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
     List<String> passed = new ArrayList<>();
     for (Check check : checks) {
@@ -100,9 +101,8 @@ final class TrialChecks implements AutoCloseable {
         System.out.printf("The check of a %s run failed: %s%n", check.name(), e);
       }
     }
-    System.out.printf(
-        "checks            %d of %d passed (rows or windows: %s)%n",
-        passed.size(), checks.size(), String.join(", ", passed));
+    System.out.println("Rows or windows compared: " + String.join(", ", passed));
+    reporter.accept("%d of %d passed".formatted(passed.size(), checks.size()));
     return passed.size() == checks.size();
   }
 

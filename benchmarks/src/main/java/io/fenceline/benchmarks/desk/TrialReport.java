@@ -1,16 +1,12 @@
 package io.fenceline.benchmarks.desk;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toList;
 
 import io.fenceline.benchmarks.desk.RunExecutor.Outcome;
 import io.fenceline.benchmarks.live.LatencyLog;
-import io.fenceline.client.runs.Run;
-import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -49,13 +45,6 @@ record TrialReport(
                   formatSummary(
                       selectLags(
                           _ -> true, time -> time >= from && time < from + INTERVAL_SECONDS))));
-    }
-    for (LoadClass loadClass : LoadClass.values()) {
-      selectOutcomes(loadClass)
-          .filter(outcome -> outcome.error() == null)
-          .sorted(Comparator.comparingDouble(Outcome::seconds).reversed())
-          .limit(loadClass == LoadClass.INTERACTIVE ? 8 : 2)
-          .forEach(outcome -> lines.add(describeRun(outcome)));
     }
     return lines;
   }
@@ -112,18 +101,9 @@ record TrialReport(
     lines.add(formatRow("lag", selectLags(_ -> true, second -> !isNearBurst(second))));
     lines.add(formatRow("  wide", selectLags(DeskStream::isWide, second -> !isNearBurst(second))));
     if (Double.isFinite(burstSecond)) {
-      double endSecond = burstSecond + TickFeed.BURST_SECONDS;
-      double recoveredSecond =
-          IntStream.range(0, durationSeconds)
-              .filter(this::isNearBurst)
-              .mapToDouble(second -> {
-                double lag = getPercentile(selectLags(_ -> true, time -> time == second), 99);
-                return lag > RECOVERED_LAG_SECONDS ? second + lag : endSecond;
-              })
-              .reduce(endSecond, Math::max);
       lines.add(
           formatRow("lag, burst", selectLags(_ -> true, this::isNearBurst))
-              + "; p99 under 0.25 s again %.1f s after it".formatted(recoveredSecond - endSecond));
+              + "; p99 under 0.25 s again %.1f s after it".formatted(measureRecoverySeconds()));
     }
     lines.add(
         formatRow("first window", streams.stream().mapToDouble(DeskStream::getFirstWindowSeconds)));
@@ -168,6 +148,47 @@ record TrialReport(
         .sum();
   }
 
+  /** Returns a line for each measure that has a target. */
+  List<String> formatTargets() {
+    List<String> lines = new ArrayList<>();
+    for (LoadClass loadClass : LoadClass.values()) {
+      double[] sorted = selectOutcomes(loadClass).mapToDouble(Outcome::seconds).sorted().toArray();
+      if (sorted.length > 0) {
+        lines.add(loadClass + " " + formatSummary(DoubleStream.of(sorted)));
+      }
+      if (sorted.length > 0 && loadClass == LoadClass.INTERACTIVE) {
+        // They give the p99 of three trials together.
+        lines.add(
+            DoubleStream.of(sorted)
+                .skip(Math.max(0, sorted.length - 5))
+                .mapToObj("%.2f"::formatted)
+                .collect(joining(" ", " slowest ", "")));
+      }
+    }
+    if (!streams.isEmpty()) {
+      lines.add("lag " + formatSummary(selectLags(_ -> true, second -> !isNearBurst(second))));
+      if (Double.isFinite(burstSecond)) {
+        lines.add("recovery after the burst %.1f s".formatted(measureRecoverySeconds()));
+      }
+      lines.add(
+          "first window "
+              + formatSummary(streams.stream().mapToDouble(DeskStream::getFirstWindowSeconds)));
+    }
+    return lines;
+  }
+
+  private double measureRecoverySeconds() {
+    double endSecond = burstSecond + TickFeed.BURST_SECONDS;
+    return IntStream.range(0, durationSeconds)
+            .filter(this::isNearBurst)
+            .mapToDouble(second -> {
+              double lag = getPercentile(selectLags(_ -> true, time -> time == second), 99);
+              return lag > RECOVERED_LAG_SECONDS ? second + lag : endSecond;
+            })
+            .reduce(endSecond, Math::max)
+        - endSecond;
+  }
+
   private boolean isNearBurst(double second) {
     return second >= burstSecond && second < burstSecond + BURST_EFFECT_SECONDS;
   }
@@ -193,37 +214,6 @@ record TrialReport(
             IntStream.range(0, durationSeconds)
                 .filter(secondFilter)
                 .mapToDouble(stream::getLagSeconds));
-  }
-
-  private static String describeRun(Outcome outcome) {
-    GeneratedRun run = outcome.submission();
-    return "Slow %s run %s at %.1f s: %.2f s (%.2f s to read; %s), %d sessions, %s, %s"
-        .formatted(
-            run.loadClass(),
-            outcome.runs().getLast().runId(),
-            outcome.dueSecond(),
-            outcome.seconds(),
-            outcome.readSeconds(),
-            describeTimes(outcome.runs().getLast()),
-            run.sessionCount(),
-            new TreeMap<>(run.params()),
-            run.flow()
-                .text()
-                .lines()
-                .filter(line -> line.matches("(output|let (position|range|trend|features)) .*"))
-                .collect(joining("; ")));
-  }
-
-  private static String describeTimes(Run run) {
-    Run.TaskTimes times = run.taskTimes();
-    return times == null
-        ? "no task times"
-        : "%d ms in the cluster, tasks %d inputs %d evaluation %d staging"
-            .formatted(
-                Duration.between(run.submitTime(), requireNonNull(run.finishTime())).toMillis(),
-                times.inputMillis(),
-                times.evaluationMillis(),
-                times.stagingMillis());
   }
 
   private static String formatRow(String name, DoubleStream seconds) {

@@ -7,9 +7,13 @@ import io.fenceline.cluster.blob.StagingPolicy.StoreState;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
+import io.fenceline.core.trace.Phase;
+import io.fenceline.core.trace.PhaseTimes;
+import io.fenceline.core.trace.Trace;
 import io.fenceline.protocol.blob.Receipt;
 import io.fenceline.protocol.blob.StagedBlob;
 import io.fenceline.protocol.blob.StoreProtocol.StageBlobs;
+import io.fenceline.protocol.blob.StoreProtocol.StagingReply;
 import io.fenceline.protocol.cluster.MembershipProtocol.NodeStatus;
 import io.fenceline.protocol.cluster.NodeInfo;
 import io.fenceline.transport.ClusterSecret;
@@ -46,6 +50,7 @@ final class BlobStager {
   private final StageBlobs request;
   private final Map<String, List<Receipt>> receiptsByDomain = new LinkedHashMap<>();
   private @Nullable FirstReceipt firstReceipt;
+  private long lastDiskNanos;
 
   BlobStager(
       Transport transport,
@@ -65,7 +70,8 @@ final class BlobStager {
     List<NodeInfo> upStores =
         activeStores.stream().filter(NodeStatus::isUp).map(NodeStatus::node).toList();
     List<NodeInfo> candidates = rankCandidates(activeStores, upStores);
-    try (var call = new HedgedCall<>(transport, request, candidates, HEDGE_DELAY)) {
+    try (var span = Trace.enterPhase(Phase.STAGING);
+        var call = new HedgedCall<>(transport, request, candidates, HEDGE_DELAY)) {
       boolean expectsReceipt = startAttempts(call, upStores);
       List<StagedBlob> expected =
           IntStream.range(0, request.blobIds().size()).mapToObj(this::describeBlob).toList();
@@ -74,6 +80,13 @@ final class BlobStager {
         probeLateStores(call);
         expectsReceipt = startAttempts(call, upStores);
       }
+      span.divideBy(
+          new PhaseTimes(
+              Map.of(
+                  Phase.FSYNC,
+                  lastDiskNanos,
+                  Phase.STAGING,
+                  call.getElapsedNanos() - lastDiskNanos)));
       if (receiptsByDomain.size() < policy.minCopyCount()) {
         throw new FencelineException(
             call.getErrorCodes().contains(ErrorCode.DISK_FULL)
@@ -109,7 +122,7 @@ final class BlobStager {
   }
 
   /** Observes each store once, and returns whether another receipt is expected. */
-  private boolean startAttempts(HedgedCall<List<Receipt>> call, List<NodeInfo> upStores) {
+  private boolean startAttempts(HedgedCall<StagingReply> call, List<NodeInfo> upStores) {
     if (receiptsByDomain.size() >= policy.copyCount()) {
       return false;
     }
@@ -130,12 +143,12 @@ final class BlobStager {
   }
 
   private StoreState observeStore(
-      HedgedCall<List<Receipt>> call, NodeInfo store, RequestState state) {
+      HedgedCall<StagingReply> call, NodeInfo store, RequestState state) {
     return new StoreState(store, state, call.isResponsive(store), stallDetector.isStalled(store));
   }
 
   private DeferredStores observeDeferred(
-      HedgedCall<List<Receipt>> call, List<NodeInfo> deferredStores, List<NodeInfo> upStores) {
+      HedgedCall<StagingReply> call, List<NodeInfo> deferredStores, List<NodeInfo> upStores) {
     // An overloaded writer briefly suspects every store, which must not cost it a copy.
     boolean ignoresSuspicion = call.getElapsedNanos() < HEDGE_DELAY.toNanos();
     for (NodeInfo store : deferredStores) {
@@ -147,7 +160,7 @@ final class BlobStager {
     return deferredStores.isEmpty() ? DeferredStores.NONE : DeferredStores.UNHEALTHY;
   }
 
-  private void probeLateStores(HedgedCall<List<Receipt>> call) {
+  private void probeLateStores(HedgedCall<StagingReply> call) {
     if (firstReceipt != null
         && call.isDelayed()
         && call.getElapsedNanos() > StallDetector.MAX_DELAY_RATIO * firstReceipt.elapsedNanos()) {
@@ -158,14 +171,15 @@ final class BlobStager {
   }
 
   private void recordReceipts(
-      HedgedCall<List<Receipt>> call,
-      HedgedCall.Reply<List<Receipt>> reply,
+      HedgedCall<StagingReply> call,
+      HedgedCall.Reply<StagingReply> reply,
       List<StagedBlob> expected) {
-    List<Receipt> receipts = reply.value();
+    List<Receipt> receipts = reply.value().receipts();
     if (IntStream.range(0, expected.size())
         .allMatch(index -> receipts.get(index).isValidFor(expected.get(index), secret))) {
       String domain = receipts.getFirst().failureDomain();
       receiptsByDomain.putIfAbsent(domain, receipts);
+      lastDiskNanos = reply.value().diskNanos();
       call.excludeStores(store -> store.failureDomain().equals(domain));
       if (firstReceipt == null) {
         firstReceipt = new FirstReceipt(reply.store(), call.getElapsedNanos());

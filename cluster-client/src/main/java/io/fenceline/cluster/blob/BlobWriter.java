@@ -4,6 +4,8 @@ import io.fenceline.core.BlobId;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
+import io.fenceline.core.trace.Phase;
+import io.fenceline.core.trace.Trace;
 import io.fenceline.protocol.blob.SpacePriority;
 import io.fenceline.protocol.blob.StagedBlob;
 import io.fenceline.protocol.blob.StoreProtocol;
@@ -83,7 +85,7 @@ public final class BlobWriter {
             .map(blob -> blobs.hasLiveReceipts(blob) ? blob : stageAgain(blob))
             .toList();
     for (int restageCount = 0; ; restageCount++) {
-      try {
+      try (var _ = Trace.enterPhase(Phase.COMMIT)) {
         return commit.apply(stagedBlobs);
       } catch (FencelineException e) {
         if (e.getErrorCode() != ErrorCode.STALE_STORE_EPOCH || restageCount == MAX_RESTAGE_COUNT) {

@@ -33,6 +33,7 @@ import io.fenceline.protocol.gate.RunRequest;
 import io.fenceline.protocol.gate.RunSpec;
 import io.fenceline.protocol.gate.RunState;
 import io.fenceline.protocol.gate.RunStatus;
+import io.fenceline.protocol.gate.RunTrace;
 import io.fenceline.protocol.gate.SchedulerRequest;
 import io.fenceline.protocol.gate.SchedulerRequest.ClusterLoad;
 import io.fenceline.protocol.gate.SchedulerRequest.GetClusterLoad;
@@ -75,6 +76,11 @@ public final class GateClient {
   }
 
   public RunStatus submitRun(RunSpec spec) {
+    return submitRun(spec, null);
+  }
+
+  /** {@code requestTime} is when a user's request for the run reached the gateway. */
+  public RunStatus submitRun(RunSpec spec, @Nullable Long requestTime) {
     long byteCount = (long) spec.flow().definition().length + spec.metadata().length;
     if (byteCount > RunSpec.MAX_OPAQUE_BYTE_COUNT) {
       throw new FencelineException(
@@ -82,7 +88,7 @@ public final class GateClient {
           "The flow's definition and metadata have %d bytes; the limit is %d"
               .formatted(byteCount, RunSpec.MAX_OPAQUE_BYTE_COUNT));
     }
-    return callShard(new SubmitRun(spec));
+    return callShard(new SubmitRun(spec, requestTime));
   }
 
   /** Cancels a running run; for any other, only returns its status. */
@@ -138,6 +144,15 @@ public final class GateClient {
   /** Returns as soon as the run has ended, or after {@code wait} (at most 30 seconds). */
   public RunStatus awaitRun(RunId runId, Duration wait) {
     return callShard(new GetRun(runId, wait.toMillis()));
+  }
+
+  public RunTrace getRunTrace(RunId runId) {
+    return callShard(new RunTrace.GetRunTrace(runId));
+  }
+
+  /** Never blocks or fails. */
+  public void reportDownload(RunId runId, long nanos) {
+    var _ = groupClient.send(new RunTrace.ReportDownload(runId, nanos));
   }
 
   public RunSpec getRunSpec(RunId runId) {

@@ -12,6 +12,7 @@ import io.fenceline.protocol.blob.SpacePriority;
 import io.fenceline.protocol.blob.StagedBlob;
 import io.fenceline.protocol.blob.StoreProtocol.DiskStall;
 import io.fenceline.protocol.blob.StoreProtocol.StageBlobs;
+import io.fenceline.protocol.blob.StoreProtocol.StagingReply;
 import io.fenceline.protocol.cluster.MembershipProtocol.NodeStatus;
 import io.fenceline.protocol.cluster.NodeInfo;
 import io.fenceline.protocol.cluster.NodeRole;
@@ -86,16 +87,18 @@ class BlobStagerTest {
     return STORES.stream().filter(node -> node.address().equals(address)).findFirst().orElseThrow();
   }
 
-  private static List<Receipt> signReceipts(NodeInfo store) {
-    return List.of(
-        Receipt.sign(
-            SECRET,
-            store.nodeId(),
-            store.failureDomain(),
-            1,
-            BLOB_ID,
-            ContentHash.of(CONTENT),
-            CONTENT.length));
+  private static StagingReply signReceipts(NodeInfo store) {
+    return new StagingReply(
+        List.of(
+            Receipt.sign(
+                SECRET,
+                store.nodeId(),
+                store.failureDomain(),
+                1,
+                BLOB_ID,
+                ContentHash.of(CONTENT),
+                CONTENT.length)),
+        0);
   }
 
   private static NodeInfo createStore(int index) {

@@ -65,7 +65,8 @@ final class AttemptHistory {
             lease.fenceToken(),
             durationNanos,
             detail,
-            leases.findRenewalTime(lease.fenceToken()));
+            leases.findRenewalTime(lease.fenceToken()),
+            attempt.trace());
     appendEvent(event);
     if (type == AttemptEvent.Type.EXPIRED
         || type == AttemptEvent.Type.REVOKED
@@ -99,6 +100,7 @@ final class AttemptHistory {
               fenceToken,
               0,
               "fenceToken=%d is stale: %s".formatted(fenceToken, fencing.detail()),
+              null,
               null));
     }
   }
@@ -116,6 +118,11 @@ final class AttemptHistory {
       }
     }
     return events;
+  }
+
+  /** Returns whether no event at or after the wall time {@code time} has been overwritten. */
+  boolean retainsEventsSince(long time) {
+    return lastSequence <= CAPACITY || listEvents(null, 0, 1).getFirst().time() < time;
   }
 
   private void appendEvent(AttemptEvent event) {

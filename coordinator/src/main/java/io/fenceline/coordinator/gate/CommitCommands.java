@@ -87,7 +87,7 @@ final class CommitCommands {
       saveOverlapWrite(commit.lease(), windows, blobs, result);
     }
     if (unverifiedWindows.isEmpty()) {
-      finishWindows(run, task, windows, time);
+      finishWindows(run, task.withTrace(commit.trace()), windows, time);
     } else {
       runCommands.completeFinishedRuns(state.runs.getFlow(run), time);
     }
@@ -99,7 +99,7 @@ final class CommitCommands {
     WindowRange windows = confirmation.windows();
     Task task;
     try {
-      task = requireNextWindows(lease, windows, time);
+      task = requireNextWindows(lease, windows, time).withTrace(confirmation.trace());
     } catch (FencelineException rejection) {
       answerRepeat(lease, windows, List.of(), rejection, time);
       return Ack.INSTANCE;

@@ -129,7 +129,7 @@ public final class GateMachine implements StateMachine<GateEntry> {
 
   private Object applyRequest(GateCommand command, LogTime time) {
     return switch (command) {
-      case SubmitRun(RunSpec spec) -> runCommands.submitRun(spec, time);
+      case SubmitRun submission -> runCommands.submitRun(submission, time);
       case CancelRun(RunId runId) -> runCommands.cancelRun(runId, time);
       case StopStream stop -> runCommands.stopStream(stop.runId(), stop.user(), time);
       case RetryRun(RunId runId) -> runCommands.retryRun(runId, time);
@@ -154,7 +154,7 @@ public final class GateMachine implements StateMachine<GateEntry> {
   /** A submission must not undo its owner's later stop or cancellation of the same flow. */
   private FenceTargets findFenceTargets(GateCommand.FencedRunCommand fenced) {
     RunSpec spec =
-        fenced.command() instanceof SubmitRun(RunSpec submitted)
+        fenced.command() instanceof SubmitRun(RunSpec submitted, _)
             ? submitted
             : state.runs.requireRun(fenced.runId()).spec;
     String run = fenced.runId().text();

@@ -10,6 +10,8 @@ interface GateObserver {
 
   default void onWorkEvent(WorkEvent event) {}
 
+  default void onRunEnded(Run run) {}
+
   /** A flow's runs, tasks or publications have changed. */
   default void onFlowChanged(ContentHash flowId) {}
 }

@@ -9,6 +9,7 @@ import io.fenceline.protocol.cluster.GroupRequest;
 import io.fenceline.protocol.gate.GateBatch;
 import io.fenceline.protocol.gate.GateCommand;
 import io.fenceline.protocol.gate.GateQuery;
+import io.fenceline.protocol.gate.RunTrace;
 import io.fenceline.raft.state.ReplicatedGroup;
 import java.time.Duration;
 import java.util.List;
@@ -41,6 +42,8 @@ public final class GateService implements AutoCloseable {
             GateCommand.class,
             GateQuery.class,
             GateBatch.class,
+            RunTrace.GetRunTrace.class,
+            RunTrace.ReportDownload.class,
             WatchWork.class,
             DispatchWork.class)) {
       context

@@ -19,6 +19,8 @@ import io.fenceline.protocol.gate.GateCommand.CommitResult;
 import io.fenceline.protocol.gate.GateCommand.FailAttempt;
 import io.fenceline.protocol.gate.GateQuery;
 import io.fenceline.protocol.gate.RunFailure;
+import io.fenceline.protocol.gate.RunId;
+import io.fenceline.protocol.gate.RunTrace;
 import io.fenceline.protocol.lease.Lease;
 import io.fenceline.protocol.lease.RenewLeases;
 import io.fenceline.protocol.tier.TierCommand;
@@ -42,6 +44,7 @@ public final class GateShard implements FencedGroup {
 
   private final ReplicatedGroup<GateEntry, GateMachine> group;
   private final RunWatches runWatches = new RunWatches();
+  private final RunTraces runTraces = new RunTraces();
   private final AtomicBoolean isTickInFlight = new AtomicBoolean();
 
   /** Non-null while this replica leads. Guarded by the group's lock. */
@@ -63,6 +66,9 @@ public final class GateShard implements FencedGroup {
           group
               .read((machine, now) -> runWatches.readRuns(machine, batch, now))
               .thenCompose(reply -> reply);
+      case RunTrace.GetRunTrace(RunId runId) ->
+          group.read((machine, _) -> runTraces.readTrace(machine.getState(), runId));
+      case RunTrace.ReportDownload report -> recordDownload(report);
       case WatchWork watch -> watchWork(watch);
       case DispatchWork dispatch -> dispatchWork(dispatch);
       case RenewLeases renewal -> renewLeases(renewal);
@@ -112,6 +118,14 @@ public final class GateShard implements FencedGroup {
   /** Reads without a quorum, because the scheduler's view is only advisory. */
   private CompletableFuture<Object> watchWork(WatchWork request) {
     return group.readLocal((_, now) -> requireLongPolls().watchWork(request.cursor(), now));
+  }
+
+  private CompletableFuture<Object> recordDownload(RunTrace.ReportDownload report) {
+    if (!group.isLeader()) {
+      throw createNotLeaderException();
+    }
+    return CompletableFuture.completedFuture(
+        group.readLocal((_, _) -> runTraces.recordDownload(report)));
   }
 
   private CompletableFuture<Object> dispatchWork(DispatchWork request) {
@@ -205,6 +219,7 @@ public final class GateShard implements FencedGroup {
 
     @Override
     public void onEntriesApplied(GateMachine machine, LogTime now) {
+      requireLongPolls().takeEndedRuns().forEach(run -> runTraces.recordEnd(run, now));
       requireLongPolls().answerReadyRequests(now);
     }
   }

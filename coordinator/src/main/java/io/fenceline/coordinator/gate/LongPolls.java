@@ -36,6 +36,7 @@ final class LongPolls implements GateObserver {
   private final Map<ContentHash, List<Waiter<GateQuery>>> queriesByFlow = new LinkedHashMap<>();
   private final List<Waiter<WorkCursor>> watches = new ArrayList<>();
   private final Set<ContentHash> changedFlowIds = new LinkedHashSet<>();
+  private final List<Run> endedRuns = new ArrayList<>();
   private int queryCount;
 
   LongPolls(GateState state, long journalId) {
@@ -51,6 +52,18 @@ final class LongPolls implements GateObserver {
   @Override
   public void onFlowChanged(ContentHash flowId) {
     changedFlowIds.add(flowId);
+  }
+
+  @Override
+  public void onRunEnded(Run run) {
+    endedRuns.add(run);
+  }
+
+  /** Returns the runs that have ended since the last call. */
+  List<Run> takeEndedRuns() {
+    List<Run> runs = List.copyOf(endedRuns);
+    endedRuns.clear();
+    return runs;
   }
 
   CompletableFuture<Object> answerQuery(GateQuery query, LogTime now) {

@@ -28,7 +28,9 @@ final class Run {
       @Nullable String stoppedBy,
       boolean isReleased,
       int retryCount,
-      @Nullable TaskTimes taskTimes) {}
+      @Nullable TaskTimes taskTimes,
+      @Nullable Long requestTime,
+      @Nullable Long readyTime) {}
 
   /**
    * The parts that a stream has committed from window {@code start} on, and no task rolls up yet.
@@ -47,6 +49,12 @@ final class Run {
   @Nullable TaskTimes taskTimes;
   boolean isReleased;
   int retryCount;
+
+  /** When its request reached a gateway. Null if the cluster submitted it, or release 0.5.0 did. */
+  @Nullable Long requestTime;
+
+  /** When it was last released or retried. */
+  @Nullable Long readyTime;
 
   /**
    * While a run that reuses publications is running, this is its flow's set of published windows.
@@ -69,6 +77,8 @@ final class Run {
             null,
             false,
             0,
+            null,
+            null,
             null));
   }
 
@@ -86,6 +96,8 @@ final class Run {
     isReleased = stored.isReleased();
     retryCount = stored.retryCount();
     taskTimes = stored.taskTimes();
+    requestTime = stored.requestTime();
+    readyTime = stored.readyTime();
   }
 
   /** Returns whether the run must get no task. The scheduler does not know of such a run. */
@@ -117,7 +129,9 @@ final class Run {
         stoppedBy,
         isReleased,
         retryCount,
-        taskTimes);
+        taskTimes,
+        requestTime,
+        readyTime);
   }
 
   RunStatus toStatus() {

@@ -37,7 +37,8 @@ final class RunCommands {
     this.transitions = transitions;
   }
 
-  RunStatus submitRun(RunSpec spec, LogTime time) {
+  RunStatus submitRun(GateCommand.SubmitRun command, LogTime time) {
+    RunSpec spec = command.spec();
     Optional<Run> existing = state.runs.findRun(spec.runId());
     if (existing.isPresent()) {
       requireSameSubmission(existing.get().spec, spec);
@@ -49,7 +50,9 @@ final class RunCommands {
           "Windows %s are outside %s".formatted(spec.windows(), WindowRange.ALL));
     }
     requireCapacity(spec, time.policy());
-    return startRun(state.runs.insertRun(spec, time), time);
+    Run run = state.runs.insertRun(spec, time);
+    run.requestTime = command.requestTime();
+    return startRun(run, time);
   }
 
   RunStatus retryRun(RunId runId, LogTime time) {
@@ -61,7 +64,7 @@ final class RunCommands {
     run.isReleased = false;
     run.retryCount += run.spec.supervision() == null ? 0 : 1;
     state.runs.markRunning(run);
-    return startRun(run, time);
+    return resumeRun(run, time);
   }
 
   RunStatus releaseRun(GateCommand.ReleaseRun command, LogTime time) {
@@ -70,7 +73,7 @@ final class RunCommands {
       return run.toStatus();
     }
     run.isReleased = true;
-    return startRun(run, time);
+    return resumeRun(run, time);
   }
 
   RunStatus failSupervisedRun(GateCommand.FailRun command, LogTime time) {
@@ -123,6 +126,13 @@ final class RunCommands {
         .anyMatch(task -> task.kind() == TaskKind.RANGE && task.attempt() != null);
   }
 
+  private RunStatus resumeRun(Run run, LogTime time) {
+    if (time.policy().tracesRuns()) {
+      run.readyTime = time.wallNanos();
+    }
+    return startRun(run, time);
+  }
+
   private RunStatus startRun(Run run, LogTime time) {
     if (!run.isHeld()) {
       state.observer.onWorkEvent(new RunStarted(run.spec));
@@ -141,6 +151,7 @@ final class RunCommands {
           task, "the run's state became " + finalState.name().toLowerCase(Locale.ROOT), time);
     }
     state.runs.markEnded(run, finalState, failure, time);
+    state.observer.onRunEnded(run);
     if (!run.isHeld()) {
       state.observer.onWorkEvent(new RunEnded(run.spec.runId()));
     }

@@ -1,6 +1,7 @@
 package io.fenceline.coordinator.gate;
 
 import io.fenceline.core.schedule.WindowRange;
+import io.fenceline.protocol.gate.AttemptTrace;
 import io.fenceline.protocol.gate.RunId;
 import io.fenceline.protocol.gate.TaskKind;
 import io.fenceline.protocol.lease.Lease;
@@ -29,9 +30,15 @@ public record Task(
    * @param incarnation the only process of the holder that may receive the assignment
    * @param windows the task's unfinished windows at the grant
    * @param isPublished whether all of them were published at the grant
+   * @param trace that of its last commit
    */
   public record Attempt(
-      Lease lease, long incarnation, WindowRange windows, boolean isPublished, long grantNanos) {}
+      Lease lease,
+      long incarnation,
+      WindowRange windows,
+      boolean isPublished,
+      long grantNanos,
+      @Nullable AttemptTrace trace) {}
 
   /**
    * The consecutive attempts that ended without progress.
@@ -100,6 +107,21 @@ public record Task(
 
   Task withRecovery(@Nullable Recovery newRecovery) {
     return new Task(taskId, runId, kind, windows, attempt, newRecovery, isReleasing);
+  }
+
+  Task withTrace(@Nullable AttemptTrace trace) {
+    if (trace == null || attempt == null) {
+      return this;
+    }
+    var traced =
+        new Attempt(
+            attempt.lease(),
+            attempt.incarnation(),
+            attempt.windows(),
+            attempt.isPublished(),
+            attempt.grantNanos(),
+            trace);
+    return new Task(taskId, runId, kind, windows, traced, recovery, isReleasing);
   }
 
   Task markReleasing() {

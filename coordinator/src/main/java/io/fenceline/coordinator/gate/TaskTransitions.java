@@ -34,7 +34,7 @@ final class TaskTransitions {
     Lease lease = state.leases.grantLease("task-" + task.taskId(), grant.workerId(), time);
     var attempt =
         new Task.Attempt(
-            lease, grant.incarnation(), task.windows(), isPublished, time.elapsedNanos());
+            lease, grant.incarnation(), task.windows(), isPublished, time.elapsedNanos(), null);
     state.history.recordEvent(AttemptEvent.Type.GRANTED, task, attempt, 0, "", time);
     putChangedTask(task.withAttempt(attempt, task.recovery()));
   }

@@ -189,7 +189,7 @@ final class SchedulerFixture {
     long end = assignment.windows().end();
     CommitOutput commit =
         GateFixture.createCommit(lease, start, end, "windows " + start + " " + end);
-    shard.call(new CommitOutput(lease, commit.parts(), measureTask.apply(assignment)));
+    shard.call(new CommitOutput(lease, commit.parts(), measureTask.apply(assignment), null));
     workers.forEach(worker -> worker.assignments.remove(lease));
     exchangeMessages();
   }

@@ -28,6 +28,7 @@ import io.fenceline.gateway.runs.RunMetadata;
 import io.fenceline.gateway.table.ArrowWindowWriter;
 import io.fenceline.gateway.table.TableWriter;
 import io.fenceline.protocol.gate.Publication;
+import io.fenceline.protocol.gate.RunStatus;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Instant;
@@ -213,6 +214,12 @@ public final class ResultRoutes implements RouteGroup {
             : WindowRange.ALL;
     try (WindowScan scan = openScan(call, versions, requested.andThen(published::intersect))) {
       writeRows(call, request, scan, versions.getFirst());
+    }
+    RunStatus run = versions.getFirst().run();
+    if (!versions.getFirst().isFlowVersion()
+        && run.finishTime() != null
+        && run.owner().equals(call.getPrincipal().name())) {
+      gate.reportDownload(run.runId(), System.nanoTime() - call.getArrivalNanos());
     }
   }
 

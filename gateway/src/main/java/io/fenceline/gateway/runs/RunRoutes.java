@@ -4,6 +4,7 @@ import io.fenceline.client.flows.FlowApi.NamedFlow;
 import io.fenceline.client.flows.FlowFiles;
 import io.fenceline.client.http.ErrorResponse;
 import io.fenceline.client.http.IdempotencyKeys;
+import io.fenceline.client.runs.CriticalPath;
 import io.fenceline.client.runs.Run;
 import io.fenceline.client.runs.RunApi;
 import io.fenceline.client.runs.RunRequest;
@@ -116,6 +117,8 @@ public final class RunRoutes implements RouteGroup {
         RunApi.GET_FLOW,
         (_, request) -> describeFlow(gate.getRunSpec(RunId.parse(request.runId()))));
     router.add(RunApi.LIST_ATTEMPTS, (_, request) -> listAttempts(RunId.parse(request.runId())));
+    router.add(
+        RunApi.GET_CRITICAL_PATH, (_, request) -> findCriticalPath(RunId.parse(request.runId())));
     router.add(
         RunApi.CANCEL_RUN,
         (call, request) -> describeRun(gate.cancelRun(getOwnRun(call, request).runId())));
@@ -325,9 +328,12 @@ public final class RunRoutes implements RouteGroup {
 
   /** Each run has its own fence, because it has its own thread. */
   private RunStatus submitSpec(HttpCall call, RunSpec spec) {
+    long requestTime = cluster.getWallNanos() - (System.nanoTime() - call.getArrivalNanos());
     return canUndoStop(spec)
-        ? new SubmissionFence(cluster, call).get().runAction(() -> submitter.submitRun(spec))
-        : submitter.submitRun(spec);
+        ? new SubmissionFence(cluster, call)
+            .get()
+            .runAction(() -> submitter.submitRun(spec, requestTime))
+        : submitter.submitRun(spec, requestTime);
   }
 
   private void registerVersion(RunStatus run, SubmissionFence fence) {
@@ -395,6 +401,10 @@ public final class RunRoutes implements RouteGroup {
   private RunApi.AttemptList listAttempts(RunId runId) {
     Schedule schedule = getSchedule(gate.getRun(runId));
     return new RunApi.AttemptList(AttemptTimeline.listAttempts(gate.listEvents(runId), schedule));
+  }
+
+  private CriticalPath findCriticalPath(RunId runId) {
+    return CriticalPathFinder.findPath(gate.getRunTrace(runId), gate.listEvents(runId));
   }
 
   private RunStatus getOwnRun(HttpCall call, RunApi.RunReference request) {

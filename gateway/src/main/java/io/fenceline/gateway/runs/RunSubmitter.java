@@ -41,9 +41,9 @@ final class RunSubmitter {
   /**
    * Submits a run. A repeat returns the first run, even if its defaults now resolve differently.
    */
-  RunStatus submitRun(RunSpec spec) {
+  RunStatus submitRun(RunSpec spec, long requestTime) {
     try {
-      return gate.submitRun(spec);
+      return gate.submitRun(spec, requestTime);
     } catch (FencelineException e) {
       if (e.getErrorCode() != ErrorCode.ALREADY_EXISTS) {
         throw e;

@@ -42,12 +42,15 @@ public final class StoreProtocol {
    * STALE_FENCE_TOKEN} unless every blob's token is current.
    */
   public record StageBlobs(List<BlobId> blobIds, List<Payload> contents, SpacePriority priority)
-      implements Transfer<List<Receipt>> {
+      implements Transfer<StagingReply> {
     @Override
     public int byteCount() {
       return contents.stream().mapToInt(Payload::getByteCount).sum();
     }
   }
+
+  /** {@code diskNanos} is the time from the request's arrival until its blobs were durable. */
+  public record StagingReply(List<Receipt> receipts, long diskNanos) {}
 
   /** Stores a copy of a committed blob durably, for repair and restore. It earns no receipt. */
   public record CopyBlob(BlobId blobId, Payload content) implements Transfer<Ack> {

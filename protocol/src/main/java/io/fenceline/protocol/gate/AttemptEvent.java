@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param durationNanos for {@code RECOVERED} and {@code ABANDONED}, the time since the task first
  *     lost a lease; for an event that ends an attempt, the time since its grant; otherwise 0
  * @param renewalTime the wall time of the last renewal of the lease, if the attempt still held it
+ * @param trace that of the last commit of a range task's attempt
  */
 public record AttemptEvent(
     long sequence,
@@ -26,7 +27,8 @@ public record AttemptEvent(
     long fenceToken,
     long durationNanos,
     String detail,
-    @Nullable Long renewalTime) {
+    @Nullable Long renewalTime,
+    @Nullable AttemptTrace trace) {
   /** What happened to the attempt. */
   public enum Type {
     GRANTED,

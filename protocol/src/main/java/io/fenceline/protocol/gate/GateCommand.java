@@ -16,9 +16,18 @@ import org.jspecify.annotations.Nullable;
 /** The requests that change a gate shard. Each is applied atomically, and is idempotent. */
 @Polymorphic
 public sealed interface GateCommand {
-  /** Creates a run, or returns the run that an earlier submission created with the same id. */
+  /**
+   * Creates a run, or returns the run that an earlier submission created with the same id.
+   *
+   * @param requestTime when a user's request for it reached the gateway
+   */
   @TypeTag(1)
-  record SubmitRun(RunSpec spec) implements GateCommand, RunRequest<RunStatus> {
+  record SubmitRun(RunSpec spec, @Nullable Long requestTime)
+      implements GateCommand, RunRequest<RunStatus> {
+    public SubmitRun(RunSpec spec) {
+      this(spec, null);
+    }
+
     @Override
     public RunId runId() {
       return spec.runId();
@@ -55,10 +64,11 @@ public sealed interface GateCommand {
    * with its last window. An attempt sends its next commit only after this one's reply.
    */
   @TypeTag(5)
-  record CommitOutput(Lease lease, List<OutputPart> parts, @Nullable TaskTimes times)
+  record CommitOutput(
+      Lease lease, List<OutputPart> parts, @Nullable TaskTimes times, @Nullable AttemptTrace trace)
       implements GateCommand, AttemptRequest<CommitResult>, BlobCommit {
     public CommitOutput(Lease lease, List<OutputPart> parts) {
-      this(lease, parts, null);
+      this(lease, parts, null, null);
     }
 
     @Override
@@ -68,7 +78,7 @@ public sealed interface GateCommand {
 
     public CommitOutput withoutSignatures() {
       return new CommitOutput(
-          lease, parts.stream().map(OutputPart::withoutSignatures).toList(), times);
+          lease, parts.stream().map(OutputPart::withoutSignatures).toList(), times, trace);
     }
   }
 
@@ -85,8 +95,12 @@ public sealed interface GateCommand {
    * over a preview's windows that its gateway has received.
    */
   @TypeTag(6)
-  record ConfirmWindows(Lease lease, WindowRange windows)
-      implements GateCommand, AttemptRequest<Ack> {}
+  record ConfirmWindows(Lease lease, WindowRange windows, @Nullable AttemptTrace trace)
+      implements GateCommand, AttemptRequest<Ack> {
+    public ConfirmWindows(Lease lease, WindowRange windows) {
+      this(lease, windows, null);
+    }
+  }
 
   /** Ends a stream's recovery without a commit: its state is rebuilt and no window is due. */
   @TypeTag(7)

@@ -86,6 +86,11 @@ public record LogPolicy(
       int retainedBatchCount,
       long producerTimeoutNanos) {}
 
+  /** Tells whether a run records when it was released or retried. */
+  public boolean tracesRuns() {
+    return isAtLeast(FeatureLevel.RELEASE_0_6);
+  }
+
   public boolean isAtLeast(int minFeatureLevel) {
     return featureLevel >= minFeatureLevel;
   }

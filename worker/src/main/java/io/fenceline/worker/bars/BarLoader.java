@@ -4,6 +4,8 @@ import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.schedule.Schedule;
 import io.fenceline.core.schedule.WindowRange;
+import io.fenceline.core.trace.Phase;
+import io.fenceline.core.trace.Trace;
 import io.fenceline.engine.bars.BarSource;
 import io.fenceline.engine.bars.block.BarBlock;
 import io.fenceline.engine.columns.FragmentLoader;
@@ -101,7 +103,7 @@ public final class BarLoader {
     var key = new FragmentCache.Key(task.getRun().flow(), null);
     BlockFetcher fetcher =
         openFetcher(task, key, BlockPriority.URGENT, future -> awaitBlocks(task, future));
-    try {
+    try (var _ = Trace.enterPhase(Phase.INPUTS)) {
       BarSource source =
           new FragmentLoader(fetcher, inputs.manifests().getSegments(plan, asOfTime), asOfTime)
               .loadPrefix(Fragment.of(plan, 1), window, window, FragmentLoader.Bounds.NONE)
@@ -158,7 +160,7 @@ public final class BarLoader {
               choosePriority(task, maxLastWindow - firstWindow),
               future -> awaitBlocks(task, evaluator, future));
       long keyCount = REPLAN_FACTOR * key.getChoice().keyCount();
-      try {
+      try (var _ = Trace.enterPhase(Phase.INPUTS)) {
         FragmentLoader.LoadedSource loaded = loadFragment(task, key, fetcher, lastWindow);
         Plan plan = service.getFragment(key).plan();
         keyCount = Math.max(keyCount, Long.highestOneBit(2L * loaded.source().getKeyCount()));

@@ -1,6 +1,8 @@
 package io.fenceline.worker.bars;
 
 import io.fenceline.core.Times;
+import io.fenceline.core.trace.Phase;
+import io.fenceline.core.trace.Trace;
 import io.fenceline.engine.bars.BarSource;
 import io.fenceline.engine.bars.block.BarBlock;
 import io.fenceline.engine.bars.block.BarBlockGroup;
@@ -124,10 +126,12 @@ final class BlockFetcher implements BlockProvider, AutoCloseable {
                 .openReservation(
                     use, "A part of the flow with %d keys".formatted(source.getKeyCount()));
         CorePool.Permit core = service.getCorePool().openPermit(priority::getCoreUse, waiter)) {
-      waiter.accept(
-          reservation.requestGrowth(
-              ColumnComputer.estimateMemoryBytes(column, range, source.getKeyCount())
-                  + source.estimateStringBytes()));
+      try (var _ = Trace.enterPhase(Phase.MEMORY)) {
+        waiter.accept(
+            reservation.requestGrowth(
+                ColumnComputer.estimateMemoryBytes(column, range, source.getKeyCount())
+                    + source.estimateStringBytes()));
+      }
       core.acquireCore();
       return ColumnComputer.computeBlock(
           column,

@@ -4,9 +4,14 @@ import io.fenceline.cluster.blob.BlobWriter;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.Futures;
 import io.fenceline.core.schedule.WindowRange;
+import io.fenceline.core.trace.Phase;
+import io.fenceline.core.trace.PhaseTimes;
+import io.fenceline.core.trace.Trace;
+import io.fenceline.core.trace.Trace.Timed;
 import io.fenceline.protocol.blob.SpacePriority;
 import io.fenceline.protocol.blob.StagedBlob;
 import io.fenceline.protocol.gate.Assignment;
+import io.fenceline.protocol.gate.AttemptTrace;
 import io.fenceline.protocol.gate.GateCommand;
 import io.fenceline.protocol.gate.GateCommand.CommitOutput;
 import io.fenceline.protocol.gate.GateCommand.ConfirmWindows;
@@ -22,6 +27,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs the commit protocol for an attempt's uncommitted parts. Their bytes are kept until the
@@ -34,7 +40,7 @@ final class OutputCommitter {
   private final AttemptLease lease;
   private final SessionServices services;
   private final PartBuffer parts = new PartBuffer();
-  private final List<CompletableFuture<StagedBlob>> stagedParts = new ArrayList<>();
+  private final List<CompletableFuture<Timed<StagedBlob>>> stagedParts = new ArrayList<>();
   private final BlobWriter writer;
 
   // The times since the previous commit.
@@ -77,13 +83,17 @@ final class OutputCommitter {
     Address previewGateway = assignment.run().previewGateway();
     List<WindowRange> overlaps = List.of();
     if (previewGateway != null) {
-      parts.listParts().forEach(part -> deliverPart(previewGateway, part));
+      try (var _ = Trace.enterPhase(Phase.STAGING)) {
+        parts.listParts().forEach(part -> deliverPart(previewGateway, part));
+      }
     } else {
       overlaps = assignment.isPublished() ? List.of(windows) : publishParts();
     }
     if (!overlaps.isEmpty()) {
-      overlaps.forEach(this::verifyOverlap);
-      lease.callGate(new ConfirmWindows(assignment.lease(), windows));
+      try (var _ = Trace.enterPhase(Phase.COMMIT)) {
+        overlaps.forEach(this::verifyOverlap);
+        lease.callGate(new ConfirmWindows(assignment.lease(), windows, readTrace()));
+      }
     }
     parts.clear();
     stagedParts.clear();
@@ -109,9 +119,10 @@ final class OutputCommitter {
     }
   }
 
-  private StagedBlob stagePart(ResultPart part) {
-    StagedBlob blob = writer.stageBlob(part.content());
-    lease.addProgress(blob.byteCount());
+  private Timed<StagedBlob> stagePart(ResultPart part) {
+    Timed<StagedBlob> blob =
+        Trace.measureCall(Phase.STAGING, () -> writer.stageBlob(part.content()));
+    lease.addProgress(blob.value().byteCount());
     return blob;
   }
 
@@ -126,14 +137,28 @@ final class OutputCommitter {
         return progress.result().overlaps();
       }
       if (progress.blob() != null) {
-        stagedParts.add(CompletableFuture.completedFuture(progress.blob()));
+        stagedParts.add(
+            CompletableFuture.completedFuture(new Timed<>(progress.blob(), PhaseTimes.EMPTY)));
       }
     }
     long evaluatedNanos = System.nanoTime();
-    stageParts(parts.getPartCount(), Runnable::run);
-    return writer.commitBlobs(
-        stagedParts.stream().map(Futures::await).toList(),
-        blobs -> sendCommit(blobs, evaluatedNanos));
+    return writer.commitBlobs(finishStaging(), blobs -> sendCommit(blobs, evaluatedNanos));
+  }
+
+  private List<StagedBlob> finishStaging() {
+    try (var span = Trace.enterPhase(Phase.STAGING)) {
+      stageParts(parts.getPartCount(), Runnable::run);
+      List<Timed<StagedBlob>> blobs = stagedParts.stream().map(Futures::await).toList();
+      span.divideBy(
+          blobs.stream().map(Timed::times).reduce(PhaseTimes.EMPTY, PhaseTimes::addTimes));
+      return blobs.stream().map(Timed::value).toList();
+    }
+  }
+
+  private @Nullable AttemptTrace readTrace() {
+    return assignment.run().isStream()
+        ? null
+        : new AttemptTrace(Trace.readTimes(), services.timeSource().getWallNanos());
   }
 
   private List<WindowRange> sendCommit(List<StagedBlob> blobs, long evaluatedNanos) {
@@ -148,7 +173,7 @@ final class OutputCommitter {
                 inputNanos,
                 evaluatedNanos - startNanos - inputNanos,
                 System.nanoTime() - evaluatedNanos);
-    var commit = new CommitOutput(assignment.lease(), outputParts, times);
+    var commit = new CommitOutput(assignment.lease(), outputParts, times, readTrace());
     return services.commitLatencies().measureCall(() -> lease.callGate(commit)).overlaps();
   }
 

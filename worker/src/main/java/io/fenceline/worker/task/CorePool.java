@@ -1,6 +1,8 @@
 package io.fenceline.worker.task;
 
 import io.fenceline.core.Times;
+import io.fenceline.core.trace.Phase;
+import io.fenceline.core.trace.Trace;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
@@ -80,7 +82,9 @@ public final class CorePool {
         grant = requestCore(use.get());
         grantFreeCores();
       }
-      waiter.accept(grant);
+      try (var _ = Trace.enterPhase(Phase.CORES)) {
+        waiter.accept(grant);
+      }
       isRunning = true;
       startNanos = clock.getAsLong();
       startCpuNanos = isShort ? 0 : threadCpuClock.getAsLong();

@@ -3,6 +3,8 @@ package io.fenceline.worker.task;
 import io.fenceline.cluster.catalog.CalendarClient;
 import io.fenceline.core.Futures;
 import io.fenceline.core.Times;
+import io.fenceline.core.trace.Phase;
+import io.fenceline.core.trace.Trace;
 import io.fenceline.engine.state.StateCursor;
 import io.fenceline.flow.plan.Plan;
 import io.fenceline.protocol.gate.RunSpec;
@@ -123,9 +125,11 @@ public final class TaskContext {
   }
 
   private void awaitReservation() {
-    awaitWork(
-        reservation.requestGrowth(stateByteCount + stepByteCount),
-        () -> System.nanoTime() / Times.MILLISECOND);
+    try (var _ = Trace.enterPhase(Phase.MEMORY)) {
+      awaitWork(
+          reservation.requestGrowth(stateByteCount + stepByteCount),
+          () -> System.nanoTime() / Times.MILLISECOND);
+    }
   }
 
   public void releaseState() {
@@ -158,8 +162,10 @@ public final class TaskContext {
   public void idleUntil(CompletableFuture<?> nextStep) {
     commitBeforeIdling();
     nextStep.whenComplete((_, _) -> LockSupport.unpark(thread));
-    while (!nextStep.isDone()) {
-      parkThread(Long.MAX_VALUE);
+    try (var _ = Trace.enterPhase(Phase.INPUTS)) {
+      while (!nextStep.isDone()) {
+        parkThread(Long.MAX_VALUE);
+      }
     }
     long delayNanos =
         Math.min(MAX_STANDBY_DELAY_NANOS, getPlan().getSchedule().getBarDuration() / 2);
@@ -180,8 +186,11 @@ public final class TaskContext {
     output.rewindTo(attempt.getLeaseStart().join());
   }
 
+  /** Waits for an input. */
   public <T> T await(CompletableFuture<T> future) {
-    return awaitWork(future, () -> 0);
+    try (var _ = Trace.enterPhase(Phase.INPUTS)) {
+      return awaitWork(future, () -> 0);
+    }
   }
 
   /** Waits for work that is shared with other tasks, and reports the growth of its progress. */

@@ -2,7 +2,9 @@ package io.fenceline.benchmarks.desk.cluster;
 
 import io.fenceline.node.launcher.LocalCluster;
 import io.fenceline.node.launcher.NodeProcess;
+import io.fenceline.protocol.cluster.NodeRole;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -11,14 +13,19 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * Measures the CPU time and memory of this host's nodes, by role, from its creation. Linux only.
  */
 public final class ProcessMeter {
   private static final String LOAD_GENERATOR = "benchmark";
+  private static final int STEAL_INDEX = 7;
 
   private final List<NodeProcess> nodes;
+  private final long[] startTicks = readHostTicks();
+  private long[] lastTicks = startTicks;
   private final Map<Long, Duration> cpuTimesByPid = new HashMap<>();
   private final Map<String, Double> cpuSecondsByRole = new TreeMap<>();
   private final Map<String, Long> peakKibibytesByRole = new TreeMap<>();
@@ -37,6 +44,7 @@ public final class ProcessMeter {
       node.findProcess().ifPresent(process -> sampleProcess(role, process, kibibytesByRole));
     }
     sampleProcess(LOAD_GENERATOR, ProcessHandle.current(), kibibytesByRole);
+    lastTicks = readHostTicks();
     kibibytesByRole.forEach((role, size) -> peakKibibytesByRole.merge(role, size, Math::max));
   }
 
@@ -60,6 +68,38 @@ public final class ProcessMeter {
         .collect(Collectors.joining(", "));
   }
 
+  /**
+   * Describes the host's steal time, and the workers' greatest anonymous memory plus their present
+   * share of mapped files. Reading that share walks their page tables, so call it afterwards.
+   */
+  public String formatHostUsage() {
+    long mappedKibibytes =
+        nodes.stream()
+            .filter(node -> node.getSpec().role() == NodeRole.WORKER)
+            .flatMap(node -> node.findProcess().stream())
+            .mapToLong(process -> readKibibytes(process, "smaps_rollup", "Pss_(File|Shmem):.*"))
+            .sum();
+    long anonymousKibibytes = peakKibibytesByRole.getOrDefault(NodeRole.WORKER.toString(), 0L);
+    return "workers with mappings %.1f GB; steal %.1f%%"
+        .formatted(
+            (anonymousKibibytes + mappedKibibytes) * 1024 / 1e9,
+            100.0
+                * (lastTicks[STEAL_INDEX] - startTicks[STEAL_INDEX])
+                / (LongStream.of(lastTicks).sum() - LongStream.of(startTicks).sum()));
+  }
+
+  private static long[] readHostTicks() {
+    try (Stream<String> lines = Files.lines(Path.of("/proc/stat"))) {
+      return Stream.of(lines.findFirst().orElseThrow().split(" +"))
+          .skip(1)
+          .limit(STEAL_INDEX + 1)
+          .mapToLong(Long::parseLong)
+          .toArray();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
   private void sampleProcess(
       String role, ProcessHandle process, Map<String, Long> kibibytesByRole) {
     process
@@ -75,9 +115,13 @@ public final class ProcessMeter {
 
   /** Returns 0 for a process that has exited. */
   public static long readAnonymousKibibytes(ProcessHandle process) {
+    return readKibibytes(process, "status", "RssAnon:.*");
+  }
+
+  private static long readKibibytes(ProcessHandle process, String fileName, String linePattern) {
     try {
-      return Files.readAllLines(Path.of("/proc/" + process.pid(), "status")).stream()
-          .filter(line -> line.startsWith("RssAnon:"))
+      return Files.readAllLines(Path.of("/proc/" + process.pid(), fileName)).stream()
+          .filter(line -> line.matches(linePattern))
           .mapToLong(line -> Long.parseLong(line.replaceAll("\\D", "")))
           .sum();
     } catch (IOException e) {
