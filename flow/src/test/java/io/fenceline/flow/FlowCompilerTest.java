@@ -183,7 +183,7 @@ class FlowCompilerTest {
 
   @Test
   void refusesUnknownDefinitionFormat() {
-    assertThatThrownBy(() -> FlowDefinition.decode(Codec.encode(Map.of("format_version", 5))))
-        .hasMessageContaining("formatVersion=5");
+    assertThatThrownBy(() -> FlowDefinition.decode(Codec.encode(Map.of("format_version", 6))))
+        .hasMessageContaining("formatVersion=6");
   }
 }

@@ -128,7 +128,7 @@ class LanguageVersionTest {
     String body = "bar 1d; calendar FX; output x = ffill(c, 5) / adjustment_factor(t.price) and 1";
 
     assertThat(compileBody(body, 1).getSchedule().getLastBar()).isEqualTo(4);
-    assertThatThrownBy(() -> compileBody(body, 2)).hasMessageContaining("carries forward");
+    assertThatThrownBy(() -> compileBody(body, 5)).hasMessageContaining("split as a price move");
   }
 
   @ParameterizedTest
@@ -245,7 +245,7 @@ class LanguageVersionTest {
         "bar 1d; start 2024-01-01T00:00:00Z; state s = 100 * log(c / adjustment_factor(t.price)); output y = s";
 
     assertThat(compileBody(body, 3).hasStates()).isTrue();
-    assertThatThrownBy(() -> compileBody(body, 4)).hasMessageContaining("keeps an adjusted price");
+    assertThatThrownBy(() -> compileBody(body, 5)).hasMessageContaining("keeps an adjusted price");
   }
 
   private static Plan compileBody(String body, int version) {

@@ -119,25 +119,37 @@ class StateValueTest {
       strings = {
         "5 * l - ts_sum(l, 5)",
         "ts_sum(l, 5) - lag(ts_sum(l, 5), 1)",
-        "ts_count(l, 5, min_count = 1) * l - ts_sum(l, 5, min_count = 1)",
         "0.1 * l + lag(l, 1) * 0.2 - 3 * lag(l, 2) / 10 + 100 * diff(l, 1)",
         "100 * (l - lag(l, 1))",
         "100 * log(c / lag(c, 1))",
-        "100 * log(x / lag(c, 1))",
-        "100 * log(c / first(t.x))",
-        "100 * (log(x) - lag(l, 1))",
-        "100 * log(x / lag(x, 1) * lag(adjustment_factor(t.x), 1))",
-        "100 * log(c * adjustment_factor(t.x))",
-        "100 * log(c * (sum(t.x) / adjustment_factor(t.inverse)))",
         "100 * l - 100 * ts_forecast(l, [lag(l, 1)], 9)",
         "100 * l - coalesce(100 * lag(l, 1), 100 * l)",
-        "if(x > 1, 2 * l, 0) - if(x > 1, 2 * lag(l, 1), 0)",
-        "if(0, 100 * l, 1)",
         "if(2 * l > 2 * lag(l, 1), 1, prior(s))",
         "0 * l"
       })
   void acceptsScaledLogarithmsThatCancel(String expression) {
     assertThat(compileLogarithmState(expression).hasStates()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ts_count(l, 5, min_count = 1) * l - ts_sum(l, 5, min_count = 1)",
+        "100 * log(x / lag(c, 1))",
+        "100 * log(c / first(t.x))",
+        "100 * (log(x) - lag(l, 1))",
+        "100 * log(c * adjustment_factor(t.x))",
+        "100 * log(c * (sum(t.x) / adjustment_factor(t.inverse)))",
+        "if(x > 1, 2 * l, 0) - if(x > 1, 2 * lag(l, 1), 0)",
+        "if(0, 100 * l, 1)",
+        "tanh(c)",
+        "floor(c) + cs_mean(c)"
+      })
+  void acceptsAnUnprovedCancellationOnlyIfItIsDeclared(String expression) {
+    assertThatThrownBy(() -> compileLogarithmState(expression))
+        .hasMessageContainingAll("not proved to cancel", "split_invariant(...)");
+    assertThat(compileLogarithmState("split_invariant(%s)".formatted(expression)).hasStates())
+        .isTrue();
   }
 
   private static Plan compileLogarithmState(String expression) {

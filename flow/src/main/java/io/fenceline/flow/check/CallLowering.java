@@ -19,9 +19,7 @@ import io.fenceline.flow.plan.RecordExpression;
 import io.fenceline.flow.plan.Term;
 import io.fenceline.flow.syntax.Position;
 import io.fenceline.flow.syntax.Token;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
@@ -35,12 +33,16 @@ final class CallLowering {
   private final PlanBuilder builder;
 
   private final Declarations declarations;
-  private final Map<Term, FactorPower> factorPowers = new HashMap<>();
-  private final Map<Term, FactorDependence> factorDependences = new HashMap<>();
+  private final SplitAdjustments splitAdjustments;
 
   CallLowering(PlanBuilder builder, Declarations declarations) {
     this.builder = builder;
     this.declarations = declarations;
+    splitAdjustments = new SplitAdjustments(this, builder.getSchedule());
+  }
+
+  SplitAdjustments getSplitAdjustments() {
+    return splitAdjustments;
   }
 
   Value.Bars lowerNumber(double number) {
@@ -58,8 +60,12 @@ final class CallLowering {
   }
 
   Value.Records lowerColumn(Value.Dataset dataset, Token column) {
-    return RecordLowering.lowerColumn(
-        dataset, column, builder.getSchedule().getCalendar() != null, declarations.getVersion());
+    return splitAdjustments.deriveColumn(
+        RecordLowering.lowerColumn(
+            dataset,
+            column,
+            builder.getSchedule().getCalendar() != null,
+            declarations.getVersion()));
   }
 
   Value lowerCall(BoundCall call) {
@@ -69,57 +75,19 @@ final class CallLowering {
       return operand.value();
     }
     call.findArgument("refit").ifPresent(refit -> requireCalendar(refit.position(), "refit"));
-    Value value = lowerByFamily(call);
-    if (!(value instanceof Value.Bars bars)
-        || !declarations.getVersion().isAtLeast(LanguageVersion.V2)) {
-      return value;
+    Value.Operand value = lowerByFamily(call);
+    if (declarations.getVersion().isAtLeast(LanguageVersion.V5)) {
+      value = splitAdjustments.adjustResult(call, value);
     }
-    factorPowers.put(
-        bars.term(),
-        FactorPower.deriveFromCall(
-            call,
-            call.getOperands().stream()
-                .map(operand ->
-                    operand.value() instanceof Value.Bars each
-                        ? getFactorPower(each.term())
-                        : FactorPower.NONE)
-                .toList()));
-    if (declarations.getVersion().isAtLeast(LanguageVersion.V4)) {
-      List<FactorDependence> operands =
-          call.getOperands().stream().map(this::getFactorDependence).toList();
-      factorDependences.putIfAbsent(
-          bars.term(), FactorDependence.deriveFromCall(call, bars.term(), operands));
-    }
-    return new Value.Bars(
-        bars.term(),
-        bars.constant(),
-        Adjustment.checkCall(call, builder.getSchedule()),
-        isUnboundByLogic(call, bars.term().getTyping()),
-        bars.lags());
-  }
-
-  /** Tells whether {@code term} is known to be in the units of an {@code adjustment_factor}. */
-  boolean isAdjusted(Term term) {
-    return !getFactorPower(term).equals(FactorPower.NONE)
-        || factorDependences.getOrDefault(term, FactorDependence.UNKNOWN).isProvedDependent();
-  }
-
-  /** Records that no {@code adjustment_factor} changes {@code term}. */
-  void markInvariant(Term term) {
-    factorDependences.put(term, FactorDependence.INVARIANT);
-  }
-
-  private FactorDependence getFactorDependence(Argument operand) {
-    if (operand.findConstant() != null) {
-      return FactorDependence.INVARIANT;
-    }
-    return operand.value() instanceof Value.Bars bars
-        ? factorDependences.getOrDefault(bars.term(), FactorDependence.UNKNOWN)
-        : FactorDependence.UNADJUSTED;
-  }
-
-  private FactorPower getFactorPower(Term term) {
-    return factorPowers.getOrDefault(term, FactorPower.NONE);
+    return value instanceof Value.Bars bars
+            && declarations.getVersion().isAtLeast(LanguageVersion.V2)
+        ? new Value.Bars(
+            bars.term(),
+            bars.constant(),
+            bars.basis(),
+            isUnboundByLogic(call, bars.term().getTyping()),
+            bars.lags())
+        : value;
   }
 
   private static boolean isUnboundByLogic(BoundCall call, Typing typing) {
@@ -131,7 +99,7 @@ final class CallLowering {
                     || (isLogical && operand.requireTerm().getTyping().keyBound()));
   }
 
-  private Value lowerByFamily(BoundCall call) {
+  private Value.Operand lowerByFamily(BoundCall call) {
     return switch (call.getOperator().getFamily()) {
       case ELEMENTWISE -> lowerElementwise(call);
       case RECORD_JOIN -> RecordLowering.lowerJoin(call);
@@ -142,11 +110,14 @@ final class CallLowering {
       case TIME_SERIES -> new Value.Bars(lowerTimeSeries(call));
       case PANEL -> new Value.Bars(lowerPanel(call));
       case CROSS_SECTION -> new Value.Bars(lowerCrossSection(call));
-      case SPECIAL -> new Value.Bars(lowerSpecial(call));
+      case SPECIAL ->
+          call.getOperator().getName().equals("split_invariant")
+              ? call.getOperands().getFirst().requireOperand()
+              : new Value.Bars(lowerSpecial(call));
     };
   }
 
-  private Value lowerElementwise(BoundCall call) {
+  private Value.Operand lowerElementwise(BoundCall call) {
     List<Argument> variables =
         call.getOperands().stream().filter(operand -> operand.findConstant() == null).toList();
     long recordCount =

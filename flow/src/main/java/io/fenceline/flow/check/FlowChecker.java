@@ -11,6 +11,7 @@ import io.fenceline.flow.operator.Typing;
 import io.fenceline.flow.plan.Input;
 import io.fenceline.flow.plan.Plan;
 import io.fenceline.flow.plan.PlanBuilder;
+import io.fenceline.flow.plan.Term;
 import io.fenceline.flow.syntax.Expression;
 import io.fenceline.flow.syntax.Position;
 import io.fenceline.flow.syntax.SourceExpander;
@@ -76,6 +77,7 @@ public final class FlowChecker {
     var assumption = Optional.of(States.Assumption.INITIAL);
     do {
       checker = new FlowChecker(flowStart, overrides, declarations, assumption.orElseThrow());
+      statements.forEach(checker::declareAdjustment);
       statements.forEach(checker::checkStatement);
       assumption = checker.states.findNextAssumption();
     } while (assumption.isPresent());
@@ -95,6 +97,17 @@ public final class FlowChecker {
                 .formatted(input.getLabel()),
             "Write 'delay %s', or read an earlier window with lag(...) or latest(...)."
                 .formatted(Times.formatDuration(delay, 0)));
+  }
+
+  private void declareAdjustment(Statement statement) {
+    if (statement instanceof Statement.Adjustment(var columns, var factorCall, int exponent)) {
+      Term factor = expressions.checkExpression(factorCall).requireTerm();
+      for (Expression column : columns) {
+        lowering
+            .getSplitAdjustments()
+            .declareColumn(expressions.checkExpression(column), factor, exponent);
+      }
+    }
   }
 
   private void checkStatement(Statement statement) {

@@ -23,21 +23,23 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A state's typing can depend on later states, so the checker repeats its pass. At first it
  * takes each state to be both global and key-bound, which every operator accepts. It marks those
- * whose expression is not global as per-key until it finds no more, and then the rest as global.
- * Not thread-safe.
+ * whose expression is not global as per-key until it finds no more, and then the rest as global. It
+ * likewise finds the states that keep a recorded value, which no factor can adjust afterwards. Not
+ * thread-safe.
  */
 final class States {
   private static final int MAX_STATE_COUNT = 256;
 
   /** {@code isFinal} tells that all states outside {@code perKeyNames} are global. */
-  record Assumption(Set<String> perKeyNames, boolean isFinal) {
-    static final Assumption INITIAL = new Assumption(Set.of(), false);
+  record Assumption(Set<String> perKeyNames, Set<String> recordedNames, boolean isFinal) {
+    static final Assumption INITIAL = new Assumption(Set.of(), Set.of(), false);
   }
 
   private final PlanBuilder builder;
   private final CallLowering lowering;
   private final Assumption assumption;
   private final Set<String> perKeyNames;
+  private final Set<String> recordedNames;
 
   /** States are numbered in the order of their first mention, so that no id covers a name. */
   private final Map<String, Integer> indexes = new HashMap<>();
@@ -50,6 +52,7 @@ final class States {
     this.lowering = lowering;
     this.assumption = assumption;
     perKeyNames = new HashSet<>(assumption.perKeyNames());
+    recordedNames = new HashSet<>(assumption.recordedNames());
   }
 
   /** Returns the name of the state that {@code value} is. */
@@ -67,9 +70,12 @@ final class States {
     if (!indexes.containsKey(name)) {
       undefinedNames.put(name, position);
     }
-    Term prior = createPrior(name, getTyping(name));
-    lowering.markInvariant(prior);
-    return new Value.Bars(prior).withLags(LagDependence.ofAge(1));
+    return new Value.Bars(createPrior(name, getTyping(name)))
+        .withBasis(
+            recordedNames.contains(name)
+                ? SplitBasis.RECORDED.withAge(SplitBasis.UNKNOWN_AGE)
+                : SplitBasis.INVARIANT)
+        .withLags(LagDependence.ofAge(1));
   }
 
   /** {@code name} is qualified. */
@@ -80,13 +86,9 @@ final class States {
               "The flow has more than %s states".formatted(MAX_STATE_COUNT), "Split the flow.");
     }
     Term term = value.requireNumber().requireTerm();
-    if (lowering.isAdjusted(term)) {
-      throw value
-          .position()
-          .createError(
-              "State '%s' keeps an adjusted price or quantity, which cannot be compared with a later bar's after a split"
-                  .formatted(name.text()),
-              "Keep returns instead, as in coalesce(prior(growth), 1) * close / lag(close, 1).");
+    SplitBasis basis = SplitRules.checkState(name.text(), value);
+    if (basis.kind() == SplitBasis.Kind.RECORDED) {
+      recordedNames.add(name.text());
     }
     if (condition != null) {
       term =
@@ -105,6 +107,7 @@ final class States {
     undefinedNames.remove(name.text());
     definitions.put(state, name);
     return new Value.Bars(state)
+        .withBasis(basis)
         .withLags(
             LagAnalysis.mergeArguments(
                     Stream.concat(Stream.of(value), Stream.ofNullable(condition)))
@@ -121,9 +124,12 @@ final class States {
               definitions.values().stream().map(Token::text).toList(),
               "Declare it with 'state', or read an earlier bar with lag(...)."));
     });
-    return definitions.isEmpty() || assumption.isFinal()
+    boolean isStable = assumption.isFinal() && recordedNames.equals(assumption.recordedNames());
+    return definitions.isEmpty() || isStable
         ? Optional.empty()
-        : Optional.of(new Assumption(perKeyNames, perKeyNames.equals(assumption.perKeyNames())));
+        : Optional.of(
+            new Assumption(
+                perKeyNames, recordedNames, perKeyNames.equals(assumption.perKeyNames())));
   }
 
   /**

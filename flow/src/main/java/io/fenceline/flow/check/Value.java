@@ -13,6 +13,10 @@ sealed interface Value {
   /** A number or string, per bar or per record. */
   sealed interface Operand extends Value {
     ValueType getType();
+
+    SplitBasis basis();
+
+    Operand withBasis(SplitBasis newBasis);
   }
 
   /**
@@ -25,12 +29,12 @@ sealed interface Value {
   record Bars(
       Term term,
       @Nullable RecordExpression constant,
-      Adjustment adjustment,
+      SplitBasis basis,
       boolean isUnboundByLogic,
       LagDependence lags)
       implements Operand {
     Bars(Term term, @Nullable RecordExpression constant) {
-      this(term, constant, Adjustment.NONE, false, LagDependence.NONE);
+      this(term, constant, SplitBasis.UNITLESS, false, LagDependence.NONE);
     }
 
     Bars(Term term) {
@@ -38,12 +42,17 @@ sealed interface Value {
     }
 
     Bars withLags(LagDependence newLags) {
-      return new Bars(term, constant, adjustment, isUnboundByLogic, newLags);
+      return new Bars(term, constant, basis, isUnboundByLogic, newLags);
     }
 
     @Override
     public ValueType getType() {
       return term.getTyping().type();
+    }
+
+    @Override
+    public Bars withBasis(SplitBasis newBasis) {
+      return new Bars(term, constant, newBasis, isUnboundByLogic, lags);
     }
   }
 
@@ -53,11 +62,21 @@ sealed interface Value {
    * @param input the input whose columns it reads outside {@code asof}, if any
    * @param size the number of nodes in the expression's tree
    */
-  record Records(RecordExpression expression, @Nullable Input input, int size, int depth)
+  record Records(
+      RecordExpression expression, @Nullable Input input, int size, int depth, SplitBasis basis)
       implements Operand {
+    Records(RecordExpression expression, @Nullable Input input, int size, int depth) {
+      this(expression, input, size, depth, SplitBasis.UNITLESS);
+    }
+
     @Override
     public ValueType getType() {
       return expression.type();
+    }
+
+    @Override
+    public Records withBasis(SplitBasis newBasis) {
+      return new Records(expression, input, size, depth, newBasis);
     }
   }
 

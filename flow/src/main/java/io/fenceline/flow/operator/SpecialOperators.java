@@ -28,8 +28,13 @@ final class SpecialOperators {
               .values("state"),
           define(
                   "adjustment_factor",
-                  "The product of a dataset's column over the event times from the bar's end to the window's end; 1 if there are none. `close / adjustment_factor(splits.ratio)` is the split-adjusted price.")
+                  "The product of a dataset's column over the event times from the bar's end to the window's end; 1 if there are none. `close / adjustment_factor(splits.ratio)` is the split-adjusted price, which the statement [`adjust`](language.md#adjusted-prices) gives by itself.")
               .values("column"),
+          define(
+                  "split_invariant",
+                  "x itself, per bar or per record. It tells the compiler that no split changes x; see [adjusted prices](language.md#adjusted-prices).")
+              .since(LanguageVersion.V5)
+              .values("x"),
           define(
                   "bar_index",
                   "The bar's number in the calendar, from 0. Without a calendar, its end divided by the bar duration.")

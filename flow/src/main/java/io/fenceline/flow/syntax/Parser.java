@@ -12,6 +12,7 @@ public final class Parser {
           "include",
           "plugin",
           "input",
+          "adjust",
           "calendar",
           "bar",
           "window",
@@ -76,6 +77,7 @@ public final class Parser {
       case "for" -> parseLoop(keyword);
       case "bar", "window", "delay" -> parseTiming(keyword);
       case "input" -> parseInput();
+      case "adjust" -> parseAdjustment();
       case "start" ->
           new Statement.Directive(
               keyword,
@@ -147,6 +149,24 @@ public final class Parser {
         dataset,
         alias,
         tokens.readElements("]", () -> tokens.requireKind(Token.Kind.STRING, usage).text()));
+  }
+
+  private Statement parseAdjustment() {
+    String usage =
+        "Write 'adjust price [p.open, p.close] by splits.ratio', or the same with 'quantity'.";
+    boolean isQuantity = tokens.skipIf("quantity");
+    if (!isQuantity) {
+      tokens.requireSymbol("price", usage);
+    }
+    tokens.requireSymbol("[", usage);
+    List<Expression> columns = tokens.readElements("]", expressions::parseExpression);
+    tokens.requireSymbol("by", usage);
+    Expression ratio = expressions.parseExpression();
+    return new Statement.Adjustment(
+        columns,
+        new Expression.Call(
+            ratio.position(), "adjustment_factor", List.of(new Expression.Argument(null, ratio))),
+        isQuantity ? 1 : -1);
   }
 
   private Statement parseAssignment(Token keyword) {

@@ -7,7 +7,10 @@ import org.jspecify.annotations.Nullable;
 public sealed interface Statement {
   /** Tells whether the statement applies to the whole flow, wherever it stands. */
   default boolean isDeclaration() {
-    return this instanceof Directive || this instanceof Timing || this instanceof InputDeclaration;
+    return this instanceof Directive
+        || this instanceof Timing
+        || this instanceof InputDeclaration
+        || this instanceof Adjustment;
   }
 
   /**
@@ -21,6 +24,15 @@ public sealed interface Statement {
 
   /** {@code input dataset as alias keys [...]}. The alias defaults to the dataset's name. */
   record InputDeclaration(Token dataset, Token alias, @Nullable List<String> keys)
+      implements Statement {}
+
+  /**
+   * {@code adjust price [columns] by ratio}, or the same with {@code quantity}.
+   *
+   * @param factorCall {@code adjustment_factor(ratio)}
+   * @param exponent the power of that factor which adjusts the columns
+   */
+  record Adjustment(List<Expression> columns, Expression factorCall, int exponent)
       implements Statement {}
 
   /** {@code param}, {@code let} or {@code output}, with a name and a value. */

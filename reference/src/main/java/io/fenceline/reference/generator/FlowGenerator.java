@@ -21,6 +21,7 @@ import java.util.stream.Stream;
  * operator catalog, so a new operator is covered without a change here. Not thread-safe.
  */
 public final class FlowGenerator {
+  private static final String FACTOR = "split_invariant(adjustment_factor(splits.ratio))";
   private static final Map<String, List<String>> NUMBER_COLUMNS =
       Map.of(
           "trades",
@@ -203,9 +204,9 @@ public final class FlowGenerator {
       case 6 ->
           quantizeValue(
               choose(
-                  // is_null lets the compiler accept the factor beside a carried-forward value.
-                  "(adjustment_factor(splits.ratio) + 0 * is_null(%s))".formatted(name),
-                  "(%s / (adjustment_factor(splits.ratio) + is_null(%s)))".formatted(name, name)));
+                  // split_invariant lets the compiler accept the factor beside any value.
+                  "(%s + 0 * is_null(%s))".formatted(FACTOR, name),
+                  "(%s / (%s + is_null(%s)))".formatted(name, FACTOR, name)));
       case 7 ->
           "(%s %s %s)"
               .formatted(

@@ -1,0 +1,125 @@
+package io.fenceline.flow.check;
+
+import static java.util.Objects.requireNonNull;
+
+import io.fenceline.core.ContentHash;
+import io.fenceline.core.schedule.Schedule;
+import io.fenceline.flow.check.SplitBasis.Kind;
+import io.fenceline.flow.operator.Family;
+import io.fenceline.flow.plan.Input;
+import io.fenceline.flow.plan.RecordExpression;
+import io.fenceline.flow.plan.Term;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives each value its {@link SplitBasis}, and applies the factors of the {@code adjust} statements
+ * to the aggregates and first releases of their columns. Not thread-safe.
+ */
+final class SplitAdjustments {
+  private record Column(@Nullable Input input, RecordExpression expression) {}
+
+  private final CallLowering lowering;
+  private final Schedule schedule;
+  private final Map<Column, SplitDegree> columnDegrees = new HashMap<>();
+  private final Map<ContentHash, Term> declaredFactors = new HashMap<>();
+  private final Set<ContentHash> factorHashes = new HashSet<>();
+
+  SplitAdjustments(CallLowering lowering, Schedule schedule) {
+    this.lowering = lowering;
+    this.schedule = schedule;
+  }
+
+  /** Declares that {@code column} is adjusted by {@code factor} to the power {@code exponent}. */
+  void declareColumn(Argument column, Term factor, int exponent) {
+    if (!(column.requireNumber().value() instanceof Value.Records records
+        && records.expression() instanceof RecordExpression.Column)) {
+      throw column
+          .position()
+          .createError("'adjust' takes columns", "List them as in [p.open, p.close].");
+    }
+    SplitDegree added = SplitDegree.ofFactor(factor.getHash(), exponent);
+    var key = new Column(records.input(), records.expression());
+    SplitDegree existing = columnDegrees.getOrDefault(key, SplitDegree.ZERO);
+    if (!existing.sharesFactorWith(added)) {
+      columnDegrees.put(key, existing.multiplyBy(added));
+      declaredFactors.put(factor.getHash(), factor);
+    } else if (!existing.exponents().entrySet().containsAll(added.exponents().entrySet())) {
+      throw column
+          .position()
+          .createError(
+              "Column '%s' is adjusted both as a price and as a quantity".formatted(column.name()),
+              "Remove it from one 'adjust' statement.");
+    }
+  }
+
+  Value.Records deriveColumn(Value.Records column) {
+    SplitDegree degree = columnDegrees.get(new Column(column.input(), column.expression()));
+    if (degree != null) {
+      return column.withBasis(SplitBasis.of(Kind.UNADJUSTED, degree, 0));
+    }
+    return column.expression() instanceof RecordExpression.Column
+        ? column.withBasis(SplitBasis.RECORDED)
+        : column;
+  }
+
+  /** Returns {@code result}, to which {@code call} was lowered, with its basis and adjustment. */
+  Value.Operand adjustResult(BoundCall call, Value.Operand result) {
+    String name = SplitDegrees.getBuiltInName(call);
+    if (name.equals("adjustment_factor")) {
+      ContentHash hash = ((Value.Bars) result).term().getHash();
+      factorHashes.add(hash);
+      return result.withBasis(SplitBasis.of(Kind.FACTOR, SplitDegree.ofFactor(hash, 1), 0));
+    }
+    // A factor is never null.
+    if (name.equals("coalesce")
+        && call.getOperands().getFirst().value() instanceof Value.Bars first
+        && factorHashes.contains(first.term().getHash())) {
+      return result.withBasis(first.basis());
+    }
+    SplitBasis basis = SplitRules.checkCall(call, schedule);
+    boolean isAggregate = call.getOperator().getFamily() == Family.AGGREGATE;
+    if (basis.kind() == Kind.UNADJUSTED && (isAggregate || name.equals("first_release"))) {
+      if (hasOnlyDeclaredFactors(basis.degree())) {
+        return new Value.Bars(applyFactors(((Value.Bars) result).term(), basis.degree()))
+            .withBasis(SplitBasis.of(Kind.ADJUSTED, basis.degree(), 0));
+      }
+      if (isAggregate) {
+        throw call.getPosition()
+            .createError(
+                "The adjustment of '%s' cannot be derived from those of its columns"
+                    .formatted(call.getOperator()),
+                "List each of its prices and quantities in an 'adjust' statement, and apply other arithmetic to the aggregate's result. "
+                    + SplitRules.INVARIANT_REMEDY);
+      }
+    }
+    return result.withBasis(basis);
+  }
+
+  private boolean hasOnlyDeclaredFactors(SplitDegree degree) {
+    return degree.isKnown()
+        && degree.exponents().keySet().stream()
+            .allMatch(factor -> factor.key() == null && declaredFactors.containsKey(factor.hash()));
+  }
+
+  private Term applyFactors(Term unadjusted, SplitDegree degree) {
+    boolean isPower = degree.form() == SplitDegree.Form.POWER;
+    Term term = unadjusted;
+    for (var entry : degree.exponents().entrySet()) {
+      Term factor = requireNonNull(declaredFactors.get(entry.getKey().hash()));
+      Term correction = isPower ? factor : lowering.createElementwise("log", factor);
+      double magnitude = Math.abs(entry.getValue());
+      if (magnitude != 1) {
+        correction =
+            lowering.createElementwise(
+                isPower ? "pow" : "*", correction, lowering.lowerNumber(magnitude).term());
+      }
+      String operator = entry.getValue() < 0 ? (isPower ? "/" : "-") : (isPower ? "*" : "+");
+      term = lowering.createElementwise(operator, term, correction);
+    }
+    return term;
+  }
+}
