@@ -67,6 +67,7 @@ The manual in `docs/` describes the current design, and has the current figures.
 
 - [Nine Raft groups in one process](raft-adapter.md)
 - [The vote gate](vote-gate.md)
+- [A growing cluster gets a new identity](cluster-identity.md)
 - [Logging the policy with each command](logged-policy.md)
 - [Commit throughput of the gate](gate-throughput.md)
 - [One scheduler for eight shards](scheduler.md). *Partly superseded by [hedging-and-fair-shares](hedging-and-fair-shares.md).*

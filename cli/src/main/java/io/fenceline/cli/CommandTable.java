@@ -33,6 +33,7 @@ import io.fenceline.node.command.ClusterCertificatesCommand;
 import io.fenceline.node.command.ClusterDownCommand;
 import io.fenceline.node.command.ClusterInitCommand;
 import io.fenceline.node.command.ClusterRecoverCommand;
+import io.fenceline.node.command.ClusterRenewIdentityCommand;
 import io.fenceline.node.command.ClusterRestoreCommand;
 import io.fenceline.node.command.ClusterUpCommand;
 import io.fenceline.node.command.NodeCommand;
@@ -85,6 +86,7 @@ final class CommandTable {
     COMMANDS.put("cluster backup", ClusterBackupCommand.class);
     COMMANDS.put("cluster restore", ClusterRestoreCommand.class);
     COMMANDS.put("cluster recover", ClusterRecoverCommand.class);
+    COMMANDS.put("cluster renew-identity", ClusterRenewIdentityCommand.class);
 
     // Data input
     COMMANDS.put("feed send", FeedSendCommand.class);

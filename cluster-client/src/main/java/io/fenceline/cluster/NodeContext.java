@@ -15,6 +15,7 @@ import io.fenceline.transport.RpcServer;
 import io.fenceline.transport.SocketTransport;
 import io.fenceline.transport.Transport;
 import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -106,6 +107,11 @@ public final class NodeContext implements AutoCloseable {
 
   public RequestRouter getRouter() {
     return server.getRouter();
+  }
+
+  /** Completes with the first node that contacts this one under a later cluster identity. */
+  public CompletableFuture<NodeId> getSuccessor() {
+    return server.getSuccessor();
   }
 
   public Transport getTransport() {

@@ -8,10 +8,12 @@ import java.util.List;
 record BranchState(List<Long> identity, ReplicaState replica) {
   /**
    * Returns whether {@code peer} shows that this coordinator has led alone from an old copy of its
-   * disk. {@code peer} must have been read before this state.
+   * disk. Another sole voter never does, because it can be the old copy. {@code peer} must have
+   * been read before this state.
    */
   boolean isSupersededBy(BranchState peer) {
     if (!replica.members().equals(List.of(replica.address()))
+        || peer.replica.members().size() <= 1
         || peer.replica.precedesRecoveryOf(replica)) {
       return false;
     }
@@ -19,13 +21,9 @@ record BranchState(List<Long> identity, ReplicaState replica) {
     if (index < Lineage.FIRST_BRANCH_INDEX || index == peer.identity.size()) {
       return false;
     }
-    boolean hasPeerGrown = peer.replica.members().size() > 1;
     // An image that includes the memory continues to lead without starting a branch. A current
     // leader can lack ids too, until it has applied its log, but that log is the newest.
-    return index == identity.size()
-        ? hasPeerGrown
-            && replica.isLeader()
-            && !replica.lastPosition().isAtLeast(peer.replica.lastPosition())
-        : hasPeerGrown || peer.identity.get(index) < identity.get(index);
+    return index < identity.size()
+        || (replica.isLeader() && !replica.lastPosition().isAtLeast(peer.replica.lastPosition()));
   }
 }

@@ -16,6 +16,6 @@ record HostResources(
     LogDatabase logDatabase,
     Transport transport,
     LeadershipCheck leadershipCheck,
-    SoleVoterCheck soleVoterCheck,
+    SoleVoterPolicy soleVoterPolicy,
     StoredHistoryId historyId,
     TimeSource clock) {}

@@ -7,6 +7,7 @@ import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Futures;
 import io.fenceline.core.GroupId;
+import io.fenceline.core.NodeId;
 import io.fenceline.core.Times;
 import io.fenceline.protocol.blob.FencingProtocol.ReportMissingBranch;
 import io.fenceline.protocol.cluster.ClusterConfig;
@@ -58,9 +59,8 @@ public final class RaftHost implements AutoCloseable {
   private @Nullable PeriodicTask supervisor;
   private boolean isClosed;
   private boolean isSoleVoter;
-  private boolean isUnconfirmedCopy;
 
-  private RaftHost(NodeContext context, RaftSettings settings, RaftDirectory directory) {
+  private RaftHost(NodeContext context, RaftDirectory directory) {
     branchGuard = new BranchGuard(directory.getSupersededFile(), this::getBranchState);
     branchGuard.checkNotSuperseded();
     List<Address> founders =
@@ -69,6 +69,14 @@ public final class RaftHost implements AutoCloseable {
             .toList();
     var logDatabase =
         new LogDatabase(directory.getLogDirectory(), isReplicated(context, directory));
+    SoleVoterPolicy soleVoterPolicy;
+    try {
+      soleVoterPolicy =
+          new SoleVoterPolicy(logDatabase, context.getConfig(), context.getNodeInfo().address());
+    } catch (RuntimeException e) {
+      logDatabase.close();
+      throw e;
+    }
     clock = new ClusterClock(context.getLocalTimeSource(), HostSuspension::measureSuspendedNanos);
     // Separate connections keep Raft messages from queueing behind this node's other requests.
     transport = new SocketTransport(context.getCredentials());
@@ -76,12 +84,6 @@ public final class RaftHost implements AutoCloseable {
     readTransport = new SocketTransport(context.getCredentials());
     var leadershipCheck =
         new LeadershipCheck(peer -> readTransport.send(peer, new LeadershipCheck.GetTerms()));
-    isUnconfirmedCopy = directory.isCopyOfSoleVoter();
-    if (isUnconfirmedCopy && founders.size() > 1 && !settings.trustsDisk()) {
-      LOGGER.warn(
-          "{} is a copy of a sole voter's directory, so it waits for all coordinators of cluster.json. If they are lost and the copy is current, start it once with --trust-disk",
-          context.getDataDirectory());
-    }
     resources =
         new HostResources(
             context.getNodeInfo().address(),
@@ -90,7 +92,7 @@ public final class RaftHost implements AutoCloseable {
             logDatabase,
             transport,
             leadershipCheck,
-            new SoleVoterCheck(founders, settings.storeAddresses(), isUnconfirmedCopy, transport),
+            soleVoterPolicy,
             new StoredHistoryId(logDatabase),
             clock);
     peers = new PeerMonitor(resources, clock, this::listMembers, branchGuard);
@@ -106,7 +108,7 @@ public final class RaftHost implements AutoCloseable {
     var directory = new RaftDirectory(context.getDataDirectory());
     try {
       directory.checkFormatVersion();
-      return new RaftHost(context, settings, directory).startGroups(context, settings, definitions);
+      return new RaftHost(context, directory).startGroups(context, settings, definitions);
     } catch (StorageException e) {
       if (!e.isCorruption() || settings.trustsDisk() || !isReplicated(context, directory)) {
         throw new FencelineException(
@@ -115,7 +117,7 @@ public final class RaftHost implements AutoCloseable {
             e);
       }
       LOGGER.error("Moved corrupt state to {}: {}", directory.quarantineState(), e.getMessage());
-      return new RaftHost(context, settings, new RaftDirectory(context.getDataDirectory()))
+      return new RaftHost(context, new RaftDirectory(context.getDataDirectory()))
           .startGroups(context, settings, definitions);
     }
   }
@@ -212,6 +214,12 @@ public final class RaftHost implements AutoCloseable {
     if (settings.trustsDisk()) {
       members.forEach(member -> member.getGate().forceOpen());
     }
+    if (!resources.soleVoterPolicy().hasConfiguredPeers()) {
+      context.getSuccessor().thenAccept(RaftHost::haltOutdatedProcess);
+    } else if (isSoleVoter && !settings.trustsDisk()) {
+      LOGGER.warn(
+          "This sole voter waits for all coordinators of cluster.json. If they are lost and its disk is current, start it once with --trust-disk");
+    }
     registerHandlers(context, members);
     registerMetrics(context, members);
     var groupSupervisor = new GroupSupervisor(members, peers, settings);
@@ -219,6 +227,15 @@ public final class RaftHost implements AutoCloseable {
         PeriodicTask.startOnPlatformThread(
             "raft-supervisor", GroupSupervisor.INTERVAL, () -> superviseGroups(groupSupervisor));
     return this;
+  }
+
+  /** A coordinator without configured peers would go on serving clients that have old tokens. */
+  private static void haltOutdatedProcess(NodeId successor) {
+    LogApplier.haltProcess(
+        new FencelineException(
+            ErrorCode.INVALID_STATE,
+            "This coordinator has led alone, but %s has a later cluster identity. Copy cluster.json, admin.token and client.json from its host. If this disk is an old image, also start the coordinator, and the stores that ran with it, on new, empty directories"
+                .formatted(successor)));
   }
 
   private synchronized void superviseGroups(GroupSupervisor groupSupervisor) {
@@ -247,12 +264,10 @@ public final class RaftHost implements AutoCloseable {
     boolean hasSoleGroup =
         listLocalMembers().stream()
             .anyMatch(member -> member.listMembers().equals(List.of(resources.address())));
-    boolean isCopyConfirmed =
-        isUnconfirmedCopy
-            && listLocalMembers().stream()
-                .noneMatch(member -> member.getGate().getPhase() == VoteGate.Phase.CLOSED);
-    if (hasSoleGroup != isSoleVoter || isCopyConfirmed) {
-      isUnconfirmedCopy = false;
+    if (!hasSoleGroup) {
+      resources.soleVoterPolicy().resetWitnesses();
+    }
+    if (hasSoleGroup != isSoleVoter) {
       resources.directory().setSoleVoter(hasSoleGroup);
       resources.logDatabase().setReplicated(!hasSoleGroup);
       isSoleVoter = hasSoleGroup;

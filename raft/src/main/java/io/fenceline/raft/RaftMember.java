@@ -47,6 +47,9 @@ public final class RaftMember implements LocalReplica {
   private final SnapshotVerifier snapshotVerifier;
   private boolean isStopped;
 
+  /** Whether a forced recovery in this process has left this replica as the sole voter. */
+  private volatile boolean isForcedSoleVoter;
+
   RaftMember(GroupId groupId, HostResources host, LogApplier<?, ?> applier) {
     this.groupId = groupId;
     this.host = host;
@@ -58,11 +61,11 @@ public final class RaftMember implements LocalReplica {
         new GroupMetaStorage(
             host.logDatabase(),
             groupId,
-            () -> host.founders().size() == 1 || gate.getPhase() == VoteGate.Phase.OPEN);
+            () ->
+                !host.soleVoterPolicy().hasConfiguredPeers()
+                    || gate.getPhase() == VoteGate.Phase.OPEN);
     var logCopier = new LogCopier(this, host.transport()::send, Thread::startVirtualThread);
-    recovery =
-        new GroupRecovery(
-            this, logCopier, replicas -> host.soleVoterCheck().listAwaitedPeers(groupId, replicas));
+    recovery = new GroupRecovery(this, logCopier, host.soleVoterPolicy()::listAwaitedPeers);
     node =
         new NodeImpl(groupId.toString(), toPeerId(host.address())) {
           @Override
@@ -92,6 +95,9 @@ public final class RaftMember implements LocalReplica {
   /** Changes the voters by joint consensus, after new ones have caught up. Needs the leader. */
   public CompletableFuture<Ack> changeMembers(Collection<Address> members) {
     ReplicaState self = getState();
+    if (self.members().size() == 1 && !self.members().containsAll(members)) {
+      host.soleVoterPolicy().checkGrowth(members, isForcedSoleVoter);
+    }
     return CompletableFuture.allOf(
             members.stream()
                 .filter(member -> self.hasForcedRecovery() && !self.members().contains(member))
@@ -130,6 +136,9 @@ public final class RaftMember implements LocalReplica {
         toConfiguration(members),
         status -> {
           if (status.isOk()) {
+            if (members.size() > 1) {
+              isForcedSoleVoter = false;
+            }
             result.complete(Ack.INSTANCE);
           } else {
             result.completeExceptionally(
@@ -152,6 +161,7 @@ public final class RaftMember implements LocalReplica {
       throw new FencelineException(
           ErrorCode.UNAVAILABLE, "Cannot reset the members of %s: %s".formatted(groupId, status));
     }
+    isForcedSoleVoter = true;
     startElection();
   }
 

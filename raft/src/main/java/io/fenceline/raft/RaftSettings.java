@@ -1,8 +1,5 @@
 package io.fenceline.raft;
 
-import io.fenceline.transport.Address;
-import java.util.List;
-
 /**
  * A coordinator's options.
  *
@@ -10,9 +7,7 @@ import java.util.List;
  * @param trustsDisk the operator's statement that the data directory is exactly as this node last
  *     left it, which opens the vote gates without the peers. If it is wrong, acknowledged commits
  *     can be lost; use it only to regain a quorum while a member is down (journal/vote-gate.md)
- * @param storeAddresses the stores that {@link SoleVoterCheck} asks
  */
-public record RaftSettings(
-    int snapshotEntryCount, boolean trustsDisk, List<Address> storeAddresses) {
-  public static final RaftSettings DEFAULT = new RaftSettings(100_000, false, List.of());
+public record RaftSettings(int snapshotEntryCount, boolean trustsDisk) {
+  public static final RaftSettings DEFAULT = new RaftSettings(100_000, false);
 }

@@ -20,11 +20,12 @@ class BranchStateTest {
   }
 
   @Test
-  void laterOfTwoSoleBranchesIsSuperseded() {
+  void soleVoterNeverSupersedesAnother() {
     BranchState moved = createState(1, true, 4, 1L, 0L, 10L, 20L, 40L);
     BranchState stale = createState(1, true, 9, 1L, 0L, 10L, 30L);
 
-    assertThat(stale.isSupersededBy(moved)).isTrue();
+    assertThat(stale.isSupersededBy(moved)).isFalse();
+    assertThat(moved.isSupersededBy(createState(1, true, 9, 1L, 0L, 10L, 15L))).isFalse();
     assertThat(moved.isSupersededBy(stale)).isFalse();
   }
 

@@ -216,9 +216,7 @@ final class RaftFixture implements AutoCloseable {
         new RunningNode(
             context,
             RaftHost.start(
-                context,
-                new RaftSettings(SNAPSHOT_ENTRY_COUNT, trustsDisk, List.of()),
-                List.of(GROUP))));
+                context, new RaftSettings(SNAPSHOT_ENTRY_COUNT, trustsDisk), List.of(GROUP))));
   }
 
   private TimeSource createClock(int index) {

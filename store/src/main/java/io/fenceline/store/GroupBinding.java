@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import io.fenceline.core.DurableFiles;
 import io.fenceline.core.GroupId;
 import io.fenceline.protocol.blob.FencingProtocol.GroupStatus;
-import io.fenceline.protocol.blob.StoreProtocol.WitnessedPosition;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,9 +19,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * What a store remembers of one group: the history that its blobs belong to, and a position at
- * which the group had several voters. Another history reissues the blobs' fence tokens, and would
- * declare them dead. Only the getters are thread-safe.
+ * What a store remembers of one group: the history that its blobs belong to. Another history
+ * reissues the blobs' fence tokens, and would declare them dead. Only the getters are thread-safe.
  */
 final class GroupBinding {
   private static final Logger LOGGER = LoggerFactory.getLogger(GroupBinding.class);
@@ -39,9 +37,7 @@ final class GroupBinding {
   private long restoreId;
   private long branchId;
   private long sharedBranchId;
-  private boolean hadSeveralVoters;
   private boolean isSaved = true;
-  private volatile WitnessedPosition position;
   private volatile boolean isVerified;
 
   /**
@@ -58,7 +54,6 @@ final class GroupBinding {
     this.groupId = groupId;
     this.maxFenceToken = maxFenceToken;
     file = dataDirectory.resolve(groupId + ".history");
-    position = new WitnessedPosition(groupId, 0, 0);
     Matcher fields = CONTENT.matcher(Files.exists(file) ? Files.readString(file, ISO_8859_1) : "");
     if (fields.matches()) {
       historyId = Long.parseUnsignedLong(fields.group(2));
@@ -67,19 +62,12 @@ final class GroupBinding {
       restoreId = Long.parseUnsignedLong(fields.group(8));
       this.maxFenceToken = Math.max(maxFenceToken, Long.parseLong(fields.group(7)));
       isSaved = this.maxFenceToken == Long.parseLong(fields.group(7));
-      position =
-          new WitnessedPosition(
-              groupId, Long.parseLong(fields.group(5)), Long.parseLong(fields.group(6)));
     }
   }
 
   /** Remembers the token of a blob that leaves the disk, as in a move. Thread-safe. */
   void recordRemovedToken(long fenceToken) {
     maxRemovedToken.accumulateAndGet(fenceToken, Math::max);
-  }
-
-  WitnessedPosition getWitnessedPosition() {
-    return position;
   }
 
   /**
@@ -127,13 +115,7 @@ final class GroupBinding {
           branchId);
       return false;
     }
-    boolean hasSeveralVoters = status.voterCount() > 1;
-    recordBranch(status, hasSeveralVoters);
-    if (hasSeveralVoters && (!hadSeveralVoters || status.term() != position.term())) {
-      position = new WitnessedPosition(groupId, status.term(), status.committedIndex());
-      isSaved = false;
-    }
-    hadSeveralVoters = hasSeveralVoters;
+    recordBranch(status, status.voterCount() > 1);
     long removedToken = Math.min(maxRemovedToken.get(), nextToken - 1);
     isSaved &= actualId == historyId && removedToken <= maxFenceToken;
     maxFenceToken = Math.max(maxFenceToken, removedToken);
@@ -161,16 +143,10 @@ final class GroupBinding {
     sharedBranchId = sharedId;
   }
 
+  /** The zeros take the place of a log position that release 0.5.0 stored. */
   private void writeFile() {
     String line =
-        LongStream.of(
-                historyId,
-                branchId,
-                sharedBranchId,
-                position.term(),
-                position.index(),
-                maxFenceToken,
-                restoreId)
+        LongStream.of(historyId, branchId, sharedBranchId, 0, 0, maxFenceToken, restoreId)
             .mapToObj(Long::toString)
             .collect(Collectors.joining(" ", "", "\n"));
     try {

@@ -20,7 +20,6 @@ import io.fenceline.protocol.blob.StoreProtocol.FindBlobs;
 import io.fenceline.protocol.blob.StoreProtocol.GetDiskStall;
 import io.fenceline.protocol.blob.StoreProtocol.GetStoreInfo;
 import io.fenceline.protocol.blob.StoreProtocol.IsRepaired;
-import io.fenceline.protocol.blob.StoreProtocol.ListWitnessedPositions;
 import io.fenceline.protocol.blob.StoreProtocol.ReadBlob;
 import io.fenceline.protocol.blob.StoreProtocol.ReadBlobs;
 import io.fenceline.protocol.blob.StoreProtocol.ScrubBlob;
@@ -148,9 +147,6 @@ public final class StoreNode implements AutoCloseable {
     router.registerAsync(ReadBlobs.class, (request, _) -> reads.readContents(request));
     router.registerAsync(
         GetDiskStall.class, (_, _) -> CompletableFuture.completedFuture(measureStagingStall()));
-    router.register(
-        ListWitnessedPositions.class,
-        _ -> bindings.values().stream().map(GroupBinding::getWitnessedPosition).toList());
     router.register(GetStoreInfo.class, _ -> context.getNodeInfo());
     router.register(IsRepaired.class, _ -> replicator.isRepaired());
     router.register(VerifyOtherCopies.class, _ -> verifier.verifyOtherCopies());

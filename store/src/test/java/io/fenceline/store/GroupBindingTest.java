@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.fenceline.core.GroupId;
 import io.fenceline.protocol.blob.FencingProtocol.GroupStatus;
 import io.fenceline.protocol.blob.GroupHistory;
-import io.fenceline.protocol.blob.StoreProtocol.WitnessedPosition;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -90,18 +89,6 @@ class GroupBindingTest {
 
     assertThat(openBinding(5).acceptStatus(createStatus(9, 6, 1, 10))).isTrue();
     assertThat(file).hasContent("9 0 0 0 0 5 0\n9 0 0 0 0 5 0\n");
-  }
-
-  @Test
-  void recordsPositionOfEachGrowth() throws IOException {
-    GroupBinding binding = openBinding(0);
-    long committedIndex = 0;
-    for (int voterCount : List.of(1, 2, 1, 2, 3, 1)) {
-      binding.acceptStatus(createStatus(HISTORY_ID, 1, voterCount, ++committedIndex));
-    }
-
-    assertThat(openBinding(0).getWitnessedPosition())
-        .isEqualTo(new WitnessedPosition(GroupId.CATALOG, 1, 4));
   }
 
   private GroupBinding openBinding(long maxFenceToken) throws IOException {

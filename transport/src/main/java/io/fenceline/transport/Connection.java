@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.net.Socket;
 import java.net.SocketException;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocket;
 
@@ -37,11 +38,11 @@ final class Connection {
       socket.setReceiveBufferSize(lane.receiveBufferByteCount);
     }
     socket.connect(address.toSocketAddress(), CONNECT_TIMEOUT_MILLIS);
-    return open(true);
+    return open(true, _ -> {});
   }
 
-  Inbound openAsServer() throws IOException {
-    return open(false);
+  Inbound openAsServer(Consumer<NodeId> successorListener) throws IOException {
+    return open(false, successorListener);
   }
 
   /** Never blocks. Returns an action that withdraws {@code frame} if it is still queued. */
@@ -78,7 +79,7 @@ final class Connection {
     writer.discardQueuedFrames();
   }
 
-  private Inbound open(boolean isClient) throws IOException {
+  private Inbound open(boolean isClient, Consumer<NodeId> successorListener) throws IOException {
     socket.setTcpNoDelay(true);
     socket.setKeepAlive(true);
     setReadTimeout(HANDSHAKE_TIMEOUT_MILLIS);
@@ -91,7 +92,7 @@ final class Connection {
     if (isClient) {
       Handshake.authenticateAsClient(input, output, credentials);
     } else {
-      clientId = Handshake.authenticateAsServer(input, output, credentials);
+      clientId = Handshake.authenticateAsServer(input, output, credentials, successorListener);
     }
     setReadTimeout(0);
     int sendBufferByteCount = socket.getSendBufferSize();

@@ -13,7 +13,17 @@ import org.jspecify.annotations.Nullable;
  * @param tlsContext the node's certificate and the cluster's CA; null limits the node to loopback
  */
 public record NodeCredentials(
-    NodeId nodeId, ClusterSecret secret, int gateShardCount, @Nullable SSLContext tlsContext) {
+    NodeId nodeId,
+    ClusterSecret secret,
+    int gateShardCount,
+    @Nullable SSLContext tlsContext,
+    ClusterIdentity identity) {
+  /** Creates the credentials of a cluster whose identity was never renewed. */
+  public NodeCredentials(
+      NodeId nodeId, ClusterSecret secret, int gateShardCount, @Nullable SSLContext tlsContext) {
+    this(nodeId, secret, gateShardCount, tlsContext, ClusterIdentity.INITIAL);
+  }
+
   /** Refuses unencrypted traffic on any address but loopback. */
   public void checkTlsRequirement(Address address) {
     if (tlsContext == null && !address.isLoopback()) {

@@ -3,11 +3,13 @@ package io.fenceline.transport;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Futures;
+import io.fenceline.core.NodeId;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.ServerSocket;
 import java.time.Duration;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import org.slf4j.Logger;
@@ -26,6 +28,7 @@ public final class RpcServer implements AutoCloseable {
   private final NodeCredentials credentials;
   private final RequestRouter router = new RequestRouter();
   private final Set<Connection> connections = ConcurrentHashMap.newKeySet();
+  private final CompletableFuture<NodeId> successor = new CompletableFuture<>();
   private final Semaphore memoryBudget =
       new Semaphore(
           Math.clamp(Runtime.getRuntime().maxMemory() / 3, Frame.MAX_BYTE_COUNT, Integer.MAX_VALUE),
@@ -54,6 +57,11 @@ public final class RpcServer implements AutoCloseable {
 
   public RequestRouter getRouter() {
     return router;
+  }
+
+  /** Completes with the first client that is refused because it has a later cluster identity. */
+  public CompletableFuture<NodeId> getSuccessor() {
+    return successor;
   }
 
   public int getPort() {
@@ -90,6 +98,6 @@ public final class RpcServer implements AutoCloseable {
       connection.close("the server takes no more connections");
       return;
     }
-    new ServerConnection(connection, router, memoryBudget).startReader();
+    new ServerConnection(connection, router, memoryBudget).startReader(successor::complete);
   }
 }

@@ -1,8 +1,10 @@
 package io.fenceline.transport;
 
+import io.fenceline.core.NodeId;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
 
 /** Serves the requests of one accepted socket. Confined to that socket's {@link ReaderLoop}. */
 final class ServerConnection {
@@ -22,12 +24,13 @@ final class ServerConnection {
     this.memoryBudget = memoryBudget;
   }
 
-  void startReader() {
-    ReaderLoop.start("rpc-server", this::openConnection, this::handleReaderStop);
+  void startReader(Consumer<NodeId> successorListener) {
+    ReaderLoop.start("rpc-server", () -> openConnection(successorListener), this::handleReaderStop);
   }
 
-  private ReaderLoop.FrameSource openConnection() throws IOException {
-    Connection.Inbound inbound = connection.openAsServer();
+  private ReaderLoop.FrameSource openConnection(Consumer<NodeId> successorListener)
+      throws IOException {
+    Connection.Inbound inbound = connection.openAsServer(successorListener);
     var caller = new Caller(inbound.clientId(), connection.getCloseReason());
     return () -> serveRequest(connection.readFrame(inbound.input(), this::reserveMemory), caller);
   }

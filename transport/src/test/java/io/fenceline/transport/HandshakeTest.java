@@ -33,7 +33,8 @@ class HandshakeTest {
             Handshake.authenticateAsServer(
                 new DataInputStream(new ByteArrayInputStream(greeting.toByteArray())),
                 new DataOutputStream(reply),
-                credentials))
+                credentials,
+                _ -> {}))
         .hasMessageContaining("Protocol magic is 464c520" + version);
     assertThat(reply.size()).isZero();
   }

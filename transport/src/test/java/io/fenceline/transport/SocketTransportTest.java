@@ -232,6 +232,30 @@ class SocketTransportTest {
   }
 
   @Test
+  void refusesAnotherIdentityAndReportsOnlyAnAuthenticatedSuccessor() {
+    ClusterIdentity identity = ClusterIdentity.INITIAL.createSuccessor();
+    Address address = startServer(createCredentials(SECRET, identity), 0);
+    var otherSecret = new ClusterSecret(ClusterSecret.generateText());
+
+    for (NodeCredentials invalid :
+        List.of(
+            PLAIN,
+            createCredentials(SECRET, ClusterIdentity.INITIAL.createSuccessor()),
+            createCredentials(otherSecret, identity.createSuccessor()))) {
+      assertFails(() -> connect(invalid, address), ErrorCode.UNAVAILABLE, "Cannot connect");
+    }
+    assertThat(server.getSuccessor()).isNotDone();
+
+    NodeCredentials successor = createCredentials(SECRET, identity.createSuccessor());
+    assertFails(() -> connect(successor, address), ErrorCode.UNAVAILABLE, "is outdated");
+    assertThat(Futures.await(server.getSuccessor())).isEqualTo(successor.nodeId());
+  }
+
+  private static NodeCredentials createCredentials(ClusterSecret secret, ClusterIdentity identity) {
+    return new NodeCredentials(PLAIN.nodeId(), secret, 1, null, identity);
+  }
+
+  @Test
   void refusesToListenOffLoopbackWithoutTls() {
     assertFails(
         () -> RpcServer.start(new Address("0.0.0.0", 0), PLAIN),

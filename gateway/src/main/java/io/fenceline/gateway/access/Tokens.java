@@ -19,9 +19,13 @@ public final class Tokens {
   /** Returns the token in {@code file}, after writing a new one privately if the file is absent. */
   public static String readOrCreateTokenFile(Path file) throws IOException {
     if (!Files.exists(file)) {
-      DurableFiles.writeAtomically(file, (ClusterSecret.generateText() + "\n").getBytes(UTF_8));
+      writeNewToken(file);
     }
     return readTokenFile(file);
+  }
+
+  public static void writeNewToken(Path file) throws IOException {
+    DurableFiles.writeAtomically(file, (ClusterSecret.generateText() + "\n").getBytes(UTF_8));
   }
 
   public static String readTokenFile(Path file) {

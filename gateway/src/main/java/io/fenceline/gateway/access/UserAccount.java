@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param replacementHashes identify the last requests that replaced the token, oldest first
  * @param tokenEpoch the {@link UserTokenEpochs#current} in which the token was issued
+ * @param tokenIdentity the cluster's identity when the token was issued, or null before the first
+ *     renewal
  */
 record UserAccount(
     String name,
@@ -28,7 +30,8 @@ record UserAccount(
     ContentHash tokenHash,
     @Nullable String tokenSalt,
     List<ContentHash> replacementHashes,
-    long tokenEpoch) {
+    long tokenEpoch,
+    @Nullable String tokenIdentity) {
   private static final int RETAINED_REPLACEMENT_COUNT = 100;
 
   UserAccount {
@@ -36,25 +39,35 @@ record UserAccount(
   }
 
   UserAccount(String name, List<UserRole> roles, Quota quota, ContentHash tokenHash) {
-    this(name, roles, quota, tokenHash, null, List.of(), 0);
+    this(name, roles, quota, tokenHash, null, List.of(), 0, null);
   }
 
   UserAccount withSettings(List<UserRole> newRoles, Quota newQuota) {
     return new UserAccount(
-        name, newRoles, newQuota, tokenHash, tokenSalt, replacementHashes, tokenEpoch);
+        name,
+        newRoles,
+        newQuota,
+        tokenHash,
+        tokenSalt,
+        replacementHashes,
+        tokenEpoch,
+        tokenIdentity);
   }
 
-  UserAccount withReplacement(UserToken token, ContentHash requestHash, long epoch) {
+  UserAccount withReplacement(
+      UserToken token, ContentHash requestHash, long epoch, @Nullable String identity) {
     List<ContentHash> hashes = new ArrayList<>(replacementHashes);
     hashes.add(requestHash);
     if (hashes.size() > RETAINED_REPLACEMENT_COUNT) {
       hashes.removeFirst();
     }
-    return new UserAccount(name, roles, quota, token.computeHash(), token.salt(), hashes, epoch);
+    return new UserAccount(
+        name, roles, quota, token.computeHash(), token.salt(), hashes, epoch, identity);
   }
 
-  boolean hasValidToken(UserTokenEpochs epochs) {
-    return tokenEpoch >= epochs.minValid();
+  /** A restored cluster has no {@code identity}, so only its epochs decide. */
+  boolean hasValidToken(UserTokenEpochs epochs, @Nullable String identity) {
+    return tokenEpoch >= epochs.minValid() && (identity == null || identity.equals(tokenIdentity));
   }
 
   UserApi.User toUser() {

@@ -51,6 +51,7 @@ public final class UserRoutes implements RouteGroup {
   private final GateClient gate;
   private final Predicate<String> ownsPlugin;
   private final ClusterSecret secret;
+  private final @Nullable String identity;
   private final UserAccount admin;
   private final Authenticator authenticator;
 
@@ -59,6 +60,7 @@ public final class UserRoutes implements RouteGroup {
     catalog = cluster.catalog();
     gate = cluster.gate();
     secret = cluster.node().getCredentials().secret();
+    identity = cluster.node().getConfig().identity();
     admin =
         new UserAccount("admin", List.of(UserRole.ADMIN), Quota.UNSET, ContentHash.of(adminToken));
     authenticator =
@@ -107,7 +109,7 @@ public final class UserRoutes implements RouteGroup {
   private List<UserAccount> listValidAccounts() {
     List<UserAccount> accounts = listAccounts();
     UserTokenEpochs epochs = getTokenEpochs();
-    return accounts.stream().filter(account -> account.hasValidToken(epochs)).toList();
+    return accounts.stream().filter(account -> account.hasValidToken(epochs, identity)).toList();
   }
 
   private UserTokenEpochs getTokenEpochs() {
@@ -132,7 +134,8 @@ public final class UserRoutes implements RouteGroup {
             token.computeHash(),
             token.salt(),
             List.of(),
-            getTokenEpochs().current());
+            getTokenEpochs().current(),
+            identity);
     if (catalog.findEntry(NAMESPACE, name).isEmpty()) {
       checkNameIsUnused(name);
     }
@@ -196,7 +199,8 @@ public final class UserRoutes implements RouteGroup {
     UserToken token = tokenRequest.issueToken(secret);
     saveAccount(
         call,
-        current.withReplacement(token, tokenRequest.computeHash(), getTokenEpochs().current()),
+        current.withReplacement(
+            token, tokenRequest.computeHash(), getTokenEpochs().current(), identity),
         entry.version());
     return new Credential(current.name(), token.text());
   }
@@ -217,7 +221,7 @@ public final class UserRoutes implements RouteGroup {
   private Optional<Credential> findFirstResult(UserAccount account, UserToken.Request request) {
     return Optional.of(request.deriveToken(secret, account.tokenSalt()))
         .filter(token -> token.computeHash().equals(account.tokenHash()))
-        .filter(_ -> account.hasValidToken(getTokenEpochs()))
+        .filter(_ -> account.hasValidToken(getTokenEpochs(), identity))
         .map(token -> new Credential(account.name(), token.text()));
   }
 

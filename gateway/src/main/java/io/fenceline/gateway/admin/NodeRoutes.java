@@ -79,7 +79,7 @@ public final class NodeRoutes implements RouteGroup {
     // A sole founder that lost its disk would found a second cluster instead of asking its peers.
     checkState(
         node.role() != NodeRole.COORDINATOR || context.getConfig().coordinators().size() > 1,
-        "cluster.json lists one coordinator; list the new ones there and restart the nodes first");
+        "cluster.json lists one coordinator; stop all nodes, list the new ones there, and run `cluster renew-identity` first");
     if (node.role() == NodeRole.COORDINATOR) {
       // Nodes learn its address from their heartbeats' replies, and need it before it can lead.
       Futures.sleep(MembershipProtocol.HEARTBEAT_INTERVAL.multipliedBy(2));

@@ -173,7 +173,8 @@ public final class NodeCommand implements Callable<Integer> {
 
   private AutoCloseable startRole(NodeContext context, NodeSpec spec) {
     return switch (role) {
-      case COORDINATOR -> CoordinatorNode.start(context, createRaftSettings());
+      case COORDINATOR ->
+          CoordinatorNode.start(context, new RaftSettings(snapshotEntryCount, trustsDisk));
       case WORKER -> WorkerNode.start(context, createWorkerOptions(spec));
       case STORE -> StoreNode.start(context, createStoreOptions());
       case GATEWAY ->
@@ -183,12 +184,6 @@ public final class NodeCommand implements Callable<Integer> {
                   requireNonNull(spec.httpAddress()),
                   directoryOption.getDirectory().getAdminTokenFile()));
     };
-  }
-
-  private RaftSettings createRaftSettings() {
-    List<NodeSpec> stores = directoryOption.getDirectory().readTopology().listNodes(NodeRole.STORE);
-    return new RaftSettings(
-        snapshotEntryCount, trustsDisk, stores.stream().map(NodeSpec::address).toList());
   }
 
   private StoreOptions createStoreOptions() {

@@ -73,6 +73,15 @@ public record ClusterDirectory(Path path) {
     writeJson(getTopologyFile(), topology);
   }
 
+  /** Replaces the admin token and the identity. The identity goes last, as the commit point. */
+  public void renewIdentity() throws IOException {
+    ClusterConfig config = readConfig().withRenewedIdentity();
+    Topology topology = readTopology();
+    Tokens.writeNewToken(getAdminTokenFile());
+    writeTopology(topology);
+    writeJson(getConfigFile(), config);
+  }
+
   public Topology readTopology() {
     if (!isInitialized()) {
       throw new FencelineException(
@@ -96,8 +105,13 @@ public record ClusterDirectory(Path path) {
 
   public NodeCredentials loadCredentials(NodeId nodeId) {
     var secret = new ClusterSecret(Tokens.readTokenFile(getSecretFile()));
+    ClusterConfig config = readConfig();
     return new NodeCredentials(
-        nodeId, secret, readConfig().gateShardCount(), getTlsFiles().loadContext());
+        nodeId,
+        secret,
+        config.gateShardCount(),
+        getTlsFiles().loadContext(),
+        config.getClusterIdentity());
   }
 
   public TlsFiles getTlsFiles() {

@@ -2,7 +2,6 @@ package io.fenceline.protocol.blob;
 
 import io.fenceline.core.BlobId;
 import io.fenceline.core.ByteRange;
-import io.fenceline.core.GroupId;
 import io.fenceline.core.NodeId;
 import io.fenceline.protocol.cluster.NodeInfo;
 import io.fenceline.transport.Ack;
@@ -123,10 +122,4 @@ public final class StoreProtocol {
     INTACT,
     UNVERIFIED
   }
-
-  /** Asks for the store's witnessed position in each group. */
-  public record ListWitnessedPositions() implements Request<List<WitnessedPosition>> {}
-
-  /** A committed log position at which the group had several voters, or zeros if none is known. */
-  public record WitnessedPosition(GroupId groupId, long term, long index) {}
 }

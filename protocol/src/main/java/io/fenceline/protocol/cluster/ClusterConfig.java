@@ -1,21 +1,30 @@
 package io.fenceline.protocol.cluster;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.GroupId;
 import io.fenceline.core.NodeId;
 import io.fenceline.transport.Address;
+import io.fenceline.transport.ClusterIdentity;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The settings that all nodes of a cluster share, stored as {@code cluster.json}.
  *
  * @param coordinators the founding coordinators, from which nodes learn the current ones
  * @param copyCount the number of copies of each blob: 3, or the store count if that is lower
+ * @param identity the text of the {@link ClusterIdentity}, or null before the first renewal
  */
 public record ClusterConfig(
-    int formatVersion, List<Coordinator> coordinators, int gateShardCount, int copyCount) {
+    int formatVersion,
+    List<Coordinator> coordinators,
+    int gateShardCount,
+    int copyCount,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String identity) {
   public static final int FORMAT_VERSION = 1;
   public static final int DEFAULT_GATE_SHARD_COUNT = 8;
   public static final int DEFAULT_COPY_COUNT = 3;
@@ -36,6 +45,26 @@ public record ClusterConfig(
           "The coordinator count (%d), gate_shard_count (%d) and copy_count (%d) must be at least 1"
               .formatted(coordinators.size(), gateShardCount, copyCount));
     }
+  }
+
+  /** Creates the settings of a new cluster. */
+  public ClusterConfig(
+      int formatVersion, List<Coordinator> coordinators, int gateShardCount, int copyCount) {
+    this(formatVersion, coordinators, gateShardCount, copyCount, null);
+  }
+
+  @JsonIgnore
+  public ClusterIdentity getClusterIdentity() {
+    return identity == null ? ClusterIdentity.INITIAL : new ClusterIdentity(identity);
+  }
+
+  public ClusterConfig withRenewedIdentity() {
+    return new ClusterConfig(
+        formatVersion,
+        coordinators,
+        gateShardCount,
+        copyCount,
+        getClusterIdentity().createSuccessor().text());
   }
 
   /** Returns the fewest receipts from distinct failure domains that a commit accepts. */

@@ -4,7 +4,6 @@ import io.fenceline.core.DurableFiles;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.GroupId;
-import io.fenceline.core.MachineIds;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
@@ -96,28 +95,10 @@ public final class RaftDirectory {
     return Files.exists(getSoleVoterFile());
   }
 
-  /** Returns whether a sole voter's files have been copied, or are on another machine. */
-  public boolean isCopyOfSoleVoter() {
-    if (!isSoleVoter() || !Files.exists(getOriginFile())) {
-      return false;
-    }
-    try {
-      String stored = Files.readString(getOriginFile(), StandardCharsets.ISO_8859_1);
-      boolean isIntact = stored.matches("(.+\n)\\1");
-      return isIntact && !stored.equals(readOrigin());
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-  }
-
-  /** Also records that these files are the original. */
   public void setSoleVoter(boolean isSoleVoter) {
     try {
-      Files.deleteIfExists(getOriginFile());
       if (isSoleVoter) {
         DurableFiles.writeAtomically(getSoleVoterFile(), new byte[0]);
-        DurableFiles.writeAtomically(
-            getOriginFile(), readOrigin().getBytes(StandardCharsets.ISO_8859_1));
       } else {
         Files.deleteIfExists(getSoleVoterFile());
       }
@@ -177,18 +158,6 @@ public final class RaftDirectory {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-  }
-
-  private String readOrigin() throws IOException {
-    return (Files.getAttribute(getSoleVoterFile(), "creationTime")
-            + " "
-            + MachineIds.readLocalId()
-            + "\n")
-        .repeat(2);
-  }
-
-  private Path getOriginFile() {
-    return root.resolve("sole_voter_origin");
   }
 
   private Path getVersionFile() {

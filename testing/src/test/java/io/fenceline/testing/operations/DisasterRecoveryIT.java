@@ -164,8 +164,7 @@ class DisasterRecoveryIT {
   }
 
   @Test
-  void copyOfSoleSurvivorWaitsAlthoughItsStoreAnswers(@TempDir Path imageDirectory)
-      throws IOException {
+  void restartedSoleSurvivorWaitsAlthoughItsStoreAnswers() throws IOException {
     try (TestCluster cluster = TestCluster.builder().stores(1).workers(0).start()) {
       NodeProcess survivor = cluster.getNode("coordinator-3");
       List<NodeProcess> hostNodes = List.of(survivor, cluster.getNode("store-1"));
@@ -176,18 +175,9 @@ class DisasterRecoveryIT {
           .atMost(Duration.ofMinutes(1))
           .untilAsserted(
               () -> runOnDirectory(cluster, "recover", "--accept-data-loss").requireOutput());
-      cluster.restartNode(survivor);
-      await()
-          .atMost(Duration.ofMinutes(1))
-          .ignoreExceptions()
-          .untilAsserted(() ->
-              assertThat(survivor.getDataDirectory())
-                  .isDirectoryRecursivelyContaining("glob:**sole_voter_origin"));
-      var image = DiskImage.capture(cluster, hostNodes, imageDirectory);
-      cluster.getLauncher().startNodes(hostNodes);
-      cluster.getLauncher().awaitReady(hostNodes);
+      cluster.getLauncher().stop();
 
-      image.restoreDisks();
+      // A volume that is rolled back to this moment has the same files.
       Files.delete(survivor.getLogFile());
       cluster.getLauncher().startNodes(hostNodes);
 
@@ -486,7 +476,7 @@ class DisasterRecoveryIT {
     }
   }
 
-  private static boolean isTokenValid(TestCluster cluster, String token) {
+  static boolean isTokenValid(TestCluster cluster, String token) {
     ClientConfig admin = ClientConfig.read(cluster.getDirectory().getClientConfigFile());
     try {
       var _ = new FencelineClient(admin.withToken(token)).listDatasets();

@@ -9,7 +9,7 @@ import java.nio.file.Path;
 import java.util.List;
 import org.apache.commons.io.FileUtils;
 
-/** A copy of the data directories of {@code nodes}. Both operations kill the whole cluster. */
+/** A copy of the data directories of {@code nodes}. A capture kills the whole cluster. */
 record DiskImage(TestCluster cluster, List<NodeProcess> nodes, Path directory) {
   static DiskImage capture(TestCluster cluster, List<NodeProcess> nodes, Path directory)
       throws IOException {
@@ -21,13 +21,19 @@ record DiskImage(TestCluster cluster, List<NodeProcess> nodes, Path directory) {
     return image;
   }
 
-  /** Keeps the data directories' inodes, as the rollback of a volume does. */
+  /** Kills the whole cluster, and restores every disk of the image. */
   void restoreDisks() throws IOException {
     cluster.killAllNodes();
     for (NodeProcess node : nodes) {
-      FileUtils.cleanDirectory(node.getDataDirectory().toFile());
-      FileUtils.copyDirectory(getNodeDirectory(node), node.getDataDirectory().toFile());
+      restoreDisk(node);
     }
+  }
+
+  /** Kills {@code node}. Keeps its data directory's inode, as the rollback of a volume does. */
+  void restoreDisk(NodeProcess node) throws IOException {
+    node.kill();
+    FileUtils.cleanDirectory(node.getDataDirectory().toFile());
+    FileUtils.copyDirectory(getNodeDirectory(node), node.getDataDirectory().toFile());
   }
 
   private File getNodeDirectory(NodeProcess node) {
