@@ -160,6 +160,27 @@ record KafkaCheckpoint(
         FORMAT_VERSION, topics, offsets, epochs, skippedRecordCount, seenFields, lastRecords);
   }
 
+  /**
+   * Adds the positions of {@code stopped} that this resume checkpoint lacks, if {@code topic} has
+   * kept its id. Releases before 0.6.0 dropped them, which read the stored records again.
+   */
+  KafkaCheckpoint withMissingPositions(String topic, KafkaCheckpoint stopped) {
+    TopicIdentity identity = stopped.topics.get(topic);
+    if (identity == null
+        || identity.topicId() == null
+        || !KafkaRegistry.hasTopic(this, topic, identity)) {
+      return this;
+    }
+    Map<TopicPartition, OffsetAndMetadata> positions = new HashMap<>();
+    for (int index = 0; index < identity.partitionCount(); index++) {
+      var partition = new TopicPartition(topic, index);
+      if (findPosition(partition).isEmpty()) {
+        stopped.findPosition(partition).ifPresent(position -> positions.put(partition, position));
+      }
+    }
+    return withPositions(positions);
+  }
+
   KafkaCheckpoint withSkippedRecord() {
     return new KafkaCheckpoint(
         FORMAT_VERSION,

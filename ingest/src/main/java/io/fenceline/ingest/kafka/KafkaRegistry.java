@@ -184,7 +184,11 @@ public final class KafkaRegistry {
     SourcePosition position = readPosition(source);
     Optional<Discontinuity> discontinuity =
         position.findDiscontinuity().map(found -> updateDiscontinuity(source, position, found));
-    discontinuity.ifPresent(found -> position.saveCheckpoint(found.resumeCheckpoint()));
+    discontinuity.ifPresent(found ->
+        position.saveCheckpoint(
+            found
+                .resumeCheckpoint()
+                .withMissingPositions(source.topic(), position.getCheckpoint())));
     return discontinuity.map(Discontinuity::description);
   }
 

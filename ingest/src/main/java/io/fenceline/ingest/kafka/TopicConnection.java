@@ -94,10 +94,19 @@ class TopicConnection implements AutoCloseable {
 
   /** Returns the oldest remaining offsets, without the partitions whose leaders do not answer. */
   Map<TopicPartition, Long> listStartOffsets(Collection<TopicPartition> partitions) {
+    return listOffsets(partitions, OffsetSpec.earliest());
+  }
+
+  /** As {@link #listStartOffsets}, for the offsets after the last records. */
+  Map<TopicPartition, Long> listEndOffsets(Collection<TopicPartition> partitions) {
+    return listOffsets(partitions, OffsetSpec.latest());
+  }
+
+  private Map<TopicPartition, Long> listOffsets(
+      Collection<TopicPartition> partitions, OffsetSpec spec) {
     ListOffsetsResult result =
         admin.listOffsets(
-            partitions.stream()
-                .collect(Collectors.toMap(Function.identity(), _ -> OffsetSpec.earliest())),
+            partitions.stream().collect(Collectors.toMap(Function.identity(), _ -> spec)),
             new ListOffsetsOptions().timeoutMs(METADATA_TIMEOUT_MILLIS));
     Map<TopicPartition, Long> offsets = new HashMap<>();
     for (TopicPartition partition : partitions) {

@@ -219,6 +219,7 @@ final class TopicReader implements AutoCloseable {
       KafkaCheckpoint checkpoint, OffsetOutOfRangeException failure) {
     TopicState state = describeSameTopic(checkpoint);
     Map<TopicPartition, Long> startOffsets = connection.listStartOffsets(state.ledPartitions());
+    Map<TopicPartition, Long> endOffsets = connection.listEndOffsets(failure.partitions());
     Map<TopicPartition, OffsetAndMetadata> divergentPositions =
         failure instanceof LogTruncationException truncation
             ? truncation.divergentOffsets()
@@ -229,6 +230,7 @@ final class TopicReader implements AutoCloseable {
     for (TopicPartition partition : listPartitions(checkpoint)) {
       Optional<Long> nextOffset = checkpoint.findPosition(partition).map(OffsetAndMetadata::offset);
       Long startOffset = startOffsets.get(partition);
+      Long endOffset = endOffsets.get(partition);
       OffsetAndMetadata divergent = divergentPositions.get(partition);
       String name = getPartitionName(partition);
       if (divergent != null) {
@@ -241,14 +243,23 @@ final class TopicReader implements AutoCloseable {
         restartedPartitions.add(partition);
         // Resuming skips only the reported offsets.
         resumePositions.put(partition, new OffsetAndMetadata(startOffset));
-      } else if (startOffset != null && failure.partitions().contains(partition)) {
-        reasons.add(
-            ("Partition %s no longer reaches offset %d, so it was recreated or truncated. Resuming"
-                    + " reads it from its oldest record")
-                .formatted(name, nextOffset.orElseThrow()));
+      } else if (endOffset != null && endOffset < nextOffset.orElse(endOffset)) {
         restartedPartitions.add(partition);
+        if (state.identity().topicId() == null) {
+          reasons.add(
+              ("Partition %s no longer reaches offset %d, so it was recreated or truncated. Resuming"
+                      + " reads it from its oldest record")
+                  .formatted(name, nextOffset.orElseThrow()));
+        } else {
+          reasons.add(
+              ("Partition %s no longer reaches offset %d, so it was truncated. Resuming continues at"
+                      + " offset %d, and skips the earlier records because they may be stored already")
+                  .formatted(name, nextOffset.orElseThrow(), endOffset));
+          resumePositions.put(partition, new OffsetAndMetadata(endOffset));
+        }
       }
     }
+    // Without a reason, the brokers have the position again or do not answer. The source retries.
     return reasons.isEmpty()
         ? connection.createError(failure.toString())
         : new DiscontinuityException(

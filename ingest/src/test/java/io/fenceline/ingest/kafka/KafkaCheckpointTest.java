@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fenceline.core.Codec;
 import io.fenceline.core.ErrorCode;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -29,6 +30,24 @@ class KafkaCheckpointTest {
     assertThat(reopened.findPosition(FIRST)).contains(new OffsetAndMetadata(12));
     assertThat(reopened.findPosition(SECOND)).contains(position);
     assertThat(reopened.skippedRecordCount()).isEqualTo(3);
+  }
+
+  @Test
+  void resumeKeepsTheDroppedPositionUnlessTheTopicWasRecreated() {
+    var position = new OffsetAndMetadata(100, Optional.of(2), "");
+    var stopped =
+        KafkaCheckpoint.parseJson(null)
+            .withTopic("trades", new KafkaCheckpoint.TopicIdentity("first", 2))
+            .withPositions(Map.of(FIRST, position, SECOND, position));
+    var resumed =
+        stopped
+            .withoutPositions(List.of(FIRST))
+            .withPositions(Map.of(SECOND, new OffsetAndMetadata(105)));
+    var recreated = resumed.withTopic("trades", new KafkaCheckpoint.TopicIdentity("second", 2));
+
+    assertThat(resumed.withMissingPositions("trades", stopped).nextOffsets())
+        .isEqualTo(Map.of("trades-0", 100L, "trades-1", 105L));
+    assertThat(recreated.withMissingPositions("trades", stopped)).isEqualTo(recreated);
   }
 
   @Test

@@ -61,9 +61,9 @@ public final class KafkaBroker implements AutoCloseable {
     startServer();
   }
 
-  /** Starts node 2 of this broker's cluster. */
-  KafkaBroker startSecondBroker() throws IOException {
-    return new KafkaBroker(logDirectory.getParent(), 2, controllerAddress);
+  /** Starts another node of this broker's cluster. */
+  KafkaBroker startBroker(int nodeId) throws IOException {
+    return new KafkaBroker(logDirectory.getParent(), nodeId, controllerAddress);
   }
 
   public String getAddress() {

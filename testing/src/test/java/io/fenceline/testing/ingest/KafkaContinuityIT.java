@@ -7,6 +7,7 @@ import io.fenceline.client.ingest.KafkaApi;
 import io.fenceline.core.Futures;
 import io.fenceline.protocol.cluster.NodeRole;
 import io.fenceline.testing.cluster.TestCluster;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -14,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.apache.commons.io.FileUtils;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
@@ -161,7 +163,7 @@ class KafkaContinuityIT {
     try (var producer = createProducer(Map.of("transactional.id", "first"))) {
       producer.initTransactions();
     }
-    try (KafkaBroker secondBroker = broker.startSecondBroker()) {
+    try (KafkaBroker secondBroker = broker.startBroker(2)) {
       createTopic("offline", 1, 2);
       sendRecords("offline", 1, 0, 5);
       addSource("offline");
@@ -188,6 +190,38 @@ class KafkaContinuityIT {
       resumeSource("offline");
       waitForOffset("offline", 1, 10);
       assertRecordIds("offline", 0, 20);
+    }
+  }
+
+  /** The old copy of the broker's log stands for a lagging replica that becomes the leader. */
+  @Test
+  void doesNotRepeatRecordsOfALogThatEndsBeforeTheSkippedOffsets(@TempDir File oldLog)
+      throws Exception {
+    try (KafkaBroker leader = broker.startBroker(3)) {
+      createTopic("lagging", 3);
+      sendRecords("lagging", 0, 0, 10);
+      addSource("lagging");
+      waitForOffset("lagging", 0, 10);
+      stopSource("lagging");
+      leader.stopServer();
+      FileUtils.copyDirectory(leader.getLogDirectory().toFile(), oldLog);
+      leader.startServer();
+      sendRecords("lagging", 0, 100, 105);
+      deleteRecords("lagging", 0, 15);
+      addSource("lagging");
+      waitForError("lagging", "Offsets 10 to 14 ");
+      leader.stopServer();
+      FileUtils.cleanDirectory(leader.getLogDirectory().toFile());
+      FileUtils.copyDirectory(oldLog, leader.getLogDirectory().toFile());
+      leader.startServer();
+
+      resumeSource("lagging");
+      waitForError("lagging", "offset 15");
+      resumeSource("lagging");
+      sendRecords("lagging", 0, 10, 12);
+
+      waitForOffset("lagging", 0, 12);
+      assertRecordIds("lagging", 0, 12);
     }
   }
 
