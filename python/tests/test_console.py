@@ -185,6 +185,26 @@ def test_shows_the_newest_revisions_of_a_busy_instrument(browser, open_page, cli
     assert len(marks) == 30
 
 
+def test_counts_an_old_revision_and_delays_below_a_millisecond(browser, open_page, client):
+    key_count = 2_100
+    times = pd.date_range("2020-01-01 12:00", periods=1_000, freq="D", tz="UTC").repeat(key_count)
+    originals = create_versions(times, times + pd.Timedelta(1, "us"), record_id=0, price=1.0)
+    originals["symbol"] = [f"K{index}" for index in range(key_count)] * 1_000
+    revision = originals.iloc[[0]].assign(known_time=times[-1], price=2.0)
+    client.import_frame("wide", pd.concat([originals, revision], ignore_index=True))
+    open_page("datasets/wide")
+
+    enter_text(browser, "key", "K0")
+
+    wait_for_text(browser, "[aria-label='Newest revisions']", "1 of 1,000 records were revised")
+    wait_for_text(browser, "[aria-label='Late first arrivals']", "1,000 of 1,000 records")
+    assert "0.001 ms" in get_texts(browser, "[aria-label='Late first arrivals'] td")
+
+    enter_text(browser, "from", "2022-01-01")
+
+    wait_for_text(browser, ".content", "Only records with events after 2022-01-01 are counted")
+
+
 def test_shows_live_lag_and_a_rejected_zombie(cluster, browser, open_page, client):
     with client.open_producer("quotes", "test", repeats="records") as producer:
         producer.append_frame({"symbol": ["A"], "event_time": [datetime.now(UTC)], "bid": [1.0]})

@@ -10,12 +10,12 @@ import {
   createTimeInput,
 } from "./elements.js";
 import { formatCount, formatDuration, formatPairs, formatTime } from "./format.js";
-import { getDelayMillis, summarizeHistory } from "./history.js";
+import { getDelayMillis, getElapsedMillis, summarizeHistory } from "./history.js";
 import { collectKeys, createInstrumentControl, MAX_SCAN_ROW_COUNT } from "./instruments.js";
 import { createPanel } from "./panel.js";
 import { drawTimeline } from "./timeline.js";
 
-const DEFAULT_SCAN_ROW_COUNT = 2_000_000;
+const DEFAULT_SCAN_ROW_COUNT = 50_000_000;
 const LEGEND = { original: "first version", revision: "revision", deletion: "cancellation" };
 
 export function createDatasetListPage() {
@@ -37,11 +37,10 @@ export function createDatasetListPage() {
 
 export async function createDatasetPage(name) {
   const dataset = await fetchJson(["datasets", name]);
-  const defaultFrom = selectRecentStart(dataset, DEFAULT_SCAN_ROW_COUNT);
   const { control, suggestKeys } = createInstrumentControl();
   const controls = [
     control,
-    createTimeInput("Events after", "from", defaultFrom),
+    createTimeInput("Events after", "from"),
     createTimeInput("Events up to", "to"),
   ];
   let keys;
@@ -50,9 +49,10 @@ export async function createDatasetPage(name) {
     suggestKeys(keys);
     key ??= keys[0];
     if (!key) return createNote("Enter an instrument.");
-    const query = { key, from: from ?? (to ? null : defaultFrom), to };
+    if (!to) from ??= selectRecentStart(dataset, DEFAULT_SCAN_ROW_COUNT);
+    const query = { key, from, to };
     const versions = streamRows(["datasets", name, "history"], query, keepExactIntegers);
-    return describeHistory(dataset, await summarizeHistory(versions));
+    return [describeRange(query), ...describeHistory(dataset, await summarizeHistory(versions))];
   }
   return createPanel(`Revisions in ${name}`, controls, render, { isPolled: false });
 }
@@ -70,6 +70,15 @@ function selectRecentStart(dataset, rowCount) {
   const end = Date.parse(dataset.max_event_time);
   const span = end - Date.parse(dataset.min_event_time);
   return formatTime(end - 1 - (span * rowCount) / dataset.row_count);
+}
+
+function describeRange({ from, to }) {
+  const bounds = [from && `after ${from}`, to && `up to ${to}`].filter(Boolean).join(" and ");
+  return createNote(
+    bounds
+      ? `Only records with events ${bounds} are counted. Enter other times to change the range.`
+      : "All records of the instrument are counted.",
+  );
 }
 
 function describeHistory(dataset, { recordCount, revised, delayed }) {
@@ -114,7 +123,7 @@ function createVersionTable(versions, formatValues) {
 
 function createLane(versions, formatValues) {
   const marks = versions.map((version, index) => ({
-    start: Date.parse(version.known_time) - Date.parse(versions[0].known_time),
+    start: getElapsedMillis(versions[0].known_time, version.known_time),
     state: version.deleted ? "deletion" : index ? "revision" : "original",
     title: `${version.known_time}: ${formatValues(version)}`,
   }));

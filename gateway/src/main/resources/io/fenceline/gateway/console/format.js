@@ -20,6 +20,7 @@ export function formatTime(time) {
 
 export function formatDuration(millis) {
   if (millis == null) return null;
+  if (Math.abs(millis) < 1) return `${Number(millis.toPrecision(2))} ms`;
   if (Math.abs(millis) < 1000) return `${Math.round(millis)} ms`;
   const [size, unit] = [
     [86_400_000, "d"],

@@ -2,8 +2,16 @@
 
 const MAX_RECORD_COUNT = 30;
 
-export const getDelayMillis = (version) =>
-  Date.parse(version.known_time) - Date.parse(version.event_time);
+/** `Date.parse` alone would drop the digits below a millisecond. */
+function parseNanos(time) {
+  const fraction = time.match(/\.(\d+)/)?.[1] ?? "";
+  const wholeMillis = Date.parse(time.replace(/\.\d+/, ""));
+  return BigInt(wholeMillis) * 1_000_000n + BigInt(fraction.padEnd(9, "0"));
+}
+
+export const getElapsedMillis = (start, end) => Number(parseNanos(end) - parseNanos(start)) / 1e6;
+
+export const getDelayMillis = (version) => getElapsedMillis(version.event_time, version.known_time);
 
 /**
  * Reads `versions`, which are sorted by event time, record id and known time. A record is the array
@@ -15,7 +23,7 @@ export async function summarizeHistory(versions) {
   let recordCount = 0;
   for await (const record of groupVersions(versions)) {
     recordCount++;
-    if (record.length > 1) revised.addRecord(record, Date.parse(record.at(-1).known_time));
+    if (record.length > 1) revised.addRecord(record, parseNanos(record.at(-1).known_time));
     const delayMillis = getDelayMillis(record[0]);
     if (delayMillis > 0) delayed.addRecord(record, delayMillis);
   }
