@@ -48,13 +48,15 @@ public final class FlowApi {
    * One definition that ran under a name. Its number and flow id never change.
    *
    * @param runId its newest live run, or else its first run
+   * @param isLatest whether {@code NAME@latest} names it
    */
   public record FlowVersion(
       long version,
       ContentHash flowId,
       Map<String, Double> params,
       Instant createTime,
-      String runId) {}
+      String runId,
+      boolean isLatest) {}
 
   public record FlowVersionList(List<FlowVersion> versions) {}
 

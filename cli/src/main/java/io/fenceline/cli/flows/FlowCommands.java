@@ -94,14 +94,15 @@ public final class FlowCommands {
           new FlowApi.ListVersionsRequest(
               owner, name.substring(colonIndex + 1), before, limit.getValue());
       List<FlowVersion> versions = callEndpoint(FlowApi.LIST_VERSIONS, request).versions();
-      var table = new TextTable("VERSION", "FLOW ID", "CREATED", "RUN", "PARAMS");
+      var table = new TextTable("VERSION", "FLOW ID", "CREATED", "RUN", "PARAMS", "LATEST");
       for (FlowVersion version : versions) {
         table.addRow(
             version.version(),
             version.flowId(),
             TerminalText.truncateToSeconds(version.createTime()),
             version.runId(),
-            version.params());
+            version.params(),
+ version.isLatest() ? "yes" : "");
       }
       printLine(json.formatOutput(versions, table));
     }

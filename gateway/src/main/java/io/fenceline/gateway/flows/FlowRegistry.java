@@ -22,7 +22,6 @@ import io.fenceline.protocol.gate.GateQuery.RunningRun;
 import io.fenceline.protocol.gate.RunId;
 import io.fenceline.protocol.gate.RunState;
 import io.fenceline.protocol.gate.RunStatus;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
@@ -34,6 +33,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -122,6 +122,23 @@ public final class FlowRegistry {
     }
   }
 
+  /**
+   * Makes the version of a registered run the latest of {@code flowName}.
+   *
+   * @param isRepeat if true, this only completes a submission that failed after its run had started
+   */
+  public void recordSubmission(
+      String flowName, RunStatus run, boolean isRepeat, Supplier<RequestFence> fence) {
+    History history = histories.get(new NamedFlow(run.owner(), flowName));
+    SubmissionHistory submissions = history.readSubmissions();
+    if (!isRepeat || !submissions.hasReached(run)) {
+      var _ =
+          fence
+              .get()
+              .runAction(() -> submissions.writeWithRun(cluster.catalog(), history.keyPrefix, run));
+    }
+  }
+
   List<NamedFlow> listFlows(@Nullable String owner) {
     return cluster.catalog().listEntries(NAMES, owner == null ? "" : owner + "/").stream()
         .map(entry -> VersionedRecords.decode(entry.value(), NamedFlow.class))
@@ -132,9 +149,7 @@ public final class FlowRegistry {
   public FlowVersion getVersion(FlowReference reference) {
     NamedFlow flow = reference.flow();
     if (reference.selector().equals("latest")) {
-      return listVersions(flow, Long.MAX_VALUE, 1).stream()
-          .findFirst()
-          .orElseThrow(() -> createUnknownFlowError(flow));
+      return findLatestVersion(flow).orElseThrow(() -> createUnknownFlowError(flow));
     }
     long version =
         FlowReference.isAlias(reference.selector())
@@ -171,10 +186,25 @@ public final class FlowRegistry {
         .runId();
   }
 
-  private Optional<FlowVersion> findVersion(NamedFlow flow, long version) {
-    return listVersions(flow, version + 1, 1).stream()
-        .filter(found -> found.version() == version)
+  /** Falls back to the highest version if no recorded submission's version has a run. */
+  private Optional<FlowVersion> findLatestVersion(NamedFlow flow) {
+    History history = histories.get(flow);
+    // A version is stored before its submission, so the versions are read last.
+    List<SubmissionHistory.Entry> submissions = history.readSubmissions().submissions();
+    NavigableMap<Long, StoredVersion> versions = history.readVersions();
+    return Stream.concat(
+            submissions.stream()
+                .flatMap(entry -> Stream.ofNullable(history.versionByFlowId.get(entry.flowId()))),
+            versions.descendingMap().entrySet().stream())
+        .flatMap(entry -> describeVersion(history, entry, true).stream())
         .findFirst();
+  }
+
+  /** The result's {@code isLatest} is not resolved. */
+  private Optional<FlowVersion> findVersion(NamedFlow flow, long version) {
+    History history = histories.get(flow);
+    return Optional.ofNullable(history.readExistingVersions().get(version))
+        .flatMap(stored -> describeVersion(history, Map.entry(version, stored), false));
   }
 
   /**
@@ -183,27 +213,25 @@ public final class FlowRegistry {
    */
   public List<FlowVersion> listVersions(NamedFlow flow, long beforeVersion, int limit) {
     History history = histories.get(flow);
-    NavigableMap<Long, StoredVersion> storedVersions = history.readVersions();
-    if (storedVersions.isEmpty()) {
-      throw createUnknownFlowError(flow);
-    }
-    var versions = new ArrayList<FlowVersion>();
-    for (var entry = storedVersions.lowerEntry(beforeVersion);
-        entry != null && versions.size() < limit;
-        entry = storedVersions.lowerEntry(entry.getKey())) {
-      long version = entry.getKey();
-      StoredVersion stored = entry.getValue();
-      resolveRun(flow, history.getKey(version), stored)
-          .ifPresent(run ->
-              versions.add(
-                  new FlowVersion(
-                      version,
-                      stored.flowId(),
-                      stored.params(),
-                      Times.toInstant(stored.createTime()),
-                      run.runId().text())));
-    }
-    return versions;
+    long latestVersion = findLatestVersion(flow).map(FlowVersion::version).orElse(0L);
+    return history.readExistingVersions().headMap(beforeVersion, false).reversed().entrySet().stream()
+        .flatMap(entry -> describeVersion(history, entry, entry.getKey() == latestVersion).stream())
+        .limit(limit)
+        .toList();
+  }
+
+  private Optional<FlowVersion> describeVersion(
+      History history, Map.Entry<Long, StoredVersion> entry, boolean isLatest) {
+    StoredVersion stored = entry.getValue();
+    return resolveRun(history.flow, history.getKey(entry.getKey()), stored)
+        .map(run ->
+            new FlowVersion(
+                entry.getKey(),
+                stored.flowId(),
+                stored.params(),
+                Times.toInstant(stored.createTime()),
+                run.runId().text(),
+                isLatest));
   }
 
   /**
@@ -290,6 +318,22 @@ public final class FlowRegistry {
     synchronized NavigableMap<Long, StoredVersion> readVersions() {
       reloadVersions();
       return new TreeMap<>(versions);
+    }
+
+    NavigableMap<Long, StoredVersion> readExistingVersions() {
+      NavigableMap<Long, StoredVersion> existing = readVersions();
+      if (existing.isEmpty()) {
+        throw createUnknownFlowError(flow);
+      }
+      return existing;
+    }
+
+    SubmissionHistory readSubmissions() {
+      return SubmissionHistory.read(cluster.catalog(), keyPrefix, getLastCreateTime());
+    }
+
+    private synchronized long getLastCreateTime() {
+      return versions.isEmpty() ? Long.MIN_VALUE : versions.lastEntry().getValue().createTime();
     }
 
     /** A recovery loses only a log's tail, so the cache is valid if its last entry is stored. */

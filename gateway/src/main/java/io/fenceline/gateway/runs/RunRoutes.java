@@ -74,6 +74,12 @@ public final class RunRoutes implements RouteGroup {
   private final RunSupervisor supervisor;
   private final StreamNotes streamNotes;
 
+  private record StartedRuns(List<Submission> submissions, List<RunStatus> runs) {
+    boolean isRepeat() {
+      return submissions.stream().allMatch(Submission.Repeat.class::isInstance);
+    }
+  }
+
   public RunRoutes(
       ClusterClients cluster,
       FlowBinder binder,
@@ -163,25 +169,26 @@ public final class RunRoutes implements RouteGroup {
   private RunStatus submitAndAwaitRun(HttpCall call, RunRequest request) {
     Duration wait = resolveWait(request.waitMillis());
     var fence = new SubmissionFence(cluster, call);
-    RunStatus run = submitRuns(call, fence, request, Map.of()).getFirst();
+    StartedRuns started = submitRuns(call, fence, request, Map.of());
+    RunStatus run = started.runs().getFirst();
     Future<RunStatus> outcome =
         wait.isZero() || run.state() != RunState.RUNNING
             ? CompletableFuture.completedFuture(run)
             : CompletableFuture.supplyAsync(
                 () -> gate.awaitRun(run.runId(), wait), Thread::startVirtualThread);
-    registerVersion(run, fence);
+    registerVersions(started, fence);
     return Futures.await(outcome);
   }
 
   private List<RunStatus> submitSweep(HttpCall call, RunApi.SweepRequest request) {
     var fence = new SubmissionFence(cluster, call);
-    List<RunStatus> runs = submitRuns(call, fence, request.run(), request.grid());
-    runs.forEach(run -> registerVersion(run, fence));
-    return runs;
+    StartedRuns started = submitRuns(call, fence, request.run(), request.grid());
+    registerVersions(started, fence);
+    return started.runs();
   }
 
   /** Starts no run unless all are valid. */
-  private List<RunStatus> submitRuns(
+  private StartedRuns submitRuns(
       HttpCall call, SubmissionFence fence, RunRequest request, Map<String, List<Double>> grid) {
     Principal user = call.getPrincipal();
     var load = CompletableFuture.supplyAsync(gate::getClusterLoad, Thread::startVirtualThread);
@@ -200,13 +207,13 @@ public final class RunRoutes implements RouteGroup {
         && !spec.isPreview()) {
       claimNewVersion(spec.owner(), spec.metadata(), spec.flow().flowId(), fence);
     }
-    return confirmStarts(
+    return new StartedRuns(submissions, confirmStarts(
         admitRuns(
             call,
             fence,
             submissions,
             () -> Futures.await(load),
-            request.preview() && grid.isEmpty()));
+            request.preview() && grid.isEmpty())));
   }
 
   /**
@@ -277,7 +284,7 @@ public final class RunRoutes implements RouteGroup {
             && failure.getErrorCode() != ErrorCode.QUOTA_EXCEEDED)) {
       throw failure;
     }
-    confirmStarts(runs).forEach(run -> registerVersion(run, fence));
+    registerVersions(new StartedRuns(submissions, confirmStarts(runs)), fence);
     throw new FencelineException(
         failure.getErrorCode(),
         "%d of the sweep's %d runs have started, and continue. The next was refused: %s"
@@ -336,12 +343,19 @@ public final class RunRoutes implements RouteGroup {
         : submitter.submitRun(spec, requestTime);
   }
 
-  private void registerVersion(RunStatus run, SubmissionFence fence) {
-    RunMetadata metadata = RunMetadata.decode(run.metadata());
-    if (Previews.findPreviewWindows(run) == null) {
+  /** Numbers the runs' definitions, and makes the last one {@code NAME@latest}. */
+  private void registerVersions(StartedRuns started, SubmissionFence fence) {
+    RunStatus lastRun = started.runs().getLast();
+    if (Previews.findPreviewWindows(lastRun) != null) {
+      return;
+    }
+    for (RunStatus run : started.runs()) {
+      RunMetadata metadata = RunMetadata.decode(run.metadata());
       claimNewVersion(run.owner(), run.metadata(), run.flowId(), fence);
       flowRegistry.registerRun(metadata.flowName(), metadata.params(), run, fence);
     }
+    flowRegistry.recordSubmission(
+        RunMetadata.decode(lastRun.metadata()).flowName(), lastRun, started.isRepeat(), fence);
   }
 
   private RunStatus retryRun(HttpCall call, RunId runId) {

@@ -180,6 +180,22 @@ class AbandonedRequestIT {
   }
 
   @Test
+  void delayedSubmissionOfAnEarlierVersionDoesNotBecomeTheLatest() throws IOException {
+    importDay("undone", 1);
+    cluster.runCli("snapshot", "seal", "undone").requireOutput();
+    String text = "flow undone\ninput undone\nbar 1d\noutput x = last(undone.price) * ";
+    cluster.getClient().runFlow(RunRequest.builder(text + 2).build());
+    cluster.getClient().runFlow(RunRequest.builder(text + 3).build());
+
+    assertOvertaken(
+        "/v1/runs",
+        Codec.toJson(RunRequest.builder(text + 2).build()),
+        () -> cluster.getClient().runFlow(RunRequest.builder(text + 3).build()));
+
+    assertThat(cluster.runCli("results", "get", "undone@latest").requireOutput()).endsWith(",3.0");
+  }
+
+  @Test
   void delayedSweepAddsVersionsOnlyIfItsClientRepeatsIt() throws IOException {
     importDay("swept", 1);
     cluster.runCli("snapshot", "seal", "swept").requireOutput();

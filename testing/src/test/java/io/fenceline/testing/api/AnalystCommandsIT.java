@@ -209,6 +209,7 @@ class AnalystCommandsIT {
             .requireOutput()
             .lines()
             .toList();
+    assertThat(readHashes("admin:scaled@latest")).isEqualTo(readHashes(runIds.get(3)));
     runOnSnapshot(file).requireOutput();
 
     assertThat(runIds)
@@ -221,7 +222,7 @@ class AnalystCommandsIT {
         .containsExactly(20.0, 20.5, 40.0, 40.5);
     assertThat(cluster.runCli("flow", "versions", "scaled", "--json").requireJson()).hasSize(4);
     assertThat(readHashes("scaled@2")).isEqualTo(readHashes(runIds.get(1)));
-    assertThat(readHashes("admin:scaled@latest")).isEqualTo(readHashes(runIds.get(3)));
+    assertThat(readHashes("admin:scaled@latest")).isEqualTo(readHashes(runIds.get(0)));
     assertFailure(cluster.runCli("results", "get", "scaled@5"), 2, "has no version 5");
   }
 

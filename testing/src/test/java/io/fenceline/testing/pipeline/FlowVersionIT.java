@@ -69,6 +69,54 @@ class FlowVersionIT {
   }
 
   @Test
+  void latestNamesTheVersionThatWasSubmittedLast() {
+    List.of(1, -1, 1).forEach(factor -> runVersion("undone", factor));
+
+    Run reader =
+        pipelines.runFlow("input \"undone@latest\" as f\nbar 1d\noutput x = last(f.x)");
+
+    assertThat(pipelines.readRows(reader.runId())).containsExactly("A,1.0");
+    assertThat(listVersions("undone"))
+        .extracting(FlowApi.FlowVersion::isLatest)
+        .containsExactly(false, true);
+    runVersion("undone", -1);
+    assertThat(pipelines.readRows("undone@latest")).containsExactly("A,-1.0");
+  }
+
+  @Test
+  void onlyAnExplicitSubmissionMovesLatest() {
+    FencelineClient client = cluster.getClient();
+    var request = RunRequest.builder(FLOW.formatted("pinned", 11));
+    RunRequest repeatedRequest = request.setIdempotencyKey("first").build();
+    runVersion("pinned", 12);
+    String runId = client.runFlow(repeatedRequest).runId();
+    runVersion("pinned", 12);
+
+    client.runFlow(repeatedRequest);
+    client.submitRun(request.setIdempotencyKey("preview").setPreview(true).build());
+    cluster.runCli("runs", "retry", runId).requireOutput();
+    cluster.runCli("results", "verify", runId).requireOutput();
+    pipelines.runFlow("input \"pinned@2\" as f\nbar 1d\noutput x = last(f.x)");
+
+    assertThat(pipelines.readRows("pinned@latest")).containsExactly("A,12.0");
+  }
+
+  @Test
+  void repeatCompletesASubmissionThatDidNotMoveLatest() {
+    RunRequest request =
+        RunRequest.builder(FLOW.formatted("interrupted", 21)).setIdempotencyKey("undo").build();
+    runVersion("interrupted", 21);
+    runVersion("interrupted", 22);
+    RegistryEntry entry = catalog.findEntry("flow-submissions", "admin/interrupted/").orElseThrow();
+    cluster.getClient().runFlow(request);
+    catalog.putEntry("flow-submissions", entry.key(), entry.value(), RegistryEntry.ANY_VERSION);
+
+    cluster.getClient().runFlow(request);
+
+    assertThat(pipelines.readRows("interrupted@latest")).containsExactly("A,21.0");
+  }
+
+  @Test
   void cancelsAnUpstreamRunWhoseOriginWasLost() {
     GateClient gate = ClusterClients.create(cluster.getContext()).gate();
     RunRequest request = RunRequest.builder(FLOW.formatted("orphan", 99)).setPreview(true).build();
