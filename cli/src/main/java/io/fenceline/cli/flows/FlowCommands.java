@@ -102,7 +102,7 @@ public final class FlowCommands {
             TerminalText.truncateToSeconds(version.createTime()),
             version.runId(),
             version.params(),
- version.isLatest() ? "yes" : "");
+            version.isLatest() ? "yes" : "");
       }
       printLine(json.formatOutput(versions, table));
     }

@@ -214,7 +214,12 @@ public final class FlowRegistry {
   public List<FlowVersion> listVersions(NamedFlow flow, long beforeVersion, int limit) {
     History history = histories.get(flow);
     long latestVersion = findLatestVersion(flow).map(FlowVersion::version).orElse(0L);
-    return history.readExistingVersions().headMap(beforeVersion, false).reversed().entrySet().stream()
+    return history
+        .readExistingVersions()
+        .headMap(beforeVersion, false)
+        .reversed()
+        .entrySet()
+        .stream()
         .flatMap(entry -> describeVersion(history, entry, entry.getKey() == latestVersion).stream())
         .limit(limit)
         .toList();

@@ -44,6 +44,7 @@ record SubmissionHistory(List<Entry> submissions, long maxSubmitTime) {
                 .limit(MAX_SUBMISSION_COUNT)
                 .toList(),
             Math.max(maxSubmitTime, run.submitTime()));
-    return catalog.putEntry(NAMESPACE, key, VersionedRecords.encode(history), RegistryEntry.ANY_VERSION);
+    return catalog.putEntry(
+        NAMESPACE, key, VersionedRecords.encode(history), RegistryEntry.ANY_VERSION);
   }
 }

@@ -207,13 +207,15 @@ public final class RunRoutes implements RouteGroup {
         && !spec.isPreview()) {
       claimNewVersion(spec.owner(), spec.metadata(), spec.flow().flowId(), fence);
     }
-    return new StartedRuns(submissions, confirmStarts(
-        admitRuns(
-            call,
-            fence,
-            submissions,
-            () -> Futures.await(load),
-            request.preview() && grid.isEmpty())));
+    return new StartedRuns(
+        submissions,
+        confirmStarts(
+            admitRuns(
+                call,
+                fence,
+                submissions,
+                () -> Futures.await(load),
+                request.preview() && grid.isEmpty())));
   }
 
   /**

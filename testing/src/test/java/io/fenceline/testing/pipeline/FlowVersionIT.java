@@ -72,8 +72,7 @@ class FlowVersionIT {
   void latestNamesTheVersionThatWasSubmittedLast() {
     List.of(1, -1, 1).forEach(factor -> runVersion("undone", factor));
 
-    Run reader =
-        pipelines.runFlow("input \"undone@latest\" as f\nbar 1d\noutput x = last(f.x)");
+    Run reader = pipelines.runFlow("input \"undone@latest\" as f\nbar 1d\noutput x = last(f.x)");
 
     assertThat(pipelines.readRows(reader.runId())).containsExactly("A,1.0");
     assertThat(listVersions("undone"))
