@@ -1,7 +1,8 @@
-from datetime import UTC, datetime
+from datetime import UTC, date, datetime, time
 from decimal import Decimal
 
 import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 
 import fenceline
@@ -10,8 +11,8 @@ LARGE_ID = 2**53 + 1
 
 
 def import_row(client, dataset, day, symbol="A", **values):
-    time = datetime(2024, 1, day, tzinfo=UTC)
-    table = pa.table({"symbol": [symbol], "event_time": [time], **values})
+    event_time = datetime(2024, 1, day, tzinfo=UTC)
+    table = pa.table({"symbol": [symbol], "event_time": [event_time], **values})
     client.import_frame(dataset, table, known_delay="0s")
 
 
@@ -51,3 +52,60 @@ def test_names_the_columns_of_a_file_without_a_header(client, tmp_path):
     )
 
     assert export_columns(client, "headerless", "close") == {"close": [12.5]}
+
+
+DAILY = {"event_time": "date", "timezone": "UTC", "known_delay": "1d"}
+
+
+def create_daily_table(**values):
+    return pa.table({"symbol": ["A", "B"], "date": [date(2024, 1, 2)] * 2, **values})
+
+
+@pytest.mark.parametrize(
+    ("dataset", "values", "remedy", "options", "expected"),
+    [
+        ("long_limit", [2**63 - 1, 5], "--null-value", {"null_values": str(2**63 - 1)}, [None, 5]),
+        ("marked", ["#N/A N/A", "1.5"], "COLUMN=float64", {"types": {"x": "float64"}}, [None, 1.5]),
+        ("clock", [time(9, 30), None], "shift 0s", {"event_time_shift": "0s"}, ["09:30:00", None]),
+    ],
+)
+def test_refuses_an_ambiguous_frame(client, dataset, values, remedy, options, expected):
+    table = create_daily_table(x=values)
+
+    with pytest.raises(fenceline.FencelineError, match=remedy):
+        client.import_frame(dataset, table, **DAILY)
+    client.import_frame(dataset, table, **DAILY, **options)
+
+    assert export_columns(client, dataset, "x") == {"x": expected}
+
+
+def test_null_value_erases_only_the_named_string_column(client):
+    table = create_daily_table(ticker=["C", "B"], rating=["C", "B"])
+
+    with pytest.warns(UserWarning, match="kept as text"):
+        client.import_frame(
+            "codes", table, **DAILY, null_values="C", column_null_values={"rating": "B"}
+        )
+
+    assert export_columns(client, "codes", "ticker", "rating") == {
+        "ticker": ["C", "B"],
+        "rating": ["C", None],
+    }
+
+
+def test_reads_the_key_from_partition_directories(client, tmp_path):
+    pq.write_to_dataset(create_daily_table(price=[1.0, 1.0]), tmp_path, partition_cols=["symbol"])
+
+    client.import_files("partitioned", sorted(tmp_path.glob("*/*.parquet")), **DAILY)
+
+    assert export_columns(client, "partitioned", "symbol") == {"symbol": ["A", "B"]}
+
+
+def test_producer_logs_a_merged_spelling_once(client, caplog):
+    options = {"event_time": "date", "timezone": "UTC", "repeats": "records"}
+
+    with client.open_producer("spellings", "a", **options) as producer:
+        for name in ["Size", "size", "size"]:
+            producer.append_frame(create_daily_table(**{name: [1.0, 2.0]}))
+
+    assert caplog.messages == ["Column 'size' is stored as 'Size'"]

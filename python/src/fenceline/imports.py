@@ -51,6 +51,7 @@ class ReadOptions(TypedDict, total=False):
     decimal_comma: bool
     thousands_separator: str
     null_values: Sequence[str]
+    column_null_values: Mapping[str, str | Sequence[str]]
     column_names: Sequence[str]
     header_rows: int
     event_time_shift: str
@@ -83,6 +84,8 @@ def encode_read_options(options: Mapping[str, Any]) -> Json:
 def _encode_option(name: str, value: Any) -> Any:
     if name in _TIME_COLUMN_OPTIONS and value is not None:
         return ",".join(list_names(value))
+    if name == "column_null_values" and value is not None:
+        return {column: list_names(markers) for column, markers in value.items()}
     return list_names(value) if name in _LIST_OPTIONS else value
 
 

@@ -1,6 +1,7 @@
 """Exactly-once appends to a live dataset."""
 
 import contextlib
+import logging
 import os
 import threading
 import time
@@ -62,6 +63,7 @@ class Producer:
         self._unencoded_frames: list[Frame] = []  # At most one.
         self._pending_batches: deque[tuple[int, bytes]] = deque()
         self._lease_lock = threading.Lock()
+        self._logged_notes: set[str] = set()
         self._is_closed = False
         self._fence_token = 0
         self._next_sequence: int = self._acquire_lease(is_resume=False)["next_sequence"]
@@ -102,6 +104,10 @@ class Producer:
             self._next_sequence = sequence + 1
             self._pending_batches.popleft()
             appended_row_count += result["row_count"]
+            # A warning that a filter turns into an exception would suggest that the append failed.
+            for note in sorted(set(result.get("notes", ())) - self._logged_notes):
+                logging.getLogger("fenceline").warning(note)
+                self._logged_notes.add(note)
 
     def close(self) -> None:
         """Flush, and release the lease."""

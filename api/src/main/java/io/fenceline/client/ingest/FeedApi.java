@@ -1,5 +1,6 @@
 package io.fenceline.client.ingest;
 
+import static java.util.Objects.requireNonNullElse;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.fenceline.client.http.Empty;
 import io.fenceline.client.http.Endpoint;
@@ -86,7 +87,12 @@ public final class FeedApi {
       long sequence,
       @Nullable ReadOptions options) {}
 
-  public record AppendResult(Instant knownTime, int rowCount) {}
+  /** {@code notes} are those of an import, such as that a column is stored under another name. */
+  public record AppendResult(Instant knownTime, int rowCount, @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> notes) {
+    public AppendResult {
+      notes = List.copyOf(requireNonNullElse(notes, List.of()));
+    }
+  }
 
   public record ProducerLease(String dataset, String producerId, long fenceToken) {}
 

@@ -107,13 +107,14 @@ public final class KafkaApi {
    *
    * @param nextOffsets by topic and partition, as in {@code trades-0}
    * @param unseenFields the names in its options that no record has had, which may be misspelled
+   * @param notes those of an import, such as that a field is stored under another name
    * @param error why it is not consuming some or all partitions
    */
   public record KafkaSourceStatus(
       KafkaSource source,
       Map<String, Long> nextOffsets,
       long skippedRecordCount,
-      List<String> unseenFields,
+      List<String> unseenFields, List<String> notes,
       @Nullable String error) {}
 
   public record KafkaSourceList(List<KafkaSourceStatus> sources) {}

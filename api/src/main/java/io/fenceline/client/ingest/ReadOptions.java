@@ -1,5 +1,8 @@
 package io.fenceline.client.ingest;
 
+import java.util.Collections;
+import java.util.TreeMap;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
@@ -19,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param eventTime a column, or several separated by commas, such as {@code Date,Time}
  * @param knownTime a column, or several separated by commas
+ * @param columnNullValues the spellings of null that apply to one column, by its name
  */
 public record ReadOptions(
     @Nullable InputFormat format,
@@ -47,7 +51,8 @@ public record ReadOptions(
     @Nullable String knownTimeFormat,
     @Nullable String knownTimeOfDay,
     @Nullable String knownAt,
-    @Nullable String knownTimeFromFilename) {
+    @Nullable String knownTimeFromFilename,
+@JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, List<String>> columnNullValues) {
 
   public static final String KEY = "symbol";
   public static final String EVENT_TIME = "event_time";
@@ -64,6 +69,9 @@ public record ReadOptions(
     types = Map.copyOf(requireNonNullElse(types, Map.of()));
     nullValues = List.copyOf(requireNonNullElse(nullValues, List.of()));
     columnNames = List.copyOf(requireNonNullElse(columnNames, List.of()));
+    var sortedNullValues = new TreeMap<>(requireNonNullElse(columnNullValues, Map.of()));
+    sortedNullValues.replaceAll((_, values) -> List.copyOf(values));
+    columnNullValues = Collections.unmodifiableMap(sortedNullValues);
     if (headerRows != null && (headerRows < 0 || headerRows > MAX_HEADER_ROWS)) {
       throw createError("--header-rows", headerRows.toString(), "0 to " + MAX_HEADER_ROWS);
     }
@@ -122,9 +130,7 @@ public record ReadOptions(
         null,
         null,
         null,
-        null,
-        null);
-  }
+        null, null, Map.of()); }
 
   /** Parses the HTTP form, such as {@code {"key": ["ticker"], "time_unit": "us"}}. */
   public static ReadOptions fromJson(String json) {

@@ -111,7 +111,7 @@ public final class ImportBenchmark implements Runnable {
           chunk != null;
           chunk = table.readChunk(mapping.listSelectedIndexes())) {
         if (rowCount == 0) {
-          resolver.inferTypes(indexes, chunk);
+          resolver.inferTypes(indexes, mapping, chunk);
         }
         var converter =
             new RecordConverter(

@@ -1,5 +1,7 @@
 package io.fenceline.cli.ingest;
 
+import java.util.HashSet;
+import java.util.Set;
 import static java.util.Objects.requireNonNullElse;
 
 import io.fenceline.cli.ClientCommand;
@@ -80,7 +82,13 @@ public final class FeedSendCommand extends ClientCommand {
     ReadOptions options = readFlags.toOptions();
     var feed = new LazyFeed(createClient());
     try (feed) {
-      var decoder = new FeedDecoder(new Schema(feed.schema.columns()), options);
+      Set<String> notes = new HashSet<>();
+      var decoder = new FeedDecoder(new Schema(feed.schema.columns()), options)
+          .reportNotes(note -> {
+            if (notes.add(note)) {
+              printStatus("Note: " + note);
+            }
+          });
       if (isStdin()) {
         decoder.acceptOptionalFields();
       } else {

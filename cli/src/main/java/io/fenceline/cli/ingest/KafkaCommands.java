@@ -149,6 +149,9 @@ public final class KafkaCommands {
             status.error());
       }
       printLine(json.formatOutput(list.sources(), table));
+      for (KafkaSourceStatus status : list.sources()) {
+        status.notes().forEach(note -> printStatus("Note on source %s of %s: %s".formatted(status.source().name(), status.source().dataset(), note)));
+      }
     }
   }
 }

@@ -1,5 +1,7 @@
 package io.fenceline.cli.ingest;
 
+import io.fenceline.core.FencelineException;
+import io.fenceline.core.ErrorCode;
 import io.fenceline.client.ingest.InputFormat;
 import io.fenceline.client.ingest.ReadOptions;
 import io.fenceline.core.record.ColumnType;
@@ -117,8 +119,14 @@ final class ReadFlags {
   @Option(
       names = "--null-value",
       paramLabel = "TEXT",
-      description = "A further spelling of null in value columns.")
+      description = "A further spelling of null in value columns. A code such as C stays text in string columns.")
   private List<String> nullValues = new ArrayList<>();
+
+  @Option(
+      names = "--column-null-value",
+      paramLabel = "COLUMN=TEXT",
+      description = "A further spelling of null in one value column of any type.")
+  private List<String> columnNullValues = new ArrayList<>();
 
   @Option(
       names = "--column-names",
@@ -210,6 +218,19 @@ final class ReadFlags {
         knownTimeFormat,
         knownTimeOfDay,
         knownAt,
-        knownTimeFromFilename);
+        knownTimeFromFilename, groupColumnNullValues()); }
+
+  private Map<String, List<String>> groupColumnNullValues() {
+    Map<String, List<String>> valuesByColumn = new HashMap<>();
+    for (String argument : columnNullValues) {
+      String[] parts = argument.split("=", 2);
+      if (parts.length < 2) {
+        throw new FencelineException(
+            ErrorCode.INVALID_ARGUMENT,
+            "Invalid --column-null-value '%s': expected COLUMN=TEXT".formatted(argument));
+      }
+      valuesByColumn.computeIfAbsent(parts[0], _ -> new ArrayList<>()).add(parts[1]);
+    }
+    return valuesByColumn;
   }
 }

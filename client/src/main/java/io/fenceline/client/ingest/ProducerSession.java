@@ -1,5 +1,7 @@
 package io.fenceline.client.ingest;
 
+import java.util.HashSet;
+import java.util.Set;
 import io.fenceline.client.http.GatewayConnection;
 import io.fenceline.client.ingest.FeedApi.AppendRequest;
 import io.fenceline.client.ingest.FeedApi.OpenProducerRequest;
@@ -29,7 +31,8 @@ final class ProducerSession {
   private final ProducerOptions options;
   private final String sessionId = UUID.randomUUID().toString();
   private final AtomicLong fenceToken = new AtomicLong();
-  private long nextSequence;
+  private final Set<String> loggedNotes = new HashSet<>();
+private long nextSequence;
 
   ProducerSession(
       GatewayConnection connection, String dataset, String producerId, ProducerOptions options) {
@@ -71,8 +74,7 @@ final class ProducerSession {
         connection.upload(
             FeedApi.APPEND,
             new AppendRequest(
-                dataset, producerId, fenceToken.get(), sequence, NativeBatch.READ_OPTIONS),
-            nativeBatch);
+                dataset, producerId, fenceToken.get(), sequence, NativeBatch.READ_OPTIONS), nativeBatch).notes().forEach(this::logNote);
         return;
       } catch (FencelineException e) {
         if (e.getErrorCode() != ErrorCode.STALE_FENCE_TOKEN || resumeCount == MAX_RESUME_COUNT) {
@@ -81,6 +83,12 @@ final class ProducerSession {
       }
       // Replaces an expired lease, and fails if another session has taken the producer id.
       openProducer(true);
+    }
+  }
+
+  private void logNote(String note) {
+    if (loggedNotes.add(note)) {
+      System.getLogger(FeedProducer.class.getName()).log(System.Logger.Level.WARNING, dataset + ": " + note);
     }
   }
 

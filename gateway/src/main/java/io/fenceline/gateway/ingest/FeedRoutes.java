@@ -1,5 +1,9 @@
 package io.fenceline.gateway.ingest;
 
+import java.util.function.Consumer;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
 import io.fenceline.client.http.Empty;
 import io.fenceline.client.ingest.FeedApi;
 import io.fenceline.client.ingest.FeedApi.AppendRequest;
@@ -110,6 +114,7 @@ final class FeedRoutes implements RouteGroup {
   }
 
   private AppendResult appendBatch(AppendRequest request, byte[] body) {
+Set<String> notes = new LinkedHashSet<>();
     if (request.sequence() < 0) {
       throw new FencelineException(
           ErrorCode.INVALID_ARGUMENT, "sequence=%d is negative".formatted(request.sequence()));
@@ -121,12 +126,12 @@ final class FeedRoutes implements RouteGroup {
             producer,
             request.sequence(),
             hashRequest(options, body),
-            () -> decodeBatch(request, options, body));
-    return new AppendResult(Times.toInstant(result.knownTime()), result.rowCount());
+            () -> decodeBatch(request, options, body, notes::add));
+    return new AppendResult(Times.toInstant(result.knownTime()), result.rowCount(), List.copyOf(notes));
   }
 
   private FeedAppender.DecodedBatch decodeBatch(
-      AppendRequest request, ReadOptions options, byte[] body) {
+      AppendRequest request, ReadOptions options, byte[] body, Consumer<String> notes) {
     options.checkUnnamedSource("A feed's batch");
     Optional<DatasetInfo> dataset = context.findDataset(request.dataset());
     Schema datasetSchema = dataset.map(DatasetInfo::schema).orElse(Schema.of());
@@ -134,12 +139,12 @@ final class FeedRoutes implements RouteGroup {
     var file = SourceFile.of("batch " + request.sequence(), body);
     RecordBatch batch =
         options.format() == InputFormat.NATIVE
-            ? FeedDecoder.decodeNativeBatch(datasetSchema, options, file)
+            ? FeedDecoder.decodeNativeBatch(datasetSchema, options, file, notes)
             : new FeedDecoder(
                     datasetSchema,
                     options,
                     () -> dataset.filter(keyCheck::hasTypedSpelling).isPresent())
-                .decodeBatch(file);
+                .reportNotes(notes).decodeBatch(file);
     Optional<String> error =
         dataset.flatMap(info -> revisionChecks.findError(info, request.producerId(), batch, false));
     if (error.isPresent()) {

@@ -1,5 +1,6 @@
 package io.fenceline.gateway.table;
 
+import io.fenceline.ingest.table.ExportLayout;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -14,7 +15,7 @@ import java.util.stream.IntStream;
  * "" back as strings.
  */
 final class CsvTableWriter extends TextTableWriter {
-  private static final String FORMULA_PREFIXES = "=+-@\t\r";
+  
   private static final String BYTE_ORDER_MARK = "\uFEFF";
 
   private final boolean isForSpreadsheet;
@@ -49,9 +50,7 @@ final class CsvTableWriter extends TextTableWriter {
   }
 
   private String formatCell(String value, boolean isAlwaysQuoted) {
-    boolean isFormula =
-        isForSpreadsheet && !value.isEmpty() && FORMULA_PREFIXES.indexOf(value.charAt(0)) >= 0;
-    String cell = isFormula ? "'" + value : value;
+    String cell = isForSpreadsheet ? ExportLayout.escapeFormula(value) : value;
     return isAlwaysQuoted || needsQuotes(cell) ? '"' + cell.replace("\"", "\"\"") + '"' : cell;
   }
 

@@ -1,5 +1,7 @@
 package io.fenceline.ingest.feed;
 
+import io.fenceline.ingest.mapping.TimeRules;
+import io.fenceline.ingest.mapping.TimeOfDayCheck;
 import io.fenceline.client.ingest.FeedApi;
 import io.fenceline.client.ingest.InputFormat;
 import io.fenceline.client.ingest.ReadOptions;
@@ -42,6 +44,7 @@ public final class FeedDecoder {
   private final ReadOptions options;
   private final BooleanSupplier hasTypedKeys;
   private boolean checksKnownColumns;
+private Consumer<String> notes = _ -> {};
   private UnaryOperator<List<String>> listAbsentNames = _ -> List.of();
   private final Map<String, Schema.Column> knownColumns = new LinkedHashMap<>();
 
@@ -84,6 +87,12 @@ public final class FeedDecoder {
     return this;
   }
 
+  /** Passes the notes on valid rows to {@code notes}, once for each batch that they concern. */
+  public FeedDecoder reportNotes(Consumer<String> notes) {
+    this.notes = notes;
+    return this;
+  }
+
   /** Passes the rows of {@code file} to {@code consumer}, in order and in bounded batches. */
   public void decodeFile(SourceFile file, Consumer<RecordBatch> consumer) {
     try (TableReader table = TableReader.open(file, options)) {
@@ -105,7 +114,7 @@ public final class FeedDecoder {
           chunk = table.readChunk(selectedIndexes)) {
         Map<String, Integer> untypedIndexes = new LinkedHashMap<>(valueIndexes);
         untypedIndexes.keySet().removeAll(knownColumns.keySet());
-        resolver.inferTypes(untypedIndexes, chunk);
+        resolver.inferTypes(untypedIndexes, mapping, chunk);
         Schema schema = resolver.buildSchema(null);
         hasUntypedColumns |=
             valueIndexes.keySet().stream().anyMatch(name -> schema.indexOf(name) < 0);
@@ -129,6 +138,9 @@ public final class FeedDecoder {
         if (mapping.recordIdIndex() < 0) {
           Arrays.fill(batch.recordIds(), RecordBatch.NO_RECORD_ID);
         }
+        resolver.listNotes().forEach(notes);
+        table.listNotes(selectedIndexes).forEach(notes);
+        converter.listNotes().forEach(notes);
         consumer.accept(batch);
         addKnownColumns(schema);
       }
@@ -167,7 +179,7 @@ public final class FeedDecoder {
    * int64 column, because the sender may have chosen its type before that column existed.
    */
   public static RecordBatch decodeNativeBatch(
-      Schema datasetSchema, ReadOptions options, SourceFile file) {
+      Schema datasetSchema, ReadOptions options, SourceFile file, Consumer<String> notes) {
     RecordBatch batch = new FeedDecoder(Schema.of(), options).decodeBatch(file);
     if (datasetSchema.hasColumns(SourceMetadata.getValueSchema(batch.schema()))) {
       return batch;
@@ -177,7 +189,7 @@ public final class FeedDecoder {
       boolean isWidened = column.type() == ColumnType.INT64 && needsFloats(batch, column.name());
       columns.add(isWidened ? new Schema.Column(column.name(), ColumnType.FLOAT64) : column);
     }
-    return new FeedDecoder(new Schema(columns), options).decodeBatch(file);
+    return new FeedDecoder(new Schema(columns), options).reportNotes(notes).decodeBatch(file);
   }
 
   private static boolean needsFloats(RecordBatch batch, String columnName) {
@@ -201,7 +213,12 @@ public final class FeedDecoder {
       SchemaResolver resolver,
       Collection<Integer> newIndexes) {
     try {
-      TimeSampleChecks.checkFeedChunk(options, mapping, chunk, newIndexes);
+      TimeRules rules = TimeRules.createForFeed(options);
+      // A later batch can have only midnights, so the dataset's columns are not checked again.
+      TimeOfDayCheck.checkColumns(rules, mapping, chunk, newIndexes);
+      if (knownColumns.isEmpty()) {
+        TimeOfDayCheck.checkUnselectedColumns(rules, table.getFile(), mapping, chunk);
+      }
       if (table.suggestsDecimalComma()) {
         var _ = AmbiguousPoints.checkColumns(mapping, chunk, resolver, options);
       }

@@ -33,7 +33,7 @@ public final class OptionalFields {
         Stream.of(
                 Stream.of(options.deleted(), options.knownTime()).filter(Objects::nonNull),
                 options.columns().stream(),
-                options.types().keySet().stream().sorted())
+                options.types().keySet().stream().sorted(), options.columnNullValues().keySet().stream())
             .flatMap(stream -> stream)
             .distinct()
             .toList();
@@ -60,7 +60,7 @@ public final class OptionalFields {
   }
 
   public boolean hasSelectedChild(String path) {
-    String prefix = normalizeName(path) + ".";
+    String prefix = normalizeName(path + ".");
     return selectedNames.stream().anyMatch(name -> name.startsWith(prefix));
   }
 

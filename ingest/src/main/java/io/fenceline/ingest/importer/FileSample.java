@@ -1,5 +1,6 @@
 package io.fenceline.ingest.importer;
 
+import io.fenceline.ingest.mapping.TimeOfDayCheck;
 import io.fenceline.core.record.ColumnType;
 import io.fenceline.ingest.mapping.AmbiguousPoints;
 import io.fenceline.ingest.mapping.ColumnMapping;
@@ -55,7 +56,8 @@ record FileSample(
       }
       List<String> notes =
           new ArrayList<>(TimeSampleChecks.checkChunk(rules.times(), mapping, chunk));
-      notes.addAll(table.listNotes(mapping.listSelectedIndexes()));
+      TimeOfDayCheck.checkUnselectedColumns(rules.times(), file, mapping, chunk);
+notes.addAll(table.listNotes(mapping.listSelectedIndexes()));
       if (table.suggestsDecimalComma()) {
         notes.addAll(AmbiguousPoints.checkColumns(mapping, chunk, resolver, rules.options()));
       }
@@ -86,7 +88,7 @@ record FileSample(
       ColumnMapping mapping, SourceChunk chunk, SchemaResolver resolver) {
     Map<Integer, ColumnType> types = new HashMap<>();
     for (int index : mapping.valueIndexes()) {
-      ColumnType type = resolver.inferType(chunk, index);
+      ColumnType type = resolver.inferType(mapping, chunk, index);
       if (type != null) {
         types.put(index, type);
       }

@@ -1,5 +1,7 @@
 package io.fenceline.ingest.importer;
 
+import io.fenceline.ingest.mapping.LateIntegerException;
+import java.util.HashSet;
 import static io.fenceline.ingest.importer.StoredRecords.countRows;
 
 import io.fenceline.client.ingest.ImportApi.ImportRequest;
@@ -107,15 +109,28 @@ final class ImportAttempt {
       return createResult(0, 0, Schema.of());
     }
     try {
-      return importNewFiles(storedSegments, uploadSpace);
-    } catch (RuntimeException e) {
+      return importNewFiles(storedSegments, uploadSpace); } catch (RuntimeException e) {
       // A broken upload is the real cause, and a known file is skipped whatever its rows are.
       files.confirmNewFiles();
       throw e;
     }
   }
 
+  /** Starts again if a column of an export proves to be int64 after its first values. */
   private ImportResult importNewFiles(List<SegmentRef> storedSegments, ScratchSpace uploadSpace) {
+    Set<String> integerNames = new HashSet<>();
+    while (true) {
+      try {
+        return importRows(storedSegments, uploadSpace, integerNames);
+      } catch (FencelineException e) {
+        if (!(e instanceof LateIntegerException late && integerNames.add(late.getColumnName()))) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  private ImportResult importRows(List<SegmentRef> storedSegments, ScratchSpace uploadSpace, Set<String> integerNames) {
     Schema datasetSchema = dataset.map(DatasetInfo::schema).orElse(Schema.of());
     long frontier =
         dataset
@@ -127,9 +142,7 @@ final class ImportAttempt {
       sources =
           new ImportSources(
               files.getNewUploads().stream().map(Upload::file).toList(),
-              rules,
-              datasetSchema,
-              () -> dataset.filter(keyCheck::hasTypedSpelling).isPresent(),
+              rules, datasetSchema, integerNames, () -> dataset.filter(keyCheck::hasTypedSpelling).isPresent(),
               tasks);
     }
     sources.checkKnownMidnights(new StoredKnownTimes(context, request, storedSegments)::hasTime);

@@ -1,5 +1,10 @@
 package io.fenceline.ingest.importer;
 
+import io.fenceline.ingest.mapping.FileKeys;
+import io.fenceline.ingest.table.PartitionDirectories;
+import io.fenceline.core.Codec;
+import java.util.TreeMap;
+import java.util.Map;
 import io.fenceline.client.ingest.ImportApi.ImportRequest;
 import io.fenceline.client.ingest.ImportApi.Repeats;
 import io.fenceline.client.ingest.ReadOptions;
@@ -50,8 +55,7 @@ record ImportRules(
   }
 
   /**
-   * Identifies a file within a dataset. Its name counts only where it supplies the key or the known
-   * time. Among revisions, equal content with another {@code --known-at} is another vintage.
+   * Identifies a file within a dataset. Its name counts only where it supplies the key, the known time or a partition column. Among revisions, equal content with another {@code --known-at} is another vintage.
    */
   ContentHash computeFileId(Upload upload) {
     return computeFileId(upload, repeats == Repeats.REVISIONS);
@@ -65,6 +69,10 @@ record ImportRules(
   private ContentHash computeFileId(Upload upload, boolean isVintage) {
     ContentHash contentHash = Futures.await(upload.contentHash());
     String name = upload.file().name();
+    Map<String, String> partitionValues = PartitionDirectories.selectValues(name, options);
+    if (!partitionValues.isEmpty()) {
+      contentHash = ContentHash.of(contentHash + Codec.toJson(new TreeMap<>(partitionValues)));
+    }
     if (options.knownAt() != null && isVintage) {
       contentHash = ContentHash.of(contentHash + "@" + options.knownAt());
     }
@@ -72,7 +80,7 @@ record ImportRules(
       return ContentHash.of(contentHash + "/" + ColumnMapping.removeDirectory(name));
     }
     return options.keyFromFilename()
-        ? ContentHash.of(contentHash + ColumnMapping.getFileKey(name))
+        ? ContentHash.of(contentHash + FileKeys.getKey(name))
         : contentHash;
   }
 }

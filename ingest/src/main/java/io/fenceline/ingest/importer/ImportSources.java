@@ -1,5 +1,7 @@
 package io.fenceline.ingest.importer;
 
+import io.fenceline.ingest.mapping.FileKeys;
+import java.util.concurrent.ConcurrentSkipListSet;
 import static java.util.Objects.requireNonNull;
 
 import io.fenceline.core.record.ColumnType;
@@ -42,23 +44,28 @@ final class ImportSources {
   private final List<Source> sources = new ArrayList<>();
   private final Set<String> notes = new LinkedHashSet<>();
   private final NavigableMap<Long, Source> sourcesByFirstOrdinal = new TreeMap<>();
-  private final Schema schema;
+  private final Set<String> valueNotes = new ConcurrentSkipListSet<>();
+private final Schema schema;
   private final Schema batchSchema;
   private volatile boolean hasPartialRows;
   private long readRowCount;
 
-  /** Reads the start of each file. {@code hasTypedKeys} is that of {@link RecordConverter}. */
+  /** Reads the start of each file. {@code hasTypedKeys} is that of {@link RecordConverter}, and the new columns among {@code integerNames} are int64. */
   ImportSources(
       List<SourceFile> files,
       ImportRules rules,
-      Schema datasetSchema,
-      BooleanSupplier hasTypedKeys,
+      Schema datasetSchema, Set<String> integerNames, BooleanSupplier hasTypedKeys,
       TaskGroup tasks) {
     this.hasTypedKeys = hasTypedKeys;
     this.rules = rules;
+    if (rules.options().keyFromFilename()) {
+      FileKeys.checkDirectories(files);
+    }
     var resolver = new SchemaResolver(datasetSchema, rules.options());
-    for (FileSample sample :
-        readSamples(files, file -> FileSample.read(file, rules, resolver), tasks)) {
+    integerNames.forEach(resolver::addIntegerColumn);
+List<FileSample> samples = readSamples(files, file -> FileSample.read(file, rules, resolver), tasks);
+    samples.forEach(sample -> resolver.addDistinctNames(sample.mapping()));
+    for (FileSample sample : samples) {
       addSource(sample, resolver);
       if ((sample.mapping().recordIdIndex() >= 0) != hasRecordIds()) {
         throw sample
@@ -68,7 +75,8 @@ final class ImportSources {
                     .formatted(files.getFirst().name()));
       }
     }
-    schema = resolver.buildSchema(ColumnType.FLOAT64);
+    notes.addAll(resolver.listNotes());
+schema = resolver.buildSchema(ColumnType.FLOAT64);
     List<String> untypedNames =
         sources.stream()
             .flatMap(source -> source.valueIndexesByName().keySet().stream())
@@ -77,7 +85,7 @@ final class ImportSources {
             .toList();
     if (!untypedNames.isEmpty()) {
       notes.add(
-          "The columns %s have only --null-value markers, so the dataset gets each with its first value. To add one before that, import with its --type"
+          "The columns %s have only markers of missing values, so the dataset gets each with its first value. To add one before that, import with its --type"
               .formatted(untypedNames));
     }
     batchSchema =
@@ -161,7 +169,8 @@ final class ImportSources {
     }
     FileTimes.checkOutliers(sources.stream().map(source -> source.sample().times()).toList());
     rules.times().findNote().ifPresent(notes::add);
-    readRowCount = rowCount;
+    notes.addAll(valueNotes);
+readRowCount = rowCount;
     return rowCount;
   }
 
@@ -215,7 +224,8 @@ final class ImportSources {
             if (SourceMetadata.hasPartialRows(batch)) {
               hasPartialRows = true;
             }
-            keys.addBatch(batch, _ -> firstOrdinal);
+            valueNotes.addAll(converter.listNotes());
+keys.addBatch(batch, _ -> firstOrdinal);
             consumer.accept(batch);
           });
           return true;
@@ -260,21 +270,9 @@ final class ImportSources {
     Map<String, Integer> indexesByName = resolver.addFile(sample.file(), sample.mapping());
     var source = new Source(sample, indexesByName);
     if (!resolver.addTypes(indexesByName, sample.typesByIndex()::get)) {
-      visitChunks(source, (chunk, _) -> !resolver.inferTypes(indexesByName, chunk));
+      visitChunks(source, (chunk, _) -> !resolver.inferTypes(indexesByName, sample.mapping(), chunk));
     }
-    addNotes(source);
+    notes.addAll(sample.notes());
     sources.add(source);
-  }
-
-  private void addNotes(Source source) {
-    notes.addAll(source.sample().notes());
-    ColumnMapping mapping = source.sample().mapping();
-    source
-        .valueIndexesByName()
-        .forEach((name, index) -> {
-          if (!name.equals(mapping.names().get(index))) {
-            notes.add("Column '%s' is stored as '%s'".formatted(mapping.names().get(index), name));
-          }
-        });
   }
 }

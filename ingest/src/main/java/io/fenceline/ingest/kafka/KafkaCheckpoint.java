@@ -1,5 +1,7 @@
 package io.fenceline.ingest.kafka;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import java.util.stream.Stream;
 import static java.util.Objects.requireNonNullElse;
 
 import io.fenceline.core.Codec;
@@ -28,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  * @param leaderEpochs the leader epoch of the record before each partition's next offset
  * @param seenFields the selected fields that at least one stored record had
  * @param lastRecords the last record read from each partition, only if the topic has no id
+ * @param notes the first notes on stored records, such as that a field has another column's name
  */
 record KafkaCheckpoint(
     int formatVersion,
@@ -36,8 +39,8 @@ record KafkaCheckpoint(
     Map<String, Integer> leaderEpochs,
     long skippedRecordCount,
     Set<String> seenFields,
-    Map<String, RecordFingerprint> lastRecords) {
-  private static final int FORMAT_VERSION = 2;
+    Map<String, RecordFingerprint> lastRecords, @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> notes) { private static final int FORMAT_VERSION = 2;
+private static final int MAX_NOTE_COUNT = 20;
 
   /**
    * A topic as the source has seen it.
@@ -57,7 +60,8 @@ record KafkaCheckpoint(
   }
 
   KafkaCheckpoint {
-    topics = sortEntries(topics);
+    notes = List.copyOf(requireNonNullElse(notes, List.of()));
+topics = sortEntries(topics);
     nextOffsets = sortEntries(nextOffsets);
     leaderEpochs = sortEntries(leaderEpochs);
     // A position that was reset or moved back no longer follows its last record.
@@ -73,7 +77,7 @@ record KafkaCheckpoint(
 
   static KafkaCheckpoint parseJson(@Nullable String json) {
     return json == null
-        ? new KafkaCheckpoint(FORMAT_VERSION, Map.of(), Map.of(), Map.of(), 0, Set.of(), Map.of())
+        ? new KafkaCheckpoint(FORMAT_VERSION, Map.of(), Map.of(), Map.of(), 0, Set.of(), Map.of(), List.of())
         : Codec.fromJson(json, KafkaCheckpoint.class).checkFormatVersion();
   }
 
@@ -108,7 +112,7 @@ record KafkaCheckpoint(
         leaderEpochs,
         skippedRecordCount,
         seenFields,
-        lastRecords);
+        lastRecords, notes);
   }
 
   KafkaCheckpoint withPositions(Map<TopicPartition, OffsetAndMetadata> positions) {
@@ -121,7 +125,7 @@ record KafkaCheckpoint(
       epochs.compute(name, (_, epoch) -> position.leaderEpoch().orElse(isUnchanged ? epoch : null));
     });
     return new KafkaCheckpoint(
-        FORMAT_VERSION, topics, offsets, epochs, skippedRecordCount, seenFields, lastRecords);
+        FORMAT_VERSION, topics, offsets, epochs, skippedRecordCount, seenFields, lastRecords, notes);
   }
 
   /** Notes each partition's last of {@code records}, which the positions must have passed. */
@@ -145,7 +149,7 @@ record KafkaCheckpoint(
         leaderEpochs,
         skippedRecordCount,
         seenFields,
-        fingerprints);
+        fingerprints, notes);
   }
 
   /** Makes {@code partitions} start at their oldest remaining records. */
@@ -157,7 +161,7 @@ record KafkaCheckpoint(
       epochs.remove(getPartitionName(partition));
     }
     return new KafkaCheckpoint(
-        FORMAT_VERSION, topics, offsets, epochs, skippedRecordCount, seenFields, lastRecords);
+        FORMAT_VERSION, topics, offsets, epochs, skippedRecordCount, seenFields, lastRecords, notes);
   }
 
   /**
@@ -189,14 +193,19 @@ record KafkaCheckpoint(
         leaderEpochs,
         skippedRecordCount + 1,
         seenFields,
-        lastRecords);
+        lastRecords, notes);
   }
 
   KafkaCheckpoint withSeenFields(Collection<String> names) {
     var fields = new TreeSet<>(seenFields);
     fields.addAll(names);
     return new KafkaCheckpoint(
-        FORMAT_VERSION, topics, nextOffsets, leaderEpochs, skippedRecordCount, fields, lastRecords);
+        FORMAT_VERSION, topics, nextOffsets, leaderEpochs, skippedRecordCount, fields, lastRecords, notes);
+  }
+
+  KafkaCheckpoint withNotes(List<String> addedNotes) {
+    List<String> allNotes = Stream.concat(notes.stream(), addedNotes.stream()).distinct().limit(MAX_NOTE_COUNT).toList();
+    return new KafkaCheckpoint(FORMAT_VERSION, topics, nextOffsets, leaderEpochs, skippedRecordCount, seenFields, lastRecords, allNotes);
   }
 
   /** Version 1 has no topics, leader epochs or seen fields. */

@@ -1,5 +1,6 @@
 package io.fenceline.ingest.kafka;
 
+import java.util.ArrayList;
 import io.fenceline.client.ingest.ReadOptions;
 import io.fenceline.core.Codec;
 import io.fenceline.core.ErrorCode;
@@ -43,7 +44,7 @@ final class KafkaRecordDecoder {
   private final OptionalFields optionalFields;
 
   /** {@code presentNames} are the selected fields that at least one of the records has. */
-  record DecodedRecords(RecordBatch batch, List<String> presentNames) {}
+  record DecodedRecords(RecordBatch batch, List<String> presentNames, List<String> notes) {}
 
   KafkaRecordDecoder(ReadOptions options) {
     this.options = options;
@@ -78,8 +79,8 @@ final class KafkaRecordDecoder {
           countsByField.keySet(),
           isSingle ? Stream.concat(seenNames.stream(), presentNames.stream()).toList() : seenNames);
       var file = SourceFile.of(name, joinValues(records));
-      RecordBatch batch =
-          new FeedDecoder(schema, options)
+      List<String> notes = new ArrayList<>();
+RecordBatch batch = new FeedDecoder(schema, options).reportNotes(notes::add)
               .acceptAbsentFields(optionalFields::listAbsentNames)
               .decodeBatch(file);
       // A new column takes its type and spelling from its first value alone.
@@ -87,7 +88,7 @@ final class KafkaRecordDecoder {
               || schema
                   .columns()
                   .containsAll(SourceMetadata.getValueSchema(batch.schema()).columns())
-          ? Optional.of(new DecodedRecords(batch, presentNames))
+          ? Optional.of(new DecodedRecords(batch, presentNames, notes))
           : Optional.empty();
     } catch (FencelineException e) {
       if (isSingle) {

@@ -285,7 +285,7 @@ public final class KafkaRegistry {
         checkpoint.nextOffsets(),
         checkpoint.skippedRecordCount(),
         new OptionalFields(ReadOptions.orDefault(source.options()))
-            .listAbsentNames(checkpoint.seenFields()),
+            .listAbsentNames(checkpoint.seenFields()), checkpoint.notes(),
         error);
   }
 

@@ -198,7 +198,7 @@ final class KafkaSession {
               dataset.schema(),
               source.absentAsNull() ? null : new CheckedCommit(revisionChecks, dataset),
               keys),
-          next.withSeenFields(decoded.get().presentNames()));
+          next.withSeenFields(decoded.get().presentNames()).withNotes(decoded.get().notes()));
     } else {
       appendHalves(records, endPositions, pollRecords);
     }

@@ -33,11 +33,12 @@ public final class AmbiguousPoints {
   }
 
   private static Optional<String> checkColumn(ColumnCells cells, TextValues spelling) {
-    int firstPointRow = -1;
+    NullMarkers markers = spelling.getNullMarkers(cells.name());
+int firstPointRow = -1;
     boolean hasInteger = false;
     for (int row = 0; row < cells.chunk().rowCount(); row++) {
       String text = cells.column().getText(row);
-      if (text == null || spelling.isNull(text, false, ColumnType.FLOAT64)) {
+      if (text == null || markers.isNull(text, false, ColumnType.FLOAT64)) {
         continue;
       }
       if (!GROUPED_INTEGER.matcher(text).matches()) {

@@ -1,5 +1,6 @@
 package io.fenceline.ingest.mapping;
 
+import io.fenceline.ingest.table.ExportLayout;
 import static java.util.Objects.requireNonNullElse;
 
 import io.fenceline.client.ingest.ReadOptions;
@@ -28,17 +29,13 @@ public record ColumnMapping(
     int deletedIndex,
     List<Integer> valueIndexes) {
 
-  private static final Pattern DIRECTORY_AND_EXTENSION =
-      Pattern.compile(
-          "(?i)^.*[/\\\\]|(\\.(csv|tsv|psv|txt|dat|jsonl|ndjson|json|parquet|pq|arrows?|feather|ipc))?"
-              + "(\\.gz)?$");
   private static final int MAX_TIME_PART_COUNT = 8;
   private static final int MAX_LISTED_LENGTH = 600;
 
   /** Finds the columns that {@code options} name, or the default ones. */
   public static ColumnMapping resolve(TableReader table, ReadOptions options) {
     var finder = new ColumnFinder(table.getFile(), table.getColumnNames());
-    String fileKey = options.keyFromFilename() ? getFileKey(table.getFile().name()) : null;
+    String fileKey = options.keyFromFilename() ? FileKeys.requireKey(table.getFile()) : null;
     List<String> keyNames =
         options.key().isEmpty() && fileKey == null ? List.of(ReadOptions.KEY) : options.key();
     List<Integer> eventTimeIndexes =
@@ -59,9 +56,9 @@ public record ColumnMapping(
         finder.claimValueColumns(options.columns()));
   }
 
-  /** Returns the name without its directory and format extension: BRK.B for daily/BRK.B.csv. */
-  public static String getFileKey(String fileName) {
-    return ColumnNames.trimText(DIRECTORY_AND_EXTENSION.matcher(fileName).replaceAll(""));
+  /** Tells whether the file starts with the columns of an export, whose values need no checks. */
+  boolean hasExportLayout() {
+    return ExportLayout.hasExportNames(names) && deletedIndex == ExportLayout.DELETED_INDEX;
   }
 
   public static String removeDirectory(String fileName) {

@@ -53,11 +53,16 @@ public final class FileTimes {
     long[] eventTimes = rules.getEventConverter().convertTimes(eventCells);
     long[] knownTimes = convertKnownTimes(eventCells, eventTimes, firstOrdinal);
     checkCentury(eventCells, eventTimes);
-    eventOutliers.addTimes(eventTimes, eventCells, firstOrdinal);
+    if (!isExport()) { eventOutliers.addTimes(eventTimes, eventCells, firstOrdinal); }
     if (knownTimeRule instanceof KnownTimeRule.Arrival) {
       checkOutliers(List.of(this));
     }
     return new ChunkTimes(eventTimes, knownTimes);
+  }
+
+  /** An export joins the rows of all imports, so its times in 1970 have been accepted before. */
+  private boolean isExport() {
+    return mapping.hasExportLayout() && !eventOutliers.hasUnit() && !knownOutliers.hasUnit() && knownTimeRule instanceof KnownTimeRule.Recorded;
   }
 
   private long[] convertKnownTimes(ColumnCells eventCells, long[] eventTimes, long firstOrdinal) {
@@ -67,7 +72,7 @@ public final class FileTimes {
         ColumnCells cells =
             TimeCells.decode(mapping, eventCells.chunk(), mapping.knownTimeIndexes());
         long[] times = rules.getKnownConverter().convertTimes(cells);
-        knownOutliers.addTimes(times, cells, firstOrdinal);
+        if (!isExport()) { knownOutliers.addTimes(times, cells, firstOrdinal); }
         yield checkKnownTimes(times, cells, rules.getKnownConverter());
       }
       case KnownTimeRule.Delayed(long delayNanos) -> {

@@ -1,5 +1,6 @@
 package io.fenceline.ingest.mapping;
 
+import io.fenceline.core.FencelineException;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.record.ColumnType;
 import io.fenceline.core.record.ValueColumn;
@@ -49,8 +50,7 @@ final class Identifiers {
   }
 
   /** Refuses the first identifier among {@code cells} that became a number in {@code numbers}. */
-  static void refuseIdentifiers(ColumnCells cells, ValueColumn numbers) {
-    Boolean hasFractions = null;
+  static void refuseIdentifiers(ColumnCells cells, ValueColumn numbers, boolean isExport) { Boolean hasFractions = null;
     for (int row = findCandidate(cells, 0); row >= 0; row = findCandidate(cells, row + 1)) {
       String text = String.valueOf(cells.column().getText(row)).strip();
       boolean isCode = isCode(text);
@@ -63,7 +63,7 @@ final class Identifiers {
       }
       if (!numbers.isNull(row)
           && (isCode || (numbers.type() == ColumnType.FLOAT64 && isInexactInteger(text)))) {
-        throw cells.createError(
+        FencelineException refusal = cells.createError(
             ErrorCode.INVALID_INPUT,
             row,
             ("resembles an identifier, which this %1$s column would not keep as written. Give a new"
@@ -72,6 +72,7 @@ final class Identifiers {
                 .formatted(
                     numbers.type() == ColumnType.FLOAT64 ? "float64" : "int64",
                     isCode ? "string" : "int64 or COLUMN=string"));
+        throw isExport && !isCode ? new LateIntegerException(cells.name(), refusal) : refusal;
       }
     }
   }

@@ -1,5 +1,9 @@
 package io.fenceline.ingest.mapping;
 
+import io.fenceline.ingest.mapping.ValueConverter.Origin;
+import io.fenceline.client.ingest.InputFormat;
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import io.fenceline.client.ingest.ReadOptions;
@@ -33,6 +37,7 @@ public final class RecordConverter {
   private final String keySeparator;
   private final BooleanSupplier hasTypedKeys;
   private final ValueConverter valueConverter;
+  private final Set<String> notes = new ConcurrentSkipListSet<>();
 
   /**
    * A column of {@code schema} that {@code valueIndexesByName} lacks is null in every row.
@@ -52,7 +57,8 @@ public final class RecordConverter {
     this.schema = schema;
     this.times = times;
     keySeparator = options.getKeySeparator();
-    valueConverter = new ValueConverter(new TextValues(options));
+    Origin origin = mapping.hasExportLayout() ? Origin.EXPORT : options.format() == InputFormat.NATIVE ? Origin.NATIVE_BATCH : Origin.OTHER;
+    valueConverter = new ValueConverter(new TextValues(options), origin, notes::add);
     String fileKey = mapping.fileKey();
     if (fileKey != null
         && (!isValidKey(fileKey)
@@ -83,6 +89,11 @@ public final class RecordConverter {
   public static void checkOptions(ReadOptions options) {
     var _ = TimeRules.createForFeed(options);
     var _ = options.getCharset();
+  }
+
+  /** Returns the notes on the chunks that were converted. */
+  public List<String> listNotes() {
+    return List.copyOf(notes);
   }
 
   /** Numbers the rows from {@code firstOrdinal}. A bad cell refuses the whole chunk. */

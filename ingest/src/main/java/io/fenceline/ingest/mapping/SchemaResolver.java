@@ -1,5 +1,8 @@
 package io.fenceline.ingest.mapping;
 
+import io.fenceline.client.ingest.InputFormat;
+import static java.util.stream.Collectors.toSet;
+import static java.util.stream.Collectors.groupingBy;
 import io.fenceline.client.ingest.ReadOptions;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
@@ -39,17 +42,48 @@ public final class SchemaResolver {
   private final Map<String, ColumnType> inferredTypes = new HashMap<>();
   private final Set<String> unusedTypeNames;
 
-  /** The columns with a quoted {@code --null-value}, which can stand for text or for a number. */
+  private final Set<String> unusedNullValueNames;
+
+  /** The columns with a quoted marker of null, which can stand for text or for a number. */
   private final Set<String> markerNames = new HashSet<>();
+
+  /** The refusal of each column whose cells leave its type ambiguous, unless others decide it. */
+  private final Map<String, FencelineException> ambiguitiesByName = new HashMap<>();
+
+  /** The names of each file that has two spellings of one name, which are then two columns. */
+  private final Set<Set<String>> distinctNameSets = new HashSet<>();
+
+  private final Set<String> notes = new LinkedHashSet<>();
 
   public SchemaResolver(Schema datasetSchema, ReadOptions options) {
     this.options = options;
     spelling = new TextValues(options);
     unusedTypeNames = new TreeSet<>(options.types().keySet());
+unusedNullValueNames = new TreeSet<>(options.columnNullValues().keySet());
     for (Schema.Column column : datasetSchema.columns()) {
       knownNames.add(column.name());
       fixedTypes.put(column.name(), column.type());
     }
+  }
+
+  /** Keeps apart the spellings that one file has side by side. It precedes {@link #addFile}. */
+  public void addDistinctNames(ColumnMapping mapping) {
+    mapping.names().stream()
+        .collect(groupingBy(ColumnNames::normalizeName, toSet()))
+        .values()
+        .stream()
+        .filter(names -> names.size() > 1)
+        .forEach(distinctNameSets::add);
+  }
+
+  /** Makes a new column int64, whatever its first values are. */
+  public void addIntegerColumn(String name) {
+    fixedTypes.putIfAbsent(name, ColumnType.INT64);
+  }
+
+  /** Returns the notes on the names of the added files. */
+  public List<String> listNotes() {
+    return List.copyOf(notes);
   }
 
   /** Returns the index in the file of each value column, by its name in the dataset. */
@@ -65,7 +99,8 @@ public final class SchemaResolver {
         throw file.createError("two columns both become the dataset's column '" + name + "'");
       }
       applyDeclaredType(name, index, mapping);
-    }
+      addNameNote(name, mapping.names().get(index), mapping.names()); }
+    unusedNullValueNames.removeIf(name -> ColumnNames.hasMatch(mapping.names(), name));
     unusedTypeNames.removeIf(name ->
         ColumnNames.findMatches(mapping.names(), name).stream()
             .anyMatch(mapping.keyIndexes()::contains));
@@ -77,21 +112,49 @@ public final class SchemaResolver {
   }
 
   /** Learns types from {@code chunk}. Returns whether all the file's columns now have one. */
-  public boolean inferTypes(Map<String, Integer> indexesByName, SourceChunk chunk) {
-    boolean isComplete = addTypes(indexesByName, index -> inferType(chunk, index));
+  public boolean inferTypes(Map<String, Integer> indexesByName, ColumnMapping mapping, SourceChunk chunk) {
+    boolean isComplete = addTypes(indexesByName, index -> inferType(mapping, chunk, index));
     indexesByName.forEach((name, index) -> {
-      if (findType(name) == null
-          && chunk.decoder().apply(index) instanceof SourceColumn.Text text
-          && IntStream.range(0, chunk.rowCount()).anyMatch(row -> text.isLiteral()[row])) {
-        markerNames.add(name);
+      if (findType(name) == null) {
+        examineUntypedColumn(name, ColumnCells.decode(mapping, chunk, index));
       }
     });
     return isComplete;
   }
 
-  /** Returns null if the column holds only nulls of no declared type. Thread-safe. */
-  public @Nullable ColumnType inferType(SourceChunk chunk, int columnIndex) {
-    return TypeInference.inferType(chunk.decoder().apply(columnIndex), chunk.rowCount(), spelling);
+  /** Returns null if the column holds only nulls, or if its type is ambiguous. Thread-safe. */
+  public @Nullable ColumnType inferType(ColumnMapping mapping, SourceChunk chunk, int columnIndex) {
+    SourceColumn column = chunk.decoder().apply(columnIndex);
+    NullMarkers markers = spelling.getNullMarkers(mapping.names().get(columnIndex));
+    boolean hasFinalTypes = mapping.hasExportLayout() || options.format() == InputFormat.NATIVE;
+    return !hasFinalTypes && TypeInference.findMarkerAmongAmounts(column, chunk.rowCount(), markers) >= 0
+        ? null
+        : TypeInference.inferType(column, chunk.rowCount(), markers);
+  }
+
+  private void examineUntypedColumn(String name, ColumnCells cells) {
+    NullMarkers markers = spelling.getNullMarkers(cells.name());
+    int rowCount = cells.chunk().rowCount();
+    if (!(cells.column() instanceof SourceColumn.Text column)) {
+      throw cells.createError(
+          ErrorCode.INVALID_ARGUMENT,
+          TypeInference.findMarkerAmongAmounts(cells.column(), rowCount, markers),
+          "marks a missing value, and the column's other strings are numbers. Choose --type COLUMN=float64 or COLUMN=string");
+    }
+    for (int row = 0; row < rowCount; row++) {
+      if (column.isLiteral()[row]) {
+        markerNames.add(name);
+      }
+      String text = markers.hasCodes() ? column.getText(row) : null;
+      if (text != null && markers.isCode(text) && !Character.isDigit(text.charAt(0)) && !ambiguitiesByName.containsKey(name)) {
+        ambiguitiesByName.put(
+            name,
+            cells.createError(
+                ErrorCode.INVALID_ARGUMENT,
+                row,
+                "is a --null-value, but the column has no other value, so it can be a code. Choose --type COLUMN=float64 or COLUMN=string, or name the flag's column with --column-null-value COLUMN=" + text));
+      }
+    }
   }
 
   /**
@@ -130,8 +193,15 @@ public final class SchemaResolver {
           ErrorCode.INVALID_ARGUMENT,
           "--type names %s, but the value columns are %s".formatted(unusedTypeNames, usedNames));
     }
-    List<Schema.Column> columns = new ArrayList<>();
-    for (String name : usedNames) {
+    if (!unusedNullValueNames.isEmpty()) {
+      throw new FencelineException(
+          ErrorCode.INVALID_ARGUMENT,
+          "--column-null-value names %s, but the value columns are %s".formatted(unusedNullValueNames, usedNames));
+    }
+    List<Schema.Column> columns = new ArrayList<>(); for (String name : usedNames) {
+      if (findType(name) == null && ambiguitiesByName.containsKey(name)) {
+        throw ambiguitiesByName.get(name);
+      }
       ColumnType type =
           findType(name) == null && !markerNames.contains(name) ? defaultType : findType(name);
       if (type != null) {
@@ -161,7 +231,19 @@ public final class SchemaResolver {
       return name;
     }
     String knownName = knownNames.get(matches.getFirst());
-    return sourceNames.contains(knownName) ? name : knownName;
+    boolean isDistinct =
+        sourceNames.contains(knownName)
+            || distinctNameSets.stream().anyMatch(names -> names.contains(name) && names.contains(knownName));
+    return isDistinct ? name : knownName; }
+
+  private void addNameNote(String name, String sourceName, List<String> sourceNames) {
+    if (!name.equals(sourceName)) {
+      notes.add("Column '%s' is stored as '%s'".formatted(sourceName, name));
+    } else if (!knownNames.contains(name)) {
+      knownNames.stream()
+          .filter(knownName -> knownName.equalsIgnoreCase(name) && !sourceNames.contains(knownName))
+          .forEach(knownName -> notes.add("Column '%s' is stored as a new column beside '%s'".formatted(name, knownName)));
+    }
   }
 
   private void applyDeclaredType(String name, int index, ColumnMapping mapping) {

@@ -17,8 +17,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The spelling of nulls, booleans and numbers in text formats. Thread-safe. */
 final class TextValues {
-  private static final Set<String> NULL_WORDS =
-      Set.of("", "null", "na", "n/a", "#n/a", "<na>", "nan", "none", "-", "\\n");
   private static final Set<String> TRUE_WORDS = Set.of("true", "t", "yes", "y", "1", "1.0");
   private static final Set<String> FALSE_WORDS = Set.of("false", "f", "no", "n", "0", "0.0");
   private static final Pattern INFINITY = Pattern.compile("(?i)[+-]?inf(inity)?");
@@ -29,14 +27,14 @@ final class TextValues {
   /** Reads the numbers whose format defines their spelling. */
   static final TextValues STANDARD = new TextValues(ReadOptions.fromJson("{}"));
 
-  private final Set<String> extraNullValues;
+  private final ReadOptions options;
   private final Map<String, ColumnType> declaredTypes;
   private final boolean hasDecimalComma;
   private final String thousandsSeparator;
   private final @Nullable Pattern groupedNumber;
 
   TextValues(ReadOptions options) {
-    extraNullValues = Set.copyOf(options.nullValues());
+    this.options = options;
     declaredTypes = options.types();
     hasDecimalComma = options.decimalComma();
     thousandsSeparator = requireNonNullElse(options.thousandsSeparator(), "");
@@ -58,21 +56,14 @@ final class TextValues {
     return hasDecimalComma ? ',' : '.';
   }
 
-  /** {@code NA} is null among numbers and booleans, but text in a string column. */
-  boolean isNull(String text, boolean isLiteral, ColumnType type) {
-    if (extraNullValues.contains(text)) {
-      return true;
-    }
-    if (type == ColumnType.STRING) {
-      return !isLiteral && (text.equals("null") || text.equals("NULL"));
-    }
-    return text.length() <= 4 && NULL_WORDS.contains(text.toLowerCase(Locale.ROOT));
+  NullMarkers getNullMarkers(String columnName) {
+    return new NullMarkers(options, columnName);
   }
 
   /** Returns the numbers among the {@code --null-value}s, as INT64 values or as FLOAT64 bits. */
-  LongSet listNullNumbers(ColumnType type) {
+  LongSet listNullNumbers(String columnName, ColumnType type) {
     var numbers = new LongArraySet();
-    for (String text : extraNullValues) {
+    for (String text : getNullMarkers(columnName).getStatedValues()) {
       try {
         numbers.add(
             type == ColumnType.INT64

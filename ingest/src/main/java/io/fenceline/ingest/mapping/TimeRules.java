@@ -32,7 +32,7 @@ public final class TimeRules {
   }
 
   /** Creates the rules of a feed, whose known times are those of arrival. */
-  static TimeRules createForFeed(ReadOptions options) {
+  public static TimeRules createForFeed(ReadOptions options) {
     if (options.knownAt() != null || options.knownTimeFromFilename() != null) {
       throw new FencelineException(
           ErrorCode.INVALID_ARGUMENT,

@@ -20,8 +20,6 @@ public final class TimeSampleChecks {
   /** A time before 2262 that is read with too fine a unit lies this close to the epoch. */
   private static final long MAX_MISSCALED_TIME = Long.MAX_VALUE / 1000;
 
-  private static final Pattern TIME_OF_DAY = Pattern.compile("\\d{1,2}:\\d\\d.*|\\d{3,6}");
-  private static final Pattern NON_LETTERS = Pattern.compile("[^a-z]");
 
   private TimeSampleChecks() {}
 
@@ -29,7 +27,7 @@ public final class TimeSampleChecks {
   public static List<String> checkChunk(TimeRules rules, ColumnMapping mapping, SourceChunk chunk) {
     List<String> notes = new ArrayList<>();
     ColumnCells eventCells = TimeCells.decode(mapping, chunk, mapping.eventTimeIndexes());
-    checkSeparateTimeColumn(rules, mapping, eventCells, mapping.valueIndexes());
+    TimeOfDayCheck.checkColumns(rules, mapping, chunk, mapping.valueIndexes());
     findNote(rules.getEventConverter(), eventCells).ifPresent(notes::add);
     if (!mapping.knownTimeIndexes().isEmpty()) {
       ColumnCells knownCells = TimeCells.decode(mapping, chunk, mapping.knownTimeIndexes());
@@ -37,58 +35,6 @@ public final class TimeSampleChecks {
       findNote(rules.getKnownConverter(), knownCells).ifPresent(notes::add);
     }
     return notes;
-  }
-
-  /**
-   * Refuses event times that would be early. It checks only the columns at {@code newIndexes},
-   * because a later batch can have only midnights.
-   */
-  public static void checkFeedChunk(
-      ReadOptions options,
-      ColumnMapping mapping,
-      SourceChunk chunk,
-      Collection<Integer> newIndexes) {
-    checkSeparateTimeColumn(
-        TimeRules.createForFeed(options),
-        mapping,
-        TimeCells.decode(mapping, chunk, mapping.eventTimeIndexes()),
-        newIndexes);
-  }
-
-  /** Refuses event dates beside a column such as {@code Time}, or {@code trade_time}. */
-  private static void checkSeparateTimeColumn(
-      TimeRules rules, ColumnMapping mapping, ColumnCells dates, Collection<Integer> valueIndexes) {
-    ReadOptions options = rules.getOptions();
-    if (options.sessionClose() != null || options.eventTimeShift() != null) {
-      return;
-    }
-    var timeNames = List.of("time", extractLetters(dates.name()).replace("date", "time"));
-    for (int index : valueIndexes) {
-      String name = mapping.names().get(index);
-      if (timeNames.contains(extractLetters(name))
-          && hasTimesOfDay(ColumnCells.decode(mapping, dates.chunk(), index))
-          && countDates(rules.getEventConverter(), dates) == dates.chunk().rowCount()) {
-        throw dates.createError(
-            ErrorCode.INVALID_INPUT,
-            0,
-            ("is only a date, and column '%s' has the time of day. Join them with --event-time"
-                    + " %s,%s, or pass --event-time-shift 0s to date every row at midnight")
-                .formatted(name, dates.name(), name));
-      }
-    }
-  }
-
-  private static boolean hasTimesOfDay(ColumnCells cells) {
-    for (int row = 0; row < cells.chunk().rowCount(); row++) {
-      String text = cells.column().getText(row);
-      // Daily files fill the column with zeros.
-      if (text != null
-          && TIME_OF_DAY.matcher(text).matches()
-          && text.chars().anyMatch(character -> character >= '1' && character <= '9')) {
-        return true;
-      }
-    }
-    return false;
   }
 
   private static void checkKnownDates(TimeRules rules, ColumnCells cells) {
@@ -118,10 +64,6 @@ public final class TimeSampleChecks {
             "Column '%s' has times near 1970-01-01; check %s %s"
                 .formatted(cells.name(), notation.unitFlag(), notation.unit()))
         : Optional.empty();
-  }
-
-  private static String extractLetters(String name) {
-    return NON_LETTERS.matcher(name.toLowerCase(Locale.ROOT)).replaceAll("");
   }
 
   /** Gives 1 for a date or midnight, and 0 for any other time. */

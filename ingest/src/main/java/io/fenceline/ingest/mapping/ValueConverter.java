@@ -1,5 +1,8 @@
 package io.fenceline.ingest.mapping;
 
+import java.util.function.Consumer;
+import java.util.HashSet;
+import java.util.Set;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.fenceline.core.ErrorCode;
@@ -30,9 +33,14 @@ final class ValueConverter {
   private final TextValues spelling;
   private final Map<String, String> currenciesByColumn = new ConcurrentHashMap<>();
 
-  ValueConverter(TextValues spelling) {
-    this.spelling = spelling;
-  }
+  private final Origin origin;
+  private final Consumer<String> notes;
+
+  /** The writer of the values. Only those of another program can be {@link TypeLimits markers}. */
+  enum Origin { EXPORT, NATIVE_BATCH, OTHER }
+
+
+  ValueConverter(TextValues spelling, Origin origin, Consumer<String> notes) { this.spelling = spelling; this.origin = origin; this.notes = notes; }
 
   /** Converts a value column. Only its {@code --type} lets an identifier become a number. */
   ValueColumn convertValueColumn(ColumnCells cells, ColumnType type) {
@@ -40,10 +48,38 @@ final class ValueConverter {
     boolean isUnchanged =
         cells.column() instanceof SourceColumn.Typed(ValueColumn source, _)
             && source.type() == type;
-    if (isNumeric(type) && !isUnchanged && spelling.findDeclaredType(cells.name()) == null) {
-      Identifiers.refuseIdentifiers(cells, column);
+    boolean isDeclared = spelling.findDeclaredType(cells.name()) != null;
+    if (isNumeric(type) && origin == Origin.OTHER) {
+      TypeLimits.checkColumn(cells, column, isDeclared).ifPresent(notes);
+    }
+    if (type == ColumnType.STRING) {
+      checkKeptCodes(cells, column);
+    }
+    if (isNumeric(type) && !isUnchanged && !isDeclared) {
+      Identifiers.refuseIdentifiers(cells, column, origin == Origin.EXPORT);
     }
     return column.withNonFiniteAsNull(cells.chunk().rowCount());
+  }
+
+  /** Reports each {@code --null-value} that stays text in a string column. */
+  private void checkKeptCodes(ColumnCells cells, ValueColumn strings) {
+    NullMarkers markers = spelling.getNullMarkers(cells.name());
+    Set<String> keptCodes = new HashSet<>();
+    for (int row = 0; markers.hasCodes() && row < cells.chunk().rowCount(); row++) {
+      if (strings.getValue(row) instanceof String text && markers.isCode(text) && keptCodes.add(text)) {
+        // Such a flag has no effect on numbers, so it is meant for some string column.
+        if (NullMarkers.isNullAmongNumbers(text)) {
+          throw cells.createError(
+              ErrorCode.INVALID_ARGUMENT,
+              row,
+              "is a --null-value, but can be a code in this string column. Omit the flag, which numbers do not need, and name each string column in which it is null, as in --column-null-value '%s=%s'"
+                  .formatted(cells.name(), text));
+        }
+        notes.accept(
+            "Column '%1$s' holds strings, so '%2$s' was kept as text; --column-null-value '%1$s=%2$s' makes it null"
+                .formatted(cells.name(), text));
+      }
+    }
   }
 
   private static boolean isNumeric(ColumnType type) {
@@ -56,13 +92,13 @@ final class ValueConverter {
           case SourceColumn.Typed _, SourceColumn.Decimals _
               when type == ColumnType.STRING && holdsFractions(cells) ->
               spellFloats(convertValues(cells, ColumnType.FLOAT64), cells);
-          case SourceColumn.Typed typed -> convertTyped(cells, markNullFloats(typed), type);
+          case SourceColumn.Typed typed -> convertTyped(cells, markNullFloats(cells.name(), typed), type);
           case SourceColumn.Decimals decimals when type == ColumnType.FLOAT64 ->
               roundDecimals(decimals.cells());
           default -> parseCells(cells, type);
         };
     return isNumeric(type) && !(cells.column() instanceof SourceColumn.Text)
-        ? markNulls(column, spelling.listNullNumbers(type))
+        ? markNulls(column, spelling.listNullNumbers(cells.name(), type))
         : column;
   }
 
@@ -87,7 +123,7 @@ final class ValueConverter {
       ValueColumn values = convertValues(cells, type);
       if (type == ColumnType.FLOAT64) {
         refuseRoundedDecimals(cells);
-        Identifiers.refuseIdentifiers(cells, values);
+        Identifiers.refuseIdentifiers(cells, values, false);
       }
       return new ColumnCells(cells.name(), new SourceColumn.Typed(values), cells.chunk());
     }
@@ -145,13 +181,13 @@ final class ValueConverter {
   }
 
   /** A float32 column holds the nearest float32 to a {@code --null-value}. */
-  private ValueColumn markNullFloats(SourceColumn.Typed typed) {
+  private ValueColumn markNullFloats(String columnName, SourceColumn.Typed typed) {
     if (typed.column().type() != ColumnType.FLOAT64) {
       return typed.column();
     }
     var nullValues = new LongArraySet();
     spelling
-        .listNullNumbers(ColumnType.FLOAT64)
+        .listNullNumbers(columnName, ColumnType.FLOAT64)
         .forEach(bits ->
             nullValues.add(
                 Double.doubleToRawLongBits(typed.roundFloat(Double.longBitsToDouble(bits)))));
@@ -159,7 +195,7 @@ final class ValueConverter {
   }
 
   private ValueColumn convertTyped(ColumnCells cells, ValueColumn source, ColumnType type) {
-    if (source.type() == type && (type != ColumnType.STRING || canKeepStrings(source))) {
+    if (source.type() == type && (type != ColumnType.STRING || canKeepStrings(cells.name(), source))) {
       return source;
     }
     if (source.type() == ColumnType.INT64 && type == ColumnType.FLOAT64) {
@@ -215,11 +251,12 @@ final class ValueConverter {
     return text;
   }
 
-  private boolean canKeepStrings(ValueColumn column) {
+  private boolean canKeepStrings(String columnName, ValueColumn column) {
+NullMarkers markers = spelling.getNullMarkers(columnName);
     return Arrays.stream(column.dictionary())
         .allMatch(text ->
             isValidString(text, MAX_STRING_LENGTH)
-                && !spelling.isNull(text, true, ColumnType.STRING));
+                && !markers.isNull(text, true, ColumnType.STRING));
   }
 
   /** Data frames turn an integer column with missing values into floats with NaN. */
@@ -245,7 +282,8 @@ final class ValueConverter {
     SourceColumn column = cells.column();
     boolean[] nulls = new boolean[cells.chunk().rowCount()];
     var dictionary = new StringDictionary();
-    boolean hasNullNumbers = !spelling.listNullNumbers(type).isEmpty();
+    NullMarkers markers = spelling.getNullMarkers(cells.name());
+boolean hasNullNumbers = !spelling.listNullNumbers(cells.name(), type).isEmpty();
     long[] values =
         cells.convertCells(row -> {
           long plain =
@@ -258,7 +296,7 @@ final class ValueConverter {
           String text = column.getText(row);
           boolean isLiteral =
               !(column instanceof SourceColumn.Text untyped) || untyped.isLiteral()[row];
-          if (text == null || spelling.isNull(text, isLiteral, type)) {
+          if (text == null || markers.isNull(text, isLiteral, type)) {
             nulls[row] = true;
             return 0;
           }

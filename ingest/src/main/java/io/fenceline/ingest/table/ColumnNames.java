@@ -1,5 +1,9 @@
 package io.fenceline.ingest.table;
 
+import java.util.stream.Stream;
+import java.util.Objects;
+import java.util.Collection;
+import io.fenceline.client.ingest.ReadOptions;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Predicate;
@@ -9,8 +13,25 @@ import java.util.stream.IntStream;
 public final class ColumnNames {
   private ColumnNames() {}
 
+  /** A name of one letter keeps its case, because market data has fields such as p beside P. */
   public static String normalizeName(String name) {
-    return trimText(name).toLowerCase(Locale.ROOT).replace(' ', '_').replace('-', '_');
+    String text = trimText(name).replace(' ', '_').replace('-', '_');
+    int lastIndex = text.length() - 1;
+    boolean endsWithOneLetterField =
+        lastIndex == 0 || (lastIndex > 0 && text.charAt(lastIndex - 1) == '.');
+    return endsWithOneLetterField
+        ? text.substring(0, lastIndex).toLowerCase(Locale.ROOT) + text.charAt(lastIndex)
+        : text.toLowerCase(Locale.ROOT);
+  }
+
+  /** Returns the names of the columns that {@code options} state. */
+  static Stream<String> listStatedNames(ReadOptions options) {
+    return Stream.concat(
+        Stream.of(options.key(), options.columns(), options.types().keySet(), options.columnNullValues().keySet())
+            .flatMap(Collection::stream),
+        Stream.of(options.eventTime(), options.knownTime(), options.recordId(), options.deleted())
+            .filter(Objects::nonNull)
+            .flatMap(names -> Stream.of(names.split(",", -1))));
   }
 
   /** Removes the spaces at both ends, including no-break spaces and byte order marks. */
@@ -32,6 +53,10 @@ public final class ColumnNames {
             && (Character.isSpaceChar(character)
                 || character == '\u200B'
                 || character == '\uFEFF'));
+  }
+
+  public static boolean hasMatch(List<String> names, String name) {
+    return !findMatches(names, name).isEmpty();
   }
 
   /** Returns the indexes of the exact matches, or without any, of the normalized matches. */

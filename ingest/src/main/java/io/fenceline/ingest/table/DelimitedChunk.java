@@ -1,5 +1,8 @@
 package io.fenceline.ingest.table;
 
+import io.fenceline.ingest.table.DelimitedReader.Dialect;
+import java.nio.CharBuffer;
+import java.util.regex.Pattern;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -9,28 +12,34 @@ import org.jspecify.annotations.Nullable;
 
 /** Data rows of delimited text, which the first thread that needs them parses. Thread-safe. */
 final class DelimitedChunk {
+  /** An export's strings can hold NULs, but a zeroed disk sector is damage. */
+  private static final Pattern SHORT_NUL_RUN = Pattern.compile("(?<!\\x00)\\x00{1,511}+(?!\\x00)");
+
   private final SourceFile file;
   private final DelimitedReader.Header header;
-  private final DelimitedSplitter.Block block;
+  private final Dialect dialect;
+private final DelimitedSplitter.Block block;
   private final List<Integer> columnIndexes;
   private @Nullable Rows parsedRows;
 
   DelimitedChunk(
       SourceFile file,
-      DelimitedReader.Header header,
-      DelimitedSplitter.Block block,
+      DelimitedReader.Header header, Dialect dialect, DelimitedSplitter.Block block,
       List<Integer> columnIndexes) {
     this.file = file;
     this.header = header;
+this.dialect = dialect;
     this.block = block;
     this.columnIndexes = columnIndexes;
   }
 
   SourceColumn decodeColumn(int columnIndex) {
     Rows rows = parseRows();
-    SourceColumn column = requireNonNull(rows.columns[columnIndex]).build(block.rowCount());
+    SourceColumn.Text column = requireNonNull(rows.columns[columnIndex]).build(block.rowCount());
     for (int row = 0; rows.hasEncodingError && row < block.rowCount(); row++) {
-      file.checkEncoding(rows.lineNumbers[row], requireNonNullElse(column.getText(row), ""));
+      String text = requireNonNullElse(column.getText(row), "");
+      boolean canHoldNuls = dialect != Dialect.OTHER && column.isLiteral()[row];
+      file.checkEncoding(rows.lineNumbers[row], canHoldNuls ? SHORT_NUL_RUN.matcher(text).replaceAll(" ") : text);
     }
     return column;
   }
@@ -58,6 +67,7 @@ final class DelimitedChunk {
     private final BitSet columnsWithUnquotedCell = new BitSet();
     private int rowCount;
     private boolean hasEnclosedRows;
+ private boolean isExportRow;
 
     @Override
     public void addField(int index, char[] buffer, int start, int end, boolean isQuoted) {
@@ -66,6 +76,9 @@ final class DelimitedChunk {
           isQuoted
               && header.delimiter() != ','
               && enclosesRows(new String(buffer, start, end - start));
+      if (dialect != Dialect.OTHER && index == ExportLayout.DELETED_INDEX) {
+        isExportRow = !isQuoted && end > start && (buffer[start] == 't' || buffer[start] == 'f');
+      }
       TextColumnBuilder column = index < columns.length ? columns[index] : null;
       if (column == null) {
         return;
@@ -73,8 +86,14 @@ final class DelimitedChunk {
       boolean isLiteral =
           isQuoted
               && !header.isQuoted()
-              && new String(buffer, start, end - start).indexOf(header.delimiter()) < 0;
-      column.setCell(rowCount, buffer, start, end, isLiteral);
+              && (new String(buffer, start, end - start).indexOf(header.delimiter()) < 0 || (dialect != Dialect.OTHER && index == 0));
+      boolean isEscaped =
+          dialect == Dialect.SPREADSHEET_EXPORT
+              && ExportLayout.isEscapedFormula(CharBuffer.wrap(buffer, start, end - start));
+      column.setCell(rowCount, buffer, isEscaped ? start + 1 : start, end, isLiteral);
+      if (isQuoted && isExportRow && index > ExportLayout.DELETED_INDEX) {
+        column.markExportedString(rowCount);
+      }
       if (end > start && !isQuoted) {
         columnsWithUnquotedCell.set(index);
       } else if (end > start && isLiteral && Character.isDigit(buffer[end - 1])) {

@@ -9,6 +9,8 @@ import org.jspecify.annotations.Nullable;
 final class DelimitedReader implements FormatReader {
   private final SourceFile file;
   private final Header header;
+  private final Dialect dialect;
+  private final List<String> columnNames;
   private final DelimitedSplitter splitter;
 
   /**
@@ -25,10 +27,22 @@ final class DelimitedReader implements FormatReader {
       boolean isQuoted,
       List<String> notes) {}
 
+  /** The program that wrote the file, as far as its header tells. */
+  enum Dialect {
+    OTHER,
+    EXPORT,
+    SPREADSHEET_EXPORT
+  }
+
   DelimitedReader(SourceFile file, ReadOptions options) throws IOException {
     this.file = file;
     header = new HeaderFinder(file, options).findHeader();
     header.names().forEach(name -> file.checkEncoding(header.lineNumber(), name));
+    dialect = identifyDialect(options);
+    columnNames =
+        header.names().stream()
+            .map(name -> dialect == Dialect.SPREADSHEET_EXPORT && ExportLayout.isEscapedFormula(name) ? name.substring(1) : name)
+            .toList();
     splitter = new DelimitedSplitter(file, options.getCharset(), header.delimiter());
     for (int count = 0; count < header.rowCount(); count++) {
       splitter.readBlock(1);
@@ -37,7 +51,7 @@ final class DelimitedReader implements FormatReader {
 
   @Override
   public List<String> getColumnNames() {
-    return header.names();
+    return columnNames;
   }
 
   @Override
@@ -47,7 +61,7 @@ final class DelimitedReader implements FormatReader {
     if (block == null) {
       return null;
     }
-    var chunk = new DelimitedChunk(file, header, block, columnIndexes);
+    var chunk = new DelimitedChunk(file, header, dialect, block, columnIndexes);
     return new SourceChunk(block.rowCount(), chunk::decodeColumn, chunk::describeRow);
   }
 
@@ -64,5 +78,14 @@ final class DelimitedReader implements FormatReader {
   @Override
   public void close() throws IOException {
     splitter.close();
+  }
+
+  private Dialect identifyDialect(ReadOptions options) throws IOException {
+    // Another writer must quote the numbers that have commas.
+    boolean hasNumberFormat = options.decimalComma() || options.thousandsSeparator() != null;
+    if (!ExportLayout.hasExportNames(header.names()) || header.delimiter() != ',' || header.isQuoted() || hasNumberFormat) {
+      return Dialect.OTHER;
+    }
+    return file.hasByteOrderMark() ? Dialect.SPREADSHEET_EXPORT : Dialect.EXPORT;
   }
 }

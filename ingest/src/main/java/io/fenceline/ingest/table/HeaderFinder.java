@@ -77,8 +77,12 @@ final class HeaderFinder {
                   + " Name its %d columns in order with --column-names")
               .formatted(options.getEventTimeName(), widestHeader.names().size()));
     }
-    return widestHeader;
-  }
+    if (widestHeader.rowCount() > 1 && !PartitionDirectories.selectValues(file.name(), options).isEmpty()) {
+      throw file.createError(
+          "no row names the column '%s', and line %d is wider than the first row. Name the columns with --column-names and --header-rows"
+              .formatted(options.getEventTimeName(), widestHeader.lineNumber()));
+    }
+    return widestHeader; }
 
   /** Accepts {@code delimiter} if the first data row has a field for each given name. */
   private @Nullable Header applyGivenNames(DelimitedSplitter splitter, char delimiter)
@@ -113,9 +117,17 @@ final class HeaderFinder {
   private List<Integer> findEventTimeIndexes(HeaderRow row) {
     String name = options.getEventTimeName();
     List<Integer> indexes = ColumnNames.findMatches(row.getNames(), name);
-    return indexes.isEmpty()
-        ? ColumnNames.findMatches(row.getNames(), name.split(",", -1)[0])
-        : indexes;
+    if (!indexes.isEmpty()) {
+      return indexes;
+    }
+    // If a partition directory has the date, the time of day or the key identifies the header.
+    List<String> partitionNames = List.copyOf(PartitionDirectories.parseValues(file.name()).keySet());
+    return Stream.of(List.of(name.split(",", -1)), options.key(), List.of(ReadOptions.KEY))
+        .flatMap(List::stream)
+        .filter(part -> !ColumnNames.hasMatch(partitionNames, part))
+        .findFirst()
+        .map(part -> ColumnNames.findMatches(row.getNames(), part))
+        .orElse(List.of());
   }
 
   private void keepWidestRow(char delimiter, int index) {

@@ -8,7 +8,7 @@ import java.util.stream.IntStream;
 /**
  * One of the first rows of delimited text: a title, a header or data.
  *
- * @param cells all fields, trimmed
+ * @param cells all fields, trimmed unless they are the quoted names of an export
  * @param width the number of fields up to the last non-empty one
  * @param isQuoted whether all of those are quoted
  */
@@ -75,7 +75,8 @@ record HeaderRow(long lineNumber, List<String> cells, int width, boolean isQuote
       }
       // One more than the limit is enough for the error.
       if (index <= TableReader.MAX_COLUMN_COUNT) {
-        cells.add(new String(buffer, start, end - start).strip());
+        String cell = new String(buffer, start, end - start);
+ cells.add(quotedPrefixCount == 0 && ExportLayout.hasExportNames(cells) ? cell : cell.strip());
       }
       quotedPrefixCount += isQuoted && quotedPrefixCount == index ? 1 : 0;
     }

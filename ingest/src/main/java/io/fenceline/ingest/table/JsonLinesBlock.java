@@ -1,5 +1,6 @@
 package io.fenceline.ingest.table;
 
+import io.fenceline.client.ingest.ReadOptions;
 import static java.util.Objects.requireNonNull;
 
 import io.fenceline.core.Codec;
@@ -191,14 +192,21 @@ final class JsonLinesBlock {
         JsonParser parser, String prefix, @Nullable TextColumnBuilder[] builders) {
       int row = lineNumbers.size() - 1;
       long lineNumber = lineNumbers.topInt();
-      for (String name = parser.nextName(); name != null; name = parser.nextName()) {
+      boolean isExportRow = prefix.isEmpty();
+      int fieldIndex = 0;
+      for (String name = parser.nextName(); name != null; name = parser.nextName(), fieldIndex++) {
         JsonToken token = parser.nextToken();
+        if (isExportRow && fieldIndex <= ExportLayout.DELETED_INDEX) {
+          isExportRow =
+              name.equals(ReadOptions.DEFAULT_NAMES.get(fieldIndex))
+                  && (fieldIndex < ExportLayout.DELETED_INDEX || token.isBoolean());
+        }
         String path = prefix.isEmpty() ? name : prefix + name;
         if (isExpanded(path, token)) {
           if (token.isStructStart()) {
             readFields(parser, path + ".", builders);
           } else {
-            addNestedFields(ColumnNames.normalizeName(path) + ".");
+            addNestedFields(ColumnNames.normalizeName(path + "."));
           }
           continue;
         }
@@ -217,7 +225,8 @@ final class JsonLinesBlock {
           }
           builder.setCell(row, text.toCharArray(), 0, text.length(), isLiteral(token, text));
           if (token.isNumeric()) {
-            builder.markJsonNumber(row);
+            builder.markJsonNumber(row); } else if (isExportRow && fieldIndex > ExportLayout.DELETED_INDEX && token == JsonToken.VALUE_STRING) {
+            builder.markExportedString(row);
           }
         }
       }

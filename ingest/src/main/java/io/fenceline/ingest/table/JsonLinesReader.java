@@ -93,17 +93,10 @@ final class JsonLinesReader implements FormatReader {
   /** Returns the normalized paths of the objects of which {@code options} name a field. */
   private static Set<String> listExpandedPaths(ReadOptions options) {
     Set<String> paths = new HashSet<>();
-    Stream.concat(
-            Stream.of(options.key(), options.columns(), options.types().keySet())
-                .flatMap(Collection::stream),
-            Stream.of(
-                    options.eventTime(), options.knownTime(), options.recordId(), options.deleted())
-                .filter(Objects::nonNull)
-                .flatMap(names -> Stream.of(names.split(",", -1))))
-        .map(ColumnNames::normalizeName)
+    ColumnNames.listStatedNames(options)
         .forEach(name -> {
           for (int end = name.indexOf('.'); end >= 0; end = name.indexOf('.', end + 1)) {
-            paths.add(name.substring(0, end));
+            paths.add(ColumnNames.normalizeName(name.substring(0, end)));
           }
         });
     return paths;

@@ -1,5 +1,7 @@
 package io.fenceline.ingest.table;
 
+import org.apache.commons.io.ByteOrderMark;
+import java.util.Arrays;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import java.io.BufferedInputStream;
@@ -101,6 +103,12 @@ public record SourceFile(String name, long lineOffset, Content content) {
     } catch (IOException e) {
       text.close();
       throw e;
+    }
+  }
+
+  boolean hasByteOrderMark() throws IOException {
+    try (InputStream input = openStream()) {
+      return Arrays.equals(input.readNBytes(ByteOrderMark.UTF_8.length()), ByteOrderMark.UTF_8.getBytes());
     }
   }
 

@@ -56,16 +56,16 @@ public final class TableReader implements AutoCloseable {
   public static TableReader open(
       SourceFile file, ReadOptions options, @Nullable List<String> knownNames) {
     InputFormat format = options.format() == null ? readFormat(file) : options.format();
-    try {
-      FormatReader reader =
+    boolean isPartitioned = !PartitionDirectories.parseValues(file.name()).isEmpty();
+ try { FormatReader reader =
           switch (format) {
             case CSV -> new DelimitedReader(file, options);
-            case JSONL -> new JsonLinesReader(file, options, knownNames);
+            case JSONL -> new JsonLinesReader(file, options, isPartitioned ? null : knownNames);
             case PARQUET -> new ParquetReader(file);
             case ARROW -> ArrowIpcReader.open(file);
             case NATIVE -> new NativeBatchReader(file);
           };
-      return new TableReader(file, format, reader);
+      return new TableReader(file, format, isPartitioned ? new PartitionReader(reader, file, options) : reader);
     } catch (IOException | RuntimeException e) {
       throw translateFailure(file, format, e);
     }

@@ -17,6 +17,7 @@ final class TextColumnBuilder {
   private int[] ends = {};
   private boolean[] literalFlags = {};
   private final BitSet jsonNumbers = new BitSet();
+  private boolean hasExportedString;
 
   /** Returns a builder at each of {@code columnIndexes}, and null for the other columns. */
   static @Nullable TextColumnBuilder[] createBuilders(
@@ -47,6 +48,12 @@ final class TextColumnBuilder {
     jsonNumbers.set(row);
   }
 
+  /** Marks a cell that a row in the {@link ExportLayout} quotes. */
+  void markExportedString(int row) {
+    literalFlags[row] = true;
+    hasExportedString = true;
+  }
+
   /** Makes every cell that is not empty a literal. */
   void markAllLiteral() {
     for (int row = 0; row < ends.length; row++) {
@@ -60,7 +67,7 @@ final class TextColumnBuilder {
 
   SourceColumn.Text build(int rowCount) {
     reserveRows(rowCount);
-    return new SourceColumn.Text(characters, starts, ends, literalFlags, jsonNumbers);
+    return new SourceColumn.Text(characters, starts, ends, literalFlags, jsonNumbers, hasExportedString);
   }
 
   /**

@@ -63,8 +63,9 @@ class IdentifierImportTest {
 
   @Test
   void readsPaddedNumbersIntoAColumnOfADeclaredType() {
-    assertThat(importColumn(new ImportFixture("'types': {'X': 'float64'}"), "007"))
-        .containsExactly("7.0");
+    var fixture = new ImportFixture("'types': {'LOT': 'float64'}");
+
+    assertThat(fixture.importText("symbol,event_time,known_time,lot\nB,@,@,007\n".replace("@", TIME))).singleElement().asString().endsWith("|7.0");
   }
 
   @Test
@@ -121,10 +122,9 @@ class IdentifierImportTest {
   @Test
   void addsToAColumnThatDiffersOnlyInLetterCase() {
     var fixture = new ImportFixture("");
-    fixture.importText("symbol,event_time,known_time,X\nB,@,@,10\n".replace("@", TIME));
+    fixture.importText("symbol,event_time,known_time,LOT\nB,@,@,10\n".replace("@", TIME));
 
-    assertThat(importColumn(fixture, "11")).containsExactly("11.0");
-    assertThat(fixture.getSchema().columns()).map(column -> column.name()).containsExactly("X");
+    assertThat(fixture.importText("symbol,event_time,known_time,lot\nA,@,@,11\n".replace("@", TIME))).singleElement().asString().endsWith("|11.0"); assertThat(fixture.getSchema().columns()).map(column -> column.name()).containsExactly("LOT");
   }
 
   private List<String> importColumn(ImportFixture fixture, String... cells) {

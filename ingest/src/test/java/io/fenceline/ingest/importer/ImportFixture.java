@@ -1,5 +1,6 @@
 package io.fenceline.ingest.importer;
 
+import java.util.Set;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -153,7 +154,7 @@ final class ImportFixture {
             new ImportRequest("d", null, true, options, knownDelay, repeats, isBackfill));
     var rules = ImportRules.of(request, null, timeContext);
     var tasks = new TaskGroup(new Semaphore(2));
-    var sources = new ImportSources(files, rules, schema, () -> false, tasks);
+    var sources = new ImportSources(files, rules, schema, Set.of(), () -> false, tasks);
     var resolver =
         new RepeatResolver(
             RepeatPolicy.select(rules, sources.hasRecordIds()),

@@ -1,5 +1,6 @@
 package io.fenceline.ingest.importer;
 
+import java.util.Set;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -35,8 +36,7 @@ class ImportSorterTest {
         new ImportSources(
             List.of(generateFile()),
             ImportRules.of(ImportRequest.of("d"), null, TimeContext.createLocal()),
-            Schema.of(),
-            () -> false,
+            Schema.of(), Set.of(), () -> false,
             tasks);
     try (var sorter = new ImportSorter(sources, new ScratchSpace(directory), tasks)) {
       sorter.readRows();

@@ -110,7 +110,20 @@ class KafkaIT {
   }
 
   @Test
-  void stopsAtAMisspelledNameAndListsNamesThatNoRecordHasHad() {
+  void keepsOneLetterFieldsApartAndListsMergedSpellings() {
+    for (String field : List.of("P", "p", "Size", "size")) {
+      sendRecord("spellings", 0, formatRecord(field.hashCode()).replace("\"price\"", '"' + field + '"'));
+    }
+
+    addSource("spellings");
+    Recordings.waitUntil(() -> getStatus("spellings").nextOffsets().containsValue(4L));
+
+    assertThat(Recordings.exportColumn(cluster, "spellings", "p").stream().map("1.5"::equals))
+        .containsExactly(false, true, false, false);
+    assertThat(getStatus("spellings").notes()).contains("Column 'size' is stored as 'Size'");
+  }
+
+  @Test void stopsAtAMisspelledNameAndListsNamesThatNoRecordHasHad() {
     sendRecord("typo", 0, formatRecord(1));
 
     addSource("typo", "--columns=prise", "--skip-invalid");

@@ -1,0 +1,289 @@
+package io.fenceline.ingest.importer;
+
+import io.fenceline.core.ContentHash;
+import java.util.concurrent.CompletableFuture;
+import io.fenceline.ingest.mapping.TimeContext;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.fenceline.client.ingest.ImportApi.ImportRequest;
+import io.fenceline.client.ingest.ReadOptions;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.record.ColumnType;
+import io.fenceline.core.record.RecordBatch;
+import io.fenceline.core.record.Schema;
+import io.fenceline.ingest.TestRows;
+import io.fenceline.ingest.feed.FeedDecoder;
+import io.fenceline.ingest.table.SourceFile;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Valid files whose values could land in another column, key, time or type without an error. */
+class MisreadTest {
+  private static final String DATES = "'event_time': 'date', 'timezone': 'UTC'";
+
+  @ParameterizedTest
+  @CsvSource({"P, p", "Size, size"})
+  void keepsApartSpellingsThatOneFileHas(String first, String second) {
+    List<String> rows =
+        createFixture("")
+            .importFiles(
+                List.of(
+                    createFile("1.csv", "symbol,date,%s\nA,2024-01-02,1".formatted(first)),
+                    createFile("2.csv", "symbol,date,%s\nA,2024-01-03,2".formatted(second)),
+                    createFile("3.csv", "symbol,date,%s,%s\nA,2024-01-04,3,4".formatted(first, second))));
+
+    assertThat(listValues(rows)).containsExactly("1.0|null", "null|2.0", "3.0|4.0");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"P, p", "quote.P, quote.p"})
+  void feedKeepsTheCaseOfOneLetterNames(String storedName, String name) {
+    Schema schema = Schema.of(new Schema.Column(storedName, ColumnType.FLOAT64));
+    SourceFile file = createFile("t.csv", "symbol,date,%s\nA,2024-01-02,1".formatted(name));
+
+    RecordBatch batch = new FeedDecoder(schema, parseOptions("")).decodeBatch(file);
+
+    assertThat(batch.schema().columns()).map(Schema.Column::name).containsExactly(name);
+  }
+
+  @Test
+  void optionDoesNotSelectOneLetterNameInAnotherCase() {
+    assertThatThrownBy(() -> createFixture(", 'columns': ['P']").importText("symbol,date,p\nA,2024-01-02,1"))
+        .hasMessageContaining("there is no column 'P'");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "date, TIME_M, 9:30:00.1, ",
+    "trd_exctn_dt, trd_exctn_tm, 09:30:00, ",
+    "trd_exctn_dt, trd_exctn_tm, 093000, %Y-%m-%d %H%M%S",
+    "date, clock, 9:30 AM, %Y-%m-%d %I:%M %p",
+    "date, stamp, 09:30, ",
+    "date, ExecTime, 093000.100, %Y-%m-%d %H%M%S.%f",
+    "date, Hour, 09, %Y-%m-%d %H"
+  })
+  void refusesDatesBesideTimesOfDay(String dateName, String timeName, String time, String format) {
+    String text = "symbol,%s,%s,price\nA,2024-01-02,%s,1".formatted(dateName, timeName, time);
+    String dates = "'event_time': '%s', 'timezone': 'UTC'".formatted(dateName);
+    String remedy = "--event-time %s,%s".formatted(dateName, timeName);
+
+    for (String options : List.of(dates, dates + ", 'columns': ['price']")) {
+      var decoder = new FeedDecoder(Schema.of(), parseMembers(options));
+      assertThatThrownBy(() -> createFixture("").withOptions(options).importText(text))
+          .hasMessageContaining(remedy);
+      assertThatThrownBy(() -> decoder.decodeBatch(createFile("t.csv", text)))
+          .hasMessageContaining(remedy);
+    }
+    String joined =
+        "'event_time': '%s,%s', 'timezone': 'UTC'".formatted(dateName, timeName)
+            + (format == null ? "" : ", 'time_format': '%s'".formatted(format));
+    assertThat(createFixture("").withOptions(joined).importText(text).getFirst())
+        .startsWith("A|2024-01-02T09:");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"ratio, 1:10", "lead_time, 120", "time_to_expiry, 365", "clock, 00:00:00"})
+  void acceptsDatesBesideOtherValues(String name, String value) {
+    assertThat(createFixture("").importText("symbol,date,%s\nA,2024-01-02,%s".formatted(name, value)))
+        .hasSize(1);
+  }
+
+  @Test
+  void nullValueKeepsCodesInStringColumns() {
+    String text = "symbol,date,ticker,ret\nA,2024-01-02,C,C\nB,2024-01-02,?,0.5\nC,2024-01-02,BOLT,?";
+    String options = ", 'null_values': ['C', '?']";
+    ImportFixture fixture = createFixture(options);
+
+    assertThat(listValues(fixture.importText(text))).containsExactly("'C'|null", "null|0.5", "'BOLT'|null");
+    assertThat(fixture.getNotes()).singleElement().asString().contains("'ticker=C'");
+    assertThat(listValues(decodeFeed(options, text))).containsExactly("'C'|null", "null|0.5", "'BOLT'|null");
+  }
+
+  @Test
+  void refusesNullValueThatCanBeACode() {
+    String onlyCodes = "symbol,date,ticker,ret\nA,2024-01-02,C,C\nB,2024-01-02,C,0.5";
+    String countries = "symbol,date,country,sector\nA,2024-01-02,NA,NA\nB,2024-01-02,US,Oil";
+
+    assertThatThrownBy(() -> createFixture(", 'null_values': ['C']").importText(onlyCodes))
+        .hasMessageContainingAll("column 'ticker'", "--column-null-value");
+    assertThatThrownBy(() -> decodeFeed(", 'null_values': ['NA']", countries))
+        .hasFieldOrPropertyWithValue("errorCode", ErrorCode.INVALID_ARGUMENT)
+        .hasMessageContaining("--column-null-value 'country=NA'");
+    assertThat(listValues(createFixture(", 'column_null_values': {'ret': ['C']}").importText(onlyCodes)))
+        .containsExactly("'C'|null", "'C'|0.5");
+    assertThat(listValues(createFixture(", 'null_values': ['C'], 'types': {'ticker': 'string'}").importText(onlyCodes)))
+        .containsExactly("'C'|null", "'C'|0.5");
+    assertThat(listValues(decodeFeed(", 'column_null_values': {'sector': ['NA']}", countries)))
+        .containsExactly("'NA'|null", "'US'|'Oil'");
+    assertThatThrownBy(() -> decodeFeed(", 'column_null_values': {'sectr': ['NA']}", countries))
+        .hasMessageContaining("--column-null-value names [sectr]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"symbol,date,x\nA,2024-01-02,%s\nB,2024-01-02,2.5", "{'symbol':'A','date':'2024-01-02','x':%s}\n{'symbol':'B','date':'2024-01-02','x':2.5}"})
+  void refusesLimitsOfNumberTypes(String template) {
+    for (String limit :
+        List.of("9223372036854775807", "-9223372036854775808", "18446744073709551615", "2147483647",
+            "-2147483648", "4294967295", "1.7976931348623157E308", "3.402823e+38")) {
+      String text = template.formatted(limit).replace('\'', '"');
+
+      assertThatThrownBy(() -> createFixture("").importText(text), "%s", limit)
+          .hasMessageContaining("--null-value " + limit);
+      assertThatThrownBy(() -> decodeFeed("", text), "%s", limit)
+          .hasMessageContaining("--null-value " + limit);
+      assertThat(listValues(createFixture(", 'null_values': ['%s']".formatted(limit)).importText(text)))
+          .containsExactly("null", "2.5");
+    }
+  }
+
+  @Test
+  void onlyATypeThatHoldsALimitAcceptsIt() {
+    String text = formatColumn("9223372036854775807", "5");
+    ImportFixture fixture = createFixture(", 'types': {'x': 'int64'}");
+
+    assertThatThrownBy(() -> createFixture("").importText(text)).hasMessageContaining("COLUMN=int64");
+    assertThatThrownBy(() -> createFixture(", 'types': {'x': 'float64'}").importText(text))
+        .hasMessageContaining("--null-value");
+    assertThat(listValues(fixture.importText(text))).containsExactly("9223372036854775807", "5");
+    assertThat(fixture.getNotes()).singleElement().asString().contains("--null-value");
+  }
+
+  @Test
+  void acceptsACounterThatPassesALimit() {
+    assertThat(createFixture("").importText(formatColumn("2147483646", "2147483647"))).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"#N/A N/A", "#N/A Field Not Applicable", "N.A.", "n.a.", "--", ".", "#DIV/0!"})
+  void readsMissingMarkersAsNull(String marker) {
+    String text = formatColumn(marker, marker, "15");
+
+    assertThat(listValues(createFixture("").importText(text))).containsExactly("null", "null", "15.0");
+    assertThat(listValues(decodeFeed("", text))).containsExactly("null", "null", "15.0");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"withheld, 15.5, 2", "\"withheld\", 15.5, 2", "ND, 1500, 1600"})
+  void refusesUnknownMarkersThatOutnumberAmounts(String marker, String first, String second) {
+    String text = formatColumn(marker, marker, marker, first, second);
+
+    assertThatThrownBy(() -> createFixture("").importText(text)).hasMessageContaining("--null-value");
+  }
+
+  @Test
+  void codesStayStrings() {
+    assertThat(listValues(createFixture("").importText(formatColumn("I", "I", "F", "4", "7"))))
+        .containsExactly("'I'", "'I'", "'F'", "'4'", "'7'");
+  }
+
+  @Test
+  void missingMarkerInTheFirstJsonRecordDecidesNoType() {
+    var decoder = new FeedDecoder(Schema.of(), parseOptions(""));
+    String line = "{\"symbol\": \"A\", \"date\": \"2024-01-02\", \"x\": %s}";
+
+    decoder.decodeBatch(createFile("1", line.formatted("\"#N/A N/A\"")));
+
+    assertThat(decoder.decodeBatch(createFile("2", line.formatted("9.5"))).schema().columns())
+        .contains(new Schema.Column("x", ColumnType.FLOAT64));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"date,price\n2024-01-02,1", "{\"date\": \"2024-01-02\", \"price\": 1}"})
+  void readsTheKeyFromPartitionDirectories(String text) {
+    ImportFixture fixture = createFixture("");
+    List<SourceFile> files =
+        Stream.of("ACME", "BRK%2FB+")
+            .map(symbol -> createFile("run=3/symbol=%s/part-0".formatted(symbol), text))
+            .toList();
+
+    assertThat(fixture.importFiles(files))
+        .containsExactly(
+            "ACME|2024-01-02T00:00:00Z|2024-01-03T00:00:00Z|0|false|1.0",
+            "BRK/B+|2024-01-02T00:00:00Z|2024-01-03T00:00:00Z|0|false|1.0");
+    assertThat(fixture.getNotes()).singleElement().asString().contains("'run='");
+    assertThat(new FeedDecoder(Schema.of(), parseOptions("")).decodeBatch(files.getFirst()).getKey(0))
+        .isEqualTo("ACME");
+    assertThatThrownBy(() -> createFixture(", 'key_from_filename': true").importFiles(files))
+        .hasMessageContaining("Pass --key symbol");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"date, 2024-01-02T00:00:00Z, 00:00", "'date,time', 2024-01-02T09:30:00Z, 09:30"})
+  void readsTimesAndValuesFromPartitionDirectories(String eventTime, String expectedTime, String time) {
+    String options = "'event_time': '%s', 'timezone': 'UTC', 'columns': ['venue', 'lot']".formatted(eventTime);
+    SourceFile file =
+        createFile("date=2024-01-02/venue=X/lot=__HIVE_DEFAULT_PARTITION__/0.csv", "symbol,time\nA," + time);
+
+    assertThat(createFixture("").withOptions(options).importFiles(List.of(file)).getFirst())
+        .startsWith("A|" + expectedTime)
+        .endsWith("|'X'|null");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"ACME/prices.csv, BOLT/prices.csv", "id=7203/prices.csv, id=6758/prices.csv", "part-0.csv, part-1.csv"})
+  void refusesFileNamesThatMergeOrSplitSeries(String first, String second) {
+    assertThatThrownBy(() -> selectFiles(first, second)).hasMessageContaining("symbol=ACME");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"daily/2023/ACME.csv, daily/2024/ACME.csv", "year=2024/month=1/ACME.csv, year=2024/month=2/ACME.csv"})
+  void acceptsOneKeyInDirectoriesOfPeriods(String first, String second) {
+    assertThat(selectFiles(first, second)).hasSize(2);
+  }
+
+  @Test
+  void equalFilesOfTwoPartitionsHaveDifferentIds() {
+    var rules = ImportRules.of(ImportRequest.of("d"), null, TimeContext.createLocal());
+
+    assertThat(Stream.of("symbol=A/0.csv", "symbol=B/0.csv", "copy/symbol=B/1.csv")
+            .map(name -> new Upload(createFile(name, ""), 0, CompletableFuture.completedFuture(ContentHash.ZERO)))
+            .map(rules::computeFileId)
+            .distinct())
+        .hasSize(2);
+  }
+
+  private static List<String> selectFiles(String firstName, String secondName) {
+    List<SourceFile> files =
+        List.of(createFile(firstName, "date,x\n2024-01-02,1"), createFile(secondName, "date,x\n2024-01-03,2"));
+    return createFixture(", 'key_from_filename': true").importFiles(files);
+  }
+
+  private static ImportFixture createFixture(String members) {
+    return new ImportFixture(DATES + members).withKnownDelay("1d");
+  }
+
+  private static List<String> decodeFeed(String members, String text) {
+    RecordBatch batch = new FeedDecoder(Schema.of(), parseOptions(members)).decodeBatch(createFile("t", text));
+    return TestRows.formatRows(batch);
+  }
+
+  private static ReadOptions parseOptions(String members) {
+    return parseMembers(DATES + members);
+  }
+
+  private static ReadOptions parseMembers(String members) {
+    return ReadOptions.fromJson("{" + members.replace('\'', '"') + "}");
+  }
+
+  private static SourceFile createFile(String name, String text) {
+    return SourceFile.of(name, (text + "\n").getBytes(UTF_8));
+  }
+
+  private static String formatColumn(String... cells) {
+    return IntStream.range(0, cells.length)
+        .mapToObj(row -> "K%d,2024-01-02,%s".formatted(row, cells[row]))
+        .collect(Collectors.joining("\n", "symbol,date,x\n", ""));
+  }
+
+  private static List<String> listValues(List<String> rows) {
+    return rows.stream().map(row -> row.substring(row.indexOf("|false|") + "|false|".length())).toList();
+  }
+}
