@@ -57,6 +57,7 @@ The manual in `docs/` describes the current design, and has the current figures.
 
 - [The import pipeline](import-pipeline.md)
 - [Import speed](import-speed.md)
+- [Files that were misread silently](silent-misreads.md)
 - [Import formats](import-formats.md)
 - [Times at import](import-times.md)
 - [Identifiers, headers and corrupt files](reading-ordinary-files.md)

@@ -1,12 +1,10 @@
-# `import` refuses a JSON Lines export whose string column mixes digits and letters
-
-Open. No fix was completed.
+# Exports did not import as the same rows
 
 - **Found by:** a tester, a model.
-- **Severity:** low. The error names the remedy, `--type`.
-- **Promise:** I21. cli.md excepts only "a string column that holds only numbers".
-- **Trigger:** a string column has the codes `4`, `I`, `7`. Related: a CSV export in which every string has a comma (`1,2` and `3,4`) is refused too, which is the remainder of `csv-export-with-comma-strings-is-refused`; and JSON strings `$1`, `(2)` come back as 1.0 and -2.0 without a note.
-- **Cause (inferred):** JSON strings that look like numbers count toward "at least half look like numbers", although another string of the sample is no number.
-- **0.4.0:** has it too.
-
-`known-bugs/jsonl-export-with-mixed-codes-is-refused/repro.py` shows it.
+- **Symptom:** The JSON Lines strings `$1` and `(2)` came back as 1.0 and -2.0, and the codes `4`, `I`, `7` were refused. So was a CSV export in which every string has a comma.
+- **Cause:** Exchanges send prices as JSON strings, and spreadsheets quote `1,234.50`, so quotes alone cannot mean text. An export was read with the same guesses.
+- **Fix:** A row that starts with the five default columns, with `deleted` as an unquoted `true` or `false`, is an export's row, and its quoted values are strings. The rule is per row, so the boundaries of blocks and Kafka polls change nothing.
+- **Also fixed:** the apostrophe of the `spreadsheet` format, NULs in CSV strings, column names with outer spaces, times in 1970 beside recent ones (in every format), and an `int64` column whose first value above 2^53 follows 10,000 smaller ones. For the last, the import starts again with that type. A scan before the import was rejected, because generated files have the export's layout and would be read twice.
+- **Rejected:** a marker in the export, such as quoted names of string columns or a first line with types. It would change the bytes that users' programs read, and help no existing export.
+- **Test:** `ExportRoundTripIT`, with seeded names, keys, times and values in all five formats. 11 of its 15 cases failed before.
+- **Cost:** Another program's file with those five columns and quoted prices gets string columns, unless it has `--type`. Text still does not tell `int64` from `float64` if all values are small integers.
