@@ -61,6 +61,7 @@ public final class Evaluator implements AutoCloseable {
       cursor.setNewerStates(null);
     }
     graph.advanceTo(plan.getSchedule().getLastBarOfWindow(window));
+    assembler.checkWindow(window);
     if (movesCursor) {
       stateWindow = window;
       cursor.setNewerStates(() -> StateCopier.copyStates(plan, graph, source, window));

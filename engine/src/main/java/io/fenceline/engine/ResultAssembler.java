@@ -4,6 +4,7 @@ import io.fenceline.core.result.WindowResult;
 import io.fenceline.core.schedule.Schedule;
 import io.fenceline.engine.bars.BarSource;
 import io.fenceline.engine.graph.NodeGraph;
+import io.fenceline.flow.plan.FailureCheck;
 import io.fenceline.flow.plan.Output;
 import io.fenceline.flow.plan.Plan;
 import java.util.Arrays;
@@ -15,6 +16,7 @@ final class ResultAssembler {
   private final boolean isSummary;
   private final Schedule schedule;
   private final NodeGraph graph;
+  private final BarSource source;
   private final ResultRows rows;
   private final List<String> columnNames;
   private final int[] keyBoundNodes;
@@ -23,6 +25,7 @@ final class ResultAssembler {
     this.plan = plan;
     isSummary = plan.isSummary();
     this.graph = graph;
+    this.source = source;
     schedule = plan.getSchedule();
     rows = new ResultRows(source, isSummary);
     columnNames = plan.getOutputs().stream().map(Output::name).toList();
@@ -31,6 +34,20 @@ final class ResultAssembler {
             .mapToInt(Output::node)
             .filter(node -> plan.getTyping(node).keyBound())
             .toArray();
+  }
+
+  /** Throws if the window fails one of the plan's checks. The graph must be at its last bar. */
+  void checkWindow(long window) {
+    for (FailureCheck check : plan.getChecks()) {
+      double[] flags = graph.getRow(check.node());
+      boolean isGlobal = plan.getTyping(check.node()).global();
+      for (int slot : isGlobal ? new int[] {0} : graph.getSortedSlots()) {
+        if (!Double.isNaN(flags[slot])) {
+          throw check.createError(
+              flags[slot], schedule.getWindowEnd(window), isGlobal ? null : source.getKey(slot));
+        }
+      }
+    }
   }
 
   /** The graph must be at the last bar of {@code window}. */

@@ -9,23 +9,26 @@ import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.lang.reflect.Constructor;
+import java.lang.reflect.InvocationTargetException;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.DoubleStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The main class of the child process that runs one jar's operators. It reads the classes and then
- * {@link CallBatch}es from stdin, answers on stdout, and exits after a failure or with its parent.
+ * {@link CallBatch}es from stdin, answers on stdout, and exits at a limit or with its parent.
  *
  * <p>Its class path holds only this module and the SPI.
  */
 final class PluginHost {
-  /** The tag of a batch's values. */
+  /** The tag of a batch's values, which the messages of its failed calls follow. */
   static final int RESULT = 1;
 
-  /** The tag of a message that describes the operator's failure. */
+  /** The tag of a message that describes a failure which ends the process. */
   static final int FAILURE = 2;
 
   /** Sent while a batch runs, so that the parent can notice its own interruption. */
@@ -36,6 +39,9 @@ final class PluginHost {
 
   private static final Duration WATCHDOG_PERIOD = Duration.ofMillis(200);
   private static final int MAX_MESSAGE_LENGTH = 500;
+
+  /** Further exceptions of a batch are reported without their text, which bounds the memory. */
+  private static final int MAX_MESSAGE_COUNT = 256;
 
   private final DataInputStream input = new DataInputStream(System.in);
   private final DataOutputStream output =
@@ -50,14 +56,14 @@ final class PluginHost {
     var host = new PluginHost();
     long threadId = Thread.currentThread().threadId();
     Thread.setDefaultUncaughtExceptionHandler(
-        (_, failure) -> host.exitWithFailure(describeFailure(failure)));
+        (_, failure) -> host.exitWithFailure(describeFailure(failure, true)));
     Thread.ofPlatform().daemon().start(() -> host.watchCalls(threadId));
     try {
       host.serveBatches();
     } catch (IOException _) {
       Runtime.getRuntime().halt(0); // The parent closed the pipes.
     } catch (ReflectiveOperationException e) {
-      host.exitWithFailure(describeFailure(e));
+      host.exitWithFailure(describeFailure(e, true));
     }
   }
 
@@ -67,38 +73,57 @@ final class PluginHost {
       busy = false;
       CallBatch batch = CallBatch.readFrom(input);
       busy = true;
-      double[] results = executeBatch(batch);
+      CallResults results = executeBatch(batch);
       synchronized (output) {
         output.write(RESULT);
-        CallBatch.writeDoubles(output, results);
+        results.writeTo(output);
         output.flush();
       }
     }
   }
 
-  private double[] executeBatch(CallBatch batch) throws ReflectiveOperationException {
+  private CallResults executeBatch(CallBatch batch) throws ReflectiveOperationException {
     var constructor = loader.loadClass(batch.className()).getConstructor();
-    DoubleStream.Builder results = DoubleStream.builder();
-    for (int call = 0; call < batch.columns()[0].length / batch.callLength(); call++) {
-      int start = call * batch.callLength();
-      int end = start + batch.callLength();
-      double[][] arguments = new double[batch.columns().length][];
-      Arrays.setAll(arguments, index -> Arrays.copyOfRange(batch.columns()[index], start, end));
-      callCount.incrementAndGet();
-      Object operator = constructor.newInstance();
-      if (operator instanceof TimeSeriesOperator timeSeries) {
-        results.add(timeSeries.computeValue(arguments, batch.options().clone()));
-      } else {
-        double[] values =
-            ((CrossSectionOperator) operator).computeValues(arguments, batch.options().clone());
-        if (values == null || values.length != end - start) {
-          exitWithFailure(
-              "did not return one value for each of the %s members".formatted(end - start));
+    int resultLength =
+        TimeSeriesOperator.class.isAssignableFrom(constructor.getDeclaringClass())
+            ? 1
+            : batch.callLength();
+    int callCountOfBatch = batch.columns()[0].length / batch.callLength();
+    var results = new CallResults(new double[callCountOfBatch * resultLength], new HashMap<>());
+    for (int call = 0; call < callCountOfBatch; call++) {
+      String failure = null;
+      try {
+        double[] values = executeCall(constructor, batch, call);
+        if (values != null && values.length == resultLength) {
+          System.arraycopy(values, 0, results.values(), call * resultLength, resultLength);
+        } else {
+          failure = "did not return one value for each of the %s members".formatted(resultLength);
         }
-        Arrays.stream(values).forEach(results);
+      } catch (InvocationTargetException | RuntimeException e) {
+        // An error, such as a stack overflow, can depend on the machine.
+        if (e.getCause() instanceof Error) {
+          throw e;
+        }
+        failure = describeFailure(e, results.failedIndexes().size() < MAX_MESSAGE_COUNT);
+      }
+      if (failure != null) {
+        results.addFailure(failure, call * resultLength, resultLength);
       }
     }
-    return results.build().toArray();
+    return results;
+  }
+
+  private double @Nullable [] executeCall(Constructor<?> constructor, CallBatch batch, int call)
+      throws ReflectiveOperationException {
+    int start = call * batch.callLength();
+    int end = start + batch.callLength();
+    double[][] arguments = new double[batch.columns().length][];
+    Arrays.setAll(arguments, index -> Arrays.copyOfRange(batch.columns()[index], start, end));
+    callCount.incrementAndGet();
+    Object operator = constructor.newInstance();
+    return operator instanceof TimeSeriesOperator timeSeries
+        ? new double[] {timeSeries.computeValue(arguments, batch.options().clone())}
+        : ((CrossSectionOperator) operator).computeValues(arguments, batch.options().clone());
   }
 
   private void watchCalls(long threadId) {
@@ -127,9 +152,9 @@ final class PluginHost {
     }
   }
 
-  private static String describeFailure(Throwable failure) {
+  private static String describeFailure(Throwable failure, boolean hasText) {
     Throwable cause = Objects.requireNonNullElse(failure.getCause(), failure);
-    String text = cause.toString();
+    String text = hasText ? cause.toString() : cause.getClass().getName();
     return "threw "
         + text.substring(0, Math.min(text.length(), MAX_MESSAGE_LENGTH))
         + Arrays.stream(cause.getStackTrace())

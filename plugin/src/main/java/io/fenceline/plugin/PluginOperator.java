@@ -104,6 +104,7 @@ record PluginOperator(
     OperatorDefinition.Builder builder =
         OperatorDefinition.define(
                 isTimeSeries ? Family.TIME_SERIES : Family.CROSS_SECTION, name, className)
+            .fallible()
             .namespace(jar.getId().toString())
             .values(arguments.toArray(String[]::new));
     if (isTimeSeries) {

@@ -3,6 +3,7 @@ package io.fenceline.plugin;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
+import io.fenceline.flow.kernel.FailureKernels;
 import io.fenceline.spi.Operator;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
@@ -90,7 +91,8 @@ final class PluginProcess implements AutoCloseable {
   }
 
   /**
-   * Runs {@code batch}. After any exception the process must be closed.
+   * Runs {@code batch}. A call that throws gives a failure value of {@link FailureKernels}. After
+   * any exception the process must be closed.
    *
    * @throws IOException if the process ended for a reason other than the operator
    */
@@ -131,7 +133,7 @@ final class PluginProcess implements AutoCloseable {
       }
     }
     if (tag == PluginHost.RESULT) {
-      return CallBatch.readDoubles(input);
+      return encodeFailures(batch, CallResults.readFrom(input));
     }
     if (tag != PluginHost.FAILURE && process.waitFor() != OUT_OF_MEMORY_STATUS) {
       throw new IOException("exit status " + process.exitValue());
@@ -140,8 +142,27 @@ final class PluginProcess implements AutoCloseable {
         tag == PluginHost.FAILURE
             ? input.readUTF()
             : "exhausted its heap of %s MiB".formatted(HEAP_MEBIBYTES);
-    throw new FencelineException(
-        ErrorCode.OPERATOR_FAILED, "Operator %s %s".formatted(batch.className(), reason));
+    throw new FencelineException(ErrorCode.OPERATOR_FAILED, describeFailure(batch, reason));
+  }
+
+  private static double[] encodeFailures(CallBatch batch, CallResults results) {
+    double[] values = results.values();
+    for (int index = 0; index < values.length; index++) {
+      if (FailureKernels.isFailure(values[index])) {
+        results.addFailure("returned the reserved value " + values[index], index, 1);
+      }
+    }
+    results
+        .failedIndexes()
+        .forEach((reason, indexes) -> {
+          double failure = FailureKernels.encodeFailure(describeFailure(batch, reason));
+          indexes.forEach(index -> values[index] = failure);
+        });
+    return values;
+  }
+
+  private static String describeFailure(CallBatch batch, String reason) {
+    return "Operator %s %s".formatted(batch.className(), reason);
   }
 
   private void sendBatch(CallBatch batch) throws IOException {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fenceline.core.ErrorCode;
+import io.fenceline.flow.kernel.FailureKernels;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -13,6 +14,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -98,7 +100,6 @@ class PluginProcessTest {
       delimiter = '|',
       textBlock =
           """
-          throw new IllegalStateException("x=" + x[0]);                        | IllegalStateException: x=-1.0 at Sample.java:6
           while (true) {}                                                      | did not return within 2 s
           var blocks = new ArrayList<>(); while (true) blocks.add(new int[999]); | exhausted its heap
           return computeValue(arguments, options);                             | StackOverflowError
@@ -114,6 +115,32 @@ class PluginProcessTest {
         .hasMessageContaining(expected)
         .hasFieldOrPropertyWithValue("errorCode", ErrorCode.OPERATOR_FAILED);
     assertThat(callForEach(jar, 3)).containsExactly(3);
+  }
+
+  @Test
+  void exceptionAffectsOnlyItsOwnCall() throws IOException {
+    PluginJar jar =
+        loadOperator("if (x[0] > 0) return x[0]; throw new IllegalStateException(\"x=\" + x[0]);");
+
+    double[] results = callForEach(jar, IntStream.range(-1_000, 2).asDoubleStream().toArray());
+
+    assertThat(getFailureMessage(results[0]))
+        .endsWith("IllegalStateException: x=-1000.0 at Sample.java:6");
+    assertThat(getFailureMessage(results[1_000]))
+        .endsWith("IllegalStateException at Sample.java:6");
+    assertThat(results[1_001]).isEqualTo(1);
+  }
+
+  @Test
+  void reportsAResultThatEqualsAFailureValue() throws IOException {
+    double[] results = callForEach(loadOperator("return x[0];"), FailureKernels.encodeFailure("a"));
+
+    assertThat(getFailureMessage(results[0])).contains("returned the reserved value");
+  }
+
+  private static String getFailureMessage(double result) {
+    assertThat(FailureKernels.isFailure(result)).isTrue();
+    return FailureKernels.findMessage(FailureKernels.toFlag(result)).orElseThrow();
   }
 
   @Test

@@ -48,6 +48,8 @@ final class ReferenceElementwise {
       case "*" -> x * y;
       case "/" -> x / y;
       case "negate" -> -x;
+      case "float64" -> x;
+      case "#rounded" -> Math.abs(x) >= 0x1p53 ? 1 : Double.NaN;
       case "abs" -> Math.abs(x);
       case "sign" -> Math.signum(x);
       case "floor" -> Math.floor(x);

@@ -7,6 +7,7 @@ import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.flow.operator.OperatorCatalog;
 import io.fenceline.flow.operator.Options;
 import io.fenceline.flow.operator.Scope;
+import io.fenceline.flow.plan.FailureCheck;
 import io.fenceline.flow.plan.Node;
 import io.fenceline.flow.plan.Output;
 import io.fenceline.flow.plan.Plan;
@@ -62,6 +63,15 @@ public final class ReferenceEvaluator {
     long lastBar = schedule.getLastBarOfWindow(window);
     computeStatesThrough(lastBar);
     var evaluation = new Evaluation(lastBar);
+    for (FailureCheck check : plan.getChecks()) {
+      double[] flags = evaluation.getRow(check.node(), lastBar);
+      for (int key = 0; key < flags.length; key++) {
+        if (!Double.isNaN(flags[key])) {
+          throw check.createError(
+              flags[key], schedule.getWindowEnd(window), key == 0 ? null : keys.get(key));
+        }
+      }
+    }
     int[] outputs = plan.getOutputs().stream().mapToInt(Output::node).toArray();
     SequencedMap<String, double[]> rows = new LinkedHashMap<>();
     for (int index = 0; index < keys.size(); index++) {

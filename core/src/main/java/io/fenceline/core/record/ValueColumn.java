@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  */
 public record ValueColumn(
     ColumnType type, long[] values, boolean @Nullable [] nulls, String[] dictionary) {
+  /** The least magnitude to which more than one integer is rounded as a float64. */
+  public static final double EXACT_INTEGER_LIMIT = 0x1p53;
 
   /** Creates a column of any type except STRING. */
   public ValueColumn(ColumnType type, long[] values, boolean @Nullable [] nulls) {
@@ -21,7 +23,7 @@ public record ValueColumn(
 
   /** Tells whether {@code value} is an integer that no other integer is rounded to. */
   public static boolean isExactInteger(double value) {
-    return value == Math.rint(value) && Math.abs(value) < 0x1p53;
+    return value == Math.rint(value) && Math.abs(value) < EXACT_INTEGER_LIMIT;
   }
 
   public boolean isNull(int row) {

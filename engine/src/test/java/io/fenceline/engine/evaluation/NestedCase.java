@@ -1,11 +1,14 @@
 package io.fenceline.engine.evaluation;
 
 import io.fenceline.core.Times;
+import io.fenceline.core.record.ColumnType;
+import io.fenceline.core.record.Schema;
 import io.fenceline.core.result.WindowResult;
 import io.fenceline.core.schedule.Calendar;
 import io.fenceline.engine.Evaluator;
 import io.fenceline.flow.plan.Plan;
 import io.fenceline.reference.TestCatalog;
+import io.fenceline.reference.TestDataset;
 import io.fenceline.reference.generator.DataGenerator;
 import io.fenceline.reference.generator.FlowGenerator;
 import io.fenceline.reference.generator.Precision;
@@ -34,7 +37,10 @@ record NestedCase(String text, Plan plan, RandomBars bars, long[] windows) {
     var random = new SplittableRandom(seed);
     var catalog =
         new TestCatalog(
-            new DataGenerator(random, Precision.FULL).generateCatalog(List.of("SPY")).datasets(),
+            new DataGenerator(random, Precision.FULL)
+                .generateCatalog(List.of("SPY")).datasets().stream()
+                    .map(NestedCase::widenIntegers)
+                    .toList(),
             Map.of("TEST", generateCalendar(random)));
     String text = flowEditor.apply(FlowGenerator.generateNestedFlow(random, catalog));
     Plan plan = catalog.compileFlow(text);
@@ -49,6 +55,18 @@ record NestedCase(String text, Plan plan, RandomBars bars, long[] windows) {
             .filter(_ -> random.nextInt(30) > 0)
             .toArray();
     return new NestedCase(text, plan, new RandomBars(plan, keyCount, BAR_COUNT, random), windows);
+  }
+
+  /** Random bars have values that no int64 column can have. */
+  private static TestDataset widenIntegers(TestDataset dataset) {
+    Schema.Column[] columns =
+        dataset.schema().columns().stream()
+            .map(column ->
+                column.type() == ColumnType.INT64
+                    ? new Schema.Column(column.name(), ColumnType.FLOAT64)
+                    : column)
+            .toArray(Schema.Column[]::new);
+    return new TestDataset(dataset.name(), Schema.of(columns), dataset.versions());
   }
 
   private static Calendar generateCalendar(SplittableRandom random) {

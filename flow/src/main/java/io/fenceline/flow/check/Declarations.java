@@ -3,6 +3,7 @@ package io.fenceline.flow.check;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Times;
+import io.fenceline.core.record.Schema;
 import io.fenceline.core.schedule.BuiltInCalendars;
 import io.fenceline.core.schedule.Calendar;
 import io.fenceline.core.schedule.Period;
@@ -196,6 +197,14 @@ final class Declarations {
         binding.datasetId(),
         keys == null ? null : List.copyOf(keys),
         new Upstream(binding.datasetId(), upstream, upstream.createSchedule(environment)));
+  }
+
+  Schema getSchema(Input input) {
+    return datasets.values().stream()
+        .filter(dataset -> dataset.input().equals(input))
+        .findFirst()
+        .orElseThrow()
+        .schema();
   }
 
   Position getPosition(Input input) {

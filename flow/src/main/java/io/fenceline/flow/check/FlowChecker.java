@@ -8,6 +8,7 @@ import io.fenceline.flow.FlowSource;
 import io.fenceline.flow.RestatedLags;
 import io.fenceline.flow.operator.LanguageVersion;
 import io.fenceline.flow.operator.Typing;
+import io.fenceline.flow.plan.FailureChecks;
 import io.fenceline.flow.plan.Input;
 import io.fenceline.flow.plan.Plan;
 import io.fenceline.flow.plan.PlanBuilder;
@@ -85,7 +86,10 @@ public final class FlowChecker {
     checker.checkRows();
     Plan plan = checker.buildPlan();
     UpstreamDelays.findLateInput(plan).ifPresent(checker::refuseLateInput);
-    return new CompiledFlow(definition, plan, checker.restatedLags);
+    return new CompiledFlow(
+        definition,
+        FailureChecks.addChecks(plan, declarations::getSchema, version),
+        checker.restatedLags);
   }
 
   private void refuseLateInput(Input input) {

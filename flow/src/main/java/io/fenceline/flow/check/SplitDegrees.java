@@ -68,6 +68,7 @@ final class SplitDegrees {
       case "/" -> deriveProduct(call, x, y, -1);
       case "+" -> x.addMultiple(y, 1);
       case "-" -> x.addMultiple(y, -1);
+      case "float64" -> x;
       case "negate" -> x.scaleByConstant(-1);
       case "log" -> x.takeLogarithm();
       case "exp" -> x.takeExponential();

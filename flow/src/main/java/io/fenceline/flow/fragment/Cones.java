@@ -76,8 +76,7 @@ final class Cones {
   List<Integer> findTopCuts(BiPredicate<Integer, Integer> isSelected) {
     int[] ages = new int[cones.length];
     Arrays.fill(ages, -1);
-    plan.getOutputs().forEach(output -> ages[output.node()] = plan.getOutputRetention());
-    plan.getFilter().ifPresent(id -> ages[id] = 0);
+    plan.streamRootIds().forEach(id -> ages[id] = plan.getOutputRetention());
     plan.getStateIds().forEach(id -> ages[id] = 0);
     List<Integer> cuts = new ArrayList<>();
     for (int id = cones.length - 1; id >= 0; id--) {

@@ -32,7 +32,7 @@ public final class FragmentPlanner {
   private static final int MAX_DEPTH = 8;
 
   /** Part of every column id. A higher value invalidates the blocks that workers have cached. */
-  private static final int COLUMN_VERSION = 2;
+  private static final int COLUMN_VERSION = 3;
 
   private final long keyCount;
   private final Masks masks;

@@ -2,6 +2,7 @@ package io.fenceline.flow.fragment;
 
 import io.fenceline.flow.operator.OperatorDefinition;
 import io.fenceline.flow.operator.TypingRule;
+import io.fenceline.flow.plan.FailureCheck;
 import io.fenceline.flow.plan.Node;
 import io.fenceline.flow.plan.Output;
 import io.fenceline.flow.plan.Plan;
@@ -14,7 +15,8 @@ import java.util.Set;
 import java.util.function.IntPredicate;
 
 /**
- * Finds the keys on which a plan's outputs depend, so that the others need not be evaluated.
+ * Finds the keys on which a plan's outputs and checks depend, so that the others need not be
+ * evaluated.
  *
  * <p>It derives each node's <em>support</em>, outside which the node is null at every bar and step
  * that is evaluated. The rules are those that make an expression key-bound. Only keys in the
@@ -58,6 +60,7 @@ public final class KeyDemand {
       return demand.allKeys;
     }
     BitSet keys = demand.findRowKeys();
+    plan.getChecks().forEach(check -> keys.or(demand.findCheckedKeys(check)));
     plan.getNodes().forEach(node -> keys.or(demand.findReadKeys(node)));
     return keys;
   }
@@ -95,6 +98,9 @@ public final class KeyDemand {
     if (!demand.findRowKeys().isEmpty()) {
       plan.getOutputs().forEach(output -> widths.wideIds.set(output.node()));
     }
+    plan.getChecks().stream()
+        .filter(check -> !demand.findCheckedKeys(check).isEmpty())
+        .forEach(check -> widths.wideIds.set(check.node()));
     for (int id = plan.getNodes().size() - 1; id >= 0; id--) {
       Node node = plan.getNodes().get(id);
       widths.maskedIds.set(id, demand.supports.get(id).isEmpty());
@@ -115,6 +121,10 @@ public final class KeyDemand {
     }
     plan.getFilter().ifPresent(id -> keys.and(findTrueKeys(id)));
     return keys;
+  }
+
+  private BitSet findCheckedKeys(FailureCheck check) {
+    return plan.getTyping(check.node()).global() ? new BitSet() : supports.get(check.node());
   }
 
   /** Returns the keys that {@code node} reads for the values of other keys. */

@@ -101,8 +101,7 @@ public final class SharingPolicy {
    */
   private BitSet findCandidates(int[] useCounts) {
     var exposed = new BitSet();
-    plan.getOutputs().forEach(output -> exposed.set(output.node()));
-    plan.getFilter().ifPresent(exposed::set);
+    plan.streamRootIds().forEach(exposed::set);
     plan.getStateIds().forEach(exposed::set);
     for (int id = useCounts.length - 1; id >= 0; id--) {
       boolean exposesArguments = exposed.get(id) && !cones.canCut(id, cones.getRetention(id));

@@ -35,6 +35,10 @@ public final class ArithmeticKernels {
     Rows.divideRows(arguments[0], arguments[1], result, count);
   }
 
+  public static void copyValues(double[][] arguments, double[] result, int count) {
+    System.arraycopy(arguments[0], 0, result, 0, count);
+  }
+
   public static void negate(double[][] arguments, double[] result, int count) {
     double[] x = arguments[0];
     for (int index = 0; index < count; index++) {

@@ -1,7 +1,6 @@
 package io.fenceline.flow.model;
 
-import io.fenceline.core.ErrorCode;
-import io.fenceline.core.FencelineException;
+import io.fenceline.flow.kernel.FailureKernels;
 import io.fenceline.flow.kernel.Nulls;
 import java.util.Arrays;
 import java.util.List;
@@ -73,10 +72,12 @@ final class TreeScorer {
   /** Scores the first {@code count} elements of {@code features}, an array for each feature. */
   void scoreRows(double[][] features, double[] result, int count, Block block) {
     if (features.length != model.featureCount()) {
-      throw new FencelineException(
-          ErrorCode.OPERATOR_FAILED,
+      // The plan has a check that fails each window which reads these values.
+      String message =
           "predict was given %s features, but the model version has featureCount=%s"
-              .formatted(features.length, model.featureCount()));
+              .formatted(features.length, model.featureCount());
+      Arrays.fill(result, 0, count, FailureKernels.encodeFailure(message));
+      return;
     }
     double[] sums = block.sums;
     for (int start = 0; start < count; start += BLOCK_ROW_COUNT) {

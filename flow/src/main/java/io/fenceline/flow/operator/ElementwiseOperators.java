@@ -51,6 +51,11 @@ final class ElementwiseOperators {
               .kernel(_ -> (ElementwiseKernel) ArithmeticKernels::computeSign),
           defineUnary("floor", "The greatest integer that is at most x.")
               .kernel(_ -> (ElementwiseKernel) ArithmeticKernels::computeFloor),
+          defineUnary(
+                  "float64",
+                  "x itself. It accepts the rounding of [an int64 beyond 2^53](language.md#large-integers).")
+              .since(LanguageVersion.V5)
+              .kernel(_ -> (ElementwiseKernel) ArithmeticKernels::copyValues),
           defineUnary("sqrt", "The square root.")
               .kernel(_ -> (ElementwiseKernel) ArithmeticKernels::computeSquareRoot),
           defineUnary("log", "The natural logarithm.").kernel(_ -> new LogarithmKernel()),

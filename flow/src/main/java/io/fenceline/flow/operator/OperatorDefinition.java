@@ -22,6 +22,7 @@ public final class OperatorDefinition {
   private final List<Parameter> parameters;
   private final TypingRule typingRule;
   private final boolean keepsArgumentType;
+  private final boolean isFallible;
   private final ToIntFunction<Options> reach;
   private final String description;
   private final @Nullable Function<Options, ? extends Kernel> kernelFactory;
@@ -40,6 +41,7 @@ public final class OperatorDefinition {
             .toList();
     typingRule = builder.typingRule;
     keepsArgumentType = builder.keepsArgumentType;
+    isFallible = builder.isFallible;
     reach = builder.reach;
     description = builder.description;
     kernelFactory = builder.kernelFactory;
@@ -84,6 +86,11 @@ public final class OperatorDefinition {
     return keepsArgumentType ? argumentType : ValueType.NUMBER;
   }
 
+  /** Tells whether its kernel returns the failure values of {@code FailureKernels}. */
+  public boolean isFallible() {
+    return isFallible;
+  }
+
   /** Returns the greatest age at which a call reads its arguments, in the unit of its scope. */
   public int getReach(Options options) {
     return reach.applyAsInt(options);
@@ -115,6 +122,7 @@ public final class OperatorDefinition {
     private LanguageVersion since = LanguageVersion.V1;
     private TypingRule typingRule = TypingRule.ANY_ARGUMENT;
     private boolean keepsArgumentType;
+    private boolean isFallible;
     private ToIntFunction<Options> reach = _ -> 0;
     private @Nullable Function<Options, ? extends Kernel> kernelFactory;
 
@@ -151,6 +159,11 @@ public final class OperatorDefinition {
     /** Makes the result a string if the argument is one. */
     public Builder keepArgumentType() {
       keepsArgumentType = true;
+      return this;
+    }
+
+    public Builder fallible() {
+      isFallible = true;
       return this;
     }
 

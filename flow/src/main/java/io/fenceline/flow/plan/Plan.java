@@ -20,8 +20,7 @@ import java.util.stream.Stream;
  * A compiled flow: a directed acyclic graph of {@link Node}s with a static lookback.
  *
  * <p>Invariants: a node's id is its index in {@link #getNodes}; arguments precede their readers; no
- * two nodes are equal; an output, a state or the filter reaches every node. Immutable and
- * thread-safe.
+ * two nodes are equal; a root or a state reaches every node. Immutable and thread-safe.
  */
 public final class Plan {
   /** Part of every flow id. A change of one operator gets a {@code LanguageVersion} instead. */
@@ -41,7 +40,14 @@ public final class Plan {
   private final List<Term> terms;
   private final List<Output> outputs;
   private final OptionalInt filter;
+  private final List<FailureCheck> checks;
   private final int outputRetention;
+
+  /**
+   * The nodes that only checks read follow the others, except after a {@link ReleaseSeparation}.
+   */
+  private final int valueNodeCount;
+
   private final int[] reaches;
   private final int[] histories;
   private final List<Integer> stateIds;
@@ -52,6 +58,7 @@ public final class Plan {
       List<Node> nodes,
       List<Output> outputs,
       OptionalInt filter,
+      List<FailureCheck> checks,
       int outputRetention) {
     this.outputRetention = outputRetention;
     this.header = header;
@@ -59,6 +66,7 @@ public final class Plan {
     this.terms = List.copyOf(terms);
     this.outputs = List.copyOf(outputs);
     this.filter = filter;
+    this.checks = List.copyOf(checks);
     this.reaches = new int[nodes.size()];
     Arrays.setAll(
         reaches,
@@ -74,6 +82,12 @@ public final class Plan {
       }
     }
     stateIds = indexStates(nodes);
+    valueNodeCount =
+        1
+            + Stream.concat(
+                    Stream.concat(stateIds.stream(), filter.stream().boxed()),
+                    outputs.stream().map(Output::node))
+                .reduce(-1, Math::max);
     for (int id = 0; id < nodes.size(); id++) {
       if (nodes.get(id) instanceof Node.Prior(int stateIndex)) {
         int stateId = stateIds.get(stateIndex);
@@ -100,10 +114,12 @@ public final class Plan {
     this.terms = other.terms;
     this.outputs = other.outputs;
     this.filter = other.filter;
+    this.checks = other.checks;
     this.outputRetention = other.outputRetention;
     this.reaches = other.reaches;
     this.histories = other.histories;
     this.stateIds = other.stateIds;
+    this.valueNodeCount = other.valueNodeCount;
   }
 
   /**
@@ -137,9 +153,7 @@ public final class Plan {
             Stream.concat(listColumnIds().stream(), nodeIds.stream())
                 .map(this::getNodeHash)
                 .collect(Collectors.toSet()));
-    stateIds.forEach(id -> builder.addState(terms.get(id)));
-    outputs.forEach(output -> builder.addOutput(output.name(), terms.get(output.node())));
-    filter.ifPresent(id -> builder.setFilter(terms.get(id)));
+    builder.copyRoots(this, terms::get);
     return builder.buildFragment(header, outputRetention);
   }
 
@@ -302,6 +316,23 @@ public final class Plan {
 
   public OptionalInt getFilter() {
     return filter;
+  }
+
+  /** Returns the checks that a window must pass before it has a result. */
+  public List<FailureCheck> getChecks() {
+    return checks;
+  }
+
+  /** Tells whether only checks read the node, so that it is no expression of the flow. */
+  public boolean isOnlyChecked(int nodeId) {
+    return nodeId >= valueNodeCount;
+  }
+
+  /** Streams the nodes that a window reads at its last bar: outputs, the filter and checks. */
+  public IntStream streamRootIds() {
+    return IntStream.concat(
+        IntStream.concat(outputs.stream().mapToInt(Output::node), filter.stream()),
+        checks.stream().mapToInt(FailureCheck::node));
   }
 
   /** Returns whether all outputs are global, so that a window has one row with an empty key. */

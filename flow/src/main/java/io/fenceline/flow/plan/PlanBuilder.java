@@ -1,6 +1,7 @@
 package io.fenceline.flow.plan;
 
 import io.fenceline.core.ContentHash;
+import io.fenceline.core.ErrorCode;
 import io.fenceline.core.schedule.Calendar;
 import io.fenceline.core.schedule.Schedule;
 import io.fenceline.flow.operator.LanguageVersion;
@@ -13,6 +14,7 @@ import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -22,6 +24,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +41,7 @@ public final class PlanBuilder {
   private final List<Node> nodes = new ArrayList<>();
   private final List<Output> outputs = new ArrayList<>();
   private OptionalInt filter = OptionalInt.empty();
+  private final Set<FailureCheck> checks = new LinkedHashSet<>();
   private final List<Term> states = new ArrayList<>();
   private final Set<ContentHash> columnHashes;
 
@@ -118,6 +122,19 @@ public final class PlanBuilder {
     filter = OptionalInt.of(addNodes(term));
   }
 
+  void addCheck(Term flag, ErrorCode errorCode, String message) {
+    checks.add(new FailureCheck(addNodes(flag), errorCode, message));
+  }
+
+  /** Adds the states, outputs, filter and checks of {@code plan}, with {@code termsById}. */
+  void copyRoots(Plan plan, IntFunction<Term> termsById) {
+    plan.getStateIds().forEach(id -> addState(termsById.apply(id)));
+    plan.getOutputs().forEach(output -> addOutput(output.name(), termsById.apply(output.node())));
+    plan.getFilter().ifPresent(id -> setFilter(termsById.apply(id)));
+    plan.getChecks()
+        .forEach(check -> checks.add(check.withNode(addNodes(termsById.apply(check.node())))));
+  }
+
   /** Adds the nodes of {@code root} in post-order. Iterative, because chains of lets are deep. */
   private int addNodes(Term root) {
     Deque<Term> stack = new ArrayDeque<>(List.of(root));
@@ -151,7 +168,7 @@ public final class PlanBuilder {
   }
 
   Plan buildFragment(Plan.Header header, int outputRetention) {
-    return new Plan(header, terms, nodes, outputs, filter, outputRetention);
+    return new Plan(header, terms, nodes, outputs, filter, List.copyOf(checks), outputRetention);
   }
 
   /** Hashes all that determines the values of {@code term} at each window. */
@@ -216,6 +233,7 @@ public final class PlanBuilder {
         nodes,
         outputs,
         filter,
+        List.of(),
         0);
   }
 }

@@ -19,8 +19,7 @@ public record ReleaseSeparation(Plan plan, int[] originalIds, BitSet stepIds) {
     int nodeCount = original.getNodes().size();
     var atWindows = new BitSet();
     var atSteps = new BitSet();
-    original.getOutputs().forEach(output -> atWindows.set(output.node()));
-    original.getFilter().ifPresent(atWindows::set);
+    original.streamRootIds().forEach(atWindows::set);
     // With one bar in a window, each step is a window, and a copy would only repeat work.
     boolean hasOnlyWindows = original.getSchedule().getMaxBarsPerWindow() == 1;
     for (int id = nodeCount - 1; id >= 0; id--) {
@@ -62,9 +61,19 @@ public record ReleaseSeparation(Plan plan, int[] originalIds, BitSet stepIds) {
             .map(output -> new Output(output.name(), newestCopyIds[output.node()]))
             .toList();
     OptionalInt filter = original.getFilter().stream().map(id -> newestCopyIds[id]).findAny();
+    List<FailureCheck> checks =
+        original.getChecks().stream()
+            .map(check -> check.withNode(newestCopyIds[check.node()]))
+            .toList();
     return new ReleaseSeparation(
         new Plan(
-            original.getHeader(), terms, nodes, outputs, filter, original.getOutputRetention()),
+            original.getHeader(),
+            terms,
+            nodes,
+            outputs,
+            filter,
+            checks,
+            original.getOutputRetention()),
         originalIds,
         stepIds);
   }

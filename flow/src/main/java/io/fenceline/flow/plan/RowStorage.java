@@ -72,7 +72,7 @@ public enum RowStorage {
         node.arguments().forEach(ids::clear);
       }
     }
-    plan.getOutputs().forEach(output -> ids.clear(output.node()));
+    plan.streamRootIds().forEach(ids::clear);
     return ids;
   }
 
@@ -92,8 +92,7 @@ public enum RowStorage {
     List<Node> nodes = plan.getNodes();
     int[] readCounts = new int[nodes.size()];
     nodes.forEach(node -> node.arguments().forEach(argument -> readCounts[argument]++));
-    plan.getOutputs().forEach(output -> readCounts[output.node()]++);
-    plan.getFilter().ifPresent(id -> readCounts[id]++);
+    plan.streamRootIds().forEach(id -> readCounts[id]++);
     boolean[] isInlinable = new boolean[nodes.size()];
     boolean[] isCheap = new boolean[nodes.size()];
     for (int id = 0; id < nodes.size(); id++) {

@@ -61,9 +61,9 @@ public final class Term {
     isOpaque = false;
   }
 
-  private Term(Term other, ContentHash hash, boolean isOpaque) {
+  private Term(Term other, List<Term> arguments, ContentHash hash, boolean isOpaque) {
     typing = other.typing;
-    arguments = other.arguments;
+    this.arguments = arguments;
     nodeFactory = other.nodeFactory;
     reach = other.reach;
     revisions = other.revisions;
@@ -74,12 +74,22 @@ public final class Term {
 
   /** Returns this term as one part of {@link #listKeyBoundParts}, with the same hash. */
   public Term toOpaque() {
-    return new Term(this, hash, true);
+    return new Term(this, arguments, hash, true);
   }
 
   /** Returns this term with a hash that no result from before {@code version} has. */
   public Term withVersionedHash(LanguageVersion version) {
-    return new Term(this, CanonicalHasher.hashWithVersion(hash, version), isOpaque);
+    return new Term(this, arguments, CanonicalHasher.hashWithVersion(hash, version), isOpaque);
+  }
+
+  /** Returns this term over arguments with the same values and typings, and with the same hash. */
+  Term withArguments(List<Term> equalArguments) {
+    return new Term(this, equalArguments, hash, isOpaque);
+  }
+
+  /** Returns this unary operator over another argument, with the same typing. */
+  Term applyTo(Term argument, Schedule schedule) {
+    return new Term(typing, List.of(argument), nodeFactory, schedule);
   }
 
   public Typing getTyping() {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.within;
 
 import io.fenceline.core.Codec;
 import io.fenceline.core.FencelineException;
+import io.fenceline.flow.kernel.FailureKernels;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -184,8 +185,11 @@ class TreeModelTest {
   void refusesWrongFeatureCount() throws IOException {
     TreeModel model = parseText(readFile("lightgbm_regression.txt"));
 
-    assertThatThrownBy(() -> scoreRows(model, new double[2][1]))
-        .hasMessageContaining("featureCount=3");
+    double failure = scoreRows(model, new double[2][1])[0];
+
+    assertThat(FailureKernels.isFailure(failure)).isTrue();
+    assertThat(FailureKernels.findMessage(FailureKernels.toFlag(failure)).orElseThrow())
+        .contains("featureCount=3");
   }
 
   @ParameterizedTest

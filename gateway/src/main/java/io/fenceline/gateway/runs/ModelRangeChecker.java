@@ -52,7 +52,9 @@ final class ModelRangeChecker {
       if (node instanceof Node.State || stateInputs.get(id)) {
         node.arguments().forEach(stateInputs::set);
       }
-      if (node instanceof Node.Predict prediction && canScoreEarlyBars(flow, prediction)) {
+      if (node instanceof Node.Predict prediction
+          && !plan.isOnlyChecked(id)
+          && canScoreEarlyBars(flow, prediction)) {
         checkModel(flow, prediction.model(), stateInputs.get(id), firstWindow);
       }
     }

@@ -168,10 +168,17 @@ class ExamplesIT {
   }
 
   /** A has a price in each of 9 bars, and B from the sixth on. */
-  @Test
+  @ParameterizedTest
+  @CsvSource({
+    "ArithmeticException, 1 / (int) x",
+    "StackOverflowError, 'computeValue(arguments, null)'"
+  })
   void operatorFailureForAKeyWithoutRecordsFailsOnlyARunThatHasTheKey(
-      @TempDir Path buildDirectory) {
-    addFaultyPlugin(buildDirectory, "return 60 / (int) arguments[0][0];").requireOutput();
+      String expected, String failure, @TempDir Path buildDirectory) {
+    addFaultyPlugin(
+            buildDirectory,
+            "double x = arguments[0][0]; return x > 0 ? 60 / x : %s;".formatted(failure))
+        .requireOutput();
     var rows = new StringBuilder("symbol,event_time,price\n");
     for (int day = 1; day <= 9; day++) {
       for (String key : day < 6 ? List.of("A") : List.of("A", "B")) {
@@ -208,8 +215,66 @@ class ExamplesIT {
               cluster
                   .runCli("run", flow, "--mode", mode, "--from", "2024-01-01T00:00:00Z")
                   .stderr())
-          .contains("OPERATOR_FAILED", "ArithmeticException");
+          .contains("OPERATOR_FAILED", expected);
     }
+  }
+
+  @Test
+  void operatorExceptionForAFilteredKeyFailsNoMode(@TempDir Path buildDirectory) {
+    addFaultyPlugin(buildDirectory, "return 60 / (int) arguments[0][19];").requireOutput();
+    var rows = new StringBuilder("symbol,event_time,volume\n");
+    for (int day = 1; day <= 28; day++) {
+      rows.append("A,2024-01-%1$02dT00:00:00Z,3\nB,2024-01-%1$02dT00:00:00Z,0\n".formatted(day));
+    }
+    Path file = cluster.writeFile("halted.csv", rows.toString());
+    cluster.runCli("import", "halted", file, "--known-delay", "0s").requireOutput();
+    cluster.runCli("snapshot", "seal", "halted").requireOutput();
+    Path flow =
+        cluster.writeFile(
+            "halted.flow",
+            "input halted\nplugin faulty\nbar 1d\nlet volume = last(halted.volume)\noutput x = faulty(volume, 20)\nfilter volume > 0");
+
+    for (String mode : List.of("batch", "replay")) {
+      String runId = cluster.runCli("run", flow, "--mode", mode).requireOutput().strip();
+
+      assertThat(cluster.runCli("results", "get", runId).requireOutput().lines().skip(1))
+          .isNotEmpty()
+          .allMatch(line -> line.endsWith(",A,20.0"));
+      cluster.runCli("results", "verify", runId).requireOutput();
+    }
+  }
+
+  @Test
+  void largeIntegerFailsAStreamWhenItArrives() {
+    Path history =
+        cluster.writeFile("orders.csv", "symbol,event_time,id\nA,2024-01-01T00:00:00Z,7\n");
+    cluster
+        .runCli("import", "orders", history, "--known-delay", "0s", "--type", "id=int64")
+        .requireOutput();
+    cluster.runCli("dataset", "open", "orders").requireOutput();
+    String text = "input orders\nbar 100ms\noutput id = latest(orders.id, 36600d)";
+    Instant start = Instant.now();
+    String runId =
+        cluster
+            .runCli("live", "start", cluster.writeFile("orders.flow", text), "--json")
+            .requireJson()
+            .get("run_id")
+            .asString();
+    assertThat(
+            cluster
+                .runCli("results", "get", runId, "--follow", "--to", Instant.now().plusSeconds(1))
+                .requireOutput())
+        .contains(",A,7.0");
+
+    Path order =
+        cluster.writeFile(
+            "order.csv", "symbol,event_time,id\nA,%s,9007199254740993\n".formatted(start));
+    cluster.runCli("feed", "send", "orders", order, "--repeats", "records").requireOutput();
+
+    CliResult results =
+        cluster.runCli("results", "get", runId, "--follow", "--to", Instant.now().plusSeconds(5));
+    assertThat(results.stderr()).contains("int64 column 'orders.id'", "key 'A'");
+    assertThat(results.stdout()).doesNotContain("E15", "90071992");
   }
 
   @Test

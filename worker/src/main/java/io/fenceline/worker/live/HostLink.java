@@ -60,7 +60,7 @@ final class HostLink {
     List<SeriesRequest> messages = series.stream().map(MirroredSeries.Request::message).toList();
     Map<ContentHash, FlowDescriptor> flows = new HashMap<>();
     if (series.isEmpty()) {
-      flows.put(flow.flowId(), flow);
+      flows.put(ContentHash.of(flow.definition()), flow);
     }
     while (true) {
       KeyMap known = keyMap;
@@ -73,15 +73,15 @@ final class HostLink {
               known.hostId,
               known.slots.length);
       Reply reply = transport.call(node.address(), requestFactory.apply(interest));
-      if (reply.missingFlowIds().isEmpty()) {
+      if (reply.missingDefinitionHashes().isEmpty()) {
         addSteps(series, reply, extendKeyMap(known, reply));
         return reply;
       }
-      Set<ContentHash> missingIds = Set.copyOf(reply.missingFlowIds());
+      Set<ContentHash> missingHashes = Set.copyOf(reply.missingDefinitionHashes());
       series.stream()
-          .map(request -> request.first().flow)
-          .filter(each -> missingIds.contains(each.flowId()))
-          .forEach(each -> flows.put(each.flowId(), each));
+          .map(MirroredSeries.Request::first)
+          .filter(reader -> missingHashes.contains(reader.definitionHash))
+          .forEach(reader -> flows.put(reader.definitionHash, reader.flow));
     }
   }
 

@@ -22,6 +22,7 @@ final class MirroredSeries {
   static final class Reader {
     final MirroredSeries mirrored;
     final FlowDescriptor flow;
+    final ContentHash definitionHash;
     final int aggregateIndex;
     final ContentHash aggregateId;
     final Demand demand;
@@ -42,6 +43,7 @@ final class MirroredSeries {
       this.retainedStepCount = retainedStepCount;
       this.mirrored = mirrored;
       this.flow = flow;
+      definitionHash = ContentHash.of(flow.definition());
       this.aggregateIndex = aggregateIndex;
       this.aggregateId = aggregateId;
       this.demand = demand;
@@ -131,7 +133,7 @@ final class MirroredSeries {
     }
     var message =
         new SeriesRequest(
-            first.flow.flowId(),
+            first.definitionHash,
             first.aggregateId,
             series.owner() == null,
             demand.keys() == null,

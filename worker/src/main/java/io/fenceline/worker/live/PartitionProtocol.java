@@ -27,12 +27,12 @@ final class PartitionProtocol {
   /**
    * A series, named by one flow that reads it, for that flow's keys or for all.
    *
-   * @param aggregateId its content id. Plans with one flow id can order their aggregates
-   *     differently
+   * @param definitionHash names the flow, because plans with one flow id can have different checks
+   * @param aggregateId the series' content id
    * @param retainedStepCount the past steps to keep for streams that start
    */
   record SeriesRequest(
-      ContentHash flowId,
+      ContentHash definitionHash,
       ContentHash aggregateId,
       boolean isShared,
       boolean isAllKeys,
@@ -102,7 +102,7 @@ final class PartitionProtocol {
       long hostId,
       int firstNewSlot,
       List<String> newKeys,
-      List<ContentHash> missingFlowIds,
+      List<ContentHash> missingDefinitionHashes,
       long time,
       List<Step> steps,
       List<Failure> failures) {}

@@ -48,29 +48,31 @@ final class SeriesRegistry {
   /** Compiles the flows that came with {@code interest}. It is thread-safe, and can take long. */
   Map<ContentHash, Plan> compileFlows(Interest interest) {
     Map<ContentHash, Plan> compiled = new HashMap<>();
-    interest.flows().forEach(flow -> compiled.put(flow.flowId(), plans.getPlan(flow)));
+    interest
+        .flows()
+        .forEach(flow -> compiled.put(ContentHash.of(flow.definition()), plans.getPlan(flow)));
     return compiled;
   }
 
   /** Registers or renews the interest's series, and returns the flows that it lacks for that. */
   List<ContentHash> registerSeries(Interest interest, Map<ContentHash, Plan> compiled) {
     lastUseNanos = System.nanoTime();
-    Set<ContentHash> missingFlowIds = new HashSet<>();
+    Set<ContentHash> missingDefinitionHashes = new HashSet<>();
     for (SeriesRequest request : interest.series()) {
-      Plan plan = compiled.get(request.flowId());
+      Plan plan = compiled.get(request.definitionHash());
       if (plan != null && !registrations.containsKey(request)) {
         addRegistration(request, plan);
       }
       if (registrations.containsKey(request)) {
         lastRequestNanos.put(request, lastUseNanos);
       } else {
-        missingFlowIds.add(request.flowId());
+        missingDefinitionHashes.add(request.definitionHash());
       }
     }
     if (inputs.isEmpty() && !compiled.isEmpty()) {
       inputs = compiled.values().iterator().next().getInputs();
     }
-    return List.copyOf(missingFlowIds);
+    return List.copyOf(missingDefinitionHashes);
   }
 
   @Nullable Registration findRegistration(SeriesRequest request) {

@@ -49,12 +49,13 @@ record StepServer(PartitionHost host, Interest interest) {
   Reply serveRequest(Function<List<Registration>, Reply> handler) {
     Map<ContentHash, Plan> compiled = host.registry.compileFlows(interest);
     synchronized (host) {
-      List<ContentHash> missingFlowIds = host.registry.registerSeries(interest, compiled);
+      List<ContentHash> missingDefinitionHashes = host.registry.registerSeries(interest, compiled);
       if (!compiled.isEmpty()) {
         host.notifyAll();
       }
-      if (!missingFlowIds.isEmpty()) {
-        return new Reply(0, 0, List.of(), missingFlowIds, Long.MIN_VALUE, List.of(), List.of());
+      if (!missingDefinitionHashes.isEmpty()) {
+        return new Reply(
+            0, 0, List.of(), missingDefinitionHashes, Long.MIN_VALUE, List.of(), List.of());
       }
       host.checkAvailable();
       List<Registration> registrations =

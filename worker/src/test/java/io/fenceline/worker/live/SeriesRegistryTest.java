@@ -16,6 +16,7 @@ import io.fenceline.flow.plan.Plan;
 import io.fenceline.protocol.gate.CostEstimate;
 import io.fenceline.protocol.gate.FlowDescriptor;
 import io.fenceline.worker.input.PlanCache;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -41,9 +42,41 @@ class SeriesRegistryTest {
 
     registry.registerSeries(
         new PartitionProtocol.Interest(partition, List.of(request), List.of(0L), List.of(), 0, 0),
-        Map.of(flowId, hostPlan));
+        Map.of(request.definitionHash(), hostPlan));
 
     assertThat(registry.getDemands()).containsOnlyKeys(expected);
+  }
+
+  @Test
+  void resolvesRequestsOfPlansWithTheSameIdAndOtherChecks() {
+    String body = "output change = sum(trades.size - trades.price)";
+    List<FlowDescriptor> flows = new ArrayList<>();
+    List<PartitionProtocol.SeriesRequest> requests = new ArrayList<>();
+    for (int version : List.of(5, 4)) {
+      FlowDefinition definition = createDefinition(body, version);
+      Plan plan = FlowCompiler.compile(definition);
+      ContentHash flowId = plan.getFlowId();
+      flows.add(
+          new FlowDescriptor(flowId, definition.encode(), 1, flowId, new CostEstimate(0, 1, 0)));
+      int index = plan.getAggregates().size() - 1;
+      var mirrored = new MirroredSeries(Series.of(plan, index, true), 1);
+      mirrored.addReader(
+          flows.getLast(),
+          index,
+          plan.getAggregates().getLast().contentId(),
+          new Demand(null, 0),
+          0);
+      requests.add(mirrored.getRequest().message());
+    }
+    assertThat(flows.getFirst().flowId()).isEqualTo(flows.getLast().flowId());
+    var partition = new PartitionProtocol.PartitionId(ContentHash.ZERO, KeyPartition.ALL);
+    var interest =
+        new PartitionProtocol.Interest(partition, requests, List.of(0L, 0L), flows, 0, 0);
+    var registry = new SeriesRegistry(new PlanCache(createDefinition(body).getTreeScorers()));
+
+    registry.registerSeries(interest, registry.compileFlows(interest));
+
+    assertThat(registry.getDemands()).hasSize(2);
   }
 
   private static Plan compileBody(String body) {
@@ -51,11 +84,18 @@ class SeriesRegistryTest {
   }
 
   private static FlowDefinition createDefinition(String body) {
+    return createDefinition(body, FlowDefinition.FORMAT_VERSION);
+  }
+
+  private static FlowDefinition createDefinition(String body, int version) {
     var dataset =
         new DatasetBinding(
-            ContentHash.of("trades"), Schema.of(new Schema.Column("price", ColumnType.FLOAT64)));
+            ContentHash.of("trades"),
+            Schema.of(
+                new Schema.Column("price", ColumnType.FLOAT64),
+                new Schema.Column("size", ColumnType.INT64)));
     return new FlowDefinition(
-        FlowDefinition.FORMAT_VERSION,
+        version,
         FlowSource.of("input trades\nbar 1s\n" + body),
         Map.of(),
         Map.of("trades", dataset),

@@ -1,0 +1,169 @@
+package io.fenceline.engine.evaluation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.Times;
+import io.fenceline.core.record.ColumnType;
+import io.fenceline.core.record.Schema;
+import io.fenceline.core.schedule.WindowRange;
+import io.fenceline.engine.evaluation.WindowOutcomes.Outcome;
+import io.fenceline.flow.FlowCompiler;
+import io.fenceline.flow.FlowDefinition;
+import io.fenceline.flow.FlowSource;
+import io.fenceline.flow.fragment.FragmentPlanner;
+import io.fenceline.flow.plan.Plan;
+import io.fenceline.reference.RecordVersion;
+import io.fenceline.reference.ReferenceEvaluator;
+import io.fenceline.reference.TestCatalog;
+import io.fenceline.reference.TestDataset;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Key B's id is large in minute 10, until a correction in minute 13. */
+class LargeIntegerTest {
+  private static final TestCatalog CATALOG = createCatalog(0x1p53);
+
+  private final SplittableRandom random = new SplittableRandom(1);
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          output x = id                                                     | 10
+          output x = latest(t.id, 2m)                                       | 10
+          output x = cs_max(id)                                             | 10
+          output x = at_key(-id, "B")                                       | 10
+          output x = lag(id, 1)                                             | 11
+          output x = ts_max(coalesce(id, price), 9)                         | 12
+          output x = ts_max(first_release(id), 5)                           | 14
+          output x = last(coalesce(t.id, t.price))                          | 10
+          output x = last(previous(t.id, 90s))                              | 11
+          output x = cs_mean(price, by = id)                                | 10
+          output x = cs_mean(price, by = [price > 0, id])                   | 10
+          output x = ts_mean(cs_rank(id), 2)                                | 11
+          output x = id == 9007199254740993                                 | 10
+          output x = diff(id, 1)                                            | 11
+          output x = price; filter id > last(t.size)                        | 10
+          output x = count(t.price, where = t.id == 9007199254740993)       | 10
+          output x = sum(t.id - previous(t.id, 90s))                        | 11
+          output x = latest(asof(t.id > t.size, 1s) * t.price, 3m)          | 12
+          output x = if(cs_top(ts_mean(price, 3), 1), ts_std(price, 5) + (id > price), null) | 10
+          """)
+  void failsExactlyTheWindowsThatNeedALargeValue(String body, int lastFailedMinute) {
+    Plan plan = compileBody(body, 5);
+    Plan stored = compileBody(body, 4);
+
+    assertThat(plan.getFlowId()).isEqualTo(stored.getFlowId());
+    for (int minute = 9; minute <= 15; minute++) {
+      WindowRange window = getWindows(plan, minute, minute);
+      Outcome outcome = WindowOutcomes.evaluateInAllModes(plan, CATALOG, window, random);
+      Outcome rounded = WindowOutcomes.evaluate(Driver.BATCH, stored, CATALOG, window, random);
+
+      assertThat(rounded.failure()).isNull();
+      if (minute == lastFailedMinute) {
+        assertThat(outcome.failure()).hasMessageContainingAll("'t.id'", "key 'B'", "float64(");
+        assertThat(outcome.summarize()).isEqualTo(ErrorCode.LIMIT_EXCEEDED);
+        assertThatThrownBy(
+                () -> new ReferenceEvaluator(plan, CATALOG.datasets()).evaluateWindows(window))
+            .hasMessage(outcome.failure().getMessage());
+      } else if (minute < 10 || minute > lastFailedMinute) {
+        assertThat(outcome.summarize()).as("minute=%s", minute).isEqualTo(rounded.summarize());
+      }
+    }
+    assertThat(evaluateAll(plan, CATALOG).failure()).isNotNull();
+    assertThat(evaluateAll(plan, createCatalog(-0x1p62)).failure()).isNotNull();
+    assertThat(evaluateAll(plan, createCatalog(0x1p53 - 1)).failure()).isNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"window 1m", "window 3m"})
+  void failsAWindowWhoseStateKeepsALargeValue(String window) {
+    Plan plan =
+        compileBody(
+            window + "; start \"1970-01-01T00:03:00Z\"; state kept = id; output x = kept > 0", 5);
+
+    assertThat(evaluateAll(plan, CATALOG).failure()).hasMessageContaining("'t.id'");
+    assertThat(evaluateAll(plan, createCatalog(7)).failure()).isNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "output x = last(float64(t.id))",
+        "output x = cs_mean(price, by = float64(id))",
+        "output x = last(t.id, where = t.id < 1e15)",
+        "output x = sum(t.id - t.size, where = t.id < 1e15)",
+        "output x = last(t.id / 1e9) + count(t.id) + is_null(id) + latest_age(t.id, 5m)",
+        "output x = if(id > 0, price, null)",
+        "output x = coalesce(lag(last(t.size), 100), price * 1e300)",
+        "output x = last(if(t.price > 0, 1e18, t.size))"
+      })
+  void acceptsUsesThatNeedNoExactLargeValue(String body) {
+    assertThat(evaluateAll(compileBody(body, 5), CATALOG).failure()).isNull();
+  }
+
+  @Test
+  void keepsTheMaskOfAFlowWithChecks() {
+    Plan plan =
+        compileBody(
+            "output x = cs_rank(if(cs_top(last(t.size), 9), ts_median(price, 60), null), by = id)",
+            5);
+
+    assertThat(plan.getChecks()).hasSize(2);
+    assertThat(FragmentPlanner.planFlow(plan, 3_000, List.of()).selectedFraction()).isLessThan(1);
+  }
+
+  private Outcome evaluateAll(Plan plan, TestCatalog catalog) {
+    return WindowOutcomes.evaluateInAllModes(plan, catalog, getWindows(plan, 4, 18), random);
+  }
+
+  private static WindowRange getWindows(Plan plan, int firstMinute, int lastMinute) {
+    return new WindowRange(
+        plan.getSchedule().findWindowAtOrBefore(firstMinute * Times.MINUTE - 1) + 1,
+        plan.getSchedule().findWindowAtOrBefore(lastMinute * Times.MINUTE) + 1);
+  }
+
+  private static Plan compileBody(String body, int version) {
+    String text = "input t; bar 1m; let id = last(t.id); let price = last(t.price); " + body;
+    return FlowCompiler.compile(
+        new FlowDefinition(
+            version,
+            FlowSource.of(text.replace(';', '\n')),
+            Map.of(),
+            Map.of("t", CATALOG.findDataset("t").orElseThrow()),
+            Map.of(),
+            Map.of(),
+            null));
+  }
+
+  private static TestCatalog createCatalog(double largeId) {
+    List<RecordVersion> versions = new ArrayList<>();
+    for (int minute = 1; minute <= 20; minute++) {
+      long time = minute * Times.MINUTE;
+      versions.add(createVersion("A", time, time, 1, 100 + minute));
+      versions.add(createVersion("B", time, time, minute == 10 ? largeId : 2, minute));
+    }
+    versions.add(createVersion("B", 10 * Times.MINUTE, 13 * Times.MINUTE, 2, 10));
+    Schema schema =
+        Schema.of(
+            new Schema.Column("id", ColumnType.INT64),
+            new Schema.Column("size", ColumnType.INT64),
+            new Schema.Column("price", ColumnType.FLOAT64));
+    return TestCatalog.of(new TestDataset("t", schema, versions));
+  }
+
+  private static RecordVersion createVersion(
+      String key, long eventTime, long knownTime, double id, double price) {
+    return RecordVersion.of(
+        key, eventTime, knownTime, Map.of("id", id, "size", price, "price", price));
+  }
+}

@@ -1,0 +1,174 @@
+package io.fenceline.flow.plan;
+
+import io.fenceline.core.ErrorCode;
+import io.fenceline.flow.operator.FailureOperators;
+import io.fenceline.flow.operator.OperatorCatalog;
+import io.fenceline.flow.operator.OperatorDefinition;
+import io.fenceline.flow.operator.Scope;
+import io.fenceline.flow.operator.Typing;
+import io.fenceline.flow.plan.IntegerUses.RecordFlag;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes a window fail if its lookback has a rounded int64 that the flow needs exactly ({@link
+ * IntegerUses}), or a model version with another number of features.
+ *
+ * <p>It checks each source once for all its readers and keys, up to the greatest age that they
+ * read. Such failures are rare, so the cost must not grow with the flow.
+ */
+final class LookbackChecks {
+  private record Source(Term flag, ErrorCode errorCode, String message) {
+    static Source ofIntegers(Term flag, String columns) {
+      return new Source(
+          flag,
+          ErrorCode.LIMIT_EXCEEDED,
+          "The int64 column %s has a value of magnitude 2^53 or more, which a flow's float64 numbers cannot hold exactly, and the flow publishes, compares, ranks, subtracts or groups by it. Import an identifier with --type COLUMN=string, or write float64(DATASET.COLUMN) to accept the rounding"
+              .formatted(columns));
+    }
+  }
+
+  /** The greatest age of each source in a node's value: unchanged, or needed exactly. */
+  private record Ages(Map<Source, Integer> unchanged, Map<Source, Integer> exact) {
+    Ages() {
+      this(new LinkedHashMap<>(), new LinkedHashMap<>());
+    }
+  }
+
+  private final Plan plan;
+  private final @Nullable IntegerUses integerUses;
+  private final PlanBuilder builder;
+  private final FlagTerms terms;
+  private final List<Ages> nodes = new ArrayList<>();
+  private final Map<Source, Integer> checkedAges = new LinkedHashMap<>();
+
+  private LookbackChecks(Plan plan, @Nullable IntegerUses integerUses) {
+    this.plan = plan;
+    this.integerUses = integerUses;
+    builder = new PlanBuilder(plan.getSchedule());
+    terms = new FlagTerms(builder);
+  }
+
+  /** Without {@code integerUses}, it checks no int64. */
+  static Plan addChecks(Plan plan, @Nullable IntegerUses integerUses) {
+    return new LookbackChecks(plan, integerUses).buildPlan();
+  }
+
+  private Plan buildPlan() {
+    plan.getNodes().forEach(node -> nodes.add(deriveAges(node, nodes.size())));
+    for (Output output : plan.getOutputs()) {
+      addAges(checkedAges, nodes.get(output.node()).unchanged, 0);
+      addAges(checkedAges, nodes.get(output.node()).exact, 0);
+    }
+    plan.getFilter().ifPresent(id -> addAges(checkedAges, nodes.get(id).exact, 0));
+    if (checkedAges.isEmpty()) {
+      return plan;
+    }
+    builder.copyRoots(plan, plan::getTerm);
+    checkedAges.forEach((source, age) ->
+        builder.addCheck(
+            terms.toMask(terms.extend(source.flag, age, Scope.ALL)),
+            source.errorCode,
+            source.message));
+    return builder.buildFragment(plan.getHeader(), 0);
+  }
+
+  private Ages deriveAges(Node node, int id) {
+    if (node instanceof Node.Aggregate aggregate && integerUses != null) {
+      return deriveAggregateAges(aggregate, plan.getTerm(id), integerUses);
+    }
+    var ages = new Ages();
+    if (node instanceof Node.Predict call) {
+      ages.exact.put(createModelSource(call, plan.getTerm(id)), 0);
+    }
+    List<Integer> arguments = node.arguments();
+    for (int index = 0; index < arguments.size(); index++) {
+      Ages argument = nodes.get(arguments.get(index));
+      addAges(ages.exact, argument.exact, plan.getReach(id));
+      switch (IntegerUses.classifyArgument(plan, node, index)) {
+        case UNCHANGED -> addAges(ages.unchanged, argument.unchanged, plan.getReach(id));
+        case EXACT -> addAges(ages.exact, argument.unchanged, plan.getReach(id));
+        case APPROXIMATE -> {}
+      }
+    }
+    if (node instanceof Node.State) {
+      int maxAge = plan.getSchedule().getMaxBarsPerWindow() - 1;
+      addAges(checkedAges, maxAge == 0 ? ages.exact : release(ages.exact), maxAge);
+      return new Ages();
+    }
+    return node instanceof Node.FirstRelease
+        ? new Ages(release(ages.unchanged), release(ages.exact))
+        : ages;
+  }
+
+  /** Whether a version fails does not depend on the features' values, so this scores one row. */
+  private Source createModelSource(Node.Predict call, Term prediction) {
+    List<Term> arguments =
+        new ArrayList<>(Collections.nCopies(call.features().size(), terms.createConstant(0)));
+    arguments.addFirst(plan.getTerm(call.model()));
+    return new Source(
+        terms.apply(
+            FailureOperators.FAILURE,
+            builder.createTerm(Typing.GLOBAL, arguments, prediction::createNode)),
+        ErrorCode.OPERATOR_FAILED,
+        "predict was given %s features, but the model version has another featureCount"
+            .formatted(call.features().size()));
+  }
+
+  private Ages deriveAggregateAges(Node.Aggregate aggregate, Term term, IntegerUses uses) {
+    var ages = new Ages();
+    RecordExpression where = aggregate.where();
+    if (where != null) {
+      uses.listFlags(where, aggregate.input(), false)
+          .forEach(flag -> ages.exact.put(aggregateFlag(aggregate, flag, null), 0));
+    }
+    uses.listFlags(aggregate.value(), aggregate.input(), false)
+        .forEach(flag -> ages.exact.put(aggregateFlag(aggregate, flag, where), 0));
+    if (!IntegerUses.isSelection(aggregate.operator())) {
+      return ages;
+    }
+    List<String> columns = uses.findIntegerColumns(aggregate.value(), aggregate.input());
+    if (columns == null) {
+      uses.listFlags(aggregate.value(), aggregate.input(), true)
+          .forEach(flag -> ages.unchanged.put(aggregateFlag(aggregate, flag, where), 0));
+    } else if (!columns.isEmpty()) {
+      ages.unchanged.put(
+          Source.ofIntegers(
+              terms.apply(FailureOperators.ROUNDED, term), String.join(" or ", columns)),
+          0);
+    }
+    return ages;
+  }
+
+  /** Returns a source that is set if {@code flag} is for any record that the aggregate reads. */
+  private Source aggregateFlag(
+      Node.Aggregate aggregate, RecordFlag flag, @Nullable RecordExpression where) {
+    OperatorDefinition operator =
+        OperatorCatalog.getDefinition(aggregate.maxAge() == 0 ? "max" : "latest");
+    Term term =
+        builder.createAggregate(
+            aggregate.input(), operator, flag.expression(), where, aggregate.maxAge());
+    // No column can replace an aggregate, and a mask must be a column.
+    return Source.ofIntegers(terms.apply("abs", term), flag.columns());
+  }
+
+  private Map<Source, Integer> release(Map<Source, Integer> ages) {
+    Map<Source, Integer> released = new LinkedHashMap<>();
+    ages.forEach((source, age) ->
+        released.put(
+            new Source(
+                terms.release(terms.extend(source.flag, age, Scope.ALL)),
+                source.errorCode,
+                source.message),
+            0));
+    return released;
+  }
+
+  private static void addAges(Map<Source, Integer> target, Map<Source, Integer> ages, int reach) {
+    ages.forEach((source, age) -> target.merge(source, age + reach, Math::max));
+  }
+}
