@@ -60,3 +60,11 @@ groups:
         expr: fenceline_object_store_corrupt_blob_count > 0
         labels: {severity: critical}
         annotations: {summary: "A store has found an object missing or corrupt"}
+      - alert: FencelineBucketSuperseded
+        expr: fenceline_object_store_superseded == 1
+        labels: {severity: critical}
+        annotations: {summary: "A copy of the cluster has taken its bucket, and will delete its objects"}
+      - alert: FencelineBucketOwnerChanged
+        expr: fenceline_object_store_owner_changed == 1
+        labels: {severity: warning}
+        annotations: {summary: "The bucket's owner has changed"}

@@ -179,3 +179,23 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical}
             exp_annotations: {summary: "A store has found an object missing or corrupt"}
+  - interval: 1m
+    input_series:
+      - {series: fenceline_object_store_superseded, values: 0x4 1x4}
+    alert_rule_test:
+      - {eval_time: 3m, alertname: FencelineBucketSuperseded, exp_alerts: []}
+      - eval_time: 8m
+        alertname: FencelineBucketSuperseded
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "A copy of the cluster has taken its bucket, and will delete its objects"}
+  - interval: 1m
+    input_series:
+      - {series: fenceline_object_store_owner_changed, values: 0x4 1x4}
+    alert_rule_test:
+      - {eval_time: 3m, alertname: FencelineBucketOwnerChanged, exp_alerts: []}
+      - eval_time: 8m
+        alertname: FencelineBucketOwnerChanged
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "The bucket's owner has changed"}

@@ -32,6 +32,7 @@ import io.fenceline.node.command.ClusterBackupCommand;
 import io.fenceline.node.command.ClusterCertificatesCommand;
 import io.fenceline.node.command.ClusterDownCommand;
 import io.fenceline.node.command.ClusterInitCommand;
+import io.fenceline.node.command.ClusterReclaimBucketCommand;
 import io.fenceline.node.command.ClusterRecoverCommand;
 import io.fenceline.node.command.ClusterRenewIdentityCommand;
 import io.fenceline.node.command.ClusterRestoreCommand;
@@ -87,6 +88,7 @@ final class CommandTable {
     COMMANDS.put("cluster restore", ClusterRestoreCommand.class);
     COMMANDS.put("cluster recover", ClusterRecoverCommand.class);
     COMMANDS.put("cluster renew-identity", ClusterRenewIdentityCommand.class);
+    COMMANDS.put("cluster reclaim-bucket", ClusterReclaimBucketCommand.class);
 
     // Data input
     COMMANDS.put("feed send", FeedSendCommand.class);

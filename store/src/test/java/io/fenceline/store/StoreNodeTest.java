@@ -101,7 +101,7 @@ class StoreNodeTest {
   void startsMovesWhenItsIndexFillsUp() throws IOException {
     var requestedCount = new CompletableFuture<Integer>();
     RequestRouter router = fixture.coordinator.getRouter();
-    router.register(TierQuery.GetOwnerState.class, _ -> new OwnerState(null, 0, 0, 0, 0));
+    router.register(TierQuery.GetOwnerState.class, _ -> new OwnerState(null, 0, 0, 0, 0, null));
     router.register(
         TierQuery.FindMovableBlobs.class,
         request -> {
@@ -110,7 +110,7 @@ class StoreNodeTest {
         });
     // No blob is movable, so the endpoint gets no request.
     String endpoint = "http://" + fixture.coordinator.getNodeInfo().address();
-    var tier = new TierSettings(1, "s3://bucket", endpoint, "us-east-1", null, 86_400, 50);
+    var tier = new TierSettings(1, "s3://bucket", endpoint, "us-east-1", null, 86_400, 50, null);
     fixture.startStore(
         "d",
         "d",

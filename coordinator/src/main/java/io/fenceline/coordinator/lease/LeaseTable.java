@@ -224,6 +224,11 @@ public final class LeaseTable {
     return Lineage.read(records).isTokenEpochPending();
   }
 
+  /** Makes the tokens up to {@code fenceToken} count as issued and ended. */
+  void consumeTokens(long fenceToken) {
+    tokens = new TokenState(Math.max(tokens.nextToken(), fenceToken + 1), tokens.skippedTokens());
+  }
+
   /** Returns the number of token epochs after the initial one. */
   int countTokenEpochs() {
     return tokens.skippedTokens().size();

@@ -9,6 +9,8 @@ import java.util.List;
 public final class TierKeys {
   static final Key STATE = Key.of(5);
   static final Key OWNER_TOKENS = STATE.add("owner");
+  static final Key OWNER_CHANGE = STATE.add("owner-change");
+  static final Key DELETIONS = STATE.add("deletions");
   static final Key LEASES = Key.of(6);
   static final Key TOKENS = Key.of(7);
   static final Key CLAIMS = Key.of(8);

@@ -7,12 +7,15 @@ import io.fenceline.core.BlobRef;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.GroupId;
+import io.fenceline.core.Times;
 import io.fenceline.protocol.blob.FencingProtocol.Verdict;
 import io.fenceline.protocol.lease.Lease;
 import io.fenceline.protocol.tier.BlobLocation;
 import io.fenceline.protocol.tier.Move;
 import io.fenceline.protocol.tier.ObjectId;
+import io.fenceline.protocol.tier.OwnerChange;
 import io.fenceline.protocol.tier.OwnerState;
+import io.fenceline.protocol.tier.PendingDeletion;
 import io.fenceline.protocol.tier.TierCommand;
 import io.fenceline.protocol.tier.TierCommand.BeginMove;
 import io.fenceline.protocol.tier.TierCommand.CommitMove;
@@ -38,6 +41,9 @@ import java.util.function.Function;
  * object whose verdict was {@code DEAD} is never referenced. Confined to its state machine.
  */
 public final class TierLedger {
+  /** Exceeds the moves that a copy of the group can begin between a listing and a takeover. */
+  private static final long TAKEOVER_TOKEN_MARGIN = 1 << 20;
+
   private record Claim(Lease lease, List<BlobRef> blobs) {}
 
   private record OwnerTokens(long first, long previous, long current) {}
@@ -66,6 +72,10 @@ public final class TierLedger {
           case RenewMoves request -> leases.renewLeases(request.renewal(), time);
           case CommitMove request -> commitMove(request, time);
           case TierCommand.AdvanceOwnerToken request -> advanceOwnerToken(request, time);
+          case TierCommand.TakeOwnership request -> takeOwnership(request, time);
+          case TierCommand.SetOwnerChange request -> setOwnerChange(request);
+          case TierCommand.ScheduleDeletions request -> scheduleDeletions(request);
+          case TierCommand.CompleteDeletions request -> completeDeletions(request);
         };
     leases.flushState();
     return reply;
@@ -80,6 +90,8 @@ public final class TierLedger {
           request.blobIds().stream().flatMap(blobId -> findLocation(blobId).stream()).toList();
       case TierQuery.GetObjectVerdicts request ->
           request.objectIds().stream().map(this::getVerdict).toList();
+      case TierQuery.FindPendingDeletions request ->
+          request.fenceTokens().stream().flatMap(token -> findDeletion(token).stream()).toList();
       case TierQuery.GetTierState _ -> objects.getState();
       case TierQuery.GetOwnerState _ -> getOwnerState();
     };
@@ -166,13 +178,65 @@ public final class TierLedger {
   private OwnerState advanceOwnerToken(TierCommand.AdvanceOwnerToken request, LogTime time) {
     OwnerState state = getOwnerState();
     if (state.token() == request.expectedToken()) {
-      long token = time.wallNanos();
+      // Only a takeover from a copy with a later clock puts the token ahead of the wall time.
+      long token = Math.max(time.wallNanos(), state.token() + 1);
       records.put(
           TierKeys.OWNER_TOKENS,
           new OwnerTokens(
               request.isNewMarker() ? token : state.firstToken(), state.token(), token));
     }
     return getOwnerState();
+  }
+
+  /**
+   * The new token exceeds the copy's, or the copy would take it for an earlier one of its own. The
+   * copy's token becomes the previous one, so that any store can complete the takeover.
+   */
+  private OwnerState takeOwnership(TierCommand.TakeOwnership request, LogTime time) {
+    if (getOwnerState().token() == request.expectedToken()) {
+      Long markerToken = request.markerToken();
+      if (markerToken != null) {
+        long token = Math.max(time.wallNanos(), markerToken + Times.SECOND);
+        records.put(TierKeys.OWNER_TOKENS, new OwnerTokens(markerToken, markerToken, token));
+      }
+      records.put(TierKeys.OWNER_CHANGE, new OwnerChange(false, request.bucketTime()));
+      records.deletePrefix(TierKeys.DELETIONS);
+      leases.consumeTokens(request.maxFenceToken() + TAKEOVER_TOKEN_MARGIN);
+    }
+    return getOwnerState();
+  }
+
+  private Ack setOwnerChange(TierCommand.SetOwnerChange request) {
+    if (getOwnerState().token() == request.expectedToken()) {
+      if (request.change() == null) {
+        records.delete(TierKeys.OWNER_CHANGE);
+      } else {
+        records.put(TierKeys.OWNER_CHANGE, request.change());
+      }
+    }
+    return Ack.INSTANCE;
+  }
+
+  /** Checks each verdict again, because a forced recovery can have changed it. */
+  private Ack scheduleDeletions(TierCommand.ScheduleDeletions request) {
+    for (long token : request.fenceTokens()) {
+      if (objects.hasNamespace()
+          && getVerdict(objects.getObjectId(token)) == Verdict.DEAD
+          && findDeletion(token).isEmpty()) {
+        records.put(
+            TierKeys.DELETIONS.add(token), new PendingDeletion(token, request.bucketTime()));
+      }
+    }
+    return Ack.INSTANCE;
+  }
+
+  private Ack completeDeletions(TierCommand.CompleteDeletions request) {
+    request.fenceTokens().forEach(token -> records.delete(TierKeys.DELETIONS.add(token)));
+    return Ack.INSTANCE;
+  }
+
+  private Optional<PendingDeletion> findDeletion(long fenceToken) {
+    return records.find(TierKeys.DELETIONS.add(fenceToken), PendingDeletion.class);
   }
 
   private OwnerState getOwnerState() {
@@ -183,7 +247,8 @@ public final class TierLedger {
         tokens.first(),
         tokens.previous(),
         tokens.current(),
-        leases.countTokenEpochs());
+        leases.countTokenEpochs(),
+        records.find(TierKeys.OWNER_CHANGE, OwnerChange.class).orElse(null));
   }
 
   private List<BlobRef> findMovableBlobs(List<BlobId> blobIds, LogTime time) {

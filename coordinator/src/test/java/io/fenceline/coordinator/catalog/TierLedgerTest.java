@@ -16,6 +16,9 @@ import io.fenceline.protocol.lease.RenewLeases;
 import io.fenceline.protocol.tier.BlobLocation;
 import io.fenceline.protocol.tier.Move;
 import io.fenceline.protocol.tier.ObjectId;
+import io.fenceline.protocol.tier.OwnerChange;
+import io.fenceline.protocol.tier.OwnerState;
+import io.fenceline.protocol.tier.PendingDeletion;
 import io.fenceline.protocol.tier.TierCommand;
 import io.fenceline.protocol.tier.TierCommand.BeginMove;
 import io.fenceline.protocol.tier.TierCommand.CommitMove;
@@ -154,6 +157,40 @@ class TierLedgerTest {
 
     assertThat(getVerdict(move)).isEqualTo(Verdict.UNKNOWN);
     assertThat(getVerdict(laterMove)).isEqualTo(Verdict.DEAD);
+  }
+
+  @Test
+  void startsDeletionDelayOnceAndOnlyForDeadObject() {
+    Move move = beginMove("move", blobIds);
+    commitMove(move);
+    List<Long> tokens = List.of(move.lease().fenceToken());
+    var pendingQuery = new TierQuery.FindPendingDeletions(GROUP, tokens);
+    apply(new TierCommand.ScheduleDeletions(GROUP, tokens, 10));
+    blobIds.forEach(this::retireBlob);
+
+    apply(new TierCommand.ScheduleDeletions(GROUP, tokens, 20));
+    apply(new TierCommand.ScheduleDeletions(GROUP, tokens, 30));
+
+    assertThat(query(pendingQuery)).containsExactly(new PendingDeletion(tokens.getFirst(), 20));
+    apply(new TierCommand.CompleteDeletions(GROUP, tokens));
+    assertThat(query(pendingQuery)).isEmpty();
+  }
+
+  @Test
+  void takeoverExceedsTheTokensOfACopyWithALaterClock() {
+    beginMove("move", blobIds);
+    long markerToken = Long.MAX_VALUE / 2;
+
+    var taken = (OwnerState) apply(new TierCommand.TakeOwnership(GROUP, 0, markerToken, 50, 7));
+    apply(new TierCommand.TakeOwnership(GROUP, 0, markerToken, 50, 8));
+    apply(new TierCommand.SetOwnerChange(GROUP, 0, null));
+    var next = (OwnerState) apply(new TierCommand.AdvanceOwnerToken(GROUP, taken.token(), false));
+
+    assertThat(taken.token()).isGreaterThan(markerToken).isLessThan(next.token());
+    assertThat(next.change()).isEqualTo(new OwnerChange(false, 7));
+    assertThat(beginMove("later", blobIds).lease().fenceToken()).isGreaterThan(50);
+    assertThat(query(new TierQuery.GetObjectVerdicts(GROUP, List.of(new ObjectId(GROUP, "move", 50)))))
+        .containsExactly(Verdict.DEAD);
   }
 
   private BlobId importBlob(String fileName, long knownTime) {

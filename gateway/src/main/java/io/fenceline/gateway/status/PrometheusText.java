@@ -5,6 +5,7 @@ import io.fenceline.core.Times;
 import io.fenceline.protocol.blob.SpacePriority;
 import io.fenceline.protocol.gate.AttemptEvent;
 import io.fenceline.protocol.gate.GateStatistics;
+import io.fenceline.protocol.tier.OwnerChange;
 import io.fenceline.protocol.tier.TierMetrics;
 import io.fenceline.transport.TlsFiles;
 import java.util.ArrayList;
@@ -36,6 +37,7 @@ final class PrometheusText {
           report.space().getUsableByteCount(priority));
     }
     text.addObjectStore(report.status());
+    text.addOwnerChanges(report.ownerChanges());
     if (report.live() != null) {
       text.addLive(report.live());
     }
@@ -77,6 +79,12 @@ final class PrometheusText {
       addSample("object_store_bytes", "", objectStore.objectBytes());
       addSample("object_store_blob_bytes", "", objectStore.blobBytes());
     }
+  }
+
+  private void addOwnerChanges(List<OwnerChange> changes) {
+    addSample("object_store_owner_changed", "", changes.isEmpty() ? 0 : 1);
+    addSample(
+        "object_store_superseded", "", changes.stream().anyMatch(OwnerChange::isSuperseded) ? 1 : 0);
   }
 
   private void addLive(LiveMonitor.Observation live) {

@@ -20,6 +20,8 @@ import io.fenceline.protocol.cluster.NodeInfo;
 import io.fenceline.protocol.cluster.NodeRole;
 import io.fenceline.protocol.gate.GateQuery;
 import io.fenceline.protocol.gate.GateStatistics;
+import io.fenceline.protocol.tier.OwnerChange;
+import io.fenceline.protocol.tier.OwnerState;
 import io.fenceline.protocol.tier.TierMetrics;
 import io.fenceline.protocol.tier.TierQuery;
 import io.fenceline.protocol.tier.TierState;
@@ -65,6 +67,7 @@ final class StatusCollector {
       @Nullable GateStatistics completeStatistics,
       boolean isReady,
       StoreSpace space,
+      List<OwnerChange> ownerChanges,
       LiveMonitor.@Nullable Observation live) {}
 
   /** Adds the streams, datasets and calendars to {@link #collectNodeReport}. */
@@ -86,6 +89,7 @@ final class StatusCollector {
         nodes.completeStatistics(),
         nodes.isReady(),
         nodes.space(),
+        nodes.ownerChanges(),
         live.orElse(null));
   }
 
@@ -99,6 +103,11 @@ final class StatusCollector {
     var voterReplies =
         context.getConfig().listGroupIds().stream()
             .map(groupId -> askGroup(new ListVoters(groupId)))
+            .toList();
+    // The stores of a superseded cluster exit, so their metrics cannot tell that it has a bucket.
+    var ownerReplies =
+        context.getConfig().listGroupIds().stream()
+            .map(groupId -> askGroup(new TierQuery.GetOwnerState(groupId)))
             .toList();
     List<NodeStatus> nodes = listNodes(warnings);
     List<CompletableFuture<Optional<TierState>>> tierReplies = askTierStates(nodes);
@@ -143,6 +152,11 @@ final class StatusCollector {
         .forEach(node -> StoreSpace.findWarning(node).ifPresent(warnings::add));
     findCertificateWarning(described.stream().map(ClusterStatus.Node::metrics).toList())
         .ifPresent(warnings::add);
+    List<OwnerChange> ownerChanges =
+        ownerReplies.stream()
+            .flatMap(reply -> Futures.await(reply).map(OwnerState::change).stream())
+            .toList();
+    TierStatus.findOwnerWarning(ownerChanges).ifPresent(warnings::add);
     if (!tierReplies.isEmpty()) {
       warnings.addAll(TierStatus.listWarnings(described));
     }
@@ -159,6 +173,7 @@ final class StatusCollector {
         completeStatistics,
         completeStatistics != null && hasEnoughStores && hasSpace,
         space,
+        ownerChanges,
         null);
   }
 

@@ -1,9 +1,12 @@
 package io.fenceline.gateway.status;
 
 import io.fenceline.client.cluster.ClusterStatus;
+import io.fenceline.core.Times;
+import io.fenceline.protocol.tier.OwnerChange;
 import io.fenceline.protocol.tier.TierMetrics;
 import io.fenceline.protocol.tier.TierState;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -27,6 +30,17 @@ final class TierStatus {
     }
     return new ClusterStatus.ObjectStore(
         total.objectCount(), total.objectByteCount(), total.blobByteCount());
+  }
+
+  /** Returns one warning for all groups. A supersession takes precedence over a takeover. */
+  static Optional<String> findOwnerWarning(List<OwnerChange> changes) {
+    return changes.stream()
+        .max(Comparator.comparing(OwnerChange::isSuperseded).thenComparingLong(OwnerChange::bucketTime))
+        .map(change ->
+            (change.isSuperseded()
+                    ? "The bucket's owner has changed: a copy of this cluster used it at %s, and deletes objects of this one after its --delete-after. If this one is the original, stop the copy and run `cluster reclaim-bucket` now"
+                    : "The bucket's owner has changed: this cluster took it over at %s. If another copy is the original, run `cluster reclaim-bucket` there before --delete-after has passed, which ends this warning")
+                .formatted(Times.format(change.bucketTime())));
   }
 
   /** Returns the warnings of a cluster that has an object store. */

@@ -48,9 +48,16 @@ final class ObjectStoreOptions {
       description = "Above this share of its space, a store moves its oldest blobs. Default: 50.")
   private @Nullable Integer localPercent;
 
+  @Option(
+      names = "--delete-after",
+      paramLabel = "DURATION",
+      description =
+          "For how long a dead object stays, so that a deletion by a copy of the cluster can be undone. Default: 7d.")
+  private @Nullable String deleteAfter;
+
   /** Returns the directory's settings with the options applied, or null if none is given. */
   @Nullable TierSettings resolveSettings(ClusterDirectory directory) {
-    if (Stream.of(url, endpoint, region, credentialsFile, moveAfter, localPercent)
+    if (Stream.of(url, endpoint, region, credentialsFile, moveAfter, localPercent, deleteAfter)
         .allMatch(Objects::isNull)) {
       return null;
     }
@@ -71,8 +78,9 @@ final class ObjectStoreOptions {
             credentialsFile == null
                 ? current.credentialsFile()
                 : credentialsFile.toAbsolutePath().toString(),
-            moveAfter == null ? current.moveAfterSeconds() : parseSeconds(moveAfter),
-            requireNonNullElse(localPercent, current.localPercent()));
+            moveAfter == null ? current.moveAfterSeconds() : parseSeconds("--move-after", moveAfter),
+            requireNonNullElse(localPercent, current.localPercent()),
+ deleteAfter == null ? current.deleteAfterSeconds() : Long.valueOf(parseSeconds("--delete-after", deleteAfter)));
     if (!settings.getPath().equals(current.getPath())) {
       throw createError(
           "The cluster's blobs are in %s, so --object-store cannot change. See docs/object-store.md"
@@ -85,12 +93,12 @@ final class ObjectStoreOptions {
     return settings;
   }
 
-  private static long parseSeconds(String text) {
+  private static long parseSeconds(String option, String text) {
     long nanos = Times.parseDuration(text).orElse(0);
     if (nanos < Times.SECOND) {
       throw createError(
-          "Invalid --move-after '%s': expected a duration of at least 1s, such as 12h or 7d"
-              .formatted(text));
+          "Invalid %s '%s': expected a duration of at least 1s, such as 12h or 7d"
+              .formatted(option, text));
     }
     return nanos / Times.SECOND;
   }

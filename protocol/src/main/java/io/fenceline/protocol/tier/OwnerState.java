@@ -10,10 +10,12 @@ import org.jspecify.annotations.Nullable;
  * @param firstToken the first since the bucket last had no owner marker
  * @param previousToken the last that the bucket is known to have had
  * @param recoveryCount the number of forced recoveries since the first move
+ * @param change null unless the group is superseded, or took the objects within the deletion delay
  */
 public record OwnerState(
     @Nullable String namespace,
     long firstToken,
     long previousToken,
     long token,
-    int recoveryCount) {}
+    int recoveryCount,
+    @Nullable OwnerChange change) {}

@@ -10,6 +10,7 @@ import io.fenceline.protocol.lease.RenewLeases;
 import io.fenceline.transport.Ack;
 import io.fenceline.transport.codec.TypeTag;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The requests by which stores move a group's blobs to the bucket. Each is idempotent. */
 @Polymorphic
@@ -59,4 +60,36 @@ public sealed interface TierCommand {
   @TypeTag(4)
   record AdvanceOwnerToken(GroupId groupId, long expectedToken, boolean isNewMarker)
       implements TierCommand, GroupRequest<OwnerState> {}
+
+  /**
+   * Makes the group the owner of objects that a copy of it has owned, unless its owner token differs
+   * from {@code expectedToken}. It restarts the delay of every deletion, and skips the copy's fence
+   * tokens, so that the copy's objects are dead.
+   *
+   * @param markerToken the copy's owner token, or null if the marker is missing or the group's own
+   * @param maxFenceToken the greatest that names an object in the bucket
+   */
+  @TypeTag(5)
+  record TakeOwnership(
+      GroupId groupId,
+      long expectedToken,
+      @Nullable Long markerToken,
+      long maxFenceToken,
+      long bucketTime)
+      implements TierCommand, GroupRequest<OwnerState> {}
+
+  /** Raises or ends the alert, unless the owner token differs from {@code expectedToken}. */
+  @TypeTag(6)
+  record SetOwnerChange(GroupId groupId, long expectedToken, @Nullable OwnerChange change)
+      implements TierCommand, GroupRequest<Ack> {}
+
+  /** Starts the deletion delay of those of the objects that are dead, unless it has started. */
+  @TypeTag(7)
+  record ScheduleDeletions(GroupId groupId, List<Long> fenceTokens, long bucketTime)
+      implements TierCommand, GroupRequest<Ack> {}
+
+  /** Removes the schedule's entries of objects that have been deleted. */
+  @TypeTag(8)
+  record CompleteDeletions(GroupId groupId, List<Long> fenceTokens)
+      implements TierCommand, GroupRequest<Ack> {}
 }

@@ -20,6 +20,10 @@ public sealed interface TierQuery {
   record GetObjectVerdicts(GroupId groupId, List<ObjectId> objectIds)
       implements TierQuery, GroupRequest<List<FencingProtocol.Verdict>> {}
 
+  /** Asks for the pending deletions of those of the objects that have one. */
+  record FindPendingDeletions(GroupId groupId, List<Long> fenceTokens)
+      implements TierQuery, GroupRequest<List<PendingDeletion>> {}
+
   /** Asks for the group's namespace and totals. */
   record GetTierState(GroupId groupId) implements TierQuery, GroupRequest<TierState> {}
 

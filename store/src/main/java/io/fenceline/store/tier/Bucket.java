@@ -4,6 +4,7 @@ import io.fenceline.cluster.NodeMetrics;
 import io.fenceline.core.ByteRange;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
+import io.fenceline.core.Times;
 import io.fenceline.transport.Ack;
 import java.io.IOException;
 import java.io.InputStream;
@@ -40,6 +41,7 @@ import software.amazon.awssdk.services.s3.model.GetObjectRequest;
 import software.amazon.awssdk.services.s3.model.MetadataDirective;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.S3Exception;
+import software.amazon.awssdk.utils.DateUtils;
 import software.amazon.awssdk.utils.Md5Utils;
 
 /**
@@ -204,6 +206,24 @@ final class Bucket implements AutoCloseable {
                 .toList());
   }
 
+  /** Returns the server's clock in nanoseconds since the Unix epoch, truncated to seconds. */
+  long fetchTime() {
+    return sendRequest(
+        "LIST",
+        "",
+        () ->
+            client
+                .listObjectsV2(request ->
+                    request.bucket(name).prefix(prefix).maxKeys(1).overrideConfiguration(limitTime(0)))
+                .sdkHttpResponse()
+                .firstMatchingHeader("Date")
+                .map(text -> Times.toNanos(DateUtils.parseRfc1123Date(text)))
+                .orElseThrow(() ->
+                    new FencelineException(
+                        ErrorCode.UNAVAILABLE, "the response has no Date header")));
+  }
+
+  /** Only {@link ObjectCollector} may call this, after the deletion delay. */
   void deleteObject(String key) {
     sendRequest(
         "DELETE",

@@ -7,9 +7,11 @@ import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Futures;
 import io.fenceline.core.GroupId;
+import io.fenceline.core.Times;
 import io.fenceline.protocol.blob.FencingProtocol.GetGroupStatus;
 import io.fenceline.protocol.blob.FencingProtocol.GroupStatus;
 import io.fenceline.protocol.blob.GroupHistory;
+import io.fenceline.protocol.tier.OwnerChange;
 import io.fenceline.protocol.tier.OwnerState;
 import io.fenceline.protocol.tier.TierCommand;
 import io.fenceline.protocol.tier.TierQuery;
@@ -31,6 +33,7 @@ final class BucketOwnership {
   private static final int HALT_EXIT_CODE = 70;
   private static final Duration REPLICATION_POLL_INTERVAL = Duration.ofMillis(500);
   private static final int MAX_REPLICATION_POLL_COUNT = 6;
+  private static final int MAX_RECLAIM_ATTEMPT_COUNT = 10;
   private static final OwnerMarker MISSING_MARKER = new OwnerMarker(-1, 0, 0);
 
   /** {@code revision} is null if the bucket has no marker. */
@@ -38,6 +41,10 @@ final class BucketOwnership {
       OwnerState state, OwnerMarker marker, Bucket.@Nullable Revision revision) {
     boolean isMarkerCurrent() {
       return marker.token() == state.token();
+    }
+
+    boolean isSuperseded() {
+      return revision != null && !marker.belongsTo(state);
     }
   }
 
@@ -91,6 +98,10 @@ final class BucketOwnership {
     boolean isNewMarker = observation.revision() == null;
     if (isNewMarker) {
       bucketCheck.run();
+      // A token is issued only after a marker was written, so an operator has deleted it.
+      if (observation.state().token() != 0) {
+        takeOwnership(observation, listObjects());
+      }
     }
     if (!observation.isMarkerCurrent()) {
       writeMarker(observation, observation.state(), false);
@@ -114,19 +125,87 @@ final class BucketOwnership {
     return groupClient.call(new GetGroupStatus(groupId));
   }
 
+  /** Ends the alert of a takeover after the deletion delay. */
+  void updateOwnerChange(TierSettings settings) {
+    OwnerState state = fetchState();
+    OwnerChange change = state.change();
+    if (change == null) {
+      return;
+    }
+    if (change.isSuperseded()) {
+      // An operator has put one of this group's markers back.
+      takeOwnership(observeOwnMarker(), listObjects());
+    } else if (settings.hasDeletionDelayPassed(change.bucketTime(), bucket.fetchTime())) {
+      groupClient.call(new TierCommand.SetOwnerChange(groupId, state.token(), null));
+    }
+  }
+
+  /** Unlike {@link #verifyOwner}, changes nothing. */
+  boolean isSuperseded() {
+    return observeMarker().isSuperseded();
+  }
+
+  /** The group must have a namespace. */
+  ObjectInventory listObjects() {
+    return ObjectInventory.listObjects(
+        groupClient, bucket, groupId, requireNonNull(fetchState().namespace()));
+  }
+
+  /** Replaces a copy's marker, which supersedes that copy. It can then delete no object. */
+  void reclaimMarker(ObjectInventory inventory) {
+    for (int attemptCount = 0; attemptCount < MAX_RECLAIM_ATTEMPT_COUNT; attemptCount++) {
+      Observation observation = observeMarker();
+      if (observation.isSuperseded()) {
+        takeOwnership(observation, inventory);
+        observation = observeMarker();
+      }
+      // A copy that has had a forced recovery compares only the replicated token.
+      if (!observation.isSuperseded() && writeMarker(observation, observation.state(), true)) {
+        return;
+      }
+      Futures.sleep(REPLICATION_POLL_INTERVAL);
+    }
+    throw new FencelineException(
+        ErrorCode.UNAVAILABLE,
+        "The owner marker of %s changed during each of %d attempts. Stop the copy, and repeat the command"
+            .formatted(groupId, MAX_RECLAIM_ATTEMPT_COUNT));
+  }
+
+  private void takeOwnership(Observation observation, ObjectInventory inventory) {
+    groupClient.call(
+        new TierCommand.TakeOwnership(
+            groupId,
+            observation.state().token(),
+            observation.isSuperseded() ? observation.marker().token() : null,
+            inventory.maxFenceToken(),
+            bucket.fetchTime()));
+  }
+
+  private OwnerState fetchState() {
+    return groupClient.call(new TierQuery.GetOwnerState(groupId));
+  }
+
   private Observation observeOwnMarker() {
-    OwnerState state = groupClient.call(new TierQuery.GetOwnerState(groupId));
+    Observation observation = observeMarker();
+    if (observation.isSuperseded()) {
+      throw reportSupersession(observation);
+    }
+    hasBeenOwner = true;
+    supersededNanos = null;
+    return observation;
+  }
+
+  private Observation observeMarker() {
+    OwnerState state = fetchState();
     while (true) {
       Observation observation = readMarker(state);
-      if (observation.revision() == null || observation.marker().belongsTo(state)) {
-        hasBeenOwner = true;
-        supersededNanos = null;
+      if (!observation.isSuperseded()) {
         return observation;
       }
       // Another store of this cluster can have advanced the token between the two reads.
-      state = groupClient.call(new TierQuery.GetOwnerState(groupId));
+      state = fetchState();
       if (state.equals(observation.state())) {
-        throw reportSupersession(state);
+        return observation;
       }
     }
   }
@@ -165,10 +244,17 @@ final class BucketOwnership {
     return ObjectKeys.formatOwnerKey(groupId, requireNonNull(state.namespace()));
   }
 
-  private FencelineException reportSupersession(OwnerState state) {
+  /** The group records the fact, so that the gateways raise the alert while no store runs. */
+  private FencelineException reportSupersession(Observation observation) {
+    OwnerState state = observation.state();
+    if (state.change() == null || !state.change().isSuperseded()) {
+      long markerTime = Times.toNanos(requireNonNull(observation.revision()).modifiedTime());
+      groupClient.call(
+          new TierCommand.SetOwnerChange(groupId, state.token(), new OwnerChange(true, markerTime)));
+    }
     String message =
-        "This cluster is superseded: a copy of it, or the original of which it is an image, has used the bucket since, and may have deleted objects of %s. Start that cluster instead, or restore a backup. If it will never run with this prefix again, and you accept the loss of those objects, delete %s and the other groups' markers beside it"
-            .formatted(groupId, bucket.formatUrl(formatKey(state)));
+        "This cluster is superseded: a copy of it, or the original of which it is an image, has written %s since. That cluster deletes objects of this one after its --delete-after. If this one is the original, stop the other and run `fenceline cluster reclaim-bucket` now"
+            .formatted(bucket.formatUrl(formatKey(state)));
     if (!hasBeenOwner) {
       LOGGER.error(message);
       Runtime.getRuntime().halt(HALT_EXIT_CODE);

@@ -16,10 +16,12 @@ import io.fenceline.protocol.cluster.NodeInfo;
 import io.fenceline.protocol.cluster.NodeRole;
 import io.fenceline.protocol.lease.RenewLeases;
 import io.fenceline.protocol.tier.ObjectId;
+import io.fenceline.protocol.tier.PendingDeletion;
 import io.fenceline.protocol.tier.TierCommand;
 import io.fenceline.protocol.tier.TierMetrics;
 import io.fenceline.protocol.tier.TierQuery;
 import io.fenceline.store.disk.PackImage;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -32,12 +34,16 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Lists one group's objects, a page at a time, and deletes those that it declares dead. Only a
- * listing finds an object that a zombie has written long after its lease. Confined to one thread.
+ * listing finds an object that a zombie has written long after its lease.
+ *
+ * <p>Invariant: an object is deleted only once it has been dead for the deletion delay, by the
+ * bucket's clock. This cluster may be a disk image, whose original needs it. Confined to one thread.
  */
 final class ObjectCollector {
   private static final Logger LOGGER = LoggerFactory.getLogger(ObjectCollector.class);
 
   private final NodeContext context;
+  private final TierSettings settings;
   private final GroupId groupId;
   private final Bucket bucket;
   private final LocalCopies copies;
@@ -54,12 +60,14 @@ final class ObjectCollector {
 
   ObjectCollector(
       NodeContext context,
+      TierSettings settings,
       GroupId groupId,
       Bucket bucket,
       LocalCopies copies,
       KnownNamespaces namespaces,
       BucketOwnership ownership) {
     this.context = context;
+    this.settings = settings;
     this.groupId = groupId;
     this.bucket = bucket;
     this.copies = copies;
@@ -84,6 +92,7 @@ final class ObjectCollector {
       } else if (isResponsible()) {
         collectNamespace(namespace);
         ownership.advanceToken();
+        ownership.updateOwnerChange(settings);
       }
     }
   }
@@ -109,19 +118,25 @@ final class ObjectCollector {
     String directory = ObjectKeys.formatDirectory(groupId, namespace);
     List<String> keys =
         bucket.listKeys(directory, previousKeysByNamespace.getOrDefault(namespace, directory));
-    List<ObjectId> objectIds =
-        keys.stream()
-            .flatMap(key -> ObjectKeys.parseKey(groupId, namespace, key).stream())
-            .toList();
+    List<ObjectId> objectIds = ObjectKeys.parseKeys(groupId, namespace, keys);
     GroupHistory history = ownership.fetchStatus().history();
     List<Verdict> verdicts = groupClient.call(new TierQuery.GetObjectVerdicts(groupId, objectIds));
-    boolean canDelete = verdicts.contains(Verdict.DEAD) && ownership.advanceToken(history);
+    if (verdicts.contains(Verdict.UNKNOWN)) {
+      // An object of a copy that has superseded this group has other content under its blob ids.
+      ownership.verifyOwner();
+    }
+    List<Long> deadTokens = new ArrayList<>();
     for (int index = 0; index < objectIds.size(); index++) {
-      if (verdicts.get(index) == Verdict.DEAD && canDelete) {
-        deleteObject(objectIds.get(index));
+      if (verdicts.get(index) == Verdict.DEAD) {
+        deadTokens.add(objectIds.get(index).fenceToken());
       } else if (verdicts.get(index) == Verdict.UNKNOWN) {
         salvageObject(objectIds.get(index));
       }
+    }
+    List<Long> dueTokens = deadTokens.isEmpty() ? List.of() : scheduleDeletions(deadTokens);
+    if (!dueTokens.isEmpty() && ownership.advanceToken(history)) {
+      dueTokens.forEach(token -> deleteObject(new ObjectId(groupId, namespace, token)));
+      groupClient.call(new TierCommand.CompleteDeletions(groupId, dueTokens));
     }
     if (verdicts.contains(Verdict.PENDING)) {
       // Only a logged command ends an expired lease.
@@ -131,6 +146,21 @@ final class ObjectCollector {
     boolean hasNextPage = keys.size() == Bucket.PAGE_SIZE;
     previousKeysByNamespace.put(namespace, hasNextPage ? keys.getLast() : directory);
     return hasNextPage;
+  }
+
+  /** Starts the delay of the objects that have none, and returns those whose delay has passed. */
+  private List<Long> scheduleDeletions(List<Long> deadTokens) {
+    GroupClient groupClient = context.getGroupClient();
+    List<PendingDeletion> deletions =
+        groupClient.call(new TierQuery.FindPendingDeletions(groupId, deadTokens));
+    long bucketTime = bucket.fetchTime();
+    if (deletions.size() < deadTokens.size()) {
+      groupClient.call(new TierCommand.ScheduleDeletions(groupId, deadTokens, bucketTime));
+    }
+    return deletions.stream()
+        .filter(deletion -> settings.hasDeletionDelayPassed(deletion.bucketTime(), bucketTime))
+        .map(PendingDeletion::fenceToken)
+        .toList();
   }
 
   /** One store collects for a group. A second one during a change of stores does no harm. */

@@ -3,7 +3,7 @@ package io.fenceline.store.tier;
 import io.fenceline.core.GroupId;
 import io.fenceline.protocol.tier.ObjectId;
 import java.util.HexFormat;
-import java.util.Optional;
+import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -33,12 +33,12 @@ final class ObjectKeys {
     return KEY.matcher(key).matches();
   }
 
-  /** Returns nothing for a key in the group's directory that no mover has written. */
-  static Optional<ObjectId> parseKey(GroupId groupId, String namespace, String key) {
-    Matcher matcher = KEY.matcher(key);
-    return matcher.matches()
-        ? Optional.of(
-            new ObjectId(groupId, namespace, HexFormat.fromHexDigitsToLong(matcher.group(1))))
-        : Optional.empty();
+  /** Omits the keys in the group's directory that no mover has written. */
+  static List<ObjectId> parseKeys(GroupId groupId, String namespace, List<String> keys) {
+    return keys.stream()
+        .map(KEY::matcher)
+        .filter(Matcher::matches)
+        .map(key -> new ObjectId(groupId, namespace, HexFormat.fromHexDigitsToLong(key.group(1))))
+        .toList();
   }
 }

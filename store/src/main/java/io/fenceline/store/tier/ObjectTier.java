@@ -93,7 +93,7 @@ public final class ObjectTier implements AutoCloseable {
           PeriodicTask.start(
               "collect-objects-" + groupId,
               settings.scaleDelay(MAX_COLLECTION_INTERVAL),
-              new ObjectCollector(context, groupId, bucket, copies, namespaces, ownership)
+              new ObjectCollector(context, settings, groupId, bucket, copies, namespaces, ownership)
                   ::collectNextPages));
     });
   }

@@ -1,5 +1,8 @@
 package io.fenceline.store.tier;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Times;
@@ -15,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param credentialsFile null to take the credentials from the environment
  * @param moveAfterSeconds the age from which a blob moves
  * @param localPercent the share of a store's space above which its oldest blobs move earlier
+ * @param deleteAfterSeconds for how long a dead object stays; null in a file from before 0.6.0
  */
 public record TierSettings(
     int formatVersion,
@@ -23,15 +27,17 @@ public record TierSettings(
     String region,
     @Nullable String credentialsFile,
     long moveAfterSeconds,
-    int localPercent) {
+    int localPercent,
+    @Nullable Long deleteAfterSeconds) {
   public static final int FORMAT_VERSION = 1;
 
   private static final Pattern URL =
       Pattern.compile("s3://([a-z0-9][a-z0-9.-]{1,61}[a-z0-9])((?:/\\w[\\w.-]{0,99}){0,8})/?");
   private static final Pattern ENDPOINT =
       Pattern.compile("https?://([A-Za-z0-9.-]+|\\[[\\p{XDigit}:]+])(:\\d{1,5})?/?");
-  private static final long MAX_MOVE_AFTER_SECONDS =
+  private static final long MAX_DELAY_SECONDS =
       Times.MAX_DURATION_DAY_COUNT * Times.DAY / Times.SECOND;
+  private static final long DEFAULT_DELETE_AFTER_SECONDS = 7 * Times.DAY / Times.SECOND;
   private static final int MAX_LOCAL_PERCENT = 70;
 
   public TierSettings {
@@ -50,10 +56,9 @@ public record TierSettings(
         "https://HOST[:PORT] or http://HOST[:PORT], without credentials");
     checkSetting(
         region != null && region.matches("[\\w-]{1,63}"), "region", "a name such as us-east-1");
-    checkSetting(
-        moveAfterSeconds >= 1 && moveAfterSeconds <= MAX_MOVE_AFTER_SECONDS,
-        "move_after_seconds=" + moveAfterSeconds,
-        "1 to " + MAX_MOVE_AFTER_SECONDS);
+    checkSeconds("move_after_seconds", moveAfterSeconds);
+    deleteAfterSeconds = requireNonNullElse(deleteAfterSeconds, DEFAULT_DELETE_AFTER_SECONDS);
+    checkSeconds("delete_after_seconds", deleteAfterSeconds);
     checkSetting(
         localPercent >= 1 && localPercent <= MAX_LOCAL_PERCENT,
         "local_percent=" + localPercent,
@@ -62,7 +67,7 @@ public record TierSettings(
 
   public static TierSettings createDefault(String url) {
     return new TierSettings(
-        FORMAT_VERSION, url, null, "us-east-1", null, 7 * Times.DAY / Times.SECOND, 50);
+        FORMAT_VERSION, url, null, "us-east-1", null, 7 * Times.DAY / Times.SECOND, 50, null);
   }
 
   /** Returns the bucket's name, or {@code BUCKET/PREFIX}. Equal paths name the same objects. */
@@ -73,6 +78,18 @@ public record TierSettings(
   /** Returns how long work that is not urgent may wait: {@code limit}, unless blobs move sooner. */
   Duration scaleDelay(Duration limit) {
     return Duration.ofSeconds(Math.min(moveAfterSeconds, limit.toSeconds()));
+  }
+
+  /** Compares two times of the bucket's clock. Both are truncated, so equality is not enough. */
+  boolean hasDeletionDelayPassed(long startTime, long bucketTime) {
+    return bucketTime - startTime > requireNonNull(deleteAfterSeconds) * Times.SECOND;
+  }
+
+  private static void checkSeconds(String name, long seconds) {
+    checkSetting(
+        seconds >= 1 && seconds <= MAX_DELAY_SECONDS,
+        name + "=" + seconds,
+        "1 to " + MAX_DELAY_SECONDS);
   }
 
   private static void checkSetting(boolean isValid, String name, String expected) {

@@ -11,13 +11,13 @@ class OwnerMarkerTest {
   @ParameterizedTest
   @CsvSource({"5, false", "10, true", "30, true", "35, false", "40, true", "45, false"})
   void belongsOnlyToTheStateThatIssuedItsToken(long token, boolean expected) {
-    assertThat(new OwnerMarker(token, 0, 0).belongsTo(new OwnerState("a", 10, 30, 40, 0)))
+    assertThat(new OwnerMarker(token, 0, 0).belongsTo(new OwnerState("a", 10, 30, 40, 0, null)))
         .isEqualTo(expected);
   }
 
   @Test
   void forcedRecoveryMayLoseOnlyTokensThatAVoterLacked() {
-    var recovered = new OwnerState("a", 10, 30, 40, 1);
+    var recovered = new OwnerState("a", 10, 30, 40, 1, null);
 
     assertThat(new OwnerMarker(60, 40, 0).belongsTo(recovered)).isTrue();
     assertThat(new OwnerMarker(60, 50, 0).belongsTo(recovered)).isFalse();

@@ -9,7 +9,11 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import software.amazon.awssdk.utils.DateUtils;
 
 /**
  * A TCP proxy on loopback in front of an S3 server, which injects one {@link Fault} at a time.
@@ -18,6 +22,7 @@ import java.util.concurrent.atomic.AtomicLong;
 public final class BucketProxy implements AutoCloseable {
   private static final int BUFFER_BYTE_COUNT = 16 << 10;
   private static final Duration CHUNK_DELAY = Duration.ofMillis(200);
+  private static final Pattern DATE_HEADER = Pattern.compile("(?s)HTTP/1.1 .*?\r\nDate: (.{29})\r\n");
 
   /** How the object store behaves. */
   public enum Fault {
@@ -44,6 +49,7 @@ public final class BucketProxy implements AutoCloseable {
   private final AtomicLong faultCount = new AtomicLong();
   private volatile Fault fault = Fault.NONE;
   private volatile boolean isAtQuota;
+  private volatile Duration clockOffset = Duration.ZERO;
 
   BucketProxy(int serverPort) throws IOException {
     this.serverPort = serverPort;
@@ -57,6 +63,11 @@ public final class BucketProxy implements AutoCloseable {
   /** While {@code isAtQuota} is true, uploads fail as they do at MinIO's hard quota. */
   public void setAtQuota(boolean isAtQuota) {
     this.isAtQuota = isAtQuota;
+  }
+
+  /** Adds {@code clockOffset} to the {@code Date} header of every response. */
+  public void setClockOffset(Duration clockOffset) {
+    this.clockOffset = clockOffset;
   }
 
   /** Returns how often a fault has affected traffic. */
@@ -114,6 +125,9 @@ public final class BucketProxy implements AutoCloseable {
           sendError(source, "400 Bad Request", "XMinioAdminBucketQuotaExceeded");
           return;
         }
+        if (!clockOffset.isZero()) {
+ shiftDateHeader(chunk, length);
+ }
         Fault current = fault;
         if (affectsChunk(current, isRequest, endsWithContent)) {
           faultCount.incrementAndGet();
@@ -125,6 +139,15 @@ public final class BucketProxy implements AutoCloseable {
       }
     } catch (IOException _) {
       // Either side may close its connection.
+    }
+  }
+
+  private void shiftDateHeader(byte[] chunk, int length) {
+    Matcher header = DATE_HEADER.matcher(new String(chunk, 0, length, ISO_8859_1));
+    if (header.lookingAt()) {
+      Instant time = DateUtils.parseRfc1123Date(header.group(1)).plus(clockOffset);
+      byte[] text = DateUtils.formatRfc822Date(time).getBytes(ISO_8859_1);
+      System.arraycopy(text, 0, chunk, header.start(1), text.length);
     }
   }
 

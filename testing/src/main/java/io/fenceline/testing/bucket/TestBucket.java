@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
@@ -75,8 +76,13 @@ public final class TestBucket implements AutoCloseable {
     return directory.resolve("credentials");
   }
 
-  /** Returns the settings with which stores reach {@code prefix} through the proxy. */
+  /** Returns settings whose deletion delay is shortened to one second. */
   public TierSettings createSettings(String prefix, Duration moveAfter) {
+    return createSettings(prefix, moveAfter, 1L);
+  }
+
+  /** Returns the settings with which stores reach {@code prefix} through the proxy. */
+  public TierSettings createSettings(String prefix, Duration moveAfter, @Nullable Long deleteAfterSeconds) {
     return new TierSettings(
         TierSettings.FORMAT_VERSION,
         "s3://" + NAME + "/" + prefix,
@@ -84,7 +90,8 @@ public final class TestBucket implements AutoCloseable {
         REGION,
         getCredentialsFile().toString(),
         moveAfter.toSeconds(),
-        50);
+        50,
+        deleteAfterSeconds);
   }
 
   /** Returns the options of {@code cluster up} that reach {@code prefix} without the proxy. */

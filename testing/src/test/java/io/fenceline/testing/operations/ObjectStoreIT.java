@@ -488,6 +488,8 @@ class ObjectStoreIT {
               "cannot change",
               "--move-after=soon",
               "at least 1s",
+              "--delete-after=0s",
+              "Invalid --delete-after",
               "--local-percent=99",
               "1 to 70")
           .forEach((option, message) ->
