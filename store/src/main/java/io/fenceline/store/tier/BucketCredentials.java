@@ -4,13 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
-import java.io.IOException;
-import java.io.InputStream;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.List;
-import java.util.Locale;
-import java.util.Properties;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -30,16 +24,8 @@ public record BucketCredentials(
     if (file == null) {
       return readVariables(System::getenv, "the environment");
     }
-    var properties = new Properties();
-    try (InputStream input = Files.newInputStream(Path.of(file))) {
-      properties.load(input);
-    } catch (IOException e) {
-      throw new FencelineException(
-          ErrorCode.INVALID_ARGUMENT, "Cannot read the object store's credentials: " + e, e);
-    }
-    return readVariables(
-        name -> properties.getProperty(name, properties.getProperty(name.toLowerCase(Locale.ROOT))),
-        file);
+    CredentialsFile profile = CredentialsFile.readProfile(file);
+    return readVariables(profile.variables()::get, profile.source());
   }
 
   @Override
