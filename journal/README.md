@@ -84,6 +84,7 @@ The manual in `docs/` describes the current design, and has the current figures.
 - [One writer for all blobs](blob-writer.md)
 - [Stalled disks](stalled-disks.md)
 - [The object-store tier](object-store.md)
+- [Delayed deletion, and taking the bucket back](bug-disk-image-deletes-original-objects.md)
 - [Encoding results](result-encoding.md). *Partly superseded by [result-chunks](result-chunks.md).*
 - [Key tables, chunks and partial reads of results](result-chunks.md)
 - [Limits on store space and gateway memory](space-and-memory-limits.md)
