@@ -1,6 +1,7 @@
 package io.fenceline.client.ingest;
 
 import static java.util.Objects.requireNonNullElse;
+
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.fenceline.client.http.Empty;
 import io.fenceline.client.http.Endpoint;
@@ -88,7 +89,10 @@ public final class FeedApi {
       @Nullable ReadOptions options) {}
 
   /** {@code notes} are those of an import, such as that a column is stored under another name. */
-  public record AppendResult(Instant knownTime, int rowCount, @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> notes) {
+  public record AppendResult(
+      Instant knownTime,
+      int rowCount,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> notes) {
     public AppendResult {
       notes = List.copyOf(requireNonNullElse(notes, List.of()));
     }

@@ -114,7 +114,8 @@ public final class KafkaApi {
       KafkaSource source,
       Map<String, Long> nextOffsets,
       long skippedRecordCount,
-      List<String> unseenFields, List<String> notes,
+      List<String> unseenFields,
+      List<String> notes,
       @Nullable String error) {}
 
   public record KafkaSourceList(List<KafkaSourceStatus> sources) {}

@@ -1,19 +1,19 @@
 package io.fenceline.client.ingest;
 
-import java.util.Collections;
-import java.util.TreeMap;
-import com.fasterxml.jackson.annotation.JsonInclude;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.fenceline.core.Codec;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.record.ColumnType;
 import java.nio.charset.Charset;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,7 +52,7 @@ public record ReadOptions(
     @Nullable String knownTimeOfDay,
     @Nullable String knownAt,
     @Nullable String knownTimeFromFilename,
-@JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, List<String>> columnNullValues) {
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, List<String>> columnNullValues) {
 
   public static final String KEY = "symbol";
   public static final String EVENT_TIME = "event_time";
@@ -130,7 +130,10 @@ public record ReadOptions(
         null,
         null,
         null,
-        null, null, Map.of()); }
+        null,
+        null,
+        Map.of());
+  }
 
   /** Parses the HTTP form, such as {@code {"key": ["ticker"], "time_unit": "us"}}. */
   public static ReadOptions fromJson(String json) {

@@ -1,7 +1,5 @@
 package io.fenceline.cli.ingest;
 
-import java.util.HashSet;
-import java.util.Set;
 import static java.util.Objects.requireNonNullElse;
 
 import io.fenceline.cli.ClientCommand;
@@ -28,7 +26,9 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.Locale;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -83,12 +83,13 @@ public final class FeedSendCommand extends ClientCommand {
     var feed = new LazyFeed(createClient());
     try (feed) {
       Set<String> notes = new HashSet<>();
-      var decoder = new FeedDecoder(new Schema(feed.schema.columns()), options)
-          .reportNotes(note -> {
-            if (notes.add(note)) {
-              printStatus("Note: " + note);
-            }
-          });
+      var decoder =
+          new FeedDecoder(new Schema(feed.schema.columns()), options)
+              .reportNotes(note -> {
+                if (notes.add(note)) {
+                  printStatus("Note: " + note);
+                }
+              });
       if (isStdin()) {
         decoder.acceptOptionalFields();
       } else {

@@ -150,7 +150,12 @@ public final class KafkaCommands {
       }
       printLine(json.formatOutput(list.sources(), table));
       for (KafkaSourceStatus status : list.sources()) {
-        status.notes().forEach(note -> printStatus("Note on source %s of %s: %s".formatted(status.source().name(), status.source().dataset(), note)));
+        status
+            .notes()
+            .forEach(note ->
+                printStatus(
+                    "Note on source %s of %s: %s"
+                        .formatted(status.source().name(), status.source().dataset(), note)));
       }
     }
   }

@@ -1,9 +1,9 @@
 package io.fenceline.cli.ingest;
 
-import io.fenceline.core.FencelineException;
-import io.fenceline.core.ErrorCode;
 import io.fenceline.client.ingest.InputFormat;
 import io.fenceline.client.ingest.ReadOptions;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
 import io.fenceline.core.record.ColumnType;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -119,7 +119,8 @@ final class ReadFlags {
   @Option(
       names = "--null-value",
       paramLabel = "TEXT",
-      description = "A further spelling of null in value columns. A code such as C stays text in string columns.")
+      description =
+          "A further spelling of null in value columns. A code such as C stays text in string columns.")
   private List<String> nullValues = new ArrayList<>();
 
   @Option(
@@ -218,7 +219,9 @@ final class ReadFlags {
         knownTimeFormat,
         knownTimeOfDay,
         knownAt,
-        knownTimeFromFilename, groupColumnNullValues()); }
+        knownTimeFromFilename,
+        groupColumnNullValues());
+  }
 
   private Map<String, List<String>> groupColumnNullValues() {
     Map<String, List<String>> valuesByColumn = new HashMap<>();

@@ -1,7 +1,5 @@
 package io.fenceline.client.ingest;
 
-import java.util.HashSet;
-import java.util.Set;
 import io.fenceline.client.http.GatewayConnection;
 import io.fenceline.client.ingest.FeedApi.AppendRequest;
 import io.fenceline.client.ingest.FeedApi.OpenProducerRequest;
@@ -10,6 +8,8 @@ import io.fenceline.client.ingest.FeedApi.ProducerState;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import java.time.Duration;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
@@ -32,7 +32,7 @@ final class ProducerSession {
   private final String sessionId = UUID.randomUUID().toString();
   private final AtomicLong fenceToken = new AtomicLong();
   private final Set<String> loggedNotes = new HashSet<>();
-private long nextSequence;
+  private long nextSequence;
 
   ProducerSession(
       GatewayConnection connection, String dataset, String producerId, ProducerOptions options) {
@@ -71,10 +71,14 @@ private long nextSequence;
   private void commitBatch(long sequence, byte[] nativeBatch) {
     for (int resumeCount = 0; ; resumeCount++) {
       try {
-        connection.upload(
-            FeedApi.APPEND,
-            new AppendRequest(
-                dataset, producerId, fenceToken.get(), sequence, NativeBatch.READ_OPTIONS), nativeBatch).notes().forEach(this::logNote);
+        connection
+            .upload(
+                FeedApi.APPEND,
+                new AppendRequest(
+                    dataset, producerId, fenceToken.get(), sequence, NativeBatch.READ_OPTIONS),
+                nativeBatch)
+            .notes()
+            .forEach(this::logNote);
         return;
       } catch (FencelineException e) {
         if (e.getErrorCode() != ErrorCode.STALE_FENCE_TOKEN || resumeCount == MAX_RESUME_COUNT) {
@@ -88,7 +92,8 @@ private long nextSequence;
 
   private void logNote(String note) {
     if (loggedNotes.add(note)) {
-      System.getLogger(FeedProducer.class.getName()).log(System.Logger.Level.WARNING, dataset + ": " + note);
+      System.getLogger(FeedProducer.class.getName())
+          .log(System.Logger.Level.WARNING, dataset + ": " + note);
     }
   }
 

@@ -189,7 +189,8 @@ class TierLedgerTest {
     assertThat(taken.token()).isGreaterThan(markerToken).isLessThan(next.token());
     assertThat(next.change()).isEqualTo(new OwnerChange(false, 7));
     assertThat(beginMove("later", blobIds).lease().fenceToken()).isGreaterThan(50);
-    assertThat(query(new TierQuery.GetObjectVerdicts(GROUP, List.of(new ObjectId(GROUP, "move", 50)))))
+    assertThat(
+            query(new TierQuery.GetObjectVerdicts(GROUP, List.of(new ObjectId(GROUP, "move", 50)))))
         .containsExactly(Verdict.DEAD);
   }
 

@@ -1,9 +1,5 @@
 package io.fenceline.gateway.ingest;
 
-import java.util.function.Consumer;
-import java.util.LinkedHashSet;
-import java.util.List;
-import java.util.Set;
 import io.fenceline.client.http.Empty;
 import io.fenceline.client.ingest.FeedApi;
 import io.fenceline.client.ingest.FeedApi.AppendRequest;
@@ -40,8 +36,12 @@ import io.fenceline.protocol.catalog.DatasetInfo;
 import io.fenceline.protocol.catalog.ProducerInfo;
 import java.io.IOException;
 import java.security.MessageDigest;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
 import tools.jackson.databind.SerializationFeature;
 
 /** Serves {@link FeedApi}. */
@@ -114,7 +114,7 @@ final class FeedRoutes implements RouteGroup {
   }
 
   private AppendResult appendBatch(AppendRequest request, byte[] body) {
-Set<String> notes = new LinkedHashSet<>();
+    Set<String> notes = new LinkedHashSet<>();
     if (request.sequence() < 0) {
       throw new FencelineException(
           ErrorCode.INVALID_ARGUMENT, "sequence=%d is negative".formatted(request.sequence()));
@@ -127,7 +127,8 @@ Set<String> notes = new LinkedHashSet<>();
             request.sequence(),
             hashRequest(options, body),
             () -> decodeBatch(request, options, body, notes::add));
-    return new AppendResult(Times.toInstant(result.knownTime()), result.rowCount(), List.copyOf(notes));
+    return new AppendResult(
+        Times.toInstant(result.knownTime()), result.rowCount(), List.copyOf(notes));
   }
 
   private FeedAppender.DecodedBatch decodeBatch(
@@ -144,7 +145,8 @@ Set<String> notes = new LinkedHashSet<>();
                     datasetSchema,
                     options,
                     () -> dataset.filter(keyCheck::hasTypedSpelling).isPresent())
-                .reportNotes(notes).decodeBatch(file);
+                .reportNotes(notes)
+                .decodeBatch(file);
     Optional<String> error =
         dataset.flatMap(info -> revisionChecks.findError(info, request.producerId(), batch, false));
     if (error.isPresent()) {

@@ -84,7 +84,9 @@ final class PrometheusText {
   private void addOwnerChanges(List<OwnerChange> changes) {
     addSample("object_store_owner_changed", "", changes.isEmpty() ? 0 : 1);
     addSample(
-        "object_store_superseded", "", changes.stream().anyMatch(OwnerChange::isSuperseded) ? 1 : 0);
+        "object_store_superseded",
+        "",
+        changes.stream().anyMatch(OwnerChange::isSuperseded) ? 1 : 0);
   }
 
   private void addLive(LiveMonitor.Observation live) {

@@ -35,7 +35,9 @@ final class TierStatus {
   /** Returns one warning for all groups. A supersession takes precedence over a takeover. */
   static Optional<String> findOwnerWarning(List<OwnerChange> changes) {
     return changes.stream()
-        .max(Comparator.comparing(OwnerChange::isSuperseded).thenComparingLong(OwnerChange::bucketTime))
+        .max(
+            Comparator.comparing(OwnerChange::isSuperseded)
+                .thenComparingLong(OwnerChange::bucketTime))
         .map(change ->
             (change.isSuperseded()
                     ? "The bucket's owner has changed: a copy of this cluster used it at %s, and deletes objects of this one after its --delete-after. If this one is the original, stop the copy and run `cluster reclaim-bucket` now"

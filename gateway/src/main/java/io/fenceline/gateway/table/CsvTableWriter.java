@@ -1,8 +1,8 @@
 package io.fenceline.gateway.table;
 
-import io.fenceline.ingest.table.ExportLayout;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.fenceline.ingest.table.ExportLayout;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;
@@ -15,7 +15,7 @@ import java.util.stream.IntStream;
  * "" back as strings.
  */
 final class CsvTableWriter extends TextTableWriter {
-  
+
   private static final String BYTE_ORDER_MARK = "\uFEFF";
 
   private final boolean isForSpreadsheet;

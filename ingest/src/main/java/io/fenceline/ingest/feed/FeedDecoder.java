@@ -1,7 +1,5 @@
 package io.fenceline.ingest.feed;
 
-import io.fenceline.ingest.mapping.TimeRules;
-import io.fenceline.ingest.mapping.TimeOfDayCheck;
 import io.fenceline.client.ingest.FeedApi;
 import io.fenceline.client.ingest.InputFormat;
 import io.fenceline.client.ingest.ReadOptions;
@@ -18,7 +16,8 @@ import io.fenceline.ingest.mapping.ColumnMapping;
 import io.fenceline.ingest.mapping.KnownTimeRule;
 import io.fenceline.ingest.mapping.RecordConverter;
 import io.fenceline.ingest.mapping.SchemaResolver;
-import io.fenceline.ingest.mapping.TimeSampleChecks;
+import io.fenceline.ingest.mapping.TimeOfDayCheck;
+import io.fenceline.ingest.mapping.TimeRules;
 import io.fenceline.ingest.table.SourceChunk;
 import io.fenceline.ingest.table.SourceFile;
 import io.fenceline.ingest.table.TableReader;
@@ -44,7 +43,7 @@ public final class FeedDecoder {
   private final ReadOptions options;
   private final BooleanSupplier hasTypedKeys;
   private boolean checksKnownColumns;
-private Consumer<String> notes = _ -> {};
+  private Consumer<String> notes = _ -> {};
   private UnaryOperator<List<String>> listAbsentNames = _ -> List.of();
   private final Map<String, Schema.Column> knownColumns = new LinkedHashMap<>();
 

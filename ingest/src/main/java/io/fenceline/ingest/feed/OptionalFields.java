@@ -33,7 +33,8 @@ public final class OptionalFields {
         Stream.of(
                 Stream.of(options.deleted(), options.knownTime()).filter(Objects::nonNull),
                 options.columns().stream(),
-                options.types().keySet().stream().sorted(), options.columnNullValues().keySet().stream())
+                options.types().keySet().stream().sorted(),
+                options.columnNullValues().keySet().stream())
             .flatMap(stream -> stream)
             .distinct()
             .toList();

@@ -1,12 +1,12 @@
 package io.fenceline.ingest.importer;
 
-import io.fenceline.ingest.mapping.TimeOfDayCheck;
 import io.fenceline.core.record.ColumnType;
 import io.fenceline.ingest.mapping.AmbiguousPoints;
 import io.fenceline.ingest.mapping.ColumnMapping;
 import io.fenceline.ingest.mapping.FileTimes;
 import io.fenceline.ingest.mapping.KnownMidnightCheck;
 import io.fenceline.ingest.mapping.SchemaResolver;
+import io.fenceline.ingest.mapping.TimeOfDayCheck;
 import io.fenceline.ingest.mapping.TimeSampleChecks;
 import io.fenceline.ingest.table.SourceChunk;
 import io.fenceline.ingest.table.SourceFile;
@@ -57,7 +57,7 @@ record FileSample(
       List<String> notes =
           new ArrayList<>(TimeSampleChecks.checkChunk(rules.times(), mapping, chunk));
       TimeOfDayCheck.checkUnselectedColumns(rules.times(), file, mapping, chunk);
-notes.addAll(table.listNotes(mapping.listSelectedIndexes()));
+      notes.addAll(table.listNotes(mapping.listSelectedIndexes()));
       if (table.suggestsDecimalComma()) {
         notes.addAll(AmbiguousPoints.checkColumns(mapping, chunk, resolver, rules.options()));
       }

@@ -1,7 +1,5 @@
 package io.fenceline.ingest.importer;
 
-import io.fenceline.ingest.mapping.LateIntegerException;
-import java.util.HashSet;
 import static io.fenceline.ingest.importer.StoredRecords.countRows;
 
 import io.fenceline.client.ingest.ImportApi.ImportRequest;
@@ -16,6 +14,7 @@ import io.fenceline.ingest.IngestContext;
 import io.fenceline.ingest.StagingSession;
 import io.fenceline.ingest.keys.CheckedKeys;
 import io.fenceline.ingest.keys.KeySpellingCheck;
+import io.fenceline.ingest.mapping.LateIntegerException;
 import io.fenceline.ingest.mapping.TimeContext;
 import io.fenceline.ingest.mapping.TimeZoneRules;
 import io.fenceline.ingest.sort.ScratchSpace;
@@ -28,6 +27,7 @@ import io.fenceline.protocol.catalog.DatasetInfo;
 import io.fenceline.protocol.catalog.FenceTargets;
 import io.fenceline.protocol.catalog.ImportDetails;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -109,7 +109,8 @@ final class ImportAttempt {
       return createResult(0, 0, Schema.of());
     }
     try {
-      return importNewFiles(storedSegments, uploadSpace); } catch (RuntimeException e) {
+      return importNewFiles(storedSegments, uploadSpace);
+    } catch (RuntimeException e) {
       // A broken upload is the real cause, and a known file is skipped whatever its rows are.
       files.confirmNewFiles();
       throw e;
@@ -130,7 +131,8 @@ final class ImportAttempt {
     }
   }
 
-  private ImportResult importRows(List<SegmentRef> storedSegments, ScratchSpace uploadSpace, Set<String> integerNames) {
+  private ImportResult importRows(
+      List<SegmentRef> storedSegments, ScratchSpace uploadSpace, Set<String> integerNames) {
     Schema datasetSchema = dataset.map(DatasetInfo::schema).orElse(Schema.of());
     long frontier =
         dataset
@@ -142,7 +144,10 @@ final class ImportAttempt {
       sources =
           new ImportSources(
               files.getNewUploads().stream().map(Upload::file).toList(),
-              rules, datasetSchema, integerNames, () -> dataset.filter(keyCheck::hasTypedSpelling).isPresent(),
+              rules,
+              datasetSchema,
+              integerNames,
+              () -> dataset.filter(keyCheck::hasTypedSpelling).isPresent(),
               tasks);
     }
     sources.checkKnownMidnights(new StoredKnownTimes(context, request, storedSegments)::hasTime);

@@ -26,7 +26,8 @@ record ImportFlags(SortedMap<String, String> valuesByName) {
       Set.of("repeats", "ties", "overlap", "missing_columns");
 
   private static final Map<String, String> SINGULAR_NAMES =
-      Map.of("types", "type", "null_values", "null_value", "column_null_values", "column_null_value");
+      Map.of(
+          "types", "type", "null_values", "null_value", "column_null_values", "column_null_value");
 
   private static final Set<String> KNOWN_TIME_NAMES =
       Set.of(

@@ -1,23 +1,23 @@
 package io.fenceline.ingest.importer;
 
-import io.fenceline.ingest.mapping.FileKeys;
-import io.fenceline.ingest.table.PartitionDirectories;
-import io.fenceline.core.Codec;
-import java.util.TreeMap;
-import java.util.Map;
 import io.fenceline.client.ingest.ImportApi.ImportRequest;
 import io.fenceline.client.ingest.ImportApi.Repeats;
 import io.fenceline.client.ingest.ReadOptions;
+import io.fenceline.core.Codec;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Futures;
 import io.fenceline.ingest.mapping.ColumnMapping;
+import io.fenceline.ingest.mapping.FileKeys;
 import io.fenceline.ingest.mapping.FileTimes;
 import io.fenceline.ingest.mapping.TimeContext;
 import io.fenceline.ingest.mapping.TimeOptions;
 import io.fenceline.ingest.mapping.TimeRules;
+import io.fenceline.ingest.table.PartitionDirectories;
 import io.fenceline.ingest.table.SourceFile;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,7 +55,9 @@ record ImportRules(
   }
 
   /**
-   * Identifies a file within a dataset. Its name counts only where it supplies the key, the known time or a partition column. Among revisions, equal content with another {@code --known-at} is another vintage.
+   * Identifies a file within a dataset. Its name counts only where it supplies the key, the known
+   * time or a partition column. Among revisions, equal content with another {@code --known-at} is
+   * another vintage.
    */
   ContentHash computeFileId(Upload upload) {
     return computeFileId(upload, repeats == Repeats.REVISIONS);

@@ -1,7 +1,5 @@
 package io.fenceline.ingest.importer;
 
-import io.fenceline.ingest.mapping.FileKeys;
-import java.util.concurrent.ConcurrentSkipListSet;
 import static java.util.Objects.requireNonNull;
 
 import io.fenceline.core.record.ColumnType;
@@ -10,6 +8,7 @@ import io.fenceline.core.record.Schema;
 import io.fenceline.ingest.SourceMetadata;
 import io.fenceline.ingest.keys.IncomingKeys;
 import io.fenceline.ingest.mapping.ColumnMapping;
+import io.fenceline.ingest.mapping.FileKeys;
 import io.fenceline.ingest.mapping.FileTimes;
 import io.fenceline.ingest.mapping.KnownMidnightCheck;
 import io.fenceline.ingest.mapping.RecordConverter;
@@ -26,6 +25,7 @@ import java.util.NavigableMap;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -45,16 +45,21 @@ final class ImportSources {
   private final Set<String> notes = new LinkedHashSet<>();
   private final NavigableMap<Long, Source> sourcesByFirstOrdinal = new TreeMap<>();
   private final Set<String> valueNotes = new ConcurrentSkipListSet<>();
-private final Schema schema;
+  private final Schema schema;
   private final Schema batchSchema;
   private volatile boolean hasPartialRows;
   private long readRowCount;
 
-  /** Reads the start of each file. {@code hasTypedKeys} is that of {@link RecordConverter}, and the new columns among {@code integerNames} are int64. */
+  /**
+   * Reads the start of each file. {@code hasTypedKeys} is that of {@link RecordConverter}, and the
+   * new columns among {@code integerNames} are int64.
+   */
   ImportSources(
       List<SourceFile> files,
       ImportRules rules,
-      Schema datasetSchema, Set<String> integerNames, BooleanSupplier hasTypedKeys,
+      Schema datasetSchema,
+      Set<String> integerNames,
+      BooleanSupplier hasTypedKeys,
       TaskGroup tasks) {
     this.hasTypedKeys = hasTypedKeys;
     this.rules = rules;
@@ -63,7 +68,8 @@ private final Schema schema;
     }
     var resolver = new SchemaResolver(datasetSchema, rules.options());
     integerNames.forEach(resolver::addIntegerColumn);
-List<FileSample> samples = readSamples(files, file -> FileSample.read(file, rules, resolver), tasks);
+    List<FileSample> samples =
+        readSamples(files, file -> FileSample.read(file, rules, resolver), tasks);
     samples.forEach(sample -> resolver.addDistinctNames(sample.mapping()));
     for (FileSample sample : samples) {
       addSource(sample, resolver);
@@ -76,7 +82,7 @@ List<FileSample> samples = readSamples(files, file -> FileSample.read(file, rule
       }
     }
     notes.addAll(resolver.listNotes());
-schema = resolver.buildSchema(ColumnType.FLOAT64);
+    schema = resolver.buildSchema(ColumnType.FLOAT64);
     List<String> untypedNames =
         sources.stream()
             .flatMap(source -> source.valueIndexesByName().keySet().stream())
@@ -170,7 +176,7 @@ schema = resolver.buildSchema(ColumnType.FLOAT64);
     FileTimes.checkOutliers(sources.stream().map(source -> source.sample().times()).toList());
     rules.times().findNote().ifPresent(notes::add);
     notes.addAll(valueNotes);
-readRowCount = rowCount;
+    readRowCount = rowCount;
     return rowCount;
   }
 
@@ -225,7 +231,7 @@ readRowCount = rowCount;
               hasPartialRows = true;
             }
             valueNotes.addAll(converter.listNotes());
-keys.addBatch(batch, _ -> firstOrdinal);
+            keys.addBatch(batch, _ -> firstOrdinal);
             consumer.accept(batch);
           });
           return true;
@@ -270,7 +276,8 @@ keys.addBatch(batch, _ -> firstOrdinal);
     Map<String, Integer> indexesByName = resolver.addFile(sample.file(), sample.mapping());
     var source = new Source(sample, indexesByName);
     if (!resolver.addTypes(indexesByName, sample.typesByIndex()::get)) {
-      visitChunks(source, (chunk, _) -> !resolver.inferTypes(indexesByName, sample.mapping(), chunk));
+      visitChunks(
+          source, (chunk, _) -> !resolver.inferTypes(indexesByName, sample.mapping(), chunk));
     }
     notes.addAll(sample.notes());
     sources.add(source);

@@ -1,9 +1,8 @@
 package io.fenceline.ingest.kafka;
 
-import com.fasterxml.jackson.annotation.JsonInclude;
-import java.util.stream.Stream;
 import static java.util.Objects.requireNonNullElse;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.fenceline.core.Codec;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
@@ -18,6 +17,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
@@ -39,8 +39,10 @@ record KafkaCheckpoint(
     Map<String, Integer> leaderEpochs,
     long skippedRecordCount,
     Set<String> seenFields,
-    Map<String, RecordFingerprint> lastRecords, @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> notes) { private static final int FORMAT_VERSION = 2;
-private static final int MAX_NOTE_COUNT = 20;
+    Map<String, RecordFingerprint> lastRecords,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> notes) {
+  private static final int FORMAT_VERSION = 2;
+  private static final int MAX_NOTE_COUNT = 20;
 
   /**
    * A topic as the source has seen it.
@@ -61,7 +63,7 @@ private static final int MAX_NOTE_COUNT = 20;
 
   KafkaCheckpoint {
     notes = List.copyOf(requireNonNullElse(notes, List.of()));
-topics = sortEntries(topics);
+    topics = sortEntries(topics);
     nextOffsets = sortEntries(nextOffsets);
     leaderEpochs = sortEntries(leaderEpochs);
     // A position that was reset or moved back no longer follows its last record.
@@ -77,7 +79,8 @@ topics = sortEntries(topics);
 
   static KafkaCheckpoint parseJson(@Nullable String json) {
     return json == null
-        ? new KafkaCheckpoint(FORMAT_VERSION, Map.of(), Map.of(), Map.of(), 0, Set.of(), Map.of(), List.of())
+        ? new KafkaCheckpoint(
+            FORMAT_VERSION, Map.of(), Map.of(), Map.of(), 0, Set.of(), Map.of(), List.of())
         : Codec.fromJson(json, KafkaCheckpoint.class).checkFormatVersion();
   }
 
@@ -112,7 +115,8 @@ topics = sortEntries(topics);
         leaderEpochs,
         skippedRecordCount,
         seenFields,
-        lastRecords, notes);
+        lastRecords,
+        notes);
   }
 
   KafkaCheckpoint withPositions(Map<TopicPartition, OffsetAndMetadata> positions) {
@@ -125,7 +129,14 @@ topics = sortEntries(topics);
       epochs.compute(name, (_, epoch) -> position.leaderEpoch().orElse(isUnchanged ? epoch : null));
     });
     return new KafkaCheckpoint(
-        FORMAT_VERSION, topics, offsets, epochs, skippedRecordCount, seenFields, lastRecords, notes);
+        FORMAT_VERSION,
+        topics,
+        offsets,
+        epochs,
+        skippedRecordCount,
+        seenFields,
+        lastRecords,
+        notes);
   }
 
   /** Notes each partition's last of {@code records}, which the positions must have passed. */
@@ -149,7 +160,8 @@ topics = sortEntries(topics);
         leaderEpochs,
         skippedRecordCount,
         seenFields,
-        fingerprints, notes);
+        fingerprints,
+        notes);
   }
 
   /** Makes {@code partitions} start at their oldest remaining records. */
@@ -161,7 +173,14 @@ topics = sortEntries(topics);
       epochs.remove(getPartitionName(partition));
     }
     return new KafkaCheckpoint(
-        FORMAT_VERSION, topics, offsets, epochs, skippedRecordCount, seenFields, lastRecords, notes);
+        FORMAT_VERSION,
+        topics,
+        offsets,
+        epochs,
+        skippedRecordCount,
+        seenFields,
+        lastRecords,
+        notes);
   }
 
   /**
@@ -193,19 +212,39 @@ topics = sortEntries(topics);
         leaderEpochs,
         skippedRecordCount + 1,
         seenFields,
-        lastRecords, notes);
+        lastRecords,
+        notes);
   }
 
   KafkaCheckpoint withSeenFields(Collection<String> names) {
     var fields = new TreeSet<>(seenFields);
     fields.addAll(names);
     return new KafkaCheckpoint(
-        FORMAT_VERSION, topics, nextOffsets, leaderEpochs, skippedRecordCount, fields, lastRecords, notes);
+        FORMAT_VERSION,
+        topics,
+        nextOffsets,
+        leaderEpochs,
+        skippedRecordCount,
+        fields,
+        lastRecords,
+        notes);
   }
 
   KafkaCheckpoint withNotes(List<String> addedNotes) {
-    List<String> allNotes = Stream.concat(notes.stream(), addedNotes.stream()).distinct().limit(MAX_NOTE_COUNT).toList();
-    return new KafkaCheckpoint(FORMAT_VERSION, topics, nextOffsets, leaderEpochs, skippedRecordCount, seenFields, lastRecords, allNotes);
+    List<String> allNotes =
+        Stream.concat(notes.stream(), addedNotes.stream())
+            .distinct()
+            .limit(MAX_NOTE_COUNT)
+            .toList();
+    return new KafkaCheckpoint(
+        FORMAT_VERSION,
+        topics,
+        nextOffsets,
+        leaderEpochs,
+        skippedRecordCount,
+        seenFields,
+        lastRecords,
+        allNotes);
   }
 
   /** Version 1 has no topics, leader epochs or seen fields. */

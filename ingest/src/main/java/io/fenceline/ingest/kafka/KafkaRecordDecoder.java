@@ -1,6 +1,5 @@
 package io.fenceline.ingest.kafka;
 
-import java.util.ArrayList;
 import io.fenceline.client.ingest.ReadOptions;
 import io.fenceline.core.Codec;
 import io.fenceline.core.ErrorCode;
@@ -13,6 +12,7 @@ import io.fenceline.ingest.feed.OptionalFields;
 import io.fenceline.ingest.table.ColumnNames;
 import io.fenceline.ingest.table.SourceFile;
 import java.io.ByteArrayOutputStream;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -80,7 +80,9 @@ final class KafkaRecordDecoder {
           isSingle ? Stream.concat(seenNames.stream(), presentNames.stream()).toList() : seenNames);
       var file = SourceFile.of(name, joinValues(records));
       List<String> notes = new ArrayList<>();
-RecordBatch batch = new FeedDecoder(schema, options).reportNotes(notes::add)
+      RecordBatch batch =
+          new FeedDecoder(schema, options)
+              .reportNotes(notes::add)
               .acceptAbsentFields(optionalFields::listAbsentNames)
               .decodeBatch(file);
       // A new column takes its type and spelling from its first value alone.

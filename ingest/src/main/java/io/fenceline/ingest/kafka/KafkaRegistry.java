@@ -285,7 +285,8 @@ public final class KafkaRegistry {
         checkpoint.nextOffsets(),
         checkpoint.skippedRecordCount(),
         new OptionalFields(ReadOptions.orDefault(source.options()))
-            .listAbsentNames(checkpoint.seenFields()), checkpoint.notes(),
+            .listAbsentNames(checkpoint.seenFields()),
+        checkpoint.notes(),
         error);
   }
 

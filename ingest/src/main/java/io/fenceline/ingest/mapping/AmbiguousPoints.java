@@ -34,7 +34,7 @@ public final class AmbiguousPoints {
 
   private static Optional<String> checkColumn(ColumnCells cells, TextValues spelling) {
     NullMarkers markers = spelling.getNullMarkers(cells.name());
-int firstPointRow = -1;
+    int firstPointRow = -1;
     boolean hasInteger = false;
     for (int row = 0; row < cells.chunk().rowCount(); row++) {
       String text = cells.column().getText(row);

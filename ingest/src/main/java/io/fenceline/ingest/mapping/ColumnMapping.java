@@ -1,15 +1,14 @@
 package io.fenceline.ingest.mapping;
 
-import io.fenceline.ingest.table.ExportLayout;
 import static java.util.Objects.requireNonNullElse;
 
 import io.fenceline.client.ingest.ReadOptions;
 import io.fenceline.ingest.table.ColumnNames;
+import io.fenceline.ingest.table.ExportLayout;
 import io.fenceline.ingest.table.SourceFile;
 import io.fenceline.ingest.table.TableReader;
 import java.util.BitSet;
 import java.util.List;
-import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;

@@ -53,7 +53,9 @@ public final class FileTimes {
     long[] eventTimes = rules.getEventConverter().convertTimes(eventCells);
     long[] knownTimes = convertKnownTimes(eventCells, eventTimes, firstOrdinal);
     checkCentury(eventCells, eventTimes);
-    if (!isExport()) { eventOutliers.addTimes(eventTimes, eventCells, firstOrdinal); }
+    if (!isExport()) {
+      eventOutliers.addTimes(eventTimes, eventCells, firstOrdinal);
+    }
     if (knownTimeRule instanceof KnownTimeRule.Arrival) {
       checkOutliers(List.of(this));
     }
@@ -62,7 +64,10 @@ public final class FileTimes {
 
   /** An export joins the rows of all imports, so its times in 1970 have been accepted before. */
   private boolean isExport() {
-    return mapping.hasExportLayout() && !eventOutliers.hasUnit() && !knownOutliers.hasUnit() && knownTimeRule instanceof KnownTimeRule.Recorded;
+    return mapping.hasExportLayout()
+        && !eventOutliers.hasUnit()
+        && !knownOutliers.hasUnit()
+        && knownTimeRule instanceof KnownTimeRule.Recorded;
   }
 
   private long[] convertKnownTimes(ColumnCells eventCells, long[] eventTimes, long firstOrdinal) {
@@ -72,7 +77,9 @@ public final class FileTimes {
         ColumnCells cells =
             TimeCells.decode(mapping, eventCells.chunk(), mapping.knownTimeIndexes());
         long[] times = rules.getKnownConverter().convertTimes(cells);
-        if (!isExport()) { knownOutliers.addTimes(times, cells, firstOrdinal); }
+        if (!isExport()) {
+          knownOutliers.addTimes(times, cells, firstOrdinal);
+        }
         yield checkKnownTimes(times, cells, rules.getKnownConverter());
       }
       case KnownTimeRule.Delayed(long delayNanos) -> {

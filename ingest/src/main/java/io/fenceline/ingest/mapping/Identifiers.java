@@ -1,7 +1,7 @@
 package io.fenceline.ingest.mapping;
 
-import io.fenceline.core.FencelineException;
 import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
 import io.fenceline.core.record.ColumnType;
 import io.fenceline.core.record.ValueColumn;
 import io.fenceline.ingest.table.SourceColumn;
@@ -50,7 +50,8 @@ final class Identifiers {
   }
 
   /** Refuses the first identifier among {@code cells} that became a number in {@code numbers}. */
-  static void refuseIdentifiers(ColumnCells cells, ValueColumn numbers, boolean isExport) { Boolean hasFractions = null;
+  static void refuseIdentifiers(ColumnCells cells, ValueColumn numbers, boolean isExport) {
+    Boolean hasFractions = null;
     for (int row = findCandidate(cells, 0); row >= 0; row = findCandidate(cells, row + 1)) {
       String text = String.valueOf(cells.column().getText(row)).strip();
       boolean isCode = isCode(text);
@@ -63,15 +64,16 @@ final class Identifiers {
       }
       if (!numbers.isNull(row)
           && (isCode || (numbers.type() == ColumnType.FLOAT64 && isInexactInteger(text)))) {
-        FencelineException refusal = cells.createError(
-            ErrorCode.INVALID_INPUT,
-            row,
-            ("resembles an identifier, which this %1$s column would not keep as written. Give a new"
-                    + " column or dataset the type with --type COLUMN=%2$s, or accept the number"
-                    + " with --type COLUMN=%1$s")
-                .formatted(
-                    numbers.type() == ColumnType.FLOAT64 ? "float64" : "int64",
-                    isCode ? "string" : "int64 or COLUMN=string"));
+        FencelineException refusal =
+            cells.createError(
+                ErrorCode.INVALID_INPUT,
+                row,
+                ("resembles an identifier, which this %1$s column would not keep as written. Give a new"
+                        + " column or dataset the type with --type COLUMN=%2$s, or accept the number"
+                        + " with --type COLUMN=%1$s")
+                    .formatted(
+                        numbers.type() == ColumnType.FLOAT64 ? "float64" : "int64",
+                        isCode ? "string" : "int64 or COLUMN=string"));
         throw isExport && !isCode ? new LateIntegerException(cells.name(), refusal) : refusal;
       }
     }

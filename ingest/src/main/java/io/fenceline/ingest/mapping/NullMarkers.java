@@ -20,7 +20,8 @@ final class NullMarkers {
 
   /** These only ever mark a missing value, as do the texts that start with {@code #N/A}. */
   private static final Set<String> MARKERS =
-      Set.of("n/a", "n.a.", "n.a", "<na>", "#na", "nan", "-nan", "\\n", "n/m", "n.m.", "#nv",
+      Set.of(
+          "n/a", "n.a.", "n.a", "<na>", "#na", "nan", "-nan", "\\n", "n/m", "n.m.", "#nv",
           "#value!", "#div/0!", "#num!", "#ref!", "#name?", "#null!");
 
   private static final String MARKER_PREFIX = "#N/A";
@@ -32,7 +33,9 @@ final class NullMarkers {
   private final Set<String> stringValues = new HashSet<>();
 
   NullMarkers(ReadOptions options, String columnName) {
-    options.nullValues().stream().filter(CODE.asMatchPredicate().negate()).forEach(stringValues::add);
+    options.nullValues().stream()
+        .filter(CODE.asMatchPredicate().negate())
+        .forEach(stringValues::add);
     List<String> names = List.copyOf(options.columnNullValues().keySet());
     for (int index : ColumnNames.findMatches(names, columnName)) {
       stringValues.addAll(options.columnNullValues().getOrDefault(names.get(index), List.of()));

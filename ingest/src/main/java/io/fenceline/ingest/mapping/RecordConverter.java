@@ -1,11 +1,8 @@
 package io.fenceline.ingest.mapping;
 
-import io.fenceline.ingest.mapping.ValueConverter.Origin;
-import io.fenceline.client.ingest.InputFormat;
-import java.util.concurrent.ConcurrentSkipListSet;
-import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
+import io.fenceline.client.ingest.InputFormat;
 import io.fenceline.client.ingest.ReadOptions;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
@@ -16,6 +13,7 @@ import io.fenceline.core.record.Schema;
 import io.fenceline.core.record.StringDictionary;
 import io.fenceline.core.record.ValueColumn;
 import io.fenceline.ingest.SourceMetadata;
+import io.fenceline.ingest.mapping.ValueConverter.Origin;
 import io.fenceline.ingest.table.ColumnNames;
 import io.fenceline.ingest.table.SourceChunk;
 import io.fenceline.ingest.table.SourceColumn;
@@ -23,6 +21,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -57,7 +57,10 @@ public final class RecordConverter {
     this.schema = schema;
     this.times = times;
     keySeparator = options.getKeySeparator();
-    Origin origin = mapping.hasExportLayout() ? Origin.EXPORT : options.format() == InputFormat.NATIVE ? Origin.NATIVE_BATCH : Origin.OTHER;
+    Origin origin =
+        mapping.hasExportLayout()
+            ? Origin.EXPORT
+            : options.format() == InputFormat.NATIVE ? Origin.NATIVE_BATCH : Origin.OTHER;
     valueConverter = new ValueConverter(new TextValues(options), origin, notes::add);
     String fileKey = mapping.fileKey();
     if (fileKey != null

@@ -1,8 +1,9 @@
 package io.fenceline.ingest.mapping;
 
-import io.fenceline.client.ingest.InputFormat;
-import static java.util.stream.Collectors.toSet;
 import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toSet;
+
+import io.fenceline.client.ingest.InputFormat;
 import io.fenceline.client.ingest.ReadOptions;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
@@ -23,7 +24,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.IntFunction;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -59,7 +59,7 @@ public final class SchemaResolver {
     this.options = options;
     spelling = new TextValues(options);
     unusedTypeNames = new TreeSet<>(options.types().keySet());
-unusedNullValueNames = new TreeSet<>(options.columnNullValues().keySet());
+    unusedNullValueNames = new TreeSet<>(options.columnNullValues().keySet());
     for (Schema.Column column : datasetSchema.columns()) {
       knownNames.add(column.name());
       fixedTypes.put(column.name(), column.type());
@@ -99,7 +99,8 @@ unusedNullValueNames = new TreeSet<>(options.columnNullValues().keySet());
         throw file.createError("two columns both become the dataset's column '" + name + "'");
       }
       applyDeclaredType(name, index, mapping);
-      addNameNote(name, mapping.names().get(index), mapping.names()); }
+      addNameNote(name, mapping.names().get(index), mapping.names());
+    }
     unusedNullValueNames.removeIf(name -> ColumnNames.hasMatch(mapping.names(), name));
     unusedTypeNames.removeIf(name ->
         ColumnNames.findMatches(mapping.names(), name).stream()
@@ -112,7 +113,8 @@ unusedNullValueNames = new TreeSet<>(options.columnNullValues().keySet());
   }
 
   /** Learns types from {@code chunk}. Returns whether all the file's columns now have one. */
-  public boolean inferTypes(Map<String, Integer> indexesByName, ColumnMapping mapping, SourceChunk chunk) {
+  public boolean inferTypes(
+      Map<String, Integer> indexesByName, ColumnMapping mapping, SourceChunk chunk) {
     boolean isComplete = addTypes(indexesByName, index -> inferType(mapping, chunk, index));
     indexesByName.forEach((name, index) -> {
       if (findType(name) == null) {
@@ -127,7 +129,8 @@ unusedNullValueNames = new TreeSet<>(options.columnNullValues().keySet());
     SourceColumn column = chunk.decoder().apply(columnIndex);
     NullMarkers markers = spelling.getNullMarkers(mapping.names().get(columnIndex));
     boolean hasFinalTypes = mapping.hasExportLayout() || options.format() == InputFormat.NATIVE;
-    return !hasFinalTypes && TypeInference.findMarkerAmongAmounts(column, chunk.rowCount(), markers) >= 0
+    return !hasFinalTypes
+            && TypeInference.findMarkerAmongAmounts(column, chunk.rowCount(), markers) >= 0
         ? null
         : TypeInference.inferType(column, chunk.rowCount(), markers);
   }
@@ -146,13 +149,17 @@ unusedNullValueNames = new TreeSet<>(options.columnNullValues().keySet());
         markerNames.add(name);
       }
       String text = markers.hasCodes() ? column.getText(row) : null;
-      if (text != null && markers.isCode(text) && !Character.isDigit(text.charAt(0)) && !ambiguitiesByName.containsKey(name)) {
+      if (text != null
+          && markers.isCode(text)
+          && !Character.isDigit(text.charAt(0))
+          && !ambiguitiesByName.containsKey(name)) {
         ambiguitiesByName.put(
             name,
             cells.createError(
                 ErrorCode.INVALID_ARGUMENT,
                 row,
-                "is a --null-value, but the column has no other value, so it can be a code. Choose --type COLUMN=float64 or COLUMN=string, or name the flag's column with --column-null-value COLUMN=" + text));
+                "is a --null-value, but the column has no other value, so it can be a code. Choose --type COLUMN=float64 or COLUMN=string, or name the flag's column with --column-null-value COLUMN="
+                    + text));
       }
     }
   }
@@ -196,9 +203,11 @@ unusedNullValueNames = new TreeSet<>(options.columnNullValues().keySet());
     if (!unusedNullValueNames.isEmpty()) {
       throw new FencelineException(
           ErrorCode.INVALID_ARGUMENT,
-          "--column-null-value names %s, but the value columns are %s".formatted(unusedNullValueNames, usedNames));
+          "--column-null-value names %s, but the value columns are %s"
+              .formatted(unusedNullValueNames, usedNames));
     }
-    List<Schema.Column> columns = new ArrayList<>(); for (String name : usedNames) {
+    List<Schema.Column> columns = new ArrayList<>();
+    for (String name : usedNames) {
       if (findType(name) == null && ambiguitiesByName.containsKey(name)) {
         throw ambiguitiesByName.get(name);
       }
@@ -233,8 +242,10 @@ unusedNullValueNames = new TreeSet<>(options.columnNullValues().keySet());
     String knownName = knownNames.get(matches.getFirst());
     boolean isDistinct =
         sourceNames.contains(knownName)
-            || distinctNameSets.stream().anyMatch(names -> names.contains(name) && names.contains(knownName));
-    return isDistinct ? name : knownName; }
+            || distinctNameSets.stream()
+                .anyMatch(names -> names.contains(name) && names.contains(knownName));
+    return isDistinct ? name : knownName;
+  }
 
   private void addNameNote(String name, String sourceName, List<String> sourceNames) {
     if (!name.equals(sourceName)) {
@@ -242,7 +253,9 @@ unusedNullValueNames = new TreeSet<>(options.columnNullValues().keySet());
     } else if (!knownNames.contains(name)) {
       knownNames.stream()
           .filter(knownName -> knownName.equalsIgnoreCase(name) && !sourceNames.contains(knownName))
-          .forEach(knownName -> notes.add("Column '%s' is stored as a new column beside '%s'".formatted(name, knownName)));
+          .forEach(knownName ->
+              notes.add(
+                  "Column '%s' is stored as a new column beside '%s'".formatted(name, knownName)));
     }
   }
 

@@ -29,11 +29,13 @@ public final class TimeOfDayCheck {
 
   /** Digits such as 930 or 093000.25, or a count since midnight. */
   private static final Pattern NUMERIC_TIME =
-      Pattern.compile("\\d{1,2}:\\d\\d.*|\\d{3,}+(\\.\\d++(E\\d++)?)?|\\d\\.\\d++E\\d++|\\d\\d?\\.\\d\\d\\.\\d\\d.*");
+      Pattern.compile(
+          "\\d{1,2}:\\d\\d.*|\\d{3,}+(\\.\\d++(E\\d++)?)?|\\d\\.\\d++E\\d++|\\d\\d?\\.\\d\\d\\.\\d\\d.*");
 
   private static final Pattern HOUR = Pattern.compile("([01]?\\d|2[0-4])(\\.0)?");
   private static final Pattern TIME_NAME =
-      Pattern.compile("(.*(trade|exec|quote|event|local|utc))?(time|tm)(m|ms|us|ns|utc|et)?|tod|.*(hhmm|ofday|sincemidnight).*|uhrzeit|zeit|heure|hora");
+      Pattern.compile(
+          "(.*(trade|exec|quote|event|local|utc))?(time|tm)(m|ms|us|ns|utc|et)?|tod|.*(hhmm|ofday|sincemidnight).*|uhrzeit|zeit|heure|hora");
   private static final Pattern POSSIBLE_TIME_NAME = Pattern.compile("time|tm$|hour|clock|stamp");
   private static final Pattern NON_LETTERS = Pattern.compile("[^a-z]");
   private static final int MAX_SAMPLE_COUNT = 10_000;
@@ -44,13 +46,14 @@ public final class TimeOfDayCheck {
   public static void checkColumns(
       TimeRules rules, ColumnMapping mapping, SourceChunk chunk, Collection<Integer> indexes) {
     findEventDates(rules, mapping, chunk)
-        .ifPresent(dates -> indexes.stream()
-            .map(index -> ColumnCells.decode(mapping, chunk, index))
-            .filter(cells -> hasTimesOfDay(cells, dates.name()))
-            .findFirst()
-            .ifPresent(cells -> {
-              throw createError(dates, cells.name());
-            }));
+        .ifPresent(dates ->
+            indexes.stream()
+                .map(index -> ColumnCells.decode(mapping, chunk, index))
+                .filter(cells -> hasTimesOfDay(cells, dates.name()))
+                .findFirst()
+                .ifPresent(cells -> {
+                  throw createError(dates, cells.name());
+                }));
   }
 
   /** Checks the columns that {@code --columns} leaves out, if their names suggest a time. */
@@ -90,8 +93,10 @@ public final class TimeOfDayCheck {
       return Optional.empty();
     }
     ColumnCells cells = TimeCells.decode(mapping, chunk, mapping.eventTimeIndexes());
-    boolean isExport = mapping.hasExportLayout() && String.valueOf(cells.column().getText(0)).endsWith("Z");
-    return !isExport && TimeSampleChecks.countDates(rules.getEventConverter(), cells) == chunk.rowCount()
+    boolean isExport =
+        mapping.hasExportLayout() && String.valueOf(cells.column().getText(0)).endsWith("Z");
+    return !isExport
+            && TimeSampleChecks.countDates(rules.getEventConverter(), cells) == chunk.rowCount()
         ? Optional.of(cells)
         : Optional.empty();
   }
@@ -105,10 +110,13 @@ public final class TimeOfDayCheck {
     if (TIME_NAME.matcher(name).matches()
         || name.equals(dateLetters.replaceAll("date|day", "time"))
         || name.equals(dateLetters.replaceAll("dt$", "tm"))) {
-      return listNonZeroTexts(cells).anyMatch(NUMERIC_TIME.asMatchPredicate().or(CLOCK_TIME.asMatchPredicate()));
+      return listNonZeroTexts(cells)
+          .anyMatch(NUMERIC_TIME.asMatchPredicate().or(CLOCK_TIME.asMatchPredicate()));
     }
     return listNonZeroTexts(cells).allMatch(CLOCK_TIME.asMatchPredicate())
-        && listNonZeroTexts(cells).anyMatch(text -> POSSIBLE_TIME_NAME.matcher(name).find() || !RATIO.matcher(text).matches());
+        && listNonZeroTexts(cells)
+            .anyMatch(
+                text -> POSSIBLE_TIME_NAME.matcher(name).find() || !RATIO.matcher(text).matches());
   }
 
   /** Daily files fill a column of times with zeros. */

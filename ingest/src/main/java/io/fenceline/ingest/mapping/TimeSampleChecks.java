@@ -1,6 +1,5 @@
 package io.fenceline.ingest.mapping;
 
-import io.fenceline.client.ingest.ReadOptions;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.ingest.table.SourceChunk;
 import io.fenceline.ingest.table.SourceColumn;
@@ -8,18 +7,14 @@ import java.time.LocalDate;
 import java.time.LocalTime;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collection;
 import java.util.List;
-import java.util.Locale;
 import java.util.Optional;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Checks a file's first chunk for times that are valid, but not read as the user intends. */
 public final class TimeSampleChecks {
   /** A time before 2262 that is read with too fine a unit lies this close to the epoch. */
   private static final long MAX_MISSCALED_TIME = Long.MAX_VALUE / 1000;
-
 
   private TimeSampleChecks() {}
 

@@ -1,21 +1,22 @@
 package io.fenceline.ingest.mapping;
 
-import io.fenceline.core.record.ValueColumn;
-import java.util.stream.Stream;
-import java.util.Set;
-import java.util.Map;
 import static java.util.Objects.requireNonNull;
-import static java.util.stream.Collectors.toSet;
 import static java.util.stream.Collectors.partitioningBy;
+import static java.util.stream.Collectors.toSet;
+
 import io.fenceline.core.record.ColumnType;
+import io.fenceline.core.record.ValueColumn;
 import io.fenceline.ingest.table.SourceColumn;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,12 +40,14 @@ final class TypeInference {
 
   private TypeInference() {}
 
-  /** Returns null if the chunk holds only nulls of no declared type. */ static @Nullable ColumnType inferType(SourceColumn column, int rowCount, NullMarkers markers) {
+  /** Returns null if the chunk holds only nulls of no declared type. */
+  static @Nullable ColumnType inferType(SourceColumn column, int rowCount, NullMarkers markers) {
     return switch (column) {
       case SourceColumn.Typed typed -> typed.column().type();
       case SourceColumn.Decimals decimals -> inferDecimalType(decimals);
       case SourceColumn.Timestamps _ -> ColumnType.STRING;
-      case SourceColumn.Text text -> text.hasExportedString() ? ColumnType.STRING : inferTextType(text, rowCount, markers);
+      case SourceColumn.Text text ->
+          text.hasExportedString() ? ColumnType.STRING : inferTextType(text, rowCount, markers);
     };
   }
 
@@ -58,16 +61,21 @@ final class TypeInference {
   }
 
   private static @Nullable ColumnType inferTextType(
-      SourceColumn.Text column, int rowCount, NullMarkers markers) { List<String> samples = new ArrayList<>();
+      SourceColumn.Text column, int rowCount, NullMarkers markers) {
+    List<String> samples = new ArrayList<>();
     List<String> literals = new ArrayList<>();
     boolean hasLiteralNull = false;
-    for (int row = 0; row < rowCount && samples.size() + literals.size() < MAX_SAMPLE_COUNT; row++) {
+    for (int row = 0;
+        row < rowCount && samples.size() + literals.size() < MAX_SAMPLE_COUNT;
+        row++) {
       String text = column.getText(row);
       if (text == null || markers.isNull(text, false, ColumnType.FLOAT64)) {
         // Some writers spell a missing number "", which must not outvote a sparse column's numbers.
         hasLiteralNull |=
             column.isLiteral()[row]
-                && (text == null || !(markers.getStatedValues().contains(text) || NullMarkers.isMissingMarker(text)));
+                && (text == null
+                    || !(markers.getStatedValues().contains(text)
+                        || NullMarkers.isMissingMarker(text)));
       } else if (column.isLiteral()[row]) {
         literals.add(text);
       } else {
@@ -92,11 +100,15 @@ final class TypeInference {
         samples.stream().collect(partitioningBy(NUMBER_LIKE.asMatchPredicate(), toSet()));
     Set<String> numbers = requireNonNull(textsByIsNumber.get(true));
     long wordCount =
-        Stream.concat(requireNonNull(textsByIsNumber.get(false)).stream(), literals.stream()).distinct().count();
+        Stream.concat(requireNonNull(textsByIsNumber.get(false)).stream(), literals.stream())
+            .distinct()
+            .count();
     return wordCount > 0
         && wordCount <= MAX_MARKER_COUNT
-        && 2L * samples.stream().filter(numbers::contains).count() < samples.size() + literals.size()
-        && numbers.stream().noneMatch(text -> Identifiers.isCode(text) || Identifiers.isInexactInteger(text))
+        && 2L * samples.stream().filter(numbers::contains).count()
+            < samples.size() + literals.size()
+        && numbers.stream()
+            .noneMatch(text -> Identifiers.isCode(text) || Identifiers.isInexactInteger(text))
         && (numbers.stream().anyMatch(FRACTION.asMatchPredicate())
             || numbers.stream().filter(text -> text.length() > 2).count() > wordCount);
   }
@@ -106,7 +118,8 @@ final class TypeInference {
    * are amounts, or -1. A data frame reads such a column of a text file as strings.
    */
   static int findMarkerAmongAmounts(SourceColumn column, int rowCount, NullMarkers markers) {
-    if (!(column instanceof SourceColumn.Typed(ValueColumn strings, _)) || strings.type() != ColumnType.STRING) {
+    if (!(column instanceof SourceColumn.Typed(ValueColumn strings, _))
+        || strings.type() != ColumnType.STRING) {
       return -1;
     }
     int markerRow = -1;
@@ -150,7 +163,10 @@ final class TypeInference {
       }
     }
     return samples.stream()
-            .anyMatch(text -> !text.contains(".") && Identifiers.isInexactInteger(text) && !TypeLimits.isLongLimit(text))
+            .anyMatch(text ->
+                !text.contains(".")
+                    && Identifiers.isInexactInteger(text)
+                    && !TypeLimits.isLongLimit(text))
         ? ColumnType.STRING
         : ColumnType.FLOAT64;
   }

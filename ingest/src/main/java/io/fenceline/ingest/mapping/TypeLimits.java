@@ -89,7 +89,9 @@ final class TypeLimits {
 
   private static boolean isIntLimit(ValueColumn numbers, int row) {
     double value = getNumber(numbers, row);
-    return Math.abs(value) == Integer.MAX_VALUE || value == Integer.MIN_VALUE || value == 0x1p32 - 1;
+    return Math.abs(value) == Integer.MAX_VALUE
+        || value == Integer.MIN_VALUE
+        || value == 0x1p32 - 1;
   }
 
   /** A counter or an amount can pass a limit of 32 bits, and then has other values near it. */

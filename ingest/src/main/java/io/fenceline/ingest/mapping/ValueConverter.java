@@ -1,8 +1,5 @@
 package io.fenceline.ingest.mapping;
 
-import java.util.function.Consumer;
-import java.util.HashSet;
-import java.util.Set;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.fenceline.core.ErrorCode;
@@ -15,9 +12,12 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.math.BigDecimal;
 import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -37,10 +37,17 @@ final class ValueConverter {
   private final Consumer<String> notes;
 
   /** The writer of the values. Only those of another program can be {@link TypeLimits markers}. */
-  enum Origin { EXPORT, NATIVE_BATCH, OTHER }
+  enum Origin {
+    EXPORT,
+    NATIVE_BATCH,
+    OTHER
+  }
 
-
-  ValueConverter(TextValues spelling, Origin origin, Consumer<String> notes) { this.spelling = spelling; this.origin = origin; this.notes = notes; }
+  ValueConverter(TextValues spelling, Origin origin, Consumer<String> notes) {
+    this.spelling = spelling;
+    this.origin = origin;
+    this.notes = notes;
+  }
 
   /** Converts a value column. Only its {@code --type} lets an identifier become a number. */
   ValueColumn convertValueColumn(ColumnCells cells, ColumnType type) {
@@ -66,7 +73,9 @@ final class ValueConverter {
     NullMarkers markers = spelling.getNullMarkers(cells.name());
     Set<String> keptCodes = new HashSet<>();
     for (int row = 0; markers.hasCodes() && row < cells.chunk().rowCount(); row++) {
-      if (strings.getValue(row) instanceof String text && markers.isCode(text) && keptCodes.add(text)) {
+      if (strings.getValue(row) instanceof String text
+          && markers.isCode(text)
+          && keptCodes.add(text)) {
         // Such a flag has no effect on numbers, so it is meant for some string column.
         if (NullMarkers.isNullAmongNumbers(text)) {
           throw cells.createError(
@@ -92,7 +101,8 @@ final class ValueConverter {
           case SourceColumn.Typed _, SourceColumn.Decimals _
               when type == ColumnType.STRING && holdsFractions(cells) ->
               spellFloats(convertValues(cells, ColumnType.FLOAT64), cells);
-          case SourceColumn.Typed typed -> convertTyped(cells, markNullFloats(cells.name(), typed), type);
+          case SourceColumn.Typed typed ->
+              convertTyped(cells, markNullFloats(cells.name(), typed), type);
           case SourceColumn.Decimals decimals when type == ColumnType.FLOAT64 ->
               roundDecimals(decimals.cells());
           default -> parseCells(cells, type);
@@ -195,7 +205,8 @@ final class ValueConverter {
   }
 
   private ValueColumn convertTyped(ColumnCells cells, ValueColumn source, ColumnType type) {
-    if (source.type() == type && (type != ColumnType.STRING || canKeepStrings(cells.name(), source))) {
+    if (source.type() == type
+        && (type != ColumnType.STRING || canKeepStrings(cells.name(), source))) {
       return source;
     }
     if (source.type() == ColumnType.INT64 && type == ColumnType.FLOAT64) {
@@ -252,7 +263,7 @@ final class ValueConverter {
   }
 
   private boolean canKeepStrings(String columnName, ValueColumn column) {
-NullMarkers markers = spelling.getNullMarkers(columnName);
+    NullMarkers markers = spelling.getNullMarkers(columnName);
     return Arrays.stream(column.dictionary())
         .allMatch(text ->
             isValidString(text, MAX_STRING_LENGTH)
@@ -283,7 +294,7 @@ NullMarkers markers = spelling.getNullMarkers(columnName);
     boolean[] nulls = new boolean[cells.chunk().rowCount()];
     var dictionary = new StringDictionary();
     NullMarkers markers = spelling.getNullMarkers(cells.name());
-boolean hasNullNumbers = !spelling.listNullNumbers(cells.name(), type).isEmpty();
+    boolean hasNullNumbers = !spelling.listNullNumbers(cells.name(), type).isEmpty();
     long[] values =
         cells.convertCells(row -> {
           long plain =

@@ -1,13 +1,13 @@
 package io.fenceline.ingest.table;
 
-import java.util.stream.Stream;
-import java.util.Objects;
-import java.util.Collection;
 import io.fenceline.client.ingest.ReadOptions;
+import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Compares column names as people do: {@code Event Time} is {@code event_time}. */
 public final class ColumnNames {
@@ -27,7 +27,11 @@ public final class ColumnNames {
   /** Returns the names of the columns that {@code options} state. */
   static Stream<String> listStatedNames(ReadOptions options) {
     return Stream.concat(
-        Stream.of(options.key(), options.columns(), options.types().keySet(), options.columnNullValues().keySet())
+        Stream.of(
+                options.key(),
+                options.columns(),
+                options.types().keySet(),
+                options.columnNullValues().keySet())
             .flatMap(Collection::stream),
         Stream.of(options.eventTime(), options.knownTime(), options.recordId(), options.deleted())
             .filter(Objects::nonNull)

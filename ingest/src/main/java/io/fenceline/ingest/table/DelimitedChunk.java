@@ -1,13 +1,13 @@
 package io.fenceline.ingest.table;
 
-import io.fenceline.ingest.table.DelimitedReader.Dialect;
-import java.nio.CharBuffer;
-import java.util.regex.Pattern;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import io.fenceline.ingest.table.DelimitedReader.Dialect;
+import java.nio.CharBuffer;
 import java.util.BitSet;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Data rows of delimited text, which the first thread that needs them parses. Thread-safe. */
@@ -18,17 +18,19 @@ final class DelimitedChunk {
   private final SourceFile file;
   private final DelimitedReader.Header header;
   private final Dialect dialect;
-private final DelimitedSplitter.Block block;
+  private final DelimitedSplitter.Block block;
   private final List<Integer> columnIndexes;
   private @Nullable Rows parsedRows;
 
   DelimitedChunk(
       SourceFile file,
-      DelimitedReader.Header header, Dialect dialect, DelimitedSplitter.Block block,
+      DelimitedReader.Header header,
+      Dialect dialect,
+      DelimitedSplitter.Block block,
       List<Integer> columnIndexes) {
     this.file = file;
     this.header = header;
-this.dialect = dialect;
+    this.dialect = dialect;
     this.block = block;
     this.columnIndexes = columnIndexes;
   }
@@ -39,7 +41,8 @@ this.dialect = dialect;
     for (int row = 0; rows.hasEncodingError && row < block.rowCount(); row++) {
       String text = requireNonNullElse(column.getText(row), "");
       boolean canHoldNuls = dialect != Dialect.OTHER && column.isLiteral()[row];
-      file.checkEncoding(rows.lineNumbers[row], canHoldNuls ? SHORT_NUL_RUN.matcher(text).replaceAll(" ") : text);
+      file.checkEncoding(
+          rows.lineNumbers[row], canHoldNuls ? SHORT_NUL_RUN.matcher(text).replaceAll(" ") : text);
     }
     return column;
   }
@@ -67,7 +70,7 @@ this.dialect = dialect;
     private final BitSet columnsWithUnquotedCell = new BitSet();
     private int rowCount;
     private boolean hasEnclosedRows;
- private boolean isExportRow;
+    private boolean isExportRow;
 
     @Override
     public void addField(int index, char[] buffer, int start, int end, boolean isQuoted) {
@@ -86,7 +89,8 @@ this.dialect = dialect;
       boolean isLiteral =
           isQuoted
               && !header.isQuoted()
-              && (new String(buffer, start, end - start).indexOf(header.delimiter()) < 0 || (dialect != Dialect.OTHER && index == 0));
+              && (new String(buffer, start, end - start).indexOf(header.delimiter()) < 0
+                  || (dialect != Dialect.OTHER && index == 0));
       boolean isEscaped =
           dialect == Dialect.SPREADSHEET_EXPORT
               && ExportLayout.isEscapedFormula(CharBuffer.wrap(buffer, start, end - start));

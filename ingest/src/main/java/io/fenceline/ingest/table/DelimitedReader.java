@@ -41,7 +41,10 @@ final class DelimitedReader implements FormatReader {
     dialect = identifyDialect(options);
     columnNames =
         header.names().stream()
-            .map(name -> dialect == Dialect.SPREADSHEET_EXPORT && ExportLayout.isEscapedFormula(name) ? name.substring(1) : name)
+            .map(name ->
+                dialect == Dialect.SPREADSHEET_EXPORT && ExportLayout.isEscapedFormula(name)
+                    ? name.substring(1)
+                    : name)
             .toList();
     splitter = new DelimitedSplitter(file, options.getCharset(), header.delimiter());
     for (int count = 0; count < header.rowCount(); count++) {
@@ -83,7 +86,10 @@ final class DelimitedReader implements FormatReader {
   private Dialect identifyDialect(ReadOptions options) throws IOException {
     // Another writer must quote the numbers that have commas.
     boolean hasNumberFormat = options.decimalComma() || options.thousandsSeparator() != null;
-    if (!ExportLayout.hasExportNames(header.names()) || header.delimiter() != ',' || header.isQuoted() || hasNumberFormat) {
+    if (!ExportLayout.hasExportNames(header.names())
+        || header.delimiter() != ','
+        || header.isQuoted()
+        || hasNumberFormat) {
       return Dialect.OTHER;
     }
     return file.hasByteOrderMark() ? Dialect.SPREADSHEET_EXPORT : Dialect.EXPORT;

@@ -77,12 +77,14 @@ final class HeaderFinder {
                   + " Name its %d columns in order with --column-names")
               .formatted(options.getEventTimeName(), widestHeader.names().size()));
     }
-    if (widestHeader.rowCount() > 1 && !PartitionDirectories.selectValues(file.name(), options).isEmpty()) {
+    if (widestHeader.rowCount() > 1
+        && !PartitionDirectories.selectValues(file.name(), options).isEmpty()) {
       throw file.createError(
           "no row names the column '%s', and line %d is wider than the first row. Name the columns with --column-names and --header-rows"
               .formatted(options.getEventTimeName(), widestHeader.lineNumber()));
     }
-    return widestHeader; }
+    return widestHeader;
+  }
 
   /** Accepts {@code delimiter} if the first data row has a field for each given name. */
   private @Nullable Header applyGivenNames(DelimitedSplitter splitter, char delimiter)
@@ -121,7 +123,8 @@ final class HeaderFinder {
       return indexes;
     }
     // If a partition directory has the date, the time of day or the key identifies the header.
-    List<String> partitionNames = List.copyOf(PartitionDirectories.parseValues(file.name()).keySet());
+    List<String> partitionNames =
+        List.copyOf(PartitionDirectories.parseValues(file.name()).keySet());
     return Stream.of(List.of(name.split(",", -1)), options.key(), List.of(ReadOptions.KEY))
         .flatMap(List::stream)
         .filter(part -> !ColumnNames.hasMatch(partitionNames, part))

@@ -76,7 +76,8 @@ record HeaderRow(long lineNumber, List<String> cells, int width, boolean isQuote
       // One more than the limit is enough for the error.
       if (index <= TableReader.MAX_COLUMN_COUNT) {
         String cell = new String(buffer, start, end - start);
- cells.add(quotedPrefixCount == 0 && ExportLayout.hasExportNames(cells) ? cell : cell.strip());
+        cells.add(
+            quotedPrefixCount == 0 && ExportLayout.hasExportNames(cells) ? cell : cell.strip());
       }
       quotedPrefixCount += isQuoted && quotedPrefixCount == index ? 1 : 0;
     }

@@ -1,8 +1,8 @@
 package io.fenceline.ingest.table;
 
-import io.fenceline.client.ingest.ReadOptions;
 import static java.util.Objects.requireNonNull;
 
+import io.fenceline.client.ingest.ReadOptions;
 import io.fenceline.core.Codec;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.record.StringDictionary;
@@ -225,7 +225,10 @@ final class JsonLinesBlock {
           }
           builder.setCell(row, text.toCharArray(), 0, text.length(), isLiteral(token, text));
           if (token.isNumeric()) {
-            builder.markJsonNumber(row); } else if (isExportRow && fieldIndex > ExportLayout.DELETED_INDEX && token == JsonToken.VALUE_STRING) {
+            builder.markJsonNumber(row);
+          } else if (isExportRow
+              && fieldIndex > ExportLayout.DELETED_INDEX
+              && token == JsonToken.VALUE_STRING) {
             builder.markExportedString(row);
           }
         }

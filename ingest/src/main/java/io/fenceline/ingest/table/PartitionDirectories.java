@@ -10,7 +10,9 @@ import java.util.Map;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
-/** Reads the directories of a partitioned table, such as {@code symbol=ACME}, from a file's name. */
+/**
+ * Reads the directories of a partitioned table, such as {@code symbol=ACME}, from a file's name.
+ */
 public final class PartitionDirectories {
   private static final String NULL_VALUE = "__HIVE_DEFAULT_PARTITION__";
   private static final Pattern SEPARATOR = Pattern.compile("[/\\\\]");

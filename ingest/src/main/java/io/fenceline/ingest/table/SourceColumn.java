@@ -22,7 +22,14 @@ public sealed interface SourceColumn {
    * @param isLiteral marks the cells that the file quotes in order to say that they are strings
    * @param jsonNumbers marks the cells that JSON spells, whatever the options say of numbers
    * @param hasExportedString whether a row in the {@link ExportLayout} has a string here
- */ record Text(char[] characters, int[] starts, int[] ends, boolean[] isLiteral, BitSet jsonNumbers, boolean hasExportedString)
+   */
+  record Text(
+      char[] characters,
+      int[] starts,
+      int[] ends,
+      boolean[] isLiteral,
+      BitSet jsonNumbers,
+      boolean hasExportedString)
       implements SourceColumn {
     public Text(char[] characters, int[] starts, int[] ends, boolean[] isLiteral) {
       this(characters, starts, ends, isLiteral, new BitSet(), false);

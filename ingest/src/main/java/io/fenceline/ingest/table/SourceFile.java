@@ -1,7 +1,5 @@
 package io.fenceline.ingest.table;
 
-import org.apache.commons.io.ByteOrderMark;
-import java.util.Arrays;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import java.io.BufferedInputStream;
@@ -18,8 +16,10 @@ import java.nio.charset.CharsetDecoder;
 import java.nio.charset.CodingErrorAction;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 import org.apache.commons.compress.utils.SeekableInMemoryByteChannel;
+import org.apache.commons.io.ByteOrderMark;
 import org.apache.commons.io.IOUtils;
 
 /**
@@ -108,7 +108,8 @@ public record SourceFile(String name, long lineOffset, Content content) {
 
   boolean hasByteOrderMark() throws IOException {
     try (InputStream input = openStream()) {
-      return Arrays.equals(input.readNBytes(ByteOrderMark.UTF_8.length()), ByteOrderMark.UTF_8.getBytes());
+      return Arrays.equals(
+          input.readNBytes(ByteOrderMark.UTF_8.length()), ByteOrderMark.UTF_8.getBytes());
     }
   }
 

@@ -57,7 +57,8 @@ public final class TableReader implements AutoCloseable {
       SourceFile file, ReadOptions options, @Nullable List<String> knownNames) {
     InputFormat format = options.format() == null ? readFormat(file) : options.format();
     boolean isPartitioned = !PartitionDirectories.parseValues(file.name()).isEmpty();
- try { FormatReader reader =
+    try {
+      FormatReader reader =
           switch (format) {
             case CSV -> new DelimitedReader(file, options);
             case JSONL -> new JsonLinesReader(file, options, isPartitioned ? null : knownNames);
@@ -65,7 +66,8 @@ public final class TableReader implements AutoCloseable {
             case ARROW -> ArrowIpcReader.open(file);
             case NATIVE -> new NativeBatchReader(file);
           };
-      return new TableReader(file, format, isPartitioned ? new PartitionReader(reader, file, options) : reader);
+      return new TableReader(
+          file, format, isPartitioned ? new PartitionReader(reader, file, options) : reader);
     } catch (IOException | RuntimeException e) {
       throw translateFailure(file, format, e);
     }

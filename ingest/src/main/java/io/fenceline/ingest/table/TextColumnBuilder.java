@@ -67,7 +67,8 @@ final class TextColumnBuilder {
 
   SourceColumn.Text build(int rowCount) {
     reserveRows(rowCount);
-    return new SourceColumn.Text(characters, starts, ends, literalFlags, jsonNumbers, hasExportedString);
+    return new SourceColumn.Text(
+        characters, starts, ends, literalFlags, jsonNumbers, hasExportedString);
   }
 
   /**

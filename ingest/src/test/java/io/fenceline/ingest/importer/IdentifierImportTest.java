@@ -65,7 +65,11 @@ class IdentifierImportTest {
   void readsPaddedNumbersIntoAColumnOfADeclaredType() {
     var fixture = new ImportFixture("'types': {'LOT': 'float64'}");
 
-    assertThat(fixture.importText("symbol,event_time,known_time,lot\nB,@,@,007\n".replace("@", TIME))).singleElement().asString().endsWith("|7.0");
+    assertThat(
+            fixture.importText("symbol,event_time,known_time,lot\nB,@,@,007\n".replace("@", TIME)))
+        .singleElement()
+        .asString()
+        .endsWith("|7.0");
   }
 
   @Test
@@ -124,7 +128,12 @@ class IdentifierImportTest {
     var fixture = new ImportFixture("");
     fixture.importText("symbol,event_time,known_time,LOT\nB,@,@,10\n".replace("@", TIME));
 
-    assertThat(fixture.importText("symbol,event_time,known_time,lot\nA,@,@,11\n".replace("@", TIME))).singleElement().asString().endsWith("|11.0"); assertThat(fixture.getSchema().columns()).map(column -> column.name()).containsExactly("LOT");
+    assertThat(
+            fixture.importText("symbol,event_time,known_time,lot\nA,@,@,11\n".replace("@", TIME)))
+        .singleElement()
+        .asString()
+        .endsWith("|11.0");
+    assertThat(fixture.getSchema().columns()).map(column -> column.name()).containsExactly("LOT");
   }
 
   private List<String> importColumn(ImportFixture fixture, String... cells) {

@@ -1,6 +1,5 @@
 package io.fenceline.ingest.importer;
 
-import java.util.Set;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -17,6 +16,7 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
@@ -36,7 +36,9 @@ class ImportSorterTest {
         new ImportSources(
             List.of(generateFile()),
             ImportRules.of(ImportRequest.of("d"), null, TimeContext.createLocal()),
-            Schema.of(), Set.of(), () -> false,
+            Schema.of(),
+            Set.of(),
+            () -> false,
             tasks);
     try (var sorter = new ImportSorter(sources, new ScratchSpace(directory), tasks)) {
       sorter.readRows();

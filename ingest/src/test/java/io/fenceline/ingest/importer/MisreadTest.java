@@ -1,22 +1,22 @@
 package io.fenceline.ingest.importer;
 
-import io.fenceline.core.ContentHash;
-import java.util.concurrent.CompletableFuture;
-import io.fenceline.ingest.mapping.TimeContext;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fenceline.client.ingest.ImportApi.ImportRequest;
 import io.fenceline.client.ingest.ReadOptions;
+import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.record.ColumnType;
 import io.fenceline.core.record.RecordBatch;
 import io.fenceline.core.record.Schema;
 import io.fenceline.ingest.TestRows;
 import io.fenceline.ingest.feed.FeedDecoder;
+import io.fenceline.ingest.mapping.TimeContext;
 import io.fenceline.ingest.table.SourceFile;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -38,7 +38,8 @@ class MisreadTest {
                 List.of(
                     createFile("1.csv", "symbol,date,%s\nA,2024-01-02,1".formatted(first)),
                     createFile("2.csv", "symbol,date,%s\nA,2024-01-03,2".formatted(second)),
-                    createFile("3.csv", "symbol,date,%s,%s\nA,2024-01-04,3,4".formatted(first, second))));
+                    createFile(
+                        "3.csv", "symbol,date,%s,%s\nA,2024-01-04,3,4".formatted(first, second))));
 
     assertThat(listValues(rows)).containsExactly("1.0|null", "null|2.0", "3.0|4.0");
   }
@@ -56,7 +57,8 @@ class MisreadTest {
 
   @Test
   void optionDoesNotSelectOneLetterNameInAnotherCase() {
-    assertThatThrownBy(() -> createFixture(", 'columns': ['P']").importText("symbol,date,p\nA,2024-01-02,1"))
+    assertThatThrownBy(
+            () -> createFixture(", 'columns': ['P']").importText("symbol,date,p\nA,2024-01-02,1"))
         .hasMessageContaining("there is no column 'P'");
   }
 
@@ -92,19 +94,23 @@ class MisreadTest {
   @ParameterizedTest
   @CsvSource({"ratio, 1:10", "lead_time, 120", "time_to_expiry, 365", "clock, 00:00:00"})
   void acceptsDatesBesideOtherValues(String name, String value) {
-    assertThat(createFixture("").importText("symbol,date,%s\nA,2024-01-02,%s".formatted(name, value)))
+    assertThat(
+            createFixture("").importText("symbol,date,%s\nA,2024-01-02,%s".formatted(name, value)))
         .hasSize(1);
   }
 
   @Test
   void nullValueKeepsCodesInStringColumns() {
-    String text = "symbol,date,ticker,ret\nA,2024-01-02,C,C\nB,2024-01-02,?,0.5\nC,2024-01-02,BOLT,?";
+    String text =
+        "symbol,date,ticker,ret\nA,2024-01-02,C,C\nB,2024-01-02,?,0.5\nC,2024-01-02,BOLT,?";
     String options = ", 'null_values': ['C', '?']";
     ImportFixture fixture = createFixture(options);
 
-    assertThat(listValues(fixture.importText(text))).containsExactly("'C'|null", "null|0.5", "'BOLT'|null");
+    assertThat(listValues(fixture.importText(text)))
+        .containsExactly("'C'|null", "null|0.5", "'BOLT'|null");
     assertThat(fixture.getNotes()).singleElement().asString().contains("'ticker=C'");
-    assertThat(listValues(decodeFeed(options, text))).containsExactly("'C'|null", "null|0.5", "'BOLT'|null");
+    assertThat(listValues(decodeFeed(options, text)))
+        .containsExactly("'C'|null", "null|0.5", "'BOLT'|null");
   }
 
   @Test
@@ -117,9 +123,14 @@ class MisreadTest {
     assertThatThrownBy(() -> decodeFeed(", 'null_values': ['NA']", countries))
         .hasFieldOrPropertyWithValue("errorCode", ErrorCode.INVALID_ARGUMENT)
         .hasMessageContaining("--column-null-value 'country=NA'");
-    assertThat(listValues(createFixture(", 'column_null_values': {'ret': ['C']}").importText(onlyCodes)))
+    assertThat(
+            listValues(
+                createFixture(", 'column_null_values': {'ret': ['C']}").importText(onlyCodes)))
         .containsExactly("'C'|null", "'C'|0.5");
-    assertThat(listValues(createFixture(", 'null_values': ['C'], 'types': {'ticker': 'string'}").importText(onlyCodes)))
+    assertThat(
+            listValues(
+                createFixture(", 'null_values': ['C'], 'types': {'ticker': 'string'}")
+                    .importText(onlyCodes)))
         .containsExactly("'C'|null", "'C'|0.5");
     assertThat(listValues(decodeFeed(", 'column_null_values': {'sector': ['NA']}", countries)))
         .containsExactly("'NA'|null", "'US'|'Oil'");
@@ -128,18 +139,31 @@ class MisreadTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"symbol,date,x\nA,2024-01-02,%s\nB,2024-01-02,2.5", "{'symbol':'A','date':'2024-01-02','x':%s}\n{'symbol':'B','date':'2024-01-02','x':2.5}"})
+  @ValueSource(
+      strings = {
+        "symbol,date,x\nA,2024-01-02,%s\nB,2024-01-02,2.5",
+        "{'symbol':'A','date':'2024-01-02','x':%s}\n{'symbol':'B','date':'2024-01-02','x':2.5}"
+      })
   void refusesLimitsOfNumberTypes(String template) {
     for (String limit :
-        List.of("9223372036854775807", "-9223372036854775808", "18446744073709551615", "2147483647",
-            "-2147483648", "4294967295", "1.7976931348623157E308", "3.402823e+38")) {
+        List.of(
+            "9223372036854775807",
+            "-9223372036854775808",
+            "18446744073709551615",
+            "2147483647",
+            "-2147483648",
+            "4294967295",
+            "1.7976931348623157E308",
+            "3.402823e+38")) {
       String text = template.formatted(limit).replace('\'', '"');
 
       assertThatThrownBy(() -> createFixture("").importText(text), "%s", limit)
           .hasMessageContaining("--null-value " + limit);
       assertThatThrownBy(() -> decodeFeed("", text), "%s", limit)
           .hasMessageContaining("--null-value " + limit);
-      assertThat(listValues(createFixture(", 'null_values': ['%s']".formatted(limit)).importText(text)))
+      assertThat(
+              listValues(
+                  createFixture(", 'null_values': ['%s']".formatted(limit)).importText(text)))
           .containsExactly("null", "2.5");
     }
   }
@@ -149,7 +173,8 @@ class MisreadTest {
     String text = formatColumn("9223372036854775807", "5");
     ImportFixture fixture = createFixture(", 'types': {'x': 'int64'}");
 
-    assertThatThrownBy(() -> createFixture("").importText(text)).hasMessageContaining("COLUMN=int64");
+    assertThatThrownBy(() -> createFixture("").importText(text))
+        .hasMessageContaining("COLUMN=int64");
     assertThatThrownBy(() -> createFixture(", 'types': {'x': 'float64'}").importText(text))
         .hasMessageContaining("--null-value");
     assertThat(listValues(fixture.importText(text))).containsExactly("9223372036854775807", "5");
@@ -162,11 +187,13 @@ class MisreadTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"#N/A N/A", "#N/A Field Not Applicable", "N.A.", "n.a.", "--", ".", "#DIV/0!"})
+  @ValueSource(
+      strings = {"#N/A N/A", "#N/A Field Not Applicable", "N.A.", "n.a.", "--", ".", "#DIV/0!"})
   void readsMissingMarkersAsNull(String marker) {
     String text = formatColumn(marker, marker, "15");
 
-    assertThat(listValues(createFixture("").importText(text))).containsExactly("null", "null", "15.0");
+    assertThat(listValues(createFixture("").importText(text)))
+        .containsExactly("null", "null", "15.0");
     assertThat(listValues(decodeFeed("", text))).containsExactly("null", "null", "15.0");
   }
 
@@ -175,7 +202,8 @@ class MisreadTest {
   void refusesUnknownMarkersThatOutnumberAmounts(String marker, String first, String second) {
     String text = formatColumn(marker, marker, marker, first, second);
 
-    assertThatThrownBy(() -> createFixture("").importText(text)).hasMessageContaining("--null-value");
+    assertThatThrownBy(() -> createFixture("").importText(text))
+        .hasMessageContaining("--null-value");
   }
 
   @Test
@@ -209,7 +237,8 @@ class MisreadTest {
             "ACME|2024-01-02T00:00:00Z|2024-01-03T00:00:00Z|0|false|1.0",
             "BRK/B+|2024-01-02T00:00:00Z|2024-01-03T00:00:00Z|0|false|1.0");
     assertThat(fixture.getNotes()).singleElement().asString().contains("'run='");
-    assertThat(new FeedDecoder(Schema.of(), parseOptions("")).decodeBatch(files.getFirst()).getKey(0))
+    assertThat(
+            new FeedDecoder(Schema.of(), parseOptions("")).decodeBatch(files.getFirst()).getKey(0))
         .isEqualTo("ACME");
     assertThatThrownBy(() -> createFixture(", 'key_from_filename': true").importFiles(files))
         .hasMessageContaining("Pass --key symbol");
@@ -217,10 +246,14 @@ class MisreadTest {
 
   @ParameterizedTest
   @CsvSource({"date, 2024-01-02T00:00:00Z, 00:00", "'date,time', 2024-01-02T09:30:00Z, 09:30"})
-  void readsTimesAndValuesFromPartitionDirectories(String eventTime, String expectedTime, String time) {
-    String options = "'event_time': '%s', 'timezone': 'UTC', 'columns': ['venue', 'lot']".formatted(eventTime);
+  void readsTimesAndValuesFromPartitionDirectories(
+      String eventTime, String expectedTime, String time) {
+    String options =
+        "'event_time': '%s', 'timezone': 'UTC', 'columns': ['venue', 'lot']".formatted(eventTime);
     SourceFile file =
-        createFile("date=2024-01-02/venue=X/lot=__HIVE_DEFAULT_PARTITION__/0.csv", "symbol,time\nA," + time);
+        createFile(
+            "date=2024-01-02/venue=X/lot=__HIVE_DEFAULT_PARTITION__/0.csv",
+            "symbol,time\nA," + time);
 
     assertThat(createFixture("").withOptions(options).importFiles(List.of(file)).getFirst())
         .startsWith("A|" + expectedTime)
@@ -228,13 +261,20 @@ class MisreadTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"ACME/prices.csv, BOLT/prices.csv", "id=7203/prices.csv, id=6758/prices.csv", "part-0.csv, part-1.csv"})
+  @CsvSource({
+    "ACME/prices.csv, BOLT/prices.csv",
+    "id=7203/prices.csv, id=6758/prices.csv",
+    "part-0.csv, part-1.csv"
+  })
   void refusesFileNamesThatMergeOrSplitSeries(String first, String second) {
     assertThatThrownBy(() -> selectFiles(first, second)).hasMessageContaining("symbol=ACME");
   }
 
   @ParameterizedTest
-  @CsvSource({"daily/2023/ACME.csv, daily/2024/ACME.csv", "year=2024/month=1/ACME.csv, year=2024/month=2/ACME.csv"})
+  @CsvSource({
+    "daily/2023/ACME.csv, daily/2024/ACME.csv",
+    "year=2024/month=1/ACME.csv, year=2024/month=2/ACME.csv"
+  })
   void acceptsOneKeyInDirectoriesOfPeriods(String first, String second) {
     assertThat(selectFiles(first, second)).hasSize(2);
   }
@@ -243,16 +283,23 @@ class MisreadTest {
   void equalFilesOfTwoPartitionsHaveDifferentIds() {
     var rules = ImportRules.of(ImportRequest.of("d"), null, TimeContext.createLocal());
 
-    assertThat(Stream.of("symbol=A/0.csv", "symbol=B/0.csv", "copy/symbol=B/1.csv")
-            .map(name -> new Upload(createFile(name, ""), 0, CompletableFuture.completedFuture(ContentHash.ZERO)))
-            .map(rules::computeFileId)
-            .distinct())
+    assertThat(
+            Stream.of("symbol=A/0.csv", "symbol=B/0.csv", "copy/symbol=B/1.csv")
+                .map(name ->
+                    new Upload(
+                        createFile(name, ""),
+                        0,
+                        CompletableFuture.completedFuture(ContentHash.ZERO)))
+                .map(rules::computeFileId)
+                .distinct())
         .hasSize(2);
   }
 
   private static List<String> selectFiles(String firstName, String secondName) {
     List<SourceFile> files =
-        List.of(createFile(firstName, "date,x\n2024-01-02,1"), createFile(secondName, "date,x\n2024-01-03,2"));
+        List.of(
+            createFile(firstName, "date,x\n2024-01-02,1"),
+            createFile(secondName, "date,x\n2024-01-03,2"));
     return createFixture(", 'key_from_filename': true").importFiles(files);
   }
 
@@ -261,7 +308,8 @@ class MisreadTest {
   }
 
   private static List<String> decodeFeed(String members, String text) {
-    RecordBatch batch = new FeedDecoder(Schema.of(), parseOptions(members)).decodeBatch(createFile("t", text));
+    RecordBatch batch =
+        new FeedDecoder(Schema.of(), parseOptions(members)).decodeBatch(createFile("t", text));
     return TestRows.formatRows(batch);
   }
 
@@ -284,6 +332,8 @@ class MisreadTest {
   }
 
   private static List<String> listValues(List<String> rows) {
-    return rows.stream().map(row -> row.substring(row.indexOf("|false|") + "|false|".length())).toList();
+    return rows.stream()
+        .map(row -> row.substring(row.indexOf("|false|") + "|false|".length()))
+        .toList();
   }
 }

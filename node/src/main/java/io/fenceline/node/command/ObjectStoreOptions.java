@@ -78,9 +78,13 @@ final class ObjectStoreOptions {
             credentialsFile == null
                 ? current.credentialsFile()
                 : credentialsFile.toAbsolutePath().toString(),
-            moveAfter == null ? current.moveAfterSeconds() : parseSeconds("--move-after", moveAfter),
+            moveAfter == null
+                ? current.moveAfterSeconds()
+                : parseSeconds("--move-after", moveAfter),
             requireNonNullElse(localPercent, current.localPercent()),
- deleteAfter == null ? current.deleteAfterSeconds() : Long.valueOf(parseSeconds("--delete-after", deleteAfter)));
+            deleteAfter == null
+                ? current.deleteAfterSeconds()
+                : Long.valueOf(parseSeconds("--delete-after", deleteAfter)));
     if (!settings.getPath().equals(current.getPath())) {
       throw createError(
           "The cluster's blobs are in %s, so --object-store cannot change. See docs/object-store.md"

@@ -62,9 +62,9 @@ public sealed interface TierCommand {
       implements TierCommand, GroupRequest<OwnerState> {}
 
   /**
-   * Makes the group the owner of objects that a copy of it has owned, unless its owner token differs
-   * from {@code expectedToken}. It restarts the delay of every deletion, and skips the copy's fence
-   * tokens, so that the copy's objects are dead.
+   * Makes the group the owner of objects that a copy of it has owned, unless its owner token
+   * differs from {@code expectedToken}. It restarts the delay of every deletion, and skips the
+   * copy's fence tokens, so that the copy's objects are dead.
    *
    * @param markerToken the copy's owner token, or null if the marker is missing or the group's own
    * @param maxFenceToken the greatest that names an object in the bucket

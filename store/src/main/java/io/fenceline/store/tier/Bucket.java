@@ -214,7 +214,11 @@ final class Bucket implements AutoCloseable {
         () ->
             client
                 .listObjectsV2(request ->
-                    request.bucket(name).prefix(prefix).maxKeys(1).overrideConfiguration(limitTime(0)))
+                    request
+                        .bucket(name)
+                        .prefix(prefix)
+                        .maxKeys(1)
+                        .overrideConfiguration(limitTime(0)))
                 .sdkHttpResponse()
                 .firstMatchingHeader("Date")
                 .map(text -> Times.toNanos(DateUtils.parseRfc1123Date(text)))

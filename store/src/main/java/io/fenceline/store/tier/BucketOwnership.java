@@ -250,7 +250,8 @@ final class BucketOwnership {
     if (state.change() == null || !state.change().isSuperseded()) {
       long markerTime = Times.toNanos(requireNonNull(observation.revision()).modifiedTime());
       groupClient.call(
-          new TierCommand.SetOwnerChange(groupId, state.token(), new OwnerChange(true, markerTime)));
+          new TierCommand.SetOwnerChange(
+              groupId, state.token(), new OwnerChange(true, markerTime)));
     }
     String message =
         "This cluster is superseded: a copy of it, or the original of which it is an image, has written %s since. That cluster deletes objects of this one after its --delete-after. If this one is the original, stop the other and run `fenceline cluster reclaim-bucket` now"

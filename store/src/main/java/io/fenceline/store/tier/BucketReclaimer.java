@@ -12,6 +12,8 @@ public final class BucketReclaimer {
   private BucketReclaimer() {}
 
   /**
+   * What was taken back.
+   *
    * @param groupIds the groups that were superseded
    * @param missingObjectCount their committed objects that the bucket lacks
    */

@@ -32,7 +32,9 @@ record CredentialsFile(Map<String, String> variables, String source) {
   /** {@code text} follows the variable's name. */
   private record Assignment(int lineNumber, String name, String text) {}
 
-  /** Reads {@code [default]}, or the only profile. Lines before any profile belong to the former. */
+  /**
+   * Reads {@code [default]}, or the only profile. Lines before any profile belong to the former.
+   */
   static CredentialsFile readProfile(String file) {
     Map<String, List<Assignment>> profiles = parseProfiles(file);
     String name = profiles.size() == 1 ? profiles.keySet().iterator().next() : DEFAULT_PROFILE;
@@ -81,7 +83,8 @@ record CredentialsFile(Map<String, String> variables, String source) {
     for (Assignment line : assignments) {
       Matcher matcher = VALUE.matcher(line.text());
       if (!matcher.matches()) {
-        throw createError(file, "line %d is not %s=VALUE".formatted(line.lineNumber(), line.name()));
+        throw createError(
+            file, "line %d is not %s=VALUE".formatted(line.lineNumber(), line.name()));
       }
       String value = matcher.group(2) == null ? "" : matcher.group(2);
       if (!values.computeIfAbsent(line.name(), _ -> value).equals(value)) {

@@ -37,7 +37,8 @@ import org.slf4j.LoggerFactory;
  * listing finds an object that a zombie has written long after its lease.
  *
  * <p>Invariant: an object is deleted only once it has been dead for the deletion delay, by the
- * bucket's clock. This cluster may be a disk image, whose original needs it. Confined to one thread.
+ * bucket's clock. This cluster may be a disk image, whose original needs it. Confined to one
+ * thread.
  */
 final class ObjectCollector {
   private static final Logger LOGGER = LoggerFactory.getLogger(ObjectCollector.class);

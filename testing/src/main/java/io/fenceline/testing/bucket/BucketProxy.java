@@ -22,7 +22,8 @@ import software.amazon.awssdk.utils.DateUtils;
 public final class BucketProxy implements AutoCloseable {
   private static final int BUFFER_BYTE_COUNT = 16 << 10;
   private static final Duration CHUNK_DELAY = Duration.ofMillis(200);
-  private static final Pattern DATE_HEADER = Pattern.compile("(?s)HTTP/1.1 .*?\r\nDate: (.{29})\r\n");
+  private static final Pattern DATE_HEADER =
+      Pattern.compile("(?s)HTTP/1.1 .*?\r\nDate: (.{29})\r\n");
 
   /** How the object store behaves. */
   public enum Fault {
@@ -126,8 +127,8 @@ public final class BucketProxy implements AutoCloseable {
           return;
         }
         if (!clockOffset.isZero()) {
- shiftDateHeader(chunk, length);
- }
+          shiftDateHeader(chunk, length);
+        }
         Fault current = fault;
         if (affectsChunk(current, isRequest, endsWithContent)) {
           faultCount.incrementAndGet();

@@ -82,7 +82,8 @@ public final class TestBucket implements AutoCloseable {
   }
 
   /** Returns the settings with which stores reach {@code prefix} through the proxy. */
-  public TierSettings createSettings(String prefix, Duration moveAfter, @Nullable Long deleteAfterSeconds) {
+  public TierSettings createSettings(
+      String prefix, Duration moveAfter, @Nullable Long deleteAfterSeconds) {
     return new TierSettings(
         TierSettings.FORMAT_VERSION,
         "s3://" + NAME + "/" + prefix,

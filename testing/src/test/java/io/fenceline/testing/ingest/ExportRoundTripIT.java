@@ -31,24 +31,146 @@ import org.junit.jupiter.params.provider.EnumSource;
 class ExportRoundTripIT {
   private static final int SEED_COUNT = Integer.getInteger("seedCount", 8);
   private static final List<String> STRINGS =
-      List.of("$1", "(2)", "4", "I", "7", "007", "1.5", "1e5", "26875E101", "1,2", "1,234.50", "-5", "+5", "5%",
-          "12,50 €", "9223372036854775807", "true", "false", "", " ", " a ", "null", "NULL", "NA", "NaN", "N/A",
-          "#N/A N/A", "-", "inf", "\\N", "09:30:00", "2024-01-02", "=1+1", "'=1", "''-", "'", "@a", "\t", "\"", "\"a\"",
-          "a\"b,c", "a;b|c", "\n", "\r", "a\r\nb", "a\nA,B,C,D,E,F\n", "\0", "a\0b", "\uFEFF", "\uFFFD", "\u2028",
-          "\u00A0", "\uD83D\uDE00", "{\"a\":1}", "[1]", "\\");
+      List.of(
+          "$1",
+          "(2)",
+          "4",
+          "I",
+          "7",
+          "007",
+          "1.5",
+          "1e5",
+          "26875E101",
+          "1,2",
+          "1,234.50",
+          "-5",
+          "+5",
+          "5%",
+          "12,50 €",
+          "9223372036854775807",
+          "true",
+          "false",
+          "",
+          " ",
+          " a ",
+          "null",
+          "NULL",
+          "NA",
+          "NaN",
+          "N/A",
+          "#N/A N/A",
+          "-",
+          "inf",
+          "\\N",
+          "09:30:00",
+          "2024-01-02",
+          "=1+1",
+          "'=1",
+          "''-",
+          "'",
+          "@a",
+          "\t",
+          "\"",
+          "\"a\"",
+          "a\"b,c",
+          "a;b|c",
+          "\n",
+          "\r",
+          "a\r\nb",
+          "a\nA,B,C,D,E,F\n",
+          "\0",
+          "a\0b",
+          "\uFEFF",
+          "\uFFFD",
+          "\u2028",
+          "\u00A0",
+          "\uD83D\uDE00",
+          "{\"a\":1}",
+          "[1]",
+          "\\");
   private static final List<String> KEYS =
-      List.of("A", "NA", "null", "0700", "700", "700.0", "true", "#A", "=A", "'-A", "a,b", "a;b", "a\"b", "a b",
-          "a\tb", "a\nb", "a\0b", "é", "{", "symbol", "2024-01-02");
+      List.of(
+          "A",
+          "NA",
+          "null",
+          "0700",
+          "700",
+          "700.0",
+          "true",
+          "#A",
+          "=A",
+          "'-A",
+          "a,b",
+          "a;b",
+          "a\"b",
+          "a b",
+          "a\tb",
+          "a\nb",
+          "a\0b",
+          "é",
+          "{",
+          "symbol",
+          "2024-01-02");
   private static final List<String> NAMES =
-      List.of("p", "P", "Size", "size", "time", "TIME_M", "Adj Close", " padded ", "padded", "a,b", "a;b", "a\"b",
-          "a\nb", "a.b", "a", "1", "=a", "'=a", "-", "é", "symbol_value", "null");
+      List.of(
+          "p",
+          "P",
+          "Size",
+          "size",
+          "time",
+          "TIME_M",
+          "Adj Close",
+          " padded ",
+          "padded",
+          "a,b",
+          "a;b",
+          "a\"b",
+          "a\nb",
+          "a.b",
+          "a",
+          "1",
+          "=a",
+          "'=a",
+          "-",
+          "é",
+          "symbol_value",
+          "null");
   private static final List<Double> FLOATS =
-      List.of(0.0, -0.0, 1.0, 744.0, 0.1, -1.5e-7, 1e22, 0x1p53, 0x1p53 - 1, 0x1p63, 2147483647.0, 93000.0,
-          Double.MIN_VALUE, Double.MAX_VALUE, (double) Float.MAX_VALUE);
+      List.of(
+          0.0,
+          -0.0,
+          1.0,
+          744.0,
+          0.1,
+          -1.5e-7,
+          1e22,
+          0x1p53,
+          0x1p53 - 1,
+          0x1p63,
+          2147483647.0,
+          93000.0,
+          Double.MIN_VALUE,
+          Double.MAX_VALUE,
+          (double) Float.MAX_VALUE);
   private static final List<Long> INTEGERS =
-      List.of(0L, -1L, 930L, 2147483647L, 1L << 53, (1L << 53) + 1, -(1L << 53) - 1, 1_000_000_000_000_000_000L, Long.MAX_VALUE, Long.MIN_VALUE);
+      List.of(
+          0L,
+          -1L,
+          930L,
+          2147483647L,
+          1L << 53,
+          (1L << 53) + 1,
+          -(1L << 53) - 1,
+          1_000_000_000_000_000_000L,
+          Long.MAX_VALUE,
+          Long.MIN_VALUE);
   private static final List<String> TIMES =
-      List.of("1700-01-01", "1970-01-01", "1969-12-31T23:59:59.999999999Z", "2024-01-02", "2024-01-03",
+      List.of(
+          "1700-01-01",
+          "1970-01-01",
+          "1969-12-31T23:59:59.999999999Z",
+          "2024-01-02",
+          "2024-01-03",
           "2024-01-02T14:30:00.000000001Z");
 
   private static TestCluster cluster;
@@ -77,7 +199,10 @@ class ExportRoundTripIT {
   void importsEachStringAsAWholeColumn(TableFormat format) throws IOException {
     var rows =
         new RecordBatchBuilder(
-            new Schema(IntStream.range(0, STRINGS.size()).mapToObj(index -> new Schema.Column("c" + index, ColumnType.STRING)).toList()));
+            new Schema(
+                IntStream.range(0, STRINGS.size())
+                    .mapToObj(index -> new Schema.Column("c" + index, ColumnType.STRING))
+                    .toList()));
     rows.addRow("A", 0, 0, 0, false);
     IntStream.range(0, STRINGS.size()).forEach(index -> rows.setString(index, STRINGS.get(index)));
 
@@ -96,7 +221,8 @@ class ExportRoundTripIT {
   }
 
   /** JSON Lines show each value, and whether it is a string, a number, a boolean or null. */
-  private void assertRoundTrip(String name, TableFormat format, RecordBatch rows) throws IOException {
+  private void assertRoundTrip(String name, TableFormat format, RecordBatch rows)
+      throws IOException {
     String dataset = name + "_" + format.ordinal();
     Path file = Files.write(directory.resolve(dataset), exportRows(format, rows));
 
@@ -104,7 +230,9 @@ class ExportRoundTripIT {
     cluster.getClient().sealSnapshot(List.of(dataset), null);
 
     String copy = cluster.runCli("dataset", "export", dataset, "--format=jsonl").requireOutput();
-    assertThat(copy.strip()).as(dataset).isEqualTo(new String(exportRows(TableFormat.JSONL, rows), UTF_8).strip());
+    assertThat(copy.strip())
+        .as(dataset)
+        .isEqualTo(new String(exportRows(TableFormat.JSONL, rows), UTF_8).strip());
   }
 
   private static byte[] exportRows(TableFormat format, RecordBatch rows) throws IOException {
@@ -121,12 +249,18 @@ class ExportRoundTripIT {
             .toList();
     List<List<?>> valuesByColumn =
         columns.stream()
-            .<List<?>>map(column -> selectValues(listValues(column.type()), 1 + random.nextInt(3), random))
+            .<List<?>>map(
+                column -> selectValues(listValues(column.type()), 1 + random.nextInt(3), random))
             .toList();
     List<Long> times = selectValues(TIMES, 2, random).stream().map(Times::parse).toList();
     var rows = new RecordBatchBuilder(new Schema(columns));
     for (String key : selectValues(KEYS, 1 + random.nextInt(KEYS.size()), random)) {
-      rows.addRow(key, selectValue(times, random), selectValue(INTEGERS.subList(0, 8), random), selectValue(times, random), random.nextInt(8) == 0);
+      rows.addRow(
+          key,
+          selectValue(times, random),
+          selectValue(INTEGERS.subList(0, 8), random),
+          selectValue(times, random),
+          random.nextInt(8) == 0);
       for (int index = 0; index < columns.size(); index++) {
         switch (random.nextInt(4) == 0 ? null : selectValue(valuesByColumn.get(index), random)) {
           case Double value -> rows.setDouble(index, value);

@@ -112,7 +112,8 @@ class KafkaIT {
   @Test
   void keepsOneLetterFieldsApartAndListsMergedSpellings() {
     for (String field : List.of("P", "p", "Size", "size")) {
-      sendRecord("spellings", 0, formatRecord(field.hashCode()).replace("\"price\"", '"' + field + '"'));
+      sendRecord(
+          "spellings", 0, formatRecord(field.hashCode()).replace("\"price\"", '"' + field + '"'));
     }
 
     addSource("spellings");
@@ -123,7 +124,8 @@ class KafkaIT {
     assertThat(getStatus("spellings").notes()).contains("Column 'size' is stored as 'Size'");
   }
 
-  @Test void stopsAtAMisspelledNameAndListsNamesThatNoRecordHasHad() {
+  @Test
+  void stopsAtAMisspelledNameAndListsNamesThatNoRecordHasHad() {
     sendRecord("typo", 0, formatRecord(1));
 
     addSource("typo", "--columns=prise", "--skip-invalid");

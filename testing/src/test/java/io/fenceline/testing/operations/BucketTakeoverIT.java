@@ -56,7 +56,8 @@ class BucketTakeoverIT {
     for (int price = 0; price < 3; price++) {
       String rows = "symbol,event_time,price\nA,%s,%d\n".formatted(Instant.now(), price);
       cluster
-          .runCli("feed", "send", "ticks", cluster.writeFile("ticks.csv", rows), "--repeats=records")
+          .runCli(
+              "feed", "send", "ticks", cluster.writeFile("ticks.csv", rows), "--repeats=records")
           .requireOutput();
       awaitMoves();
     }
@@ -88,7 +89,9 @@ class BucketTakeoverIT {
     assertThat(tier.exportDataset("ticks").requireOutput()).isEqualTo(ticks);
     String later = tier.importPrices("later", 10);
     awaitMoves();
-    assertThat(cluster.getNode("store-1").getLogFile()).content().doesNotContain("committed content");
+    assertThat(cluster.getNode("store-1").getLogFile())
+        .content()
+        .doesNotContain("committed content");
     assertThat(reclaimBucket().stderr()).contains("already owns");
 
     // The image's deletions are due now. Its own objects and the alert stay for 7 more days.
@@ -105,7 +108,8 @@ class BucketTakeoverIT {
     tier.awaitAllMoved();
     assertThat(listKeys()).doesNotContainAnyElementsOf(imageKeys);
     waitUntil(() -> readMetrics().contains("fenceline_object_store_owner_changed 0"));
-    assertThat(cluster.getClient().getClusterStatus().warnings()).noneMatch(warning -> warning.contains("owner"));
+    assertThat(cluster.getClient().getClusterStatus().warnings())
+        .noneMatch(warning -> warning.contains("owner"));
     assertThat(tier.exportDataset("ticks").requireOutput()).isEqualTo(ticks);
     assertThat(tier.exportDataset("later").requireOutput()).isEqualTo(later);
 
@@ -159,7 +163,9 @@ class BucketTakeoverIT {
   }
 
   private CliResult reclaimBucket(String... options) {
-    var arguments = new ArrayList<Object>(List.of("cluster", "reclaim-bucket", "--dir", cluster.getDirectory().path()));
+    var arguments =
+        new ArrayList<Object>(
+            List.of("cluster", "reclaim-bucket", "--dir", cluster.getDirectory().path()));
     Collections.addAll(arguments, options);
     return cluster.runCli(arguments.toArray());
   }
@@ -212,7 +218,12 @@ class BucketTakeoverIT {
             .header("Authorization", "Bearer " + config.token())
             .build();
     try (var client = HttpClient.newHttpClient()) {
-      return client.sendAsync(request, HttpResponse.BodyHandlers.ofString()).join().body().lines().toList();
+      return client
+          .sendAsync(request, HttpResponse.BodyHandlers.ofString())
+          .join()
+          .body()
+          .lines()
+          .toList();
     }
   }
 
