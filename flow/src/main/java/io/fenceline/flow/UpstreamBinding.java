@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param level 1 for a flow that reads only datasets, else one more than its highest input
  * @param datasets those that it reads, directly or through other flows
  * @param startTime the time after which its windows end, or null if it has no states
+ * @param splitDependentOutputs as in {@link CompiledFlow}, or null if there are none
  */
 public record UpstreamBinding(
     String reference,
@@ -34,7 +35,8 @@ public record UpstreamBinding(
     int level,
     List<SourceDataset> datasets,
     @Nullable Long startTime,
-    boolean hasScheduledWeeks) {
+    boolean hasScheduledWeeks,
+    @Nullable List<String> splitDependentOutputs) {
 
   /** One generation of a dataset. */
   public record SourceDataset(String name, ContentHash datasetId) {}

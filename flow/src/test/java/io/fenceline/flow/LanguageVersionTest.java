@@ -272,7 +272,8 @@ class LanguageVersionTest {
             1,
             List.of(),
             null,
-            true);
+            true,
+            null);
     var definition =
         new FlowDefinition(
             version,

@@ -99,7 +99,8 @@ class LiveAggregatorTest {
             1,
             List.of(),
             null,
-            true);
+            true,
+            null);
     var binding =
         new DatasetBinding(ContentHash.of("f"), Upstream.createSchema(List.of("x")), upstream);
     String text = "input \"f@1\" as f\nbar 10s\ndelay 0s\noutput x = cs_sum(latest(f.x, 1d))";

@@ -89,7 +89,8 @@ public final class FlowChecker {
     return new CompiledFlow(
         definition,
         FailureChecks.addChecks(plan, declarations::getSchema, version),
-        checker.restatedLags);
+        checker.restatedLags,
+        SplitRules.listSplitDependent(checker.outputs));
   }
 
   private void refuseLateInput(Input input) {

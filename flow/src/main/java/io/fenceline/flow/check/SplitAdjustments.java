@@ -9,9 +9,12 @@ import io.fenceline.flow.operator.Family;
 import io.fenceline.flow.plan.Input;
 import io.fenceline.flow.plan.RecordExpression;
 import io.fenceline.flow.plan.Term;
+import io.fenceline.flow.plan.Upstream;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -61,9 +64,16 @@ final class SplitAdjustments {
     if (degree != null) {
       return column.withBasis(SplitBasis.of(Kind.UNADJUSTED, degree, 0));
     }
-    return column.expression() instanceof RecordExpression.Column
-        ? column.withBasis(SplitBasis.RECORDED)
-        : column;
+    if (!(column.expression() instanceof RecordExpression.Column(String name, _))) {
+      return column;
+    }
+    Upstream upstream = requireNonNull(column.input()).upstream();
+    List<String> dependentNames =
+        upstream == null ? null : upstream.getBinding().splitDependentOutputs();
+    return column.withBasis(
+        dependentNames != null && dependentNames.contains(name)
+            ? SplitBasis.of(Kind.UNADJUSTED, SplitDegree.UNKNOWN, 0)
+            : SplitBasis.RECORDED);
   }
 
   /** Returns {@code result}, to which {@code call} was lowered, with its basis and adjustment. */
@@ -87,7 +97,8 @@ final class SplitAdjustments {
         return new Value.Bars(applyFactors(((Value.Bars) result).term(), basis.degree()))
             .withBasis(SplitBasis.of(Kind.ADJUSTED, basis.degree(), 0));
       }
-      if (isAggregate) {
+      if (isAggregate
+          && hasDeclaredColumns(call.getOperands().getFirst().requireRecords().input())) {
         throw call.getPosition()
             .createError(
                 "The adjustment of '%s' cannot be derived from those of its columns"
@@ -97,6 +108,11 @@ final class SplitAdjustments {
       }
     }
     return result.withBasis(basis);
+  }
+
+  private boolean hasDeclaredColumns(@Nullable Input input) {
+    return columnDegrees.keySet().stream()
+        .anyMatch(column -> Objects.equals(column.input(), input));
   }
 
   private boolean hasOnlyDeclaredFactors(SplitDegree degree) {

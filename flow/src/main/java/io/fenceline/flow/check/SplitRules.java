@@ -10,6 +10,7 @@ import io.fenceline.flow.syntax.CompileException;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -57,6 +58,14 @@ final class SplitRules {
                   + INVARIANT_REMEDY);
     }
     return basis;
+  }
+
+  /** Lists the names of the {@code outputs} that each window has in its own shares. */
+  static List<String> listSplitDependent(Map<String, Argument> outputs) {
+    return outputs.entrySet().stream()
+        .filter(output -> getBasis(output.getValue()).toReleased().kind() == Kind.UNADJUSTED)
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   private SplitBasis deriveBasis() {
@@ -117,11 +126,11 @@ final class SplitRules {
     if (operand.kind() == Kind.UNADJUSTED) {
       throw call.getOperands().getFirst().value() instanceof Value.Records
           ? createError(
-              "can read a record from before a split, and an adjusted column is adjusted only after it is aggregated",
-              "Aggregate it in its own bar, and then carry it forward: ffill(last(p.close), 5). split_invariant(p.close) is the column as it was recorded.")
+              "can read a record from before a split, which changes this column",
+              "Adjust it in its own bar, and then carry it forward: ffill(last(p.close), 5). split_invariant(p.close) is the column as it was recorded.")
           : createError(
-              "reads earlier bars of a value that is in the shares of its own bar, such as the first release of an adjusted price, so it can show a split as a price move",
-              "Take first_release of a return, or adjust its result: lag(first_release(close) / adjustment_factor(s.ratio), 1). "
+              "reads earlier bars of a value that is in the shares of its own bar, such as the first release of an adjusted price or one that an input flow published, so it can show a split as a price move",
+              "Release a return instead, declare the input flow's column with 'adjust', or adjust the release: lag(first_release(close) / adjustment_factor(s.ratio), 1). "
                   + INVARIANT_REMEDY);
     }
     boolean hasExactAge =

@@ -37,7 +37,8 @@ public final class StoredFlows {
   /** The estimated heap of a plan for each of its nodes. */
   public static final int BYTES_PER_NODE = 1_000;
 
-  public record StoredFlow(FlowDefinition definition, Plan plan, long keyCount) {
+  public record StoredFlow(
+      FlowDefinition definition, Plan plan, long keyCount, List<String> splitDependentOutputs) {
     /** Returns 1 if it reads only datasets, and otherwise one more than its highest input. */
     public int getLevel() {
       return 1
@@ -85,7 +86,10 @@ public final class StoredFlows {
       ColumnChoice columns = spec.flow().columns();
       flow =
           new StoredFlow(
-              compiled.definition(), compiled.plan(), columns == null ? 1 : columns.keyCount());
+              compiled.definition(),
+              compiled.plan(),
+              columns == null ? 1 : columns.keyCount(),
+              compiled.splitDependentOutputs());
       flowsByRunId.put(runId, flow);
     }
     return flow;
@@ -136,7 +140,8 @@ public final class StoredFlows {
             flow.getLevel(),
             flow.definition().listSourceDatasets(),
             plan.hasStates() ? plan.getStartTime().orElseThrow() : null,
-            schedule.hasScheduledWeeks()));
+            schedule.hasScheduledWeeks(),
+            flow.splitDependentOutputs().isEmpty() ? null : flow.splitDependentOutputs()));
   }
 
   private static long findEffectiveTime(FlowAliases.Move move, Schedule schedule) {

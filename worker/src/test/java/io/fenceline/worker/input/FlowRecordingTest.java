@@ -181,7 +181,8 @@ class FlowRecordingTest {
             1,
             List.of(),
             null,
-            true);
+            true,
+            null);
     var binding =
         new DatasetBinding(ContentHash.of("f"), Upstream.createSchema(List.of("x")), upstream);
     return FlowCompiler.compile(
