@@ -21,6 +21,7 @@ def test_charts_an_instrument_and_loads_nothing_from_outside(browser, open_page,
 
     wait_for_text(browser, RESULTS, "2024-01-04T00:00:00Z: 100")
     wait_for_text(browser, "dd", "3 / 3")
+    wait_for_text(browser, "dd", ": submission ")
     assert list_instruments(browser) == ["A", "NA"]
     urls = browser.execute_script(
         "return performance.getEntriesByType('resource').map((entry) => entry.name)"

@@ -22,6 +22,13 @@ def test_results_use_only_what_was_known(run):
     assert run.to_pandas()["key"].tolist() == ["A", "NA"] * 3
 
 
+def test_critical_path_adds_up(run):
+    path = run.get_critical_path()
+
+    assert path.total_millis == pytest.approx(sum(path.phase_millis.values()))
+    assert path.phase_millis["submission"] > 0
+
+
 def test_selects_keys_and_windows(run):
     rows = run.select_rows(keys=["A"], start=date(2024, 1, 2), end=datetime(2024, 1, 3, tzinfo=UTC))
 

@@ -15,7 +15,7 @@ from fenceline.frames import Rows
 from fenceline.producer import Producer
 from fenceline.report import SignalReport
 from fenceline.results import Results
-from fenceline.run import Run, RunStatus
+from fenceline.run import CriticalPath, Run, RunStatus
 from fenceline.subscription import Window
 
 __all__ = [
@@ -23,6 +23,7 @@ __all__ = [
     "Client",
     "CompileError",
     "ConflictError",
+    "CriticalPath",
     "FencelineError",
     "InvalidRequestError",
     "NotFoundError",

@@ -49,6 +49,15 @@ class RunStatus:
     sweep_id: str | None
 
 
+@dataclass(frozen=True)
+class CriticalPath:
+    """Where the wait for a run went. The phases add up to `total_millis`."""
+
+    total_millis: float
+    phase_millis: dict[str, float]
+    fence_tokens: list[int]
+
+
 class Run(Results):
     """A batch, replay or live run. `status` is the last state that this object saw."""
 
@@ -92,6 +101,12 @@ class Run(Results):
         """See `Results.get_hashes`. Warn if the run has not published all its windows."""
         self._warn_if_incomplete()
         return super().get_hashes()
+
+    def get_critical_path(self) -> CriticalPath:
+        """Divide the wait for an ended run into phases. A stream has no critical path."""
+        request = Request(build_path("runs", self.run_id, "critical-path"))
+        path = self._transport.fetch_json(request)
+        return CriticalPath(path["total_millis"], path["phase_millis"], path["fence_tokens"])
 
     def wait(self, *, show_progress: bool = True) -> Self:
         """Wait for the end, and raise `RunFailedError` unless the run succeeded."""

@@ -9,6 +9,7 @@ import io.fenceline.protocol.cluster.MembershipProtocol.GetMetrics;
 import io.fenceline.protocol.cluster.MembershipProtocol.Heartbeat;
 import io.fenceline.protocol.cluster.MembershipProtocol.HeartbeatReply;
 import io.fenceline.protocol.cluster.NodeInfo;
+import io.fenceline.protocol.cluster.WaitSeries;
 import io.fenceline.transport.NodeCredentials;
 import io.fenceline.transport.RequestRouter;
 import io.fenceline.transport.RpcServer;
@@ -61,6 +62,7 @@ public final class NodeContext implements AutoCloseable {
     Runtime runtime = Runtime.getRuntime();
     metrics.registerGauge("heap_used_bytes", () -> runtime.totalMemory() - runtime.freeMemory());
     server.getRouter().register(GetMetrics.class, _ -> metrics.readValues());
+    server.getRouter().register(WaitSeries.ListWaitSeries.class, _ -> metrics.listWaitSeries());
   }
 
   /**

@@ -138,6 +138,10 @@ public final class DeskBenchmark implements Callable<Integer> {
                     () -> new StagingMeter(admin, clock).measureStaging(duration),
                     Thread::startVirtualThread))
             : Optional.empty();
+    CompletableFuture<WaitReport> waits =
+        CompletableFuture.supplyAsync(
+            () -> WaitReport.observeTrial(admin, clock, duration), Thread::startVirtualThread);
+
     clock.waitUntil(-1);
     long startByteCount = readStoredBytes(admin);
     live.stopStreams(duration - 1, executor.deadlineSecond());
@@ -170,12 +174,14 @@ public final class DeskBenchmark implements Callable<Integer> {
     report.formatDetails().forEach(System.out::println);
     var paths = new PathReport(admin, clock, measured);
     paths.formatDetails().forEach(System.out::println);
+    Futures.await(waits).formatDetails().forEach(System.out::println);
     TrialReport.formatErrors(errors.stream()).forEach(System.out::println);
     report.formatRuns().forEach(System.out::println);
     if (!live.getStreams().isEmpty()) {
       report.formatStreams().forEach(System.out::println);
     }
     List<String> breakdowns = new ArrayList<>(paths.formatSummary());
+    breakdowns.addAll(Futures.await(waits).formatSummary());
     // The checks take minutes, and can be interrupted.
     printSummary(breakdowns, report);
     if (!skipsChecks) {

@@ -4,7 +4,7 @@ import io.fenceline.client.FencelineClient;
 import io.fenceline.client.cluster.ClusterApi;
 import io.fenceline.client.cluster.ClusterStatus;
 import io.fenceline.client.http.Empty;
-import io.fenceline.cluster.LatencyHistogram;
+import io.fenceline.cluster.WaitHistogram;
 import io.fenceline.core.TimeSource;
 import io.fenceline.core.Times;
 import java.nio.charset.StandardCharsets;
@@ -21,7 +21,7 @@ import java.util.stream.Collectors;
 record CommitCounters(long time, ClusterStatus status, double lostLeaseCount) {
   private static final String HISTOGRAM_NAME = "commit";
   private static final Pattern LOST_LEASE_SAMPLE =
-      Pattern.compile("attempt_events_total\\{type=\"(?:expired|revoked)\"} (\\d+)");
+      Pattern.compile("attempt_events_total\\{type=\"(?:expired|revoked)\"} (\\S+)");
 
   static CommitCounters read(FencelineClient client) {
     return new CommitCounters(
@@ -32,16 +32,16 @@ record CommitCounters(long time, ClusterStatus status, double lostLeaseCount) {
   String describeSince(CommitCounters start) {
     double minutes = (double) (time - start.time) / Times.MINUTE;
     double callCount =
-        Math.max(1.0, sumIncrease(start, LatencyHistogram.getTotalName(HISTOGRAM_NAME)));
+        Math.max(1.0, sumIncrease(start, WaitHistogram.getCallCounterName(HISTOGRAM_NAME)));
     String latencies =
-        LatencyHistogram.BOUNDS_MILLIS.stream()
+        WaitHistogram.COUNTER_BOUNDS_MILLIS.stream()
             .map(bound ->
                 "%d ms %.2f%%"
                     .formatted(
                         bound,
                         100
                             * sumIncrease(
-                                start, LatencyHistogram.getBucketName(HISTOGRAM_NAME, bound))
+                                start, WaitHistogram.getBucketCounterName(HISTOGRAM_NAME, bound))
                             / callCount))
             .collect(Collectors.joining(", "));
     return ("%.0f commits and %.0f windows a minute, %.0f leases lost, %d stale tokens rejected;"

@@ -1,10 +1,13 @@
 package io.fenceline.cli.runs;
 
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import io.fenceline.cli.ClientCommand;
 import io.fenceline.cli.JsonOption;
 import io.fenceline.cli.LimitOption;
 import io.fenceline.cli.TerminalText;
 import io.fenceline.cli.TextTable;
+import io.fenceline.client.FencelineClient;
+import io.fenceline.client.runs.CriticalPath;
 import io.fenceline.client.runs.Run;
 import io.fenceline.client.runs.RunApi;
 import io.fenceline.client.runs.TaskAttempt;
@@ -88,7 +91,9 @@ public final class RunCommands {
   public static final class Show extends RunQuery {
     @Override
     protected void execute() throws IOException {
-      Run run = createClient().getRun(runId);
+      FencelineClient client = createClient();
+      Run run = client.getRun(runId);
+      CriticalPath path = findCriticalPath(client, run);
       TextTable table =
           new TextTable("run", run.runId())
               .addRow("state", describeState(run))
@@ -116,6 +121,11 @@ public final class RunCommands {
                     run.taskTimes().evaluationMillis(),
                     run.taskTimes().stagingMillis()));
       }
+      if (path != null) {
+        table.addRow("critical path (ms)", "%.1f".formatted(path.totalMillis()));
+        path.phaseMillis()
+            .forEach((phase, millis) -> table.addRow("  " + phase, "%.1f".formatted(millis)));
+      }
       if (run.waitReason() != null) {
         table.addRow("waiting", run.waitReason());
       }
@@ -129,8 +139,22 @@ public final class RunCommands {
       if (run.error() != null) {
         table.addRow("error", "[%s] %s".formatted(run.error().code(), run.error().message()));
       }
-      printLine(json.formatOutput(run, table));
+      printLine(json.formatOutput(new RunWithPath(run, path), table));
     }
+
+    private static @Nullable CriticalPath findCriticalPath(FencelineClient client, Run run) {
+      try {
+        return run.state() == Run.State.RUNNING ? null : client.getCriticalPath(run.runId());
+      } catch (FencelineException e) {
+        // It is a stream, or has just been retried.
+        if (e.getErrorCode() != ErrorCode.INVALID_STATE) {
+          throw e;
+        }
+        return null;
+      }
+    }
+
+    record RunWithPath(@JsonUnwrapped Run run, @Nullable CriticalPath criticalPath) {}
   }
 
   @Command(

@@ -81,16 +81,18 @@ public final class Trace implements AutoCloseable {
    */
   public static Trace start() {
     return Thread.currentThread().isVirtual()
-        ? new Trace(new ThreadClock(), Phase.EVALUATION)
+        ? startElapsed(Phase.EVALUATION)
         : new Trace(new ThreadClock.Platform(), Phase.PAUSE);
   }
 
-  /**
-   * Runs {@code work} under a trace of its own that has only elapsed times, for {@link
-   * Span#divideBy}. Its time outside spans belongs to {@code defaultPhase}.
-   */
+  /** Traces only elapsed times. The time outside spans belongs to {@code defaultPhase}. */
+  public static Trace startElapsed(Phase defaultPhase) {
+    return new Trace(new ThreadClock(), defaultPhase);
+  }
+
+  /** Runs {@code work} under {@link #startElapsed}, for {@link Span#divideBy}. */
   public static <T> Timed<T> measureCall(Phase defaultPhase, Supplier<T> work) {
-    try (var _ = new Trace(new ThreadClock(), defaultPhase)) {
+    try (var _ = startElapsed(defaultPhase)) {
       return new Timed<>(work.get(), readTimes());
     }
   }

@@ -3,6 +3,8 @@ package io.fenceline.gateway.http;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Futures;
+import io.fenceline.core.trace.Phase;
+import io.fenceline.core.trace.Trace;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -185,7 +187,9 @@ public final class MemoryBudget {
         if (deadline - System.nanoTime() <= 0) {
           throw createOverloadError();
         }
-        TimeUnit.NANOSECONDS.timedWait(this, deadline - System.nanoTime());
+        try (var _ = Trace.enterPhase(Phase.MEMORY)) {
+          TimeUnit.NANOSECONDS.timedWait(this, deadline - System.nanoTime());
+        }
       }
     } catch (InterruptedException e) {
       throw Futures.toCancellation(e);

@@ -16,6 +16,8 @@ import io.fenceline.core.FencelineException;
 import io.fenceline.core.Times;
 import io.fenceline.core.record.RecordBatch;
 import io.fenceline.core.record.Schema;
+import io.fenceline.core.trace.Phase;
+import io.fenceline.core.trace.Trace;
 import io.fenceline.gateway.access.DatasetGuard;
 import io.fenceline.gateway.http.Arguments;
 import io.fenceline.gateway.http.HttpCall;
@@ -105,9 +107,15 @@ final class FeedRoutes implements RouteGroup {
     if (!appendPermits.tryAcquire()) {
       throw createOverloadError();
     }
-    try {
-      return appendBatch(
-          request, call.readRequestBody(FeedApi.MAX_BATCH_BYTE_COUNT, MemoryBudget.Priority.LIVE));
+    try (var _ = context.node().getMetrics().getHistogram("feed_batch").startRecording()) {
+      byte[] body;
+      try (var _ = Trace.enterPhase(Phase.SUBMISSION)) {
+        body = call.readRequestBody(FeedApi.MAX_BATCH_BYTE_COUNT, MemoryBudget.Priority.LIVE);
+      }
+      // Before it is staged, a batch waits only for the catalog and for stored rows.
+      try (var _ = Trace.enterPhase(Phase.INPUTS)) {
+        return appendBatch(request, body);
+      }
     } finally {
       appendPermits.release();
     }

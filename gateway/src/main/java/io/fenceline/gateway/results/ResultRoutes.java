@@ -12,6 +12,8 @@ import io.fenceline.cluster.gate.GateClient;
 import io.fenceline.core.Times;
 import io.fenceline.core.result.WindowResult;
 import io.fenceline.core.schedule.WindowRange;
+import io.fenceline.core.trace.Phase;
+import io.fenceline.core.trace.Trace;
 import io.fenceline.gateway.ClusterClients;
 import io.fenceline.gateway.access.DatasetGuard;
 import io.fenceline.gateway.datasets.RecordScanner;
@@ -68,7 +70,7 @@ public final class ResultRoutes implements RouteGroup {
     flows = new FlowClient(cluster.node());
     sources = new SourceResolver(gate, calendars, flowRegistry, guard);
     reader = new WindowReader(cluster);
-    poller = new StreamPoller(gate, reader.getFetcher());
+    poller = new StreamPoller(gate, reader.getFetcher(), cluster.node());
     explainer = new ValueExplainer(cluster, reader, scanner, flowRegistry);
     driftMeter = new DriftMeter(cluster, reader);
   }
@@ -212,8 +214,12 @@ public final class ResultRoutes implements RouteGroup {
             ? new PublishedRanges(gate, flows, versions)
                 .selectRange(request.from(), request.to(), call::setResponseNote)
             : WindowRange.ALL;
-    try (WindowScan scan = openScan(call, versions, requested.andThen(published::intersect))) {
-      writeRows(call, request, scan, versions.getFirst());
+    try (var _ = cluster.node().getMetrics().getHistogram("download").startRecording();
+        WindowScan scan = openScan(call, versions, requested.andThen(published::intersect))) {
+      // Apart from its spans, the thread blocks only on the client's connection.
+      try (var _ = Trace.enterPhase(Phase.DOWNLOAD)) {
+        writeRows(call, request, scan, versions.getFirst());
+      }
     }
     RunStatus run = versions.getFirst().run();
     if (!versions.getFirst().isFlowVersion()

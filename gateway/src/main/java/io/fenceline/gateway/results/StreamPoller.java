@@ -1,6 +1,7 @@
 package io.fenceline.gateway.results;
 
 import io.fenceline.cluster.Batcher;
+import io.fenceline.cluster.NodeContext;
 import io.fenceline.cluster.gate.GateClient;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Futures;
@@ -9,11 +10,13 @@ import io.fenceline.core.Times;
 import io.fenceline.protocol.gate.GateBatch.ReadyPage;
 import io.fenceline.protocol.gate.GateQuery.ReadRun;
 import io.fenceline.protocol.gate.GateQuery.RunPage;
+import io.fenceline.protocol.gate.Publication;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
@@ -35,9 +38,11 @@ final class StreamPoller {
 
   private final GateClient gate;
   private final ResultFetcher fetcher;
+  private final NodeContext node;
   private final Batcher<GroupId, Waiter> batcher = new Batcher<>(JOIN_DELAY);
 
-  StreamPoller(GateClient gate, ResultFetcher fetcher) {
+  StreamPoller(GateClient gate, ResultFetcher fetcher, NodeContext node) {
+    this.node = node;
     this.gate = gate;
     this.fetcher = fetcher;
   }
@@ -51,6 +56,18 @@ final class StreamPoller {
       Thread.startVirtualThread(() -> pollRuns(batch, read.waitMillis()));
     }
     return Futures.await(waiter.page());
+  }
+
+  /** Records the time since the commits of the windows that a live subscriber has been sent. */
+  void recordDelivery(List<Publication> publications) {
+    long now = node.getTimeSource().getWallNanos();
+    publications.stream()
+        .map(Publication::provenance)
+        .filter(Objects::nonNull)
+        .forEach(provenance ->
+            node.getMetrics()
+                .getHistogram("live_delivery")
+                .recordWait(now - provenance.commitTime()));
   }
 
   private void pollRuns(List<Waiter> batch, long waitMillis) {

@@ -299,6 +299,7 @@ final class SubscriptionSession {
   }
 
   private void followRun(HttpCall call, EventWriter events) throws IOException {
+    boolean isCurrent = false;
     while (nextWindow < endWindow) {
       RunPage page = readNextPage();
       sendContiguousWindows(events, source, page.publications().stream());
@@ -320,6 +321,10 @@ final class SubscriptionSession {
         events.writeEvent(SubscriptionEvent.HEARTBEAT);
       }
       events.flushEvents();
+      if (isCurrent && followedRun.mode() == RunMode.LIVE) {
+        poller.recordDelivery(page.publications());
+      }
+      isCurrent = nextWindow >= page.cursor();
       call.recheckAccess();
       calendarCheck.run();
     }

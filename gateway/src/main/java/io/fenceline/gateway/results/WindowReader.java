@@ -6,6 +6,8 @@ import io.fenceline.core.ContentHash;
 import io.fenceline.core.Futures;
 import io.fenceline.core.result.ResultBlob;
 import io.fenceline.core.schedule.WindowRange;
+import io.fenceline.core.trace.Phase;
+import io.fenceline.core.trace.Trace;
 import io.fenceline.gateway.ClusterClients;
 import io.fenceline.gateway.http.MemoryBudget;
 import io.fenceline.protocol.gate.Publication;
@@ -181,7 +183,10 @@ final class WindowReader {
 
     private void consumeFirstFetch() throws IOException {
       Fetch fetch = fetches.getFirst();
-      Iterator<ResultBlob> blobs = Futures.await(fetch.blobs()).iterator();
+      Iterator<ResultBlob> blobs;
+      try (var _ = Trace.enterPhase(Phase.INPUTS)) {
+        blobs = Futures.await(fetch.blobs()).iterator();
+      }
       for (Publication publication : fetch.publications()) {
         if (blobs.hasNext()) {
           consumeWindows(blobs.next(), publication.windows());

@@ -18,6 +18,7 @@ import io.fenceline.protocol.cluster.MembershipProtocol.ListNodes;
 import io.fenceline.protocol.cluster.MembershipProtocol.NodeStatus;
 import io.fenceline.protocol.cluster.NodeInfo;
 import io.fenceline.protocol.cluster.NodeRole;
+import io.fenceline.protocol.cluster.WaitSeries;
 import io.fenceline.protocol.gate.GateQuery;
 import io.fenceline.protocol.gate.GateStatistics;
 import io.fenceline.protocol.tier.OwnerChange;
@@ -31,6 +32,7 @@ import io.fenceline.transport.TlsFiles;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -91,6 +93,18 @@ final class StatusCollector {
         nodes.space(),
         nodes.ownerChanges(),
         live.orElse(null));
+  }
+
+  /** Asks the nodes of the last report that are up, and omits those that do not answer. */
+  Map<NodeInfo, List<WaitSeries>> collectWaitSeries() {
+    var replies = new HashMap<NodeInfo, Future<Optional<List<WaitSeries>>>>();
+    for (NodeStatus node : lastKnownNodes) {
+      replies.put(node.node(), askNode(node, node.node().role(), new WaitSeries.ListWaitSeries()));
+    }
+    var seriesByNode = new HashMap<NodeInfo, List<WaitSeries>>();
+    replies.forEach(
+        (node, reply) -> Futures.await(reply).ifPresent(series -> seriesByNode.put(node, series)));
+    return seriesByNode;
   }
 
   Report collectNodeReport() {

@@ -15,6 +15,8 @@ import io.fenceline.gateway.http.HttpCall;
 import io.fenceline.gateway.http.OpenApiDocument;
 import io.fenceline.gateway.http.RouteGroup;
 import io.fenceline.gateway.http.Router;
+import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import java.io.IOException;
 import java.time.Duration;
 
@@ -38,13 +40,7 @@ public final class StatusRoutes implements RouteGroup {
     router.add(ClusterApi.CHECK_LIVENESS, (_, request) -> request);
     router.add(ClusterApi.CHECK_READINESS, (_, request) -> checkReadiness(request));
     router.add(ClusterApi.GET_STATUS, (_, _) -> collector.collectReport().status());
-    router.addStream(
-        ClusterApi.GET_METRICS,
-        (call, _) ->
-            sendText(
-                call,
-                "text/plain; version=0.0.4; charset=utf-8",
-                PrometheusText.renderMetrics(collector.collectReport())));
+    router.addStream(ClusterApi.GET_METRICS, (call, _) -> sendMetrics(call));
     router.addStream(
         ClusterApi.GET_OPEN_API,
         (call, _) ->
@@ -52,6 +48,13 @@ public final class StatusRoutes implements RouteGroup {
                 call,
                 Endpoint.JSON_MEDIA_TYPE,
                 OpenApiDocument.describeEndpoints(router.listEndpoints()).toPrettyString()));
+  }
+
+  private void sendMetrics(HttpCall call) throws IOException {
+    MetricSnapshots metrics =
+        ClusterMetrics.collectMetrics(collector.collectReport(), collector.collectWaitSeries());
+    PrometheusTextFormatWriter writer = PrometheusTextFormatWriter.create();
+    writer.write(call.openResponseBody(writer.getContentType()), metrics);
   }
 
   private static void sendText(HttpCall call, String mediaType, String text) throws IOException {

@@ -23,9 +23,13 @@ export async function createRunPage(runId) {
   return [
     createPanel(`Run ${runId}`, [], async () => {
       const run = await fetchJson(["runs", runId]);
-      const [warnings] = await Promise.all([fetchWarnings(run, graph), loadVersions([run])]);
+      const [warnings, path] = await Promise.all([
+        fetchWarnings(run, graph),
+        fetchCriticalPath(run),
+        loadVersions([run]),
+      ]);
       return [
-        createRunFacts(run),
+        createRunFacts(run, path),
         createError(run.error?.message),
         createWarnings(warnings),
         run.notes.map(createNote),
@@ -47,7 +51,20 @@ async function fetchWarnings(run, graph) {
   return warnings.filter((warning) => subjects.some((subject) => warning.includes(subject)));
 }
 
-function createRunFacts(run) {
+/** Returns null for a run without one, such as a replay at a set speed. */
+async function fetchCriticalPath(run) {
+  if (run.mode === "live" || run.state === "running") return null;
+  return fetchJson(["runs", run.run_id, "critical-path"]).catch(() => null);
+}
+
+function formatCriticalPath(path) {
+  const phases = Object.entries(path.phase_millis)
+    .filter(([, millis]) => millis >= 0.5)
+    .map(([phase, millis]) => `${phase} ${formatDuration(millis)}`);
+  return `${formatDuration(path.total_millis)}: ${phases.join(", ")}`;
+}
+
+function createRunFacts(run, path) {
   const times = run.task_times;
   return createFacts({
     Flow: `${formatVersion(run)} ${formatPairs(run.params)}`,
@@ -62,6 +79,7 @@ function createRunFacts(run) {
     Snapshot: run.snapshot_id?.slice(0, 12),
     Stopped: formatTime(run.stop_time),
     "Stopped by": run.stopped_by,
+    "Critical path": path && formatCriticalPath(path),
     "Task time":
       times &&
       ["input", "evaluation", "staging"]

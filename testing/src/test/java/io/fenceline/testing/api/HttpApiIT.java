@@ -202,10 +202,12 @@ class HttpApiIT {
     assertThat(metrics.lines())
         .doesNotHaveDuplicates()
         .allMatch(line ->
-            line.matches("# TYPE \\w+ (counter|gauge)|\\w+(\\{(\\w+=\"[^\"]*\",?)+})? -?[0-9.E-]+"))
+            line.matches(
+                "# TYPE \\w+ (counter|gauge|histogram)|\\w+(\\{(\\w+=\"[^\"]*\",?)+})? -?[0-9.E-]+"))
         .contains(
-            "fenceline_node_up{node=\"worker-1\",role=\"worker\"} 1",
-            "fenceline_published_windows_total 5");
+            "fenceline_node_up{node=\"worker-1\",role=\"worker\"} 1.0",
+            "fenceline_published_windows_total 5.0",
+            "# TYPE fenceline_commit_seconds histogram");
   }
 
   @Test

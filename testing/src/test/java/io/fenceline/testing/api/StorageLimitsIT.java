@@ -18,6 +18,7 @@ import io.fenceline.core.record.Schema;
 import io.fenceline.node.launcher.LocalCluster.ExtraOptions;
 import io.fenceline.protocol.cluster.NodeRole;
 import io.fenceline.testing.cluster.TestCluster;
+import io.fenceline.transport.TlsFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -132,10 +133,15 @@ class StorageLimitsIT {
         .anyMatch(warning -> warning.matches("Store store-1 has only .* batch runs may use 0 B.*"));
     assertThat(readMetrics())
         .contains(
-            "fenceline_usable_bytes{priority=\"bulk\"} 0\n",
-            "fenceline_stream_failed{run=\"%s\",owner=\"admin\",flow=\"live\"} 0\n"
+            "fenceline_usable_bytes{priority=\"bulk\"} 0.0\n",
+            "fenceline_stream_failed{flow=\"live\",owner=\"admin\",run=\"%s\"} 0.0\n"
                 .formatted(runId));
     assertThat(readMetrics()).contains(listAlertedMetrics());
+    assertThat(readMetrics())
+        .containsPattern("fenceline_live_window_seconds_count.*phase=\"fsync\"")
+        .containsPattern("fenceline_feed_batch_seconds_count.*phase=\"commit\"")
+        .contains(
+            "fenceline_node_commit_within_25_ms_total{", "fenceline_node_commit_calls_total{");
 
     // The retries outlast the producer's lease.
     var retryingClient =
@@ -162,6 +168,8 @@ class StorageLimitsIT {
     return Pattern.compile("fenceline_[a-z_]+")
         .matcher(Files.readString(Path.of("../examples/prometheus/alerts.yml")))
         .results()
+        // This cluster has no TLS, so this metric has no samples.
+        .filter(name -> !name.group().equals("fenceline_node_" + TlsFiles.EXPIRY_METRIC))
         .map(name -> "# TYPE " + name.group() + " ")
         .toList();
   }

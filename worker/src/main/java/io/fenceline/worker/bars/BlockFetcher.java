@@ -161,7 +161,9 @@ final class BlockFetcher implements BlockProvider, AutoCloseable {
   }
 
   private BarBlock awaitBlock(CompletableFuture<Entry> entry) {
-    waiter.accept(entry);
+    try (var _ = Trace.enterPhase(Phase.INPUTS)) {
+      waiter.accept(entry);
+    }
     BarBlock block = entry.resultNow().block;
     progressReporter.accept(block.getByteCount());
     return block;

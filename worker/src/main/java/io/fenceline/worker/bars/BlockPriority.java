@@ -1,5 +1,7 @@
 package io.fenceline.worker.bars;
 
+import io.fenceline.cluster.NodeMetrics;
+import io.fenceline.cluster.WaitHistogram;
 import io.fenceline.worker.memory.MemoryPool;
 import io.fenceline.worker.task.BatchThreads;
 import io.fenceline.worker.task.CorePool;
@@ -19,6 +21,10 @@ enum BlockPriority {
 
   boolean isLong() {
     return this == LONG || this == LONG_RETRY;
+  }
+
+  WaitHistogram getHistogram(NodeMetrics metrics, String blockKind) {
+    return metrics.getHistogram((isLong() ? "long_" : "") + blockKind + "_block");
   }
 
   CorePool.Use getCoreUse() {

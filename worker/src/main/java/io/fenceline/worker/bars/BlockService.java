@@ -98,16 +98,12 @@ public final class BlockService implements AutoCloseable {
                   ? threadCount
                   : Math.min(threadCount, Math.max(slotCount, Math.ceilDiv(threadCount, 2))),
               priority.createThreadFactory("scan"),
-              computedBlockCount));
+              computedBlockCount,
+              priority.getHistogram(context.getMetrics(), "bar")));
     }
     fetchedBlockCount = context.getMetrics().getCounter("fetched_bar_block_count");
     locator = new BlockLocator(cache, owners, cores, slotCount, fetchedBlockCount);
-    columns =
-        new ColumnPool(
-            this,
-            inputs.manifests(),
-            slotCount,
-            context.getMetrics().getCounter("computed_column_block_count"));
+    columns = new ColumnPool(this, inputs.manifests(), slotCount, context.getMetrics());
     context.getMetrics().registerGauge("bar_cache_bytes", cache.getMemory()::getByteCount);
     context.getMetrics().registerGauge("pinned_block_bytes", cache.getMemory()::getPinnedByteCount);
     context.getRouter().register(GetBlocks.class, this::serveBlocks);

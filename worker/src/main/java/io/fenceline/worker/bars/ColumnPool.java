@@ -1,7 +1,10 @@
 package io.fenceline.worker.bars;
 
+import io.fenceline.cluster.NodeMetrics;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Futures;
+import io.fenceline.core.trace.Phase;
+import io.fenceline.core.trace.Trace;
 import io.fenceline.engine.bars.BarSource;
 import io.fenceline.engine.bars.block.BarBlock;
 import io.fenceline.engine.columns.FragmentLoader;
@@ -34,6 +37,7 @@ final class ColumnPool implements AutoCloseable {
   private final BlockService service;
   private final ManifestCache manifests;
   private final int slotCount;
+  private final NodeMetrics metrics;
   private final LongAdder computedBlockCount;
   private final LongAdder progressCount = new LongAdder();
   private final Map<QueueKey, ScanQueue> queues = new ConcurrentHashMap<>();
@@ -45,26 +49,34 @@ final class ColumnPool implements AutoCloseable {
                   priority ->
                       Executors.newCachedThreadPool(priority.createThreadFactory("column"))));
 
-  ColumnPool(
-      BlockService service, ManifestCache manifests, int slotCount, LongAdder computedBlockCount) {
+  ColumnPool(BlockService service, ManifestCache manifests, int slotCount, NodeMetrics metrics) {
+    this.metrics = metrics;
     this.service = service;
     this.manifests = manifests;
     this.slotCount = slotCount;
-    this.computedBlockCount = computedBlockCount;
+    computedBlockCount = metrics.getCounter("computed_column_block_count");
   }
 
   BlockJob.Result computeBlock(
+      Column column, BlockRecipe.ColumnBlock recipe, BlockPriority priority) {
+    try (var _ = priority.getHistogram(metrics, "column").startRecording()) {
+      return computeInTurn(column, recipe, priority);
+    }
+  }
+
+  private BlockJob.Result computeInTurn(
       Column column, BlockRecipe.ColumnBlock recipe, BlockPriority priority) {
     ScanQueue queue =
         queues.computeIfAbsent(
             new QueueKey(column.fragment().height(), priority),
             _ -> new ScanQueue(countPermits(priority)));
-    queue.acquirePermit(recipe.key().flow().flowId(), recipe.range().firstWindow()).join();
+    try (var _ = Trace.enterPhase(Phase.QUEUE)) {
+      queue.acquirePermit(recipe.key().flow().flowId(), recipe.range().firstWindow()).join();
+    }
     try {
-      return Futures.await(
-          Objects.requireNonNull(threads.get(priority))
-              .submit(() ->
-                  BlockJob.Result.measure(() -> List.of(evaluateBlock(column, recipe, priority)))));
+      return BlockJob.Result.compute(
+          Objects.requireNonNull(threads.get(priority)),
+          () -> List.of(evaluateBlock(column, recipe, priority)));
     } catch (FencelineException e) {
       // Compaction may have retired a segment.
       manifests.invalidateManifests(column.fragment().plan());

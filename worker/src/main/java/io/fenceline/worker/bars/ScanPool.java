@@ -1,12 +1,14 @@
 package io.fenceline.worker.bars;
 
+import io.fenceline.cluster.WaitHistogram;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
-import io.fenceline.core.Futures;
 import io.fenceline.core.Times;
 import io.fenceline.core.segment.SegmentLoader;
 import io.fenceline.core.segment.SegmentRef;
+import io.fenceline.core.trace.Phase;
+import io.fenceline.core.trace.Trace;
 import io.fenceline.engine.bars.block.BarBlock;
 import io.fenceline.engine.bars.block.BarBlockComputer;
 import io.fenceline.engine.bars.block.BarBlockGroup;
@@ -45,6 +47,7 @@ final class ScanPool implements AutoCloseable {
   private final ScanQueue queue;
   private final List<Thread> startedThreads = new CopyOnWriteArrayList<>();
   private final LongAdder computedBlockCount;
+  private final WaitHistogram waits;
 
   ScanPool(
       SegmentCache segments,
@@ -53,7 +56,9 @@ final class ScanPool implements AutoCloseable {
       Supplier<CorePool.Permit> corePermits,
       int threadCount,
       ThreadFactory threadFactory,
-      LongAdder computedBlockCount) {
+      LongAdder computedBlockCount,
+      WaitHistogram waits) {
+    this.waits = waits;
     this.segments = segments;
     this.memory = memory;
     this.use = use;
@@ -71,11 +76,18 @@ final class ScanPool implements AutoCloseable {
   }
 
   BlockJob.Result computeBlocks(ContentHash flowId, BarBlockGroup group) {
-    queue.acquirePermit(flowId, group.extent().firstBar()).join();
+    try (var _ = waits.startRecording()) {
+      return scanInTurn(flowId, group);
+    }
+  }
+
+  private BlockJob.Result scanInTurn(ContentHash flowId, BarBlockGroup group) {
+    try (var _ = Trace.enterPhase(Phase.QUEUE)) {
+      queue.acquirePermit(flowId, group.extent().firstBar()).join();
+    }
     try {
       Function<LongConsumer, List<BarBlock>> scan = prepareScan(group);
-      BlockJob.Result result =
-          Futures.await(threads.submit(() -> BlockJob.Result.measure(() -> scanSegments(scan))));
+      BlockJob.Result result = BlockJob.Result.compute(threads, () -> scanSegments(scan));
       computedBlockCount.add(result.blocks().size());
       return result;
     } finally {
@@ -103,7 +115,7 @@ final class ScanPool implements AutoCloseable {
 
   /** Caches the group's segments if they fit, and returns a scan that takes a reserver. */
   private Function<LongConsumer, List<BarBlock>> prepareScan(BarBlockGroup group) {
-    try {
+    try (var _ = Trace.enterPhase(Phase.INPUTS)) {
       SegmentLoader loader = segments.loadUsedParts(SegmentUsage.listUsages(group));
       return reserver ->
           loader.readVerified(source -> BarBlockComputer.computeBlocks(group, source, reserver));
@@ -132,9 +144,11 @@ final class ScanPool implements AutoCloseable {
             // A trimmed scan can start again, and must not wait for memory while it holds some.
             core.close();
             reservation.close();
-            reservation.growTo(
-                Math.max(
-                    byteCount, Math.min(2 * byteCount + BUFFER_BYTE_COUNT, memory.getLimit())));
+            try (var _ = Trace.enterPhase(Phase.MEMORY)) {
+              reservation.growTo(
+                  Math.max(
+                      byteCount, Math.min(2 * byteCount + BUFFER_BYTE_COUNT, memory.getLimit())));
+            }
             core.acquireCore();
           };
       return scan.apply(reserver);

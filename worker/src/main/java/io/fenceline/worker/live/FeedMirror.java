@@ -1,6 +1,6 @@
 package io.fenceline.worker.live;
 
-import io.fenceline.cluster.LatencyHistogram;
+import io.fenceline.cluster.WaitHistogram;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.FencelineException;
 import io.fenceline.engine.bars.live.AggregatorKeys;
@@ -25,7 +25,7 @@ import java.util.concurrent.CompletableFuture;
 final class FeedMirror {
   private final FlowDescriptor flow;
   private final StepBudget budget;
-  private final LatencyHistogram lags;
+  private final WaitHistogram lags;
   private final AggregatorKeys keys = new AggregatorKeys(KeyPartition.ALL);
   private final List<PartitionClient> partitions = new ArrayList<>();
   private final Map<Series, MirroredSeries> mirroredSeries = new LinkedHashMap<>();

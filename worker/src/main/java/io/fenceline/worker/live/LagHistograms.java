@@ -1,20 +1,20 @@
 package io.fenceline.worker.live;
 
-import io.fenceline.cluster.LatencyHistogram;
 import io.fenceline.cluster.NodeMetrics;
+import io.fenceline.cluster.WaitHistogram;
 import io.fenceline.core.TimeSource;
 import io.fenceline.core.schedule.Schedule;
 
 /** How long after its as-of time a step reaches each stage, which tells where a lag arises. */
-record LagHistograms(LatencyHistogram input, LatencyHistogram fold, LatencyHistogram mirror) {
+record LagHistograms(WaitHistogram input, WaitHistogram fold, WaitHistogram mirror) {
   LagHistograms(NodeMetrics metrics) {
     this(
-        new LatencyHistogram(metrics, "live_input"),
-        new LatencyHistogram(metrics, "live_fold"),
-        new LatencyHistogram(metrics, "live_mirror"));
+        metrics.getCountedHistogram("live_input"),
+        metrics.getCountedHistogram("live_fold"),
+        metrics.getCountedHistogram("live_mirror"));
   }
 
-  static void recordLag(LatencyHistogram stage, long asOfTime) {
-    stage.recordCall(Schedule.subtractSaturating(TimeSource.SYSTEM.getWallNanos(), asOfTime));
+  static void recordLag(WaitHistogram stage, long asOfTime) {
+    stage.recordWait(Schedule.subtractSaturating(TimeSource.SYSTEM.getWallNanos(), asOfTime));
   }
 }

@@ -42,6 +42,7 @@ final class OutputCommitter {
   private final PartBuffer parts = new PartBuffer();
   private final List<CompletableFuture<Timed<StagedBlob>>> stagedParts = new ArrayList<>();
   private final BlobWriter writer;
+  private final LagRecorder lags;
 
   // The times since the previous commit.
   private long startNanos = System.nanoTime();
@@ -51,6 +52,11 @@ final class OutputCommitter {
     this.assignment = assignment;
     this.lease = lease;
     this.services = services;
+    lags =
+        new LagRecorder(
+            services.liveWindowLags(),
+            services.timeSource().getWallNanos(),
+            assignment.attemptIndex() > 0);
     writer =
         BlobWriter.forLease(
             services.blobClient(),
@@ -94,6 +100,11 @@ final class OutputCommitter {
         overlaps.forEach(this::verifyOverlap);
         lease.callGate(new ConfirmWindows(assignment.lease(), windows, readTrace()));
       }
+    }
+    if (assignment.run().mode() == RunMode.LIVE) {
+      PhaseTimes times = Trace.takeTimes();
+      long commitTime = services.timeSource().getWallNanos();
+      parts.listParts().forEach(part -> lags.recordPart(part, times, commitTime));
     }
     parts.clear();
     stagedParts.clear();

@@ -1,7 +1,7 @@
 package io.fenceline.worker.session;
 
-import io.fenceline.cluster.LatencyHistogram;
 import io.fenceline.cluster.NodeContext;
+import io.fenceline.cluster.WaitHistogram;
 import io.fenceline.cluster.blob.BlobClient;
 import io.fenceline.cluster.gate.GateClient;
 import io.fenceline.cluster.gate.PublicationReader;
@@ -13,19 +13,21 @@ record SessionServices(
     GateClient gateClient,
     BlobClient blobClient,
     PublicationReader publicationReader,
-    LatencyHistogram commitLatencies,
+    WaitHistogram commitLatencies,
+    WaitHistogram liveWindowLags,
     StreamPublisher streamPublisher,
     Transport transport,
     TimeSource timeSource) {
   static SessionServices create(NodeContext context) {
     var gateClient = new GateClient(context);
     var blobClient = new BlobClient(context);
-    var commitLatencies = new LatencyHistogram(context.getMetrics(), "commit");
+    var commitLatencies = context.getMetrics().getCountedHistogram("commit");
     return new SessionServices(
         gateClient,
         blobClient,
         new PublicationReader(gateClient, blobClient),
         commitLatencies,
+        context.getMetrics().getHistogram("live_window"),
         new StreamPublisher(context.getGroupClient(), commitLatencies),
         context.getTransport(),
         context.getTimeSource());

@@ -2,10 +2,14 @@ package io.fenceline.worker.session;
 
 import io.fenceline.cluster.Batcher;
 import io.fenceline.cluster.GroupClient;
-import io.fenceline.cluster.LatencyHistogram;
+import io.fenceline.cluster.WaitHistogram;
 import io.fenceline.cluster.blob.BlobWriter;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.GroupId;
+import io.fenceline.core.trace.Phase;
+import io.fenceline.core.trace.PhaseTimes;
+import io.fenceline.core.trace.Trace;
+import io.fenceline.core.trace.Trace.Timed;
 import io.fenceline.protocol.blob.StagedBlob;
 import io.fenceline.protocol.gate.GateBatch.CommitOutcome;
 import io.fenceline.protocol.gate.GateBatch.CommitOutputs;
@@ -49,14 +53,17 @@ final class StreamPublisher {
   }
 
   private record Submission(
-      Lease lease, BlobWriter writer, ResultPart part, CompletableFuture<Progress> progress) {}
+      Lease lease,
+      BlobWriter writer,
+      ResultPart part,
+      CompletableFuture<Timed<Progress>> progress) {}
 
   private final GroupClient groupClient;
-  private final LatencyHistogram commitLatencies;
+  private final WaitHistogram commitLatencies;
   private final Batcher<GroupId, Submission> batcher = new Batcher<>(MAX_DELAY);
   private final Map<GroupId, Integer> streamCounts = new ConcurrentHashMap<>();
 
-  StreamPublisher(GroupClient groupClient, LatencyHistogram commitLatencies) {
+  StreamPublisher(GroupClient groupClient, WaitHistogram commitLatencies) {
     this.groupClient = groupClient;
     this.commitLatencies = commitLatencies;
   }
@@ -73,11 +80,19 @@ final class StreamPublisher {
       return Progress.NONE;
     }
     var submission = new Submission(lease, writer, part, new CompletableFuture<>());
-    List<Submission> batch = batcher.joinBatch(lease.groupId(), submission, this::isFull);
-    if (!batch.isEmpty()) {
-      publishBatch(batch);
+    long startNanos = System.nanoTime();
+    try (var span = Trace.enterPhase(Phase.QUEUE)) {
+      List<Submission> batch = batcher.joinBatch(lease.groupId(), submission, this::isFull);
+      if (!batch.isEmpty()) {
+        try (var _ = Trace.startElapsed(Phase.STAGING)) {
+          publishBatch(batch);
+        }
+      }
+      Timed<Progress> progress = submission.progress().join();
+      long otherNanos = System.nanoTime() - startNanos - progress.times().sumNanos();
+      span.divideBy(progress.times().addNanos(Phase.QUEUE, otherNanos));
+      return progress.value();
     }
-    return submission.progress().join();
   }
 
   private boolean isFull(List<Submission> batch) {
@@ -100,14 +115,17 @@ final class StreamPublisher {
     } catch (FencelineException e) {
       LOGGER.info("{} streams publish separately: {}", batch.size(), e.getMessage());
     } finally {
+      PhaseTimes times = Trace.readTimes();
       for (int index = 0; index < batch.size(); index++) {
         batch
             .get(index)
             .progress()
             .complete(
-                new Progress(
-                    blobs.isEmpty() ? null : blobs.get(index),
-                    outcomes.isEmpty() ? null : outcomes.get(index).result()));
+                new Timed<>(
+                    new Progress(
+                        blobs.isEmpty() ? null : blobs.get(index),
+                        outcomes.isEmpty() ? null : outcomes.get(index).result()),
+                    times));
       }
     }
   }
@@ -121,6 +139,8 @@ final class StreamPublisher {
               List.of(submission.part().toOutputPart(blobs.get(commits.size())))));
     }
     var request = new CommitOutputs(batch.getFirst().lease().groupId(), commits);
-    return commitLatencies.measureCall(() -> groupClient.call(request));
+    try (var _ = Trace.enterPhase(Phase.COMMIT)) {
+      return commitLatencies.measureCall(() -> groupClient.call(request));
+    }
   }
 }
