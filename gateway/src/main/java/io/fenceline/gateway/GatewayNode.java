@@ -112,7 +112,7 @@ public final class GatewayNode implements AutoCloseable {
 
     routeGroups.add(new RecordRoutes(cluster.catalog(), scanner));
     routeGroups.add(new AliasRoutes(cluster, flowRegistry, binder.getStoredFlows()));
-    routeGroups.add(new FlowRoutes(cluster.catalog(), binder, flowRegistry, guard));
+    routeGroups.add(new FlowRoutes(cluster.catalog(), binder, flowRegistry, guard, inputTimes));
     var previews = new Previews(cluster, binder.getStoredFlows());
     routeGroups.add(
         new RunRoutes(

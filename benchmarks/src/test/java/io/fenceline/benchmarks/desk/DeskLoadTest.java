@@ -7,6 +7,7 @@ import io.fenceline.benchmarks.desk.data.Market;
 import io.fenceline.benchmarks.desk.data.Table;
 import io.fenceline.benchmarks.support.ReferenceCheck;
 import io.fenceline.core.Times;
+import io.fenceline.flow.CompiledFlow;
 import io.fenceline.flow.FlowCompiler;
 import io.fenceline.flow.FlowSource;
 import io.fenceline.flow.plan.Plan;
@@ -92,6 +93,8 @@ class DeskLoadTest {
 
   private static Plan compileRun(GeneratedRun run) {
     var source = new FlowSource("flow", run.flow().text(), run.flow().includes());
-    return FlowCompiler.compile(source, run.params(), CATALOG).plan();
+    CompiledFlow flow = FlowCompiler.compile(source, run.params(), CATALOG);
+    assertThat(flow.restatedLags().backtestLag()).isNull();
+    return flow.plan();
   }
 }

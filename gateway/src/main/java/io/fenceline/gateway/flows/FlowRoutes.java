@@ -10,6 +10,8 @@ import io.fenceline.gateway.http.Arguments;
 import io.fenceline.gateway.http.Principal;
 import io.fenceline.gateway.http.RouteGroup;
 import io.fenceline.gateway.http.Router;
+import io.fenceline.gateway.runs.InputChecker;
+import io.fenceline.gateway.runs.InputTimes;
 import io.fenceline.protocol.gate.RunMode;
 import java.time.Duration;
 import java.util.Objects;
@@ -20,9 +22,11 @@ public final class FlowRoutes implements RouteGroup {
   private final FlowBinder binder;
   private final FlowRegistry registry;
   private final DatasetGuard guard;
+  private final InputTimes inputTimes;
 
   public FlowRoutes(
-      CatalogClient catalog, FlowBinder binder, FlowRegistry registry, DatasetGuard guard) {
+      CatalogClient catalog, FlowBinder binder, FlowRegistry registry, DatasetGuard guard, InputTimes inputTimes) {
+    this.inputTimes = inputTimes;
     this.guard = guard;
     this.catalog = catalog;
     this.binder = binder;
@@ -46,6 +50,7 @@ public final class FlowRoutes implements RouteGroup {
             request.params(),
             new CurrentDatasets(catalog),
             guard.createReadCheck(user));
+    new InputChecker(flow, inputTimes).checkLookAhead();
     Plan plan = flow.plan();
     Schedule schedule = plan.getSchedule();
     long keyCount = flow.keyCount();

@@ -232,8 +232,9 @@ final class RunPlanner {
     checkArgument(
         !flow.plan().getInputs().isEmpty(),
         "A flow needs an input, whose frontier decides which windows can run");
-    List<String> heldDatasets = sealed == null ? holds.selectImportedDatasets(flow) : List.of();
     var checker = new InputChecker(flow, inputTimes);
+    checker.checkLookAhead();
+    List<String> heldDatasets = sealed == null ? holds.selectImportedDatasets(flow) : List.of();
     WindowRange windows =
         sealed == null
             ? checker.resolveLiveWindows(request.from(), cluster.getWallNanos())

@@ -176,16 +176,21 @@ public final class FlowGenerator {
     return switch (random.nextInt(14)) {
       case 0 -> generateAggregate();
       case 1, 2 -> generateCall(Family.ELEMENTWISE, this::generateOperand);
-      case 3, 4, 5, 6 -> generateCall(Family.TIME_SERIES, this::generateOperand);
-      case 7 -> generateCall(Family.TIME_SERIES, () -> "restated(" + generateOperand() + ")");
+      case 3, 4, 5, 6, 7 -> generateCall(Family.TIME_SERIES, () -> markRestated(generateOperand()));
       case 8, 9, 10 ->
-          generateCall(
-              random.nextInt(12) == 0 ? Family.PANEL : Family.CROSS_SECTION, this::chooseName);
+          random.nextInt(12) == 0
+              ? generateCall(Family.PANEL, () -> markRestated(chooseName()))
+              : generateCall(Family.CROSS_SECTION, this::chooseName);
       // The window then visits steps that only the first release needs.
       default ->
           choose("%s", "lag(%s, 3)", "ts_sum(%s, 12, min_count = 1)")
               .replace("%s", "first_release(" + generateOperand() + ")");
     };
+  }
+
+  /** A gateway can refuse a lag or a forecast whose argument is not marked. */
+  private static String markRestated(String expression) {
+    return "restated(" + expression + ")";
   }
 
   /** Generates a short expression of any typing. */
