@@ -45,6 +45,7 @@ The manual in `docs/` describes the current design, and has the current figures.
 
 ## Language
 
+- [Refusing lags that can look ahead](bug-backtest-looks-ahead.md)
 - [The compiler: one plan on every node](compiler.md)
 - [Changing an operator's bytes](language-versions.md)
 - [Checking a run's defaults against its data](run-defaults.md)

@@ -25,7 +25,11 @@ public final class FlowRoutes implements RouteGroup {
   private final InputTimes inputTimes;
 
   public FlowRoutes(
-      CatalogClient catalog, FlowBinder binder, FlowRegistry registry, DatasetGuard guard, InputTimes inputTimes) {
+      CatalogClient catalog,
+      FlowBinder binder,
+      FlowRegistry registry,
+      DatasetGuard guard,
+      InputTimes inputTimes) {
     this.inputTimes = inputTimes;
     this.guard = guard;
     this.catalog = catalog;

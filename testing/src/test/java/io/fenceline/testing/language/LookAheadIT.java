@@ -158,7 +158,8 @@ class LookAheadIT {
     String columns = "symbol,event_time,known_time,value\n";
     importRows("turning", columns + "A,2024-01-01T12:00Z,2024-01-01T12:00Z,1\n");
     sealDatasets("2024-01-04", "turning");
-    String flow = "flow turns\ninput turning\nbar 1d\noutput x = lag(latest(turning.value, 99d), 1)";
+    String flow =
+        "flow turns\ninput turning\nbar 1d\noutput x = lag(latest(turning.value, 99d), 1)";
     RunRequest request = RunRequest.builder(flow).setIdempotencyKey("turns").build();
     Run accepted = client.runFlow(request);
 

@@ -55,7 +55,10 @@ class FlowInputIT {
   private static final List<String> USES =
       List.of(
           "%s",
-          "lag(restated(%s), 2)", "ts_sum(%s, 4, min_count = 1)", "lag(first_release(%s), 1)", "cs_rank(%s)");
+          "lag(restated(%s), 2)",
+          "ts_sum(%s, 4, min_count = 1)",
+          "lag(first_release(%s), 1)",
+          "cs_rank(%s)");
 
   @AutoClose private static TestCluster cluster;
   private static Pipelines pipelines;
