@@ -48,6 +48,7 @@ The manual in `docs/` describes the current design, and has the current figures.
 - [Refusing lags that can look ahead](bug-backtest-looks-ahead.md)
 - [The compiler: one plan on every node](compiler.md)
 - [Changing an operator's bytes](language-versions.md)
+- [Proving that a split is no price move](split-adjustment.md)
 - [Checking a run's defaults against its data](run-defaults.md)
 - [Flows as inputs, and imported datasets in live flows](pipelines.md)
 - [Promises that no system can keep together](conflicting-promises.md)

@@ -10,7 +10,7 @@
 
 For long sessions, the id hashes the grid's step in place of the duration. The step of `1d` is the longest session's length only if that exceeds a day, so no other calendar's flows changed.
 
-**Stale prices.** Refusing every expression that contains both `latest` and `adjustment_factor` would refuse `if(latest(listed), close, null) / factor`, and `ffill(close / factor, 5) * factor`, which are right. The checker therefore tracks four classes through arithmetic (`Adjustment`), and ignores conditions.
+**Stale prices.** Refusing every expression that contains both `latest` and `adjustment_factor` would refuse `if(latest(listed), close, null) / factor`, and `ffill(close / factor, 5) * factor`, which are right. The checker therefore tracked four classes through arithmetic, and ignored conditions. [One analysis](split-adjustment.md) has replaced that.
 
 **Feature order.** The names of `let`s are not part of a flow's id, so a check in the kernel would make two submissions of one id behave differently. The gateway checks at submission, against the names in the model's stored versions. A first idea, to refuse any one misplaced name, would refuse `ts_std(close, 20)` as the first feature of a model whose third is `close`.
 
