@@ -1,5 +1,9 @@
 package io.fenceline.cluster.gate;
 
+import io.fenceline.protocol.catalog.RevertedGenerations;
+import io.fenceline.protocol.cluster.GroupRequest;
+import java.util.function.Function;
+import java.util.Collections;
 import io.fenceline.cluster.GroupClient;
 import io.fenceline.cluster.NodeContext;
 import io.fenceline.core.ContentHash;
@@ -63,12 +67,18 @@ public final class FlowClient {
 
   /** Lists the supervised runs of all shards. */
   public List<RunningRun> listSupervisedRuns() {
-    List<CompletableFuture<List<RunningRun>>> replies =
-        IntStream.range(0, shardCount)
-            .mapToObj(GroupId::ofGateShard)
-            .map(groupId -> groupClient.send(new GateQuery.ListSupervisedRuns(groupId)))
-            .toList();
-    return replies.stream().flatMap(reply -> Futures.await(reply).stream()).toList();
+    return callAllShards(GateQuery.ListSupervisedRuns::new).stream().flatMap(List::stream).toList();
+  }
+
+  /** Returns once every shard checks its commits against the reverts that preceded this call. */
+  public void propagateReverts() {
+    long minVersion =
+        Collections.min(callAllShards(GateQuery.GetRevertVersion::new));
+    RevertedGenerations generations =
+        groupClient.call(new CatalogQuery.GetRevertedGenerations(minVersion));
+    if (generations.version() > minVersion) {
+      callAllShards(groupId -> new GateCommand.SetRevertedGenerations(groupId, generations));
+    }
   }
 
   public void releaseRun(RunningRun run) {
@@ -88,6 +98,14 @@ public final class FlowClient {
     return groupClient.call(new CatalogQuery.ListStreamStops(datasetIds)).stream()
         .findFirst()
         .map(user -> groupClient.call(new GateCommand.StopStream(runId, user)));
+  }
+
+  private <R> List<R> callAllShards(Function<GroupId, GroupRequest<R>> createRequest) {
+    List<CompletableFuture<R>> replies =
+        IntStream.range(0, shardCount)
+            .mapToObj(index -> groupClient.send(createRequest.apply(GroupId.ofGateShard(index))))
+            .toList();
+    return replies.stream().map(Futures::await).toList();
   }
 
   private GroupId findShard(ContentHash flowId) {

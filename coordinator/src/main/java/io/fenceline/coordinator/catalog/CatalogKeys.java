@@ -43,6 +43,8 @@ final class CatalogKeys {
   static final Key DATASETS_WITH_TRACKED_RECORD_IDS = Key.of(69);
   static final Key USER_TOKEN_EPOCHS = Key.of(75);
   static final Key ATTACHMENTS = Key.of(90);
+  static final Key REVERT_TARGETS = Key.of(100);
+  static final Key REVERT_VERSION = Key.of(101);
 
   private CatalogKeys() {}
 

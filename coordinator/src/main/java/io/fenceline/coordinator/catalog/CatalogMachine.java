@@ -77,6 +77,7 @@ public final class CatalogMachine implements StateMachine<CatalogEntry> {
   private final AttachmentTable attachments;
   private final ByteQuotas quotas;
   private final Reverts reverts;
+  private final RevertTargetTable revertTargets;
   private final RepeatRuleTable repeatRules;
   private final AssignedIdTable assignedIds;
   private final ProducerTable producers;
@@ -104,7 +105,8 @@ public final class CatalogMachine implements StateMachine<CatalogEntry> {
     producers = new ProducerTable(records, datasets, leases, blobs, repeatRules);
     snapshots = new SnapshotTable(records, datasets);
     holds = new LiveHoldTable(records, datasets);
-    reverts = new Reverts(records, holds, datasets, snapshots, producers, repeatRules, blobs);
+    revertTargets = new RevertTargetTable(records, datasets, snapshots);
+    reverts = new Reverts(records, holds, datasets, snapshots, producers, repeatRules, blobs, revertTargets);
     registry = new Registry(records);
     userTokens = new UserTokenTable(records);
     nodes = new NodeTable(records);
@@ -147,6 +149,7 @@ public final class CatalogMachine implements StateMachine<CatalogEntry> {
   public void startTokenEpoch(LogTime time) {
     leases.startTokenEpoch(time);
     userTokens.startEpoch(time);
+    revertTargets.raiseVersion(time);
     blobs.getTier().startTokenEpoch(time);
     // The nodes that still exist register again with their next heartbeats.
     // A forced recovery keeps the stores, so that a lost one is reported and a drain continues.
@@ -200,8 +203,9 @@ public final class CatalogMachine implements StateMachine<CatalogEntry> {
       case CatalogQuery.GetAttachment request -> attachments.getAttachment(request.contentHash());
       case CatalogQuery.FindRevert request ->
           reverts.findResult(request.datasetName(), request.idempotencyKey()).stream().toList();
-      case CatalogQuery.FindLastRevert request ->
-          reverts.findLastRevert(request.datasetName(), request.maxGeneration()).stream().toList();
+      case CatalogQuery.GetRevertedGenerations request ->
+          revertTargets.getRevertedGenerations(request.knownVersion());
+      case CatalogQuery.HasReverts request -> datasets.isRevertedAfter(request.datasetName(), 0);
       case GetRevertTarget request ->
           reverts.checkTarget(request.datasetName(), request.snapshotId());
       case ListAuditEntries request -> audit.listEntries(request.beforeTime());
@@ -283,7 +287,7 @@ public final class CatalogMachine implements StateMachine<CatalogEntry> {
               request.datasetName(),
               time,
               openDataset(datasets.getDataset(request.datasetName()), time));
-      case CatalogCommand.HoldLive request -> holds.holdDataset(request.datasetName());
+      case CatalogCommand.HoldLive request -> holds.renewHold(request.datasetName(), time);
       case CatalogCommand.HoldDatasets request ->
           holds.holdDatasets(
               request.datasetNames().stream().map(access::getAccess).toList(), request.author());

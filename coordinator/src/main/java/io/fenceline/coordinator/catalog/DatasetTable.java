@@ -116,6 +116,15 @@ final class DatasetTable {
     return current.datasetId().equals(datasetId) ? loadSchema(current) : readGeneration(datasetId);
   }
 
+  /** Returns the ids of all generations of the datasets that {@code nameFilter} accepts. */
+  Map<String, List<ContentHash>> listGenerationIds(Predicate<String> nameFilter) {
+    return namesByGenerationId.entrySet().stream()
+        .filter(each -> nameFilter.test(each.getValue()))
+        .collect(
+            Collectors.groupingBy(
+                Map.Entry::getValue, Collectors.mapping(Map.Entry::getKey, Collectors.toList())));
+  }
+
   private Dataset loadSchema(Dataset current) {
     return current.withSchema(
         schemas.get(current.name(), _ -> readGeneration(current.datasetId()).content().schema()));

@@ -6,7 +6,6 @@ import io.fenceline.core.FencelineException;
 import io.fenceline.protocol.catalog.Author;
 import io.fenceline.protocol.catalog.DatasetAccess;
 import io.fenceline.protocol.catalog.LiveHold;
-import io.fenceline.protocol.catalog.Snapshot;
 import io.fenceline.raft.state.FeatureLevel;
 import io.fenceline.raft.state.Key;
 import io.fenceline.raft.state.LogTime;
@@ -57,23 +56,32 @@ final class LiveHoldTable {
     return Ack.INSTANCE;
   }
 
-  /** A hold of a release before 0.5.0 recorded no generation, and counts for the current one. */
   private boolean canReaderHold(String name) {
-    Dataset dataset = datasets.getDataset(name);
-    return findHold(name).isEmpty()
-        ? dataset.isLive()
-        : records
-            .find(CatalogKeys.HELD_GENERATIONS.add(name), ContentHash.class)
-            .map(dataset.datasetId()::equals)
-            .orElse(true);
+    return findHold(name).isEmpty() ? datasets.getDataset(name).isLive() : isGenerationHeld(name);
   }
 
-  Ack holdDataset(String name) {
+  /** A hold of a release before 0.5.0 recorded no generation, and counts for the current one. */
+  private boolean isGenerationHeld(String name) {
+    return records
+        .find(CatalogKeys.HELD_GENERATIONS.add(name), ContentHash.class)
+        .map(datasets.getDataset(name).datasetId()::equals)
+        .orElse(true);
+  }
+
+  /** A stream that a revert is stopping must not move the frontier of the next generation. */
+  Ack renewHold(String name, LogTime time) {
+    if (isGenerationHeld(name) || !time.policy().endsHoldAtRevert()) {
+      holdDataset(name);
+    }
+    return Ack.INSTANCE;
+  }
+
+  private void holdDataset(String name) {
     Dataset dataset = datasets.getDataset(name);
     long now = datasets.getTime();
     Optional<LiveHold> previous = findHold(name);
     if (dataset.isLive() && previous.isEmpty()) {
-      return Ack.INSTANCE;
+      return;
     }
     long historyFrontier =
         previous
@@ -84,30 +92,45 @@ final class LiveHoldTable {
                     dataset.content().statistics().maxKnownTime(), dataset.sealedFrontier(), now));
     putHold(name, historyFrontier);
     datasets.saveDataset(dataset.withFrontier(now, true));
-    return Ack.INSTANCE;
   }
 
   Ack releaseDataset(String name, long holdTime) {
-    long now = datasets.getTime();
     findHold(name)
         .filter(hold -> Objects.equals(hold.holdTime(), holdTime))
-        .ifPresent(hold -> {
-          records.put(createKey(name), new LiveHold(name, hold.historyFrontier(), null, now));
-          datasets.saveDataset(datasets.getDataset(name).withFrontier(now, false));
-        });
+        .ifPresent(hold -> stopFrontier(name, hold.historyFrontier(), datasets.getTime()));
     return Ack.INSTANCE;
   }
 
-  /** A revert restores whether the dataset was live, which it can have been only by a hold. */
-  Snapshot followRevert(String name, Snapshot result) {
-    if (!datasets.getDataset(name).isLive()) {
-      return forgetHold(name, result);
+  /**
+   * Runs once a revert has superseded {@code replaced}. If only a hold made its target live, the new
+   * generation is as if that hold had ended at the target's frontier.
+   */
+  void updateHoldAfterRevert(Dataset replaced, LogTime time) {
+    String name = replaced.name();
+    Dataset reverted = datasets.getDataset(name);
+    LiveHold hold = findHold(name).orElse(null);
+    if (time.policy().endsHoldAtRevert()) {
+      records.put(CatalogKeys.HELD_GENERATIONS.add(name), replaced.datasetId());
     }
-    findHold(name).ifPresent(hold -> putHold(name, hold.historyFrontier()));
-    return result;
+    if (hold == null) {
+      return;
+    }
+    if (!reverted.isLive()) {
+      records.delete(createKey(name));
+    } else if (time.policy().endsHoldAtRevert()) {
+      long frontier = reverted.sealedFrontier();
+      stopFrontier(name, Math.min(hold.historyFrontier(), frontier), frontier);
+    } else {
+      putHold(name, hold.historyFrontier());
+    }
   }
 
-  /** Sets the hold that {@link #followRevert} continues, and forgets any ended hold. */
+  private void stopFrontier(String name, long historyFrontier, long frontier) {
+    records.put(createKey(name), new LiveHold(name, historyFrontier, null, frontier));
+    datasets.saveDataset(datasets.getDataset(name).withFrontier(frontier, false));
+  }
+
+  /** Sets the hold that {@link #updateHoldAfterRevert} reads, and forgets any ended hold. */
   void restoreHold(String name, @Nullable LiveHold hold) {
     records.delete(CatalogKeys.ENDED_HOLDS.add(name));
     records.delete(createKey(name));
@@ -129,10 +152,6 @@ final class LiveHoldTable {
                   CatalogKeys.ENDED_HOLDS.add(name),
                   new LiveHold(name, hold.historyFrontier(), null, datasets.getTime())));
     }
-    return forgetHold(name, result);
-  }
-
-  private <R> R forgetHold(String name, R result) {
     if (findHold(name).isPresent()) {
       records.delete(createKey(name));
     }

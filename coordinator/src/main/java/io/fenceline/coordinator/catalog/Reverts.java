@@ -16,7 +16,6 @@ import io.fenceline.raft.state.FeatureLevel;
 import io.fenceline.raft.state.Key;
 import io.fenceline.raft.state.LogTime;
 import io.fenceline.raft.state.RecordStore;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -36,6 +35,7 @@ final class Reverts {
   private final ProducerTable producers;
   private final RepeatRuleTable repeatRules;
   private final BlobLedger blobs;
+  private final RevertTargetTable targets;
   private final RevertedSettingsTable revertedSettings;
 
   Reverts(
@@ -45,7 +45,9 @@ final class Reverts {
       SnapshotTable snapshots,
       ProducerTable producers,
       RepeatRuleTable repeatRules,
-      BlobLedger blobs) {
+      BlobLedger blobs,
+      RevertTargetTable targets) {
+    this.targets = targets;
     this.records = records;
     this.holds = holds;
     this.datasets = datasets;
@@ -88,20 +90,13 @@ final class Reverts {
         .map(snapshots::getSnapshot);
   }
 
-  Optional<DatasetInfo> findLastRevert(String name, int maxGeneration) {
-    return records.listPrefix(CatalogKeys.REVERT_RESULTS.add(name), ContentHash.class).stream()
-        .flatMap(snapshotId -> snapshots.getSnapshot(snapshotId).findDataset(name).stream())
-        .filter(dataset -> dataset.generation() <= maxGeneration)
-        .max(Comparator.comparingInt(DatasetInfo::generation));
-  }
-
   /** A delayed repeat changes nothing, or it would drop the imports that followed the revert. */
   Snapshot applyRevert(RevertDataset revert, LogTime time) {
     String name = revert.datasetName();
     return findResult(name, revert.idempotencyKey())
         .orElseGet(() -> {
           Dataset replaced = datasets.getDataset(name);
-          Snapshot snapshot = holds.followRevert(name, startGeneration(revert, time));
+          Snapshot snapshot = startGeneration(revert, time);
           if (revert.streamsStoppedBy() != null) {
             datasets.recordStreamStop(replaced, revert.streamsStoppedBy());
           }
@@ -147,8 +142,11 @@ final class Reverts {
     if (time.policy().isAtLeast(FeatureLevel.RELEASE_0_5)) {
       restoreSettings(target);
     }
-    repeatRules.revertRule(datasets.getDataset(name), rowCount);
+    Dataset replaced = datasets.getDataset(name);
+    repeatRules.revertRule(replaced, rowCount);
     Dataset next = datasets.startRevertedGeneration(source, target, sharedSegments);
+    holds.updateHoldAfterRevert(replaced, time);
+    targets.addRevert(next, target, time);
     trimmedSegments.forEach(
         segment -> datasets.putSegment(next, new DatasetTable.SegmentEntry(segment, false)));
     if (rowCount == 0) {

@@ -1,5 +1,10 @@
 package io.fenceline.coordinator.gate;
 
+import static java.util.Objects.requireNonNull;
+
+import io.fenceline.protocol.gate.RunFailure;
+import io.fenceline.protocol.gate.RunMode;
+import io.fenceline.protocol.catalog.RevertedGenerations;
 import io.fenceline.core.BlobRef;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
@@ -21,8 +26,9 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * The commit: checks owner, token, window order and receipts, and only then publishes, advances the
- * task and completes runs. A rejected commit changes nothing but the history.
+ * The commit: checks owner, token, window order, reverts and receipts, and only then publishes,
+ * advances the task and completes runs. A rejected commit changes nothing but the history, except
+ * that one from reverted inputs ends its run.
  */
 final class CommitCommands {
 
@@ -58,6 +64,7 @@ final class CommitCommands {
     Task task;
     try {
       task = requireNextWindows(commit.lease(), windows, time);
+      requireUnrevertedInputs(state.runs.requireRun(task.runId()), commit.parts(), time);
       if (isVerified) {
         state.blobs.commitVerifiedBlobs(commit.lease(), blobs, time);
       } else {
@@ -141,6 +148,28 @@ final class CommitCommands {
               .formatted(windows, task.windows(), task.kind(), task.taskId()));
     }
     return task;
+  }
+
+  /**
+   * Ends the run and throws if a part would publish a window from what a revert has dropped. A part
+   * that only repeats published windows passes.
+   */
+  private void requireUnrevertedInputs(Run run, List<OutputPart> parts, LogTime time) {
+    for (OutputPart part : parts) {
+      RevertedGenerations.Entry reverted =
+          part.reads() == null ? null : state.reverts.findRevertedInput(run.spec, part.reads());
+      if (reverted == null || state.runs.getFlow(run).publishedWindows().contains(part.windows())) {
+        continue;
+      }
+      FencelineException refusal = reverted.createRefusal("windows");
+      if (run.spec.mode() == RunMode.LIVE && reverted.streamsStoppedBy() != null) {
+        runCommands.stopStream(run.spec.runId(), reverted.streamsStoppedBy(), time);
+      } else {
+        runCommands.failRun(
+            run, new RunFailure(refusal.getErrorCode(), requireNonNull(refusal.getMessage())), time);
+      }
+      throw refusal;
+    }
   }
 
   /**

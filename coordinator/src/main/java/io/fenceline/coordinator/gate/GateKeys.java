@@ -21,6 +21,7 @@ final class GateKeys {
   static final Key REQUEST_FENCES = Key.of(47);
   static final Key FAILED_STREAMS = Key.of(75);
   static final Key CHECKPOINTS = Key.of(80);
+  static final Key REVERTED_GENERATIONS = Key.of(100);
 
   private GateKeys() {}
 }

@@ -47,6 +47,7 @@ final class GateReader {
                       .flatMap(flow -> flow.runs().stream())
                       .filter(run -> !run.spec.isPreview())));
       case GateQuery.ListSupervisedRuns _ -> describeRuns(state.runs.streamSupervisedRuns());
+      case GateQuery.GetRevertVersion _ -> state.reverts.getVersion();
       case ListEvents list ->
           state.history.listEvents(list.runId(), list.afterSequence(), clampLimit(list.limit()));
       case GetGateStatistics _ ->

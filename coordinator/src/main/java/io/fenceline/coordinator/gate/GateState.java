@@ -17,6 +17,7 @@ final class GateState {
   final TaskTable tasks;
   final GateCounters counters;
   final AttemptHistory history;
+  final RevertFence reverts;
 
   GateObserver observer = GateObserver.NONE;
 
@@ -28,6 +29,7 @@ final class GateState {
     publications = new PublicationIndex(records);
     runs = new RunTable(records, publications);
     tasks = new TaskTable(records);
+    reverts = new RevertFence(records);
     history = new AttemptHistory(records, counters, leases);
   }
 

@@ -119,14 +119,17 @@ final class CatalogFixture {
 
   /** Reverts to empty if {@code snapshot} is null. */
   void revertDataset(Snapshot snapshot) {
-    call(
-        new CatalogCommand.RevertDataset(
-            acquireLease(),
-            DATASET,
-            snapshot == null ? null : snapshot.snapshotId(),
-            0,
-            List.of(),
-            "revert " + leaseCount));
+    call(createRevert(snapshot));
+  }
+
+  CatalogCommand.RevertDataset createRevert(Snapshot snapshot) {
+    return new CatalogCommand.RevertDataset(
+        acquireLease(),
+        DATASET,
+        snapshot == null ? null : snapshot.snapshotId(),
+        0,
+        List.of(),
+        "revert " + leaseCount);
   }
 
   Manifest readManifest(DatasetInfo dataset) {

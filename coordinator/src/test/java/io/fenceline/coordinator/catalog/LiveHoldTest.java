@@ -59,7 +59,7 @@ class LiveHoldTest {
     catalog.revertDataset(before);
     catalog.revertDataset(held);
 
-    assertReleaseStopsTheFrontier();
+    assertHoldEndedAt(held);
   }
 
   @Test
@@ -70,18 +70,45 @@ class LiveHoldTest {
     Snapshot opened = catalog.sealSnapshot();
 
     catalog.revertDataset(held);
-    assertReleaseStopsTheFrontier();
+    assertHoldEndedAt(held);
 
     catalog.revertDataset(opened);
     assertThat(catalog.getDataset().isLive()).isTrue();
     assertThat(catalog.call(new CatalogQuery.ListLiveHolds())).isEmpty();
   }
 
-  private void assertReleaseStopsTheFrontier() {
-    List<LiveHold> holds = catalog.call(new CatalogQuery.ListLiveHolds());
-    assertThat(holds).extracting(LiveHold::historyFrontier).containsExactly(100L);
-    releaseDataset(holds.getFirst());
+  @Test
+  void revertToAHeldSnapshotRestoresItsFrontier() {
+    LiveHold hold = holdDataset();
+    Snapshot held = catalog.sealSnapshot();
+    releaseDataset(hold);
+
+    catalog.revertDataset(held);
+
+    assertHoldEndedAt(held);
+    assertThat(catalog.call(new CatalogQuery.GetSnapshot(null)).datasets())
+        .containsExactly(catalog.getDataset());
+  }
+
+  @Test
+  void streamOfTheReplacedGenerationDoesNotMoveTheRevertedFrontier() {
+    LiveHold hold = holdDataset();
+    Snapshot held = catalog.sealSnapshot();
+    catalog.revertDataset(held);
+
+    holdDataset();
+    releaseDataset(hold);
+
+    assertHoldEndedAt(held);
+  }
+
+  /** The remaining hold still defers the rows that streams had passed in {@code snapshot}. */
+  private void assertHoldEndedAt(Snapshot snapshot) {
+    long frontier = snapshot.datasets().getFirst().frontier();
     assertThat(catalog.getDataset().isLive()).isFalse();
+    assertThat(catalog.getDataset().frontier()).isEqualTo(frontier);
+    assertThat(catalog.call(new CatalogQuery.ListLiveHolds()))
+        .containsExactly(new LiveHold(name, 100, null, frontier));
   }
 
   @Test

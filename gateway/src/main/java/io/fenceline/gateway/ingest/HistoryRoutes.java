@@ -1,5 +1,6 @@
 package io.fenceline.gateway.ingest;
 
+import io.fenceline.cluster.gate.FlowClient;
 import io.fenceline.client.datasets.DatasetApi;
 import io.fenceline.client.datasets.SnapshotSummary;
 import io.fenceline.client.ingest.ImportApi;
@@ -37,11 +38,13 @@ final class HistoryRoutes implements RouteGroup {
   private final LiveStreams streams;
   private final StorageUsage usage;
   private final Importer importer;
+  private final FlowClient flows;
 
   HistoryRoutes(IngestContext context, LiveStreams streams, StorageUsage usage) {
     this.usage = usage;
     this.context = context;
     this.streams = streams;
+    flows = new FlowClient(context.node());
     var calendars = new CalendarRegistry(context.catalog(), new CalendarClient(context.catalog()));
     importer = new Importer(context, calendars::findCalendar, calendars::findTimeZone);
   }
@@ -114,6 +117,7 @@ final class HistoryRoutes implements RouteGroup {
                 request.stopStreams() ? call.getPrincipal().name() : null,
                 () ->
                     readers.addAll(streams.checkReaders(request.dataset(), request.stopStreams())));
+    flows.propagateReverts();
     if (request.stopStreams()) {
       streams.finishStops(call.getPrincipal(), request.dataset(), readers);
     }

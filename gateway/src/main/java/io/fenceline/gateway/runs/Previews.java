@@ -196,7 +196,8 @@ public final class Previews {
             RunMetadata.decode(source.metadata()).withLinks(RunLinks.ofPreview(windows))),
         null,
         null,
-        cluster.node().getNodeInfo().address());
+        cluster.node().getNodeInfo().address(),
+        null);
   }
 
   private PreviewSession getSession(RunId runId) {

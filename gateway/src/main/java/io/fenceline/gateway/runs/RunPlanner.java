@@ -283,7 +283,9 @@ final class RunPlanner {
                 sweepId,
                 checker.getStartTime())),
         null,
-        request.onSeal() ? Supervision.HELD : links.getSupervision(mode));
+        request.onSeal() ? Supervision.HELD : links.getSupervision(mode),
+        null,
+        sealed == null ? null : sealed.listPinnedIds(flow.sources()));
   }
 
   private static void checkOptions(RunRequest request) {

@@ -54,6 +54,9 @@ final class RunSupervisor implements AutoCloseable {
   private final Set<RunId> activeRunIds = ConcurrentHashMap.newKeySet();
   private final PeriodicTask scans;
 
+  /** Completes a revert whose gateway was lost, and repairs the shards after a restore. */
+  private final PeriodicTask revertPropagation;
+
   /** Confined to the thread of {@link #scans}. */
   private Map<RunId, Long> lastCursors = Map.of();
 
@@ -68,6 +71,7 @@ final class RunSupervisor implements AutoCloseable {
     sealFollower = new SealFollower(cluster, storedFlows, upstreams, sealReader);
     holds = new DatasetHolds(cluster);
     scans = PeriodicTask.start("run-supervisor", INTERVAL, this::scanRuns);
+    revertPropagation = PeriodicTask.start("revert-propagation", INTERVAL, flows::propagateReverts);
   }
 
   /** Returns the input for which a run is waiting, if it is. */
@@ -121,6 +125,7 @@ final class RunSupervisor implements AutoCloseable {
   @Override
   public void close() {
     scans.close();
+    revertPropagation.close();
   }
 
   private void scanRuns() {

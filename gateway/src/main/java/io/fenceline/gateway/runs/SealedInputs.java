@@ -99,6 +99,16 @@ final class SealedInputs implements DatasetLookup {
         .snapshotId();
   }
 
+  /** Returns the named snapshot's generations of {@code inputs}, or null if none is named. */
+  @Nullable List<ContentHash> listPinnedIds(List<DatasetInfo> inputs) {
+    return snapshot == null
+        ? null
+        : inputs.stream()
+            .map(input -> getDataset(input.name()).datasetId())
+            .distinct()
+            .toList();
+  }
+
   /** Describes what the newest seals of {@code inputs} lack. A chosen snapshot needs no note. */
   List<String> describeUnsealedRows(List<DatasetInfo> inputs, boolean hasDefaultEnd) {
     var notes = new ArrayList<String>();

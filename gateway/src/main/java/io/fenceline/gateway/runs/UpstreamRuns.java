@@ -279,6 +279,8 @@ final class UpstreamRuns {
         VersionedRecords.encode(
             RunMetadata.of(flow, ContentHash.ZERO, List.of(note), links, List.of(), null, null)),
         null,
-        links.getSupervision(mode));
+        links.getSupervision(mode),
+        null,
+        mode == RunMode.LIVE ? null : cluster.gate().getRunSpec(reader.runId()).pinnedDatasetIds());
   }
 }

@@ -333,7 +333,10 @@ public sealed interface CatalogCommand {
   record FinishAuditEntry(long requestId, @Nullable String outcome)
       implements CatalogCommand, CatalogRequest<Ack> {}
 
-  /** Makes a dataset live until {@link ReleaseLive}, unless it is live for good. */
+  /**
+   * Makes a dataset live until {@link ReleaseLive}, unless it is live for good, or the generation
+   * that its streams held is superseded.
+   */
   @TypeTag(32)
   record HoldLive(String datasetName) implements CatalogCommand, CatalogRequest<Ack> {}
 

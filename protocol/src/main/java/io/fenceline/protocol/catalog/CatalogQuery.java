@@ -112,11 +112,12 @@ public sealed interface CatalogQuery {
   record FindRevert(String datasetName, String idempotencyKey)
       implements CatalogQuery, CatalogRequest<List<Snapshot>> {}
 
-  /**
-   * Lists the first state of the last generation up to {@code maxGeneration} that a revert began.
-   */
-  record FindLastRevert(String datasetName, int maxGeneration)
-      implements CatalogQuery, CatalogRequest<List<DatasetInfo>> {}
+  /** Reads what reverts have dropped. It has no entries unless it is after {@code knownVersion}. */
+  record GetRevertedGenerations(long knownVersion)
+      implements CatalogQuery, CatalogRequest<RevertedGenerations> {}
+
+  /** Tells whether a dataset has ever been reverted. */
+  record HasReverts(String datasetName) implements CatalogQuery, CatalogRequest<Boolean> {}
 
   /** Reads the content that a revert would restore, or fails as the revert would. */
   record GetRevertTarget(String datasetName, @Nullable ContentHash snapshotId)

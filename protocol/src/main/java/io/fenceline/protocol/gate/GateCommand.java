@@ -1,5 +1,8 @@
 package io.fenceline.protocol.gate;
 
+import io.fenceline.protocol.cluster.GroupRequest;
+import io.fenceline.protocol.catalog.RevertedGenerations;
+import io.fenceline.core.GroupId;
 import io.fenceline.core.Polymorphic;
 import io.fenceline.core.result.ResultIndex;
 import io.fenceline.core.schedule.WindowRange;
@@ -146,6 +149,11 @@ public sealed interface GateCommand {
   @TypeTag(31)
   record FailRun(RunId runId, int retryCount, RunFailure failure)
       implements GateCommand, RunRequest<RunStatus> {}
+
+  /** Replaces the shard's copy of the reverted generations, unless that is as new. */
+  @TypeTag(70)
+  record SetRevertedGenerations(GroupId groupId, RevertedGenerations generations)
+      implements GateCommand, GroupRequest<Ack> {}
 
   /** The merged result and provenance of the publications that exactly cover {@code windows}. */
   record RollUp(

@@ -96,6 +96,9 @@ public sealed interface GateQuery {
   /** Lists the running runs that have a {@link Supervision}. */
   record ListSupervisedRuns(GroupId groupId) implements GateQuery, GroupRequest<List<RunningRun>> {}
 
+  /** Returns the version of the shard's copy of the reverted generations. */
+  record GetRevertVersion(GroupId groupId) implements GateQuery, GroupRequest<Long> {}
+
   /** {@code isHeld} tells that the run gets no tasks yet. */
   record RunningRun(RunStatus status, boolean isHeld, int retryCount) {}
 

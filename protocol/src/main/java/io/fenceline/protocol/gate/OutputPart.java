@@ -9,17 +9,19 @@ import org.jspecify.annotations.Nullable;
  * A staged result blob that holds exactly {@code windows}.
  *
  * @param index null if the blob must be read whole
+ * @param reads null in the logs of release 0.5.0 and earlier
  */
 public record OutputPart(
     WindowRange windows,
     StagedBlob blob,
     InputState inputs,
-    ResultIndex.@Nullable Reference index) {
+    ResultIndex.@Nullable Reference index,
+    @Nullable DatasetReads reads) {
   public OutputPart(WindowRange windows, StagedBlob blob, InputState inputs) {
-    this(windows, blob, inputs, null);
+    this(windows, blob, inputs, null, null);
   }
 
   OutputPart withoutSignatures() {
-    return new OutputPart(windows, blob.withoutSignatures(), inputs, index);
+    return new OutputPart(windows, blob.withoutSignatures(), inputs, index, reads);
   }
 }

@@ -1,5 +1,6 @@
 package io.fenceline.protocol.gate;
 
+import java.util.List;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.transport.Address;
@@ -17,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * @param group null for a run that is evaluated alone
  * @param supervision null for a run that needs no gateway
  * @param previewGateway for a preview, where its results go instead of the stores
+ * @param pinnedDatasetIds the generations that its user chose by naming a snapshot, from which it
+ *     publishes even after their revert. Null if the user named none
  */
 public record RunSpec(
     RunId runId,
@@ -30,7 +33,8 @@ public record RunSpec(
     byte[] metadata,
     @Nullable RunGroup group,
     @Nullable Supervision supervision,
-    @Nullable Address previewGateway) {
+    @Nullable Address previewGateway,
+    @Nullable List<ContentHash> pinnedDatasetIds) {
   public static final int MAX_OPAQUE_BYTE_COUNT = 4 << 20;
 
   /** About the most work for which a user waits at the keyboard. */
@@ -61,6 +65,7 @@ public record RunSpec(
         metadata,
         group,
         supervision,
+        null,
         null);
   }
 
@@ -101,6 +106,7 @@ public record RunSpec(
         metadata,
         group,
         supervision,
-        previewGateway);
+        previewGateway,
+        pinnedDatasetIds);
   }
 }

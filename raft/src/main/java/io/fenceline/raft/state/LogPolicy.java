@@ -94,4 +94,14 @@ public record LogPolicy(
   public boolean isAtLeast(int minFeatureLevel) {
     return featureLevel >= minFeatureLevel;
   }
+
+  /** Whether a dataset that only streams had made live keeps its target's frontier in a revert. */
+  public boolean endsHoldAtRevert() {
+    return isAtLeast(FeatureLevel.RELEASE_0_6);
+  }
+
+  /** Whether the catalog stores each revert's target, and the version of what reverts dropped. */
+  public boolean recordsRevertTargets() {
+    return isAtLeast(FeatureLevel.RELEASE_0_6);
+  }
 }

@@ -3,6 +3,7 @@ package io.fenceline.testing.pipeline;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.stream.Stream;
 import io.fenceline.client.ClientConfig;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.results.Subscription;
@@ -322,6 +323,45 @@ class FlowInputIT {
     pipelines.assertRefused(text.formatted(2), "filled@2", "'refilled'", "revert");
     assertThat(pipelines.readRows(pipelines.runFlow(text.formatted(1)).runId()))
         .containsExactly("A,1.0", "A,2.0");
+  }
+
+  @Test
+  void runsFromBeforeARevertPublishItsDroppedRowsOnlyIfTheyNameASnapshot() {
+    pipelines.importDays("dropped", 1, 1);
+    String targetId = sealDataset("dropped");
+    String upstream = "flow source\ninput dropped\nbar 1d\noutput x = last(dropped.price)";
+    String reader = "input \"source@1\" as source\nbar 1d\noutput x = last(source.x)";
+    pipelines.runFlow(upstream);
+    pipelines.importDays("dropped", 2, 2);
+    String droppedId = sealDataset("dropped");
+    FencelineClient client = cluster.getClient();
+    List<NodeProcess> workers = cluster.listNodes(NodeRole.WORKER);
+    List<String> runIds;
+    workers.forEach(NodeProcess::pause);
+    try {
+      runIds =
+          Stream.of(upstream, reader, reader + " * 2")
+              .map(text -> client.submitRun(RunRequest.builder(text).build()).runId())
+              .toList();
+      client.cancelRun(runIds.getLast());
+      cluster.runCli("dataset", "revert", "dropped", "--to", targetId).requireOutput();
+    } finally {
+      workers.forEach(NodeProcess::resume);
+    }
+    client.retryRun(runIds.getLast());
+
+    for (String runId : runIds) {
+      assertThatThrownBy(() -> client.awaitRun(runId).checkNotFailed())
+          .hasMessageContainingAll("'dropped'", "revert", "2024-01-01T00:00:00Z");
+    }
+    assertThat(pipelines.readRows("source@1")).containsExactly("A,1.0");
+
+    String pinnedId =
+        cluster
+            .runCli("run", cluster.writeFile("pinned.flow", reader), "--snapshot", droppedId)
+            .requireOutput();
+    assertThat(pipelines.readRows(pinnedId)).containsExactly("A,1.0", "A,2.0");
+    cluster.runCli("results", "verify", pinnedId).requireOutput();
   }
 
   private static String sealDataset(String name) {

@@ -1,5 +1,6 @@
 package io.fenceline.worker.session;
 
+import io.fenceline.protocol.gate.DatasetReads;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.TimeSource;
 import io.fenceline.core.schedule.WindowRange;
@@ -35,8 +36,8 @@ final class LeasedAttempt implements TaskAttempt {
   }
 
   @Override
-  public void stagePart(WindowRange windows, byte[] resultBlob, InputState inputs) {
-    committer.addPart(windows, resultBlob, inputs);
+  public void stagePart(WindowRange windows, byte[] resultBlob, DatasetReads reads, InputState inputs) {
+    committer.addPart(new ResultPart(windows, resultBlob, reads, inputs));
   }
 
   @Override

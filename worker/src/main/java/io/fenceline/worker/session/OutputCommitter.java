@@ -15,7 +15,6 @@ import io.fenceline.protocol.gate.AttemptTrace;
 import io.fenceline.protocol.gate.GateCommand;
 import io.fenceline.protocol.gate.GateCommand.CommitOutput;
 import io.fenceline.protocol.gate.GateCommand.ConfirmWindows;
-import io.fenceline.protocol.gate.InputState;
 import io.fenceline.protocol.gate.OutputPart;
 import io.fenceline.protocol.gate.PreviewRequest;
 import io.fenceline.protocol.gate.Publication;
@@ -74,8 +73,8 @@ final class OutputCommitter {
     return parts.getPartCount() == 0;
   }
 
-  void addPart(WindowRange windows, byte[] content, InputState inputs) {
-    parts.addPart(new ResultPart(windows, content, inputs));
+  void addPart(ResultPart part) {
+    parts.addPart(part);
     if (!assignment.isPublished() && !assignment.run().isPreview()) {
       // A live stream usually commits its newest part at once, and stages it on the same thread.
       boolean defersPart = assignment.run().mode() == RunMode.LIVE && !lease.isRevoked();

@@ -1,5 +1,6 @@
 package io.fenceline.worker.session;
 
+import io.fenceline.protocol.gate.DatasetReads;
 import io.fenceline.core.result.ResultIndex;
 import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.protocol.blob.StagedBlob;
@@ -7,8 +8,8 @@ import io.fenceline.protocol.gate.InputState;
 import io.fenceline.protocol.gate.OutputPart;
 
 /** A result blob that holds exactly {@code windows}. */
-record ResultPart(WindowRange windows, byte[] content, InputState inputs) {
+record ResultPart(WindowRange windows, byte[] content, DatasetReads reads, InputState inputs) {
   OutputPart toOutputPart(StagedBlob blob) {
-    return new OutputPart(windows, blob, inputs, ResultIndex.createReference(content));
+    return new OutputPart(windows, blob, inputs, ResultIndex.createReference(content), reads);
   }
 }

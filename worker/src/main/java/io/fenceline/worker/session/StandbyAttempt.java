@@ -1,5 +1,6 @@
 package io.fenceline.worker.session;
 
+import io.fenceline.protocol.gate.DatasetReads;
 import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.protocol.gate.Assignment;
 import io.fenceline.protocol.gate.InputState;
@@ -92,8 +93,8 @@ final class StandbyAttempt implements TaskAttempt {
   }
 
   @Override
-  public void stagePart(WindowRange windows, byte[] resultBlob, InputState inputs) {
-    retainPart(new ResultPart(windows, resultBlob, inputs));
+  public void stagePart(WindowRange windows, byte[] resultBlob, DatasetReads reads, InputState inputs) {
+    retainPart(new ResultPart(windows, resultBlob, reads, inputs));
     forwardParts(_ -> {});
   }
 
@@ -177,12 +178,12 @@ final class StandbyAttempt implements TaskAttempt {
       for (ResultPart part = takePart(); part != null; part = takePart()) {
         WindowRange windows = part.windows().intersect(attempt.getAssignment().windows());
         if (windows.equals(part.windows())) {
-          attempt.stagePart(windows, part.content(), part.inputs());
+          attempt.stagePart(windows, part.content(), part.reads(), part.inputs());
         } else if (!windows.isEmpty()) {
           attempt.stagePart(
               windows,
               ResultSlice.mergeSlices(List.of(new ResultSlice(windows, part.content()))),
-              part.inputs());
+              part.reads(), part.inputs());
         }
       }
       finalStep.accept(attempt);

@@ -2,6 +2,7 @@ package io.fenceline.worker.session;
 
 import static java.util.Objects.requireNonNull;
 
+import io.fenceline.protocol.gate.DatasetReads;
 import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.protocol.gate.Assignment;
 import io.fenceline.protocol.gate.InputState;
@@ -21,10 +22,11 @@ public interface TaskAttempt {
   Assignment getAssignment();
 
   /** Stages a part computed from the run's snapshot. */
-  default void stagePart(WindowRange windows, byte[] resultBlob) {
+  default void stagePart(WindowRange windows, byte[] resultBlob, DatasetReads reads) {
     stagePart(
         windows,
         resultBlob,
+        reads,
         new InputState(requireNonNull(getAssignment().run().snapshotId()), List.of()));
   }
 
@@ -32,7 +34,7 @@ public interface TaskAttempt {
    * Starts staging {@code resultBlob} in the background. The bytes stay in memory until their
    * commit, so the caller must bound them.
    */
-  void stagePart(WindowRange windows, byte[] resultBlob, InputState inputs);
+  void stagePart(WindowRange windows, byte[] resultBlob, DatasetReads reads, InputState inputs);
 
   /**
    * Blocks until the staged parts, if any, are published or verified against the published version.

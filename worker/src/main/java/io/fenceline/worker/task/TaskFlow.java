@@ -1,5 +1,7 @@
 package io.fenceline.worker.task;
 
+import io.fenceline.flow.plan.Input;
+import io.fenceline.protocol.gate.DatasetReads;
 import io.fenceline.cluster.catalog.CalendarClient;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.TimeSource;
@@ -63,6 +65,16 @@ public final class TaskFlow {
 
   Plan getPlan() {
     return plan;
+  }
+
+  /** Describes what the windows through {@code lastWindow} read, for the gate's revert check. */
+  DatasetReads describeReads(long lastWindow) {
+    return new DatasetReads(
+        plan.getInputs().stream()
+            .filter(input -> input.upstream() == null)
+            .map(Input::datasetId)
+            .toList(),
+        plan.getSchedule().getAsOfTime(lastWindow));
   }
 
   /** Tells whether {@link #pollCalendars} can find a change that matters. */

@@ -1,5 +1,6 @@
 package io.fenceline.worker.task;
 
+import io.fenceline.protocol.gate.DatasetReads;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Times;
@@ -177,10 +178,11 @@ public final class TaskOutput {
     writer = new ResultBlobWriter();
     uncommittedByteCount += resultBlob.length;
     uncommittedPartCount++;
+    DatasetReads reads = flow.describeReads(windows.end() - 1);
     if (liveInputs == null) {
-      attempt.stagePart(windows, resultBlob);
+      attempt.stagePart(windows, resultBlob, reads);
     } else {
-      attempt.stagePart(windows, resultBlob, liveInputs);
+      attempt.stagePart(windows, resultBlob, reads, liveInputs);
     }
   }
 }

@@ -2,6 +2,7 @@ package io.fenceline.worker.session;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fenceline.protocol.gate.DatasetReads;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.protocol.gate.InputState;
@@ -79,6 +80,7 @@ class StandbyAttemptTest {
     standby.stagePart(
         new WindowRange(start, end),
         ResultSliceTest.encodeWindows(start, new double[end - start]),
+        new DatasetReads(List.of(), end),
         INPUTS);
     standby.commitParts();
   }

@@ -1,5 +1,6 @@
 package io.fenceline.worker.task;
 
+import io.fenceline.protocol.gate.DatasetReads;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.result.ResultBlob;
 import io.fenceline.core.schedule.WindowRange;
@@ -60,14 +61,14 @@ public final class RecordingAttempt implements TaskAttempt {
   }
 
   @Override
-  public void stagePart(WindowRange part, byte[] resultBlob) {
+  public void stagePart(WindowRange part, byte[] resultBlob, DatasetReads reads) {
     calls.add(part + " in " + ResultBlob.open(resultBlob).getWindowCount() + " windows");
     LongStream.range(part.start(), part.end()).forEach(stagedWindows::add);
   }
 
   @Override
-  public void stagePart(WindowRange part, byte[] resultBlob, InputState inputs) {
-    stagePart(part, resultBlob);
+  public void stagePart(WindowRange part, byte[] resultBlob, DatasetReads reads, InputState inputs) {
+    stagePart(part, resultBlob, reads);
   }
 
   @Override

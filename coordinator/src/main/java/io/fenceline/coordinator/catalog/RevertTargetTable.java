@@ -1,0 +1,153 @@
+package io.fenceline.coordinator.catalog;
+
+import io.fenceline.core.ContentHash;
+import io.fenceline.protocol.catalog.DatasetInfo;
+import io.fenceline.protocol.catalog.RevertedGenerations;
+import io.fenceline.protocol.catalog.Snapshot;
+import io.fenceline.raft.state.Key;
+import io.fenceline.raft.state.LogTime;
+import io.fenceline.raft.state.RecordStore;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/**
+ * Records the target of each revert, and derives how much of each earlier generation the current
+ * one retains. Confined to its state machine.
+ */
+final class RevertTargetTable {
+  private static final int SNAPSHOT_PAGE_SIZE = 100;
+
+  /** The version until this release has changed anything. It is after that of a new shard. */
+  private static final long UPGRADE_VERSION = 1;
+
+  record Target(int generation, long frontier) {
+    static final Target EMPTY = new Target(0, DatasetInfo.NO_FRONTIER);
+  }
+
+  private final RecordStore records;
+  private final DatasetTable datasets;
+  private final SnapshotTable snapshots;
+
+  /** Derived from the records at its first use after each change. */
+  private RevertedGenerations cachedGenerations = RevertedGenerations.NONE;
+
+  RevertTargetTable(RecordStore records, DatasetTable datasets, SnapshotTable snapshots) {
+    this.records = records;
+    this.datasets = datasets;
+    this.snapshots = snapshots;
+  }
+
+  /** Records that a revert has started {@code reverted} with the content of {@code target}. */
+  void addRevert(Dataset reverted, DatasetInfo target, LogTime time) {
+    if (time.policy().recordsRevertTargets()) {
+      records.put(
+          createKey(reverted.name(), reverted.generation()),
+          new Target(target.generation(), target.frontier()));
+    }
+    raiseVersion(time);
+  }
+
+  /** The version is a time, so it also exceeds those that a restore or recovery has lost. */
+  void raiseVersion(LogTime time) {
+    if (time.policy().recordsRevertTargets()) {
+      records.put(CatalogKeys.REVERT_VERSION, Math.max(time.wallNanos(), getVersion() + 1));
+    }
+  }
+
+  RevertedGenerations getRevertedGenerations(long knownVersion) {
+    long version = getVersion();
+    if (version <= knownVersion) {
+      return new RevertedGenerations(version, List.of());
+    }
+    if (cachedGenerations.version() != version) {
+      var entries = new ArrayList<RevertedGenerations.Entry>();
+      datasets
+          .listGenerationIds(name -> datasets.isRevertedAfter(name, 0))
+          .forEach((name, datasetIds) -> entries.addAll(listEntries(name, datasetIds)));
+      cachedGenerations = new RevertedGenerations(version, List.copyOf(entries));
+    }
+    return cachedGenerations;
+  }
+
+  private long getVersion() {
+    return records
+        .find(CatalogKeys.REVERT_VERSION, Long.class)
+        .orElseGet(() ->
+            records.listPrefix(CatalogKeys.LAST_REVERTS, Long.class).isEmpty()
+                ? RevertedGenerations.NONE.version()
+                : UPGRADE_VERSION);
+  }
+
+  private List<RevertedGenerations.Entry> listEntries(String name, List<ContentHash> datasetIds) {
+    NavigableMap<Integer, Target> targets = readTargets(name);
+    var entries = new ArrayList<RevertedGenerations.Entry>();
+    for (ContentHash datasetId : datasetIds) {
+      Dataset generation = datasets.getGeneration(datasetId);
+      long frontier = findRetainedFrontier(targets, generation.generation());
+      if (frontier < generation.sealedFrontier()) {
+        String user = datasets.listStreamStops(List.of(datasetId)).stream().findAny().orElse(null);
+        entries.add(new RevertedGenerations.Entry(name, datasetId, frontier, user));
+      }
+    }
+    return entries;
+  }
+
+  /** Follows the reverts from the last one back to {@code generation}, which they can skip. */
+  private static long findRetainedFrontier(NavigableMap<Integer, Target> targets, int generation) {
+    long frontier = Long.MAX_VALUE;
+    Map.Entry<Integer, Target> revert = targets.lastEntry();
+    while (revert != null && revert.getKey() > generation) {
+      Target target = revert.getValue();
+      if (target.generation() < generation) {
+        return DatasetInfo.NO_FRONTIER;
+      }
+      frontier = Math.min(frontier, target.frontier());
+      revert = targets.floorEntry(target.generation());
+    }
+    return frontier;
+  }
+
+  /** Returns the target of each revert, by the generation that it started. */
+  private NavigableMap<Integer, Target> readTargets(String name) {
+    var targets = new TreeMap<Integer, Target>();
+    for (ContentHash snapshotId :
+        records.listPrefix(CatalogKeys.REVERT_RESULTS.add(name), ContentHash.class)) {
+      Snapshot result = snapshots.getSnapshot(snapshotId);
+      DatasetInfo reverted = result.findDataset(name).orElseThrow();
+      targets.put(
+          reverted.generation(),
+          records
+              .find(createKey(name, reverted.generation()), Target.class)
+              .orElseGet(() -> findUnrecordedTarget(reverted, result.sealTime())));
+    }
+    return targets;
+  }
+
+  /** Releases before 0.6.0 stored no target. It is the newest earlier seal with equal content. */
+  private Target findUnrecordedTarget(DatasetInfo reverted, long sealTime) {
+    if (reverted.frontier() == DatasetInfo.NO_FRONTIER) {
+      return Target.EMPTY;
+    }
+    return Stream.iterate(
+            snapshots.listSnapshots(SNAPSHOT_PAGE_SIZE, sealTime, 0),
+            page -> !page.isEmpty(),
+            page -> snapshots.listSnapshots(SNAPSHOT_PAGE_SIZE, page.getLast().sealTime(), 0))
+        .flatMap(List::stream)
+        .flatMap(snapshot -> snapshot.findDataset(reverted.name()).stream())
+        .filter(sealed ->
+            sealed.generation() < reverted.generation()
+                && sealed.chainHead().equals(reverted.chainHead())
+                && sealed.frontier() <= reverted.frontier())
+        .findFirst()
+        .map(sealed -> new Target(sealed.generation(), sealed.frontier()))
+        .orElse(Target.EMPTY);
+  }
+
+  private static Key createKey(String name, int generation) {
+    return CatalogKeys.REVERT_TARGETS.add(name).add(generation);
+  }
+}
