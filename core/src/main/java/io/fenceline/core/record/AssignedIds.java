@@ -52,4 +52,11 @@ public final class AssignedIds {
             + " or import it with --overlap keep")
         .formatted(index, START + index);
   }
+
+  /** Describes a row whose {@code recordId} is that of a record which 0.4.0 can have numbered. */
+  public static String describeLegacyId(long recordId) {
+    return ("has the record id %d, which a release before 0.5.0 may have assigned to a row without one."
+            + " Pass --repeats revisions to revise that record, or use another id to add a new one")
+        .formatted(recordId);
+  }
 }

@@ -1,5 +1,6 @@
 package io.fenceline.ingest.feed;
 
+import io.fenceline.ingest.importer.LegacyRowRegistry;
 import io.fenceline.client.ingest.ImportApi.Repeats;
 import io.fenceline.core.Times;
 import io.fenceline.core.record.AssignedIds;
@@ -31,11 +32,13 @@ public final class RevisionChecks {
   private final IngestContext context;
   private final StoredRecordReader reader;
   private final KeySpellingCheck keyCheck;
+  private final LegacyRowRegistry legacyRows;
 
   public RevisionChecks(IngestContext context) {
     this.context = context;
     reader = new StoredRecordReader(context::loadSegment);
     keyCheck = new KeySpellingCheck(context);
+    legacyRows = new LegacyRowRegistry(context);
   }
 
   public KeySpellingCheck getKeyCheck() {
@@ -51,7 +54,8 @@ public final class RevisionChecks {
   public Optional<String> findError(
       DatasetInfo dataset, String producerId, RecordBatch batch, boolean acceptsOmissions) {
     return findError(dataset, 0, producerId, batch, acceptsOmissions, true)
-        .or(() -> findAmbiguousIndex(dataset, batch));
+        .or(() -> findAmbiguousIndex(dataset, batch))
+        .or(() -> findLegacyId(dataset, producerId, batch));
   }
 
   /**
@@ -183,12 +187,39 @@ public final class RevisionChecks {
   private Optional<String> findAmbiguousIndex(DatasetInfo dataset, RecordBatch batch) {
     return findIndexRows(dataset, batch).stream()
         .mapToObj(row ->
-            "Key '%s' at event_time %s %s"
-                .formatted(
-                    batch.getKey(row),
-                    Times.format(batch.eventTimes()[row]),
-                    AssignedIds.describeAmbiguousIndex(batch.recordIds()[row])))
+            describeRow(batch, row) + AssignedIds.describeAmbiguousIndex(batch.recordIds()[row]))
         .findFirst();
+  }
+
+  /** Finds a row that would revise a record whose id a release before 0.5.0 can have assigned. */
+  private Optional<String> findLegacyId(DatasetInfo dataset, String producerId, RecordBatch batch) {
+    long[] ids = batch.recordIds();
+    IntPredicate isLateWithId =
+        row -> ids[row] >= 0 && batch.eventTimes()[row] <= dataset.statistics().maxEventTime();
+    long legacyRowCount =
+        listRows(batch).anyMatch(isLateWithId) ? legacyRows.getRowCount(dataset.name()) : 0;
+    IntPredicate needsCheck = isLateWithId.and(row -> ids[row] < legacyRowCount);
+    if (listRows(batch).noneMatch(needsCheck)
+        || context.findRepeats(dataset.name(), producerId) != Repeats.RECORDS) {
+      return Optional.empty();
+    }
+    return Optional.ofNullable(
+        reader.findError(
+            () -> listSegments(dataset, 0),
+            batch,
+            listRows(batch).filter(needsCheck),
+            (row, segment, fromRow, toRow) ->
+                IntStream.range(fromRow, toRow)
+                        .anyMatch(stored ->
+                            segment.getRecordIds().get(stored) == ids[row]
+                                && segment.getOrdinal(stored) < legacyRowCount)
+                    ? describeRow(batch, row) + AssignedIds.describeLegacyId(ids[row])
+                    : null));
+  }
+
+  private static String describeRow(RecordBatch batch, int row) {
+    return "Key '%s' at event_time %s "
+        .formatted(batch.getKey(row), Times.format(batch.eventTimes()[row]));
   }
 
   private static boolean hasRecordId(Segment segment, int fromRow, int toRow, long recordId) {

@@ -2,6 +2,8 @@ package io.fenceline.ingest.importer;
 
 import static java.util.Objects.requireNonNull;
 
+import org.jspecify.annotations.Nullable;
+import io.fenceline.client.ingest.ImportApi.Repeats;
 import io.fenceline.core.record.ColumnType;
 import io.fenceline.core.record.RecordBatch;
 import io.fenceline.core.record.Schema;
@@ -98,7 +100,7 @@ final class ImportSources {
         !untypedNames.isEmpty() || sources.stream().anyMatch(this::canOmitColumns)
             ? SourceMetadata.appendColumns(schema, SourceMetadata.COLUMN_NAMES)
             : schema;
-    if (hasRecordIds() && rules.isRepeatsStated()) {
+    if (hasRecordIds() && rules.isRepeatsStated() && rules.repeats() == Repeats.RECORDS) {
       notes.add("--repeats has no effect, because the record id column identifies the records");
     }
   }
@@ -122,6 +124,11 @@ final class ImportSources {
 
   List<String> getNotes() {
     return List.copyOf(notes);
+  }
+
+  /** Returns the request's {@code --repeats}, or else the dataset's. */
+  @Nullable Repeats getRepeats() {
+    return rules.repeats();
   }
 
   boolean hasRecordIds() {

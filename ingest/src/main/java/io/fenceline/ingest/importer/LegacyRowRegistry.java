@@ -1,5 +1,9 @@
 package io.fenceline.ingest.importer;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import io.fenceline.core.Times;
 import io.fenceline.core.Codec;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
@@ -24,7 +28,24 @@ public final class LegacyRowRegistry {
   /** Written after the entries of all datasets. */
   private static final String COMPLETION_KEY = "*";
 
+  /** The greatest margin by which release 0.4.0 deferred a row past the frontier. */
+  private static final long MAX_MARGIN_NANOS = 4_096 * Times.SECOND;
+
+  /** The stored form. Without a hold at the upgrade, its range of deferred times is empty. */
+  private record Entry(long rowCount, long historyFrontier, long maxDeferredTime) {
+    static Entry create(long rowCount, @Nullable LiveHold hold, long now) {
+      if (hold == null) {
+        return new Entry(rowCount, Long.MAX_VALUE, Long.MIN_VALUE);
+      }
+      return new Entry(
+          rowCount,
+          hold.historyFrontier(),
+          hold.holdTime() == null ? Math.min(now, hold.releaseFrontier() + MAX_MARGIN_NANOS) : now);
+    }
+  }
+
   private final IngestContext context;
+  private final Map<String, Long> rowCountsByDataset = new ConcurrentHashMap<>();
   private volatile boolean isComplete;
   private volatile boolean hasCheckedUpgrade;
 
@@ -56,18 +77,43 @@ public final class LegacyRowRegistry {
     for (DatasetSeal seal : seals) {
       String name = seal.current().name();
       long rowCount = seal.current().statistics().rowCount();
-      putIfAbsent(name, Codec.encode(LegacyRows.create(rowCount, holds.get(name), now)));
+      putIfAbsent(name, Codec.encode(Entry.create(rowCount, holds.get(name), now)));
     }
     putIfAbsent(COMPLETION_KEY, new byte[0]);
   }
 
-  LegacyRows getRows(String dataset) {
+  /** Returns the ordinal below which a release before 0.5.0 can have stored the dataset's rows. */
+  public long getRowCount(String dataset) {
+    Long rowCount = rowCountsByDataset.get(dataset);
+    if (rowCount == null) {
+      rowCount = findEntry(dataset).map(Entry::rowCount).orElse(0L);
+      rowCountsByDataset.put(dataset, rowCount);
+    }
+    return rowCount;
+  }
+
+  private Optional<Entry> findEntry(String dataset) {
     recordDatasets();
     return context
         .catalog()
         .findEntry(NAMESPACE, dataset)
-        .map(entry -> Codec.decode(entry.value(), LegacyRows.class))
+        .map(stored -> Codec.decode(stored.value(), Entry.class));
+  }
+
+  LegacyRows getRows(String dataset) {
+    return findEntry(dataset)
+        .map(entry ->
+            new LegacyRows(
+                entry.rowCount(),
+                mayHaveLostHold(dataset) ? Long.MAX_VALUE : entry.maxDeferredTime()))
         .orElse(LegacyRows.NONE);
+  }
+
+  /** Release 0.4.0 deleted a dataset's hold when it became live for good, or was reverted. */
+  private boolean mayHaveLostHold(String dataset) {
+    return context.catalog().call(new CatalogQuery.ListSeals(List.of(dataset))).stream()
+            .anyMatch(seal -> seal.current().isLive() && !seal.isHeld())
+        || context.catalog().call(new CatalogQuery.HasReverts(dataset));
   }
 
   private boolean isRecorded() {

@@ -1,5 +1,8 @@
 package io.fenceline.ingest.importer;
 
+import java.util.Objects;
+import java.util.stream.Collectors;
+import io.fenceline.client.ingest.ImportApi.Repeats;
 import io.fenceline.client.ingest.ImportApi.ImportRequest;
 import io.fenceline.client.ingest.ImportApi.MissingColumns;
 import io.fenceline.client.ingest.ImportApi.Overlap;
@@ -12,8 +15,6 @@ import io.fenceline.core.record.Schema;
 import io.fenceline.ingest.importer.VersionMatcher.Match;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -84,10 +85,13 @@ record RepeatRules(
             version, () -> AssignedIds.describeAmbiguousIndex(version.getRecordId()));
       }
     }
+    Set<Long> assignedIds = findPossiblyAssignedIds(stored);
     for (RowVersion version : imported) {
-      histories
-          .computeIfAbsent(getIdentity(version), _ -> new History())
-          .resolveRow(version, needsRecordId, outcomes);
+      History history = histories.computeIfAbsent(getIdentity(version), _ -> new History());
+      boolean isNew = history.resolveRow(history.restoreSourceTime(version), needsRecordId, outcomes);
+      if (isNew && assignedIds.contains(version.getRecordId())) {
+        outcomes.refuseRow(version, () -> AssignedIds.describeLegacyId(version.getRecordId()));
+      }
     }
     histories.values().forEach(history -> history.finalizeVersions(outcomes));
   }
@@ -107,6 +111,27 @@ record RepeatRules(
                 batch.getKey(row),
                 Times.format(batch.eventTimes()[row]),
                 reason));
+  }
+
+  /**
+   * Returns the ids that an imported row can share with one of {@link LegacyRows} by chance. Those
+   * were assigned only under {@code --repeats records}: by a feed, or by an import from 0 on.
+   */
+  private Set<Long> findPossiblyAssignedIds(List<RowVersion> stored) {
+    if (policy != RepeatPolicy.REVISE_BY_RECORD_ID
+        || request.repeats() == Repeats.REVISIONS
+        || legacyRows.rowCount() == 0) {
+      return Set.of();
+    }
+    Set<Long> ids =
+        stored.stream()
+            .filter(legacyRows::containsRow)
+            .map(RowVersion::getRecordId)
+            .filter(id -> id >= 0 && id < legacyRows.rowCount())
+            .collect(Collectors.toSet());
+    return sources.getRepeats() == Repeats.RECORDS || (ids.contains(0L) && ids.contains(1L))
+        ? ids
+        : Set.of();
   }
 
   private boolean isAmbiguousIndex(long recordId, Set<Long> storedIds) {
@@ -137,6 +162,8 @@ record RepeatRules(
     private final List<RowVersion> matchedVersions = new ArrayList<>();
     private final Map<Long, RowVersion> lastByKnownTime = new HashMap<>();
 
+    private @Nullable DeferredVersions deferredVersions;
+
     /** Holds the versions before the current file. */
     private @Nullable VersionMatcher matcher;
 
@@ -147,6 +174,10 @@ record RepeatRules(
     void addVersion(RowVersion version) {
       versions.add(version);
       lastByKnownTime.put(version.sourceKnownTime(), version);
+      if (version.isStored() && version.isDeferred()) {
+        deferredVersions = Objects.requireNonNullElseGet(deferredVersions, DeferredVersions::new);
+        deferredVersions.addVersion(version);
+      }
       if (policy == RepeatPolicy.NUMBER_AS_RECORD) {
         nextRecordId = Math.max(nextRecordId, findIdAfter(version));
       }
@@ -167,13 +198,21 @@ record RepeatRules(
       return isIndex ? AssignedIds.START + id + 1 : AssignedIds.SEQUENCE_START;
     }
 
-    void resolveRow(RowVersion version, boolean needsRecordId, Outcomes outcomes) {
+    RowVersion restoreSourceTime(RowVersion version) {
+      return deferredVersions == null
+          ? version
+          : deferredVersions.restoreSourceTime(
+              version, getIgnoredColumns(version), lastByKnownTime.get(version.sourceKnownTime()));
+    }
+
+    /** Returns false if {@code version} repeats an earlier one. */
+    boolean resolveRow(RowVersion version, boolean needsRecordId, Outcomes outcomes) {
       if (sources.findFileStart(version.getOrdinal()) != fileStart) {
         startFile(version);
       }
       if (matchEarlierVersion(version, outcomes)) {
         matchedVersions.add(version);
-        return;
+        return false;
       }
       if (needsRecordId) {
         outcomes.refuseRow(
@@ -192,6 +231,7 @@ record RepeatRules(
         }
       }
       addVersion(version);
+      return true;
     }
 
     /**
@@ -205,13 +245,10 @@ record RepeatRules(
           minDeferredTime = Math.min(minDeferredTime, version.sourceKnownTime());
         }
       }
-      RowVersion ambiguous = findAmbiguousMatch();
       for (RowVersion version : matchedVersions) {
-        if ((ambiguous != null && version.row() == ambiguous.row())
-            || canRestoreSourceTime(version)
-            || (version.sourceKnownTime() > minDeferredTime
-                && version.isDeferred()
-                && !differsFromTie(version))) {
+        if (version.sourceKnownTime() > minDeferredTime
+            && version.isDeferred()
+            && !differsFromTie(version)) {
           versions.add(version);
         } else {
           outcomes.skipRow(version);
@@ -220,41 +257,6 @@ record RepeatRules(
       if (policy.acceptsRevisions() && versions.size() > 1) {
         new RevisionChain(RepeatRules.this, versions, outcomes).resolveVersions();
       }
-    }
-
-    /**
-     * Tells whether a backfill's row matched by its values alone, and equals all versions of
-     * unknown order. Storing it is then right whether or not it is a repeat.
-     */
-    private boolean canRestoreSourceTime(RowVersion version) {
-      return request.backfill()
-          && policy.acceptsRevisions()
-          && !lastByKnownTime.containsKey(version.sourceKnownTime())
-          && versions.stream()
-              .filter(stored -> legacyRows.hasUnknownOrder(version, stored))
-              .allMatch(stored -> version.hasEqualContent(stored, new BitSet()));
-    }
-
-    /**
-     * Returns the newest matched row if it matched only the values of a superseded version. It may
-     * be a new correction that restores them.
-     */
-    private @Nullable RowVersion findAmbiguousMatch() {
-      if (!policy.acceptsRevisions() || matchedVersions.isEmpty()) {
-        return null;
-      }
-      Comparator<RowVersion> order =
-          Comparator.comparingLong(RowVersion::sourceKnownTime)
-              .thenComparingLong(RowVersion::getOrdinal);
-      RowVersion newest = Collections.max(matchedVersions, order);
-      boolean isSuperseded =
-          !lastByKnownTime.containsKey(newest.sourceKnownTime())
-              && versions.stream()
-                  .filter(legacyRows::hasUnknownSourceTime)
-                  .max(order)
-                  .filter(last -> !newest.hasEqualContent(last, getIgnoredColumns(newest)))
-                  .isPresent();
-      return isSuperseded ? newest : null;
     }
 
     private void startFile(RowVersion first) {
@@ -285,7 +287,16 @@ record RepeatRules(
                     + " record whether its file had those columns. Leave the row out if it is a repeat, or import"
                     + " only the new rows with --overlap keep");
       }
+      if (match == Match.EQUAL_EXCEPT_LEGACY_TIME && !policy.acceptsRevisions()) {
+        outcomes.refuseRow(
+            version,
+            () ->
+                "equals a row of the dataset that is known later, and a release before 0.5.0 did not record whether"
+                    + " its file had that known time. Leave the row out if it is a repeat, or import only the new rows"
+                    + " with --repeats records --overlap keep. To keep all known times, import the files into a new dataset");
+      }
       if (match == Match.NONE
+          || match == Match.EQUAL_EXCEPT_LEGACY_TIME
           || (match == Match.SURPLUS && (!policy.comparesRecordIds() || differsFromTie(version)))) {
         return false;
       }

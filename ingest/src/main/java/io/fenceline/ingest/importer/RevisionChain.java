@@ -42,24 +42,21 @@ final class RevisionChain {
     if (rules.request().missingColumns() != MissingColumns.NULL) {
       resolveOmittedColumns();
     }
+    refuseUnorderedVersions();
     refuseReversedVersions();
-    if (rules.request().backfill()) {
-      refuseUnorderedVersions();
-    }
   }
 
-  /**
-   * A backfill's row is visible from its own time, so its order matters even if it is superseded.
-   */
+  /** Refuses a new version that can precede or follow a stored one with other values. */
   private void refuseUnorderedVersions() {
-    for (RowVersion stored : versions.reversed()) {
-      if (rules.legacyRows().hasUnknownSourceTime(stored)) {
-        versions.stream()
-            .filter(version ->
-                !version.isStored()
-                    && rules.legacyRows().hasUnknownOrder(version, stored)
-                    && !version.hasEqualContent(stored, new BitSet()))
-            .forEach(version -> refuseUnknownOrder(version, stored));
+    List<RowVersion> unordered =
+        versions.stream().filter(rules.legacyRows()::hasUnknownSourceTime).toList();
+    for (RowVersion version : versions) {
+      if (!version.isStored()
+          && unordered.stream()
+              .anyMatch(stored ->
+                  version.sourceKnownTime() < stored.getKnownTime()
+                      && !version.hasEqualContent(stored, new BitSet()))) {
+        refuseUnknownOrder(version, unordered.getLast());
       }
     }
   }
@@ -69,8 +66,8 @@ final class RevisionChain {
         imported,
         () ->
             ("has known_time %1$s, and the dataset has a version with known_time %2$s that a release"
-                    + " before 0.5.0 may have made known later than its file did. Leave the row out if it is the"
-                    + " older one, or else give it a known_time after %2$s. To keep all known times, import"
+                    + " before 0.5.0 may have made known later than its file did. Leave the row out if it is a"
+                    + " repeat or the older one, or else give it a known_time after %2$s. To keep all known times, import"
                     + " the files into a new dataset")
                 .formatted(
                     Times.format(imported.sourceKnownTime()), Times.format(stored.getKnownTime())));
@@ -129,11 +126,9 @@ final class RevisionChain {
           changed == null
               ? List.of()
               : listStaleColumns(changed, version, omittedColumns, storedValues);
-      if (changed != null && !hasTiedSuccessor(index)) {
-        BitSet unknownColumns = rules.legacyRows().findPossibleOmissions(version);
-        if (rules.request().missingColumns() == MissingColumns.KEEP) {
-          unknownColumns.or(rules.legacyRows().findPossibleCopies(version));
-        }
+      if (changed != null && !hasTiedSuccessor(index) && rules.legacyRows().canOmitColumns(version)) {
+        var unknownColumns = new BitSet();
+        unknownColumns.set(0, version.values().size());
         unknownColumns.andNot(version.omittedColumns());
         refuseUnknownOmissions(
             requireNonNull(imported),
@@ -243,10 +238,7 @@ final class RevisionChain {
     RowVersion hidden = null;
     for (RowVersion version : versions) {
       boolean isSimultaneous =
-          version.isStored()
-              ? version.getKnownTime() <= appendedTime
-                  || (imported != null && rules.legacyRows().hasUnknownOrder(imported, version))
-              : version.isDeferred();
+          version.isStored() ? version.getKnownTime() <= appendedTime : version.isDeferred();
       if (!isSimultaneous) {
         refuseReversal(imported, appended, hidden);
       }
@@ -267,10 +259,6 @@ final class RevisionChain {
         || appended == null
         || hidden == null
         || appended.hasEqualContent(hidden, new BitSet())) {
-      return;
-    }
-    if (rules.legacyRows().hasUnknownOrder(imported, hidden)) {
-      refuseUnknownOrder(imported, hidden);
       return;
     }
     outcomes.refuseRow(

@@ -1,5 +1,6 @@
 package io.fenceline.ingest.importer;
 
+import java.util.Objects;
 import io.fenceline.core.record.RecordBatch;
 import io.fenceline.core.record.Schema;
 import io.fenceline.core.record.ValueColumn;
@@ -109,6 +110,12 @@ record RowVersion(
         sourceKnownTime,
         Arrays.asList(new Object[values.size()]),
         omittedColumns);
+  }
+
+  /** Changes the source time in {@code batch}, which has that column, and returns the new row. */
+  RowVersion setSourceKnownTime(long time) {
+    Objects.requireNonNull(SourceMetadata.findColumn(batch, SourceMetadata.KNOWN_TIME)).values()[row] = time;
+    return new RowVersion(batch, row, isStored, time, values, omittedColumns);
   }
 
   boolean isDeferred() {

@@ -3,13 +3,10 @@ package io.fenceline.ingest.importer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.IdentityHashMap;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -24,6 +21,8 @@ final class VersionMatcher {
     EQUAL_WITH_ADDED_COLUMNS,
     /** Equal, except in nulls of {@link LegacyRows}, which their source may lack. */
     EQUAL_EXCEPT_LEGACY_NULLS,
+    /** Equal, except that the earlier version is known later and its source time is unknown. */
+    EQUAL_EXCEPT_LEGACY_TIME,
     /** Equal only to versions that other rows have matched. */
     SURPLUS
   }
@@ -34,8 +33,6 @@ final class VersionMatcher {
   private final boolean acceptsAddedColumns;
   private final Map<Long, List<Group>> groupsByTime = new HashMap<>();
   private final Set<Group> searchedGroups = new HashSet<>();
-  private final Set<RowVersion> matchedVersions =
-      Collections.newSetFromMap(new IdentityHashMap<>());
 
   /** With {@code acceptsAddedColumns}, a column that an earlier version omits equals any value. */
   VersionMatcher(LegacyRows legacyRows, boolean acceptsAddedColumns) {
@@ -47,7 +44,6 @@ final class VersionMatcher {
   void startFile(List<RowVersion> newVersions) {
     searchedGroups.forEach(group -> group.indexesByMask.clear());
     searchedGroups.clear();
-    matchedVersions.clear();
     for (RowVersion version : newVersions) {
       var omitted = new BitSet();
       if (acceptsAddedColumns) {
@@ -63,8 +59,10 @@ final class VersionMatcher {
 
   /** Does not compare {@code ignoredColumns}. */
   Match matchRow(RowVersion row, BitSet ignoredColumns) {
-    Match match = matchRow(row, row.sourceKnownTime(), ignoredColumns);
-    return match == Match.NONE ? matchRow(row, UNKNOWN_TIME, ignoredColumns) : match;
+    Match match = matchEqualTime(row, ignoredColumns);
+    return match == Match.NONE && equalsLaterLegacyRow(row, ignoredColumns)
+        ? Match.EQUAL_EXCEPT_LEGACY_TIME
+        : match;
   }
 
   private void addVersion(RowVersion version, long time, BitSet omitted) {
@@ -80,30 +78,30 @@ final class VersionMatcher {
     groups.sort(Comparator.comparingInt(group -> group.omittedColumns.cardinality()));
   }
 
-  private Match matchRow(RowVersion row, long time, BitSet ignoredColumns) {
+  private Match matchEqualTime(RowVersion row, BitSet ignoredColumns) {
     Match match = Match.NONE;
-    for (Group group : groupsByTime.getOrDefault(time, List.of())) {
+    for (Group group : groupsByTime.getOrDefault(row.sourceKnownTime(), List.of())) {
       searchedGroups.add(group);
-      Candidates candidates = group.findEqualVersions(row, ignoredColumns);
-      if (candidates == null) {
-        continue;
-      }
-      for (Iterator<RowVersion> iterator = candidates.versions.iterator(); iterator.hasNext(); ) {
-        RowVersion candidate = iterator.next();
-        if (time != UNKNOWN_TIME || legacyRows.hasUnknownOrder(row, candidate)) {
-          iterator.remove();
-          if (matchedVersions.add(candidate)) {
-            return classifyMatch(row, candidate, ignoredColumns);
-          }
+      Deque<RowVersion> candidates = group.findEqualVersions(row, ignoredColumns);
+      if (candidates != null) {
+        if (!candidates.isEmpty()) {
+          return classifyMatch(row, candidates.removeFirst(), ignoredColumns);
         }
-      }
-      // A row that became known after its equals were stored is a new version.
-      if (candidates.versions.isEmpty()
-          && (time != UNKNOWN_TIME || legacyRows.hasUnknownOrder(row, candidates.newestVersion))) {
         match = Match.SURPLUS;
       }
     }
     return match;
+  }
+
+  private boolean equalsLaterLegacyRow(RowVersion row, BitSet ignoredColumns) {
+    for (Group group : groupsByTime.getOrDefault(UNKNOWN_TIME, List.of())) {
+      Deque<RowVersion> candidates = group.findEqualVersions(row, ignoredColumns);
+      if (candidates != null
+          && candidates.stream().anyMatch(legacy -> legacy.getKnownTime() > row.sourceKnownTime())) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static Match classifyMatch(RowVersion row, RowVersion candidate, BitSet ignoredColumns) {
@@ -117,37 +115,18 @@ final class VersionMatcher {
         : Match.EQUAL_EXCEPT_LEGACY_NULLS;
   }
 
-  /**
-   * Equal versions. A match removes one from {@code versions}, but leaves {@code newestVersion}.
-   */
-  private static final class Candidates {
-    private final Deque<RowVersion> versions = new ArrayDeque<>(1);
-    private RowVersion newestVersion;
-
-    Candidates(RowVersion newestVersion) {
-      this.newestVersion = newestVersion;
-    }
-
-    void addVersion(RowVersion version) {
-      versions.add(version);
-      if (version.getKnownTime() > newestVersion.getKnownTime()) {
-        newestVersion = version;
-      }
-    }
-  }
-
   /** The earlier versions that have one time and omit the same columns. */
   private static final class Group {
     private final BitSet omittedColumns;
     private final List<RowVersion> versions = new ArrayList<>();
-    private final Map<BitSet, Map<List<@Nullable Object>, Candidates>> indexesByMask =
+    private final Map<BitSet, Map<List<@Nullable Object>, Deque<RowVersion>>> indexesByMask =
         new HashMap<>();
 
     Group(BitSet omittedColumns) {
       this.omittedColumns = omittedColumns;
     }
 
-    @Nullable Candidates findEqualVersions(RowVersion row, BitSet ignoredColumns) {
+    @Nullable Deque<RowVersion> findEqualVersions(RowVersion row, BitSet ignoredColumns) {
       var mask = (BitSet) ignoredColumns.clone();
       // Rows that each have their own column, such as bids and asks in two files, are no overlap.
       if (row.omittedColumns().stream().allMatch(omittedColumns::get)) {
@@ -156,12 +135,12 @@ final class VersionMatcher {
       return indexesByMask.computeIfAbsent(mask, this::indexVersions).get(row.getContent(mask));
     }
 
-    private Map<List<@Nullable Object>, Candidates> indexVersions(BitSet mask) {
-      Map<List<@Nullable Object>, Candidates> index = new HashMap<>();
+    private Map<List<@Nullable Object>, Deque<RowVersion>> indexVersions(BitSet mask) {
+      Map<List<@Nullable Object>, Deque<RowVersion>> index = new HashMap<>();
       for (RowVersion version : versions) {
         index
-            .computeIfAbsent(version.getContent(mask), _ -> new Candidates(version))
-            .addVersion(version);
+            .computeIfAbsent(version.getContent(mask), _ -> new ArrayDeque<>(1))
+            .add(version);
       }
       return index;
     }

@@ -109,9 +109,9 @@ final class ImportFixture {
     return withoutDeferral();
   }
 
-  /** Treats the rows so far as those of release 0.4.0, under a stream from time 0. */
+  /** Treats the rows so far as those of release 0.4.0, which may have deferred them. */
   ImportFixture withUpgrade(long upgradeSeconds) {
-    legacyRows = new LegacyRows(rowCount, 0, upgradeSeconds * Times.SECOND);
+    legacyRows = new LegacyRows(rowCount, upgradeSeconds * Times.SECOND);
     return this;
   }
 

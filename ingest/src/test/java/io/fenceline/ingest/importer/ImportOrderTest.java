@@ -2,6 +2,8 @@ package io.fenceline.ingest.importer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fenceline.core.record.ValueColumn;
+import java.util.Objects;
 import io.fenceline.client.ingest.ImportApi.MissingColumns;
 import io.fenceline.client.ingest.ImportApi.Repeats;
 import io.fenceline.core.FencelineException;
@@ -73,6 +75,7 @@ class ImportOrderTest {
               .isEqualTo(expected);
         }
       }
+      assertThat(fixture.importText(exportRows(fixture))).as("seed %d", seed).isEmpty();
       assertThat(readValues(fixture, Long.MAX_VALUE)).as("seed %d", seed).isEqualTo(expected);
     }
   }
@@ -91,13 +94,30 @@ class ImportOrderTest {
     return revisions;
   }
 
-  private static Map<String, Object> readValues(ImportFixture fixture, long asOfTime) {
+  private static String exportRows(ImportFixture fixture) {
+    RecordBatch rows = readRows(fixture);
+    var text = new StringBuilder("symbol,event_time,known_time,record_id");
+    rows.schema().columns().forEach(column -> text.append(',').append(column.name()));
+    for (int row = 0; row < rows.rowCount(); row++) {
+      text.append("\nA,1970-01-01T00:00:01Z,%s,0".formatted(Times.format(rows.knownTimes()[row])));
+      for (ValueColumn column : rows.columns()) {
+        text.append(',').append(Objects.toString(column.getValue(row), ""));
+      }
+    }
+    return text.toString();
+  }
+
+  private static RecordBatch readRows(ImportFixture fixture) {
     StoredRecords records = fixture.getStoredRecords();
     var builder = new RecordBatchBuilder(records.schema());
     for (SegmentRef segment : records.segments()) {
       builder.addBatch(records.loader().load(segment).readBatch());
     }
-    RecordBatch rows = builder.build();
+    return builder.build();
+  }
+
+  private static Map<String, Object> readValues(ImportFixture fixture, long asOfTime) {
+    RecordBatch rows = readRows(fixture);
     int visibleRow =
         IntStream.range(0, rows.rowCount())
             .filter(row -> rows.knownTimes()[row] <= asOfTime)

@@ -123,6 +123,34 @@ class RepeatRulesTest {
   }
 
   @Test
+  void refusesACompleteVintageThatALegacyCopyWouldHide() {
+    String header = HEADER + "close,vwap\n";
+    fixture.withRepeats(Repeats.REVISIONS).importText(header + "A,1,2,10,20\nA,1,6,10,21");
+    fixture.withUpgrade(10);
+
+    assertThatThrownBy(() -> fixture.importText(header + "A,1,4,11,20"))
+        .hasMessageContainingAll("unchanged in the columns [close]", "--missing-columns null");
+    assertThat(fixture.importText(header + "A,1,3,10,22")).hasSize(1);
+    fixture.withRequest(request -> request.withMissingColumns(MissingColumns.NULL));
+    assertThat(fixture.importText(header + "A,1,4,11,20")).hasSize(1);
+  }
+
+  @Test
+  void refusesARecordIdThatAnEarlierReleaseMayHaveAssigned() {
+    String header = HEADER + "record_id,close\n";
+    fixture.importText(header + "A,1,1,0,5\nA,1,1,1,6\nB,1,1,0,5\nC,1,1,1,5");
+    fixture.withUpgrade(10);
+
+    assertThatThrownBy(() -> fixture.importText(header + "A,1,2,1,7"))
+        .hasMessageContainingAll("record id 1", "before 0.5.0", "--repeats revisions");
+    assertThat(fixture.importText(header + "A,1,1,1,6\nA,1,2,9,7\nB,1,2,0,7\nC,1,2,1,7")).hasSize(3);
+    assertThatThrownBy(() -> fixture.withRepeats(Repeats.RECORDS).importText(header + "B,1,3,0,8"))
+        .hasMessageContaining("--repeats revisions");
+    assertThat(fixture.withRepeats(Repeats.REVISIONS).importText(header + "A,1,2,1,7")).hasSize(1);
+    assertThat(fixture.getNotes()).noneMatch(note -> note.contains("no effect"));
+  }
+
+  @Test
   void refusesARoundedAssignedId() {
     assertThatThrownBy(() -> fixture.importText(HEADER + "record_id\nA,1,1,900000000000000"))
         .hasMessageContaining("spreadsheet");
@@ -140,7 +168,7 @@ class RepeatRulesTest {
   void continuesTheNumberingAfterACorrection() {
     String header = HEADER + "record_id,close\n";
     fixture.importText(header + "A,1,1,0,5\nA,1,1,1,6");
-    fixture.withUpgrade(10).importText(header + "A,1,2,1,60");
+    fixture.withUpgrade(10).withRepeats(Repeats.REVISIONS).importText(header + "A,1,2,1,60");
     fixture.withRepeats(Repeats.RECORDS).importText(CLOSE + "A,1,3,7");
 
     assertThatThrownBy(() -> fixture.importText(header + "A,1,4,2,70"))
@@ -261,6 +289,35 @@ class RepeatRulesTest {
   }
 
   @Test
+  void skipsTheExportOfADeferredRowThatWasCorrectedSince() {
+    fixture.withRepeats(Repeats.REVISIONS).withDeferral(10).importText(CLOSE + "B,1,3,999");
+    fixture.withDeferral(20).importText(CLOSE + "B,1,4,101");
+    String export = HEADER + "record_id,close\nB,1,10,0,999";
+
+    assertThat(fixture.withDeferral(30).importText(export)).isEmpty();
+    assertThat(fixture.withBackfill().importText(export)).isEmpty();
+  }
+
+  @Test
+  void editedExportOfADeferredRowKeepsItsOrder() {
+    fixture.withRepeats(Repeats.REVISIONS).withDeferral(10).importText(CLOSE + "B,1,3,999");
+    String header = HEADER + "record_id,close\n";
+
+    assertThat(fixture.withDeferral(20).importText(header + "B,1,10,0,998")).hasSize(1);
+    assertThat(fixture.withDeferral(30).importText(CLOSE + "B,1,4,101")).hasSize(1);
+    assertThatThrownBy(() -> fixture.withDeferral(40).importText(header + "B,1,20,0,997"))
+        .hasMessageContaining("newer version");
+  }
+
+  @Test
+  void findsTheOverlapOfTheExportOfDeferredRecords() {
+    fixture.withRepeats(Repeats.RECORDS).withRequest(request -> request.withOverlap(Overlap.SKIP));
+    fixture.withDeferral(10).importText(CLOSE + "B,1,3,5\nB,1,3,6");
+
+    assertThat(fixture.withDeferral(20).importText(CLOSE + "B,1,10,5\nB,1,10,6")).isEmpty();
+  }
+
+  @Test
   void storesACorrectionAgainAfterALateRowThatItSupersedes() {
     fixture.withRepeats(Repeats.REVISIONS).withDeferral(10).importText(CLOSE + "B,1,15,0.4");
 
@@ -313,13 +370,14 @@ class RepeatRulesTest {
   }
 
   @Test
-  void matchesVersionsWithoutSourceTimesByTheirValues() {
+  void refusesEveryRowWhoseOrderAmongLegacyVersionsIsUnknown() {
     // Release 0.4.0 stored the versions of the times 2 and 3 like this.
     fixture.withRepeats(Repeats.REVISIONS).importText(CLOSE + "B,1,10.5,999\nB,1,11.5,0.4");
     fixture.withUpgrade(20).withDeferral(20);
 
-    assertThat(fixture.importText(CLOSE + "B,1,2,999\nB,1,3,0.4")).isEmpty();
-    for (String rows : List.of("B,1,4,5", "B,1,4,999", "B,1,3,0.4\nB,1,4,999")) {
+    assertThat(fixture.importText(CLOSE + "B,1,10.5,999\nB,1,11.5,0.4")).isEmpty();
+    for (String rows :
+        List.of("B,1,4,5", "B,1,4,999", "B,1,3,0.4\nB,1,4,999", "B,1,2,999\nB,1,3,0.4")) {
       assertThatThrownBy(() -> fixture.importText(CLOSE + rows))
           .hasMessageContainingAll("before 0.5.0", "known_time after 1970-01-01T00:00:11.500Z")
           .hasMessageNotContaining("--backfill");
@@ -343,9 +401,11 @@ class RepeatRulesTest {
     fixture.withRepeats(Repeats.REVISIONS).importText(CLOSE + "A,-9,10,2\nB,-9,10.5,2");
     fixture.withUpgrade(20).withBackfill().importText(CLOSE + "C,-9,10.5,2");
 
-    assertThatThrownBy(() -> fixture.importText(CLOSE + "B,-9,4,3"))
-        .hasMessageContaining("before 0.5.0");
-    assertThat(fixture.importText(CLOSE + "A,-9,4,3\nC,-9,4,3\nB,-9,-1,1\nB,-9,11,3")).hasSize(4);
+    // An earlier stream, whose range was forgotten, can have deferred a row from before time 0.
+    for (String row : List.of("B,-9,4,3", "B,-9,-1,1")) {
+      assertThatThrownBy(() -> fixture.importText(CLOSE + row)).hasMessageContaining("before 0.5.0");
+    }
+    assertThat(fixture.importText(CLOSE + "A,-9,4,3\nC,-9,4,3\nB,-9,11,3")).hasSize(3);
   }
 
   @Test
@@ -353,8 +413,9 @@ class RepeatRulesTest {
     fixture.withRepeats(Repeats.REVISIONS).importText(CLOSE + "A,1,10.5,7\nB,1,10.5,1\nB,1,11.5,2");
     fixture.withUpgrade(20).withBackfill();
 
-    assertThat(getValues(fixture.importText(CLOSE + "A,1,2,7\nB,1,2,1\nB,1,3,2")))
-        .containsExactly("7.0");
+    assertThat(getValues(fixture.importText(CLOSE + "A,1,2,7"))).containsExactly("7.0");
+    assertThatThrownBy(() -> fixture.importText(CLOSE + "B,1,2,1\nB,1,3,2"))
+        .hasMessageContaining("new dataset");
   }
 
   @Test
@@ -367,13 +428,15 @@ class RepeatRulesTest {
   }
 
   @Test
-  void recordRepeatsOnlyALegacyRowThatWasKnownLater() {
+  void refusesARecordThatEqualsALegacyRowWhichWasKnownLater() {
     fixture.withRepeats(Repeats.RECORDS).importText(CLOSE + "B,1,10.5,1\nB,1,15.5,2");
-    fixture.withUpgrade(20).withBackfill();
+    fixture.withUpgrade(20).withBackfill().withRequest(request -> request.withOverlap(Overlap.SKIP));
 
     assertThatThrownBy(() -> fixture.importText(CLOSE + "B,1,4,1"))
-        .hasMessageContaining("--overlap");
-    assertThat(fixture.importText(CLOSE + "B,1,12,1")).hasSize(1);
+        .hasMessageContainingAll("before 0.5.0", "--overlap keep");
+    assertThat(fixture.importText(CLOSE + "B,1,12,1\nB,1,10.5,1")).hasSize(1);
+    fixture.withRequest(request -> request.withOverlap(Overlap.KEEP));
+    assertThat(fixture.importText(CLOSE + "B,1,4,1")).hasSize(1);
   }
 
   @Test

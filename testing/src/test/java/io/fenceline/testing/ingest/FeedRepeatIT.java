@@ -3,6 +3,11 @@ package io.fenceline.testing.ingest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.fenceline.protocol.catalog.RegistryEntry;
+import io.fenceline.protocol.catalog.CatalogCommand;
+import io.fenceline.cluster.catalog.CatalogClient;
+import io.fenceline.core.Codec;
+import java.util.stream.Stream;
 import io.fenceline.client.ingest.FeedApi;
 import io.fenceline.client.ingest.FeedApi.AppendRequest;
 import io.fenceline.client.ingest.FeedApi.AppendResult;
@@ -186,6 +191,56 @@ class FeedRepeatIT {
     assertThat(listRecordIds(name))
         .containsExactlyInAnyOrder(
             1L, 1L, 2L, AssignedIds.START, AssignedIds.START, AssignedIds.START + 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"import", "feed"})
+  void refusesARecordIdThatAnEarlierReleaseMayHaveAssigned(String writer) {
+    String name = "legacy_" + writer;
+    writeRows("import", name, formatRows(0, 1)).requireOutput();
+    markLegacyRows(name, 2);
+    String text = "symbol,event_time,known_time,record_id,size\n%s,2024-01-03T10:00Z,1,7".formatted(ROW);
+    Path file = cluster.writeFile("legacy.csv", writer.equals("feed") ? formatRows(1) : text);
+    Object[] command = writer.equals("feed") ? new Object[] {"feed", "send", name, file} : new Object[] {"import", name, file};
+
+    assertThat(cluster.runCli(command).stderr()).contains("record id 1", "--repeats revisions");
+    cluster
+        .runCli(Stream.concat(Stream.of(command), Stream.of("--repeats=revisions")).toArray())
+        .requireOutput();
+    writeRows("feed", name, formatRows(2)).requireOutput();
+
+    assertThat(listRecordIds(name)).containsExactlyInAnyOrder(0L, 1L, 1L, 2L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"open", "revert"})
+  void refusesAnOlderVersionOnceAnEarlierReleaseMayHaveForgottenItsStreams(String command) {
+    String name = "forgotten_" + command;
+    IntFunction<CliResult> importVersion =
+        day -> {
+          String text = "symbol,event_time,known_time,size\n%s,2024-01-0%2$dT10:00:00.5Z,%2$d";
+          Path file = cluster.writeFile("version.csv", text.formatted(ROW, day));
+          return cluster.runCli("import", name, file, "--repeats=revisions", "--backfill");
+        };
+    importVersion.apply(9).requireOutput();
+    markLegacyRows(name, 1);
+    importVersion.apply(3).requireOutput();
+    String snapshotId = cluster.runCli("snapshot", "seal", name).requireOutput();
+
+    (command.equals("open")
+            ? cluster.runCli("dataset", "open", name)
+            : cluster.runCli("dataset", "revert", name, "--to", snapshotId))
+        .requireOutput();
+
+    assertThat(importVersion.apply(4).stderr()).contains("before 0.5.0", "new dataset");
+  }
+
+  /** Records the dataset as an upgrade from 0.4.0 does if it has no hold. */
+  private static void markLegacyRows(String dataset, long rowCount) {
+    record Entry(long rowCount, long historyFrontier, long maxDeferredTime) {}
+    byte[] value = Codec.encode(new Entry(rowCount, Long.MAX_VALUE, Long.MIN_VALUE));
+    new CatalogClient(cluster.getContext())
+        .call(new CatalogCommand.PutEntry("legacy-rows", dataset, value, RegistryEntry.ABSENT, 1));
   }
 
   private static String formatRows(long... recordIds) {

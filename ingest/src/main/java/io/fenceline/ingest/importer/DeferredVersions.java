@@ -1,0 +1,59 @@
+package io.fenceline.ingest.importer;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The stored versions of one record whose known times were deferred. An export shows those times,
+ * and not the source times that order the versions. Not thread-safe.
+ */
+final class DeferredVersions {
+  private record Group(List<RowVersion> versions, Set<Long> sourceTimes) {}
+
+  private final Map<Long, Group> groupsByKnownTime = new HashMap<>();
+  private final Set<RowVersion> selectedVersions =
+      Collections.newSetFromMap(new IdentityHashMap<>(0));
+
+  void addVersion(RowVersion stored) {
+    Group group =
+        groupsByKnownTime.computeIfAbsent(
+            stored.getKnownTime(), _ -> new Group(new ArrayList<>(), new HashSet<>()));
+    group.versions().add(stored);
+    group.sourceTimes().add(stored.sourceKnownTime());
+  }
+
+  /**
+   * Gives a row with the stored time of a version that version's source time. It then repeats or
+   * replaces the version, as it would without a stream. Of several, it prefers an equal one.
+   *
+   * @param tied the last version whose source time is that of {@code row}, if there is one
+   */
+  RowVersion restoreSourceTime(RowVersion row, BitSet ignoredColumns, @Nullable RowVersion tied) {
+    Group group = groupsByKnownTime.get(row.sourceKnownTime());
+    if (group == null) {
+      return row;
+    }
+    RowVersion original = group.versions().getFirst();
+    if (tied != null || group.sourceTimes().size() > 1) {
+      original =
+          Stream.concat(group.versions().stream(), Stream.ofNullable(tied))
+              .max(
+                  Comparator.comparing((RowVersion each) -> each.hasEqualContent(row, ignoredColumns))
+                      .thenComparing(each -> !selectedVersions.contains(each))
+                      .thenComparingLong(RowVersion::sourceKnownTime))
+              .orElseThrow();
+      selectedVersions.add(original);
+    }
+    return row.setSourceKnownTime(original.sourceKnownTime());
+  }
+}
