@@ -91,6 +91,7 @@ The manual in `docs/` describes the current design, and has the current figures.
 - [Key tables, chunks and partial reads of results](result-chunks.md)
 - [Limits on store space and gateway memory](space-and-memory-limits.md)
 - [Ownership, revert and the audit log](ownership-and-audit.md)
+- [Checking reverts at the commit](revert-fence.md)
 
 ## Interfaces
 
