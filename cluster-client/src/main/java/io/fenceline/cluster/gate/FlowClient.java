@@ -1,9 +1,5 @@
 package io.fenceline.cluster.gate;
 
-import io.fenceline.protocol.catalog.RevertedGenerations;
-import io.fenceline.protocol.cluster.GroupRequest;
-import java.util.function.Function;
-import java.util.Collections;
 import io.fenceline.cluster.GroupClient;
 import io.fenceline.cluster.NodeContext;
 import io.fenceline.core.ContentHash;
@@ -13,6 +9,8 @@ import io.fenceline.core.Futures;
 import io.fenceline.core.GroupId;
 import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.protocol.catalog.CatalogQuery;
+import io.fenceline.protocol.catalog.RevertedGenerations;
+import io.fenceline.protocol.cluster.GroupRequest;
 import io.fenceline.protocol.gate.GateCommand;
 import io.fenceline.protocol.gate.GateQuery;
 import io.fenceline.protocol.gate.GateQuery.FlowState;
@@ -23,9 +21,11 @@ import io.fenceline.protocol.gate.RunId;
 import io.fenceline.protocol.gate.RunStatus;
 import io.fenceline.protocol.gate.StoredCheckpoint;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /** Follows flows across their runs, and controls supervised runs. Thread-safe. */
@@ -72,8 +72,7 @@ public final class FlowClient {
 
   /** Returns once every shard checks its commits against the reverts that preceded this call. */
   public void propagateReverts() {
-    long minVersion =
-        Collections.min(callAllShards(GateQuery.GetRevertVersion::new));
+    long minVersion = Collections.min(callAllShards(GateQuery.GetRevertVersion::new));
     RevertedGenerations generations =
         groupClient.call(new CatalogQuery.GetRevertedGenerations(minVersion));
     if (generations.version() > minVersion) {

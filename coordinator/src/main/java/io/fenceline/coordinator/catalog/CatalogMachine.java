@@ -106,7 +106,9 @@ public final class CatalogMachine implements StateMachine<CatalogEntry> {
     snapshots = new SnapshotTable(records, datasets);
     holds = new LiveHoldTable(records, datasets);
     revertTargets = new RevertTargetTable(records, datasets, snapshots);
-    reverts = new Reverts(records, holds, datasets, snapshots, producers, repeatRules, blobs, revertTargets);
+    reverts =
+        new Reverts(
+            records, holds, datasets, snapshots, producers, repeatRules, blobs, revertTargets);
     registry = new Registry(records);
     userTokens = new UserTokenTable(records);
     nodes = new NodeTable(records);

@@ -102,8 +102,8 @@ final class LiveHoldTable {
   }
 
   /**
-   * Runs once a revert has superseded {@code replaced}. If only a hold made its target live, the new
-   * generation is as if that hold had ended at the target's frontier.
+   * Runs once a revert has superseded {@code replaced}. If only a hold made its target live, the
+   * new generation is as if that hold had ended at the target's frontier.
    */
   void updateHoldAfterRevert(Dataset replaced, LogTime time) {
     String name = replaced.name();

@@ -2,14 +2,12 @@ package io.fenceline.coordinator.gate;
 
 import static java.util.Objects.requireNonNull;
 
-import io.fenceline.protocol.gate.RunFailure;
-import io.fenceline.protocol.gate.RunMode;
-import io.fenceline.protocol.catalog.RevertedGenerations;
 import io.fenceline.core.BlobRef;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.protocol.blob.StagedBlob;
+import io.fenceline.protocol.catalog.RevertedGenerations;
 import io.fenceline.protocol.gate.AttemptEvent;
 import io.fenceline.protocol.gate.GateCommand.CommitOutput;
 import io.fenceline.protocol.gate.GateCommand.CommitResult;
@@ -17,6 +15,8 @@ import io.fenceline.protocol.gate.GateCommand.ConfirmWindows;
 import io.fenceline.protocol.gate.OutputPart;
 import io.fenceline.protocol.gate.Provenance;
 import io.fenceline.protocol.gate.Publication;
+import io.fenceline.protocol.gate.RunFailure;
+import io.fenceline.protocol.gate.RunMode;
 import io.fenceline.protocol.gate.TaskKind;
 import io.fenceline.protocol.lease.Lease;
 import io.fenceline.raft.state.FeatureLevel;
@@ -166,7 +166,9 @@ final class CommitCommands {
         runCommands.stopStream(run.spec.runId(), reverted.streamsStoppedBy(), time);
       } else {
         runCommands.failRun(
-            run, new RunFailure(refusal.getErrorCode(), requireNonNull(refusal.getMessage())), time);
+            run,
+            new RunFailure(refusal.getErrorCode(), requireNonNull(refusal.getMessage())),
+            time);
       }
       throw refusal;
     }

@@ -139,7 +139,8 @@ public final class GateMachine implements StateMachine<GateEntry> {
                   fenced.token(),
                   findFenceTargets(fenced),
                   () -> applyRequest(fenced.command(), time));
-      case GateCommand.SetRevertedGenerations set -> state.reverts.setGenerations(set.generations());
+      case GateCommand.SetRevertedGenerations set ->
+          state.reverts.setGenerations(set.generations());
       case GateCommand.ReleaseRun release -> runCommands.releaseRun(release, time);
       case GateCommand.FailRun failure -> runCommands.failSupervisedRun(failure, time);
       case CommitOutput commit ->

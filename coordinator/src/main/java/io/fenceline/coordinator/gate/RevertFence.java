@@ -12,7 +12,8 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A shard's copy of the catalog's {@link RevertedGenerations}, so that a commit needs no other group.
+ * A shard's copy of the catalog's {@link RevertedGenerations}, so that a commit needs no other
+ * group.
  *
  * <p>Invariant: the version never decreases. Confined to its state machine.
  */

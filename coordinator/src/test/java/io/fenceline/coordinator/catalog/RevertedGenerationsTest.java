@@ -3,14 +3,14 @@ package io.fenceline.coordinator.catalog;
 import static io.fenceline.protocol.catalog.DatasetInfo.NO_FRONTIER;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.fenceline.raft.state.LogTime;
-import io.fenceline.raft.state.LogPolicy;
-import io.fenceline.protocol.catalog.CatalogQuery;
 import io.fenceline.core.ContentHash;
+import io.fenceline.protocol.catalog.CatalogQuery;
 import io.fenceline.protocol.catalog.CatalogQuery.GetRevertedGenerations;
 import io.fenceline.protocol.catalog.RevertedGenerations;
 import io.fenceline.protocol.catalog.RevertedGenerations.Entry;
 import io.fenceline.protocol.catalog.Snapshot;
+import io.fenceline.raft.state.LogPolicy;
+import io.fenceline.raft.state.LogTime;
 import java.util.Map;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
@@ -77,8 +77,8 @@ class RevertedGenerationsTest {
     var revert = new CatalogEntry.Command(catalog.createRevert(first));
     long now = catalog.call(new CatalogQuery.GetLogTime());
 
-    catalog.group.readLocal(
-        (machine, _) -> machine.applyCommand(revert, new LogTime(0, now + 1, LogPolicy.RELEASE_0_3)));
+    catalog.group.readLocal((machine, _) ->
+        machine.applyCommand(revert, new LogTime(0, now + 1, LogPolicy.RELEASE_0_3)));
 
     assertThat(readFrontiers()).isEqualTo(Map.of(originalId, 100L));
   }

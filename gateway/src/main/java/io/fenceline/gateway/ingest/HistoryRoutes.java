@@ -1,12 +1,12 @@
 package io.fenceline.gateway.ingest;
 
-import io.fenceline.cluster.gate.FlowClient;
 import io.fenceline.client.datasets.DatasetApi;
 import io.fenceline.client.datasets.SnapshotSummary;
 import io.fenceline.client.ingest.ImportApi;
 import io.fenceline.client.ingest.ImportApi.ImportRequest;
 import io.fenceline.client.ingest.ImportApi.ImportResult;
 import io.fenceline.cluster.catalog.CalendarClient;
+import io.fenceline.cluster.gate.FlowClient;
 import io.fenceline.core.ContentHash;
 import io.fenceline.gateway.access.DatasetGuard;
 import io.fenceline.gateway.access.StorageUsage;

@@ -103,10 +103,7 @@ final class SealedInputs implements DatasetLookup {
   @Nullable List<ContentHash> listPinnedIds(List<DatasetInfo> inputs) {
     return snapshot == null
         ? null
-        : inputs.stream()
-            .map(input -> getDataset(input.name()).datasetId())
-            .distinct()
-            .toList();
+        : inputs.stream().map(input -> getDataset(input.name()).datasetId()).distinct().toList();
   }
 
   /** Describes what the newest seals of {@code inputs} lack. A chosen snapshot needs no note. */

@@ -1,6 +1,5 @@
 package io.fenceline.ingest.feed;
 
-import io.fenceline.ingest.importer.LegacyRowRegistry;
 import io.fenceline.client.ingest.ImportApi.Repeats;
 import io.fenceline.core.Times;
 import io.fenceline.core.record.AssignedIds;
@@ -10,6 +9,7 @@ import io.fenceline.core.segment.PackedLongs;
 import io.fenceline.core.segment.Segment;
 import io.fenceline.core.segment.SegmentRef;
 import io.fenceline.ingest.IngestContext;
+import io.fenceline.ingest.importer.LegacyRowRegistry;
 import io.fenceline.ingest.keys.KeySpellingCheck;
 import io.fenceline.protocol.catalog.CatalogQuery;
 import io.fenceline.protocol.catalog.DatasetInfo;

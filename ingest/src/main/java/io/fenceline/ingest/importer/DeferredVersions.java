@@ -48,7 +48,8 @@ final class DeferredVersions {
       original =
           Stream.concat(group.versions().stream(), Stream.ofNullable(tied))
               .max(
-                  Comparator.comparing((RowVersion each) -> each.hasEqualContent(row, ignoredColumns))
+                  Comparator.comparing(
+                          (RowVersion each) -> each.hasEqualContent(row, ignoredColumns))
                       .thenComparing(each -> !selectedVersions.contains(each))
                       .thenComparingLong(RowVersion::sourceKnownTime))
               .orElseThrow();

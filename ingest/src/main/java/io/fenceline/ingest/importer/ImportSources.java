@@ -2,7 +2,6 @@ package io.fenceline.ingest.importer;
 
 import static java.util.Objects.requireNonNull;
 
-import org.jspecify.annotations.Nullable;
 import io.fenceline.client.ingest.ImportApi.Repeats;
 import io.fenceline.core.record.ColumnType;
 import io.fenceline.core.record.RecordBatch;
@@ -35,6 +34,7 @@ import java.util.function.Function;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The files of one import, with their common schema. Rows are numbered across the files. */
 final class ImportSources {

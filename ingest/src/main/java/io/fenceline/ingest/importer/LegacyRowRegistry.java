@@ -1,12 +1,9 @@
 package io.fenceline.ingest.importer;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Optional;
-import org.jspecify.annotations.Nullable;
-import io.fenceline.core.Times;
 import io.fenceline.core.Codec;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
+import io.fenceline.core.Times;
 import io.fenceline.ingest.IngestContext;
 import io.fenceline.protocol.catalog.CatalogCommand;
 import io.fenceline.protocol.catalog.CatalogQuery;
@@ -15,8 +12,11 @@ import io.fenceline.protocol.catalog.LiveHold;
 import io.fenceline.protocol.catalog.RegistryEntry;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Records the {@link LegacyRows} of all datasets, once for a cluster, before this release adds

@@ -5,8 +5,8 @@ import java.util.BitSet;
 
 /**
  * The first {@code rowCount} rows of a dataset, which a release before 0.5.0 stored without source
- * metadata. It may have deferred those known through {@code maxDeferredTime}. An import whose result
- * depends on what such a row lacks is refused.
+ * metadata. It may have deferred those known through {@code maxDeferredTime}. An import whose
+ * result depends on what such a row lacks is refused.
  */
 record LegacyRows(long rowCount, long maxDeferredTime) {
   static final LegacyRows NONE = new LegacyRows(0, Long.MIN_VALUE);

@@ -1,11 +1,9 @@
 package io.fenceline.ingest.importer;
 
-import java.util.Objects;
-import java.util.stream.Collectors;
-import io.fenceline.client.ingest.ImportApi.Repeats;
 import io.fenceline.client.ingest.ImportApi.ImportRequest;
 import io.fenceline.client.ingest.ImportApi.MissingColumns;
 import io.fenceline.client.ingest.ImportApi.Overlap;
+import io.fenceline.client.ingest.ImportApi.Repeats;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Times;
@@ -18,8 +16,10 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -88,7 +88,8 @@ record RepeatRules(
     Set<Long> assignedIds = findPossiblyAssignedIds(stored);
     for (RowVersion version : imported) {
       History history = histories.computeIfAbsent(getIdentity(version), _ -> new History());
-      boolean isNew = history.resolveRow(history.restoreSourceTime(version), needsRecordId, outcomes);
+      boolean isNew =
+          history.resolveRow(history.restoreSourceTime(version), needsRecordId, outcomes);
       if (isNew && assignedIds.contains(version.getRecordId())) {
         outcomes.refuseRow(version, () -> AssignedIds.describeLegacyId(version.getRecordId()));
       }

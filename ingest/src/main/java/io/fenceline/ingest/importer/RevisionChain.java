@@ -126,7 +126,9 @@ final class RevisionChain {
           changed == null
               ? List.of()
               : listStaleColumns(changed, version, omittedColumns, storedValues);
-      if (changed != null && !hasTiedSuccessor(index) && rules.legacyRows().canOmitColumns(version)) {
+      if (changed != null
+          && !hasTiedSuccessor(index)
+          && rules.legacyRows().canOmitColumns(version)) {
         var unknownColumns = new BitSet();
         unknownColumns.set(0, version.values().size());
         unknownColumns.andNot(version.omittedColumns());

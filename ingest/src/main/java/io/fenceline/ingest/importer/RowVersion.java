@@ -1,6 +1,5 @@
 package io.fenceline.ingest.importer;
 
-import java.util.Objects;
 import io.fenceline.core.record.RecordBatch;
 import io.fenceline.core.record.Schema;
 import io.fenceline.core.record.ValueColumn;
@@ -9,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.IntFunction;
@@ -114,7 +114,9 @@ record RowVersion(
 
   /** Changes the source time in {@code batch}, which has that column, and returns the new row. */
   RowVersion setSourceKnownTime(long time) {
-    Objects.requireNonNull(SourceMetadata.findColumn(batch, SourceMetadata.KNOWN_TIME)).values()[row] = time;
+    Objects.requireNonNull(SourceMetadata.findColumn(batch, SourceMetadata.KNOWN_TIME))
+            .values()[row] =
+        time;
     return new RowVersion(batch, row, isStored, time, values, omittedColumns);
   }
 

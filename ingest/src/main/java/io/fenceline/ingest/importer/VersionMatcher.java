@@ -97,7 +97,8 @@ final class VersionMatcher {
     for (Group group : groupsByTime.getOrDefault(UNKNOWN_TIME, List.of())) {
       Deque<RowVersion> candidates = group.findEqualVersions(row, ignoredColumns);
       if (candidates != null
-          && candidates.stream().anyMatch(legacy -> legacy.getKnownTime() > row.sourceKnownTime())) {
+          && candidates.stream()
+              .anyMatch(legacy -> legacy.getKnownTime() > row.sourceKnownTime())) {
         return true;
       }
     }
@@ -138,9 +139,7 @@ final class VersionMatcher {
     private Map<List<@Nullable Object>, Deque<RowVersion>> indexVersions(BitSet mask) {
       Map<List<@Nullable Object>, Deque<RowVersion>> index = new HashMap<>();
       for (RowVersion version : versions) {
-        index
-            .computeIfAbsent(version.getContent(mask), _ -> new ArrayDeque<>(1))
-            .add(version);
+        index.computeIfAbsent(version.getContent(mask), _ -> new ArrayDeque<>(1)).add(version);
       }
       return index;
     }

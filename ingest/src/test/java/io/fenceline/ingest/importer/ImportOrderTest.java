@@ -2,14 +2,13 @@ package io.fenceline.ingest.importer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.fenceline.core.record.ValueColumn;
-import java.util.Objects;
 import io.fenceline.client.ingest.ImportApi.MissingColumns;
 import io.fenceline.client.ingest.ImportApi.Repeats;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Times;
 import io.fenceline.core.record.RecordBatch;
 import io.fenceline.core.record.RecordBatchBuilder;
+import io.fenceline.core.record.ValueColumn;
 import io.fenceline.core.segment.SegmentRef;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -17,6 +16,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -143,7 +143,8 @@ class RepeatRulesTest {
 
     assertThatThrownBy(() -> fixture.importText(header + "A,1,2,1,7"))
         .hasMessageContainingAll("record id 1", "before 0.5.0", "--repeats revisions");
-    assertThat(fixture.importText(header + "A,1,1,1,6\nA,1,2,9,7\nB,1,2,0,7\nC,1,2,1,7")).hasSize(3);
+    assertThat(fixture.importText(header + "A,1,1,1,6\nA,1,2,9,7\nB,1,2,0,7\nC,1,2,1,7"))
+        .hasSize(3);
     assertThatThrownBy(() -> fixture.withRepeats(Repeats.RECORDS).importText(header + "B,1,3,0,8"))
         .hasMessageContaining("--repeats revisions");
     assertThat(fixture.withRepeats(Repeats.REVISIONS).importText(header + "A,1,2,1,7")).hasSize(1);
@@ -403,7 +404,8 @@ class RepeatRulesTest {
 
     // An earlier stream, whose range was forgotten, can have deferred a row from before time 0.
     for (String row : List.of("B,-9,4,3", "B,-9,-1,1")) {
-      assertThatThrownBy(() -> fixture.importText(CLOSE + row)).hasMessageContaining("before 0.5.0");
+      assertThatThrownBy(() -> fixture.importText(CLOSE + row))
+          .hasMessageContaining("before 0.5.0");
     }
     assertThat(fixture.importText(CLOSE + "A,-9,4,3\nC,-9,4,3\nB,-9,11,3")).hasSize(3);
   }
@@ -430,7 +432,10 @@ class RepeatRulesTest {
   @Test
   void refusesARecordThatEqualsALegacyRowWhichWasKnownLater() {
     fixture.withRepeats(Repeats.RECORDS).importText(CLOSE + "B,1,10.5,1\nB,1,15.5,2");
-    fixture.withUpgrade(20).withBackfill().withRequest(request -> request.withOverlap(Overlap.SKIP));
+    fixture
+        .withUpgrade(20)
+        .withBackfill()
+        .withRequest(request -> request.withOverlap(Overlap.SKIP));
 
     assertThatThrownBy(() -> fixture.importText(CLOSE + "B,1,4,1"))
         .hasMessageContainingAll("before 0.5.0", "--overlap keep");

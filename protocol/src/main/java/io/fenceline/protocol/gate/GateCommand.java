@@ -1,13 +1,13 @@
 package io.fenceline.protocol.gate;
 
-import io.fenceline.protocol.cluster.GroupRequest;
-import io.fenceline.protocol.catalog.RevertedGenerations;
 import io.fenceline.core.GroupId;
 import io.fenceline.core.Polymorphic;
 import io.fenceline.core.result.ResultIndex;
 import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.protocol.blob.BlobCommit;
 import io.fenceline.protocol.blob.StagedBlob;
+import io.fenceline.protocol.catalog.RevertedGenerations;
+import io.fenceline.protocol.cluster.GroupRequest;
 import io.fenceline.protocol.cluster.RequestToken;
 import io.fenceline.protocol.lease.Lease;
 import io.fenceline.transport.Ack;

@@ -1,9 +1,9 @@
 package io.fenceline.protocol.gate;
 
-import java.util.List;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.transport.Address;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -3,11 +3,6 @@ package io.fenceline.testing.ingest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.fenceline.protocol.catalog.RegistryEntry;
-import io.fenceline.protocol.catalog.CatalogCommand;
-import io.fenceline.cluster.catalog.CatalogClient;
-import io.fenceline.core.Codec;
-import java.util.stream.Stream;
 import io.fenceline.client.ingest.FeedApi;
 import io.fenceline.client.ingest.FeedApi.AppendRequest;
 import io.fenceline.client.ingest.FeedApi.AppendResult;
@@ -15,8 +10,12 @@ import io.fenceline.client.ingest.FeedApi.OpenProducerRequest;
 import io.fenceline.client.ingest.FeedApi.ProducerState;
 import io.fenceline.client.ingest.ImportApi.Repeats;
 import io.fenceline.client.ingest.ReadOptions;
+import io.fenceline.cluster.catalog.CatalogClient;
+import io.fenceline.core.Codec;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.record.AssignedIds;
+import io.fenceline.protocol.catalog.CatalogCommand;
+import io.fenceline.protocol.catalog.RegistryEntry;
 import io.fenceline.testing.cluster.CliResult;
 import io.fenceline.testing.cluster.TestCluster;
 import java.nio.charset.StandardCharsets;
@@ -27,6 +26,7 @@ import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -199,9 +199,13 @@ class FeedRepeatIT {
     String name = "legacy_" + writer;
     writeRows("import", name, formatRows(0, 1)).requireOutput();
     markLegacyRows(name, 2);
-    String text = "symbol,event_time,known_time,record_id,size\n%s,2024-01-03T10:00Z,1,7".formatted(ROW);
+    String text =
+        "symbol,event_time,known_time,record_id,size\n%s,2024-01-03T10:00Z,1,7".formatted(ROW);
     Path file = cluster.writeFile("legacy.csv", writer.equals("feed") ? formatRows(1) : text);
-    Object[] command = writer.equals("feed") ? new Object[] {"feed", "send", name, file} : new Object[] {"import", name, file};
+    Object[] command =
+        writer.equals("feed")
+            ? new Object[] {"feed", "send", name, file}
+            : new Object[] {"import", name, file};
 
     assertThat(cluster.runCli(command).stderr()).contains("record id 1", "--repeats revisions");
     cluster
@@ -218,8 +222,8 @@ class FeedRepeatIT {
     String name = "forgotten_" + command;
     IntFunction<CliResult> importVersion =
         day -> {
-          String text = "symbol,event_time,known_time,size\n%s,2024-01-0%2$dT10:00:00.5Z,%2$d";
-          Path file = cluster.writeFile("version.csv", text.formatted(ROW, day));
+          String row = "%s,2024-01-0%2$dT10:00:00.5Z,%2$d".formatted(ROW, day);
+          Path file = cluster.writeFile("version.csv", "symbol,event_time,known_time,size\n" + row);
           return cluster.runCli("import", name, file, "--repeats=revisions", "--backfill");
         };
     importVersion.apply(9).requireOutput();

@@ -1,10 +1,10 @@
 package io.fenceline.worker.session;
 
-import io.fenceline.protocol.gate.DatasetReads;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.TimeSource;
 import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.protocol.gate.Assignment;
+import io.fenceline.protocol.gate.DatasetReads;
 import io.fenceline.protocol.gate.GateCommand.ConfirmCaughtUp;
 import io.fenceline.protocol.gate.InputState;
 import io.fenceline.protocol.gate.RunMode;
@@ -36,7 +36,8 @@ final class LeasedAttempt implements TaskAttempt {
   }
 
   @Override
-  public void stagePart(WindowRange windows, byte[] resultBlob, DatasetReads reads, InputState inputs) {
+  public void stagePart(
+      WindowRange windows, byte[] resultBlob, DatasetReads reads, InputState inputs) {
     committer.addPart(new ResultPart(windows, resultBlob, reads, inputs));
   }
 

@@ -1,9 +1,9 @@
 package io.fenceline.worker.session;
 
-import io.fenceline.protocol.gate.DatasetReads;
 import io.fenceline.core.result.ResultIndex;
 import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.protocol.blob.StagedBlob;
+import io.fenceline.protocol.gate.DatasetReads;
 import io.fenceline.protocol.gate.InputState;
 import io.fenceline.protocol.gate.OutputPart;
 

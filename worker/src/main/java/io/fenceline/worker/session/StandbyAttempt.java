@@ -1,8 +1,8 @@
 package io.fenceline.worker.session;
 
-import io.fenceline.protocol.gate.DatasetReads;
 import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.protocol.gate.Assignment;
+import io.fenceline.protocol.gate.DatasetReads;
 import io.fenceline.protocol.gate.InputState;
 import java.util.List;
 import java.util.Optional;
@@ -93,7 +93,8 @@ final class StandbyAttempt implements TaskAttempt {
   }
 
   @Override
-  public void stagePart(WindowRange windows, byte[] resultBlob, DatasetReads reads, InputState inputs) {
+  public void stagePart(
+      WindowRange windows, byte[] resultBlob, DatasetReads reads, InputState inputs) {
     retainPart(new ResultPart(windows, resultBlob, reads, inputs));
     forwardParts(_ -> {});
   }
@@ -183,7 +184,8 @@ final class StandbyAttempt implements TaskAttempt {
           attempt.stagePart(
               windows,
               ResultSlice.mergeSlices(List.of(new ResultSlice(windows, part.content()))),
-              part.reads(), part.inputs());
+              part.reads(),
+              part.inputs());
         }
       }
       finalStep.accept(attempt);

@@ -2,9 +2,9 @@ package io.fenceline.worker.session;
 
 import static java.util.Objects.requireNonNull;
 
-import io.fenceline.protocol.gate.DatasetReads;
 import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.protocol.gate.Assignment;
+import io.fenceline.protocol.gate.DatasetReads;
 import io.fenceline.protocol.gate.InputState;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

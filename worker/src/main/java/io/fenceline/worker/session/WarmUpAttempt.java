@@ -1,8 +1,8 @@
 package io.fenceline.worker.session;
 
-import io.fenceline.protocol.gate.DatasetReads;
 import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.protocol.gate.Assignment;
+import io.fenceline.protocol.gate.DatasetReads;
 import io.fenceline.protocol.gate.InputState;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +22,8 @@ record WarmUpAttempt(Assignment assignment, CompletableFuture<@Nullable Void> co
   }
 
   @Override
-  public void stagePart(WindowRange windows, byte[] resultBlob, DatasetReads reads, InputState inputs) {
+  public void stagePart(
+      WindowRange windows, byte[] resultBlob, DatasetReads reads, InputState inputs) {
     if (windows.end() == assignment.windows().end()) {
       completion.complete(null);
     }

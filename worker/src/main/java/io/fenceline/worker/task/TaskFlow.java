@@ -1,7 +1,5 @@
 package io.fenceline.worker.task;
 
-import io.fenceline.flow.plan.Input;
-import io.fenceline.protocol.gate.DatasetReads;
 import io.fenceline.cluster.catalog.CalendarClient;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.TimeSource;
@@ -10,7 +8,9 @@ import io.fenceline.core.schedule.CalendarChange;
 import io.fenceline.core.schedule.Schedule;
 import io.fenceline.flow.CompiledFlow;
 import io.fenceline.flow.FlowDefinition;
+import io.fenceline.flow.plan.Input;
 import io.fenceline.flow.plan.Plan;
+import io.fenceline.protocol.gate.DatasetReads;
 import io.fenceline.protocol.gate.RunMode;
 import io.fenceline.protocol.gate.RunSpec;
 import io.fenceline.worker.input.PlanCache;

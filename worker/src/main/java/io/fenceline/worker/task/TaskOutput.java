@@ -1,12 +1,12 @@
 package io.fenceline.worker.task;
 
-import io.fenceline.protocol.gate.DatasetReads;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Times;
 import io.fenceline.core.result.ResultBlobWriter;
 import io.fenceline.core.result.WindowResult;
 import io.fenceline.core.schedule.WindowRange;
+import io.fenceline.protocol.gate.DatasetReads;
 import io.fenceline.protocol.gate.InputState;
 import io.fenceline.worker.session.TaskAttempt;
 import org.jspecify.annotations.Nullable;

@@ -2,9 +2,9 @@ package io.fenceline.worker.session;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.fenceline.protocol.gate.DatasetReads;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.schedule.WindowRange;
+import io.fenceline.protocol.gate.DatasetReads;
 import io.fenceline.protocol.gate.InputState;
 import io.fenceline.worker.task.RecordingAttempt;
 import java.util.List;

@@ -1,11 +1,11 @@
 package io.fenceline.worker.task;
 
-import io.fenceline.protocol.gate.DatasetReads;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.result.ResultBlob;
 import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.flow.CompiledFlow;
 import io.fenceline.protocol.gate.Assignment;
+import io.fenceline.protocol.gate.DatasetReads;
 import io.fenceline.protocol.gate.FlowDescriptor;
 import io.fenceline.protocol.gate.InputState;
 import io.fenceline.protocol.gate.RunMode;
@@ -67,7 +67,8 @@ public final class RecordingAttempt implements TaskAttempt {
   }
 
   @Override
-  public void stagePart(WindowRange part, byte[] resultBlob, DatasetReads reads, InputState inputs) {
+  public void stagePart(
+      WindowRange part, byte[] resultBlob, DatasetReads reads, InputState inputs) {
     stagePart(part, resultBlob, reads);
   }
 
