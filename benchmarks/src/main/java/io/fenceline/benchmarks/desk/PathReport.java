@@ -31,12 +31,19 @@ final class PathReport {
   /** Slowest first. */
   private final List<TracedRun> runs;
 
+  private final List<Map<String, Double>> sweepMemberPaths;
+
   PathReport(FencelineClient client, TrialClock clock, List<Outcome> outcomes) {
     runs =
         outcomes.stream()
             .filter(outcome -> outcome.error() == null)
             .sorted(Comparator.comparingDouble(Outcome::seconds).reversed())
             .map(outcome -> new TracedRun(outcome, readPath(client, clock, outcome)))
+            .toList();
+    sweepMemberPaths =
+        selectRuns(LoadClass.SWEEP).stream()
+            .flatMap(sweep -> sweep.outcome().runs().stream())
+            .map(run -> readClusterPath(client, run))
             .toList();
   }
 
@@ -54,6 +61,9 @@ final class PathReport {
         lines.add(
             "Mean %s path, ms: %s".formatted(loadClass, formatMean(selectRuns(loadClass), 0)));
       }
+    }
+    if (!sweepMemberPaths.isEmpty()) {
+      lines.add("Mean path of a sweep's run, ms: " + formatMeanPath(sweepMemberPaths, 0));
     }
     return lines;
   }
@@ -87,18 +97,7 @@ final class PathReport {
   private static Map<String, Double> readPath(
       FencelineClient client, TrialClock clock, Outcome outcome) {
     Run run = Collections.max(outcome.runs(), Comparator.comparing(Run::finishTime));
-    Map<String, Double> seconds = new HashMap<>();
-    try {
-      client
-          .getCriticalPath(run.runId())
-          .phaseMillis()
-          .forEach((phase, millis) -> seconds.put(phase, millis / 1e3));
-    } catch (FencelineException _) {
-      // Release 0.5.0 has no paths.
-      seconds.put(
-          "unknown",
-          Duration.between(run.submitTime(), requireNonNull(run.finishTime())).toNanos() / 1e9);
-    }
+    Map<String, Double> seconds = readClusterPath(client, run);
     seconds.put(
         "submission", clock.toSecond(Times.toNanos(run.submitTime())) - outcome.dueSecond());
     seconds.put("download", outcome.readSeconds());
@@ -113,6 +112,22 @@ final class PathReport {
     return seconds;
   }
 
+  private static Map<String, Double> readClusterPath(FencelineClient client, Run run) {
+    Map<String, Double> seconds = new HashMap<>();
+    try {
+      client
+          .getCriticalPath(run.runId())
+          .phaseMillis()
+          .forEach((phase, millis) -> seconds.put(phase, millis / 1e3));
+    } catch (FencelineException _) {
+      // Release 0.5.0 has no paths.
+      seconds.put(
+          "unknown",
+          Duration.between(run.submitTime(), requireNonNull(run.finishTime())).toNanos() / 1e9);
+    }
+    return seconds;
+  }
+
   private List<TracedRun> selectRuns(LoadClass loadClass) {
     return runs.stream()
         .filter(run -> run.outcome().submission().loadClass() == loadClass)
@@ -124,10 +139,13 @@ final class PathReport {
   }
 
   private static String formatMean(List<TracedRun> runs, double minShare) {
+    return formatMeanPath(runs.stream().map(TracedRun::phaseSeconds).toList(), minShare);
+  }
+
+  private static String formatMeanPath(List<Map<String, Double>> paths, double minShare) {
     Map<String, Double> means = new HashMap<>();
-    runs.forEach(run ->
-        run.phaseSeconds()
-            .forEach((phase, seconds) -> means.merge(phase, seconds / runs.size(), Double::sum)));
+    paths.forEach(path ->
+        path.forEach((phase, seconds) -> means.merge(phase, seconds / paths.size(), Double::sum)));
     return "%.0f = %s".formatted(sumSeconds(means) * 1e3, formatPhases(means, minShare));
   }
 

@@ -15,7 +15,9 @@ public enum Phase {
   /** Waiting for segments, bars, shared columns, the feed or an input flow. */
   INPUTS,
   MEMORY,
-  /** Runnable, but waiting for a core permit or in the kernel's run queue. */
+  /** Runnable, but held back as long work until other work leaves a core. */
+  THROTTLE,
+  /** Runnable, in the kernel's run queue. */
   CORES,
   /** CPU time. */
   EVALUATION,

@@ -82,7 +82,7 @@ public final class CorePool {
         grant = requestCore(use.get());
         grantFreeCores();
       }
-      try (var _ = Trace.enterPhase(Phase.CORES)) {
+      try (var _ = Trace.enterPhase(Phase.THROTTLE)) {
         waiter.accept(grant);
       }
       isRunning = true;
