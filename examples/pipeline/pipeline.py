@@ -48,8 +48,7 @@ for known_time in pd.date_range("2022-01-01T00:00Z", backtest_end, freq="6MS"):
     training = rows[rows["label_time"] <= known_time].dropna()
     options = {"num_leaves": 7, "min_data_in_leaf": 500, "verbose": -1, "num_threads": 1}
     model = lightgbm.train(options, lightgbm.Dataset(training[FEATURES], training["label"]), 30)
-    model.save_model("ranker.txt")
-    client.add_model("ranker", "ranker.txt", known_time=known_time)
+    client.add_model("ranker", model, known_time=known_time)
 client.seal_snapshot("days", "ranker", frontier=backtest_end)
 
 # %% Score, and plot the signal's report.

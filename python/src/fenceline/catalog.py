@@ -11,6 +11,7 @@ from fenceline.encoding import Json, Time, build_path, list_names
 from fenceline.errors import InvalidRequestError
 from fenceline.frames import Frame, Rows, convert_to_table, encode_table
 from fenceline.imports import ImportOptions, ReadOptions, Repeats, encode_bundle, upload_history
+from fenceline.models import encode_model
 from fenceline.producer import Producer
 from fenceline.results import Download, list_keys
 from fenceline.transport import Request, Transport
@@ -50,9 +51,19 @@ class CatalogClient:
             self._transport, dataset, lambda: encode_bundle(paths), {"bundle": True}, options
         )
 
-    def add_model(self, name: str, file: str | os.PathLike[str], *, known_time: Time) -> Json:
-        """Add an XGBoost or LightGBM file as the version of a model that is known from then on."""
-        return self._upload_file(build_path("models", name), file, {"known_time": known_time})
+    def add_model(
+        self, name: str, file: object, *, known_time: Time, missing: float | None = None
+    ) -> Json:
+        """Add an XGBoost or LightGBM model as the version that is known from `known_time` on.
+
+        `file` is a path, a booster or an estimator. An XGBoost file or booster needs the `missing`
+        of its training, which is `math.nan` by default. An estimator has its own.
+        """
+        content, missing_text = encode_model(file, missing)
+        query = {"known_time": known_time, "missing": missing_text}
+        return self._transport.fetch_json(
+            Request(build_path("models", name), query, lambda: content)
+        )
 
     def add_calendar(
         self, name: str, file: str | os.PathLike[str], *, timezone: str | None = None

@@ -43,15 +43,27 @@ public final class ExtensionApi {
    *
    * @param knownTime a time with an offset, or a date, which means that day's last nanosecond
    * @param timezone the zone of a date; UTC if null
+   * @param missing the {@code missing=} with which an XGBoost model was trained: a number, or
+   *     {@code NaN} for XGBoost's default. Required unless the file records it
    */
   public record AddModelRequest(
       String name,
       @Nullable String knownTime,
       @Nullable String timezone,
       boolean live,
-      boolean isPrivate) {
+      boolean isPrivate,
+      @Nullable String missing) {
+    public AddModelRequest(
+        String name, @Nullable String knownTime, @Nullable String timezone, boolean live, boolean isPrivate) {
+      this(name, knownTime, timezone, live, isPrivate, null);
+    }
+
     public AddModelRequest(String name, @Nullable Instant knownTime, boolean live) {
       this(name, knownTime == null ? null : knownTime.toString(), null, live, false);
+    }
+
+    public AddModelRequest withMissing(double value) {
+      return new AddModelRequest(name, knownTime, timezone, live, isPrivate, Double.toString(value));
     }
   }
 

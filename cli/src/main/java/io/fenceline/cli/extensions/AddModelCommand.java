@@ -34,13 +34,19 @@ public final class AddModelCommand extends ClientCommand {
   @Option(names = "--live", description = "Make the model live. The version is known from now.")
   private boolean isLive;
 
+  @Option(
+      names = "--missing",
+      paramLabel = "NUMBER",
+      description =
+          "The missing= with which an XGBoost model was trained: NaN for its default, or a number. Required unless the file records it.")
+  private @Nullable String missing;
+
   @Mixin private PrivateOption privacy;
 
   @Override
   protected void execute() {
-
     var request =
-        new ExtensionApi.AddModelRequest(name, knownTime, timezone, isLive, privacy.isSet());
+        new ExtensionApi.AddModelRequest(name, knownTime, timezone, isLive, privacy.isSet(), missing);
     ExtensionApi.ModelVersion version = createClient().addModel(request, file);
     printStatus(
         "Model %s has %s trees over %s features from %s"

@@ -102,17 +102,26 @@ public record TreeModel(
     }
   }
 
-  /** Reads a file that XGBoost saved as JSON, or that LightGBM saved as text. */
-  public static TreeModel parseFile(InputStream content) throws IOException {
+  /**
+   * Reads a file that XGBoost saved as JSON, or that LightGBM saved as text.
+   *
+   * @param missing the {@code missing=} of the training, which can be NaN; null if it was not stated
+   */
+  public static TreeModel parseFile(InputStream content, @Nullable Double missing) throws IOException {
     byte[] signature = content.readNBytes(SIGNATURE_BYTE_COUNT);
     String text = new String(signature, UTF_8);
     var file = new ModelFile(new SequenceInputStream(new ByteArrayInputStream(signature), content));
     try {
       if (text.startsWith("tree")) {
+        if (missing != null && !missing.isNaN()) {
+          throw new IllegalArgumentException(
+              "missing=%s applies only to XGBoost. A LightGBM file records its missing values, so omit --missing"
+                  .formatted(missing));
+        }
         return LightGbmReader.readModel(file);
       }
       if (text.matches("(?s)\\s*\\{\\s*\".*")) {
-        return XgboostReader.readModel(file);
+        return XgboostReader.readModel(file, missing);
       }
       throw new IllegalArgumentException(
           "unknown file format. Save it with save_model(\"model.json\") in XGBoost, or save_model(\"model.txt\") in LightGBM");

@@ -60,11 +60,11 @@ final class XgboostReader {
     this.content = content;
   }
 
-  static TreeModel readModel(ModelFile content) {
-    return new XgboostReader(content).readFile();
+  static TreeModel readModel(ModelFile content, @Nullable Double missing) {
+    return new XgboostReader(content).readFile(missing);
   }
 
-  private TreeModel readFile() {
+  private TreeModel readFile(@Nullable Double statedMissing) {
     JsonNode file;
     try (JsonParser parser = createJsonReader().createParser(content)) {
       parser.nextToken();
@@ -92,7 +92,8 @@ final class XgboostReader {
         };
     List<List<TreeNode>> trees = readTrees(booster);
     checkFrameCategories(learner);
-    Double missingValue = findMissingValue(learner);
+    double missing = resolveMissingValue(learner, statedMissing);
+    Double missingValue = Double.isNaN(missing) ? null : missing;
     return new TreeModel(
         missingValue == null ? TreeModel.FORMAT_VERSION : TreeModel.MISSING_VALUE_FORMAT_VERSION,
         TreeModel.Library.XGBOOST,
@@ -124,19 +125,26 @@ final class XgboostReader {
     return Math.abs(logit - exactLogit) <= BIAS_TOLERANCE ? exactLogit : logit;
   }
 
-  /** Only the scikit-learn interface before XGBoost 2.0 saves its parameters. */
-  private static @Nullable Double findMissingValue(JsonNode learner) {
-    JsonNode parameters =
-        createJsonReader().readTree(learner.at("/attributes/scikit_learn").asString("{}"));
-    // It omits a parameter that Python cannot write as JSON, such as a numpy.float32.
-    if (parameters.has("n_estimators") && !parameters.has("missing")) {
-      throw new IllegalArgumentException(
-          "it was trained with a missing= value that XGBoost could not save. Set model.missing to a Python float, and save it again");
+  /** Only the scikit-learn interface before XGBoost 2.0 saves its {@code missing}. */
+  private static float resolveMissingValue(JsonNode learner, @Nullable Double stated) {
+    JsonNode recorded =
+        createJsonReader()
+            .readTree(learner.at("/attributes/scikit_learn").asString("{}"))
+            .path("missing");
+    if (recorded.isMissingNode()) {
+      if (stated == null) {
+        throw new IllegalArgumentException(
+            "the XGBoost file does not record the missing= value of its training, on which its scores depend. Pass --missing NaN if it was trained with XGBoost's default, and otherwise that value, such as --missing 0");
+      }
+      return stated.floatValue();
     }
-    JsonNode missing = parameters.path("missing");
-    double value =
-        missing.isMissingNode() || missing.isNull() ? Double.NaN : (float) missing.asDouble();
-    return Double.isNaN(value) ? null : value;
+    float value = recorded.isNull() ? Float.NaN : (float) recorded.asDouble();
+    if (stated != null && Float.compare(stated.floatValue() + 0f, value + 0f) != 0) {
+      throw new IllegalArgumentException(
+          "the file records missing=%s, but the request has missing=%s. Omit --missing"
+              .formatted(value, stated));
+    }
+    return value;
   }
 
   /** XGBoost derives names and these types from a data frame, even if it saves no categories. */

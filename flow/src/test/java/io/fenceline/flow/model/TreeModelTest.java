@@ -1,5 +1,6 @@
 package io.fenceline.flow.model;
 
+import org.jspecify.annotations.Nullable;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
@@ -97,7 +98,7 @@ class TreeModelTest {
   @CsvSource({"0, 20, 10", "-999.9, 10, 20", "NaN, 10, 10", "null, 10, 10"})
   void appliesTheRecordedMissingValue(String missing, double zeroScore, double sentinelScore)
       throws IOException {
-    TreeModel model = parseText(addEstimatorParameters("{\"missing\": " + missing + "}"));
+    TreeModel model = parseText(addEstimatorParameters("{\"missing\": " + missing + "}"), null);
 
     assertThat(scoreRows(model, new double[][] {{0, -999.9, 1, Double.NaN}}))
         .containsExactly(zeroScore, sentinelScore, 10, 20);
@@ -116,8 +117,35 @@ class TreeModelTest {
 
   @Test
   void refusesEstimatorParametersWithoutTheMissingValue() {
-    assertThatThrownBy(() -> parseText(addEstimatorParameters("{\"n_estimators\": 1}")))
-        .hasMessageContaining("Set model.missing");
+    assertThatThrownBy(() -> parseText(addEstimatorParameters("{\"n_estimators\": 1}"), null))
+        .hasMessageContaining("--missing NaN");
+  }
+
+  @Test
+  void refusesAnXgboostFileWhoseMissingValueIsUnknown() {
+    assertThatThrownBy(() -> parseText(readFile("xgboost_missing_zero.json"), null))
+        .hasMessageContaining("--missing NaN");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 20, 10", "-0.0, 20, 10", "-999.9, 10, 20", "NaN, 10, 10", "Infinity, 10, 10"})
+  void appliesTheStatedMissingValue(double missing, double zeroScore, double sentinelScore)
+      throws IOException {
+    TreeModel model = TreeModel.decode(parseText(XGBOOST_STUMP, missing).encode().text());
+
+    assertThat(scoreRows(model, new double[][] {{0, -999.9, 1, Double.NaN}}))
+        .containsExactly(zeroScore, sentinelScore, 10, 20);
+  }
+
+  @Test
+  void refusesAMissingValueThatContradictsTheFile() throws IOException {
+    String text = addEstimatorParameters("{\"missing\": -999.9}");
+
+    assertThat(parseText(text, -999.9)).isEqualTo(parseText(text, null));
+    assertThatThrownBy(() -> parseText(text, Double.NaN))
+        .hasMessageContaining("records missing=-999.9");
+    assertThatThrownBy(() -> parseText(readFile("lightgbm_regression.txt"), 0.0))
+        .hasMessageContaining("only to XGBoost");
   }
 
   private static String addEstimatorParameters(String parameters) {
@@ -229,7 +257,7 @@ class TreeModelTest {
           }
         };
 
-    assertThatThrownBy(() -> TreeModel.parseFile(new SequenceInputStream(toStream(start), spaces)))
+    assertThatThrownBy(() -> TreeModel.parseFile(new SequenceInputStream(toStream(start), spaces), null))
         .hasMessageContaining("more than 33554432 bytes");
   }
 
@@ -243,7 +271,11 @@ class TreeModelTest {
   }
 
   private static TreeModel parseText(String text) throws IOException {
-    return TreeModel.parseFile(toStream(text));
+    return parseText(text, Double.NaN);
+  }
+
+  private static TreeModel parseText(String text, @Nullable Double missing) throws IOException {
+    return TreeModel.parseFile(toStream(text), missing);
   }
 
   private static InputStream toStream(String text) {

@@ -89,7 +89,7 @@ public final class ModelRoutes implements RouteGroup {
                     || (dataset.schema().columns().isEmpty()
                         && dataset.statistics().rowCount() == 0)),
         "Dataset '%s' exists and is not a model".formatted(name));
-    TreeModel model = readModel(call);
+    TreeModel model = readModel(call, parseMissing(request.missing()));
     context.findDataset(name).ifPresent(dataset -> checkFeatureOrder(model, dataset));
     TreeModel.Encoded encoded = model.encode();
     if (knownTime != null && isSealedWithoutNames(name, model, Times.toNanos(knownTime))) {
@@ -104,7 +104,19 @@ public final class ModelRoutes implements RouteGroup {
     return new ModelVersion(name, knownTime, model.trees().size(), model.featureCount());
   }
 
-  private static TreeModel readModel(HttpCall call) throws IOException {
+  private static @Nullable Double parseMissing(@Nullable String text) {
+    if (text == null) {
+      return null;
+    }
+    try {
+      return text.equalsIgnoreCase("NaN") ? Double.NaN : Double.parseDouble(text);
+    } catch (NumberFormatException e) {
+      throw new FencelineException(
+          ErrorCode.INVALID_ARGUMENT, "missing='%s' is neither NaN nor a number".formatted(text), e);
+    }
+  }
+
+  private static TreeModel readModel(HttpCall call, @Nullable Double missing) throws IOException {
     var body = new BufferedInputStream(call.openRequestBody());
     body.mark(SMALL_FILE_BYTE_COUNT);
     int startByteCount = body.readNBytes(SMALL_FILE_BYTE_COUNT).length;
@@ -114,7 +126,7 @@ public final class ModelRoutes implements RouteGroup {
             startByteCount < SMALL_FILE_BYTE_COUNT
                 ? (long) MEMORY_BYTES_PER_FILE_BYTE * startByteCount
                 : MAX_MEMORY_BYTE_COUNT);
-    TreeModel model = TreeModel.parseFile(body);
+    TreeModel model = TreeModel.parseFile(body, missing);
     call.finishUpload();
     return model;
   }

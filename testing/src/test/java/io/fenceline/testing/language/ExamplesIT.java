@@ -1,5 +1,7 @@
 package io.fenceline.testing.language;
 
+import io.fenceline.client.extensions.ExtensionApi;
+import java.util.function.Function;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -331,6 +333,31 @@ class ExamplesIT {
                 .runCli("model", "add", "trades", writeModel(3), "--known-time", "2024-06-01")
                 .stderr())
         .contains("is not a model");
+  }
+
+  @Test
+  void xgboostFileNeedsItsMissingValue() {
+    Path file = EXAMPLES.resolveSibling("flow/src/test/resources/models/xgboost_missing_zero.json");
+    Function<String, CliResult> addWithOption =
+        option -> cluster.runCli("model", "add", "sparse", file, "--known-time=2024-01-01", option);
+
+    assertThat(addWithOption.apply("--private").stderr()).contains("--missing NaN");
+    assertThat(addWithOption.apply("--missing=none").stderr()).contains("neither NaN nor a number");
+    addWithOption.apply("--missing=nan").requireOutput();
+    addWithOption.apply("--missing=-999").requireOutput();
+    cluster
+        .getClient()
+        .addModel(
+            new ExtensionApi.AddModelRequest("sparse", Instant.parse("2024-02-01T00:00:00Z"), false)
+                .withMissing(0),
+            file);
+    cluster.runCli("snapshot", "seal", "sparse").requireOutput();
+
+    assertThat(cluster.runCli("dataset", "export", "sparse").requireOutput().lines().skip(1))
+        .satisfiesExactly(
+            line -> assertThat(line).doesNotContain("missing_value"),
+            line -> assertThat(line).contains("missing_value\"\":-999.0"),
+            line -> assertThat(line).contains("missing_value\"\":0.0"));
   }
 
   @Test
