@@ -13,6 +13,7 @@ The manual in `docs/` describes the current design, and has the current figures.
 - [Kernels and revisions on a real desk](vector-kernels.md)
 - [Version 2 of `panel_forecast`](panel-sums.md). *Its buckets are superseded by [panels-and-dense-revisions](panels-and-dense-revisions.md).*
 - [States and their checkpoints](states.md)
+- [Failures as values in the plan](failure-checks.md)
 - [Stage 2: the evaluator](evaluator.md)
 - [Stage 2 on the desk's flows](evaluator-desk-flows.md)
 - [The slowest operators](slow-operators.md). *Partly superseded by [vector-kernels](vector-kernels.md).*

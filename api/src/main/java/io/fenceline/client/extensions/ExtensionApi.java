@@ -54,7 +54,11 @@ public final class ExtensionApi {
       boolean isPrivate,
       @Nullable String missing) {
     public AddModelRequest(
-        String name, @Nullable String knownTime, @Nullable String timezone, boolean live, boolean isPrivate) {
+        String name,
+        @Nullable String knownTime,
+        @Nullable String timezone,
+        boolean live,
+        boolean isPrivate) {
       this(name, knownTime, timezone, live, isPrivate, null);
     }
 
@@ -63,7 +67,8 @@ public final class ExtensionApi {
     }
 
     public AddModelRequest withMissing(double value) {
-      return new AddModelRequest(name, knownTime, timezone, live, isPrivate, Double.toString(value));
+      return new AddModelRequest(
+          name, knownTime, timezone, live, isPrivate, Double.toString(value));
     }
   }
 

@@ -46,7 +46,8 @@ public final class AddModelCommand extends ClientCommand {
   @Override
   protected void execute() {
     var request =
-        new ExtensionApi.AddModelRequest(name, knownTime, timezone, isLive, privacy.isSet(), missing);
+        new ExtensionApi.AddModelRequest(
+            name, knownTime, timezone, isLive, privacy.isSet(), missing);
     ExtensionApi.ModelVersion version = createClient().addModel(request, file);
     printStatus(
         "Model %s has %s trees over %s features from %s"

@@ -105,9 +105,11 @@ public record TreeModel(
   /**
    * Reads a file that XGBoost saved as JSON, or that LightGBM saved as text.
    *
-   * @param missing the {@code missing=} of the training, which can be NaN; null if it was not stated
+   * @param missing the {@code missing=} of the training, which can be NaN; null if it was not
+   *     stated
    */
-  public static TreeModel parseFile(InputStream content, @Nullable Double missing) throws IOException {
+  public static TreeModel parseFile(InputStream content, @Nullable Double missing)
+      throws IOException {
     byte[] signature = content.readNBytes(SIGNATURE_BYTE_COUNT);
     String text = new String(signature, UTF_8);
     var file = new ModelFile(new SequenceInputStream(new ByteArrayInputStream(signature), content));

@@ -1,6 +1,5 @@
 package io.fenceline.flow.model;
 
-import org.jspecify.annotations.Nullable;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
@@ -20,6 +19,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -257,7 +257,8 @@ class TreeModelTest {
           }
         };
 
-    assertThatThrownBy(() -> TreeModel.parseFile(new SequenceInputStream(toStream(start), spaces), null))
+    assertThatThrownBy(
+            () -> TreeModel.parseFile(new SequenceInputStream(toStream(start), spaces), null))
         .hasMessageContaining("more than 33554432 bytes");
   }
 

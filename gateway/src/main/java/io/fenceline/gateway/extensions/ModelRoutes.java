@@ -112,7 +112,9 @@ public final class ModelRoutes implements RouteGroup {
       return text.equalsIgnoreCase("NaN") ? Double.NaN : Double.parseDouble(text);
     } catch (NumberFormatException e) {
       throw new FencelineException(
-          ErrorCode.INVALID_ARGUMENT, "missing='%s' is neither NaN nor a number".formatted(text), e);
+          ErrorCode.INVALID_ARGUMENT,
+          "missing='%s' is neither NaN nor a number".formatted(text),
+          e);
     }
   }
 

@@ -1,10 +1,9 @@
 package io.fenceline.testing.language;
 
-import io.fenceline.client.extensions.ExtensionApi;
-import java.util.function.Function;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fenceline.client.extensions.ExtensionApi;
 import io.fenceline.core.Times;
 import io.fenceline.flow.FlowCompiler;
 import io.fenceline.flow.FlowSource;
@@ -27,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.spi.ToolProvider;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
