@@ -188,7 +188,15 @@ public final class FeedDecoder {
       boolean isWidened = column.type() == ColumnType.INT64 && needsFloats(batch, column.name());
       columns.add(isWidened ? new Schema.Column(column.name(), ColumnType.FLOAT64) : column);
     }
-    return new FeedDecoder(new Schema(columns), options).reportNotes(notes).decodeBatch(file);
+    List<String> allNotes = new ArrayList<>();
+    RecordBatch converted =
+        new FeedDecoder(new Schema(columns), options).reportNotes(allNotes::add).decodeBatch(file);
+    // The sender has chosen its columns, and feed send has already printed the other notes.
+    if (!SourceMetadata.listValueNames(batch.schema())
+        .containsAll(SourceMetadata.listValueNames(converted.schema()))) {
+      allNotes.forEach(notes);
+    }
+    return converted;
   }
 
   private static boolean needsFloats(RecordBatch batch, String columnName) {

@@ -95,8 +95,8 @@ final class DelimitedChunk {
           dialect == Dialect.SPREADSHEET_EXPORT
               && ExportLayout.isEscapedFormula(CharBuffer.wrap(buffer, start, end - start));
       column.setCell(rowCount, buffer, isEscaped ? start + 1 : start, end, isLiteral);
-      if (isQuoted && isExportRow && index > ExportLayout.DELETED_INDEX) {
-        column.markExportedString(rowCount);
+      if (isExportRow && index > ExportLayout.DELETED_INDEX && (isQuoted || end > start)) {
+        column.addExportedCell(isQuoted);
       }
       if (end > start && !isQuoted) {
         columnsWithUnquotedCell.set(index);

@@ -226,10 +226,9 @@ final class JsonLinesBlock {
           builder.setCell(row, text.toCharArray(), 0, text.length(), isLiteral(token, text));
           if (token.isNumeric()) {
             builder.markJsonNumber(row);
-          } else if (isExportRow
-              && fieldIndex > ExportLayout.DELETED_INDEX
-              && token == JsonToken.VALUE_STRING) {
-            builder.markExportedString(row);
+          }
+          if (isExportRow && fieldIndex > ExportLayout.DELETED_INDEX) {
+            builder.addExportedCell(token == JsonToken.VALUE_STRING);
           }
         }
       }

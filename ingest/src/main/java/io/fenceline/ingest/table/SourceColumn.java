@@ -21,7 +21,8 @@ public sealed interface SourceColumn {
    *
    * @param isLiteral marks the cells that the file quotes in order to say that they are strings
    * @param jsonNumbers marks the cells that JSON spells, whatever the options say of numbers
-   * @param hasExportedString whether a row in the {@link ExportLayout} has a string here
+   * @param hasExportedString whether rows in the {@link ExportLayout} have strings here, and no
+   *     other values
    */
   record Text(
       char[] characters,

@@ -18,6 +18,7 @@ final class TextColumnBuilder {
   private boolean[] literalFlags = {};
   private final BitSet jsonNumbers = new BitSet();
   private boolean hasExportedString;
+  private boolean hasExportedValue;
 
   /** Returns a builder at each of {@code columnIndexes}, and null for the other columns. */
   static @Nullable TextColumnBuilder[] createBuilders(
@@ -48,10 +49,10 @@ final class TextColumnBuilder {
     jsonNumbers.set(row);
   }
 
-  /** Marks a cell that a row in the {@link ExportLayout} quotes. */
-  void markExportedString(int row) {
-    literalFlags[row] = true;
-    hasExportedString = true;
+  /** Notes that a row in the {@link ExportLayout} has a cell here. */
+  void addExportedCell(boolean isQuoted) {
+    hasExportedString |= isQuoted;
+    hasExportedValue |= !isQuoted;
   }
 
   /** Makes every cell that is not empty a literal. */
@@ -67,8 +68,13 @@ final class TextColumnBuilder {
 
   SourceColumn.Text build(int rowCount) {
     reserveRows(rowCount);
+    // A column that mixes strings with other values has been edited since its export.
+    boolean isExportedText = hasExportedString && !hasExportedValue;
+    if (isExportedText) {
+      markAllLiteral();
+    }
     return new SourceColumn.Text(
-        characters, starts, ends, literalFlags, jsonNumbers, hasExportedString);
+        characters, starts, ends, literalFlags, jsonNumbers, isExportedText);
   }
 
   /**

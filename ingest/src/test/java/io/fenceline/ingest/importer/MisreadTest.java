@@ -207,6 +207,30 @@ class MisreadTest {
   }
 
   @Test
+  void editedExportKeepsItsNumbers() {
+    String csv =
+        "symbol,event_time,known_time,record_id,deleted,x\nA,@,@,1,false,\"1,234.5\"\nA,@,@,2,false,\"2,234.5\"\n"
+            .replace("@", "2024-01-02T10:00Z");
+    String line =
+        "{'symbol':'A','event_time':'@','known_time':'@','record_id':%d,'deleted':false,'x':%s}\n"
+            .replace("@", "2024-01-02T10:00Z")
+            .replace('\'', '"');
+    var fixture = new ImportFixture("");
+
+    assertThatThrownBy(() ->
+            new ImportFixture("")
+                .importText(csv + "A,2024-01-02T10:00Z,2024-01-02T10:00Z,3,false,5"))
+        .hasMessageContaining("--thousands-separator");
+    assertThat(
+            listValues(
+                new ImportFixture("")
+                    .importText(line.formatted(1, "\"N/A\"") + line.formatted(2, "1.5"))))
+        .containsExactly("null", "1.5");
+    assertThat(listValues(fixture.importText(csv))).containsExactly("'1,234.5'", "'2,234.5'");
+    assertThat(fixture.getNotes()).singleElement().asString().contains("--thousands-separator");
+  }
+
+  @Test
   void codesStayStrings() {
     assertThat(listValues(createFixture("").importText(formatColumn("I", "I", "F", "4", "7"))))
         .containsExactly("'I'", "'I'", "'F'", "'4'", "'7'");
