@@ -25,6 +25,17 @@ Only the last of each list was built. The others were rejected by reasoning, wit
 
 The test is per key. A `cs_max` before the lookback would be cheaper to carry, but could not be split into buckets of keys. Each such check is written as a mask, so that a masked flow reads it from a sparse column and stays narrow.
 
+## Cost
+
+`FlowKernelBenchmark` over 3,000 keys, with its volume column declared as float64 and as int64 in turn. The machine was busy, so the figures are noisy. Each is the median µs for a bar, in three runs. The result hashes were equal.
+
+| Flow | float64 | int64, with the check |
+|---|---|---|
+| Alpha158 | 8,392; 10,726; 9,076 | 10,120; 10,698; 8,158 |
+| only `ts_max(last(p.volume), 20)` | 37; 48; 50 | 79; 61; 49 |
+
+The flags of plug-ins and the added aggregates of comparisons between records were not timed.
+
 ## What I had not expected
 
 - `predict` had the same fault for a version with another feature count. A test with shared columns showed it.
