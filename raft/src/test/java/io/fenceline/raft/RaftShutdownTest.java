@@ -24,7 +24,7 @@ class RaftShutdownTest {
       var reply =
           group.readLocal((_, _) -> {
             shutdown.start();
-            await().until(() -> isWaitingForStateMachine(shutdown));
+            await().until(RaftShutdownTest::isWaitingForStateMachine);
             return group.propose("value");
           });
       shutdown.join();
@@ -36,8 +36,10 @@ class RaftShutdownTest {
     }
   }
 
-  private static boolean isWaitingForStateMachine(Thread thread) {
-    return Arrays.stream(thread.getStackTrace())
+  /** JRaft's shutdown also joins the node in a thread of its own, and only one of the two can. */
+  private static boolean isWaitingForStateMachine() {
+    return Thread.getAllStackTraces().values().stream()
+        .flatMap(Arrays::stream)
         .anyMatch(frame ->
             frame.getClassName().endsWith(".FSMCallerImpl")
                 && frame.getMethodName().equals("join"));
