@@ -161,7 +161,8 @@ final class BlockFetcher implements BlockProvider, AutoCloseable {
   }
 
   private BarBlock awaitBlock(CompletableFuture<Entry> entry) {
-    try (var _ = Trace.enterPhase(Phase.INPUTS)) {
+    // A task can read thousands of cached blocks, which need no span.
+    try (var _ = entry.isDone() ? null : Trace.enterPhase(Phase.INPUTS)) {
       waiter.accept(entry);
     }
     BarBlock block = entry.resultNow().block;
