@@ -31,6 +31,8 @@ class RestatedLagsTest {
       strings = {
         "output x = cs_sum(lag(w, 1) * ret)",
         "output x = ret * lag(w, 2)",
+        "output x = cs_sum(ret / lag(cs_rank(ask), 1))",
+        "output x = cs_sum(ret / (1 / lag(w, 1)))",
         "output x = lag(w, 1) * diff(close, 1)",
         "output x = lag(w, 5) * ts_sum(ret, 5)",
         "output x = lag(w, 2) * lag(ret, 1)",
@@ -85,6 +87,8 @@ class RestatedLagsTest {
         "output x = lag(w, 1) * 2 * bar_index()",
         "output x = lag(w, 1) * lag(ret, 1)",
         "output x = lag(w, 1) + ret",
+        "output x = lag(w, 1) / cs_sum(abs(w))",
+        "output x = ret / lag(first_release(w), 1)",
         "output x = ts_mean(w, 5) * ret",
         "output x = diff(w, 1) * close",
         "output x = abs(w - lag(w, 1)) * close",

@@ -60,6 +60,12 @@ final class LagAnalysis {
   private static LagDependence deriveElementwise(String name, List<LagDependence> operands) {
     return switch (name) {
       case "*" -> pairOperands(operands);
+      // A divisor weights a value as its reciprocal does.
+      case "/" ->
+          mergeBinary(operands.getFirst(), operands.getLast())
+              .addFindings(
+                  findBacktestLag(
+                      omitChanges(operands.getLast(), operands.getFirst()), operands.getFirst()));
       // A condition selects a branch as a factor of 0 or 1 does.
       case "if" ->
           mergeAll(operands)
@@ -67,10 +73,13 @@ final class LagAnalysis {
       case "coalesce" -> mergeAll(operands);
       default ->
           operands.size() == 2
-              ? omitChanges(operands.getFirst(), operands.getLast())
-                  .merge(omitChanges(operands.getLast(), operands.getFirst()))
+              ? mergeBinary(operands.getFirst(), operands.getLast())
               : mergeAll(operands);
     };
+  }
+
+  private static LagDependence mergeBinary(LagDependence left, LagDependence right) {
+    return omitChanges(left, right).merge(omitChanges(right, left));
   }
 
   /**
