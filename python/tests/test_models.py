@@ -58,7 +58,7 @@ def test_xgboost_file_needs_its_missing_value(client, tmp_path):
     file = tmp_path / "model.json"
     file.write_bytes(Booster().save_raw("json"))
 
-    for model in (file, Booster()):
+    for model in (file, Booster(), create_estimator(np.nan)):
         with pytest.raises(fenceline.InvalidRequestError, match="missing NaN"):
             client.add_model("unstated", model, known_time=KNOWN_TIME)
     assert score_zero(client, "file_nan", file, missing=math.nan) == 10
@@ -69,7 +69,7 @@ def test_xgboost_file_needs_its_missing_value(client, tmp_path):
     ("name", "model", "options", "expected"),
     [
         ("estimator_zero", create_estimator(np.float32(0)), {}, 20),
-        ("estimator_nan", create_estimator(np.nan), {}, 10),
+        ("estimator_nan", create_estimator(np.nan), {"missing": math.nan}, 10),
         ("estimator_loaded", create_estimator(np.nan), {"missing": 0}, 20),
         ("estimator_stopped", create_estimator(np.inf, Booster(5, "2")), {}, 30),
     ],

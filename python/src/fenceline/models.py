@@ -31,10 +31,10 @@ def encode_model(model: Any, missing: float | None) -> tuple[bytes, str | None]:
     return content, None if missing is None else _format_number(missing)
 
 
-def _resolve_missing(trained: float | None, stated: float | None) -> float:
+def _resolve_missing(trained: float | None, stated: float | None) -> float | None:
     """An estimator that was loaded from a file has NaN, whatever it was trained with."""
     if trained is None or math.isnan(trained):
-        return math.nan if stated is None else stated
+        return stated
     if stated is not None and stated != trained:
         raise InvalidRequestError(
             "INVALID_ARGUMENT", f"missing={stated}, but the estimator has missing={trained}"
