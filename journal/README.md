@@ -2,6 +2,7 @@
 
 Each entry records one design decision: the problem, the options that were tried, and their figures at that time.
 The manual in `docs/` describes the current design, and has the current figures.
+[bugs/](bugs/) has an entry for each bug, with how it showed, its cause and its test. That of an open bug starts with "Open".
 
 ## Evaluation
 
@@ -46,7 +47,7 @@ The manual in `docs/` describes the current design, and has the current figures.
 
 ## Language
 
-- [Refusing lags that can look ahead](bug-backtest-looks-ahead.md)
+- [Refusing lags that can look ahead](bugs/bug-backtest-looks-ahead.md)
 - [The compiler: one plan on every node](compiler.md)
 - [Changing an operator's bytes](language-versions.md)
 - [Proving that a split is no price move](split-adjustment.md)
@@ -87,7 +88,7 @@ The manual in `docs/` describes the current design, and has the current figures.
 - [One writer for all blobs](blob-writer.md)
 - [Stalled disks](stalled-disks.md)
 - [The object-store tier](object-store.md)
-- [Delayed deletion, and taking the bucket back](bug-disk-image-deletes-original-objects.md)
+- [Delayed deletion, and taking the bucket back](bugs/bug-disk-image-deletes-original-objects.md)
 - [Encoding results](result-encoding.md). *Partly superseded by [result-chunks](result-chunks.md).*
 - [Key tables, chunks and partial reads of results](result-chunks.md)
 - [Limits on store space and gateway memory](space-and-memory-limits.md)

@@ -5,8 +5,8 @@
 A sole voter cannot tell a restart from the rollback of its volume. Five fixes had each added a detector: positions that
 stores witness, a majority of those stores, the creation time of a file and the machine id, and branch ids. Each failed
 for an image that contained the evidence too, and two bugs stayed open: a [rolled-back host served one of three
-acknowledged rows](bug-recovered-host-image-leads-alone.md), and [an image halted the current
-voter](bug-stale-sole-voter-halts-current-one.md).
+acknowledged rows](bugs/bug-recovered-host-image-leads-alone.md), and [an image halted the current
+voter](bugs/bug-stale-sole-voter-halts-current-one.md).
 
 The first entry had a proof that no fix exists. It assumed that the sole voter must serve after every restart, and that
 clients are the same in both executions. Neither has to hold.

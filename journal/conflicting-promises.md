@@ -12,4 +12,4 @@ A preview is promised to return a batch run's rows and to store no window. Its r
 
 ## A stream stops only if its flow fails or crashes workers
 
-Take two executions. In one, a flow exhausts the memory of each worker that starts it, and the kernel kills the worker, or it collects garbage without end. In the other, an operator kills or pauses each of those workers at the same instant. The coordinators receive the same messages in both. The first stream must stop, or it would take down every worker, so the second stops too. Only a drain is known not to be the flow's doing, and [no longer counts](bug-drains-fail-stream.md).
+Take two executions. In one, a flow exhausts the memory of each worker that starts it, and the kernel kills the worker, or it collects garbage without end. In the other, an operator kills or pauses each of those workers at the same instant. The coordinators receive the same messages in both. The first stream must stop, or it would take down every worker, so the second stops too. Only a drain is known not to be the flow's doing, and [no longer counts](bugs/bug-drains-fail-stream.md).

@@ -2,7 +2,7 @@
 
 ## The problem
 
-A kernel that throws fails whichever evaluator computed the cell. Which cells are computed depends on masks, on column blocks that reach beyond a run, and on spare slots. So [a plug-in's exception](bug-mask-hides-plugin-failure-in-batch.md) failed a replay but not its batch run. Refusing [a large int64](bug-large-int64-is-rounded.md) in the segment decoders would have had the same fault.
+A kernel that throws fails whichever evaluator computed the cell. Which cells are computed depends on masks, on column blocks that reach beyond a run, and on spare slots. So [a plug-in's exception](bugs/bug-mask-hides-plugin-failure-in-batch.md) failed a replay but not its batch run. Refusing [a large int64](bugs/bug-large-int64-is-rounded.md) in the segment decoders would have had the same fault.
 
 ## Options
 

@@ -11,6 +11,6 @@ Testers, who were models, listed these without a script. Each was judged by read
 | `inf` is refused in an `int64` column; an import without new rows does not record its `--repeats` | Each leads to a refusal |
 | After a lost reply, `import` prints "No new rows" | The retry finds the file stored, and says that it skipped it |
 | A truncated gzip stream on `feed send -` prints `error: null` | The command fails, and counts the rows that it sent. The message is still poor |
-| A callback of the Java producer that calls `flush()` or `close()` deadlocks | It [still can](bug-producer-callback-deadlocks-in-flush.md). No row is falsely acknowledged |
+| A callback of the Java producer that calls `flush()` or `close()` deadlocks | It [still can](bugs/bug-producer-callback-deadlocks-in-flush.md). No row is falsely acknowledged |
 
-The guards for records that miss their bar change no result either. A feed's slow first seconds are left out of the refusal, which `DelayCheckerTest` covers. The note on late bars still [skips a range of over 1 GiB](bug-late-bar-note-skips-large-input.md), and a stream that starts before its feed has rows is not checked.
+The guards for records that miss their bar change no result either. A feed's slow first seconds are left out of the refusal, which `DelayCheckerTest` covers. The note on late bars still [skips a range of over 1 GiB](bugs/bug-late-bar-note-skips-large-input.md), and a stream that starts before its feed has rows is not checked.

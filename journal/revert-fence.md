@@ -2,7 +2,7 @@
 
 ## Problem
 
-A tester, a model, cancelled a reader, reverted its upstream flow's dataset, and retried the reader. The retry published the reverted row under the upstream alias. This was the fifth bug of its kind, after [a new reader](bug-reader-publishes-reverted-rows-to-alias.md), [a retried on-seal run](bug-on-seal-retry-publishes-reverted-rows.md), [a running one](bug-revert-makes-on-seal-run-publish-unsealed-rows.md) and [a retried stream](bug-retried-stream-publishes-reverted-rows.md). Each had been fixed where that kind of run starts, so a run that was queued or computing at the revert still published.
+A tester, a model, cancelled a reader, reverted its upstream flow's dataset, and retried the reader. The retry published the reverted row under the upstream alias. This was the fifth bug of its kind, after [a new reader](bugs/bug-reader-publishes-reverted-rows-to-alias.md), [a retried on-seal run](bugs/bug-on-seal-retry-publishes-reverted-rows.md), [a running one](bugs/bug-revert-makes-on-seal-run-publish-unsealed-rows.md) and [a retried stream](bugs/bug-retried-stream-publishes-reverted-rows.md). Each had been fixed where that kind of run starts, so a run that was queued or computing at the revert still published.
 
 A revert commits in the catalog, and a window in a gate shard. The shard knows neither a flow's datasets nor its schedule.
 

@@ -2,7 +2,7 @@
 
 ## Problem
 
-`adjustment_factor` is right only beside a value of its own bar, and a state or first release freezes a price in that bar's shares. Three guards looked for known wrong forms, and each release found [more](bug-split-guards-miss-equivalent-spellings.md). A property test that compares generated returns over data with splits and over adjusted data failed on the old compiler at its sixth flow.
+`adjustment_factor` is right only beside a value of its own bar, and a state or first release freezes a price in that bar's shares. Three guards looked for known wrong forms, and each release found [more](bugs/bug-split-guards-miss-equivalent-spellings.md). A property test that compares generated returns over data with splits and over adjusted data failed on the old compiler at its sixth flow.
 
 The compiler knows no units. `latest(p.close, 5d) * (fx / f)` is wrong and `latest(p.fx, 5d) * (close / f)` is right, and they have one form. A sound rule must refuse both, so the user needs a way to say which is which.
 

@@ -11,4 +11,4 @@ No fix is safe while a node may return with an old disk. Suppose that A runs, B 
 | Stores acknowledge every commit as witnesses | That makes them voters, which five coordinators already are |
 | Commit only on all three | Then one coordinator that is down stops all writes |
 
-Five coordinators tolerate it, and `--trust-disk` lets an operator state the missing fact. See [The vote gate](vote-gate.md). `known-bugs/restart-beside-down-coordinator-has-no-quorum/repro.py` shows it.
+Five coordinators tolerate it, and `--trust-disk` lets an operator state the missing fact. See [The vote gate](../vote-gate.md). `known-bugs/restart-beside-down-coordinator-has-no-quorum/repro.py` shows it.

@@ -2,7 +2,7 @@
 
 Open.
 
-**Found by:** the desk's benchmark, in [trials 2 and 5](scale-out.md).
+**Found by:** the desk's benchmark, in [trials 2 and 5](../scale-out.md).
 
 **How it showed:** Manifest reads timed out, and the coordinators lost their quorum. They shared saturated hosts with 30 workers each.
 

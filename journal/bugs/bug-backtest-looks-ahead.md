@@ -4,7 +4,7 @@
 contains today's filing. On random-walk prices with a jump on each filing day, `cs_sum(lag(weight, 1) * ret)` had a Sharpe ratio of 8.73,
 against 0.08 with `first_release`. No window used a record too early, so neither verification nor drift showed it.
 
-**Fix.** A new submission must say `first_release` or `restated` in [two cases](../docs/language.md#lags-that-can-look-ahead).
+**Fix.** A new submission must say `first_release` or `restated` in [two cases](../../docs/language.md#lags-that-can-look-ahead).
 `LagAnalysis` finds the calls during compilation, and the gateway refuses them where it plans a new run, after it has looked for a repeat of an
 idempotency key. `LookAheadIT` failed in all 6 cases without that step. `RestatedLagsTest` and `DatasetDelaysTest` cover the rules.
 

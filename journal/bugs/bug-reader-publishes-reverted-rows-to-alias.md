@@ -7,4 +7,4 @@
 - **Test:** `FlowInputIT.readerPublishesNoUpstreamWindowFromRevertedRows` and `revertOfABackfillStopsOnlyTheUpstreamThatReadsIt`.
 - **Cost:** A new catalog query. A run that lacks windows of a reverted generation also lists the snapshots back to the revert's target.
 
-A run that names a snapshot from before the revert still reads that snapshot. One that was only submitted before it is now [stopped at its commit](revert-fence.md), and the catalog follows the reverts.
+A run that names a snapshot from before the revert still reads that snapshot. One that was only submitted before it is now [stopped at its commit](../revert-fence.md), and the catalog follows the reverts.

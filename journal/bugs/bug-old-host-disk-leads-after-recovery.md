@@ -6,4 +6,4 @@
 - **Fix:** It needs most stores, as for every sole voter.
 - **Test:** `SoleVoterCheckTest`.
 - **Cost:** A sole survivor that restarts while most stores of `topology.json` are lost waits until they are removed from it, or needs `--trust-disk`.
-- **Since 0.6.0:** A [simpler rule](cluster-identity.md) has replaced this check and its tests: stores no longer confirm a sole voter.
+- **Since 0.6.0:** A [simpler rule](../cluster-identity.md) has replaced this check and its tests: stores no longer confirm a sole voter.

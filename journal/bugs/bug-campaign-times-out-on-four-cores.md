@@ -2,7 +2,7 @@
 
 Open.
 
-**Found by:** [the fault campaign](fault-campaign.md) of release 0.4.0.
+**Found by:** [the fault campaign](../fault-campaign.md) of release 0.4.0.
 
 **How it showed:** Runs and previews exceed the client's 4 minutes. Each trial ran once for 240 s, before and after [a fix of the scheduler](bug-lost-attempt-makes-short-run-long.md). Other work shared the 4 cores, at load averages of about 100 to 300 on 32 cores before the fix and 50 to 150 after it. The table therefore does not show how much the fix helped.
 

@@ -1,6 +1,6 @@
 # A scan failed if its segments exceeded the worker's cache
 
-**Found by:** the desk's benchmark, in [trial 8](scale-out.md).
+**Found by:** the desk's benchmark, in [trial 8](../scale-out.md).
 
 **How it showed:** Batch runs over a recorded feed failed with `DISK_FULL`. On a worker without a usable disk cache, `latest(x, 1h)` over 20 million rows failed in the same way. It is not established that the benchmark had this trigger.
 
