@@ -35,9 +35,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LeaseTable {
 
-  /** Exceeds the number of tokens that the entries lost in a recovery can have issued. */
-  private static final long MIN_EPOCH_STEP = 1L << 36;
-
   /**
    * A lease that has not been ended.
    *
@@ -202,7 +199,7 @@ public final class LeaseTable {
    */
   public void startTokenEpoch(LogTime time) {
     listLeases().forEach(lease -> endLease(lease.fenceToken()));
-    long nextToken = Math.max(tokens.nextToken() + MIN_EPOCH_STEP, time.wallNanos() / 1_000);
+    long nextToken = Math.max(tokens.nextToken() + Lease.MIN_EPOCH_STEP, time.wallNanos() / 1_000);
     List<SkippedTokens> skippedTokens = new ArrayList<>(tokens.skippedTokens());
     skippedTokens.add(new SkippedTokens(tokens.nextToken(), nextToken));
     tokens = new TokenState(nextToken, skippedTokens);

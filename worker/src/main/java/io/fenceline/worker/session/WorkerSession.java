@@ -1,5 +1,6 @@
 package io.fenceline.worker.session;
 
+import io.fenceline.cluster.gate.FlowClient;
 import io.fenceline.cluster.NodeContext;
 import io.fenceline.cluster.PeriodicTask;
 import io.fenceline.cluster.RestoreBarrier;
@@ -59,6 +60,7 @@ public final class WorkerSession implements AutoCloseable {
   // Confined to the polling thread.
   private final SequencedSet<Lease> startedLeases = new LinkedHashSet<>();
   private final RestoreBarrier restoreBarrier;
+  private final RevertBarrier revertBarrier;
   private long startedAttemptCount;
 
   private WorkerSession(
@@ -75,6 +77,7 @@ public final class WorkerSession implements AutoCloseable {
             System::nanoTime);
     warmUps = new WarmUpTasks(capacity.get(), executor);
     restoreBarrier = new RestoreBarrier(context);
+    revertBarrier = new RevertBarrier(new FlowClient(context)::propagateReverts);
     leaseKeeper = new LeaseKeeper(context.getGroupClient());
   }
 
@@ -117,6 +120,7 @@ public final class WorkerSession implements AutoCloseable {
     if (!restoreBarrier.isOpen()) {
       return;
     }
+    revertBarrier.propagateOnce();
     NodeInfo node = context.getNodeInfo();
     Directives directives = Directives.NONE;
     while (!isClosed) {
@@ -146,6 +150,7 @@ public final class WorkerSession implements AutoCloseable {
 
   private void startAttempt(Assignment assignment) {
     Lease lease = assignment.lease();
+    revertBarrier.propagateIfEpochIsNew(lease);
     if (!rememberLease(lease)) {
       return;
     }
