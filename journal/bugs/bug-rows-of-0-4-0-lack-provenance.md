@@ -15,5 +15,5 @@
 - **Deleted:** Matching by value, and the two rules that corrected it for restored values and backfills.
 - **Test:** `RepeatRulesTest.refusesACompleteVintageThatALegacyCopyWouldHide`, `refusesEveryRowWhoseOrderAmongLegacyVersionsIsUnknown` and `refusesARecordThatEqualsALegacyRowWhichWasKnownLater`, and the two tests of `FeedRepeatIT` that name an earlier release.
 - **Cost:** Most backfills between two vintages of 0.4.0 need `--missing-columns null`. A cumulative file that repeats differing deferred versions is refused. A feed's first late row with an id costs one catalog read on each gateway. Under `--repeats records`, one whose id is below the dataset's row count at the upgrade also reads segments.
-- **Open:** The upgrade recorded only the current generation's row count. If a revert of 0.4.0 is undone later, the rows beyond that count are treated as ordinary ones. This was found by reading, and has no script.
+- **Undone reverts:** The upgrade recorded only the current generation's row count, so the rows that returned when a revert of 0.4.0 was undone counted as ordinary ones. The catalog now follows the reverts' targets back to a generation that precedes a revert of 0.4.0, which it knows by its missing saved settings. Taking the greatest row count of all generations was rejected, because it would also cover unmarked rows of 0.5.0. `RevertedGenerationsTest.countsLegacyRowsThatReturnWhenALegacyRevertIsUndone` covers it.
 - **Still assumed:** A known time at the first or last nanosecond of a second is the file's own. That misjudges about 2 in a billion deferred times.

@@ -207,6 +207,8 @@ public final class CatalogMachine implements StateMachine<CatalogEntry> {
           reverts.findResult(request.datasetName(), request.idempotencyKey()).stream().toList();
       case CatalogQuery.GetRevertedGenerations request ->
           revertTargets.getRevertedGenerations(request.knownVersion());
+      case CatalogQuery.CountRestoredLegacyRows request ->
+          revertTargets.countRestoredLegacyRows(datasets.getGeneration(request.datasetId()));
       case CatalogQuery.HasReverts request -> datasets.isRevertedAfter(request.datasetName(), 0);
       case GetRevertTarget request ->
           reverts.checkTarget(request.datasetName(), request.snapshotId());

@@ -28,6 +28,9 @@ final class RevertTargetTable {
     static final Target EMPTY = new Target(0, DatasetInfo.NO_FRONTIER);
   }
 
+  /** {@code rowCount} is that of {@code target}. */
+  private record Revert(Target target, long rowCount) {}
+
   private final RecordStore records;
   private final DatasetTable datasets;
   private final SnapshotTable snapshots;
@@ -73,6 +76,32 @@ final class RevertTargetTable {
     return cachedGenerations;
   }
 
+  /**
+   * Counts the first rows of {@code dataset} that later reverts restored from a generation which
+   * precedes a revert of release 0.4.0. No later release has written to such a generation.
+   */
+  long countRestoredLegacyRows(Dataset dataset) {
+    String name = dataset.name();
+    NavigableMap<Integer, Revert> reverts = readReverts(name);
+    var settings = new RevertedSettingsTable(records);
+    int lastLegacyRevert =
+        reverts.descendingKeySet().stream()
+            .filter(generation -> settings.findSettings(name, generation - 1).isEmpty())
+            .findFirst()
+            .orElse(0);
+    long rowCount = dataset.getRowCount();
+    int generation = dataset.generation();
+    while (generation >= lastLegacyRevert) {
+      Map.Entry<Integer, Revert> revert = reverts.floorEntry(generation);
+      if (revert == null || revert.getKey() == lastLegacyRevert) {
+        return 0;
+      }
+      rowCount = Math.min(rowCount, revert.getValue().rowCount());
+      generation = revert.getValue().target().generation();
+    }
+    return rowCount;
+  }
+
   private long getVersion() {
     return records
         .find(CatalogKeys.REVERT_VERSION, Long.class)
@@ -83,11 +112,11 @@ final class RevertTargetTable {
   }
 
   private List<RevertedGenerations.Entry> listEntries(String name, List<ContentHash> datasetIds) {
-    NavigableMap<Integer, Target> targets = readTargets(name);
+    NavigableMap<Integer, Revert> reverts = readReverts(name);
     var entries = new ArrayList<RevertedGenerations.Entry>();
     for (ContentHash datasetId : datasetIds) {
       Dataset generation = datasets.getGeneration(datasetId);
-      long frontier = findRetainedFrontier(targets, generation.generation());
+      long frontier = findRetainedFrontier(reverts, generation.generation());
       if (frontier < generation.sealedFrontier()) {
         String user = datasets.listStreamStops(List.of(datasetId)).stream().findAny().orElse(null);
         entries.add(new RevertedGenerations.Entry(name, datasetId, frontier, user));
@@ -97,34 +126,34 @@ final class RevertTargetTable {
   }
 
   /** Follows the reverts from the last one back to {@code generation}, which they can skip. */
-  private static long findRetainedFrontier(NavigableMap<Integer, Target> targets, int generation) {
+  private static long findRetainedFrontier(NavigableMap<Integer, Revert> reverts, int generation) {
     long frontier = Long.MAX_VALUE;
-    Map.Entry<Integer, Target> revert = targets.lastEntry();
+    Map.Entry<Integer, Revert> revert = reverts.lastEntry();
     while (revert != null && revert.getKey() > generation) {
-      Target target = revert.getValue();
+      Target target = revert.getValue().target();
       if (target.generation() < generation) {
         return DatasetInfo.NO_FRONTIER;
       }
       frontier = Math.min(frontier, target.frontier());
-      revert = targets.floorEntry(target.generation());
+      revert = reverts.floorEntry(target.generation());
     }
     return frontier;
   }
 
-  /** Returns the target of each revert, by the generation that it started. */
-  private NavigableMap<Integer, Target> readTargets(String name) {
-    var targets = new TreeMap<Integer, Target>();
+  /** Returns each revert, by the generation that it started. */
+  private NavigableMap<Integer, Revert> readReverts(String name) {
+    var reverts = new TreeMap<Integer, Revert>();
     for (ContentHash snapshotId :
         records.listPrefix(CatalogKeys.REVERT_RESULTS.add(name), ContentHash.class)) {
       Snapshot result = snapshots.getSnapshot(snapshotId);
       DatasetInfo reverted = result.findDataset(name).orElseThrow();
-      targets.put(
-          reverted.generation(),
+      Target target =
           records
               .find(createKey(name, reverted.generation()), Target.class)
-              .orElseGet(() -> findUnrecordedTarget(reverted, result.sealTime())));
+              .orElseGet(() -> findUnrecordedTarget(reverted, result.sealTime()));
+      reverts.put(reverted.generation(), new Revert(target, reverted.statistics().rowCount()));
     }
-    return targets;
+    return reverts;
   }
 
   /** Releases before 0.6.0 stored no target. It is the newest earlier seal with equal content. */

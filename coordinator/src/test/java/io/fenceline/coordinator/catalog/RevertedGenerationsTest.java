@@ -74,13 +74,50 @@ class RevertedGenerationsTest {
 
   @Test
   void findsTheTargetThatAnEarlierReleaseDidNotRecord() {
-    var revert = new CatalogEntry.Command(catalog.createRevert(first));
-    long now = catalog.call(new CatalogQuery.GetLogTime());
-
-    catalog.group.readLocal((machine, _) ->
-        machine.applyCommand(revert, new LogTime(0, now + 1, LogPolicy.RELEASE_0_3)));
+    revertAsLegacyRelease(first);
 
     assertThat(readFrontiers()).isEqualTo(Map.of(originalId, 100L));
+  }
+
+  @Test
+  void countsLegacyRowsThatReturnWhenALegacyRevertIsUndone() {
+    long legacyRowCount = catalog.getDataset().statistics().rowCount();
+    revertAsLegacyRelease(first);
+    Snapshot afterUpgrade = importAndSeal(300);
+    assertThat(countRestoredLegacyRows()).isZero();
+
+    catalog.revertDataset(second);
+    Snapshot extended = importAndSeal(400);
+    assertThat(countRestoredLegacyRows()).isEqualTo(legacyRowCount);
+
+    catalog.revertDataset(afterUpgrade);
+    assertThat(countRestoredLegacyRows()).isZero();
+
+    catalog.revertDataset(extended);
+    assertThat(countRestoredLegacyRows()).isEqualTo(legacyRowCount);
+
+    catalog.revertDataset(null);
+    importAndSeal(500);
+    assertThat(countRestoredLegacyRows()).isZero();
+  }
+
+  @Test
+  void countsNoLegacyRowsWhenALaterRevertIsUndone() {
+    catalog.revertDataset(first);
+    catalog.revertDataset(second);
+
+    assertThat(countRestoredLegacyRows()).isZero();
+  }
+
+  private void revertAsLegacyRelease(Snapshot target) {
+    var revert = new CatalogEntry.Command(catalog.createRevert(target));
+    long now = catalog.call(new CatalogQuery.GetLogTime());
+    catalog.group.readLocal((machine, _) ->
+        machine.applyCommand(revert, new LogTime(0, now + 1, LogPolicy.RELEASE_0_3)));
+  }
+
+  private long countRestoredLegacyRows() {
+    return catalog.call(new CatalogQuery.CountRestoredLegacyRows(catalog.getDataset().datasetId()));
   }
 
   private Snapshot importAndSeal(long knownTime) {

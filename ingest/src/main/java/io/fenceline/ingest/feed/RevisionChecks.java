@@ -197,7 +197,7 @@ public final class RevisionChecks {
     IntPredicate isLateWithId =
         row -> ids[row] >= 0 && batch.eventTimes()[row] <= dataset.statistics().maxEventTime();
     long legacyRowCount =
-        listRows(batch).anyMatch(isLateWithId) ? legacyRows.getRowCount(dataset.name()) : 0;
+        listRows(batch).anyMatch(isLateWithId) ? legacyRows.getRowCount(dataset) : 0;
     IntPredicate needsCheck = isLateWithId.and(row -> ids[row] < legacyRowCount);
     if (listRows(batch).noneMatch(needsCheck)
         || context.findRepeats(dataset.name(), producerId) != Repeats.RECORDS) {

@@ -74,16 +74,18 @@ final class ImportAttempt {
       ImportAuthority authority,
       TimeContext timeContext,
       Duration margin,
-      LegacyRows legacyRows,
+      LegacyRowRegistry legacyRegistry,
       long earlierRowCount) {
     this.earlierRowCount = earlierRowCount;
-    this.legacyRows = legacyRows;
     this.keyCheck = keyCheck;
     this.authority = authority;
     this.context = context;
     this.request = request;
 
+    // Otherwise, a dataset that this import creates would count as an earlier release's.
+    legacyRegistry.recordDatasets();
     dataset = context.findDataset(request.dataset());
+    legacyRows = dataset.map(legacyRegistry::getRows).orElse(LegacyRows.NONE);
     rules =
         ImportRules.of(
             request,

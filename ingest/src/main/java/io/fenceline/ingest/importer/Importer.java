@@ -93,7 +93,7 @@ public final class Importer {
                       authority,
                       createTimeContext(),
                       margin,
-                      legacyRows.getRows(request.dataset()),
+                      legacyRows,
                       earlierRowCount)
                   .importFiles(uploads, uploadSpace);
       try {

@@ -1,12 +1,14 @@
 package io.fenceline.ingest.importer;
 
 import io.fenceline.core.Codec;
+import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Times;
 import io.fenceline.ingest.IngestContext;
 import io.fenceline.protocol.catalog.CatalogCommand;
 import io.fenceline.protocol.catalog.CatalogQuery;
+import io.fenceline.protocol.catalog.DatasetInfo;
 import io.fenceline.protocol.catalog.DatasetSeal;
 import io.fenceline.protocol.catalog.LiveHold;
 import io.fenceline.protocol.catalog.RegistryEntry;
@@ -45,7 +47,7 @@ public final class LegacyRowRegistry {
   }
 
   private final IngestContext context;
-  private final Map<String, Long> rowCountsByDataset = new ConcurrentHashMap<>();
+  private final Map<ContentHash, Long> rowCountsById = new ConcurrentHashMap<>();
   private volatile boolean isComplete;
   private volatile boolean hasCheckedUpgrade;
 
@@ -83,13 +85,20 @@ public final class LegacyRowRegistry {
   }
 
   /** Returns the ordinal below which a release before 0.5.0 can have stored the dataset's rows. */
-  public long getRowCount(String dataset) {
-    Long rowCount = rowCountsByDataset.get(dataset);
+  public long getRowCount(DatasetInfo dataset) {
+    Long rowCount = rowCountsById.get(dataset.datasetId());
     if (rowCount == null) {
-      rowCount = findEntry(dataset).map(Entry::rowCount).orElse(0L);
-      rowCountsByDataset.put(dataset, rowCount);
+      rowCount = findEntry(dataset.name()).map(entry -> countRows(dataset, entry)).orElse(0L);
+      rowCountsById.put(dataset.datasetId(), rowCount);
     }
     return rowCount;
+  }
+
+  /** The entry counts only the generation that was current at the upgrade. */
+  private long countRows(DatasetInfo dataset, Entry entry) {
+    return Math.max(
+        entry.rowCount(),
+        context.catalog().call(new CatalogQuery.CountRestoredLegacyRows(dataset.datasetId())));
   }
 
   private Optional<Entry> findEntry(String dataset) {
@@ -100,12 +109,12 @@ public final class LegacyRowRegistry {
         .map(stored -> Codec.decode(stored.value(), Entry.class));
   }
 
-  LegacyRows getRows(String dataset) {
-    return findEntry(dataset)
+  LegacyRows getRows(DatasetInfo dataset) {
+    return findEntry(dataset.name())
         .map(entry ->
             new LegacyRows(
-                entry.rowCount(),
-                mayHaveLostHold(dataset) ? Long.MAX_VALUE : entry.maxDeferredTime()))
+                countRows(dataset, entry),
+                mayHaveLostHold(dataset.name()) ? Long.MAX_VALUE : entry.maxDeferredTime()))
         .orElse(LegacyRows.NONE);
   }
 

@@ -116,6 +116,10 @@ public sealed interface CatalogQuery {
   record GetRevertedGenerations(long knownVersion)
       implements CatalogQuery, CatalogRequest<RevertedGenerations> {}
 
+  /** Counts a generation's first rows that a revert of release 0.4.0 had dropped. */
+  record CountRestoredLegacyRows(ContentHash datasetId)
+      implements CatalogQuery, CatalogRequest<Long> {}
+
   /** Tells whether a dataset has ever been reverted. */
   record HasReverts(String datasetName) implements CatalogQuery, CatalogRequest<Boolean> {}
 

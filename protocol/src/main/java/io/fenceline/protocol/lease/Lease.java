@@ -16,7 +16,9 @@ public record Lease(GroupId groupId, String resource, NodeId holder, long fenceT
   /** The time from a grant or renewal to expiry. */
   public static final Duration DURATION = Duration.ofSeconds(10);
 
-  /** The least gap between token epochs. It exceeds the tokens that lost entries can have issued. */
+  /**
+   * The least gap between token epochs. It exceeds the tokens that lost entries can have issued.
+   */
   public static final long MIN_EPOCH_STEP = 1L << 36;
 
   private static final String SUFFIX_SEPARATOR = "#";

@@ -21,7 +21,8 @@ class UnpropagatedRevertIT {
       new Pipelines(cluster).importDays("prices", 1, 3);
       cluster.getNode("worker-1").kill();
       String flow = "input prices\nbar 1d\noutput x = last(prices.price)";
-      var runId = new RunId(cluster.getClient().submitRun(RunRequest.builder(flow).build()).runId());
+      var runId =
+          new RunId(cluster.getClient().submitRun(RunRequest.builder(flow).build()).runId());
       cluster.getNode("gateway-1").kill();
       var catalog = new CatalogClient(cluster.getContext());
       catalog.call(

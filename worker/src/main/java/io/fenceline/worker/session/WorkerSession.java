@@ -1,9 +1,9 @@
 package io.fenceline.worker.session;
 
-import io.fenceline.cluster.gate.FlowClient;
 import io.fenceline.cluster.NodeContext;
 import io.fenceline.cluster.PeriodicTask;
 import io.fenceline.cluster.RestoreBarrier;
+import io.fenceline.cluster.gate.FlowClient;
 import io.fenceline.cluster.lease.LeaseKeeper;
 import io.fenceline.core.Futures;
 import io.fenceline.protocol.cluster.NodeInfo;

@@ -3,8 +3,8 @@ package io.fenceline.worker.session;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.fenceline.core.NodeId;
 import io.fenceline.core.GroupId;
+import io.fenceline.core.NodeId;
 import io.fenceline.protocol.lease.Lease;
 import org.junit.jupiter.api.Test;
 
