@@ -47,6 +47,20 @@ One key of a moved result still takes two thirds of the time of all keys. Its ch
 
 ## Measuring on a busy machine
 
-Alternating desk trials could not resolve a difference of 20% in p99, which is the third slowest of 270 runs. Single stalls of 1 to 4 s decided it, in four of six trials with a bucket and three of six without. A probe of the disk ran during the last three pairs, and its slow fsyncs coincided with gigabytes of other writes. The pair with the least other work had 0.21 s against 0.17 s. Pairs of trials that ran at the same time differed by 5%, 6% and 16%. That cancels the other work, but would also hide a stall that the tier causes on the shared disk. The stores used 0.4 cores instead of 0.2. [The figures](../docs/object-store.md#measurements) need repeating on a quiet machine, with the bucket on another disk.
+Alternating desk trials could not resolve a difference of 20% in p99, which is the third slowest of 270 runs. Single stalls of 1 to 4 s decided it, in four of six trials with a bucket and three of six without. A probe of the disk ran during the last three pairs, and its slow fsyncs coincided with gigabytes of other writes. The pair with the least other work had 0.21 s against 0.17 s. Pairs of trials that ran at the same time differed by 5%, 6% and 16%. That cancels the other work, but would also hide a stall that the tier causes on the shared disk. The stores used 0.4 cores instead of 0.2. The figures need repeating on a quiet machine, with the bucket on another disk.
+
+The following trial has stores that hold a quarter of what it publishes. It ran at the same time as one without `--bucket` and `--store-capacity`, so both met the same other work, and each other's use of the disk. No run failed.
+
+```sh
+bin/benchmark DeskBenchmark --instruments 1000 --classes interactive --faults none --seconds 60 --warm-up 15 \
+  --bucket --cluster-options "--stores=4 --gateways=1 --workers=1 --worker-heap=1500 --store-capacity=200MB"
+```
+
+| of 180 interactive runs, with the seeds 1 to 3 | without a bucket | with one |
+|---|---|---|
+| p50, s | 0.29, 0.15, 0.13 | 0.30, 0.15, 0.13 |
+| p99, s | 2.56, 0.35, 0.40 | 2.70, 0.37, 0.47 |
+
+Six pairs that alternated instead, with 2 workers, 90 s and 300 MB, had a p99 of 0.30, 0.99, 0.31, 0.54, 4.56 and 0.17 s without a bucket, and 3.74, 0.70, 1.06, 0.80, 0.29 and 0.21 s with one. Each figure above 0.5 s comes from one stall of a few seconds. The last pair met the least other work, and its difference of **27%** misses the target of 20%.
 
 60 live streams ran for 90 s with `--move-after=3s`, while workers, a gate leader and a store were killed. None failed, the lag's p99 was 0.07 s before the feed's burst, and the replays agreed.
