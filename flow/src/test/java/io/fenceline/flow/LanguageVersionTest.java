@@ -197,6 +197,17 @@ class LanguageVersionTest {
         .isInstanceOf(RecordExpression.Column.class);
   }
 
+  @ParameterizedTest
+  @CsvSource({"p, P", "quote.p, QUOTE.P"})
+  void matchesAOneLetterColumnOnlyInItsCase(String otherName, String name) {
+    String body = "input flags; bar 1d; output x = last(flags.\"%s\")";
+
+    assertThatThrownBy(() -> compileBody(body.formatted(otherName), 5))
+        .hasMessageContaining("has no column '%s'", otherName);
+    assertThat(compileBody(body.formatted(name), 5).getAggregates().getFirst().value())
+        .isEqualTo(compileBody(body.formatted(otherName), 4).getAggregates().getFirst().value());
+  }
+
   @Test
   void demandsTheKeysWithoutAWeightForAPanelForecast() {
     Plan whole =
@@ -255,7 +266,7 @@ class LanguageVersionTest {
     var flags =
         new DatasetBinding(
             ContentHash.of("flags"),
-            Schema.of(new Schema.Column("in_session", ColumnType.BOOLEAN)));
+            Schema.of(new Schema.Column("in_session", ColumnType.BOOLEAN), new Schema.Column("P", ColumnType.FLOAT64), new Schema.Column("quote.P", ColumnType.FLOAT64)));
     var upstream =
         new UpstreamBinding(
             "alice:f@1",

@@ -25,6 +25,14 @@ public record Schema(List<Column> columns) {
     return new Schema(List.of(columns));
   }
 
+  /**
+   * Tells whether {@code name} is one letter, or ends in a nested field of one letter. That letter
+   * matches only in its case, because market data has fields such as p beside P.
+   */
+  public static boolean hasOneLetterField(String name) {
+    return name.length() == 1 || name.startsWith(".", name.length() - 2);
+  }
+
   /** Returns the index of the column called {@code name}, or -1. */
   public int indexOf(String name) {
     for (int index = 0; index < columns.size(); index++) {

@@ -29,7 +29,7 @@ final class RecordLowering {
   static Value.Records lowerColumn(
       Value.Dataset dataset, Token column, boolean hasCalendar, LanguageVersion version) {
     List<Schema.Column> columns = dataset.schema().columns();
-    int index = findColumn(dataset.schema(), column.text());
+    int index = findColumn(dataset.schema(), column.text(), version);
     if (column.text().equals(IN_SESSION)) {
       if (index < 0 || !version.isAtLeast(LanguageVersion.V4)) {
         return new Value.Records(new RecordExpression.InSession(), dataset.input(), 1, 1);
@@ -60,9 +60,13 @@ final class RecordLowering {
   }
 
   /** Returns the index of {@code name}, or of its only match in another letter case, or -1. */
-  private static int findColumn(Schema schema, String name) {
+  private static int findColumn(Schema schema, String name, LanguageVersion version) {
+    String exactSuffix =
+        version.isAtLeast(LanguageVersion.V5) && Schema.hasOneLetterField(name)
+            ? name.substring(name.length() - 1)
+            : "";
     List<Schema.Column> matches =
-        schema.columns().stream().filter(column -> column.name().equalsIgnoreCase(name)).toList();
+        schema.columns().stream().filter(column -> column.name().equalsIgnoreCase(name) && column.name().endsWith(exactSuffix)).toList();
     return schema.indexOf(matches.size() == 1 ? matches.getFirst().name() : name);
   }
 

@@ -43,6 +43,10 @@ public final class FeedDecoder {
   private final ReadOptions options;
   private final BooleanSupplier hasTypedKeys;
   private boolean checksKnownColumns;
+
+  /** Whether this decoder has read all rows of the dataset, and they are all at midnight. */
+  private boolean hasOnlyMidnights;
+
   private Consumer<String> notes = _ -> {};
   private UnaryOperator<List<String>> listAbsentNames = _ -> List.of();
   private final Map<String, Schema.Column> knownColumns = new LinkedHashMap<>();
@@ -56,6 +60,7 @@ public final class FeedDecoder {
     this.hasTypedKeys = hasTypedKeys;
     this.options = options;
     addKnownColumns(datasetSchema);
+    hasOnlyMidnights = knownColumns.isEmpty();
   }
 
   /** Lets JSON Lines omit the fields that {@code listAbsentNames} returns for the present ones. */
@@ -130,8 +135,16 @@ public final class FeedDecoder {
         RecordBatch batch = converter.convertChunk(chunk, 0);
         boolean hasNewValues =
             untypedIndexes.keySet().stream().anyMatch(name -> schema.indexOf(name) >= 0);
+        SourceChunk rows = chunk;
+        if (options.format() != InputFormat.NATIVE) {
+          checkOptions(() -> checkTimesOfDay(file, mapping, rows, hasNewValues ? untypedIndexes.values() : List.of()));
+        }
         if (needsSampleCheck && (checksNumbers || hasNewValues)) {
-          checkSample(table, mapping, chunk, resolver, untypedIndexes.values());
+          if (table.suggestsDecimalComma()) {
+            checkOptions(() -> {
+              var _ = AmbiguousPoints.checkColumns(mapping, rows, resolver, options);
+            });
+          }
           needsSampleCheck = false;
         }
         if (mapping.recordIdIndex() < 0) {
@@ -212,23 +225,23 @@ public final class FeedDecoder {
     schema.columns().forEach(column -> knownColumns.put(column.name(), column));
   }
 
-  /** Applies an import's checks to valid rows. A failure is the options' fault. */
-  private void checkSample(
-      TableReader table,
-      ColumnMapping mapping,
-      SourceChunk chunk,
-      SchemaResolver resolver,
-      Collection<Integer> newIndexes) {
-    try {
-      TimeRules rules = TimeRules.createForFeed(options);
-      // A later batch can have only midnights, so the dataset's columns are not checked again.
+  private void checkTimesOfDay(
+      SourceFile file, ColumnMapping mapping, SourceChunk chunk, Collection<Integer> newIndexes) {
+    TimeRules rules = TimeRules.createForFeed(options);
+    hasOnlyMidnights = hasOnlyMidnights && TimeOfDayCheck.hasOnlyMidnights(rules, mapping, chunk);
+    if (hasOnlyMidnights || TimeOfDayCheck.hasOnlyDates(rules, mapping, chunk)) {
+      TimeOfDayCheck.checkColumns(rules, mapping, chunk, mapping.valueIndexes());
+      TimeOfDayCheck.checkUnselectedColumns(rules, file, mapping, chunk);
+    } else if (!newIndexes.isEmpty()) {
+      // A batch of timestamps can have only midnights, so the dataset's columns are not checked.
       TimeOfDayCheck.checkColumns(rules, mapping, chunk, newIndexes);
-      if (knownColumns.isEmpty()) {
-        TimeOfDayCheck.checkUnselectedColumns(rules, table.getFile(), mapping, chunk);
-      }
-      if (table.suggestsDecimalComma()) {
-        var _ = AmbiguousPoints.checkColumns(mapping, chunk, resolver, options);
-      }
+    }
+  }
+
+  /** Applies an import's {@code check} to valid rows. A failure is the options' fault. */
+  private static void checkOptions(Runnable check) {
+    try {
+      check.run();
     } catch (FencelineException e) {
       throw new FencelineException(ErrorCode.INVALID_ARGUMENT, String.valueOf(e.getMessage()), e);
     }

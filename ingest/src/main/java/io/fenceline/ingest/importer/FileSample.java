@@ -26,6 +26,7 @@ import java.util.stream.Stream;
  * @param typesByIndex the types of the value columns, if the chunk decides them
  * @param rowCount present if the file has no second chunk
  * @param hasOptionalFields whether a row can omit a column of the file
+ * @param undecidedIndexes the columns in which later chunks can have times of day beside dates
  */
 record FileSample(
     SourceFile file,
@@ -35,6 +36,7 @@ record FileSample(
     List<String> notes,
     OptionalInt rowCount,
     boolean hasOptionalFields,
+    List<Integer> undecidedIndexes,
     KnownMidnightCheck.FileEvidence knownTimeEvidence) {
 
   /** Does not change {@code resolver}, so files can be read in parallel. */
@@ -52,6 +54,7 @@ record FileSample(
             List.of(),
             OptionalInt.of(0),
             false,
+            List.of(),
             KnownMidnightCheck.FileEvidence.NONE);
       }
       List<String> notes =
@@ -80,6 +83,7 @@ record FileSample(
           notes,
           secondChunk == null ? OptionalInt.of(chunk.rowCount()) : OptionalInt.empty(),
           chunk.fieldSets() != null,
+          secondChunk == null ? List.of() : TimeOfDayCheck.listUndecidedColumns(rules.times(), mapping, chunk),
           new KnownMidnightCheck(rules.times()).checkFile(file, mapping, times, chunks.iterator()));
     }
   }

@@ -1,5 +1,9 @@
 package io.fenceline.ingest.importer;
 
+import io.fenceline.ingest.mapping.TimeZoneRules;
+import io.fenceline.ingest.mapping.FileKeys;
+import java.util.Objects;
+import java.util.Optional;
 import io.fenceline.client.ingest.ImportApi.ImportRequest;
 import io.fenceline.cluster.catalog.CatalogClient;
 import io.fenceline.core.ContentHash;
@@ -19,6 +23,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Separates an import's new files from those that its dataset already has. Not thread-safe. */
 final class FileSelection {
+  private static final int MAX_COMPARED_FILE_COUNT = 1_000;
+
   private final CatalogClient catalog;
   private final ImportRequest request;
   private final ImportRules rules;
@@ -70,6 +76,33 @@ final class FileSelection {
         skippedFileNames.add(upload.file().name());
       }
     }
+  }
+
+  /** Refuses new files whose key an earlier import took from the directory of another series. */
+  void checkKeyPath() {
+    findKeyPath()
+        .ifPresent(path ->
+            catalog
+                .streamImportedFiles(request.dataset())
+                .limit(MAX_COMPARED_FILE_COUNT)
+                .map(ImportedFile::details)
+                .filter(Objects::nonNull)
+                .map(details -> details.flags().get(ImportFlags.KEY_PATH))
+                .filter(Objects::nonNull)
+                .forEach(earlierPath -> FileKeys.checkKeyPaths(newUploads.getFirst().file(), path, earlierPath)));
+  }
+
+  /** Returns what the catalog records with the new files. */
+  ImportDetails createDetails() {
+    Map<String, String> flags = ImportFlags.of(request).valuesByName();
+    findKeyPath().ifPresent(path -> flags.put(ImportFlags.KEY_PATH, path));
+    return new ImportDetails(flags, TimeZoneRules.getDatabaseVersion());
+  }
+
+  private Optional<String> findKeyPath() {
+    return rules.options().keyFromFilename()
+        ? FileKeys.findKeyPath(newUploads.stream().map(Upload::file).toList())
+        : Optional.empty();
   }
 
   /** Under the id of another {@code --repeats}, only the same vintage is the same file. */

@@ -111,6 +111,7 @@ final class ImportAttempt {
       return createResult(0, 0, Schema.of());
     }
     try {
+      files.checkKeyPath();
       return importNewFiles(storedSegments, uploadSpace);
     } catch (RuntimeException e) {
       // A broken upload is the real cause, and a known file is skipped whatever its rows are.
@@ -300,8 +301,7 @@ final class ImportAttempt {
                     isBackfill,
                     rules.knownDelayNanos(),
                     expectedRowCount,
-                    new ImportDetails(
-                        ImportFlags.of(request).valuesByName(), TimeZoneRules.getDatabaseVersion()),
+                    files.createDetails(),
                     IngestContext.toRepeatRule(request.repeats()),
                     authority.author(),
                     dataset.map(DatasetInfo::generation).orElse(null),

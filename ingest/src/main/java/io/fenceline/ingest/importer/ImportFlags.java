@@ -21,6 +21,9 @@ import tools.jackson.databind.cfg.JsonNodeFeature;
 
 /** The flags that decide which rows a file gives, as the catalog records them with the file. */
 record ImportFlags(SortedMap<String, String> valuesByName) {
+  /** Is recorded beside the flags: the path that supplied an import's only key. */
+  static final String KEY_PATH = "key_path";
+
   /** Each of these only resolves a refusal, so omitting it changes no row. */
   private static final Set<String> RESOLVING_NAMES =
       Set.of("repeats", "ties", "overlap", "missing_columns");
@@ -84,6 +87,7 @@ record ImportFlags(SortedMap<String, String> valuesByName) {
   void checkSameFlags(Map<String, String> earlier, String dataset, String fileName) {
     Set<String> names = new TreeSet<>(valuesByName.keySet());
     names.addAll(earlier.keySet());
+    names.remove(KEY_PATH);
     names.removeIf(name ->
         Objects.equals(earlier.get(name), valuesByName.get(name))
             || (RESOLVING_NAMES.contains(name)

@@ -1,5 +1,6 @@
 package io.fenceline.ingest.importer;
 
+import io.fenceline.ingest.mapping.TimeOfDayCheck;
 import static java.util.Objects.requireNonNull;
 
 import io.fenceline.client.ingest.ImportApi.Repeats;
@@ -234,6 +235,10 @@ final class ImportSources {
           SourceChunk rows = hasNumberedRows() ? chunk.withoutFieldSets() : chunk;
           executor.execute(() -> {
             RecordBatch batch = converter.convertChunk(rows, firstOrdinal + firstRow);
+            List<Integer> undecidedIndexes = source.sample().undecidedIndexes();
+            if (!undecidedIndexes.isEmpty()) {
+              TimeOfDayCheck.checkColumns(rules.times(), source.sample().mapping(), rows, undecidedIndexes);
+            }
             if (SourceMetadata.hasPartialRows(batch)) {
               hasPartialRows = true;
             }

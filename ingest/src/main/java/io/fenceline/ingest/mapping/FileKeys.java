@@ -1,5 +1,9 @@
 package io.fenceline.ingest.mapping;
 
+import java.util.stream.Stream;
+import java.util.Arrays;
+import java.util.Optional;
+import static java.util.stream.Collectors.joining;
 import io.fenceline.ingest.table.ColumnNames;
 import io.fenceline.ingest.table.PartitionDirectories;
 import io.fenceline.ingest.table.SourceFile;
@@ -18,6 +22,12 @@ public final class FileKeys {
   /** The names that Arrow, Spark, Dask, DuckDB, Polars and Hive give to the parts of a table. */
   private static final Pattern PART_NAME =
       Pattern.compile("part[-._]\\d.*|data_\\d+|\\p{XDigit}{32}(-\\d+)?|0+(_\\d+)?");
+
+  /** Names that say what a file holds, and not for which series. Capitals can be a ticker. */
+  private static final Pattern TABLE_NAME =
+      Pattern.compile("(?=.*[a-z])(?i:prices|quotes|trades|bars|data|history|daily|ohlcv?)");
+
+  private static final Pattern LOWERCASE_LETTER = Pattern.compile("\\p{Ll}");
 
   private static final Pattern KEY_COLUMN_NAME =
       Pattern.compile("(?i)sym(bol)?|ticker|instrument(_id)?|permno|isin|cusip|sedol|figi|ric|key");
@@ -52,6 +62,11 @@ public final class FileKeys {
           "--key-from-filename gives the key '%s', which names a part of a table. %s"
               .formatted(key, REMEDY));
     }
+    if (TABLE_NAME.matcher(key).matches() && !listNamedDirectories(file).isEmpty()) {
+      throw file.createError(
+          "--key-from-filename gives the key '%s', which names a table. %s. %s"
+              .formatted(key, REMEDY, describeConfirmation(key)));
+    }
     return key;
   }
 
@@ -63,13 +78,60 @@ public final class FileKeys {
       SourceFile other = filesByKey.putIfAbsent(key, file);
       if (other != null && !listNamedDirectories(other).equals(listNamedDirectories(file))) {
         throw file.createError(
-            "--key-from-filename gives this file and %s the same key '%s'. %s. If they are one series, import them separately"
-                .formatted(other.name(), key, REMEDY));
+            "--key-from-filename gives this file and %s the same key '%s'. %s. %s"
+                .formatted(other.name(), key, REMEDY, describeConfirmation(key)));
       }
     }
   }
 
+  /**
+   * Returns the key of {@code files} below its directories without periods, such as ACME/adj. It is
+   * empty if they have several keys, which shows that their names are keys.
+   */
+  public static Optional<String> findKeyPath(List<SourceFile> files) {
+    SourceFile file = files.getFirst();
+    String key = getKey(file.name());
+    return files.stream().allMatch(other -> getKey(other.name()).equals(key))
+        ? Optional.of(
+            Stream.concat(listNamedDirectories(file).stream(), Stream.of(key)).collect(joining("/")))
+        : Optional.empty();
+  }
+
+  /**
+   * Refuses {@code file} if an earlier import took its key from another directory, which can name
+   * the series. The paths are results of {@link #findKeyPath}.
+   */
+  public static void checkKeyPaths(SourceFile file, String path, String earlierPath) {
+    List<String> names = List.of(path.split("/", -1)).reversed();
+    List<String> earlierNames = List.of(earlierPath.split("/", -1)).reversed();
+    String key = names.getFirst();
+    int index = Arrays.mismatch(names.toArray(), earlierNames.toArray());
+    // A path that ends the other is a relative spelling of it.
+    if (index <= 0 || index == Math.min(names.size(), earlierNames.size())) {
+      return;
+    }
+    // In old/ACME.csv and new/ACME.csv, only the file's name is spelled like a symbol.
+    if (isSymbolLike(key) && !(isSymbolLike(names.get(index)) && isSymbolLike(earlierNames.get(index)))) {
+      return;
+    }
+    throw file.createError(
+        "--key-from-filename gives this file and one of an earlier import, in the directory '%s', the same key '%s'. %s. %s"
+            .formatted(earlierNames.get(index), key, REMEDY, describeConfirmation(key)));
+  }
+
+  private static boolean isSymbolLike(String name) {
+    return !LOWERCASE_LETTER.matcher(name).find();
+  }
+
+  private static String describeConfirmation(String key) {
+    return "If the key is right, name each file without its directory, or put it below a directory symbol=" + key;
+  }
+
+  /** Returns no directory if a partition directory confirms the key. */
   private static List<String> listNamedDirectories(SourceFile file) {
+    if (PartitionDirectories.parseValues(file.name()).keySet().stream().anyMatch(KEY_COLUMN_NAME.asMatchPredicate())) {
+      return List.of();
+    }
     return PartitionDirectories.listDirectories(file.name()).stream()
         .filter(PERIOD.asMatchPredicate().negate())
         .toList();

@@ -56,6 +56,28 @@ public final class TimeOfDayCheck {
                 }));
   }
 
+  /** Returns the value columns that are checked again, because they have only zeros and nulls. */
+  public static List<Integer> listUndecidedColumns(
+      TimeRules rules, ColumnMapping mapping, SourceChunk chunk) {
+    return hasOnlyMidnights(rules, mapping, chunk)
+        ? mapping.valueIndexes().stream()
+            .filter(index ->
+                listNonZeroTexts(ColumnCells.decode(mapping, chunk, index)).findAny().isEmpty())
+            .toList()
+        : List.of();
+  }
+
+  /** Tells whether the event times are all dates or midnights that no option explains. */
+  public static boolean hasOnlyMidnights(TimeRules rules, ColumnMapping mapping, SourceChunk chunk) {
+    return findEventDates(rules, mapping, chunk).isPresent();
+  }
+
+  /** Tells whether the event times are all written without a time of day. */
+  public static boolean hasOnlyDates(TimeRules rules, ColumnMapping mapping, SourceChunk chunk) {
+    ColumnCells cells = TimeCells.decode(mapping, chunk, mapping.eventTimeIndexes());
+    return TimeSampleChecks.countPlainDates(rules.getEventConverter(), cells) == chunk.rowCount();
+  }
+
   /** Checks the columns that {@code --columns} leaves out, if their names suggest a time. */
   public static void checkUnselectedColumns(
       TimeRules rules, SourceFile file, ColumnMapping mapping, SourceChunk chunk) {

@@ -47,7 +47,12 @@ public final class TimeSampleChecks {
 
   /** Counts the dates and midnights. */
   static long countDates(TimeConverter converter, ColumnCells cells) {
-    return Arrays.stream(converter.withMeaning(new DateIndicator()).convertTimes(cells)).sum();
+    return Arrays.stream(converter.withMeaning(new DateIndicator(true)).convertTimes(cells)).sum();
+  }
+
+  /** Counts the dates that are written without a time of day. */
+  static long countPlainDates(TimeConverter converter, ColumnCells cells) {
+    return Arrays.stream(converter.withMeaning(new DateIndicator(false)).convertTimes(cells)).sum();
   }
 
   private static Optional<String> findNote(TimeConverter converter, ColumnCells cells) {
@@ -61,8 +66,8 @@ public final class TimeSampleChecks {
         : Optional.empty();
   }
 
-  /** Gives 1 for a date or midnight, and 0 for any other time. */
-  private record DateIndicator() implements TimeMeaning {
+  /** Gives 1 for a date, and 0 for any other time. */
+  private record DateIndicator(boolean readsMidnightAsDate) implements TimeMeaning {
     @Override
     public long resolveDate(LocalDate date, @Nullable TimeZoneRules zone) {
       return 1;
@@ -74,8 +79,8 @@ public final class TimeSampleChecks {
     }
 
     @Override
-    public boolean readsMidnightAsDate() {
-      return true;
+    public boolean keepsInstants() {
+      return false;
     }
   }
 }

@@ -30,9 +30,6 @@ final class ValueConverter {
   private static final Pattern CURRENCY_AMOUNT =
       Pattern.compile("(\\D{0,2}?|.{1,60}?\\d(?=\\D*$))\\h?(\\p{Sc})\\h*+(.*)");
 
-  private static final Pattern AMOUNT_WITH_COMMA =
-      Pattern.compile("\\D{0,2}\\d[\\d.]*+,[\\d.,]++\\D{0,2}");
-
   private final TextValues spelling;
   private final Map<String, String> currenciesByColumn = new ConcurrentHashMap<>();
 
@@ -65,26 +62,13 @@ final class ValueConverter {
     if (type == ColumnType.STRING) {
       checkKeptCodes(cells, column);
       if (!isDeclared) {
-        checkExportedAmounts(cells, column);
+        AmountsAsText.checkColumn(cells, column, spelling.getNullMarkers(cells.name())).ifPresent(notes);
       }
     }
     if (isNumeric(type) && !isUnchanged && !isDeclared) {
       Identifiers.refuseIdentifiers(cells, column, origin == Origin.EXPORT);
     }
     return column.withNonFiniteAsNull(cells.chunk().rowCount());
-  }
-
-  /** Other programs quote amounts with commas too, which only the export's layout makes strings. */
-  private void checkExportedAmounts(ColumnCells cells, ValueColumn strings) {
-    if (cells.column() instanceof SourceColumn.Text text
-        && text.hasExportedString()
-        && Arrays.stream(strings.dictionary()).anyMatch(AMOUNT_WITH_COMMA.asMatchPredicate())
-        && Arrays.stream(strings.dictionary())
-            .allMatch(AMOUNT_WITH_COMMA.asMatchPredicate().or(NullMarkers::isNullAmongNumbers))) {
-      notes.accept(
-          "Column '%s' was read as strings, as in an export. If it holds numbers, import it into a new dataset with --thousands-separator or --decimal-comma"
-              .formatted(cells.name()));
-    }
   }
 
   /** Reports each {@code --null-value} that stays text in a string column. */

@@ -1,5 +1,6 @@
 package io.fenceline.ingest.table;
 
+import io.fenceline.core.record.Schema;
 import io.fenceline.client.ingest.ReadOptions;
 import java.util.Collection;
 import java.util.List;
@@ -13,13 +14,11 @@ import java.util.stream.Stream;
 public final class ColumnNames {
   private ColumnNames() {}
 
-  /** A name of one letter keeps its case, because market data has fields such as p beside P. */
+  /** A name of one letter keeps its case. */
   public static String normalizeName(String name) {
     String text = trimText(name).replace(' ', '_').replace('-', '_');
     int lastIndex = text.length() - 1;
-    boolean endsWithOneLetterField =
-        lastIndex == 0 || (lastIndex > 0 && text.charAt(lastIndex - 1) == '.');
-    return endsWithOneLetterField
+    return Schema.hasOneLetterField(text)
         ? text.substring(0, lastIndex).toLowerCase(Locale.ROOT) + text.charAt(lastIndex)
         : text.toLowerCase(Locale.ROOT);
   }

@@ -79,7 +79,9 @@ final class DelimitedChunk {
           isQuoted
               && header.delimiter() != ','
               && enclosesRows(new String(buffer, start, end - start));
-      if (dialect != Dialect.OTHER && index == ExportLayout.DELETED_INDEX) {
+      if (dialect != Dialect.OTHER && index == ExportLayout.EVENT_TIME_INDEX) {
+        isExportRow = ExportLayout.isExportedTime(buffer, start, end);
+      } else if (isExportRow && index == ExportLayout.DELETED_INDEX) {
         isExportRow = !isQuoted && end > start && (buffer[start] == 't' || buffer[start] == 'f');
       }
       TextColumnBuilder column = index < columns.length ? columns[index] : null;

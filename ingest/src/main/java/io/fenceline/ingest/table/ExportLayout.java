@@ -5,13 +5,16 @@ import java.util.List;
 import java.util.regex.Pattern;
 
 /**
- * Recognizes the rows of an export. They start with the five default columns in their order, and
- * {@code deleted} is an unquoted {@code true} or {@code false}, which spreadsheets and data frames
+ * Recognizes the rows of an export. They start with the five default columns in their order, the event time
+ * has seconds and {@code Z}, and {@code deleted} is an unquoted {@code true} or {@code false}, which spreadsheets and data frames
  * respell. In such a row, a value is a string exactly if it is quoted.
  */
 public final class ExportLayout {
   public static final int DELETED_INDEX = ReadOptions.DEFAULT_NAMES.indexOf(ReadOptions.DELETED);
+  static final int EVENT_TIME_INDEX = ReadOptions.DEFAULT_NAMES.indexOf(ReadOptions.EVENT_TIME);
 
+  private static final int MIN_TIME_LENGTH = "2024-01-02T10:00:00Z".length();
+  private static final int DATE_LENGTH = "2024-01-02".length();
   private static final Pattern FORMULA_START = Pattern.compile("'*+[-=+@\t\r]");
 
   private ExportLayout() {}
@@ -19,6 +22,11 @@ public final class ExportLayout {
   public static boolean hasExportNames(List<String> names) {
     return names.size() > DELETED_INDEX
         && names.subList(0, DELETED_INDEX + 1).equals(ReadOptions.DEFAULT_NAMES);
+  }
+
+  /** Tells whether the characters [start, end) have the form of an exported time. */
+  static boolean isExportedTime(char[] text, int start, int end) {
+    return end - start >= MIN_TIME_LENGTH && text[start + DATE_LENGTH] == 'T' && text[end - 1] == 'Z';
   }
 
   /**

@@ -77,6 +77,11 @@ final class JsonLinesBlock {
     return token.isStructStart() || (token == JsonToken.VALUE_STRING && !endsWithDigit);
   }
 
+  private static boolean isExportedTime(JsonParser parser) {
+    char[] text = parser.getString().toCharArray();
+    return ExportLayout.isExportedTime(text, 0, text.length);
+  }
+
   private void scanRows(JsonParser scanner, Names names) {
     long lineNumber = 1;
     try {
@@ -199,7 +204,8 @@ final class JsonLinesBlock {
         if (isExportRow && fieldIndex <= ExportLayout.DELETED_INDEX) {
           isExportRow =
               name.equals(ReadOptions.DEFAULT_NAMES.get(fieldIndex))
-                  && (fieldIndex < ExportLayout.DELETED_INDEX || token.isBoolean());
+                  && (fieldIndex < ExportLayout.DELETED_INDEX || token.isBoolean())
+                  && (fieldIndex != ExportLayout.EVENT_TIME_INDEX || isExportedTime(parser));
         }
         String path = prefix.isEmpty() ? name : prefix + name;
         if (isExpanded(path, token)) {

@@ -15,6 +15,7 @@ import io.fenceline.ingest.TestRows;
 import io.fenceline.ingest.feed.FeedDecoder;
 import io.fenceline.ingest.mapping.TimeContext;
 import io.fenceline.ingest.table.SourceFile;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
@@ -210,16 +211,16 @@ class MisreadTest {
   void editedExportKeepsItsNumbers() {
     String csv =
         "symbol,event_time,known_time,record_id,deleted,x\nA,@,@,1,false,\"1,234.5\"\nA,@,@,2,false,\"2,234.5\"\n"
-            .replace("@", "2024-01-02T10:00Z");
+            .replace("@", "2024-01-02T10:00:00Z");
     String line =
         "{'symbol':'A','event_time':'@','known_time':'@','record_id':%d,'deleted':false,'x':%s}\n"
-            .replace("@", "2024-01-02T10:00Z")
+            .replace("@", "2024-01-02T10:00:00Z")
             .replace('\'', '"');
     var fixture = new ImportFixture("");
 
     assertThatThrownBy(() ->
             new ImportFixture("")
-                .importText(csv + "A,2024-01-02T10:00Z,2024-01-02T10:00Z,3,false,5"))
+                .importText(csv + "A,2024-01-02T10:00:00Z,2024-01-02T10:00:00Z,3,false,5"))
         .hasMessageContaining("--thousands-separator");
     assertThat(
             listValues(
@@ -228,6 +229,109 @@ class MisreadTest {
         .containsExactly("null", "1.5");
     assertThat(listValues(fixture.importText(csv))).containsExactly("'1,234.5'", "'2,234.5'");
     assertThat(fixture.getNotes()).singleElement().asString().contains("--thousands-separator");
+  }
+
+  @Test
+  void quotedPricesAreNumbersUnlessTheFileCanBeAnExport() {
+    String line =
+        "{'symbol':'A','event_time':'@','known_time':'@','record_id':1,'deleted':false,'x':'9.5'}"
+            .replace('\'', '"');
+    String export = line.replace("@", "2024-01-02T10:00:00Z");
+    var fixture = new ImportFixture("");
+
+    assertThat(
+            listValues(
+                new ImportFixture("").importText(line.replace("@", "2024-01-02T10:00:00+00:00"))))
+        .containsExactly("9.5");
+    assertThat(listValues(fixture.importText(export))).containsExactly("'9.5'");
+    assertThat(fixture.getNotes()).singleElement().asString().contains("--type 'x=float64'");
+    assertThat(listValues(new ImportFixture("'types': {'x': 'float64'}").importText(export)))
+        .containsExactly("9.5");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"withheld", "-", ""})
+  void refusesAmountsInAColumnThatAMarkerMadeText(String marker) {
+    String line = "{\"symbol\": \"A\", \"date\": \"2024-01-02\", \"x\": %s}";
+    SourceFile first = createFile("1", line.formatted('"' + marker + '"'));
+    SourceFile second = createFile("2", line.formatted("9.5"));
+    var decoder = new FeedDecoder(Schema.of(), parseOptions(""));
+    var corrected =
+        new FeedDecoder(
+            Schema.of(), parseOptions(", 'types': {'x': 'float64'}, 'null_values': ['withheld']"));
+    List<String> notes = new ArrayList<>();
+
+    decoder.reportNotes(notes::add).decodeBatch(first);
+    decoder.decodeBatch(createFile("3", line.formatted("\"9.5\"")));
+
+    assertThatThrownBy(() -> decoder.decodeBatch(second))
+        .hasFieldOrPropertyWithValue("errorCode", ErrorCode.INVALID_ARGUMENT)
+        .hasMessageContainingAll("--type 'x=string'", "--type 'x=float64'");
+    assertThat(notes).singleElement().asString().contains("--type 'x=float64'");
+    assertThat(corrected.decodeBatch(first).columns().getFirst().getValue(0)).isNull();
+    assertThat(corrected.decodeBatch(second).columns().getFirst().getValue(0)).isEqualTo(9.5);
+  }
+
+  @Test
+  void importRefusesAmountsInAStringColumnUntilItsTypeIsStated() {
+    ImportFixture fixture = createFixture("");
+    String amounts = formatColumn("9.5", "withheld", "10.25").replace("01-02", "01-03");
+    fixture.importText(formatColumn("withheld"));
+
+    assertThatThrownBy(() -> fixture.importText(amounts)).hasMessageContaining("'x=string'");
+    assertThat(
+            listValues(
+                fixture.withOptions(DATES + ", 'types': {'x': 'string'}").importText(amounts)))
+        .containsExactly("'9.5'", "'withheld'", "'10.25'");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", ", 'columns': ['price']"})
+  void feedRefusesTimesOfDayAfterZeros(String members) {
+    String text = "symbol,date,TIME_M,price\nA,%s,%s,1";
+    for (String date : List.of("2024-01-02", "2024-01-02 00:00:00")) {
+      var decoder = new FeedDecoder(Schema.of(), parseOptions(members));
+      Schema schema = decoder.decodeBatch(createFile("1", text.formatted(date, "00:00:00"))).schema();
+      var restarted = new FeedDecoder(schema, parseOptions(members));
+
+      assertThatThrownBy(() -> decoder.decodeBatch(createFile("2", text.formatted(date, "9:30:00"))))
+          .hasFieldOrPropertyWithValue("errorCode", ErrorCode.INVALID_ARGUMENT)
+          .hasMessageContaining("--event-time date,TIME_M");
+      assertThatThrownBy(() ->
+              restarted.decodeBatch(createFile("2", text.formatted("2024-01-02", "9:30:00"))))
+          .hasMessageContaining("--event-time date,TIME_M");
+    }
+  }
+
+  @Test
+  void feedAcceptsAMidnightAmongTimestamps() {
+    String text = "symbol,date,local_time\nA,%s,19:00:00";
+    var decoder = new FeedDecoder(Schema.of(), parseOptions(""));
+    decoder.decodeBatch(createFile("1", text.formatted("2024-01-01 23:59:59")));
+
+    assertThat(decoder.decodeBatch(createFile("2", text.formatted("2024-01-02 00:00:00"))).rowCount())
+        .isOne();
+  }
+
+  @Test
+  void importRefusesTimesOfDayAfterChunksOfZeros() {
+    String text =
+        IntStream.range(0, 200_000)
+            .mapToObj("K%d,2024-01-02,00:00:00\n"::formatted)
+            .collect(Collectors.joining("", "symbol,date,time\n", "A,2024-01-03,09:30:00"));
+
+    assertThatThrownBy(() -> createFixture("").importText(text))
+        .hasMessageContaining("--event-time date,time");
+  }
+
+  @Test
+  void feedRefusesTheNameOfATableAsAKey() {
+    var decoder = new FeedDecoder(Schema.of(), parseOptions(", 'key_from_filename': true"));
+    String text = "date,x\n2024-01-02,1";
+
+    assertThatThrownBy(() -> decoder.decodeBatch(createFile("ACME/prices.csv", text)))
+        .hasMessageContaining("symbol=ACME");
+    assertThat(decoder.decodeBatch(createFile("prices.csv", text)).getKey(0)).isEqualTo("prices");
   }
 
   @Test

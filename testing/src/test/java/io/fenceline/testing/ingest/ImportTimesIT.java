@@ -1,17 +1,21 @@
 package io.fenceline.testing.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fenceline.client.ingest.ImportApi.ImportRequest;
 import io.fenceline.client.ingest.ImportApi.Repeats;
 import io.fenceline.client.ingest.ReadOptions;
 import io.fenceline.testing.cluster.TestCluster;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class ImportTimesIT {
   private static TestCluster cluster;
@@ -61,6 +65,30 @@ class ImportTimesIT {
 
     assertThat(Recordings.exportDataset(cluster, "london"))
         .contains("A,2024-01-02T16:30:00Z,2024-01-02T16:45:00Z");
+  }
+
+  @Test
+  void refusesOneKeyFromTheDirectoriesOfTwoSeries(@TempDir Path directory) throws IOException {
+    var options = ReadOptions.fromJson("{\"key_from_filename\": true, \"timezone\": \"UTC\"}");
+    var request = new ImportRequest("eod", null, true, options, "1d", null, false);
+    List<String> names =
+        List.of(
+            "ACME/2023/adj.csv", "ACME/2024/adj.csv", "old/ABC.csv", "new/ABC.csv",
+            "symbol=adj/adj.csv", "BOLT/adj.csv");
+    List<Path> files = names.stream().map(directory::resolve).toList();
+    for (int index = 0; index < files.size(); index++) {
+      Files.createDirectories(files.get(index).getParent());
+      Files.writeString(files.get(index), "event_time,x\n2024-01-0%d,1\n".formatted(index + 1));
+    }
+
+    for (Path file : files.subList(0, files.size() - 1)) {
+      assertThat(cluster.getClient().importFiles(request, List.of(file)).rowCount()).isOne();
+    }
+
+    assertThatThrownBy(() -> cluster.getClient().importFiles(request, List.of(files.getLast())))
+        .hasMessageContainingAll("ACME", "the same key 'adj'", "symbol=adj");
+    assertThat(cluster.getClient().importFiles(request, List.of(files.getFirst())).rowCount())
+        .isZero();
   }
 
   @Test
