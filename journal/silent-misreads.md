@@ -16,9 +16,24 @@ others show what must still be accepted.
 While reading the code, two more cases of these kinds appeared. Two partitions with equal bytes counted as one file, so the second
 was skipped. A limit of int64 among fractions made the whole column text.
 
-## What remains
+## Misreads across batches
 
-- A first file or Kafka record that has only unknown markers, `""` or `-` as JSON strings still creates a string column.
-- A feed checks a time column only when it is new, so one that starts with `00:00:00` is not refused later.
-- Files such as `ACME/prices.csv` and `BOLT/prices.csv` still get one key if each is imported on its own.
+The rules above judge one sample, so five cases stayed silent. Their 12 test cases failed before.
+
+| Misread | Rule | Rejected options |
+|---|---|---|
+| A first record with `withheld` or `""` made a string column, and later prices became text | The first record cannot show it, so the later amounts are refused. A JSON number with a fraction is enough. Untyped cells need two different fractions, so that a code such as `1.1` in a batch of one row stops no feed | Refusing a first `""` would stop most sources with an optional text field. The stored values would be better evidence, but `feed send` decodes in the client |
+| A time column that started with `00:00:00` was not checked again | A feed checks every batch of plain dates, and every batch until its first time of day. An import checks the columns of zeros in each chunk | Checking every batch of midnights would stop a feed of hourly bars with a column such as `last_trade_time` once a day |
+| `ACME/prices.csv` and `BOLT/prices.csv` got one key in separate imports | An import of one key records its path, and later ones compare it. Common names of tables are refused at once, which covers feeds | Refusing any other directory would break scripts that download `ACME.csv` into temporary directories |
+| Quoted prices in the export's layout became strings | The layout includes the spelling of the event time, and amounts get a note | Refusing them would break the rule that every export imports without flags |
+| `t.p` in a flow read the column `P` | Language version 5 shares the importer's rule for names of one letter | |
+
+## What cannot be fixed
+
+In each case two valid inputs with different meanings have the same bytes.
+
+- A file that is byte for byte an export of the strings `"9.5"` gets a string column, with a note. Strings lose nothing, and a flow that computes with them does not compile.
+- Integers after unknown markers stay text, because `I`, `4` and `7` are also trade conditions. A single JSON string such as `"9.5"` stays text with a note.
+- `prices.csv`, named without a directory, gets the key `prices`, because the gateway sees nothing else. A feed records no paths, so it refuses only the common names of tables.
+- After a restart, and in Kafka, a feed whose dates are written as midnights is not checked again for times of day, because its batch equals one of real midnights.
 - A limit of 32 bits in a batch of one row has no neighbors, so a counter that passes it there is refused until it has its `--type`.

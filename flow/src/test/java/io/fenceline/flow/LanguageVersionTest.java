@@ -266,7 +266,10 @@ class LanguageVersionTest {
     var flags =
         new DatasetBinding(
             ContentHash.of("flags"),
-            Schema.of(new Schema.Column("in_session", ColumnType.BOOLEAN), new Schema.Column("P", ColumnType.FLOAT64), new Schema.Column("quote.P", ColumnType.FLOAT64)));
+            Schema.of(
+                new Schema.Column("in_session", ColumnType.BOOLEAN),
+                new Schema.Column("P", ColumnType.FLOAT64),
+                new Schema.Column("quote.P", ColumnType.FLOAT64)));
     var upstream =
         new UpstreamBinding(
             "alice:f@1",

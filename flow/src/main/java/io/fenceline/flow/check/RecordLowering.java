@@ -66,7 +66,10 @@ final class RecordLowering {
             ? name.substring(name.length() - 1)
             : "";
     List<Schema.Column> matches =
-        schema.columns().stream().filter(column -> column.name().equalsIgnoreCase(name) && column.name().endsWith(exactSuffix)).toList();
+        schema.columns().stream()
+            .filter(column ->
+                column.name().equalsIgnoreCase(name) && column.name().endsWith(exactSuffix))
+            .toList();
     return schema.indexOf(matches.size() == 1 ? matches.getFirst().name() : name);
   }
 

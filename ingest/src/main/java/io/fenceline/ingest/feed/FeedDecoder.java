@@ -137,7 +137,9 @@ public final class FeedDecoder {
             untypedIndexes.keySet().stream().anyMatch(name -> schema.indexOf(name) >= 0);
         SourceChunk rows = chunk;
         if (options.format() != InputFormat.NATIVE) {
-          checkOptions(() -> checkTimesOfDay(file, mapping, rows, hasNewValues ? untypedIndexes.values() : List.of()));
+          checkOptions(() ->
+              checkTimesOfDay(
+                  file, mapping, rows, hasNewValues ? untypedIndexes.values() : List.of()));
         }
         if (needsSampleCheck && (checksNumbers || hasNewValues)) {
           if (table.suggestsDecimalComma()) {

@@ -83,7 +83,9 @@ record FileSample(
           notes,
           secondChunk == null ? OptionalInt.of(chunk.rowCount()) : OptionalInt.empty(),
           chunk.fieldSets() != null,
-          secondChunk == null ? List.of() : TimeOfDayCheck.listUndecidedColumns(rules.times(), mapping, chunk),
+          secondChunk == null
+              ? List.of()
+              : TimeOfDayCheck.listUndecidedColumns(rules.times(), mapping, chunk),
           new KnownMidnightCheck(rules.times()).checkFile(file, mapping, times, chunks.iterator()));
     }
   }

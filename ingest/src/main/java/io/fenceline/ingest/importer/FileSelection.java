@@ -1,14 +1,12 @@
 package io.fenceline.ingest.importer;
 
-import io.fenceline.ingest.mapping.TimeZoneRules;
-import io.fenceline.ingest.mapping.FileKeys;
-import java.util.Objects;
-import java.util.Optional;
 import io.fenceline.client.ingest.ImportApi.ImportRequest;
 import io.fenceline.cluster.catalog.CatalogClient;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
+import io.fenceline.ingest.mapping.FileKeys;
+import io.fenceline.ingest.mapping.TimeZoneRules;
 import io.fenceline.protocol.catalog.ImportDetails;
 import io.fenceline.protocol.catalog.ImportedFile;
 import java.util.ArrayList;
@@ -16,6 +14,8 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -89,7 +89,8 @@ final class FileSelection {
                 .filter(Objects::nonNull)
                 .map(details -> details.flags().get(ImportFlags.KEY_PATH))
                 .filter(Objects::nonNull)
-                .forEach(earlierPath -> FileKeys.checkKeyPaths(newUploads.getFirst().file(), path, earlierPath)));
+                .forEach(earlierPath ->
+                    FileKeys.checkKeyPaths(newUploads.getFirst().file(), path, earlierPath)));
   }
 
   /** Returns what the catalog records with the new files. */

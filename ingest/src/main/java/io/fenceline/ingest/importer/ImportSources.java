@@ -1,6 +1,5 @@
 package io.fenceline.ingest.importer;
 
-import io.fenceline.ingest.mapping.TimeOfDayCheck;
 import static java.util.Objects.requireNonNull;
 
 import io.fenceline.client.ingest.ImportApi.Repeats;
@@ -15,6 +14,7 @@ import io.fenceline.ingest.mapping.FileTimes;
 import io.fenceline.ingest.mapping.KnownMidnightCheck;
 import io.fenceline.ingest.mapping.RecordConverter;
 import io.fenceline.ingest.mapping.SchemaResolver;
+import io.fenceline.ingest.mapping.TimeOfDayCheck;
 import io.fenceline.ingest.sort.TaskGroup;
 import io.fenceline.ingest.table.SourceChunk;
 import io.fenceline.ingest.table.SourceFile;
@@ -237,7 +237,8 @@ final class ImportSources {
             RecordBatch batch = converter.convertChunk(rows, firstOrdinal + firstRow);
             List<Integer> undecidedIndexes = source.sample().undecidedIndexes();
             if (!undecidedIndexes.isEmpty()) {
-              TimeOfDayCheck.checkColumns(rules.times(), source.sample().mapping(), rows, undecidedIndexes);
+              TimeOfDayCheck.checkColumns(
+                  rules.times(), source.sample().mapping(), rows, undecidedIndexes);
             }
             if (SourceMetadata.hasPartialRows(batch)) {
               hasPartialRows = true;

@@ -16,13 +16,15 @@ import java.util.regex.Pattern;
  */
 final class AmountsAsText {
   private static final Predicate<String> IS_AMOUNT =
-      Pattern.compile("[+(-]?\\p{Sc}?\\d*+[.,][\\d.,]*\\d([eE][+-]?\\d++)?\\h?\\p{Sc}?\\)?").asMatchPredicate();
+      Pattern.compile("[+(-]?\\p{Sc}?\\d*+[.,][\\d.,]*\\d([eE][+-]?\\d++)?\\h?\\p{Sc}?\\)?")
+          .asMatchPredicate();
 
   private AmountsAsText() {}
 
   /**
    * Refuses a JSON number with a fraction, and cells that would make a new column numeric. Returns
-   * a note if they have only one amount, which can be a code, or if they can be an export's strings.
+   * a note if they have only one amount, which can be a code, or if they can be an export's
+   * strings.
    */
   static Optional<String> checkColumn(ColumnCells cells, ValueColumn strings, NullMarkers markers) {
     List<String> amounts = Arrays.stream(strings.dictionary()).filter(IS_AMOUNT).limit(2).toList();
@@ -36,7 +38,8 @@ final class AmountsAsText {
         "If it holds numbers, load it into a new dataset with --type '%1$s=float64' and a --null-value for each marker. If it holds text, pass --type '%1$s=string'"
             .formatted(cells.name());
     for (int row = 0; row < rowCount; row++) {
-      boolean isJsonNumber = column instanceof SourceColumn.Text text && text.jsonNumbers().get(row);
+      boolean isJsonNumber =
+          column instanceof SourceColumn.Text text && text.jsonNumbers().get(row);
       if ((isJsonNumber || (isNumeric && amounts.size() > 1))
           && strings.getValue(row) instanceof String value
           && IS_AMOUNT.test(value)) {
@@ -55,7 +58,9 @@ final class AmountsAsText {
               .formatted(cells.name()));
     }
     return isNumeric
-        ? Optional.of("Column '%s' holds strings, so a number was stored as text. %s".formatted(cells.name(), remedy))
+        ? Optional.of(
+            "Column '%s' holds strings, so a number was stored as text. %s"
+                .formatted(cells.name(), remedy))
         : Optional.empty();
   }
 }

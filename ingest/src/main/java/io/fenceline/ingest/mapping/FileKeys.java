@@ -1,16 +1,17 @@
 package io.fenceline.ingest.mapping;
 
-import java.util.stream.Stream;
-import java.util.Arrays;
-import java.util.Optional;
 import static java.util.stream.Collectors.joining;
+
 import io.fenceline.ingest.table.ColumnNames;
 import io.fenceline.ingest.table.PartitionDirectories;
 import io.fenceline.ingest.table.SourceFile;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** The keys of {@code --key-from-filename}. It refuses names that would merge several series. */
 public final class FileKeys {
@@ -93,7 +94,8 @@ public final class FileKeys {
     String key = getKey(file.name());
     return files.stream().allMatch(other -> getKey(other.name()).equals(key))
         ? Optional.of(
-            Stream.concat(listNamedDirectories(file).stream(), Stream.of(key)).collect(joining("/")))
+            Stream.concat(listNamedDirectories(file).stream(), Stream.of(key))
+                .collect(joining("/")))
         : Optional.empty();
   }
 
@@ -111,7 +113,8 @@ public final class FileKeys {
       return;
     }
     // In old/ACME.csv and new/ACME.csv, only the file's name is spelled like a symbol.
-    if (isSymbolLike(key) && !(isSymbolLike(names.get(index)) && isSymbolLike(earlierNames.get(index)))) {
+    if (isSymbolLike(key)
+        && !(isSymbolLike(names.get(index)) && isSymbolLike(earlierNames.get(index)))) {
       return;
     }
     throw file.createError(
@@ -124,12 +127,14 @@ public final class FileKeys {
   }
 
   private static String describeConfirmation(String key) {
-    return "If the key is right, name each file without its directory, or put it below a directory symbol=" + key;
+    return "If the key is right, name each file without its directory, or put it below a directory symbol="
+        + key;
   }
 
   /** Returns no directory if a partition directory confirms the key. */
   private static List<String> listNamedDirectories(SourceFile file) {
-    if (PartitionDirectories.parseValues(file.name()).keySet().stream().anyMatch(KEY_COLUMN_NAME.asMatchPredicate())) {
+    if (PartitionDirectories.parseValues(file.name()).keySet().stream()
+        .anyMatch(KEY_COLUMN_NAME.asMatchPredicate())) {
       return List.of();
     }
     return PartitionDirectories.listDirectories(file.name()).stream()

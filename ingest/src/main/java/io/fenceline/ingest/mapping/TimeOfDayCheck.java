@@ -68,7 +68,8 @@ public final class TimeOfDayCheck {
   }
 
   /** Tells whether the event times are all dates or midnights that no option explains. */
-  public static boolean hasOnlyMidnights(TimeRules rules, ColumnMapping mapping, SourceChunk chunk) {
+  public static boolean hasOnlyMidnights(
+      TimeRules rules, ColumnMapping mapping, SourceChunk chunk) {
     return findEventDates(rules, mapping, chunk).isPresent();
   }
 

@@ -62,7 +62,8 @@ final class ValueConverter {
     if (type == ColumnType.STRING) {
       checkKeptCodes(cells, column);
       if (!isDeclared) {
-        AmountsAsText.checkColumn(cells, column, spelling.getNullMarkers(cells.name())).ifPresent(notes);
+        AmountsAsText.checkColumn(cells, column, spelling.getNullMarkers(cells.name()))
+            .ifPresent(notes);
       }
     }
     if (isNumeric(type) && !isUnchanged && !isDeclared) {

@@ -1,7 +1,7 @@
 package io.fenceline.ingest.table;
 
-import io.fenceline.core.record.Schema;
 import io.fenceline.client.ingest.ReadOptions;
+import io.fenceline.core.record.Schema;
 import java.util.Collection;
 import java.util.List;
 import java.util.Locale;

@@ -5,9 +5,10 @@ import java.util.List;
 import java.util.regex.Pattern;
 
 /**
- * Recognizes the rows of an export. They start with the five default columns in their order, the event time
- * has seconds and {@code Z}, and {@code deleted} is an unquoted {@code true} or {@code false}, which spreadsheets and data frames
- * respell. In such a row, a value is a string exactly if it is quoted.
+ * Recognizes the rows of an export. They start with the five default columns in their order, the
+ * event time has seconds and {@code Z}, and {@code deleted} is an unquoted {@code true} or {@code
+ * false}, which spreadsheets and data frames respell. In such a row, a value is a string exactly if
+ * it is quoted.
  */
 public final class ExportLayout {
   public static final int DELETED_INDEX = ReadOptions.DEFAULT_NAMES.indexOf(ReadOptions.DELETED);
@@ -26,7 +27,9 @@ public final class ExportLayout {
 
   /** Tells whether the characters [start, end) have the form of an exported time. */
   static boolean isExportedTime(char[] text, int start, int end) {
-    return end - start >= MIN_TIME_LENGTH && text[start + DATE_LENGTH] == 'T' && text[end - 1] == 'Z';
+    return end - start >= MIN_TIME_LENGTH
+        && text[start + DATE_LENGTH] == 'T'
+        && text[end - 1] == 'Z';
   }
 
   /**

@@ -291,14 +291,16 @@ class MisreadTest {
     String text = "symbol,date,TIME_M,price\nA,%s,%s,1";
     for (String date : List.of("2024-01-02", "2024-01-02 00:00:00")) {
       var decoder = new FeedDecoder(Schema.of(), parseOptions(members));
-      Schema schema = decoder.decodeBatch(createFile("1", text.formatted(date, "00:00:00"))).schema();
+      Schema schema =
+          decoder.decodeBatch(createFile("1", text.formatted(date, "00:00:00"))).schema();
       var restarted = new FeedDecoder(schema, parseOptions(members));
 
-      assertThatThrownBy(() -> decoder.decodeBatch(createFile("2", text.formatted(date, "9:30:00"))))
+      assertThatThrownBy(
+              () -> decoder.decodeBatch(createFile("2", text.formatted(date, "9:30:00"))))
           .hasFieldOrPropertyWithValue("errorCode", ErrorCode.INVALID_ARGUMENT)
           .hasMessageContaining("--event-time date,TIME_M");
-      assertThatThrownBy(() ->
-              restarted.decodeBatch(createFile("2", text.formatted("2024-01-02", "9:30:00"))))
+      assertThatThrownBy(
+              () -> restarted.decodeBatch(createFile("2", text.formatted("2024-01-02", "9:30:00"))))
           .hasMessageContaining("--event-time date,TIME_M");
     }
   }
@@ -309,7 +311,8 @@ class MisreadTest {
     var decoder = new FeedDecoder(Schema.of(), parseOptions(""));
     decoder.decodeBatch(createFile("1", text.formatted("2024-01-01 23:59:59")));
 
-    assertThat(decoder.decodeBatch(createFile("2", text.formatted("2024-01-02 00:00:00"))).rowCount())
+    assertThat(
+            decoder.decodeBatch(createFile("2", text.formatted("2024-01-02 00:00:00"))).rowCount())
         .isOne();
   }
 

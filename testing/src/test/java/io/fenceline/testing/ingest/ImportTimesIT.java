@@ -73,8 +73,12 @@ class ImportTimesIT {
     var request = new ImportRequest("eod", null, true, options, "1d", null, false);
     List<String> names =
         List.of(
-            "ACME/2023/adj.csv", "ACME/2024/adj.csv", "old/ABC.csv", "new/ABC.csv",
-            "symbol=adj/adj.csv", "BOLT/adj.csv");
+            "ACME/2023/adj.csv",
+            "ACME/2024/adj.csv",
+            "old/ABC.csv",
+            "new/ABC.csv",
+            "symbol=adj/adj.csv",
+            "BOLT/adj.csv");
     List<Path> files = names.stream().map(directory::resolve).toList();
     for (int index = 0; index < files.size(); index++) {
       Files.createDirectories(files.get(index).getParent());
