@@ -36,6 +36,9 @@
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <surefire.failIfNoSpecifiedTests>false</surefire.failIfNoSpecifiedTests>
+    <fork.timeout.seconds>3600</fork.timeout.seconds>
+    <!-- bin/test runs the linters in another directory, while the tests use this one. -->
+    <output.directory>target</output.directory>
     <arrow.version>19.0.0</arrow.version>
     <assertj.version>3.27.7</assertj.version>
     <!-- Records hold arrays on purpose (columns, blobs), futures are often fire-and-forget, and
@@ -137,6 +140,7 @@
   </dependencies>
 
   <build>
+    <directory>${project.basedir}/${output.directory}</directory>
     <pluginManagement>
       <plugins>
         <plugin>
@@ -190,7 +194,7 @@
         <configuration>
           <argLine>-Xmx2g --add-modules=jdk.incubator.vector --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow --add-opens=java.base/java.nio=ALL-UNNAMED</argLine>
           <!-- Ends a test that ignores the interrupt of its JUnit timeout. -->
-          <forkedProcessTimeoutInSeconds>3600</forkedProcessTimeoutInSeconds>
+          <forkedProcessTimeoutInSeconds>${fork.timeout.seconds}</forkedProcessTimeoutInSeconds>
           <includes>
             <include>**/*Test.java</include>
             <include>**/*IT.java</include>
@@ -218,6 +222,27 @@
   </build>
 
   <profiles>
+    <!-- Writes no class or resource, so that several Maven processes can test one build. -->
+    <profile>
+      <id>prebuilt</id>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-resources-plugin</artifactId>
+            <configuration>
+              <skip>true</skip>
+            </configuration>
+          </plugin>
+          <plugin>
+            <artifactId>maven-compiler-plugin</artifactId>
+            <configuration>
+              <skipMain>true</skipMain>
+              <skip>true</skip>
+            </configuration>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
     <!-- Error Prone on all code and NullAway on the source. -Dquick skips both. -->
     <profile>
       <id>lint</id>

@@ -3,23 +3,20 @@
 Usage, from the checkout's root: bin/python known-bugs/run.py [SLUG...]
 """
 
+import os
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 BUG_DIRECTORY = Path(__file__).resolve().parent
-JOB_COUNT = 6
+CORES_PER_SCRIPT = 4
 TIMEOUT_SECONDS = 420
 EXPECTED_OUTCOME = "fails as expected"
-OUTCOMES = {0: "passes", 1: EXPECTED_OUTCOME}
+OUTCOMES = {0: "passes; if the bug is fixed, replace its script with a test", 1: EXPECTED_OUTCOME}
 
-# These bugs show on every run. The others depend on timing, so their outcome is only reported.
-STRICT_SLUGS: set[str] = {
-    "epoch-known-dates-are-visible-early",
-    "recovery-keeps-blobs-of-lost-tokens",
-    "restart-beside-down-coordinator-has-no-quorum",
-}
+# These bugs depend on timing, so their scripts may pass. Every other script must show its bug.
+INTERMITTENT_SLUGS: set[str] = {"corrected-join-multiplies-rows-and-kills-workers"}
 
 
 def run_script(slug: str) -> bool:
@@ -40,15 +37,18 @@ def run_script(slug: str) -> bool:
             output = f"timeout after {TIMEOUT_SECONDS} s"
     outcome = OUTCOMES.get(process.returncode, "script error")
     print(f"{slug}: {outcome}\n    {output.strip()[-400:]}", flush=True)
-    return outcome == EXPECTED_OUTCOME or slug not in STRICT_SLUGS
+    return outcome == EXPECTED_OUTCOME or (process.returncode == 0 and slug in INTERMITTENT_SLUGS)
 
 
 def main() -> int:
     slugs = sys.argv[1:] or sorted(path.parent.name for path in BUG_DIRECTORY.glob("*/repro.py"))
     # Builds once, before the scripts start.
     subprocess.run(["bin/fenceline", "--version"], check=True, stdout=subprocess.DEVNULL)
-    with ThreadPoolExecutor(JOB_COUNT) as pool:
-        return int(not all(list(pool.map(run_script, slugs))))
+    with ThreadPoolExecutor(max(1, len(os.sched_getaffinity(0)) // CORES_PER_SCRIPT)) as pool:
+        outcomes = dict(zip(slugs, pool.map(run_script, slugs), strict=True))
+    failed_slugs = [slug for slug, is_acceptable in outcomes.items() if not is_acceptable]
+    print(f"{len(failed_slugs)} of {len(slugs)} scripts had an unexpected outcome", *failed_slugs)
+    return int(bool(failed_slugs))
 
 
 if __name__ == "__main__":

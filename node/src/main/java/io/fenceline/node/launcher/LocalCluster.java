@@ -192,9 +192,9 @@ public final class LocalCluster {
     NodeSpec spec = node.getSpec();
     ExtraOptions extra = extraOptions.apply(spec);
     List<String> jvmOptions =
-        new ArrayList<>(JvmOptions.listOptions(spec, topology, extra.jvmOptions()));
+        new ArrayList<>(List.of("-cp", System.getProperty("java.class.path")));
+    jvmOptions.addAll(JvmOptions.listOptions(spec, topology, extra.jvmOptions()));
     jvmOptions.add("-D%s=%s".formatted(LogRotation.FILE_PROPERTY, node.getLogFile()));
-    jvmOptions.addAll(List.of("-cp", System.getProperty("java.class.path")));
     List<String> arguments =
         new ArrayList<>(
             List.of(

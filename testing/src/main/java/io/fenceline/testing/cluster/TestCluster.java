@@ -217,8 +217,7 @@ public final class TestCluster implements AutoCloseable {
     private int gateShardCount = 2;
     private int slotCount = WorkerSize.MIN_DEFAULT_SLOT_COUNT;
     private int workerHeapMegabytes = WorkerSize.MIN_DEFAULT_HEAP_MEGABYTES;
-    private List<String> jvmOptions =
-        List.of("-XX:TieredStopAtLevel=1", "-XX:ActiveProcessorCount=2");
+    private List<String> jvmOptions = listQuickStartOptions();
     private Function<NodeSpec, ExtraOptions> extraOptions = _ -> ExtraOptions.NONE;
     private @Nullable NodeConditions initialConditions;
 
@@ -311,6 +310,21 @@ public final class TestCluster implements AutoCloseable {
       }
       return new TestCluster(
           new LocalCluster(directory, null, node -> resolveOptions(node, agents)));
+    }
+
+    /** {@code bin/test} names a file of further options, which select a class data archive. */
+    private static List<String> listQuickStartOptions() {
+      List<String> options =
+          new ArrayList<>(List.of("-XX:TieredStopAtLevel=1", "-XX:ActiveProcessorCount=2"));
+      String optionsFile = System.getProperty("fenceline.nodeOptionsFile");
+      if (optionsFile != null) {
+        try {
+          options.addAll(Files.readAllLines(Path.of(optionsFile)));
+        } catch (IOException e) {
+          throw new UncheckedIOException(e);
+        }
+      }
+      return options;
     }
 
     private ExtraOptions resolveOptions(NodeSpec node, AgentControl agents) {
