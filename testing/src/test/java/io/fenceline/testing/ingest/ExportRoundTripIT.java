@@ -19,6 +19,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Locale;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -223,7 +224,7 @@ class ExportRoundTripIT {
   /** JSON Lines show each value, and whether it is a string, a number, a boolean or null. */
   private void assertRoundTrip(String name, TableFormat format, RecordBatch rows)
       throws IOException {
-    String dataset = name + "_" + format.ordinal();
+    String dataset = name + "_" + format.name().toLowerCase(Locale.ROOT);
     Path file = Files.write(directory.resolve(dataset), exportRows(format, rows));
 
     cluster.getClient().importFiles(ImportRequest.of(dataset), List.of(file));

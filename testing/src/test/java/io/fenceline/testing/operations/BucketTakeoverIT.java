@@ -107,7 +107,7 @@ class BucketTakeoverIT {
     advanceBucketClock(Duration.ofDays(15));
     tier.awaitAllMoved();
     assertThat(listKeys()).doesNotContainAnyElementsOf(imageKeys);
-    waitUntil(() -> readMetrics().contains("fenceline_object_store_owner_changed 0"));
+    waitUntil(() -> readMetrics().contains("fenceline_object_store_owner_changed 0.0"));
     assertThat(cluster.getClient().getClusterStatus().warnings())
         .noneMatch(warning -> warning.contains("owner"));
     assertThat(tier.exportDataset("ticks").requireOutput()).isEqualTo(ticks);
@@ -151,7 +151,7 @@ class BucketTakeoverIT {
     tier.importPrices("prices", 10);
     awaitMoves();
     advanceBucketClock(Duration.ZERO);
-    assertThat(readMetrics()).contains("fenceline_object_store_owner_changed 0");
+    assertThat(readMetrics()).contains("fenceline_object_store_owner_changed 0.0");
 
     bucket.listObjects(PREFIX + "/owners/").keySet().forEach(bucket::deleteObject);
 
@@ -207,8 +207,8 @@ class BucketTakeoverIT {
                 .contains("The bucket's owner has changed: " + expectedWarning));
     assertThat(readMetrics())
         .contains(
-            "fenceline_object_store_owner_changed 1",
-            "fenceline_object_store_superseded " + expectedSuperseded);
+            "fenceline_object_store_owner_changed 1.0",
+            "fenceline_object_store_superseded " + (double) expectedSuperseded);
   }
 
   private List<String> readMetrics() {
