@@ -36,6 +36,9 @@ def run_script(slug: str) -> bool:
             process.wait()
             output = f"timeout after {TIMEOUT_SECONDS} s"
     outcome = OUTCOMES.get(process.returncode, "script error")
+    # Python also exits with 1 if the script cannot start.
+    if outcome == EXPECTED_OUTCOME and "VIOLATION:" not in output:
+        outcome = "script error"
     print(f"{slug}: {outcome}\n    {output.strip()[-400:]}", flush=True)
     return outcome == EXPECTED_OUTCOME or (process.returncode == 0 and slug in INTERMITTENT_SLUGS)
 
