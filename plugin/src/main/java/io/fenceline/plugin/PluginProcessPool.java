@@ -2,6 +2,8 @@ package io.fenceline.plugin;
 
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
+import io.fenceline.core.trace.Phase;
+import io.fenceline.core.trace.Trace;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -30,7 +32,7 @@ final class PluginProcessPool {
   double[] executeBatch(PluginJar jar, CallBatch batch) {
     PluginProcess process = takeIdleProcess(jar);
     boolean succeeded = false;
-    try {
+    try (var _ = Trace.enterPhase(Phase.PLUGIN)) {
       process = process != null ? process : new PluginProcess(jar);
       double[] results = process.executeBatch(batch);
       succeeded = true;

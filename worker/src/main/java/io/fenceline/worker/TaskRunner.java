@@ -42,7 +42,8 @@ record TaskRunner(
       RunSpec run = attempt.getAssignment().run();
       MemoryPool.Use use =
           switch (run.mode()) {
-            case BATCH -> run.isLong() ? MemoryPool.Use.LONG_TASK : MemoryPool.Use.TASK;
+            case BATCH ->
+                attempt.getAssignment().isLong() ? MemoryPool.Use.LONG_TASK : MemoryPool.Use.TASK;
             case REPLAY -> MemoryPool.Use.REPLAY;
             case LIVE -> MemoryPool.Use.LIVE;
           };

@@ -9,6 +9,7 @@ import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.protocol.blob.StagedBlob;
 import io.fenceline.protocol.catalog.RevertedGenerations;
 import io.fenceline.protocol.gate.AttemptEvent;
+import io.fenceline.protocol.gate.AttemptTrace;
 import io.fenceline.protocol.gate.GateCommand.CommitOutput;
 import io.fenceline.protocol.gate.GateCommand.CommitResult;
 import io.fenceline.protocol.gate.GateCommand.ConfirmWindows;
@@ -87,9 +88,6 @@ final class CommitCommands {
     var result = new CommitResult(unverifiedWindows.listRanges());
     state.counters.commitCount++;
     run.taskTimes = commit.times() == null ? run.taskTimes : commit.times().addTimes(run.taskTimes);
-    if (commit.times() != null && task.kind() == TaskKind.RANGE) {
-      state.observer.onWorkEvent(new WorkEvent.TaskMeasured(task.taskId(), commit.times()));
-    }
     if (overlapCount > 0) {
       saveOverlapWrite(commit.lease(), windows, blobs, result);
     }
@@ -245,6 +243,11 @@ final class CommitCommands {
       run.finishedWindows.add(windows);
     } else if (!countsPublications(run, task, time)) {
       run.computedWindowCount += windows.getWindowCount();
+    }
+    AttemptTrace trace = requireNonNull(task.attempt()).trace();
+    if (trace != null && task.kind() == TaskKind.RANGE) {
+      state.observer.onWorkEvent(
+          new WorkEvent.TaskMeasured(task.taskId(), trace.times().getWorkNanos()));
     }
     transitions.advanceTask(task, windows.end(), time);
     runCommands.completeFinishedRuns(state.runs.getFlow(run), time);

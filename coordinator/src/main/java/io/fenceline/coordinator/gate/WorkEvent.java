@@ -4,7 +4,6 @@ import io.fenceline.core.Polymorphic;
 import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.protocol.gate.RunId;
 import io.fenceline.protocol.gate.RunSpec;
-import io.fenceline.protocol.gate.TaskTimes;
 import java.util.List;
 
 /** A change to a shard's schedulable work. */
@@ -25,6 +24,6 @@ public sealed interface WorkEvent {
   /** A task was completed, or dropped. */
   record TaskRemoved(long taskId, boolean isCompleted) implements WorkEvent {}
 
-  /** Where a range task spent the time since its previous commit. */
-  record TaskMeasured(long taskId, TaskTimes times) implements WorkEvent {}
+  /** The CPU time that a range task's attempt had used at its latest commit. */
+  record TaskMeasured(long taskId, long workNanos) implements WorkEvent {}
 }

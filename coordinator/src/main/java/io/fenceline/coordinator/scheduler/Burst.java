@@ -1,19 +1,28 @@
 package io.fenceline.coordinator.scheduler;
 
-import io.fenceline.protocol.gate.RunSpec;
+import io.fenceline.core.Times;
 import java.util.LinkedHashSet;
 import java.util.Set;
 
-/** Runs that one owner submitted together, such as a sweep. They share one part of its slots. */
+/** Similar runs that one owner submitted together, such as a sweep. They are ranked as one. */
 final class Burst {
+
+  private static final long MAX_GAP_NANOS = 500 * Times.MILLISECOND;
+
+  /** It takes new runs for this time, so that its past work cannot make all later ones long. */
+  private static final long MAX_SPAN_NANOS = 5 * Times.SECOND;
+
+  /** A small run does not take the rank of a large one that its owner submits beside it. */
+  private static final double MAX_SIZE_RATIO = 4;
 
   final RunOwner owner;
   final Set<RunDemand> runs = new LinkedHashSet<>();
-  final long firstArrivalNanos;
+  private final long firstArrivalNanos;
+  private final double firstRunNanos;
   long lastArrivalNanos;
   int slotCount;
 
-  /** The work that its runs were estimated to need, and the work that their tasks did. */
+  /** The work that its runs were estimated to need, and the CPU time that their tasks used. */
   double estimatedNanos;
 
   double usedNanos;
@@ -23,16 +32,26 @@ final class Burst {
 
   int sampleCount;
 
-  Burst(RunOwner owner, double costScale, long firstArrivalNanos) {
+  Burst(RunOwner owner, double costScale, double firstRunNanos, long firstArrivalNanos) {
+    this.firstRunNanos = firstRunNanos;
     this.firstArrivalNanos = firstArrivalNanos;
     this.owner = owner;
     this.costScale = costScale;
   }
 
-  /** A long burst never becomes short again. */
+  /** Returns the CPU time by which its runs are ranked. It never falls. */
+  double getWorkNanos() {
+    return Math.max(estimatedNanos, usedNanos);
+  }
+
   SlotClass getSlotClass() {
-    return Math.max(estimatedNanos, usedNanos) > RunSpec.MAX_SHORT_RUN_NANOS
-        ? SlotClass.LONG
-        : SlotClass.SHORT;
+    return SlotClass.ofWork(getWorkNanos());
+  }
+
+  /** Returns whether a run with the estimate {@code runNanos} that arrives now belongs to it. */
+  boolean acceptsRun(double runNanos, long nowNanos) {
+    return nowNanos - lastArrivalNanos <= MAX_GAP_NANOS
+        && nowNanos - firstArrivalNanos <= MAX_SPAN_NANOS
+        && Math.max(runNanos, firstRunNanos) <= MAX_SIZE_RATIO * Math.min(runNanos, firstRunNanos);
   }
 }

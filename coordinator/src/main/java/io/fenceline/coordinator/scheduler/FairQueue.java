@@ -5,6 +5,7 @@ import io.fenceline.core.Times;
 import io.fenceline.protocol.gate.RunSpec;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -21,22 +22,13 @@ final class FairQueue {
   /** How long after two owners have competed for slots a further arrival is expected. */
   private static final long CONTENTION_NANOS = 10 * Times.SECOND;
 
-  /** A run joins the burst of its owner's previous run if it follows within this time. */
-  private static final long BURST_GAP_NANOS = 500 * Times.MILLISECOND;
-
-  /**
-   * A burst takes new runs for this time, so that its past work cannot make all later ones long.
-   */
-  private static final long MAX_BURST_SPAN_NANOS = 5 * Times.SECOND;
-
   /** Younger tasks mostly end before a release could take effect. */
   private static final long MIN_RELEASE_AGE_NANOS = Times.SECOND;
 
   private final Map<String, RunOwner> owners = new HashMap<>();
   private final Set<RunOwner> competingOwners = new LinkedHashSet<>();
   final CostScale costScale = new CostScale();
-  private final RunIndex shortRuns = new RunIndex(SlotClass.SHORT);
-  private final RunIndex longRuns = new RunIndex(SlotClass.LONG);
+  private final Map<SlotClass, RunIndex> indexes = new EnumMap<>(SlotClass.class);
 
   /** The runs whose positions are outdated. */
   private final SequencedSet<RunDemand> changedRuns = new LinkedHashSet<>();
@@ -47,7 +39,10 @@ final class FairQueue {
 
   RunDemand addRun(RunSpec spec, long nowNanos) {
     RunOwner owner = owners.computeIfAbsent(spec.owner(), _ -> new RunOwner());
-    Burst burst = spec.isStream() ? new Burst(owner, 1, nowNanos) : joinBurst(owner, nowNanos);
+    Burst burst =
+        spec.isStream()
+            ? new Burst(owner, 1, 0, nowNanos)
+            : joinBurst(owner, spec.estimateWorkNanos(), nowNanos);
     var run = new RunDemand(spec, this, burst, nextSequence++, nowNanos);
     owner.runCount++;
     burst.runs.add(run);
@@ -82,9 +77,9 @@ final class FairQueue {
   }
 
   /** Charges the time for which an attempt of {@code run} held a slot, and worked in it. */
-  void addUsage(RunDemand run, long slotNanos, double workNanos, long nowNanos) {
+  void addUsage(RunDemand run, long slotNanos, long workNanos, long nowNanos) {
     run.burst.owner.addUsage(slotNanos, nowNanos);
-    addWork(run.burst, 0, workNanos);
+    addWork(run.burst, 0, (double) workNanos);
     changedRuns.add(run);
   }
 
@@ -117,7 +112,10 @@ final class FairQueue {
   /** As {@link #drainRuns}, for only the short bursts of owners that have no slot. */
   void drainUnservedRuns(int maxTaskCount, Predicate<RunDemand> placeTask) {
     offerRuns(
-        () -> shortRuns.findFirstPosition().filter(first -> first.burstSlotCount() == 0),
+        () ->
+            getIndex(SlotClass.SHORT)
+                .findFirstPosition()
+                .filter(first -> first.burstSlotCount() == 0),
         maxTaskCount,
         placeTask);
   }
@@ -174,15 +172,16 @@ final class FairQueue {
   }
 
   private RunIndex getIndex(SlotClass slotClass) {
-    return slotClass == SlotClass.SHORT ? shortRuns : longRuns;
+    return indexes.computeIfAbsent(slotClass, RunIndex::new);
   }
 
   private void updatePositions(Set<RunDemand> excludedRuns) {
     while (!changedRuns.isEmpty()) {
       RunDemand run = changedRuns.removeFirst();
       boolean isWaiting = run.countUnreservedWindows() > 0 && !excludedRuns.contains(run);
-      shortRuns.updateRun(run, isWaiting);
-      longRuns.updateRun(run, isWaiting);
+      for (SlotClass slotClass : SlotClass.values()) {
+        getIndex(slotClass).updateRun(run, isWaiting);
+      }
     }
   }
 
@@ -192,24 +191,25 @@ final class FairQueue {
     burst.usedNanos += usedNanos;
     if (burst.getSlotClass() != oldClass) {
       if (burst.owner.bursts.contains(burst)) {
-        shortRuns.addBursts(burst.owner, -1);
-        longRuns.addBursts(burst.owner, 1);
+        getIndex(oldClass).addBursts(burst.owner, -1);
+        getIndex(burst.getSlotClass()).addBursts(burst.owner, 1);
       }
       changedRuns.addAll(burst.runs);
     }
   }
 
-  private Burst joinBurst(RunOwner owner, long nowNanos) {
+  private Burst joinBurst(RunOwner owner, double runNanos, long nowNanos) {
     if (competingOwners.add(owner) && competingOwners.size() > 1) {
       contendedUntilNanos = nowNanos + CONTENTION_NANOS;
     }
-    if (owner.bursts.isEmpty()
-        || nowNanos - owner.bursts.getLast().lastArrivalNanos > BURST_GAP_NANOS
-        || nowNanos - owner.bursts.getLast().firstArrivalNanos > MAX_BURST_SPAN_NANOS) {
-      owner.bursts.add(new Burst(owner, costScale.getScale(), nowNanos));
-      shortRuns.addBursts(owner, 1);
+    Burst burst =
+        owner.bursts.reversed().stream()
+            .filter(candidate -> candidate.acceptsRun(runNanos, nowNanos))
+            .findFirst()
+            .orElseGet(() -> new Burst(owner, costScale.getScale(), runNanos, nowNanos));
+    if (owner.bursts.add(burst)) {
+      getIndex(SlotClass.SHORT).addBursts(owner, 1);
     }
-    Burst burst = owner.bursts.getLast();
     burst.lastArrivalNanos = nowNanos;
     return burst;
   }

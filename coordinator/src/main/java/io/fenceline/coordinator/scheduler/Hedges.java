@@ -11,7 +11,7 @@ import java.util.List;
  * other, so a wrong guess costs CPU time, but no lease and no latency.
  */
 final class Hedges {
-  private static final int LATE_RATIO = 3;
+  private static final int LATE_RATIO = 2;
   private static final long MIN_LATENESS_NANOS = 200 * Times.MILLISECOND;
 
   private Hedges() {}
@@ -67,9 +67,10 @@ final class Hedges {
     RunDemand run = attempt.run;
     return attempt.kind == TaskKind.RANGE
         && attempt.hedgeCount == 0
-        && run.isCalibrated()
         && run.countUnreservedWindows() == 0
         && nowNanos - attempt.startNanos
-            > MIN_LATENESS_NANOS + LATE_RATIO * run.estimateTaskNanos(attempt.windows);
+            > MIN_LATENESS_NANOS
+                + LATE_RATIO
+                    * run.predictElapsedNanos(attempt.windows).orElse(Double.POSITIVE_INFINITY);
   }
 }

@@ -9,6 +9,7 @@ final class MemoryAccount {
   private long usedBytes;
   private long standbyBytes;
   private long slotBytes;
+  private long mediumBytes;
   private long longBytes;
 
   /** {@code count} is 1 to add {@code placement}, and -1 to remove it. */
@@ -17,6 +18,7 @@ final class MemoryAccount {
     usedBytes += bytes;
     if (placement.usesSlot()) {
       slotBytes += bytes;
+      mediumBytes += placement.slotClass == SlotClass.MEDIUM ? bytes : 0;
       longBytes += placement.slotClass == SlotClass.LONG ? bytes : 0;
     }
   }
@@ -49,8 +51,19 @@ final class MemoryAccount {
     return getUsableBytes() + slotBytes;
   }
 
-  /** Returns whether a further long task would leave short ones a quarter of the tasks' memory. */
-  boolean admitsLongTask(FlowDescriptor flow) {
-    return longBytes == 0 || longBytes + flow.cost().memoryBytes() <= getMaxTaskBytes() / 4 * 3;
+  /**
+   * Returns whether a further task would leave a quarter of the tasks' memory to short tasks, and
+   * another to medium ones while there are any. The first task of a class may take it all.
+   */
+  boolean leavesShorterTasksMemory(FlowDescriptor flow, SlotClass slotClass) {
+    long bytes = flow.cost().memoryBytes();
+    long quarterBytes = getMaxTaskBytes() / 4;
+    boolean leavesShortPart = mediumBytes + longBytes + bytes <= 3 * quarterBytes;
+    boolean leavesMediumPart = mediumBytes == 0 || longBytes + bytes <= 2 * quarterBytes;
+    return switch (slotClass) {
+      case SHORT -> true;
+      case MEDIUM -> mediumBytes == 0 || leavesShortPart;
+      case LONG -> longBytes == 0 || (leavesShortPart && leavesMediumPart);
+    };
   }
 }

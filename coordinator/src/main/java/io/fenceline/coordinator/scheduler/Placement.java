@@ -6,7 +6,6 @@ import io.fenceline.coordinator.gate.Task;
 import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.protocol.gate.Assignment;
 import io.fenceline.protocol.gate.TaskKind;
-import io.fenceline.protocol.gate.TaskTimes;
 import org.jspecify.annotations.Nullable;
 
 /** A task on a worker: a reservation while its grant is in flight, or an attempt with its lease. */
@@ -28,8 +27,8 @@ final class Placement {
   boolean isReleasing;
   int hedgeCount;
 
-  /** The sum over its commits. A task that only verifies windows has none. */
-  @Nullable TaskTimes times;
+  /** The CPU time that it had used at its latest commit. */
+  long workNanos;
 
   /** Whether the attempt can be older than {@code startNanos}, as after a failover. */
   boolean isAdopted;
@@ -85,7 +84,7 @@ final class Placement {
         granted.windows(),
         granted.isPublished(),
         attemptIndex,
-        slotClass == SlotClass.LONG);
+        (long) run.burst.getWorkNanos());
   }
 
   void recordProgress(long newWorkUnitCount, long nowNanos) {
@@ -94,17 +93,6 @@ final class Placement {
       workUnitCount = newWorkUnitCount;
       lastProgressNanos = nowNanos;
     }
-  }
-
-  /**
-   * Returns the part of a completed attempt's time that a smaller task would have saved. Most of a
-   * long wait for input is for shared blocks, which are computed once. Staging and the commit each
-   * take about {@code grantNanos}.
-   */
-  double measureWorkNanos(long nowNanos, double grantNanos) {
-    return times == null
-        ? nowNanos - startNanos - 2 * grantNanos
-        : times.evaluationNanos() + Math.min(times.inputNanos(), times.evaluationNanos());
   }
 
   private void addUsage(int count) {

@@ -9,6 +9,7 @@ import io.fenceline.protocol.gate.RunSpec;
 import io.fenceline.protocol.gate.TaskKind;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.OptionalDouble;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -35,7 +36,9 @@ final class RunDemand {
   private List<WindowRange> pendingWindows = List.of();
   private @Nullable WindowSet unreservedWindows;
   private long unreservedWindowCount;
-  private boolean isCalibrated;
+
+  /** The largest ratio of elapsed time to estimated work in its completed tasks, or 0. */
+  private double elapsedScale;
 
   RunDemand(RunSpec spec, FairQueue queue, Burst burst, long sequence, long startNanos) {
     this.spec = spec;
@@ -87,9 +90,11 @@ final class RunDemand {
     return standbyReportNanos >= nowNanos - STANDBY_REPORT_TIMEOUT_NANOS;
   }
 
-  /** Returns whether a completed task has corrected its estimates. */
-  boolean isCalibrated() {
-    return isCalibrated;
+  /** Predicts a task's elapsed time from the run's completed tasks, if it has any. */
+  OptionalDouble predictElapsedNanos(WindowRange windows) {
+    return elapsedScale == 0
+        ? OptionalDouble.empty()
+        : OptionalDouble.of(elapsedScale * spec.flow().cost().estimateTaskNanos(windows));
   }
 
   double estimateTaskNanos(WindowRange windows) {
@@ -151,12 +156,13 @@ final class RunDemand {
     return placements.remove(placement);
   }
 
-  /** Corrects the cost estimates with the work of a completed range task. */
-  void recordCompletion(WindowRange windows, double workNanos) {
-    isCalibrated = true;
-    double ratio =
-        Math.max(1, workNanos) / Math.max(1, spec.flow().cost().estimateTaskNanos(windows));
-    queue.costScale.addSample(burst, ratio);
+  /** Corrects the cost estimates with a completed range task. */
+  void recordCompletion(Placement attempt, long elapsedNanos) {
+    double estimatedNanos = Math.max(1, spec.flow().cost().estimateTaskNanos(attempt.windows));
+    elapsedScale = Math.max(elapsedScale, elapsedNanos / estimatedNanos);
+    if (attempt.workNanos > 0) {
+      queue.costScale.addSample(burst, attempt.workNanos / estimatedNanos);
+    }
   }
 
   private void invalidateOtherRuns() {

@@ -20,7 +20,6 @@ import io.fenceline.core.GroupId;
 import io.fenceline.protocol.gate.RunId;
 import io.fenceline.protocol.gate.RunSpec;
 import io.fenceline.protocol.gate.TaskKind;
-import io.fenceline.protocol.gate.TaskTimes;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashMap;
@@ -220,9 +219,9 @@ final class ShardView {
       case PendingChanged(RunId runId, var windows) ->
           requireNonNull(runs.get(runId)).setPendingWindows(windows);
       case RunEnded(RunId runId) -> removeRun(requireNonNull(runs.remove(runId)));
-      case TaskMeasured(long taskId, TaskTimes times) ->
+      case TaskMeasured(long taskId, long workNanos) ->
           Optional.ofNullable(attemptsByTaskId.get(taskId))
-              .ifPresent(attempt -> attempt.times = times.addTimes(attempt.times));
+              .ifPresent(attempt -> attempt.workNanos = workNanos);
       case TaskChanged(Task task) -> putTask(task, nowNanos);
       case TaskRemoved(long taskId, boolean isCompleted) ->
           removeTask(taskId, isCompleted, nowNanos);
@@ -291,16 +290,7 @@ final class ShardView {
     }
     placement.detach();
     if (placement.kind == TaskKind.RANGE) {
-      // An attempt that ends without a commit may have spent all its time waiting for a failed
-      // node.
-      boolean hasCommitted = isCompleted || placement.times != null;
-      queue.addUsage(
-          placement.run,
-          nowNanos - placement.startNanos,
-          hasCommitted
-              ? Math.max(0, placement.measureWorkNanos(nowNanos, grantLatency.getNanos()))
-              : 0,
-          nowNanos);
+      queue.addUsage(placement.run, nowNanos - placement.startNanos, placement.workNanos, nowNanos);
     }
   }
 
@@ -308,8 +298,7 @@ final class ShardView {
     attempt.worker.recordCompletion(attempt);
     if (attempt.kind == TaskKind.RANGE && !attempt.isAdopted) {
       workers.slowStart.offerWarmUp(attempt, nowNanos, onDirective);
-      attempt.run.recordCompletion(
-          attempt.windows, attempt.measureWorkNanos(nowNanos, grantLatency.getNanos()));
+      attempt.run.recordCompletion(attempt, nowNanos - attempt.startNanos);
     }
   }
 }

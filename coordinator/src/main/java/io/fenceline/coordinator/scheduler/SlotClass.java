@@ -1,10 +1,22 @@
 package io.fenceline.coordinator.scheduler;
 
+import io.fenceline.protocol.gate.RunSpec;
+
 /**
- * A worker has its number of slots once for each class, so short tasks never wait for long ones.
- * The threads of long tasks get the CPU time that the others leave.
+ * A range of the CPU time that runs need. A worker has its number of slots once for each class, so
+ * a task never waits for the slot of a much larger run. The worker gives its cores to the smallest.
  */
 enum SlotClass {
   SHORT,
-  LONG
+  MEDIUM,
+  LONG;
+
+  private static final double MAX_MEDIUM_NANOS = 3 * RunSpec.MAX_SHORT_RUN_NANOS;
+
+  static SlotClass ofWork(double workNanos) {
+    if (workNanos <= RunSpec.MAX_SHORT_RUN_NANOS) {
+      return SHORT;
+    }
+    return workNanos <= MAX_MEDIUM_NANOS ? MEDIUM : LONG;
+  }
 }

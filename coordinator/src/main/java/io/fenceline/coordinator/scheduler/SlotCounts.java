@@ -1,5 +1,8 @@
 package io.fenceline.coordinator.scheduler;
 
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.Arrays;
+
 /** A number of slots of each {@link SlotClass}. Not thread-safe. */
 @SuppressWarnings("EnumOrdinal") // The ordinals are not stored.
 final class SlotCounts {
@@ -10,7 +13,16 @@ final class SlotCounts {
   }
 
   int getTotal() {
-    return getCount(SlotClass.SHORT) + getCount(SlotClass.LONG);
+    return Arrays.stream(counts).sum();
+  }
+
+  int getMaxCount() {
+    return Arrays.stream(counts).max().orElseThrow();
+  }
+
+  /** Returns a copy of the counts, by the ordinals of their classes. */
+  IntList toList() {
+    return IntList.of(counts.clone());
   }
 
   void addSlots(SlotClass slotClass, int count) {

@@ -33,7 +33,9 @@ final class SlowStart {
   /** About the time in which a busy host compiles a new process's code. */
   private static final long NEWCOMER_NANOS = 30 * Times.SECOND;
 
-  /** The start of each process that has recently joined warm workers. Short tasks avoid it. */
+  /**
+   * The start of each process that has recently joined warm workers. All but long tasks avoid it.
+   */
   private final Map<WorkerState, Long> startNanosByNewcomer = new LinkedHashMap<>();
 
   private final WorkerTier warm = new WorkerTier();
@@ -69,7 +71,7 @@ final class SlowStart {
   }
 
   boolean isAvoided(WorkerState worker, SlotClass slotClass) {
-    return slotClass == SlotClass.SHORT && startNanosByNewcomer.containsKey(worker);
+    return slotClass != SlotClass.LONG && startNanosByNewcomer.containsKey(worker);
   }
 
   /** Counts the slots of the usable tiers that tasks of {@code slotClass} do not avoid, if any. */

@@ -10,7 +10,7 @@ final class TaskSizer {
   /** A task this many times as long as its overhead is efficient, whatever its run. */
   private static final double EFFICIENT_OVERHEAD_RATIO = 4;
 
-  /** The latency that a unit of CPU time is worth, in a short burst and in a long one. */
+  /** The latency that a unit of CPU time is worth, in a short or medium burst and in a long one. */
   private static final double SHORT_CPU_WEIGHT = 0.25;
 
   private static final double LONG_CPU_WEIGHT = 1;

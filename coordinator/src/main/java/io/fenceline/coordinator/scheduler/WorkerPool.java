@@ -210,8 +210,7 @@ final class WorkerPool {
     FlowDescriptor flow = run.spec.flow();
     return worker.canRun(flow)
         && (!reservesShortMemory
-            || run.burst.getSlotClass() == SlotClass.SHORT
-            || worker.memory.admitsLongTask(flow));
+            || worker.memory.leavesShorterTasksMemory(flow, run.burst.getSlotClass()));
   }
 
   private @Nullable WorkerState chooseStreamWorker(FlowDescriptor flow, Task task) {

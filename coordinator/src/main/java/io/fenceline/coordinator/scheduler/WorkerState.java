@@ -221,9 +221,9 @@ final class WorkerState {
     return capacity;
   }
 
-  /** Returns the used slots of the busier class. */
+  /** Returns the used slots of the busiest class. */
   int getUsedSlotCount() {
-    return Math.max(usedSlots.getCount(SlotClass.SHORT), usedSlots.getCount(SlotClass.LONG));
+    return usedSlots.getMaxCount();
   }
 
   /** Returns the load of its slots, halfway through adding a task, and of its streams. */

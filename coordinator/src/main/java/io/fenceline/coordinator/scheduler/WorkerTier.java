@@ -3,6 +3,7 @@ package io.fenceline.coordinator.scheduler;
 import static java.util.Objects.requireNonNull;
 
 import io.fenceline.protocol.gate.WorkerCapacity;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -16,14 +17,10 @@ import java.util.Map;
 final class WorkerTier {
   /** A worker's state at its last change. */
   record Entry(
-      WorkerState worker,
-      double load,
-      int slotCount,
-      int shortSlotCount,
-      int longSlotCount,
-      int rollUpCount) {
+      WorkerState worker, double load, int slotCount, IntList usedSlotCounts, int rollUpCount) {
+    @SuppressWarnings("EnumOrdinal") // The ordinals are not stored.
     int countFreeSlots(SlotClass slotClass) {
-      return slotCount - (slotClass == SlotClass.SHORT ? shortSlotCount : longSlotCount);
+      return slotCount - usedSlotCounts.getInt(slotClass.ordinal());
     }
   }
 
@@ -59,8 +56,7 @@ final class WorkerTier {
             worker,
             worker.getLoad(),
             worker.getCapacity().slotCount(),
-            worker.usedSlots.getCount(SlotClass.SHORT),
-            worker.usedSlots.getCount(SlotClass.LONG),
+            worker.usedSlots.toList(),
             worker.getRollUpCount());
     Entry oldEntry = entries.put(worker, entry);
     if (entry.equals(oldEntry)) {

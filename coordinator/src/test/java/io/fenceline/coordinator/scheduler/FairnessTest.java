@@ -6,14 +6,19 @@ import io.fenceline.coordinator.gate.WindowSet;
 import io.fenceline.coordinator.gate.WorkProtocol.Grant;
 import io.fenceline.core.Times;
 import io.fenceline.core.schedule.WindowRange;
+import io.fenceline.core.trace.Phase;
+import io.fenceline.core.trace.PhaseTimes;
 import io.fenceline.protocol.gate.Assignment;
 import io.fenceline.protocol.gate.AttemptEvent;
 import io.fenceline.protocol.gate.CostEstimate;
 import io.fenceline.protocol.gate.RunId;
 import io.fenceline.protocol.gate.RunMode;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class FairnessTest {
   private final SchedulerFixture cluster = new SchedulerFixture();
@@ -46,6 +51,42 @@ class FairnessTest {
 
     assertThat(listTasks("light")).hasSize(8).noneMatch(Assignment::isLong);
     assertThat(cluster.listAssignments()).filteredOn(Assignment::isLong).hasSize(8);
+  }
+
+  @Test
+  void mediumRunGetsEverySlotWhileLongRunsHoldTheirs() {
+    cluster.addWorkers(2, 4);
+    cluster.submitBatch("heavy", 1_000_000);
+
+    cluster.submitBatch("light", 5_000);
+
+    assertThat(listTasks("heavy")).hasSize(8);
+    assertThat(listTasks("light")).hasSize(8).allMatch(task -> task.workNanos() == 5e9);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"EVALUATION, true", "PLUGIN, true", "CORES, false", "PAUSE, false", "INPUTS, false"})
+  void onlyCpuTimeMakesARunLong(Phase phase, boolean expectedIsLong) {
+    cluster.addWorkers(1, 1);
+    cluster.measureTask = _ -> new PhaseTimes(Map.of(phase, 4 * Times.SECOND));
+    cluster.submitBatch("alice", 2_000);
+
+    cluster.listAssignments().forEach(cluster::finishTask);
+
+    assertThat(listTasks("alice")).extracting(Assignment::isLong).containsExactly(expectedIsLong);
+  }
+
+  @Test
+  void smallRunStaysShortBesideItsOwnersLargeOnes() {
+    cluster.addWorkers(1, 1);
+    cluster.submitBatch("alice", 100_000);
+    RunId smallRun = cluster.submitBatch("alice", 5);
+    cluster.submitBatch("alice", 100_000);
+
+    assertThat(listTasks("alice"))
+        .filteredOn(task -> !task.isLong())
+        .extracting(task -> task.run().runId())
+        .containsExactly(smallRun);
   }
 
   @Test

@@ -7,7 +7,6 @@ import io.fenceline.protocol.gate.CostEstimate;
 import io.fenceline.protocol.gate.RunId;
 import io.fenceline.protocol.gate.RunMode;
 import io.fenceline.protocol.gate.RunState;
-import io.fenceline.protocol.gate.TaskTimes;
 import io.fenceline.protocol.lease.Lease;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -77,7 +76,7 @@ final class LoadModel {
   LoadModel(long seed, double rateFactor) {
     random = new SplittableRandom(seed);
     fixture.addWorkers(4, 8);
-    fixture.measureTask = task -> new TaskTimes(0, (long) computeTaskNanos(task), 0);
+    fixture.measureTask = task -> SchedulerFixture.createWork((long) computeTaskNanos(task));
     for (; step < ARRIVAL_STEP_COUNT || !runs.isEmpty(); step++) {
       for (RunClass runClass : RunClass.values()) {
         if (step < ARRIVAL_STEP_COUNT

@@ -5,12 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.fenceline.core.NodeId;
 import io.fenceline.core.Times;
 import io.fenceline.core.schedule.WindowRange;
+import io.fenceline.core.trace.Phase;
 import io.fenceline.protocol.gate.Assignment;
 import io.fenceline.protocol.gate.CostEstimate;
 import io.fenceline.protocol.gate.RunId;
 import io.fenceline.protocol.gate.RunMode;
 import io.fenceline.protocol.gate.TaskKind;
-import io.fenceline.protocol.gate.TaskTimes;
 import io.fenceline.protocol.gate.WorkerCapacity;
 import java.time.Duration;
 import java.util.HashSet;
@@ -20,6 +20,7 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class PlacementTest {
   private static final CostEstimate MILLISECOND_WINDOWS = new CostEstimate(0, Times.MILLISECOND, 0);
@@ -134,7 +135,8 @@ class PlacementTest {
   void earlierRunsCorrectEstimateOfNewRun() {
     cluster.addWorkers(4, 3);
     cluster.measureTask =
-        task -> new TaskTimes(0, task.windows().getWindowCount() * 10 * Times.MILLISECOND, 0);
+        task ->
+            SchedulerFixture.createWork(task.windows().getWindowCount() * 10 * Times.MILLISECOND);
     for (int index = 0; index < 30; index++) {
       cluster.submitBatch("alice", 10);
       cluster.listAssignments().forEach(cluster::finishTask);
@@ -145,12 +147,14 @@ class PlacementTest {
     assertThat(cluster.listAssignments()).hasSize(5);
   }
 
-  @Test
-  void sweepRunsStayWholeAlthoughTheirTasksWaitForInput() {
+  @ParameterizedTest
+  @EnumSource(names = {"INPUTS", "CORES", "THROTTLE", "PAUSE"})
+  void sweepRunsStayWholeAlthoughTheirTasksWait(Phase phase) {
     cluster.addWorkers(2, 2);
     cluster.measureTask =
         task ->
-            new TaskTimes(3 * Times.SECOND, task.windows().getWindowCount() * Times.MILLISECOND, 0);
+            SchedulerFixture.createWork(task.windows().getWindowCount() * Times.MILLISECOND)
+                .addNanos(phase, 3 * Times.SECOND);
     for (int index = 0; index < 50; index++) {
       cluster.submitBatch("alice", 100);
     }
@@ -260,7 +264,7 @@ class PlacementTest {
   void shortRunOvertakesOwnersLongRun() {
     cluster.addWorkers(1, 1);
     cluster.submitBatch("alice", 100_000);
-    RunId shortRun = cluster.submitBatch("alice", 5);
+    RunId shortRun = cluster.submitBatch("alice", 30_000);
     cluster.advanceMillis(500);
 
     cluster.finishTask(cluster.listAssignments().getFirst());

@@ -8,8 +8,11 @@ import io.fenceline.core.GroupId;
 import io.fenceline.core.NodeId;
 import io.fenceline.core.Times;
 import io.fenceline.core.schedule.WindowRange;
+import io.fenceline.core.trace.Phase;
+import io.fenceline.core.trace.PhaseTimes;
 import io.fenceline.protocol.gate.Assignment;
 import io.fenceline.protocol.gate.AttemptEvent;
+import io.fenceline.protocol.gate.AttemptTrace;
 import io.fenceline.protocol.gate.CostEstimate;
 import io.fenceline.protocol.gate.FlowDescriptor;
 import io.fenceline.protocol.gate.GateCommand.CommitOutput;
@@ -22,7 +25,6 @@ import io.fenceline.protocol.gate.SchedulerRequest.AttemptProgress;
 import io.fenceline.protocol.gate.SchedulerRequest.Directives;
 import io.fenceline.protocol.gate.SchedulerRequest.PollDirectives;
 import io.fenceline.protocol.gate.SchedulerRequest.ReportProgress;
-import io.fenceline.protocol.gate.TaskTimes;
 import io.fenceline.protocol.gate.WorkerCapacity;
 import io.fenceline.protocol.lease.Lease;
 import io.fenceline.protocol.lease.RenewLeases;
@@ -81,14 +83,17 @@ final class SchedulerFixture {
       List.of(new GateFixture(GroupId.ofGateShard(0)), new GateFixture(GroupId.ofGateShard(1)));
   final List<Worker> workers = new ArrayList<>();
   Scheduler scheduler;
-  Function<Assignment, TaskTimes> measureTask =
-      task ->
-          new TaskTimes(0, (long) task.run().flow().cost().estimateTaskNanos(task.windows()), 0);
+  Function<Assignment, PhaseTimes> measureTask =
+      task -> createWork((long) task.run().flow().cost().estimateTaskNanos(task.windows()));
   Duration grantLatency = Duration.ZERO;
   private int runCount;
 
   SchedulerFixture() {
     replaceScheduler();
+  }
+
+  static PhaseTimes createWork(long cpuNanos) {
+    return new PhaseTimes(Map.of(Phase.EVALUATION, cpuNanos));
   }
 
   void replaceScheduler() {
@@ -189,7 +194,9 @@ final class SchedulerFixture {
     long end = assignment.windows().end();
     CommitOutput commit =
         GateFixture.createCommit(lease, start, end, "windows " + start + " " + end);
-    shard.call(new CommitOutput(lease, commit.parts(), measureTask.apply(assignment), null));
+    shard.call(
+        new CommitOutput(
+            lease, commit.parts(), null, new AttemptTrace(measureTask.apply(assignment), 0)));
     workers.forEach(worker -> worker.assignments.remove(lease));
     exchangeMessages();
   }

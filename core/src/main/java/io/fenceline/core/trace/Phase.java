@@ -21,6 +21,8 @@ public enum Phase {
   CORES,
   /** CPU time. */
   EVALUATION,
+  /** Waiting for the process that runs a user's operator. */
+  PLUGIN,
   /** Blocked outside any span: by a garbage collection, a page fault, a lock or a signal. */
   PAUSE,
   /** Waiting for stores, except for their disks. */

@@ -20,6 +20,11 @@ public record PhaseTimes(Map<Phase, Long> nanosByPhase) {
     return nanosByPhase.getOrDefault(phase, 0L);
   }
 
+  /** Returns the time spent computing, which contention for cores does not lengthen. */
+  public long getWorkNanos() {
+    return getNanos(Phase.EVALUATION) + getNanos(Phase.PLUGIN);
+  }
+
   public long sumNanos() {
     return nanosByPhase.values().stream().mapToLong(Long::longValue).sum();
   }

@@ -9,7 +9,7 @@ import io.fenceline.protocol.lease.Lease;
  * @param windows the task's unfinished windows, which the attempt must publish in order
  * @param isPublished whether all of them were published at the grant, so that none needs staging
  * @param attemptIndex the number of consecutive attempts that ended without progress
- * @param isLong whether it belongs to a long run or to a sweep, and so yields the CPU to others
+ * @param workNanos the CPU time that its run or sweep needs. Smaller runs get cores first
  */
 public record Assignment(
     Lease lease,
@@ -18,7 +18,7 @@ public record Assignment(
     WindowRange windows,
     boolean isPublished,
     int attemptIndex,
-    boolean isLong) {
+    long workNanos) {
   public Assignment(
       Lease lease,
       TaskKind kind,
@@ -26,6 +26,11 @@ public record Assignment(
       WindowRange windows,
       boolean isPublished,
       int attemptIndex) {
-    this(lease, kind, run, windows, isPublished, attemptIndex, false);
+    this(lease, kind, run, windows, isPublished, attemptIndex, 0);
+  }
+
+  /** Returns whether it gets only the cores that streams and short runs leave. */
+  public boolean isLong() {
+    return workNanos > RunSpec.MAX_SHORT_RUN_NANOS;
   }
 }

@@ -78,11 +78,6 @@ public record RunSpec(
     return mode == RunMode.LIVE || (mode == RunMode.REPLAY && replaySpeed > 0);
   }
 
-  /** Returns whether its work takes seconds, so that workers let shorter runs go first. */
-  public boolean isLong() {
-    return !isStream() && estimateWorkNanos() > MAX_SHORT_RUN_NANOS;
-  }
-
   /** Estimates the CPU time of a run that is not a stream. */
   public double estimateWorkNanos() {
     return flow.cost().estimateTaskNanos(windows) + flow.cost().estimateBucketNanos(windows);

@@ -215,7 +215,7 @@ public final class BarLoader {
     if (task.getRun().mode() == RunMode.LIVE && windowCount < MAX_URGENT_WINDOW_COUNT) {
       return BlockPriority.LOCAL;
     }
-    if (task.getRun().isLong()) {
+    if (task.isLong()) {
       return task.isRecovering() ? BlockPriority.LONG_RETRY : BlockPriority.LONG;
     }
     return task.isRecovering() ? BlockPriority.URGENT : BlockPriority.BATCH;

@@ -31,7 +31,8 @@ class TaskThreadsTest {
             null,
             null);
     var assignment =
-        new Assignment(null, TaskKind.RANGE, run, windows, false, attemptIndex, isLong);
+        new Assignment(
+            null, TaskKind.RANGE, run, windows, false, attemptIndex, isLong ? Long.MAX_VALUE : 0);
 
     try (var threads = new TaskThreads()) {
       assertThat(
