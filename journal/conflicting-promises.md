@@ -1,6 +1,6 @@
 # Promises that no system can keep together
 
-Three statements of the guarantees of 0.4.0 contradicted other pages of its manual. In each case, no system can meet both, so the guarantees now state the limit and the README lists it.
+Three statements of the guarantees of 0.4.0 contradicted other pages of its manual. In each case, no system can meet both, so the guarantees now state the limit and the [known issues](../docs/known-issues.md#scope-of-the-guarantees) list it.
 
 ## An imported row keeps its file's known time
 
