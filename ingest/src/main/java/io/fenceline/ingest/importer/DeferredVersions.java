@@ -1,5 +1,9 @@
 package io.fenceline.ingest.importer;
 
+import java.util.Optional;
+import io.fenceline.core.Times;
+import java.util.TreeMap;
+import java.util.NavigableMap;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -18,9 +22,11 @@ import org.jspecify.annotations.Nullable;
  * and not the source times that order the versions. Not thread-safe.
  */
 final class DeferredVersions {
+  private static final long MICROSECOND = 1_000;
+
   private record Group(List<RowVersion> versions, Set<Long> sourceTimes) {}
 
-  private final Map<Long, Group> groupsByKnownTime = new HashMap<>();
+  private final NavigableMap<Long, Group> groupsByKnownTime = new TreeMap<>();
   private final Set<RowVersion> selectedVersions =
       Collections.newSetFromMap(new IdentityHashMap<>(0));
 
@@ -41,7 +47,11 @@ final class DeferredVersions {
   RowVersion restoreSourceTime(RowVersion row, BitSet ignoredColumns, @Nullable RowVersion tied) {
     Group group = groupsByKnownTime.get(row.sourceKnownTime());
     if (group == null) {
-      return row;
+      return tied != null
+          ? row
+          : selectRoundedVersion(row, ignoredColumns)
+              .map(original -> row.setSourceKnownTime(original.sourceKnownTime()))
+              .orElse(row);
     }
     RowVersion original = group.versions().getFirst();
     if (tied != null || group.sourceTimes().size() > 1) {
@@ -56,5 +66,21 @@ final class DeferredVersions {
       selectedVersions.add(original);
     }
     return row.setSourceKnownTime(original.sourceKnownTime());
+  }
+
+  /** Finds an equal version whose stored time rounds to the row's micro- or millisecond. */
+  private Optional<RowVersion> selectRoundedVersion(RowVersion row, BitSet ignoredColumns) {
+    long time = row.sourceKnownTime();
+    long unit = time % Times.MILLISECOND == 0 ? Times.MILLISECOND : MICROSECOND;
+    if (time % unit != 0) {
+      return Optional.empty();
+    }
+    Optional<RowVersion> original =
+        groupsByKnownTime.subMap(time - unit / 2, time + unit).values().stream()
+            .flatMap(group -> group.versions().stream())
+            .filter(each -> each.hasEqualContent(row, ignoredColumns))
+            .min(Comparator.comparing(selectedVersions::contains));
+    original.ifPresent(selectedVersions::add);
+    return original;
   }
 }

@@ -95,7 +95,11 @@ final class ImportFixture {
   }
 
   ImportFixture withDeferral(long earliestSeconds) {
-    deferral = new Deferral(0, earliestSeconds * Times.SECOND);
+    return withDeferral(new Deferral(0, earliestSeconds * Times.SECOND));
+  }
+
+  ImportFixture withDeferral(Deferral newDeferral) {
+    deferral = newDeferral;
     return this;
   }
 

@@ -1,5 +1,7 @@
 package io.fenceline.ingest.importer;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -297,6 +299,21 @@ class RepeatRulesTest {
 
     assertThat(fixture.withDeferral(30).importText(export)).isEmpty();
     assertThat(fixture.withBackfill().importText(export)).isEmpty();
+  }
+
+  /** Polars and DuckDB keep microseconds, and JavaScript milliseconds. */
+  @ParameterizedTest
+  @ValueSource(strings = {"10.123456", "10.123457", "10.123"})
+  void skipsTheExportOfDeferredRowsWithRoundedTimes(String knownTime) {
+    fixture
+        .withRepeats(Repeats.REVISIONS)
+        .withDeferral(new Deferral(0, 10_123_456_789L))
+        .importText(CLOSE + "B,1,2,998\nB,1,3,999");
+    fixture.withDeferral(20).importText(CLOSE + "B,1,4,101");
+    String export = HEADER + "record_id,close\nB,1,%1$s,0,998\nB,1,%1$s,0,999".formatted(knownTime);
+
+    assertThat(fixture.withDeferral(30).importText(export)).isEmpty();
+    assertThat(fixture.importText(CLOSE + "B,1,10.125,999")).hasSize(1);
   }
 
   @Test
