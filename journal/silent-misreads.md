@@ -28,6 +28,15 @@ The rules above judge one sample, so five cases stayed silent. Their 12 test cas
 | Quoted prices in the export's layout became strings | The layout includes the spelling of the event time, and amounts get a note | Refusing them would break the rule that every export imports without flags |
 | `t.p` in a flow read the column `P` | Language version 5 shares the importer's rule for names of one letter | |
 
+## Found by an independent tester
+
+A model imported 81 variants of these files, and sent 996 random exports through a round trip. Two variants were misread.
+
+| Misread | Rule | Rejected options |
+|---|---|---|
+| Dates beside full timestamps, such as `2024-01-02 09:30:00`, gave trades at midnight | Refused if most timestamps are on their rows' dates, and the file has no known times | Refusing any timestamp would stop files with an expiry or a download time |
+| `9.22337E+18`, as a spreadsheet or `%g` writes the limit of int64, became a price | The 64-bit limits have the tolerance of the float limits | `2.14748E+09` stays a number, because real amounts have that size |
+
 ## What cannot be fixed
 
 In each case two valid inputs with different meanings have the same bytes.

@@ -1,19 +1,17 @@
 package io.fenceline.ingest.importer;
 
-import java.util.Optional;
 import io.fenceline.core.Times;
-import java.util.TreeMap;
-import java.util.NavigableMap;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 

@@ -3,6 +3,7 @@ package io.fenceline.ingest.mapping;
 import io.fenceline.client.ingest.ReadOptions;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
+import io.fenceline.core.Times;
 import io.fenceline.ingest.table.SourceChunk;
 import io.fenceline.ingest.table.SourceFile;
 import io.fenceline.ingest.table.TableReader;
@@ -11,6 +12,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -32,6 +34,8 @@ public final class TimeOfDayCheck {
       Pattern.compile(
           "\\d{1,2}:\\d\\d.*|\\d{3,}+(\\.\\d++(E\\d++)?)?|\\d\\.\\d++E\\d++|\\d\\d?\\.\\d\\d\\.\\d\\d.*");
 
+  private static final Pattern TIMESTAMP =
+      Pattern.compile("(\\d{4}-\\d\\d-\\d\\d)[T ](\\d\\d?:[\\d:.]++).*");
   private static final Pattern HOUR = Pattern.compile("([01]?\\d|2[0-4])(\\.0)?");
   private static final Pattern TIME_NAME =
       Pattern.compile(
@@ -47,13 +51,8 @@ public final class TimeOfDayCheck {
       TimeRules rules, ColumnMapping mapping, SourceChunk chunk, Collection<Integer> indexes) {
     findEventDates(rules, mapping, chunk)
         .ifPresent(dates ->
-            indexes.stream()
-                .map(index -> ColumnCells.decode(mapping, chunk, index))
-                .filter(cells -> hasTimesOfDay(cells, dates.name()))
-                .findFirst()
-                .ifPresent(cells -> {
-                  throw createError(dates, cells.name());
-                }));
+            indexes.forEach(index ->
+                checkColumn(rules, mapping, dates, ColumnCells.decode(mapping, chunk, index))));
   }
 
   /** Returns the value columns that are checked again, because they have only zeros and nulls. */
@@ -90,22 +89,57 @@ public final class TimeOfDayCheck {
     for (int index = 0; dates.isPresent() && index < mapping.names().size(); index++) {
       String letters = extractLetters(mapping.names().get(index));
       if (!selectedIndexes.contains(index)
-          && (POSSIBLE_TIME_NAME.matcher(letters).find() || TIME_NAME.matcher(letters).matches())
-          && readsTimesOfDay(rules.getOptions(), file, mapping, index, dates.get().name())) {
-        throw createError(dates.get(), mapping.names().get(index));
+          && (POSSIBLE_TIME_NAME.matcher(letters).find() || TIME_NAME.matcher(letters).matches())) {
+        readColumn(rules.getOptions(), file, mapping, index)
+            .ifPresent(cells -> checkColumn(rules, mapping, dates.get(), cells));
       }
     }
   }
 
-  private static boolean readsTimesOfDay(
-      ReadOptions options, SourceFile file, ColumnMapping mapping, int index, String dateName) {
+  private static Optional<ColumnCells> readColumn(
+      ReadOptions options, SourceFile file, ColumnMapping mapping, int index) {
     try (TableReader table = TableReader.open(file, options, mapping.names())) {
-      SourceChunk chunk = table.readChunk(List.of(index));
-      return chunk != null && hasTimesOfDay(ColumnCells.decode(mapping, chunk, index), dateName);
+      return Optional.ofNullable(table.readChunk(List.of(index)))
+          .map(chunk -> ColumnCells.decode(mapping, chunk, index));
     } catch (FencelineException e) {
       // --columns is the remedy for a column that cannot be read.
+      return Optional.empty();
+    }
+  }
+
+  private static void checkColumn(
+      TimeRules rules, ColumnMapping mapping, ColumnCells dates, ColumnCells cells) {
+    if (hasTimesOfDay(cells, dates.name())) {
+      throw createError(
+          dates,
+          cells.name(),
+          "Join them with --event-time %s,%s".formatted(dates.name(), cells.name()));
+    }
+    // Beside its own known time, a date is often meant as the event's time.
+    if (mapping.knownTimeIndexes().isEmpty() && hasTimestampsOfDates(rules, dates, cells)) {
+      throw createError(dates, cells.name(), "Use it with --event-time " + cells.name());
+    }
+  }
+
+  /** Tells whether most of the cells are times after midnight on their rows' event dates. */
+  private static boolean hasTimestampsOfDates(
+      TimeRules rules, ColumnCells dates, ColumnCells cells) {
+    if (listNonZeroTexts(cells).limit(1).noneMatch(TIMESTAMP.asMatchPredicate())) {
       return false;
     }
+    long[] midnights = rules.getEventConverter().convertTimes(dates);
+    int rowCount = Math.min(dates.chunk().rowCount(), cells.chunk().rowCount());
+    long matchCount =
+        IntStream.range(0, rowCount)
+            .filter(row -> {
+              Matcher timestamp = TIMESTAMP.matcher(String.valueOf(cells.column().getText(row)));
+              // The local noon is on the same date in UTC.
+              return timestamp.matches()
+                  && !timestamp.group(2).matches("[0:.]*")
+                  && Times.format(midnights[row] + Times.DAY / 2).startsWith(timestamp.group(1));
+            })
+            .count();
+    return 2 * matchCount > rowCount;
   }
 
   /** Returns the event times if they are all dates or midnights that no option explains. */
@@ -151,13 +185,13 @@ public final class TimeOfDayCheck {
         .limit(MAX_SAMPLE_COUNT);
   }
 
-  private static FencelineException createError(ColumnCells dates, String timeName) {
+  private static FencelineException createError(ColumnCells dates, String timeName, String remedy) {
     return dates.createError(
         ErrorCode.INVALID_INPUT,
         0,
-        ("is only a date, and column '%s' has the time of day. Join them with --event-time %s,%s"
-                + " (and --time-format, unless they are ISO-8601), or pass --event-time-shift 0s to date every row at midnight")
-            .formatted(timeName, dates.name(), timeName));
+        ("is only a date, and column '%s' has the time of day. %s"
+                + " (and --time-format, unless the times are ISO-8601), or pass --event-time-shift 0s to date every row at midnight")
+            .formatted(timeName, remedy));
   }
 
   private static String extractLetters(String name) {

@@ -5,6 +5,7 @@ import io.fenceline.core.record.ColumnType;
 import io.fenceline.core.record.ValueColumn;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 
 /** Finds the limits of number types, which vendors write in place of a missing value. */
@@ -19,7 +20,7 @@ final class TypeLimits {
   /** The limit of int64 as a fixed-point price with nine decimals. */
   private static final double SCALED_LONG_LIMIT = 9223372036.854776;
 
-  /** Text gives the limit of a float type with six or more digits. */
+  /** Text gives a limit as a float with six or more digits. */
   private static final double FLOAT_TOLERANCE = 1e-5;
 
   private TypeLimits() {}
@@ -79,12 +80,10 @@ final class TypeLimits {
       return value == Long.MAX_VALUE || value <= -Long.MAX_VALUE;
     }
     double magnitude = getMagnitude(numbers, row);
-    return magnitude == 0x1p63
-        || magnitude == 0x1p64
-        || magnitude == SCALED_LONG_LIMIT
-        || (magnitude > 0x1p127
-            && (Math.abs(magnitude / Float.MAX_VALUE - 1) < FLOAT_TOLERANCE
-                || Math.abs(magnitude / Double.MAX_VALUE - 1) < FLOAT_TOLERANCE));
+    return magnitude == SCALED_LONG_LIMIT
+        || (magnitude > 0x1p62
+            && DoubleStream.of(0x1p63, 0x1p64, Float.MAX_VALUE, Double.MAX_VALUE)
+                .anyMatch(limit -> Math.abs(magnitude / limit - 1) < FLOAT_TOLERANCE));
   }
 
   private static boolean isIntLimit(ValueColumn numbers, int row) {

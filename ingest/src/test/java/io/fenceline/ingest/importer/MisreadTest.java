@@ -93,7 +93,31 @@ class MisreadTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"ratio, 1:10", "lead_time, 120", "time_to_expiry, 365", "clock, 00:00:00"})
+  @ValueSource(strings = {"2024-01-02 09:30:00", "2024-01-02T14:30:00.25Z"})
+  void refusesDatesBesideTimestampsOfThoseDays(String timestamp) {
+    String text = "symbol,date,stamp,price\nA,2024-01-02,%s,1".formatted(timestamp);
+
+    for (String options : List.of("", ", 'columns': ['price']")) {
+      assertThatThrownBy(() -> createFixture(options).importText(text))
+          .hasMessageContaining("--event-time stamp");
+    }
+    assertThat(
+            createFixture("")
+                .withOptions("'event_time': 'stamp', 'timezone': 'UTC'")
+                .importText(text))
+        .hasSize(1);
+    assertThat(createFixture(", 'event_time_shift': '0s'").importText(text)).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "ratio, 1:10",
+    "lead_time, 120",
+    "time_to_expiry, 365",
+    "clock, 00:00:00",
+    "expiry, 2024-03-15 16:00:00",
+    "ex_date, 2024-01-02 00:00:00"
+  })
   void acceptsDatesBesideOtherValues(String name, String value) {
     assertThat(
             createFixture("").importText("symbol,date,%s\nA,2024-01-02,%s".formatted(name, value)))
@@ -155,6 +179,9 @@ class MisreadTest {
             "-2147483648",
             "4294967295",
             "1.7976931348623157E308",
+            "9.22337E+18",
+            "-9.22337203685478E+18",
+            "1.84467e+19",
             "3.402823e+38")) {
       String text = template.formatted(limit).replace('\'', '"');
 
