@@ -6,6 +6,7 @@ The manual in `docs/` describes the current design, and has the current figures.
 
 ## Evaluation
 
+- [One fit for all slopes of a regression](shared-slopes.md)
 - [Fragments and shared columns](shared-columns.md)
 - [Where an interactive run's time goes](interactive-runs.md)
 - [Keeping long runs from short ones](long-runs.md)

@@ -6,25 +6,34 @@ import io.fenceline.flow.kernel.CrossSectionKernel.Statistic;
 import io.fenceline.flow.kernel.CrossSectionKernel.Transform;
 import io.fenceline.flow.kernel.Nulls;
 import io.fenceline.flow.kernel.Rows;
+import io.fenceline.flow.kernel.SlopeKernel;
 import io.fenceline.flow.plan.Node;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
 
 /** Applies a cross-sectional kernel to each group of one bar. */
 class CrossSectionState extends GroupedState {
   private final CrossSectionKernel kernel;
   private final BitSet revisedGroups = new BitSet();
+  private final @Nullable SharedSlopes sharedSlopes;
 
   CrossSectionState(NodeSpec spec, Node.CrossSection node, CrossSectionKernel kernel) {
     super(spec, node);
     this.kernel = kernel;
+    sharedSlopes =
+        kernel instanceof SlopeKernel slope
+            ? context.sharedSlopes.computeIfAbsent(
+                new SharedSlopes.Key(slope.fitter(), spec.arguments(), isGrouped),
+                _ -> new SharedSlopes())
+            : null;
   }
 
   @Override
   void computeRow(long bar, double[] result) {
     double[][] rows = updateMembers(bar);
     if (!isGrouped && kernel instanceof Statistic statistic) {
-      Rows.fillValues(result, computeStatistic(statistic, members.gatherAllValues()));
+      Rows.fillValues(result, computeStatistic(statistic, bar, null));
     } else if (!isGrouped && kernel instanceof Fit fit) {
       applyFitToRows(fit, rows, result);
     } else {
@@ -57,7 +66,7 @@ class CrossSectionState extends GroupedState {
         group = revisedGroups.nextSetBit(group + 1)) {
       IntArrayList slots = getGroupSlots(group);
       if (kernel instanceof Statistic statistic) {
-        reviseStatistic(bar, slots, computeStatistic(statistic, members.gatherValues(slots)));
+        reviseStatistic(bar, slots, computeStatistic(statistic, bar, slots));
       } else {
         fillSlots(slots, Double.NaN, values);
         computeGroup(bar, group, values);
@@ -93,28 +102,50 @@ class CrossSectionState extends GroupedState {
   /** Writes the values of one group to {@code result}, in which its slots are null. */
   void computeGroup(long bar, int group, double[] result) {
     IntArrayList slots = getGroupSlots(group);
+    if (kernel instanceof Statistic statistic) {
+      if (!slots.isEmpty()) {
+        fillSlots(slots, computeStatistic(statistic, bar, slots), result);
+      }
+      return;
+    }
     double[][] values = members.gatherValues(slots);
     int count = members.getCount();
     if (count == 0) {
       return;
     }
     double[] transformed = context.memberSelection.allocateRow();
-    switch (kernel) {
-      case Statistic statistic -> {
-        fillSlots(slots, computeStatistic(statistic, values), result);
-        return;
-      }
-      case Transform transform -> transform.apply(values, transformed, count);
-      case Fit fit ->
-          fit.fitFunction(copyValues(values, count), count).apply(values, transformed, count);
+    if (kernel instanceof Fit fit) {
+      fit.fitFunction(copyValues(values, count), count).apply(values, transformed, count);
+    } else {
+      ((Transform) kernel).apply(values, transformed, count);
     }
     Rows.scatterValues(transformed, members.getSlots(), 0, result, count);
   }
 
-  private double computeStatistic(Statistic statistic, double[][] values) {
+  /** {@code slots} are those of a group that has a key, or null for all keys. */
+  private double computeStatistic(Statistic statistic, long bar, @Nullable IntArrayList slots) {
+    if (sharedSlopes != null && statistic instanceof SlopeKernel(var fitter, int position)) {
+      double[] slopes =
+          sharedSlopes.getSlopes(
+              bar, slots == null ? -1 : slots.getInt(0), () -> computeSlopes(fitter, slots));
+      return slopes.length == 0 ? Double.NaN : Nulls.toFiniteOrNull(slopes[position - 1]);
+    }
+    double[][] values = gatherMembers(slots);
     return members.getCount() == 0
         ? Double.NaN
         : Nulls.toFiniteOrNull(statistic.computeValue(values, members.getCount()));
+  }
+
+  /** Returns no slopes if there is no member. */
+  private double[] computeSlopes(SlopeKernel.Fitter fitter, @Nullable IntArrayList slots) {
+    double[][] values = gatherMembers(slots);
+    return members.getCount() == 0
+        ? new double[0]
+        : fitter.computeSlopes(values, members.getCount());
+  }
+
+  private double[][] gatherMembers(@Nullable IntArrayList slots) {
+    return slots == null ? members.gatherAllValues() : members.gatherValues(slots);
   }
 
   private static void fillSlots(IntArrayList slots, double value, double[] row) {

@@ -3,6 +3,8 @@ package io.fenceline.engine.graph;
 import io.fenceline.core.schedule.Schedule;
 import io.fenceline.engine.bars.BarSource;
 import io.fenceline.flow.kernel.IndexSorter;
+import java.util.HashMap;
+import java.util.Map;
 
 /** What the nodes of one {@link NodeGraph} share. Not thread-safe. */
 final class GraphContext {
@@ -25,6 +27,7 @@ final class GraphContext {
   final CellList cells = new CellList();
   final ActiveSlots activeSlots = new ActiveSlots();
   final UsedSlots usedSlots = new UsedSlots();
+  final Map<SharedSlopes.Key, SharedSlopes> sharedSlopes = new HashMap<>();
 
   GraphContext(Schedule schedule, BarSource source) {
     this.schedule = schedule;
@@ -43,6 +46,10 @@ final class GraphContext {
     keySelection.setWidth(keys.getWidth());
     memberSelection.setWidth(keys.getWidth());
     return true;
+  }
+
+  void clearSharedSlopes() {
+    sharedSlopes.values().forEach(SharedSlopes::clear);
   }
 
   void releaseRows() {

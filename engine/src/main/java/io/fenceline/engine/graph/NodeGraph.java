@@ -226,7 +226,7 @@ public final class NodeGraph {
   /**
    * Each new bar passes through all nodes, so that a row is read while it is still in the cache.
    */
-  private static void runStep(List<NodeState> states, long step, long windowBar) {
+  private void runStep(List<NodeState> states, long step, long windowBar) {
     long firstNewBar = step;
     for (NodeState state : states) {
       state.startStep(step, windowBar);
@@ -236,6 +236,7 @@ public final class NodeGraph {
       for (NodeState state : states) {
         state.appendBarIfNew(bar);
       }
+      context.clearSharedSlopes();
     }
   }
 

@@ -51,18 +51,12 @@ public final class CrossSectionKernels {
     };
   }
 
-  public static Statistic createSlope(Options options) {
-    var model = Regression.Model.of(options);
-    int position = options.getInt("i");
-    return (members, count) -> fitRegression(model, members, count).getSlope(position);
-  }
-
   public static Fit createResidual(Options options) {
     var model = Regression.Model.of(options);
     return (members, count) -> fitRegression(model, members, count)::computeResiduals;
   }
 
-  private static Regression fitRegression(Regression.Model model, double[][] members, int count) {
+  static Regression fitRegression(Regression.Model model, double[][] members, int count) {
     var moments = new Moments(members.length);
     return new Regression(
         model,

@@ -107,8 +107,13 @@ public final class Regression {
   }
 
   /** Returns the first sample's slope at {@code position}, from 1. */
-  public double getSlope(int position) {
+  private double getSlope(int position) {
     return slopes[position - 1][0];
+  }
+
+  /** Returns the first sample's slopes. */
+  double[] getSlopes() {
+    return Arrays.stream(slopes).mapToDouble(row -> row[0]).toArray();
   }
 
   /** Returns each sample's slope at {@code position}, from 1, or its intercept for 0. */

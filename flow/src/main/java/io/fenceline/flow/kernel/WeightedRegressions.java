@@ -10,12 +10,6 @@ import java.util.Arrays;
 public final class WeightedRegressions {
   private WeightedRegressions() {}
 
-  public static CrossSectionKernel.Statistic createSlope(Options options) {
-    var model = Regression.Model.of(options);
-    int position = options.getInt("i");
-    return (members, count) -> fitRegression(model, members, count).getSlope(position);
-  }
-
   public static CrossSectionKernel.Fit createResidual(Options options) {
     var model = Regression.Model.of(options);
     return (members, memberCount) -> {
@@ -30,7 +24,7 @@ public final class WeightedRegressions {
     };
   }
 
-  private static Regression fitRegression(Regression.Model model, double[][] members, int count) {
+  static Regression fitRegression(Regression.Model model, double[][] members, int count) {
     double[] weights = members[members.length - 1];
     double maxWeight = Math.max(0, weights[findMaxIndex(weights, count)]);
     for (int index = 0; index < count; index++) {

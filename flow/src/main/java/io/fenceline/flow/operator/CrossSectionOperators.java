@@ -4,6 +4,7 @@ import io.fenceline.flow.kernel.CrossSectionKernel;
 import io.fenceline.flow.kernel.CrossSectionKernels;
 import io.fenceline.flow.kernel.MomentStatistic;
 import io.fenceline.flow.kernel.RankKernel;
+import io.fenceline.flow.kernel.SlopeKernel;
 import io.fenceline.flow.kernel.TopKernel;
 import io.fenceline.flow.kernel.WeightedRegressions;
 import java.util.List;
@@ -38,10 +39,7 @@ final class CrossSectionOperators {
               .since(LanguageVersion.V2)
               .kernel(_ -> CrossSectionKernels.createMomentStatistic(MomentStatistic.CORRELATION)),
           defineStatistic("cs_slope", "Slope i, from 1, of the regression of y on the x.", "y")
-              .kernel(options ->
-                  options.contains("weight")
-                      ? WeightedRegressions.createSlope(options)
-                      : CrossSectionKernels.createSlope(options))
+              .kernel(SlopeKernel::of)
               .parameters(Parameter.REGRESSORS, Parameter.listPosition("i", 1))
               .parameters(Parameter.INTERCEPT, Parameter.RIDGE, Parameter.WEIGHT),
           defineTransform("cs_demean", "x - mean.", "x")
