@@ -44,4 +44,5 @@ Nine state expressions that the old tests accepted are now refused. Two of them,
 ## Wrong guesses
 
 - The first property test divided one key's price by another's and expected no change. That ratio is no return.
-- The first version stopped at the flow's boundary. Each window of a result is a first release, so a reader's lag of an adjusted output had the same bug. The input's binding now lists such outputs. Versions from before 0.6.0 are not analyzed, so theirs are unknown.
+- The first version stopped at the flow's boundary. Each window of a result is a first release, so a reader's lag of an adjusted output had the same bug. The input's binding now lists such outputs.
+- Versions from before 0.6.0 were not analyzed, and submitting one again keeps its version. On an upgraded cluster, a tester's reader of such a version showed -52% at a split. They are now analyzed without being refused: a value that the rules would refuse counts as one that a split changes (`LanguageVersionTest.listsTheAdjustedOutputsOfAStoredFlow`). Their stored bindings still lack the lists of their own input flows.

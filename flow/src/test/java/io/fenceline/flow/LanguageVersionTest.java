@@ -259,7 +259,30 @@ class LanguageVersionTest {
     assertThatThrownBy(() -> compileBody(body, 5)).hasMessageContaining("keeps an adjusted price");
   }
 
+  @Test
+  void listsTheAdjustedOutputsOfAStoredFlow() {
+    String body =
+        """
+        bar 1d; start 2024-01-01; let f = adjustment_factor(t.price); let a = c / f
+        state kept = a; state growth = coalesce(prior(growth), 1) * a / lag(a, 1)
+        output close = a; output ret = a / lag(a, 1); output unproved = ts_mean(a * c, 3)
+        output recorded = c; output kept = kept; output growth = growth\
+        """;
+
+    assertThat(
+            FlowCompiler.compile(
+                    createDefinition(body, 4),
+                    _ -> List.of(),
+                    createDefinition(body, 4).getTreeScorers())
+                .splitDependentOutputs())
+        .containsExactlyInAnyOrder("close", "unproved", "kept");
+  }
+
   private static Plan compileBody(String body, int version) {
+    return FlowCompiler.compile(createDefinition(body, version));
+  }
+
+  private static FlowDefinition createDefinition(String body, int version) {
     var dataset =
         new DatasetBinding(
             ContentHash.of("t"), Schema.of(new Schema.Column("price", ColumnType.FLOAT64)));
@@ -303,6 +326,6 @@ class LanguageVersionTest {
             Map.of("FX", new Calendar(OPENS, CLOSES)),
             Map.of(),
             null);
-    return FlowCompiler.compile(FlowDefinition.decode(definition.encode()));
+    return FlowDefinition.decode(definition.encode());
   }
 }

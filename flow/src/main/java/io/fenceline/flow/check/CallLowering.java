@@ -38,7 +38,7 @@ final class CallLowering {
   CallLowering(PlanBuilder builder, Declarations declarations) {
     this.builder = builder;
     this.declarations = declarations;
-    splitAdjustments = new SplitAdjustments(this, builder.getSchedule());
+    splitAdjustments = new SplitAdjustments(this, builder.getSchedule(), declarations.getVersion());
   }
 
   SplitAdjustments getSplitAdjustments() {
@@ -75,10 +75,7 @@ final class CallLowering {
       return operand.value();
     }
     call.findArgument("refit").ifPresent(refit -> requireCalendar(refit.position(), "refit"));
-    Value.Operand value = lowerByFamily(call);
-    if (declarations.getVersion().isAtLeast(LanguageVersion.V5)) {
-      value = splitAdjustments.adjustResult(call, value);
-    }
+    Value.Operand value = splitAdjustments.adjustResult(call, lowerByFamily(call));
     return value instanceof Value.Bars bars
             && declarations.getVersion().isAtLeast(LanguageVersion.V2)
         ? new Value.Bars(

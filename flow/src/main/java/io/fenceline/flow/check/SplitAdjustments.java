@@ -6,16 +6,19 @@ import io.fenceline.core.ContentHash;
 import io.fenceline.core.schedule.Schedule;
 import io.fenceline.flow.check.SplitBasis.Kind;
 import io.fenceline.flow.operator.Family;
+import io.fenceline.flow.operator.LanguageVersion;
 import io.fenceline.flow.plan.Input;
 import io.fenceline.flow.plan.RecordExpression;
 import io.fenceline.flow.plan.Term;
 import io.fenceline.flow.plan.Upstream;
+import io.fenceline.flow.syntax.CompileException;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,11 +30,13 @@ final class SplitAdjustments {
 
   private final CallLowering lowering;
   private final Schedule schedule;
+  private final LanguageVersion version;
   private final Map<Column, SplitDegree> columnDegrees = new HashMap<>();
   private final Map<ContentHash, Term> declaredFactors = new HashMap<>();
   private final Set<ContentHash> factorHashes = new HashSet<>();
 
-  SplitAdjustments(CallLowering lowering, Schedule schedule) {
+  SplitAdjustments(CallLowering lowering, Schedule schedule, LanguageVersion version) {
+    this.version = version;
     this.lowering = lowering;
     this.schedule = schedule;
   }
@@ -90,7 +95,7 @@ final class SplitAdjustments {
         && factorHashes.contains(first.term().getHash())) {
       return result.withBasis(first.basis());
     }
-    SplitBasis basis = SplitRules.checkCall(call, schedule);
+    SplitBasis basis = deriveBasis(() -> SplitRules.checkCall(call, schedule));
     boolean isAggregate = call.getOperator().getFamily() == Family.AGGREGATE;
     if (basis.kind() == Kind.UNADJUSTED && (isAggregate || name.equals("first_release"))) {
       if (hasOnlyDeclaredFactors(basis.degree())) {
@@ -108,6 +113,26 @@ final class SplitAdjustments {
       }
     }
     return result.withBasis(basis);
+  }
+
+  /** Returns the basis of a state whose expression is {@code value}. */
+  SplitBasis checkState(String stateName, Argument value) {
+    return deriveBasis(() -> SplitRules.checkState(stateName, value));
+  }
+
+  /**
+   * A stored flow of an earlier version is never refused. Its readers still need its outputs'
+   * bases, so a value that {@code rule} refuses counts as one that a split changes.
+   */
+  private SplitBasis deriveBasis(Supplier<SplitBasis> rule) {
+    try {
+      return rule.get();
+    } catch (CompileException e) {
+      if (version.isAtLeast(LanguageVersion.V5)) {
+        throw e;
+      }
+      return SplitBasis.of(Kind.UNADJUSTED, SplitDegree.UNKNOWN, 0);
+    }
   }
 
   private boolean hasDeclaredColumns(@Nullable Input input) {

@@ -86,7 +86,7 @@ final class States {
               "The flow has more than %s states".formatted(MAX_STATE_COUNT), "Split the flow.");
     }
     Term term = value.requireNumber().requireTerm();
-    SplitBasis basis = SplitRules.checkState(name.text(), value);
+    SplitBasis basis = lowering.getSplitAdjustments().checkState(name.text(), value);
     if (basis.kind() == SplitBasis.Kind.RECORDED) {
       recordedNames.add(name.text());
     }
