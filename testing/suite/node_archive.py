@@ -7,25 +7,31 @@ import tempfile
 from pathlib import Path
 
 
+def run_command(*arguments: str | Path, node_options: str = "") -> None:
+    """Prints the command's output only if it fails."""
+    environment = os.environ | {"FENCELINE_NODE_JAVA_OPTIONS": node_options}
+    result = subprocess.run(arguments, env=environment, capture_output=True, text=True)
+    if result.returncode:
+        print(result.stdout, result.stderr)
+    result.check_returncode()
+
+
 def list_loaded_classes() -> list[str]:
     """Starts and stops a cluster, and returns the merged class lists of its nodes."""
     with tempfile.TemporaryDirectory(prefix="fenceline-archive-") as directory:
-        command = ["bin/fenceline", "cluster"]
-        options = ["--dir", f"{directory}/cluster"]
-        java_options = f"-XX:DumpLoadedClassList={directory}/%p.classlist -XX:TieredStopAtLevel=1"
+        directory_option = f"--dir={directory}/cluster"
         try:
-            subprocess.run(
-                [*command, "up", *options, "--workers=1", "--stores=1", "--gate-shards=1"],
-                env=os.environ | {"FENCELINE_NODE_JAVA_OPTIONS": java_options},
-                stdout=subprocess.DEVNULL,
-                check=True,
+            run_command(
+                *("bin/fenceline", "cluster", "up", directory_option),
+                *("--workers=1", "--stores=1", "--gate-shards=1"),
+                node_options=f"-XX:DumpLoadedClassList={directory}/%p.list -XX:TieredStopAtLevel=1",
             )
         finally:
-            subprocess.run([*command, "down", *options], stdout=subprocess.DEVNULL)
+            run_command("bin/fenceline", "cluster", "down", directory_option)
         # Ids are local to one list. Only classes of custom loaders, which have a source, need them.
         lines = (
             re.sub(r" id: \d+$", "", line)
-            for file in Path(directory).glob("*.classlist")
+            for file in Path(directory).glob("*.list")
             for line in file.read_text().split("\n")[:-1]
             if " source: " not in line and not line.startswith("@cp ")
         )
@@ -39,14 +45,10 @@ def record_node_archive(output_directory: Path) -> Path:
     jar_files = sorted(Path("target/launcher/cli").absolute().glob("*.jar"))
     class_path = os.pathsep.join(map(str, jar_files))
     archive_option = f"-XX:SharedArchiveFile={output_directory / 'nodes.jsa'}"
-    subprocess.run(
-        [
-            Path(os.environ["JAVA_HOME"], "bin", "java"),
-            *("-Xshare:dump", archive_option, f"-XX:SharedClassListFile={class_list_file}"),
-            *("--add-modules=jdk.incubator.vector", "-Xlog:cds=error", "-cp", class_path),
-        ],
-        stdout=subprocess.DEVNULL,
-        check=True,
+    run_command(
+        Path(os.environ["JAVA_HOME"], "bin", "java"),
+        *("-Xshare:dump", archive_option, f"-XX:SharedClassListFile={class_list_file}"),
+        *("--add-modules=jdk.incubator.vector", "-cp", class_path),
     )
     # The archived jars must come first. The last entry has the fault agent.
     node_class_path = f"{class_path}{os.pathsep}{Path('testing/target/classes').absolute()}"
