@@ -26,7 +26,10 @@ CORES_PER_UNIT_FORK = 10
 TOTAL_FORK_TIMEOUT_SECONDS = 8 * 3600
 
 CLOSING_LINE = re.compile(r"\[\w+\] (Tests run: [^-]*|BUILD \w+)$|=+ .* in [\d.]+s.* =+$")
-FAILED_TEST_LINE = re.compile(r"\[ERROR\] .*<<< (FAILURE|ERROR)!$|(FAILED|ERROR) python/")
+# Surefire's failed methods, its classes whose JVM crashed, and pytest's failures.
+FAILED_TEST_LINE = re.compile(
+    r"\[ERROR\] (.*<<< (FAILURE|ERROR)!|[\w.]+(Test|IT))$|(FAILED|ERROR) python/"
+)
 
 
 @dataclass(frozen=True)
@@ -126,11 +129,12 @@ def create_stages(core_count: int, node_options_file: Path) -> list[Stage]:
 
 def print_summary(stages: list[Stage]) -> None:
     logs = {stage.name: stage.read_log() for stage in stages}
-    print("\nSlowest classes:", format_slowest_classes("".join(logs.values())), sep="\n")
+    all_logs = "\n".join(logs.values())
+    print("\nSlowest classes:", format_slowest_classes(all_logs), sep="\n")
     for name, log in logs.items():
         if closing_lines := list(filter(CLOSING_LINE.match, log.splitlines())):
             print(f"\n{name}:", *closing_lines, sep="\n")
-    failure_lines = list(filter(FAILED_TEST_LINE.match, "".join(logs.values()).splitlines()))
+    failure_lines = dict.fromkeys(filter(FAILED_TEST_LINE.match, all_logs.splitlines()))
     if failure_lines:
         print("\nFailed tests:", *failure_lines, sep="\n")
 
