@@ -7,11 +7,13 @@ import io.fenceline.protocol.catalog.CatalogCommand;
 import io.fenceline.protocol.catalog.CatalogQuery;
 import io.fenceline.protocol.catalog.FenceTargets;
 import io.fenceline.protocol.catalog.FencedCatalogCommand;
+import io.fenceline.protocol.catalog.ReadRequestFence;
 import io.fenceline.protocol.cluster.GroupRequest;
 import io.fenceline.protocol.cluster.RequestToken;
 import io.fenceline.protocol.gate.GateCommand;
 import io.fenceline.protocol.gate.RunRequest;
 import io.fenceline.transport.NestedReplies;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -32,27 +34,70 @@ public final class RequestFence {
   private final Runnable connectionCheck;
   private final long arrivalNanos;
   private RequestToken token;
-  private boolean isConnectionConfirmed;
+  private final boolean isConnectionConfirmed;
+
+  private RequestFence(
+      GroupClient groups,
+      Runnable connectionCheck,
+      long arrivalNanos,
+      RequestToken token,
+      boolean isConnectionConfirmed) {
+    this.groups = groups;
+    this.connectionCheck = connectionCheck;
+    this.arrivalNanos = arrivalNanos;
+    this.token = token;
+    this.isConnectionConfirmed = isConnectionConfirmed;
+  }
 
   /**
-   * Call it after logging the request's audit entry.
+   * Opens the fence of a request whose audit entry has been logged.
    *
    * @param connectionCheck throws if the client has disconnected
    * @param arrivalNanos the {@link System#nanoTime} at which the request reached this node
    */
-  public RequestFence(GroupClient groups, Runnable connectionCheck, long arrivalNanos) {
-    this.groups = groups;
-    this.connectionCheck = connectionCheck;
-    this.arrivalNanos = arrivalNanos;
-    long startTime = groups.call(new CatalogQuery.GetLogTime());
-    token = new RequestToken(startTime, startTime, startTime - (System.nanoTime() - arrivalNanos));
+  public static RequestFence openRecorded(
+      GroupClient groups, Runnable connectionCheck, long arrivalNanos) {
+    long logTime = groups.call(new CatalogQuery.GetLogTime());
+    return new RequestFence(
+        groups, connectionCheck, arrivalNanos, createToken(logTime, logTime, arrivalNanos), false);
   }
 
-  /** Checks the connection now. A later disconnection ends the request only if it is overtaken. */
-  public RequestFence confirmConnection() {
+  /**
+   * Opens the fence of a request without an audit entry, by one read. It checks the connection now,
+   * and a later disconnection ends the request only if it is overtaken.
+   *
+   * @param targets the request fails at once if a later request has changed one of these
+   */
+  public static RequestFence openUnrecorded(
+      GroupClient groups, Runnable connectionCheck, long arrivalNanos, List<String> targets) {
+    ReadRequestFence.Reply reply = groups.call(new ReadRequestFence(targets));
+    RequestToken token = createToken(reply.clockTime(), reply.logTime(), arrivalNanos);
     connectionCheck.run();
-    isConnectionConfirmed = true;
-    return this;
+    try {
+      token.checkNotOvertaken(reply.stamp());
+    } catch (FencelineException e) {
+      throw createTimeoutError(e);
+    }
+    return new RequestFence(groups, connectionCheck, arrivalNanos, token, true);
+  }
+
+  /** Returns a fence of the same request, for another thread. */
+  public RequestFence createCopy() {
+    return new RequestFence(groups, connectionCheck, arrivalNanos, token, isConnectionConfirmed);
+  }
+
+  /**
+   * Moves the check time to the present if the client is still connected. The next command then
+   * needs no second attempt because of the concurrent requests so far.
+   */
+  public void renewIfConnected() {
+    RequestToken renewedToken = readRenewedToken();
+    try {
+      connectionCheck.run();
+      token = renewedToken;
+    } catch (FencelineException _) {
+      // The earlier check time stays valid.
+    }
   }
 
   /** Fences the commands that {@code action} sends on this thread through {@link #callGroup}. */
@@ -119,12 +164,28 @@ public final class RequestFence {
         if (e.getErrorCode() == ErrorCode.CANCELLED || attemptCount == MAX_ATTEMPT_COUNT) {
           // The outcome is unknown: the refused command can be a repeat of one whose reply was
           // lost.
-          throw new FencelineException(ErrorCode.TIMEOUT, e.getMessage(), e);
+          throw createTimeoutError(e);
         }
       }
-      token =
-          new RequestToken(
-              token.startTime(), groups.call(new CatalogQuery.GetLogTime()), token.arrivalTime());
+      if (attemptCount > 1) {
+        // The log time of an idle catalog can be before the start time of an unrecorded request.
+        groups.call(new CatalogCommand.ClaimTargets(List.of()));
+      }
+      token = readRenewedToken();
     }
+  }
+
+  private RequestToken readRenewedToken() {
+    return new RequestToken(
+        token.startTime(), groups.call(new CatalogQuery.GetLogTime()), token.arrivalTime());
+  }
+
+  private static RequestToken createToken(long startTime, long checkTime, long arrivalNanos) {
+    return new RequestToken(startTime, checkTime, startTime - (System.nanoTime() - arrivalNanos));
+  }
+
+  /** The clients repeat a request after this error. */
+  private static FencelineException createTimeoutError(FencelineException refusal) {
+    return new FencelineException(ErrorCode.TIMEOUT, refusal.getMessage(), refusal);
   }
 }

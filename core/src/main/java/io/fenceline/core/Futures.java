@@ -1,12 +1,19 @@
 package io.fenceline.core;
 
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
+import java.util.function.Supplier;
 
 /** Blocking waits that throw {@link FencelineException}; an interrupt becomes {@code CANCELLED}. */
 public final class Futures {
   private Futures() {}
+
+  /** Runs {@code action}, which mostly waits, on a new virtual thread. */
+  public static <T> Future<T> startAsync(Supplier<T> action) {
+    return CompletableFuture.supplyAsync(action, Thread::startVirtualThread);
+  }
 
   public static <T> T await(Future<T> future) {
     try {

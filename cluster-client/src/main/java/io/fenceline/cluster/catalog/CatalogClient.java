@@ -29,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
@@ -52,6 +53,11 @@ public final class CatalogClient {
   /** Sends any {@link CatalogCommand} or {@link CatalogQuery}. */
   public <R> R call(CatalogRequest<R> request) {
     return RequestFence.callGroup(context.getGroupClient(), request);
+  }
+
+  /** Sends a request that no fence orders, without blocking. */
+  public <R> CompletableFuture<R> send(CatalogRequest<R> request) {
+    return context.getGroupClient().send(request);
   }
 
   /** Sends a request, and maps {@code NOT_FOUND} to an empty result. */
@@ -162,7 +168,7 @@ public final class CatalogClient {
     return call(new AcquireCatalogLease(resource, context.getNodeId()));
   }
 
-  private static long createRequestId() {
+  public static long createRequestId() {
     return ThreadLocalRandom.current().nextLong();
   }
 

@@ -42,6 +42,7 @@ import io.fenceline.protocol.catalog.DatasetInfo;
 import io.fenceline.protocol.catalog.FenceTargets;
 import io.fenceline.protocol.catalog.Manifest;
 import io.fenceline.protocol.catalog.ReadManifest;
+import io.fenceline.protocol.catalog.ReadRequestFence;
 import io.fenceline.protocol.catalog.RepeatRule;
 import io.fenceline.protocol.catalog.Snapshot;
 import io.fenceline.protocol.cluster.NodeInfo;
@@ -243,6 +244,11 @@ public final class CatalogMachine implements StateMachine<CatalogEntry> {
         dataset.isLive() ? producers.listSilentProducerIds(dataset.name()) : List.of());
   }
 
+  ReadRequestFence.Reply readRequestFence(ReadRequestFence request, LogTime now) {
+    return new ReadRequestFence.Reply(
+        datasets.getTime(), now.wallNanos(), fences.findLastStamp(request.targets()));
+  }
+
   public LeaseTable getLeaseTable() {
     return leases;
   }
@@ -311,6 +317,8 @@ public final class CatalogMachine implements StateMachine<CatalogEntry> {
       case CatalogCommand.KeepUserTokens _ -> userTokens.keepTokens();
       case CatalogCommand.ClaimTargets _ -> Ack.INSTANCE;
       case PutEntry request -> registry.putEntry(request, time.policy().catalog());
+      case CatalogCommand.PutEntries request ->
+          registry.putEntries(request.entries(), time.policy().catalog());
       case DeleteEntry request -> registry.deleteEntry(request.namespace(), request.key());
     };
   }

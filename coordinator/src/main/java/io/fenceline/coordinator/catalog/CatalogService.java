@@ -14,6 +14,8 @@ import io.fenceline.protocol.catalog.CatalogCommand;
 import io.fenceline.protocol.catalog.CatalogQuery;
 import io.fenceline.protocol.catalog.FencedCatalogCommand;
 import io.fenceline.protocol.catalog.ReadManifest;
+import io.fenceline.protocol.catalog.ReadRequestFence;
+import io.fenceline.protocol.catalog.ReservationRequest;
 import io.fenceline.protocol.cluster.MembershipProtocol.Heartbeat;
 import io.fenceline.protocol.cluster.MembershipProtocol.ListNodes;
 import io.fenceline.protocol.lease.RenewLeases;
@@ -54,6 +56,8 @@ public final class CatalogService implements FencedGroup, AutoCloseable {
     var liveness = new NodeLiveness(group, context.getTransport());
     group.addListener(polls);
     group.addListener(liveness);
+    var reservations = new RunReservations();
+    group.addListener(reservations);
     RequestRouter router = context.getRouter();
     router.registerFamily(CatalogCommand.class, (command, _) -> proposeCommand(command));
     router.registerFamily(
@@ -66,6 +70,12 @@ public final class CatalogService implements FencedGroup, AutoCloseable {
                 .thenApply(
                     reply -> NestedReplies.encodeReply(request.command().getClass(), reply)));
     router.registerAsync(ReadManifest.class, (request, _) -> polls.readManifest(request));
+    router.registerAsync(
+        ReadRequestFence.class,
+        (request, _) -> group.read((machine, now) -> machine.readRequestFence(request, now)));
+    router.registerFamily(
+        ReservationRequest.class,
+        (request, _) -> group.read((_, now) -> reservations.handleRequest(request, now)));
     router.registerFamily(Heartbeat.class, liveness::receiveHeartbeat);
     router.register(ListNodes.class, liveness::listNodes);
     clockChecks =

@@ -60,12 +60,25 @@ final class Registry {
   }
 
   RegistryEntry putEntry(PutEntry request, CatalogLimits limits) {
+    return storeEntry(request, prepareEntry(request, limits));
+  }
+
+  Ack putEntries(List<PutEntry> requests, CatalogLimits limits) {
+    List<StoredEntry> entries = requests.stream().map(put -> prepareEntry(put, limits)).toList();
+    for (int index = 0; index < entries.size(); index++) {
+      storeEntry(requests.get(index), entries.get(index));
+    }
+    return Ack.INSTANCE;
+  }
+
+  /** Returns the entry as it is after {@code request}, or throws. It changes nothing. */
+  private StoredEntry prepareEntry(PutEntry request, CatalogLimits limits) {
     checkLimits(request, limits);
-    Key key = createKey(request.namespace(), request.key());
-    Optional<StoredEntry> stored = records.find(key, StoredEntry.class);
+    Optional<StoredEntry> stored =
+        records.find(createKey(request.namespace(), request.key()), StoredEntry.class);
     List<Long> requestIds = new ArrayList<>(stored.map(StoredEntry::requestIds).orElse(List.of()));
     if (requestIds.contains(request.requestId())) {
-      return stored.orElseThrow().entry();
+      return stored.orElseThrow();
     }
     long version = stored.map(existing -> existing.entry().version()).orElse(RegistryEntry.ABSENT);
     if (request.expectedVersion() != RegistryEntry.ANY_VERSION
@@ -75,13 +88,17 @@ final class Registry {
           "Entry '%s' in %s has version %d; expected %d"
               .formatted(request.key(), request.namespace(), version, request.expectedVersion()));
     }
-    var entry = new RegistryEntry(request.key(), version + 1, request.value());
     requestIds.add(request.requestId());
     while (requestIds.size() > limits.retainedRequestCount()) {
       requestIds.removeFirst();
     }
-    records.put(key, new StoredEntry(entry, requestIds));
-    return entry;
+    return new StoredEntry(
+        new RegistryEntry(request.key(), version + 1, request.value()), requestIds);
+  }
+
+  private RegistryEntry storeEntry(PutEntry request, StoredEntry stored) {
+    records.put(createKey(request.namespace(), request.key()), stored);
+    return stored.entry();
   }
 
   /** Runs {@code commit} if the dataset's key set has the {@code expected} version. */

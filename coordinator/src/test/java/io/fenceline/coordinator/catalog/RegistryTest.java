@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.fenceline.core.Codec;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.protocol.catalog.CatalogCommand.DeleteEntry;
+import io.fenceline.protocol.catalog.CatalogCommand.PutEntries;
 import io.fenceline.protocol.catalog.CatalogCommand.PutEntry;
 import io.fenceline.protocol.catalog.CatalogQuery.GetEntry;
 import io.fenceline.protocol.catalog.CatalogQuery.ListEntries;
@@ -25,6 +26,24 @@ class RegistryTest {
     CatalogFixture.assertRejected(
         ErrorCode.SEQUENCE_CONFLICT, () -> putEntry("users", "ann", 1, 3));
     assertThat(catalog.call(new GetEntry("users", "ann")).decodeValue(Long.class)).isEqualTo(2);
+  }
+
+  @Test
+  void writesSeveralEntriesTogetherOrNotAtAll() {
+    var ann = new PutEntry("users", "ann", new byte[0], RegistryEntry.ABSENT, 1);
+    var bob = new PutEntry("users", "bob", new byte[0], RegistryEntry.ABSENT, 2);
+    var outdatedBob = new PutEntry("users", "bob", new byte[0], 5, 3);
+
+    CatalogFixture.assertRejected(
+        ErrorCode.SEQUENCE_CONFLICT,
+        () -> catalog.call(new PutEntries(List.of(ann, outdatedBob), List.of())));
+    assertThat(catalog.call(new ListEntries("users", "", null))).isEmpty();
+
+    catalog.call(new PutEntries(List.of(ann, bob), List.of()));
+    catalog.call(new PutEntries(List.of(ann, bob), List.of()));
+    assertThat(catalog.call(new ListEntries("users", "", null)))
+        .extracting(RegistryEntry::version)
+        .containsExactly(1L, 1L);
   }
 
   @Test

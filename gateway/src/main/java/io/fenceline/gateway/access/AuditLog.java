@@ -20,7 +20,6 @@ import io.fenceline.core.FencelineException;
 import io.fenceline.gateway.http.HttpCall;
 import io.fenceline.gateway.http.Principal;
 import io.fenceline.gateway.http.RouteFilter;
-import io.fenceline.protocol.catalog.CatalogCommand.ClaimTargets;
 import io.fenceline.protocol.catalog.CatalogCommand.FinishAuditEntry;
 import io.fenceline.protocol.catalog.CatalogCommand.StartAuditEntry;
 import java.io.IOException;
@@ -170,15 +169,15 @@ public final class AuditLog implements RouteFilter {
     return result;
   }
 
-  /** Fences a change without an entry. Its empty command advances the log time as an entry does. */
-  public static RequestFence createUnrecordedFence(GroupClient groups, HttpCall call) {
-    groups.call(new ClaimTargets(List.of()));
-    return new RequestFence(groups, call::checkConnection, call.getArrivalNanos())
-        .confirmConnection();
+  /** Fences a change without an entry. See {@link RequestFence#openUnrecorded}. */
+  public static RequestFence createUnrecordedFence(
+      GroupClient groups, HttpCall call, List<String> targets) {
+    return RequestFence.openUnrecorded(
+        groups, call::checkConnection, call.getArrivalNanos(), targets);
   }
 
   private RequestFence createFence(HttpCall call) {
-    return new RequestFence(groups, call::checkConnection, call.getArrivalNanos());
+    return RequestFence.openRecorded(groups, call::checkConnection, call.getArrivalNanos());
   }
 
   private long startEntry(Principal user, String action, List<String> targets, String request) {

@@ -69,7 +69,7 @@ public final class NodeRoutes implements RouteGroup {
 
   private NodeChange createChange(HttpCall call, NodeApi.NodeRequest request) {
     return new NodeChange(
-        AuditLog.createUnrecordedFence(groups, call),
+        AuditLog.createUnrecordedFence(groups, call, List.of()),
         new ClaimTargets(List.of("node\n" + request.node())));
   }
 

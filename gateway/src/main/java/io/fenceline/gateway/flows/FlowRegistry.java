@@ -1,5 +1,8 @@
 package io.fenceline.gateway.flows;
 
+import static io.fenceline.gateway.VersionedRecords.createPut;
+import static java.util.Objects.requireNonNull;
+
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import io.fenceline.client.flows.FlowApi.FlowVersion;
@@ -9,12 +12,13 @@ import io.fenceline.cluster.gate.FlowClient;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
+import io.fenceline.core.Futures;
 import io.fenceline.core.Times;
 import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.gateway.ClusterClients;
 import io.fenceline.gateway.VersionedRecords;
 import io.fenceline.gateway.runs.RunMetadata;
-import io.fenceline.protocol.catalog.CatalogCommand.ClaimTargets;
+import io.fenceline.protocol.catalog.CatalogCommand.PutEntry;
 import io.fenceline.protocol.catalog.CatalogQuery;
 import io.fenceline.protocol.catalog.FenceTargets;
 import io.fenceline.protocol.catalog.RegistryEntry;
@@ -22,7 +26,9 @@ import io.fenceline.protocol.gate.GateQuery.RunningRun;
 import io.fenceline.protocol.gate.RunId;
 import io.fenceline.protocol.gate.RunState;
 import io.fenceline.protocol.gate.RunStatus;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -31,7 +37,6 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -77,66 +82,100 @@ public final class FlowRegistry {
     return aliases;
   }
 
-  /** Tells whether this gateway has seen {@code flowId} as a version of {@code flow}. */
-  public boolean hasCachedVersion(NamedFlow flow, ContentHash flowId) {
-    return histories.get(flow).versionByFlowId.containsKey(flowId);
-  }
-
-  /** Refuses a request that a later one with a new definition of {@code flow} has overtaken. */
-  public void claimName(NamedFlow flow, RequestFence fence) {
-    var claim =
-        new ClaimTargets(List.of(FenceTargets.formatFlowName(histories.get(flow).keyPrefix)));
-    fence.runAction(() -> cluster.catalog().call(claim));
+  /** Returns the fence target that orders the submissions under the name of {@code flow}. */
+  public static String formatFenceTarget(NamedFlow flow) {
+    return FenceTargets.formatFlowName(formatKeyPrefix(flow));
   }
 
   /**
-   * Gives the run's definition a version of {@code flowName}, unless it has one.
+   * Gives the definitions of {@code runs} versions of {@code flow}, unless they have one, and makes
+   * the last one the latest. That is at most one catalog command.
    *
-   * @param fence called only if a version is added
+   * @param isRepeat if true, this only completes a submission that failed after its runs had
+   *     started
+   * @param targets the command's fence targets
    */
-  public void registerRun(
-      String flowName, Map<String, Double> params, RunStatus run, Supplier<RequestFence> fence) {
-    History history = histories.get(new NamedFlow(run.owner(), flowName));
-    Map.Entry<Long, StoredVersion> version =
-        history.addVersion(
+  public void registerRuns(
+      NamedFlow flow,
+      List<RunStatus> runs,
+      boolean isRepeat,
+      RequestFence fence,
+      List<String> targets) {
+    History history = histories.get(flow);
+    synchronized (history) {
+      while (true) {
+        var submissions = Futures.startAsync(history::findSubmissionEntry);
+        fence.renewIfConnected();
+        history.reloadVersions();
+        List<PutEntry> writes = listVersionWrites(history, runs);
+        createSubmissionWrite(history, Futures.await(submissions), runs.getLast(), isRepeat)
+            .ifPresent(writes::add);
+        if (writes.isEmpty()
+            || fence.runAction(() -> VersionedRecords.putAll(cluster.catalog(), writes, targets))) {
+          return;
+        }
+      }
+    }
+  }
+
+  private List<PutEntry> listVersionWrites(History history, List<RunStatus> runs) {
+    List<PutEntry> writes = new ArrayList<>();
+    if (history.versions.isEmpty()) {
+      writes.add(createPut(NAMES, history.keyPrefix, history.flow, RegistryEntry.ANY_VERSION));
+    }
+    long lastNumber = history.versions.isEmpty() ? 0 : history.versions.lastKey();
+    Map<ContentHash, Long> addedNumbers = new HashMap<>();
+    Map<String, StoredStream> streamsByKey = new HashMap<>();
+    for (RunStatus run : runs) {
+      Map.Entry<Long, StoredVersion> existing = history.versionByFlowId.get(run.flowId());
+      if (existing == null && addedNumbers.putIfAbsent(run.flowId(), lastNumber + 1) == null) {
+        var version =
             new StoredVersion(
                 run.flowId(),
-                params,
+                RunMetadata.decode(run.metadata()).params(),
                 run.submitTime(),
                 run.runId(),
-                ThreadLocalRandom.current().nextLong()),
-            fence);
-    String key = history.getKey(version.getKey());
-    RunId firstRunId = version.getValue().runId();
-    if (isRunningStream(run)
-        || (!firstRunId.equals(run.runId())
-            && flows.findRun(firstRunId).isEmpty()
-            && findStreamId(key).flatMap(flows::findRun).isEmpty())) {
-      cluster
-          .catalog()
-          .putEntry(
-              STREAMS,
-              key,
-              VersionedRecords.encode(new StoredStream(run.runId())),
-              RegistryEntry.ANY_VERSION);
+                ThreadLocalRandom.current().nextLong());
+        writes.add(
+            createPut(VERSIONS, history.getKey(++lastNumber), version, RegistryEntry.ABSENT));
+      }
+      String key =
+          history.getKey(
+              existing == null
+                  ? requireNonNull(addedNumbers.get(run.flowId()))
+                  : existing.getKey());
+      if (isRunningStream(run)
+          || (existing != null && hasLostRuns(key, existing.getValue(), run))) {
+        streamsByKey.put(key, new StoredStream(run.runId()));
+      }
     }
+    streamsByKey.forEach(
+        (key, stream) -> writes.add(createPut(STREAMS, key, stream, RegistryEntry.ANY_VERSION)));
+    return writes;
   }
 
-  /**
-   * Makes the version of a registered run the latest of {@code flowName}.
-   *
-   * @param isRepeat if true, this only completes a submission that failed after its run had started
-   */
-  public void recordSubmission(
-      String flowName, RunStatus run, boolean isRepeat, Supplier<RequestFence> fence) {
-    History history = histories.get(new NamedFlow(run.owner(), flowName));
-    SubmissionHistory submissions = history.readSubmissions();
-    if (!isRepeat || !submissions.hasReached(run)) {
-      var _ =
-          fence
-              .get()
-              .runAction(() -> submissions.writeWithRun(cluster.catalog(), history.keyPrefix, run));
-    }
+  /** Tells whether {@code run} must replace the runs through which a version was read. */
+  private boolean hasLostRuns(String key, StoredVersion version, RunStatus run) {
+    return !version.runId().equals(run.runId())
+        && flows.findRun(version.runId()).isEmpty()
+        && findStreamId(key).flatMap(flows::findRun).isEmpty();
+  }
+
+  private static Optional<PutEntry> createSubmissionWrite(
+      History history, Optional<RegistryEntry> stored, RunStatus run, boolean isRepeat) {
+    SubmissionHistory submissions = SubmissionHistory.decode(stored, history.getLastCreateTime());
+    return isRepeat && submissions.hasReached(run)
+        ? Optional.empty()
+        : Optional.of(
+            createPut(
+                SubmissionHistory.NAMESPACE,
+                history.keyPrefix,
+                submissions.withRun(run),
+                stored.map(RegistryEntry::version).orElse(RegistryEntry.ABSENT)));
+  }
+
+  private static String formatKeyPrefix(NamedFlow flow) {
+    return flow.owner() + "/" + flow.name() + "/";
   }
 
   List<NamedFlow> listFlows(@Nullable String owner) {
@@ -189,7 +228,7 @@ public final class FlowRegistry {
   /** Falls back to the highest version if no recorded submission's version has a run. */
   private Optional<FlowVersion> findLatestVersion(NamedFlow flow) {
     History history = histories.get(flow);
-    // A version is stored before its submission, so the versions are read last.
+    // A version is stored no later than its submission, so the versions are read last.
     List<SubmissionHistory.Entry> submissions = history.readSubmissions().submissions();
     NavigableMap<Long, StoredVersion> versions = history.readVersions();
     return Stream.concat(
@@ -292,32 +331,11 @@ public final class FlowRegistry {
 
     History(NamedFlow flow) {
       this.flow = flow;
-      keyPrefix = flow.owner() + "/" + flow.name() + "/";
+      keyPrefix = formatKeyPrefix(flow);
     }
 
     String getKey(long version) {
       return keyPrefix + HexFormat.of().toHexDigits(version);
-    }
-
-    synchronized Map.Entry<Long, StoredVersion> addVersion(
-        StoredVersion version, Supplier<RequestFence> fence) {
-      reloadVersions();
-      if (versions.isEmpty()) {
-        VersionedRecords.putIfAbsent(cluster.catalog(), NAMES, keyPrefix, flow);
-      }
-      while (!versionByFlowId.containsKey(version.flowId())) {
-        long number = versions.isEmpty() ? 1 : versions.lastKey() + 1;
-        if (fence
-            .get()
-            .runAction(() ->
-                VersionedRecords.putIfAbsent(
-                    cluster.catalog(), VERSIONS, getKey(number), version))) {
-          appendVersion(number, version);
-        } else {
-          reloadVersions();
-        }
-      }
-      return versionByFlowId.get(version.flowId());
     }
 
     synchronized NavigableMap<Long, StoredVersion> readVersions() {
@@ -334,7 +352,11 @@ public final class FlowRegistry {
     }
 
     SubmissionHistory readSubmissions() {
-      return SubmissionHistory.read(cluster.catalog(), keyPrefix, getLastCreateTime());
+      return SubmissionHistory.decode(findSubmissionEntry(), getLastCreateTime());
+    }
+
+    Optional<RegistryEntry> findSubmissionEntry() {
+      return cluster.catalog().findEntry(SubmissionHistory.NAMESPACE, keyPrefix);
     }
 
     private synchronized long getLastCreateTime() {

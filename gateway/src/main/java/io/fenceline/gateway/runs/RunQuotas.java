@@ -1,25 +1,23 @@
 package io.fenceline.gateway.runs;
 
 import io.fenceline.client.users.Quota;
-import io.fenceline.cluster.RequestFence;
+import io.fenceline.cluster.catalog.CatalogClient;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
-import io.fenceline.core.Times;
 import io.fenceline.gateway.ClusterClients;
 import io.fenceline.gateway.VersionedRecords;
-import io.fenceline.protocol.catalog.RegistryEntry;
+import io.fenceline.protocol.catalog.ReservationRequest.AddReservation;
+import io.fenceline.protocol.catalog.ReservationRequest.ListReservations;
+import io.fenceline.protocol.catalog.ReservationRequest.RemoveReservation;
+import io.fenceline.protocol.catalog.ReservationRequest.Reservations;
 import io.fenceline.protocol.gate.RunMode;
 import io.fenceline.protocol.gate.RunSpec;
 import io.fenceline.protocol.gate.RunStatus;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
-import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -29,30 +27,24 @@ import org.slf4j.LoggerFactory;
 /**
  * Enforces each user's run quotas across gateways and shards. Thread-safe.
  *
- * <p>Invariant: a request reserves its runs in the user's catalog entry until it has submitted
- * them. The next request reads that entry before it lists the running runs, so it misses none.
+ * <p>Invariant: a request reserves its runs at the catalog's leader until it has submitted them.
+ * The next request reads the reservations before it lists the running runs, so it misses none,
+ * unless the leader has changed during that submission.
  */
 final class RunQuotas {
   private static final Logger LOGGER = LoggerFactory.getLogger(RunQuotas.class);
-  private static final String NAMESPACE = "run-reservations";
 
-  /** Ends the reservation of a gateway that has died. */
-  private static final long RESERVATION_DURATION = 60 * Times.SECOND;
+  record Reservation(boolean isLive, List<String> runIds, List<RunOutput> outputs) {}
 
-  record Reservation(
-      String requestId,
-      long expiryTime,
-      boolean isLive,
-      List<String> runIds,
-      List<RunOutput> outputs) {}
-
-  /** A catalog entry. See docs/formats/gateway.md. */
-  record Reservations(List<Reservation> reservations) {}
+  /**
+   * What counts toward a user's quotas. It is complete for as long as {@code version} is current.
+   */
+  record Usage(long version, List<Reservation> reservations, List<RunStatus> runningRuns) {}
 
   private final ClusterClients cluster;
   private final OutputAdmission admission;
 
-  /** Keeps a gateway's requests for one user from repeating each other's writes. */
+  /** Keeps a gateway's requests for one user from repeating each other's reads. */
   private final Map<String, Object> locksByUser = new ConcurrentHashMap<>();
 
   RunQuotas(ClusterClients cluster, OutputAdmission admission) {
@@ -60,49 +52,83 @@ final class RunQuotas {
     this.cluster = cluster;
   }
 
-  /** Calls {@code submitter}, or refuses if {@code specs} would exceed a quota. */
-  <R> R submitWithinQuota(String user, Quota quota, List<RunSpec> specs, Supplier<R> submitter) {
-    Integer maxActiveRuns = quota.maxActiveRuns();
-    boolean isLive = specs.getFirst().mode() == RunMode.LIVE;
-    Integer maxLiveStreams = isLive ? quota.maxLiveStreams() : null;
-    List<RunOutput> outputs =
-        quota.maxStoredBytes() == null
-            ? List.of()
-            : specs.stream().map(RunOutput::of).filter(RunOutput::isBounded).toList();
-    if (maxLiveStreams == null && maxActiveRuns == null && outputs.isEmpty()) {
-      return submitter.get();
-    }
+  Usage readUsage(String user) {
+    Reservations reserved = cluster.catalog().call(new ListReservations(user));
+    return new Usage(
+        reserved.version(),
+        reserved.values().stream()
+            .map(value -> VersionedRecords.decode(value, Reservation.class))
+            .toList(),
+        cluster.gate().listRunningRuns(user));
+  }
+
+  /**
+   * Calls {@code submitter}, or refuses if {@code specs} would exceed a quota.
+   *
+   * @param firstUsage gives a result of {@link #readUsage} from any time during the request
+   */
+  <R> R submitWithinQuota(
+      String user,
+      Quota quota,
+      List<RunSpec> specs,
+      Supplier<Usage> firstUsage,
+      Supplier<R> submitter) {
     var reservation =
         new Reservation(
-            UUID.randomUUID().toString(),
-            cluster.getWallNanos() + RESERVATION_DURATION,
-            isLive,
+            specs.getFirst().mode() == RunMode.LIVE,
             specs.stream().map(spec -> spec.runId().text()).toList(),
-            outputs);
-    updateReservations(
-        user,
-        reservations -> {
-          reservations.add(reservation);
-          List<RunStatus> runningRuns = cluster.gate().listRunningRuns(user);
-          checkQuotas(user, reservations, runningRuns, maxActiveRuns, maxLiveStreams);
-          if (!outputs.isEmpty()) {
-            // Readers wait for an upstream run, so their estimates must not refuse it.
-            boolean isUpstream = RunLinks.decode(specs.getFirst().metadata()).origin() != null;
-            List<RunOutput> pendingOutputs =
-                collectOutputs(reservations, runningRuns).stream()
-                    .filter(output ->
-                        !isUpstream
-                            || !output.hasUpstreams()
-                            || output.flowId().equals(outputs.getFirst().flowId()))
-                    .toList();
-            admission.checkPendingOutputs(user, quota, outputs, pendingOutputs);
-          }
-        });
+            quota.maxStoredBytes() == null
+                ? List.of()
+                : specs.stream().map(RunOutput::of).filter(RunOutput::isBounded).toList());
+    if (getMaxLiveStreams(quota, reservation) == null
+        && quota.maxActiveRuns() == null
+        && reservation.outputs().isEmpty()) {
+      return submitter.get();
+    }
+    boolean isUpstream = RunLinks.decode(specs.getFirst().metadata()).origin() != null;
+    long requestId = CatalogClient.createRequestId();
+    byte[] value = VersionedRecords.encode(reservation);
+    synchronized (locksByUser.computeIfAbsent(user, _ -> new Object())) {
+      for (Usage usage = firstUsage.get(); ; usage = readUsage(user)) {
+        checkUsage(user, quota, usage, reservation, isUpstream);
+        if (cluster.catalog().call(new AddReservation(user, usage.version(), requestId, value))) {
+          break;
+        }
+      }
+    }
     try {
       return submitter.get();
     } finally {
-      releaseReservation(user, reservation);
+      releaseReservation(user, requestId);
     }
+  }
+
+  private void checkUsage(
+      String user, Quota quota, Usage usage, Reservation added, boolean isUpstream) {
+    List<Reservation> reservations =
+        Stream.concat(usage.reservations().stream(), Stream.of(added)).toList();
+    checkQuotas(
+        user,
+        reservations,
+        usage.runningRuns(),
+        quota.maxActiveRuns(),
+        getMaxLiveStreams(quota, added));
+    List<RunOutput> outputs = added.outputs();
+    if (!outputs.isEmpty()) {
+      // Readers wait for an upstream run, so their estimates must not refuse it.
+      List<RunOutput> pendingOutputs =
+          collectOutputs(reservations, usage.runningRuns()).stream()
+              .filter(output ->
+                  !isUpstream
+                      || !output.hasUpstreams()
+                      || output.flowId().equals(outputs.getFirst().flowId()))
+              .toList();
+      admission.checkPendingOutputs(user, quota, outputs, pendingOutputs);
+    }
+  }
+
+  private static @Nullable Integer getMaxLiveStreams(Quota quota, Reservation reservation) {
+    return reservation.isLive() ? quota.maxLiveStreams() : null;
   }
 
   private static List<RunOutput> collectOutputs(
@@ -144,35 +170,11 @@ final class RunQuotas {
     }
   }
 
-  private void releaseReservation(String user, Reservation reservation) {
+  private void releaseReservation(String user, long requestId) {
     try {
-      updateReservations(user, reservations -> reservations.remove(reservation));
+      cluster.catalog().call(new RemoveReservation(user, requestId));
     } catch (FencelineException e) {
       LOGGER.warn("A run reservation of user {} stays until it expires: {}", user, e.getMessage());
-    }
-  }
-
-  private void updateReservations(String user, Consumer<List<Reservation>> update) {
-    synchronized (locksByUser.computeIfAbsent(user, _ -> new Object())) {
-      boolean isWritten = false;
-      while (!isWritten) {
-        Optional<RegistryEntry> entry = cluster.catalog().findEntry(NAMESPACE, user);
-        List<Reservation> reservations = new ArrayList<>();
-        entry.ifPresent(stored ->
-            reservations.addAll(
-                VersionedRecords.decode(stored.value(), Reservations.class).reservations()));
-        long now = cluster.getWallNanos();
-        reservations.removeIf(reservation -> reservation.expiryTime() < now);
-        update.accept(reservations);
-        isWritten =
-            RequestFence.callUnfenced(() ->
-                VersionedRecords.compareAndSet(
-                    cluster.catalog(),
-                    NAMESPACE,
-                    user,
-                    new Reservations(reservations),
-                    entry.map(RegistryEntry::version).orElse(RegistryEntry.ABSENT)));
-      }
     }
   }
 }

@@ -4,12 +4,14 @@ import io.fenceline.cluster.gate.GateClient;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
+import io.fenceline.core.Futures;
 import io.fenceline.gateway.ClusterClients;
 import io.fenceline.gateway.http.Principal;
 import io.fenceline.protocol.gate.RunSpec;
 import io.fenceline.protocol.gate.RunStatus;
 import io.fenceline.protocol.gate.SchedulerRequest.ClusterLoad;
 import java.util.List;
+import java.util.concurrent.Future;
 import java.util.function.Supplier;
 
 /** Admits planned runs against capacity and quotas, and submits each at most once. Thread-safe. */
@@ -24,8 +26,24 @@ final class RunSubmitter {
     quotas = new RunQuotas(cluster, output);
   }
 
+  /** What the admission of one request needs. It is read while the request is planned. */
+  record AdmissionState(
+      Principal user, Future<ClusterLoad> load, Supplier<RunQuotas.Usage> usage) {}
+
+  AdmissionState startAdmission(Principal user) {
+    Future<ClusterLoad> load = Futures.startAsync(gate::getClusterLoad);
+    Supplier<RunQuotas.Usage> usageReader = () -> quotas.readUsage(user.name());
+    if (user.quota().maxActiveRuns() == null) {
+      return new AdmissionState(user, load, usageReader);
+    }
+    Future<RunQuotas.Usage> usage = Futures.startAsync(usageReader);
+    return new AdmissionState(user, load, () -> Futures.await(usage));
+  }
+
   /** Calls {@code submitter}, unless the runs fit no worker or exceed the user's quota. */
-  <R> R admitRuns(Principal user, List<RunSpec> specs, ClusterLoad load, Supplier<R> submitter) {
+  <R> R admitRuns(AdmissionState state, List<RunSpec> specs, Supplier<R> submitter) {
+    Principal user = state.user();
+    ClusterLoad load = Futures.await(state.load());
     long memoryBytes =
         specs.stream().mapToLong(spec -> spec.flow().cost().memoryBytes()).max().orElse(0);
     if (load.workerCount() > 0 && memoryBytes > load.maxWorkerMemoryBytes()) {
@@ -35,7 +53,7 @@ final class RunSubmitter {
               .formatted(memoryBytes >> 20, load.maxWorkerMemoryBytes() >> 20));
     }
     output.checkOutput(user.name(), user.quota(), specs);
-    return quotas.submitWithinQuota(user.name(), user.quota(), specs, submitter);
+    return quotas.submitWithinQuota(user.name(), user.quota(), specs, state.usage(), submitter);
   }
 
   /**

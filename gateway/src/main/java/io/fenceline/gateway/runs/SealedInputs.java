@@ -2,6 +2,7 @@ package io.fenceline.gateway.runs;
 
 import io.fenceline.cluster.catalog.CatalogClient;
 import io.fenceline.core.ContentHash;
+import io.fenceline.core.Futures;
 import io.fenceline.core.Times;
 import io.fenceline.core.record.Schema;
 import io.fenceline.gateway.datasets.Snapshots;
@@ -37,9 +38,10 @@ final class SealedInputs implements DatasetLookup {
       Function<DatasetSeal, Schema> schemaReader) {
     this.schemaReader = schemaReader;
     this.catalog = catalog;
+    var sealList = catalog.send(new CatalogQuery.ListSeals(names));
     snapshot = snapshotId == null ? null : catalog.call(new CatalogQuery.GetSnapshot(snapshotId));
     seals =
-        catalog.call(new CatalogQuery.ListSeals(names)).stream()
+        Futures.await(sealList).stream()
             .collect(Collectors.toMap(seal -> seal.current().name(), seal -> seal));
   }
 

@@ -227,6 +227,7 @@ final class UpstreamRuns {
           spec.owner(),
           isContinuous ? Quota.UNSET : quota,
           List.of(spec),
+          () -> quotas.readUsage(spec.owner()),
           () -> {
             isAdmitted.set(true);
             return cluster.gate().submitRun(spec);

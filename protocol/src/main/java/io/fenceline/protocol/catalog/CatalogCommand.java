@@ -246,6 +246,15 @@ public sealed interface CatalogCommand {
   record PutEntry(String namespace, String key, byte[] value, long expectedVersion, long requestId)
       implements CatalogCommand, CatalogRequest<RegistryEntry> {}
 
+  /**
+   * Writes all of {@code entries}, whose keys differ, or none.
+   *
+   * @param targets order it against the commands of other requests, as in {@link ClaimTargets}
+   */
+  @TypeTag(85)
+  record PutEntries(List<PutEntry> entries, List<String> targets)
+      implements CatalogCommand, CatalogRequest<Ack> {}
+
   /** Deletes a registry entry if it exists. */
   @TypeTag(11)
   record DeleteEntry(String namespace, String key) implements CatalogCommand, CatalogRequest<Ack> {}

@@ -33,7 +33,8 @@ public record FenceTargets(List<String> changed, List<String> superseding) {
       case CatalogCommand.OpenProducer open ->
           ofDatasetPart(open.datasetName(), "producer\n" + open.producerId());
       case CatalogCommand.ClaimTargets claim -> of(claim.targets());
-      // Its run has started, so a version is refused only if its client has disconnected.
+      case CatalogCommand.PutEntries put -> of(put.targets());
+      // Only the logs of release 0.5.0 have a version outside PutEntries.
       case CatalogCommand.PutEntry put when put.namespace().equals(FLOW_VERSIONS) ->
           new FenceTargets(
               List.of(formatFlowName(put.key().substring(0, put.key().lastIndexOf('/') + 1))),

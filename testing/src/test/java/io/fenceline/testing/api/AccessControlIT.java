@@ -19,7 +19,8 @@ import io.fenceline.core.Futures;
 import io.fenceline.gateway.ClusterClients;
 import io.fenceline.gateway.VersionedRecords;
 import io.fenceline.node.launcher.NodeProcess;
-import io.fenceline.protocol.catalog.RegistryEntry;
+import io.fenceline.protocol.catalog.ReservationRequest.AddReservation;
+import io.fenceline.protocol.catalog.ReservationRequest.ListReservations;
 import io.fenceline.testing.cluster.TestCluster;
 import java.io.IOException;
 import java.net.URI;
@@ -183,27 +184,16 @@ class AccessControlIT {
   void countsTheReservationOfASweepForASingleBatchRun() {
     Path config = ApiCluster.addUser(cluster, "rhea", "analyst");
     var reservation =
-        Map.of(
-            "request_id",
-            "sweep",
-            "expiry_time",
-            Long.MAX_VALUE,
-            "is_live",
-            false,
-            "run_ids",
-            IntStream.range(0, 1_000).mapToObj(Integer::toString).toList());
-    ClusterClients.create(cluster.getContext())
-        .catalog()
-        .putEntry(
-            "run-reservations",
-            "rhea",
-            VersionedRecords.encode(new Reservations(List.of(reservation))),
-            RegistryEntry.ANY_VERSION);
+        new Reservation(
+            false, IntStream.range(0, 1_000).mapToObj(Integer::toString).toList(), List.of());
+    var catalog = ClusterClients.create(cluster.getContext()).catalog();
+    long version = catalog.call(new ListReservations("rhea")).version();
+    catalog.call(new AddReservation("rhea", version, 1, VersionedRecords.encode(reservation)));
 
     assertFailure(runCliAs(config, "run", flowFile), 1, "max_active_runs=1000");
   }
 
-  private record Reservations(List<Object> reservations) {}
+  private record Reservation(boolean isLive, List<String> runIds, List<Object> outputs) {}
 
   @Test
   void simultaneousImportsStayWithinTheStoredByteQuota() {
