@@ -1,5 +1,7 @@
 package io.fenceline.gateway.runs;
 
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.schedule.Calendar;
 import io.fenceline.core.schedule.Schedule;
@@ -42,6 +44,23 @@ public record RunMetadata(
     @Nullable ContentHash sweepId,
     @Nullable Long startTime,
     boolean hasScheduledWeeks) {
+
+  private record ScheduleKey(
+      @Nullable Calendar calendar,
+      long barDuration,
+      long windowDuration,
+      long delay,
+      boolean hasWholeSessionDays,
+      boolean hasScheduledWeeks) {
+    Schedule createSchedule() {
+      return new Schedule(
+          calendar, barDuration, windowDuration, delay, hasWholeSessionDays, hasScheduledWeeks);
+    }
+  }
+
+  /** Each description of a run needs its schedule, which takes time for each session. */
+  private static final LoadingCache<ScheduleKey, Schedule> SCHEDULES =
+      Caffeine.newBuilder().maximumSize(32).build(ScheduleKey::createSchedule);
 
   static RunMetadata of(
       BoundFlow flow,
@@ -98,8 +117,8 @@ public record RunMetadata(
 
   public Schedule createSchedule(Function<String, Optional<Calendar>> calendars) {
     Calendar calendar = calendarName == null ? null : calendars.apply(calendarName).orElseThrow();
-    return new Schedule(
-        calendar, barDuration, windowDuration, delay, hasWholeSessionDays, hasScheduledWeeks);
+    return SCHEDULES.get(new ScheduleKey(
+        calendar, barDuration, windowDuration, delay, hasWholeSessionDays, hasScheduledWeeks));
   }
 
   /**

@@ -38,6 +38,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.ThreadFactory;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
@@ -47,7 +48,13 @@ import org.jspecify.annotations.Nullable;
 /** Validates and compiles requests into what the gate runs. It starts nothing. Thread-safe. */
 final class RunPlanner {
   private static final long MAX_SWEEP_DEFINITION_BYTES = 64 << 20;
-  private static final int PLANNING_THREAD_COUNT = 4;
+  private static final int PLANNING_THREAD_COUNT =
+      Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 8);
+
+  /** A sweep's planning yields the cores to the gateway's other requests. */
+  private static final ThreadFactory PLANNING_THREADS =
+      Thread.ofPlatform().daemon().name("sweep-planner").priority(Thread.MIN_PRIORITY + 1).factory();
+
   private static final long MAX_RETAINED_PLAN_BYTES = 64 << 20;
 
   /**
@@ -96,15 +103,17 @@ final class RunPlanner {
             binder.compileFlow(owner, request.flow(), combinations.get(index), datasets, readCheck);
     BiFunction<ContentHash, Integer, RunId> runIds =
         (flowId, index) -> cluster.gate().createRunId(flowId, owner, idempotencyKey + "/" + index);
-    RunId firstRunId =
-        grid.isEmpty() ? null : runIds.apply(compiler.apply(0).plan().getFlowId(), 0);
-    ContentHash sweepId = firstRunId == null ? null : createSweepId(firstRunId, request.flow());
-    if (firstRunId != null) {
+    BoundFlow firstFlow = compiler.apply(0);
+    RunId firstRunId = runIds.apply(firstFlow.plan().getFlowId(), 0);
+    ContentHash sweepId = grid.isEmpty() ? null : createSweepId(firstRunId, request.flow());
+    // An attempt starts this run first. The gate recognizes a later one that has overtaken it.
+    Optional<RunStatus> firstRun =
+        request.idempotencyKey() == null ? Optional.empty() : flows.findRun(firstRunId);
+    if (firstRun.isPresent()) {
       List<RunStatus> runs =
-          flows
-              .findRun(firstRunId)
-              .map(first -> findSweepRuns(first, sweepId, combinations, runIds))
-              .orElse(List.of());
+          sweepId == null
+              ? List.of(firstRun.get())
+              : findSweepRuns(firstRun.get(), sweepId, combinations, runIds);
       if (runs.size() == combinations.size()) {
         runs.forEach(run -> RunSubmitter.checkRepeat(run, hashRequest(request), request.preview()));
         return runs.stream().<Submission>map(Submission.Repeat::new).toList();
@@ -116,7 +125,7 @@ final class RunPlanner {
         mapConcurrently(
             combinations.size(),
             index -> {
-              BoundFlow flow = compiler.apply(index);
+              BoundFlow flow = index == 0 ? firstFlow : compiler.apply(index);
               checkArgument(
                   index > 0
                       || (long) flow.definition().encode().length * combinations.size()
@@ -137,7 +146,7 @@ final class RunPlanner {
           BoundFlow flow = retainedFlows.get(index).orElseGet(() -> compiler.apply(index));
           RunId runId = runIds.apply(flow.plan().getFlowId(), index);
           Optional<RunStatus> existing =
-              request.idempotencyKey() == null ? Optional.empty() : flows.findRun(runId);
+              firstRun.flatMap(_ -> flows.findRun(runId));
           if (existing.isPresent()) {
             RunSubmitter.checkRepeat(existing.get(), hashRequest(request), request.preview());
             return new Submission.Repeat(existing.get());
@@ -157,7 +166,7 @@ final class RunPlanner {
    */
   private List<RunStatus> findSweepRuns(
       RunStatus firstRun,
-      @Nullable ContentHash sweepId,
+      ContentHash sweepId,
       List<Map<String, Double>> combinations,
       BiFunction<ContentHash, Integer, RunId> runIds) {
     record Candidate(RunStatus run, Map<String, Double> params) {}
@@ -204,7 +213,7 @@ final class RunPlanner {
   /** Maps index 0 first and on this thread: it fills the caches, and meets most errors. */
   private static <T> List<T> mapConcurrently(int count, IntFunction<T> mapper) {
     List<T> results = new ArrayList<>(List.of(mapper.apply(0)));
-    try (ExecutorService threads = Executors.newFixedThreadPool(PLANNING_THREAD_COUNT)) {
+    try (ExecutorService threads = Executors.newFixedThreadPool(PLANNING_THREAD_COUNT, PLANNING_THREADS)) {
       List<Future<T>> futures =
           IntStream.range(1, count)
               .mapToObj(index -> threads.submit(() -> mapper.apply(index)))
