@@ -14,7 +14,7 @@ from fenceline.encoding import Json, Time, build_path
 from fenceline.flow_source import Flow, load_flow
 from fenceline.results import Results
 from fenceline.run import (
-    PROGRESS_INTERVAL_MILLIS,
+    SUBMISSION_WAIT_MILLIS,
     Run,
     cancel_on_interrupt,
     cancel_runs,
@@ -71,7 +71,7 @@ class Client(CatalogClient):
         With `on_seal`, return at once: the run continues at each seal, until `Run.cancel`.
         With `preview`, publish nothing: each read of the run's rows or hashes computes them.
         """
-        body = _encode_run(flow, options) | {"wait_millis": PROGRESS_INTERVAL_MILLIS if wait else 0}
+        body = _encode_run(flow, options) | {"wait_millis": SUBMISSION_WAIT_MILLIS if wait else 0}
         return self._execute_runs("runs", body, wait=wait, show_progress=show_progress)[0]
 
     def run_sweep(

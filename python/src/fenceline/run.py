@@ -15,7 +15,11 @@ from fenceline.frames import Rows
 from fenceline.results import Results
 from fenceline.transport import Request, Transport
 
-PROGRESS_INTERVAL_MILLIS = 250
+# Short, because only the response names the run that an interrupt must cancel.
+SUBMISSION_WAIT_MILLIS = 250
+# A poll returns as soon as the run ends. Its wait doubles while the run publishes nothing.
+_MIN_POLL_WAIT_MILLIS = 1_000
+_MAX_POLL_WAIT_MILLIS = 8_000
 # Short, so that a poll soon leaves a paused gateway.
 _POLL_TIMEOUT_SECONDS = 3
 
@@ -156,15 +160,22 @@ def wait_for_runs(runs: Sequence[Run], *, show_progress: bool) -> None:
         desc=runs[0].status.flow_name,
         total=sum(run.status.window_count for run in runs),
         unit=" windows",
-        delay=PROGRESS_INTERVAL_MILLIS / 1_000,
+        delay=SUBMISSION_WAIT_MILLIS / 1_000,
         disable=not show_progress,
     ) as progress_bar:
         for run in runs:
             progress_bar.update(run.status.published_window_count)
+            wait_millis = _MIN_POLL_WAIT_MILLIS
             while run.status.state == "running":
                 previous_count = run.status.published_window_count
-                status = run.refresh_status(PROGRESS_INTERVAL_MILLIS)
-                progress_bar.update(status.published_window_count - previous_count)
+                status = run.refresh_status(wait_millis)
+                added_count = status.published_window_count - previous_count
+                progress_bar.update(added_count)
+                wait_millis = (
+                    _MIN_POLL_WAIT_MILLIS
+                    if added_count > 0
+                    else min(2 * wait_millis, _MAX_POLL_WAIT_MILLIS)
+                )
     for run in runs:
         if run.status.state != "succeeded":
             error = run.status.error or {"code": "CANCELLED", "message": "it was cancelled"}

@@ -56,12 +56,13 @@ import org.jspecify.annotations.Nullable;
  * that have no method here. Thread-safe.
  */
 public final class FencelineClient {
-  /** The longest wait of one poll. A poll returns as soon as the run ends. */
-  private static final Duration PROGRESS_INTERVAL = Duration.ofMillis(250);
+  /** The bounds of one poll's wait. A poll returns as soon as the run ends. */
+  private static final long MIN_POLL_WAIT_MILLIS = 1_000;
 
-  /** Polls are short, so they can leave a paused gateway sooner than the longest wait allows. */
-  private static final Endpoint<RunApi.GetRunRequest, Run> POLL_RUN =
-      RunApi.GET_RUN.withReadTimeout(Duration.ofSeconds(3));
+  private static final long MAX_POLL_WAIT_MILLIS = 8_000;
+
+  /** A poll leaves a paused gateway this long after its wait. */
+  private static final Duration POLL_TIMEOUT = Duration.ofSeconds(3);
 
   /** A gateway computes a whole preview before it sends the first byte of a download. */
   private static final Duration PREVIEW_TIMEOUT = Duration.ofHours(1);
@@ -201,7 +202,9 @@ public final class FencelineClient {
    * run has no end, so it is returned while running.
    */
   public Run runFlow(RunRequest request) {
-    Run run = connection.call(RunApi.SUBMIT_RUN, request.prepareSubmission(PROGRESS_INTERVAL));
+    Run run =
+        connection.call(
+            RunApi.SUBMIT_RUN, request.prepareSubmission(Duration.ofMillis(MIN_POLL_WAIT_MILLIS)));
     return (run.state() == Run.State.RUNNING && !run.onSeal() ? awaitRun(run.runId()) : run)
         .checkNotFailed();
   }
@@ -227,7 +230,7 @@ public final class FencelineClient {
   }
 
   public Run getRun(String runId) {
-    return connection.call(POLL_RUN, new RunApi.GetRunRequest(runId, 0));
+    return pollRun(runId, 0);
   }
 
   /** Returns the run once it has succeeded, failed or been cancelled. */
@@ -235,16 +238,31 @@ public final class FencelineClient {
     return awaitRun(runId, _ -> {});
   }
 
-  /** Also passes the run to {@code progressListener} four times a second while it is running. */
+  /**
+   * Also passes the run to {@code progressListener} while it is running: every second while it
+   * publishes windows, and otherwise at intervals that grow to 8 seconds.
+   */
   public Run awaitRun(String runId, Consumer<Run> progressListener) {
+    long waitMillis = MIN_POLL_WAIT_MILLIS;
+    long publishedCount = 0;
     while (true) {
-      Run run =
-          connection.call(POLL_RUN, new RunApi.GetRunRequest(runId, PROGRESS_INTERVAL.toMillis()));
+      Run run = pollRun(runId, waitMillis);
       if (run.state() != Run.State.RUNNING) {
         return run;
       }
       progressListener.accept(run);
+      waitMillis =
+          run.publishedWindowCount() > publishedCount
+              ? MIN_POLL_WAIT_MILLIS
+              : Math.min(2 * waitMillis, MAX_POLL_WAIT_MILLIS);
+      publishedCount = run.publishedWindowCount();
     }
+  }
+
+  private Run pollRun(String runId, long waitMillis) {
+    return connection.call(
+        RunApi.GET_RUN.withReadTimeout(POLL_TIMEOUT.plusMillis(waitMillis)),
+        new RunApi.GetRunRequest(runId, waitMillis));
   }
 
   public Run cancelRun(String runId) {

@@ -5,6 +5,7 @@ import io.fenceline.client.http.ErrorResponse;
 import io.fenceline.core.Codec;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
+import io.fenceline.core.Futures;
 import io.fenceline.core.Times;
 import io.javalin.http.Context;
 import java.io.IOException;
@@ -16,6 +17,10 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
 import org.eclipse.jetty.ee10.servlet.HttpOutput;
 import org.eclipse.jetty.ee10.servlet.ServletContextRequest;
@@ -27,6 +32,7 @@ import org.jspecify.annotations.Nullable;
 /** One HTTP request in progress. Confined to its handler's thread. */
 public final class HttpCall {
   private static final int PROBE_BYTE_COUNT = 1 << 10;
+  private static final long CONNECTION_CHECK_INTERVAL_NANOS = 2 * Times.SECOND;
   private static final long ACCESS_CHECK_INTERVAL_NANOS = 500 * Times.MILLISECOND;
 
   private final Context context;
@@ -88,6 +94,28 @@ public final class HttpCall {
     } catch (IOException e) {
       throw new FencelineException(
           ErrorCode.UNAVAILABLE, "The client closed its connection before the response", e);
+    }
+  }
+
+  /** Ends a read that has been delayed, and whose client has given up meanwhile. */
+  void checkConnectionIfDelayed() {
+    if (System.nanoTime() - getArrivalNanos() > CONNECTION_CHECK_INTERVAL_NANOS) {
+      checkConnection();
+    }
+  }
+
+  /** Waits for {@code result}, but frees the request's slot if the client disconnects first. */
+  public <T> T awaitWhileConnected(Future<T> result) {
+    while (true) {
+      try {
+        return result.get(CONNECTION_CHECK_INTERVAL_NANOS, TimeUnit.NANOSECONDS);
+      } catch (TimeoutException _) {
+        checkConnection();
+      } catch (ExecutionException e) {
+        throw FencelineException.from(e);
+      } catch (InterruptedException e) {
+        throw Futures.toCancellation(e);
+      }
     }
   }
 

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * parse for seconds at a time, which on virtual threads would starve the node's RPC.
  */
 public final class HttpServer implements AutoCloseable {
-  private static final int MAX_THREAD_COUNT = RequestLimiter.MAX_OPEN_REQUEST_COUNT + 200;
+  private static final int MAX_THREAD_COUNT = RequestClass.countAllSlots() + 200;
   private static final int MIN_THREAD_COUNT = 8;
   private static final int ACCEPT_QUEUE_SIZE = 1_024;
   private static final int BUFFER_BYTES = 64 << 10;

@@ -59,8 +59,11 @@ public final class RequestDispatcher {
       if (endpoint.permission() != Permission.PUBLIC) {
         call = new HttpCall(context, memory, () -> authorizeCaller(context, endpoint));
       }
-      try (var _ = limiter.admitRequest(call.getPrincipal());
+      try (var _ = limiter.admitRequest(call.getPrincipal(), RequestClass.of(endpoint));
           var _ = call.getMemory()) {
+        if (endpoint.method().equals("GET")) {
+          call.checkConnectionIfDelayed();
+        }
         byte[] jsonBody =
             endpoint.hasJsonBody() ? call.readRequestBody(MAX_JSON_BYTES) : new byte[0];
         Q request =

@@ -4,19 +4,18 @@ import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.TimeSource;
 import io.fenceline.core.Times;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.Map;
 
 /**
- * Bounds each user's request rate and open requests, and the gateway's open requests. It refuses at
- * once instead of queueing. Thread-safe.
+ * Bounds each user's request rate and open requests, and the gateway's open requests of each {@link
+ * RequestClass}. It refuses at once instead of queueing. Thread-safe.
  */
 final class RequestLimiter {
-  static final int MAX_OPEN_REQUEST_COUNT = 4_000;
-
   private final TimeSource timeSource;
   private final Map<String, Usage> usageByUser = new HashMap<>();
-  private int totalOpenCount;
+  private final Map<RequestClass, Integer> openCounts = new EnumMap<>(RequestClass.class);
 
   private static final class Usage {
     int openCount;
@@ -35,24 +34,28 @@ final class RequestLimiter {
     this.timeSource = timeSource;
   }
 
-  synchronized Permit admitRequest(Principal user) {
-    Usage usage = usageByUser.computeIfAbsent(user.name(), _ -> new Usage());
+  synchronized Permit admitRequest(Principal user, RequestClass requestClass) {
+    // The console's pages are anonymous too, and must not exclude a health check.
+    Usage usage =
+        requestClass == RequestClass.HEALTH
+            ? new Usage()
+            : usageByUser.computeIfAbsent(user.name(), _ -> new Usage());
     Integer maxOpenCount = user.quota().maxConcurrentRequests();
     if (maxOpenCount != null && usage.openCount >= maxOpenCount) {
       throw new FencelineException(
           ErrorCode.OVERLOADED,
           "User %s has reached max_concurrent_requests=%d".formatted(user.name(), maxOpenCount));
     }
-    if (totalOpenCount >= MAX_OPEN_REQUEST_COUNT) {
+    if (openCounts.getOrDefault(requestClass, 0) >= requestClass.slotCount) {
       throw new FencelineException(
           ErrorCode.OVERLOADED,
-          "The gateway has reached its limit of %d open requests"
-              .formatted(MAX_OPEN_REQUEST_COUNT));
+          "The gateway has reached its limit of %d open requests of class '%s'"
+              .formatted(requestClass.slotCount, requestClass.getLabel()));
     }
     chargeRate(user, usage);
     usage.openCount++;
-    totalOpenCount++;
-    return () -> releaseRequest(usage);
+    openCounts.merge(requestClass, 1, Integer::sum);
+    return () -> releaseRequest(usage, requestClass);
   }
 
   /** Allows a burst of one second's requests. */
@@ -71,8 +74,8 @@ final class RequestLimiter {
     usage.scheduledNanos = scheduledNanos;
   }
 
-  private synchronized void releaseRequest(Usage usage) {
+  private synchronized void releaseRequest(Usage usage, RequestClass requestClass) {
     usage.openCount--;
-    totalOpenCount--;
+    openCounts.merge(requestClass, -1, Integer::sum);
   }
 }

@@ -117,8 +117,9 @@ public record RunMetadata(
 
   public Schedule createSchedule(Function<String, Optional<Calendar>> calendars) {
     Calendar calendar = calendarName == null ? null : calendars.apply(calendarName).orElseThrow();
-    return SCHEDULES.get(new ScheduleKey(
-        calendar, barDuration, windowDuration, delay, hasWholeSessionDays, hasScheduledWeeks));
+    return SCHEDULES.get(
+        new ScheduleKey(
+            calendar, barDuration, windowDuration, delay, hasWholeSessionDays, hasScheduledWeeks));
   }
 
   /**

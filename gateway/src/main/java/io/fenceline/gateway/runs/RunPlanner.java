@@ -53,7 +53,11 @@ final class RunPlanner {
 
   /** A sweep's planning yields the cores to the gateway's other requests. */
   private static final ThreadFactory PLANNING_THREADS =
-      Thread.ofPlatform().daemon().name("sweep-planner").priority(Thread.MIN_PRIORITY + 1).factory();
+      Thread.ofPlatform()
+          .daemon()
+          .name("sweep-planner")
+          .priority(Thread.MIN_PRIORITY + 1)
+          .factory();
 
   private static final long MAX_RETAINED_PLAN_BYTES = 64 << 20;
 
@@ -145,8 +149,7 @@ final class RunPlanner {
         index -> {
           BoundFlow flow = retainedFlows.get(index).orElseGet(() -> compiler.apply(index));
           RunId runId = runIds.apply(flow.plan().getFlowId(), index);
-          Optional<RunStatus> existing =
-              firstRun.flatMap(_ -> flows.findRun(runId));
+          Optional<RunStatus> existing = firstRun.flatMap(_ -> flows.findRun(runId));
           if (existing.isPresent()) {
             RunSubmitter.checkRepeat(existing.get(), hashRequest(request), request.preview());
             return new Submission.Repeat(existing.get());
@@ -213,7 +216,8 @@ final class RunPlanner {
   /** Maps index 0 first and on this thread: it fills the caches, and meets most errors. */
   private static <T> List<T> mapConcurrently(int count, IntFunction<T> mapper) {
     List<T> results = new ArrayList<>(List.of(mapper.apply(0)));
-    try (ExecutorService threads = Executors.newFixedThreadPool(PLANNING_THREAD_COUNT, PLANNING_THREADS)) {
+    try (ExecutorService threads =
+        Executors.newFixedThreadPool(PLANNING_THREAD_COUNT, PLANNING_THREADS)) {
       List<Future<T>> futures =
           IntStream.range(1, count)
               .mapToObj(index -> threads.submit(() -> mapper.apply(index)))

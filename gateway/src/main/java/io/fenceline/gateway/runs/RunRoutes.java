@@ -6,6 +6,7 @@ import io.fenceline.client.runs.CriticalPath;
 import io.fenceline.client.runs.Run;
 import io.fenceline.client.runs.RunApi;
 import io.fenceline.cluster.gate.GateClient;
+import io.fenceline.core.Futures;
 import io.fenceline.core.Times;
 import io.fenceline.core.schedule.Schedule;
 import io.fenceline.core.schedule.WindowRange;
@@ -89,16 +90,7 @@ public final class RunRoutes implements RouteGroup {
         RunApi.SUBMIT_SWEEP,
         (call, request) -> describeRuns(submissions.submitSweep(call, request)));
     router.add(RunApi.LIST_RUNS, (_, request) -> explainRuns(listRuns(request), _ -> List.of()));
-    router.add(
-        RunApi.GET_RUN,
-        (_, request) ->
-            explainRuns(
-                    List.of(
-                        gate.awaitRun(
-                            RunId.parse(request.runId()), resolveWait(request.waitMillis()))),
-                    streamNotes::listNotes)
-                .runs()
-                .getFirst());
+    router.add(RunApi.GET_RUN, this::awaitRun);
     router.add(
         RunApi.GET_FLOW,
         (_, request) -> describeFlow(gate.getRunSpec(RunId.parse(request.runId()))));
@@ -146,6 +138,16 @@ public final class RunRoutes implements RouteGroup {
         metadata.columns(),
         Duration.ofNanos(metadata.windowDuration()),
         upstreams);
+  }
+
+  private Run awaitRun(HttpCall call, RunApi.GetRunRequest request) {
+    RunId runId = RunId.parse(request.runId());
+    Duration wait = resolveWait(request.waitMillis());
+    RunStatus run =
+        wait.isZero()
+            ? gate.getRun(runId)
+            : call.awaitWhileConnected(Futures.startAsync(() -> gate.awaitRun(runId, wait)));
+    return explainRuns(List.of(run), streamNotes::listNotes).runs().getFirst();
   }
 
   private List<RunStatus> listRuns(RunApi.ListRunsRequest request) {

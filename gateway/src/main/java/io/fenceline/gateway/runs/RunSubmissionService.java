@@ -97,7 +97,7 @@ final class RunSubmissionService {
             ? CompletableFuture.completedFuture(run)
             : Futures.startAsync(() -> gate.awaitRun(run.runId(), wait));
     registerVersions(batch, runs);
-    return Futures.await(outcome);
+    return call.awaitWhileConnected(outcome);
   }
 
   /** Starts no run unless all are valid. */
