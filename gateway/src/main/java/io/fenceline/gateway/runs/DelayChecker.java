@@ -27,6 +27,12 @@ final class DelayChecker {
 
   private static final int MIN_FEED_BAR_COUNT = 3;
 
+  /**
+   * A brief lag of a feed can explain fewer samples of a flow's keys than this, so those count only
+   * if the other keys are late too.
+   */
+  private static final int MIN_KEY_SAMPLE_COUNT = 30;
+
   /** For this long after its first record a feed is slow, by less than this. */
   private static final long FEED_START_DURATION = 10 * Times.SECOND;
 
@@ -64,16 +70,17 @@ final class DelayChecker {
     long requiredDelay = 0;
     for (Input input : reads.listCurrentBarInputs()) {
       DatasetInfo dataset = flow.getDataset(input);
-      List<Sample> samples =
-          selectSamples(
-              input,
-              startTime == null
-                  ? inputTimes.getTimes(dataset)
-                  : inputTimes.getRecentTimes(dataset, startTime));
-      List<Sample> nearMisses =
-          samples.stream()
-              .filter(sample -> isNearMiss(measureLateness(sample.eventTime(), sample.knownTime())))
-              .toList();
+      DatasetTimes times =
+          startTime == null
+              ? inputTimes.getTimes(dataset)
+              : inputTimes.getRecentTimes(dataset, startTime);
+      List<Sample> samples = selectSamples(dataset, input.keys(), times);
+      if (dataset.isLive()
+          && samples.stream().distinct().count() < MIN_KEY_SAMPLE_COUNT
+          && !isMostlyNearMisses(selectSamples(dataset, null, times))) {
+        continue;
+      }
+      List<Sample> nearMisses = samples.stream().filter(this::isNearMiss).toList();
       boolean hasEvidence =
           (startTime == null
                   && (!dataset.isLive() || dataset.statistics().rowCount() >= MIN_FEED_ROW_COUNT))
@@ -82,7 +89,7 @@ final class DelayChecker {
                       .distinct()
                       .count()
                   >= MIN_FEED_BAR_COUNT;
-      if (hasEvidence && 2 * nearMisses.size() > samples.size()) {
+      if (hasEvidence && isMostlyNearMisses(samples)) {
         names.add("'" + input.name() + "'");
         for (Sample sample : nearMisses) {
           requiredDelay =
@@ -144,11 +151,10 @@ final class DelayChecker {
             formatDelay(bars.getRequiredDelay()));
   }
 
-  /** Returns the sampled first versions of the records that the flow reads. */
-  private List<Sample> selectSamples(Input input, DatasetTimes times) {
-    DatasetInfo dataset = flow.getDataset(input);
+  /** Returns the sampled first versions of the records of {@code keys}, or of all if null. */
+  private List<Sample> selectSamples(
+      DatasetInfo dataset, @Nullable List<String> keys, DatasetTimes times) {
     List<Sample> samples = dataset.isLive() ? omitFeedStart(times.samples()) : times.samples();
-    List<String> keys = input.keys();
     List<Sample> selected =
         keys == null
             ? samples
@@ -182,7 +188,12 @@ final class DelayChecker {
     return knownTime - schedule.getBarEnd(schedule.findBar(eventTime));
   }
 
-  private boolean isNearMiss(long latenessNanos) {
+  private boolean isMostlyNearMisses(List<Sample> samples) {
+    return 2 * samples.stream().filter(this::isNearMiss).count() > samples.size();
+  }
+
+  private boolean isNearMiss(Sample sample) {
+    long latenessNanos = measureLateness(sample.eventTime(), sample.knownTime());
     return latenessNanos > 0 && latenessNanos < schedule.getBarDuration();
   }
 

@@ -5,8 +5,30 @@ import static io.fenceline.core.Times.MILLISECOND;
 import static io.fenceline.core.Times.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fenceline.core.BlobRef;
+import io.fenceline.core.ContentHash;
+import io.fenceline.core.record.RecordBatchBuilder;
+import io.fenceline.core.record.Schema;
+import io.fenceline.core.segment.EncodedSegment;
+import io.fenceline.core.segment.Segment;
+import io.fenceline.core.segment.SegmentRef;
+import io.fenceline.core.segment.SegmentWriter;
+import io.fenceline.flow.CompiledFlow;
+import io.fenceline.flow.DatasetBinding;
+import io.fenceline.flow.FlowCompiler;
+import io.fenceline.flow.FlowSource;
+import io.fenceline.flow.RestatedLags;
+import io.fenceline.flow.SampleFlows;
+import io.fenceline.gateway.flows.BoundFlow;
+import io.fenceline.gateway.flows.InputReads;
 import io.fenceline.gateway.runs.SegmentTimes.Sample;
+import io.fenceline.protocol.catalog.DatasetInfo;
+import io.fenceline.protocol.catalog.DatasetStatistics;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 
 class DelayCheckerTest {
@@ -23,5 +45,67 @@ class DelayCheckerTest {
     List<Sample> closes = List.of(new Sample("A", 16 * HOUR, 17 * HOUR));
 
     assertThat(DelayChecker.omitFeedStart(closes)).isEqualTo(closes);
+  }
+
+  @Test
+  void acceptsAFewKeysWhoseOnlySampledRecordsMetALagOfTheFeed() {
+    assertThat(checkStreamOfRareKey(/* laggingSecondCount= */ 2)).isEmpty();
+  }
+
+  @Test
+  void refusesAFewKeysOfAFeedThatUsuallyLags() {
+    assertThat(checkStreamOfRareKey(/* laggingSecondCount= */ 150).orElseThrow())
+        .contains("delay 900ms");
+  }
+
+  /** The feed lags in its last seconds. The stream's key has one record, in the very last. */
+  private static Optional<String> checkStreamOfRareKey(int laggingSecondCount) {
+    int secondCount = 200;
+    var segments = new LinkedHashMap<SegmentRef, Segment>();
+    DatasetStatistics statistics = DatasetStatistics.EMPTY;
+    for (int firstSecond = 0; firstSecond < secondCount; firstSecond += 20) {
+      var rows = new RecordBatchBuilder(Schema.of());
+      for (int second = firstSecond; second < firstSecond + 20; second++) {
+        long eventTime = second * SECOND + 500 * MILLISECOND;
+        long lag = second < secondCount - laggingSecondCount ? 0 : 1_400 * MILLISECOND;
+        for (int key = 0; key < 10; key++) {
+          boolean isRare = key == 0 && second == secondCount - 1;
+          rows.addRow(isRare ? "RARE" : "K" + key, eventTime, 0, eventTime + lag, false);
+        }
+      }
+      EncodedSegment encoded = SegmentWriter.write(rows.build());
+      var blob = new BlobRef(null, ContentHash.of("second" + firstSecond), 1_000, List.of());
+      segments.put(
+          new SegmentRef(blob, encoded.statistics()),
+          Segment.open(encoded.bytes(), encoded.statistics()));
+      statistics = statistics.addSegment(encoded.statistics());
+    }
+    Schema schema = SampleFlows.SCHEMA;
+    var dataset =
+        new DatasetInfo(
+            "trades", ContentHash.ZERO, 1, schema, 0, true, ContentHash.ZERO, statistics, null);
+    CompiledFlow compiled =
+        FlowCompiler.compile(
+            FlowSource.of("input trades keys [\"RARE\"]\nbar 1s\noutput n = sum(trades.size)"),
+            Map.of(),
+            _ -> Optional.of(new DatasetBinding(ContentHash.ZERO, schema)));
+    var flow =
+        new BoundFlow(
+            compiled.definition(),
+            compiled.plan(),
+            Map.of("trades", dataset),
+            1,
+            List.of(dataset),
+            List.of(),
+            RestatedLags.NONE);
+    var manifests =
+        new InputTimes.ManifestReader() {
+          @Override
+          public <T> T readSegments(DatasetInfo info, Function<List<SegmentRef>, T> reader) {
+            return reader.apply(List.copyOf(segments.keySet()));
+          }
+        };
+    return new DelayChecker(flow, new InputReads(flow), new InputTimes(manifests, segments::get))
+        .describeMissingDelay();
   }
 }
