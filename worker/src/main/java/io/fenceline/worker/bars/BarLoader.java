@@ -86,14 +86,7 @@ public final class BarLoader {
 
   /** Opens the permit under which {@code task} evaluates loaded bars. */
   public CorePool.Permit openCorePermit(TaskContext task) {
-    return service
-        .getCorePool()
-        .openPermit(
-            () ->
-                !task.isLong()
-                    ? CorePool.Use.SHORT
-                    : task.isRecovering() ? CorePool.Use.LONG_RETRY : CorePool.Use.LONG,
-            future -> awaitBlocks(task, future));
+    return service.getCorePool().openPermit(task::getCoreUse, future -> awaitBlocks(task, future));
   }
 
   /** Loads the bars that the task's whole plan reads for one sealed window, on all workers. */

@@ -1,5 +1,6 @@
 package io.fenceline.worker.bars;
 
+import io.fenceline.core.trace.Trace;
 import io.fenceline.cluster.NodeContext;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
@@ -21,7 +22,6 @@ import io.fenceline.worker.input.SegmentCache;
 import io.fenceline.worker.memory.MemoryPool;
 import io.fenceline.worker.memory.WorkerMemory;
 import io.fenceline.worker.task.CorePool;
-import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.EnumMap;
 import java.util.EnumSet;
@@ -70,8 +70,9 @@ public final class BlockService implements AutoCloseable {
     cores =
         new CorePool(
             slotCount,
+            Math.max(slotCount, Runtime.getRuntime().availableProcessors()),
             System::nanoTime,
-            ManagementFactory.getThreadMXBean()::getCurrentThreadCpuTime,
+            Trace::readTimes,
             () -> memory.getPool().getByteCount(MemoryPool.Use.LIVE) > 0);
 
     blockByteLimit = memory.getBlockByteLimit();

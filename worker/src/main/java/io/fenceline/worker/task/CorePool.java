@@ -2,9 +2,12 @@ package io.fenceline.worker.task;
 
 import io.fenceline.core.Times;
 import io.fenceline.core.trace.Phase;
+import io.fenceline.core.trace.PhaseTimes;
 import io.fenceline.core.trace.Trace;
-import java.util.ArrayDeque;
-import java.util.Deque;
+import io.fenceline.protocol.gate.RunSpec;
+import java.util.Comparator;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -13,45 +16,63 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gives long runs the cores that other work leaves, and at least one. Thread priorities alone would
- * still saturate the host, which delays compilers, safepoints and replies.
+ * Gives long runs the cores that the host's other work leaves, the smallest run first. Thread
+ * priorities alone would fill the kernel's run queues, which delays safepoints.
  *
  * <p>It counts the threads of short runs. It notices all other load, also that of other processes,
- * when the threads of long runs get less CPU time than they ask for. Thread-safe.
+ * by the time that the threads of long runs spend in a run queue. So the workers of a host share no
+ * state, and one that is killed or paused holds no core. Thread-safe.
  */
 public final class CorePool {
-  private static final long QUANTUM_NANOS = 50 * Times.MILLISECOND;
+  private static final long QUANTUM_NANOS = 20 * Times.MILLISECOND;
 
-  /** The fraction of its time that a thread runs on a host that is busy but not saturated. */
-  private static final double TARGET_CPU_FRACTION = 0.8;
+  /** A thread that spends more of its runnable time in a run queue has met a saturated host. */
+  private static final double MAX_RUN_QUEUE_FRACTION = 0.25;
 
-  /** A thread that gets no CPU time lowers the limit by about one core in this time. */
-  private static final double RESPONSE_NANOS = 100 * Times.MILLISECOND;
+  /** The cores that a quantum of all threads adds, and that a delayed quantum of one removes. */
+  private static final double CORE_COUNT_STEP = 0.5;
+
+  /** A waiter lets smaller runs go first for this part of its run's work, so that none starves. */
+  private static final int WORK_PER_DELAY = 8;
+
+  private static final long MAX_DELAY_NANOS = 4 * Times.SECOND;
 
   /** Without streams, and this long after the last short work, long runs may saturate the host. */
   private static final long IDLE_NANOS = 2 * Times.SECOND;
 
-  /** What a thread computes for. */
-  public enum Use {
+  /** What a thread computes for: a run that needs {@code workNanos} of CPU time. */
+  public record Use(long workNanos) {
     /** Never waits. */
-    SHORT,
-    LONG,
-    /**
-     * A long run's interrupted task, which has a deadline and so goes before the other long work.
-     */
-    LONG_RETRY
+    public static final Use SHORT = new Use(0);
+
+    /** A long run's interrupted task, which has a deadline and so goes before other long work. */
+    public static final Use LONG_RETRY = new Use((long) RunSpec.MAX_SHORT_RUN_NANOS + 1);
+
+    /** A block that any number of long runs can wait for. */
+    public static final Use LONG = new Use(2 * LONG_RETRY.workNanos);
+
+    boolean isShort() {
+      return workNanos <= (long) RunSpec.MAX_SHORT_RUN_NANOS;
+    }
   }
 
-  private final int coreCount;
+  private record Waiter(long dueNanos, long sequence, CompletableFuture<Boolean> grant) {}
+
+  private final int slotCount;
+  private final int maxCoreCount;
   private final LongSupplier clock;
-  private final LongSupplier threadCpuClock;
+  private final Supplier<PhaseTimes> threadTimes;
   private final BooleanSupplier hasStreams;
-  private final Deque<CompletableFuture<Boolean>> waiters = new ArrayDeque<>();
+  private final Queue<Waiter> waiters =
+      new PriorityQueue<>(
+          Comparator.comparingLong(Waiter::dueNanos).thenComparingLong(Waiter::sequence));
   private int shortCount;
   private int longCount;
+  private long requestCount;
   private long grantCount;
   private double unsaturatedCoreCount;
   private long lastShortNanos;
+  private volatile boolean isOverLimit;
 
   /** One thread's use of a core. Its holder must not wait for other work of a long run. */
   public final class Permit implements AutoCloseable {
@@ -61,7 +82,7 @@ public final class CorePool {
     private boolean isShort;
     private boolean isRunning;
     private long startNanos;
-    private long startCpuNanos;
+    private PhaseTimes startTimes = PhaseTimes.EMPTY;
 
     private Permit(Supplier<Use> use, Consumer<CompletableFuture<?>> waiter) {
       this.use = use;
@@ -69,36 +90,46 @@ public final class CorePool {
     }
 
     /**
-     * Waits for a core. In a long run, a repeated call lets the next waiter go first after a
-     * quantum.
+     * Waits for a core. In a long run, a repeated call gives the core up if short work needs it,
+     * and after each quantum to a waiter that is due earlier.
      */
     public void acquireCore() {
-      if (isRunning && (isShort || clock.getAsLong() - startNanos < QUANTUM_NANOS)) {
+      if (isRunning
+          && (isShort || !isOverLimit)
+          && clock.getAsLong() - startNanos < QUANTUM_NANOS) {
         return;
       }
+
+      Use nextUse = use.get();
+      PhaseTimes times = readLongTimes();
       synchronized (CorePool.this) {
-        releaseCore();
-        isShort = use.get() == Use.SHORT;
-        grant = requestCore(use.get());
+        releaseCore(times);
+        isShort = nextUse.isShort();
+        grant = requestCore(nextUse);
         grantFreeCores();
       }
-      try (var _ = Trace.enterPhase(Phase.THROTTLE)) {
+      try (var _ = grant.isDone() ? null : Trace.enterPhase(Phase.THROTTLE)) {
         waiter.accept(grant);
       }
       isRunning = true;
       startNanos = clock.getAsLong();
-      startCpuNanos = isShort ? 0 : threadCpuClock.getAsLong();
+      startTimes = readLongTimes();
     }
 
     @Override
     public void close() {
+      PhaseTimes times = readLongTimes();
       synchronized (CorePool.this) {
-        releaseCore();
+        releaseCore(times);
         grantFreeCores();
       }
     }
 
-    private void releaseCore() {
+    private PhaseTimes readLongTimes() {
+      return isRunning && !isShort ? threadTimes.get() : PhaseTimes.EMPTY;
+    }
+
+    private void releaseCore(PhaseTimes times) {
       if (grant == null) {
         return;
       }
@@ -106,29 +137,40 @@ public final class CorePool {
         shortCount--;
         lastShortNanos = clock.getAsLong();
       } else if (grant.cancel(false)) {
-        waiters.removeIf(CompletableFuture::isCancelled);
+        waiters.removeIf(each -> each.grant().isCancelled());
       } else {
-        longCount--;
         if (isRunning) {
-          addSample(clock.getAsLong() - startNanos, threadCpuClock.getAsLong() - startCpuNanos);
+          addSample(
+              times.getWorkNanos() - startTimes.getWorkNanos(),
+              times.getNanos(Phase.CORES) - startTimes.getNanos(Phase.CORES));
         }
+        longCount--;
       }
       grant = null;
       isRunning = false;
     }
   }
 
+  /**
+   * Creates the pool of a worker whose share of the host is {@code slotCount} cores, and which may
+   * use up to {@code maxCoreCount}. {@code threadTimes} reads the calling thread's trace.
+   */
   public CorePool(
-      int coreCount, LongSupplier clock, LongSupplier threadCpuClock, BooleanSupplier hasStreams) {
-    this.coreCount = coreCount;
+      int slotCount,
+      int maxCoreCount,
+      LongSupplier clock,
+      Supplier<PhaseTimes> threadTimes,
+      BooleanSupplier hasStreams) {
+    this.slotCount = slotCount;
+    this.maxCoreCount = maxCoreCount;
     this.clock = clock;
-    this.threadCpuClock = threadCpuClock;
+    this.threadTimes = threadTimes;
     this.hasStreams = hasStreams;
-    unsaturatedCoreCount = coreCount;
+    unsaturatedCoreCount = slotCount;
     lastShortNanos = clock.getAsLong() - IDLE_NANOS;
   }
 
-  /** {@code waiter} returns once a future has succeeded. A long run needs a platform thread. */
+  /** {@code waiter} returns once a future has succeeded. A long run needs a traced thread. */
   public Permit openPermit(Supplier<Use> use, Consumer<CompletableFuture<?>> waiter) {
     return new Permit(use, waiter);
   }
@@ -140,30 +182,36 @@ public final class CorePool {
 
   private CompletableFuture<Boolean> requestCore(Use use) {
     var grant = new CompletableFuture<Boolean>();
-    switch (use) {
-      case SHORT -> {
-        shortCount++;
-        grant.complete(true);
-      }
-      case LONG -> waiters.addLast(grant);
-      case LONG_RETRY -> waiters.addFirst(grant);
+    if (use.isShort()) {
+      shortCount++;
+      grant.complete(true);
+    } else {
+      long delayNanos = Math.min(use.workNanos() / WORK_PER_DELAY, MAX_DELAY_NANOS);
+      waiters.add(new Waiter(clock.getAsLong() + delayNanos, requestCount++, grant));
     }
     return grant;
   }
 
-  private void addSample(long elapsedNanos, long cpuNanos) {
-    double change = (cpuNanos - TARGET_CPU_FRACTION * elapsedNanos) / RESPONSE_NANOS;
-    // Fewer threads do not end a shortage that other machines or programs cause.
+  /** An additive increase and a multiplicative decrease give a host's workers equal shares. */
+  private void addSample(long cpuNanos, long runQueueNanos) {
+    double runnableNanos = (double) (cpuNanos + runQueueNanos);
+    double step = CORE_COUNT_STEP * Math.clamp(runnableNanos / QUANTUM_NANOS, 0, 1);
+    boolean isDelayed = runQueueNanos > MAX_RUN_QUEUE_FRACTION * runnableNanos;
     unsaturatedCoreCount =
-        Math.clamp(unsaturatedCoreCount + change, Math.ceilDiv(coreCount, 2), coreCount);
+        Math.clamp(
+            unsaturatedCoreCount + (isDelayed ? -step : step / longCount),
+            Math.ceilDiv(slotCount, 4),
+            maxCoreCount);
   }
 
   private void grantFreeCores() {
-    while (!waiters.isEmpty() && longCount < computeLongLimit()) {
+    int limit = computeLongLimit();
+    while (!waiters.isEmpty() && longCount < limit) {
       longCount++;
       grantCount++;
-      waiters.remove().complete(true);
+      waiters.remove().grant().complete(true);
     }
+    isOverLimit = longCount > limit;
   }
 
   private int computeLongLimit() {
@@ -171,8 +219,6 @@ public final class CorePool {
         shortCount > 0
             || clock.getAsLong() - lastShortNanos < IDLE_NANOS
             || hasStreams.getAsBoolean();
-    return hasOtherWork
-        ? Math.clamp(coreCount - shortCount, 1, (int) unsaturatedCoreCount)
-        : coreCount;
+    return Math.max(hasOtherWork ? 1 : slotCount, (int) unsaturatedCoreCount - shortCount);
   }
 }

@@ -63,6 +63,18 @@ public final class TaskContext {
     return attempt.getAssignment().isLong();
   }
 
+  /** Ranks it by its run's work, or by its own CPU time if the estimate was lower. */
+  public CorePool.Use getCoreUse() {
+    if (getRun().isStream()) {
+      return CorePool.Use.SHORT;
+    }
+    if (isRecovering()) {
+      return isLong() ? CorePool.Use.LONG_RETRY : CorePool.Use.SHORT;
+    }
+    return new CorePool.Use(
+        Math.max(attempt.getAssignment().workNanos(), Trace.readTimes().getWorkNanos()));
+  }
+
   /** Returns the cursor that all evaluators of the task share. */
   public StateCursor getStates() {
     return states;

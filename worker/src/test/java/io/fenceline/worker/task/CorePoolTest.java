@@ -1,5 +1,7 @@
 package io.fenceline.worker.task;
 
+import io.fenceline.core.trace.Phase;
+import io.fenceline.core.trace.PhaseTimes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fenceline.core.Times;
@@ -13,9 +15,10 @@ import org.junit.jupiter.api.Test;
 
 class CorePoolTest {
   private long nowNanos;
-  private long cpuNanos;
+  private PhaseTimes threadTimes = PhaseTimes.EMPTY;
   private boolean hasStreams;
-  private final CorePool pool = new CorePool(3, () -> nowNanos, () -> cpuNanos, () -> hasStreams);
+  private final CorePool pool =
+      new CorePool(3, 5, () -> nowNanos, () -> threadTimes, () -> hasStreams);
   private final List<CompletableFuture<?>> grants = new ArrayList<>();
 
   @Test
@@ -49,17 +52,63 @@ class CorePoolTest {
   }
 
   @Test
-  void keepsHalfTheCoresOfASaturatedHostUntilTheStreamsHaveEnded() {
+  void longThreadGivesItsCoreToShortWorkWithinItsQuantum() {
+    CorePool.Permit holder = acquirePermit(Use.LONG);
+    Stream.of(Use.LONG, Use.LONG, Use.SHORT).forEach(this::acquirePermit);
+
+    holder.acquireCore();
+
+    assertThat(listOutcomes()).containsExactly(true, true, true, true, false);
+  }
+
+  @Test
+  void keepsOneCoreOfASaturatedHostUntilTheStreamsHaveEnded() {
     hasStreams = true;
-    CorePool.Permit starved = acquirePermit(Use.LONG);
-    nowNanos += Times.SECOND;
-    starved.close();
-    Stream.of(Use.LONG, Use.LONG, Use.LONG).forEach(this::acquirePermit);
-    assertThat(listOutcomes()).containsExactly(true, true, true, false);
+    runQuanta(Phase.CORES, 10);
+
+    Stream.of(Use.LONG, Use.LONG).forEach(this::acquirePermit);
+    assertThat(listOutcomes()).containsExactly(true, false);
 
     hasStreams = false;
-    acquirePermit(Use.LONG);
-    assertThat(listOutcomes()).containsExactly(true, true, true, true, false);
+    Stream.of(Use.LONG, Use.LONG).forEach(this::acquirePermit);
+    assertThat(listOutcomes()).containsExactly(true, true, true, false);
+  }
+
+  @Test
+  void takesTheIdleCoresOfOtherWorkers() {
+    hasStreams = true;
+    runQuanta(Phase.CORES, 10);
+    runQuanta(Phase.EVALUATION, 10);
+
+    Stream.generate(() -> Use.LONG).limit(6).forEach(this::acquirePermit);
+
+    assertThat(listOutcomes()).containsExactly(true, true, true, true, true, false);
+  }
+
+  @Test
+  void pauseIsNotTakenForSaturation() {
+    hasStreams = true;
+    runQuanta(Phase.PAUSE, 10);
+
+    Stream.generate(() -> Use.LONG).limit(4).forEach(this::acquirePermit);
+
+    assertThat(listOutcomes()).containsExactly(true, true, true, false);
+  }
+
+  @Test
+  void smallerRunGoesFirstUntilALargerOneIsOverdue() {
+    Stream.of(Use.SHORT, Use.SHORT).forEach(this::acquirePermit);
+    CorePool.Permit small = acquirePermit(new Use(4 * Times.SECOND));
+    acquirePermit(new Use(Times.MINUTE));
+    CompletableFuture<?> largeGrant = grants.getLast();
+
+    nowNanos += Times.SECOND;
+    small.acquireCore();
+    assertThat(largeGrant).isNotDone();
+
+    nowNanos += 3 * Times.SECOND;
+    small.acquireCore();
+    assertThat(largeGrant).isCompleted();
   }
 
   @Test
@@ -70,6 +119,15 @@ class CorePoolTest {
     holder.close();
 
     assertThat(listOutcomes()).containsExactly(true, true, true, false, true);
+  }
+
+  private void runQuanta(Phase phase, int count) {
+    for (int index = 0; index < count; index++) {
+      try (var _ = acquirePermit(Use.LONG)) {
+        threadTimes = threadTimes.addNanos(phase, 20 * Times.MILLISECOND);
+      }
+    }
+    grants.clear();
   }
 
   private CorePool.Permit acquirePermit(Use use) {
