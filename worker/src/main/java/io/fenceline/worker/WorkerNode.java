@@ -1,6 +1,6 @@
 package io.fenceline.worker;
 
-import io.fenceline.worker.task.KernelThreads;
+import io.fenceline.worker.task.SharedThreads;
 import io.fenceline.cluster.NodeContext;
 import io.fenceline.cluster.blob.BlobClient;
 import io.fenceline.cluster.catalog.AttachmentReader;
@@ -114,7 +114,7 @@ public final class WorkerNode implements AutoCloseable {
   }
 
   public static WorkerNode start(NodeContext context, WorkerOptions options) {
-    KernelThreads.startSharedThreads();
+    SharedThreads.startThreads();
     var worker = new WorkerNode(context, options);
     // With fewer processors, the warm-up would delay the first task by more than it saves.
     if (Runtime.getRuntime().availableProcessors() > 2) {

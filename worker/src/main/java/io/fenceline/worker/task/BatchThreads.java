@@ -31,12 +31,6 @@ public final class BatchThreads {
 
   /** Creates the threads of runs that take seconds, which short runs should preempt too. */
   public static ThreadFactory createLongRunFactory(String namePrefix) {
-    ThreadFactory factory =
-        Thread.ofPlatform().daemon().priority(Thread.MIN_PRIORITY).name(namePrefix, 0).factory();
-    return work ->
-        factory.newThread(() -> {
-          KernelThreads.enterIdlePolicy();
-          work.run();
-        });
+    return Thread.ofPlatform().daemon().priority(Thread.MIN_PRIORITY).name(namePrefix, 0).factory();
   }
 }
