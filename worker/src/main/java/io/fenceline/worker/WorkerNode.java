@@ -97,7 +97,7 @@ public final class WorkerNode implements AutoCloseable {
                 new WorkerCapacity(
                     options.slotCount(),
                     Math.max(0, memory.getPool().getLimit() - liveInputs.getReservedByteCount()),
-                    Set.of(Plan.KERNEL_VERSION)),
+                    Set.of(Plan.KERNEL_VERSION), options.host()),
             this::startAttempt);
     context
         .getMetrics()

@@ -1,17 +1,19 @@
 package io.fenceline.worker;
 
+import io.fenceline.protocol.gate.WorkerCapacity;
 import io.fenceline.worker.memory.DiskCache;
 
 /**
  * A worker's settings.
  *
  * @param slotCount the number of batch and replay tasks that it runs at once
+ * @param host the cores that it shares with its host's other workers
  * @param blockByteCount the native memory for its cached blocks
  * @param diskByteCount the most disk space that its cached segments and blocks take
  * @param hostWorkerCount the workers on its host, this one included
  */
 public record WorkerOptions(
-    int slotCount, long blockByteCount, long diskByteCount, int hostWorkerCount) {
+    int slotCount, WorkerCapacity.Host host, long blockByteCount, long diskByteCount, int hostWorkerCount) {
   public static final long DEFAULT_DISK_BYTE_COUNT = 16L << 30;
 
   /** Shares a third of the disk among few workers, and leaves the rest to stores and gateways. */

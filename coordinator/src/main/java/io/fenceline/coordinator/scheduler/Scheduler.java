@@ -158,7 +158,7 @@ public final class Scheduler {
         workers.listWorkers().stream().map(WorkerState::getCapacity).toList();
     return new ClusterLoad(
         available.size(),
-        available.stream().mapToInt(worker -> worker.getCapacity().slotCount()).sum(),
+        available.stream().filter(worker -> !worker.isSpare()).mapToInt(WorkerState::getSlotCount).sum(),
         available.stream().mapToInt(WorkerState::getUsedSlotCount).sum(),
         available.stream().mapToInt(WorkerState::getStreamCount).sum(),
         capacities.stream().mapToLong(WorkerCapacity::memoryBytes).max().orElse(0),

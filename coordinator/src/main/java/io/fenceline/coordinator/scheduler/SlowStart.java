@@ -44,13 +44,19 @@ final class SlowStart {
   private final WorkerTier warming = new WorkerTier();
 
   private final WorkerTier waiting = new WorkerTier();
-  private final List<WorkerTier> allTiers = List.of(warm, warming, waiting);
+
+  /** The workers that get only the tasks for which no other has the memory or kernel version. */
+  private final WorkerTier spare = new WorkerTier();
+
+  private final List<WorkerTier> activeTiers = List.of(warm, warming, waiting);
+  private final List<WorkerTier> allTiers = List.of(warm, warming, waiting, spare);
   private long nextOfferNanos = Long.MIN_VALUE;
 
   /** Must follow each change of a worker's availability, load or warmth. */
   void updateWorker(WorkerState worker) {
     WorkerTier coldTier = warming.listWorkers().contains(worker) ? warming : waiting;
-    WorkerTier target = worker.isWarm() ? warm : coldTier;
+    WorkerTier activeTier = worker.isWarm() ? warm : coldTier;
+    WorkerTier target = worker.isSpare() ? spare : activeTier;
     for (WorkerTier tier : allTiers) {
       if (worker.isAvailable() && tier.equals(target)) {
         tier.putWorker(worker);
@@ -74,6 +80,10 @@ final class SlowStart {
     return slotClass != SlotClass.LONG && startNanosByNewcomer.containsKey(worker);
   }
 
+  boolean isAvoidedByShortTasks(WorkerState worker) {
+    return isAvoided(worker, SlotClass.SHORT) || (!worker.isWarm() && excludesColdWorkers());
+  }
+
   /** Counts the slots of the usable tiers that tasks of {@code slotClass} do not avoid, if any. */
   int countPreferredSlots(SlotClass slotClass) {
     List<WorkerTier> tiers = listUsableTiers();
@@ -82,25 +92,32 @@ final class SlowStart {
         startNanosByNewcomer.keySet().stream()
             .filter(worker -> isAvoided(worker, slotClass))
             .filter(worker -> tiers.stream().anyMatch(tier -> tier.listWorkers().contains(worker)))
-            .mapToInt(worker -> worker.getCapacity().slotCount())
+            .mapToInt(WorkerState::getSlotCount)
             .sum();
     return avoidedCount < slotCount ? slotCount - avoidedCount : slotCount;
   }
 
   /** Returns the tiers whose slots are shared among the runs. */
   List<WorkerTier> listUsableTiers() {
-    return excludesColdWorkers() ? List.of(warm) : allTiers;
+    if (activeTiers.stream().allMatch(tier -> tier.listWorkers().isEmpty())) {
+      return allTiers;
+    }
+    return excludesColdWorkers() ? List.of(warm) : activeTiers;
   }
 
   /** Returns the tiers whose workers may get {@code task}. */
   List<WorkerTier> selectTiers(FlowDescriptor flow, Task task) {
     boolean isShort = flow.cost().estimateTaskNanos(task.windows()) <= MAX_SHORT_TASK_NANOS;
-    if (task.kind() != TaskKind.RANGE || !(isShort || excludesColdWorkers())) {
-      return allTiers;
+    if (task.kind() == TaskKind.RANGE && (isShort || excludesColdWorkers())) {
+      admitWorkers();
+      List<WorkerTier> tiers = excludesColdWorkers() ? List.of(warm) : List.of(warm, warming);
+      if (hasSuitableWorker(tiers, flow)) {
+        return tiers;
+      }
     }
-    admitWorkers();
-    List<WorkerTier> tiers = excludesColdWorkers() ? List.of(warm) : List.of(warm, warming);
-    return hasSuitableWorker(tiers, flow) ? tiers : allTiers;
+    return spare.listWorkers().isEmpty() || hasSuitableWorker(activeTiers, flow)
+        ? activeTiers
+        : allTiers;
   }
 
   /** Returns whether any available worker could run {@code flow} once its slots are free. */

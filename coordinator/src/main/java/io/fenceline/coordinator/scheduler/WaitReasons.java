@@ -41,6 +41,6 @@ final class WaitReasons {
                     workers.stream()
                         .mapToInt(worker -> worker.usedSlots.getCount(run.burst.getSlotClass()))
                         .sum(),
-                    workers.stream().mapToInt(worker -> worker.getCapacity().slotCount()).sum()));
+                    workers.stream().filter(worker -> !worker.isSpare()).mapToInt(WorkerState::getSlotCount).sum()));
   }
 }

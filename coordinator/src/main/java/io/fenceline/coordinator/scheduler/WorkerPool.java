@@ -114,6 +114,7 @@ final class WorkerPool {
       availableCount += worker.isAvailable() ? 1 : 0;
     }
     isSlownessCredible = availableCount > 0 && slowCount <= Math.max(2, availableCount);
+    HostSlots.assignSlots(workers.values(), slowStart::isAvoidedByShortTasks, nowNanos);
   }
 
   /** Returns false while most workers are slow, which means overload or a scheduler cut off. */

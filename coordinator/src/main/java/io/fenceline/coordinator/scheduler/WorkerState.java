@@ -52,6 +52,8 @@ final class WorkerState {
   private boolean isRegistered;
   private boolean isSlow;
   private boolean isDraining;
+  private boolean isSpare;
+  private int hostSlotCount;
   private long drainStartNanos;
   private final Map<Lease, Placement> attempts = new LinkedHashMap<>();
 
@@ -91,6 +93,8 @@ final class WorkerState {
 
   private void recordNewProcess(PollDirectives poll, long nowNanos) {
     isRegistered = true;
+    // It displaces no worker that has begun to compile its code.
+    isSpare = poll.capacity().host() != null;
     incarnation = poll.incarnation();
     completedTaskCount = poll.endedAttemptCount();
 
@@ -221,6 +225,24 @@ final class WorkerState {
     return capacity;
   }
 
+  /** Returns its slots of each class, with those that it has taken from unavailable peers. */
+  int getSlotCount() {
+    return Math.max(capacity.slotCount(), hostSlotCount);
+  }
+
+  /** Returns whether other workers cover its host's cores. */
+  boolean isSpare() {
+    return isSpare;
+  }
+
+  void setHostShare(boolean newIsSpare, int newHostSlotCount) {
+    if (isSpare != newIsSpare || hostSlotCount != newHostSlotCount) {
+      isSpare = newIsSpare;
+      hostSlotCount = newHostSlotCount;
+      onChange.accept(this);
+    }
+  }
+
   /** Returns the used slots of the busiest class. */
   int getUsedSlotCount() {
     return usedSlots.getMaxCount();
@@ -228,7 +250,7 @@ final class WorkerState {
 
   /** Returns the load of its slots, halfway through adding a task, and of its streams. */
   double getLoad() {
-    return (usedSlots.getTotal() + 0.5) / Math.max(1, capacity.slotCount())
+    return (usedSlots.getTotal() + 0.5) / Math.max(1, getSlotCount())
         + streamLoad.getWindowNanos() / StreamLoad.FULL_STREAM_NANOS;
   }
 

@@ -55,7 +55,7 @@ final class WorkerTier {
         new Entry(
             worker,
             worker.getLoad(),
-            worker.getCapacity().slotCount(),
+            worker.getSlotCount(),
             worker.usedSlots.toList(),
             worker.getRollUpCount());
     Entry oldEntry = entries.put(worker, entry);

@@ -1,5 +1,6 @@
 package io.fenceline.node.command;
 
+import io.fenceline.protocol.gate.WorkerCapacity;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -198,8 +199,14 @@ public final class NodeCommand implements Callable<Integer> {
     Topology topology = directoryOption.getDirectory().readTopology();
     WorkerSize size =
         JvmOptions.computeWorkerSize(spec, topology, Runtime.getRuntime().availableProcessors());
+    int workerSlotCount = requireNonNullElse(slotCount, size.slotCount());
+    boolean hasFixedSlots = slotCount != null || topology.slotCount() != null;
     return new WorkerOptions(
-        requireNonNullElse(slotCount, size.slotCount()),
+        workerSlotCount,
+        new WorkerCapacity.Host(
+            spec.address().host(),
+            JvmOptions.getHostCoreCount(),
+            hasFixedSlots ? workerSlotCount : Runtime.getRuntime().availableProcessors()),
         (long) size.blockMegabytes() << 20,
         requireNonNullElse(capacityByteCount, WorkerOptions.DEFAULT_DISK_BYTE_COUNT),
         topology.countHostPeers(spec));

@@ -70,6 +70,9 @@ public final class JvmOptions {
   private static final Predicate<String> SELECTS_COLLECTOR =
       Pattern.compile("-XX:\\+Use(Serial|Parallel|G1|Z|Shenandoah)GC").asMatchPredicate();
 
+  /** {@code ActiveProcessorCount} hides the host's cores from a node. */
+  private static final String HOST_CORES_PROPERTY = "fenceline.hostCoreCount";
+
   private static final int MAX_SMALL_CLUSTER_CORE_COUNT = 8;
 
   private static final int MAX_BUSY_WORKERS_PER_CORE = 4;
@@ -104,6 +107,11 @@ public final class JvmOptions {
         topology, node, processorCount / Math.min(2, topology.countHostPeers(node)));
   }
 
+  /** Returns the cores that this node's launcher could use, under its affinity and its cgroup. */
+  public static int getHostCoreCount() {
+    return Integer.getInteger(HOST_CORES_PROPERTY, Runtime.getRuntime().availableProcessors());
+  }
+
   /** Returns the options in an environment variable, which whitespace separates. */
   public static List<String> readVariable(String name) {
     String text = System.getenv().getOrDefault(name, "").strip();
@@ -114,6 +122,7 @@ public final class JvmOptions {
     int processorCount = computeProcessorCount(node, topology);
     List<String> options = new ArrayList<>(COMMON_OPTIONS);
     options.add("-XX:ActiveProcessorCount=" + processorCount);
+    options.add("-D" + HOST_CORES_PROPERTY + "=" + Runtime.getRuntime().availableProcessors());
     options.addAll(
         switch (node.role()) {
           case COORDINATOR -> listServerOptions("1g", "256m", "4m");

@@ -1,5 +1,6 @@
 package io.fenceline.protocol.gate;
 
+import org.jspecify.annotations.Nullable;
 import java.util.Set;
 
 /**
@@ -7,8 +8,21 @@ import java.util.Set;
  *
  * @param slotCount the number of range and roll-up tasks that it runs at once
  * @param memoryBytes the limit of the sum of its tasks' and streams' memory estimates
+ * @param host null if it shares its cores with no other worker
  */
-public record WorkerCapacity(int slotCount, long memoryBytes, Set<Integer> kernelVersions) {
+public record WorkerCapacity(
+    int slotCount, long memoryBytes, Set<Integer> kernelVersions, @Nullable Host host) {
   /** The further slots of each worker, for retries, hedges and short runs that have no slot. */
   public static final int RESERVED_SLOT_COUNT = 1;
+
+  /**
+   * The cores that a worker shares with the others that report the same {@code name}.
+   *
+   * @param maxSlotCount the most slots that this worker takes while those others are unavailable
+   */
+  public record Host(String name, int coreCount, int maxSlotCount) {}
+
+  public WorkerCapacity(int slotCount, long memoryBytes, Set<Integer> kernelVersions) {
+    this(slotCount, memoryBytes, kernelVersions, null);
+  }
 }

@@ -1,0 +1,93 @@
+package io.fenceline.coordinator.scheduler;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fenceline.core.Times;
+import io.fenceline.core.schedule.WindowRange;
+import io.fenceline.protocol.gate.CostEstimate;
+import io.fenceline.protocol.gate.RunMode;
+import io.fenceline.protocol.gate.WorkerCapacity;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+class HostSlotsTest {
+  private final SchedulerFixture cluster = new SchedulerFixture();
+
+  @Test
+  void eachHostUsesOnlyTheWorkersThatCoverItsCores() {
+    addHost("small", 4, 4, 4);
+    addHost("large", 12, 5, 4);
+
+    cluster.submitBatch("alice", 1_000_000);
+
+    assertThat(listTaskCounts()).containsExactly(4, 4, 0, 0, 4, 4, 4, 0, 0);
+    assertThat(cluster.scheduler.getLoad().slotCount()).isEqualTo(20);
+  }
+
+  @Test
+  void spareReplacesAKilledWorkerAndIsNotDisplacedByItsSuccessor() {
+    addHost("host", 4, 4, 4);
+    SchedulerFixture.Worker victim = cluster.workers.getFirst();
+
+    cluster.killWorker(victim);
+    cluster.advanceMillis(200);
+    victim.isPaused = false;
+    victim.incarnation++;
+    cluster.advanceMillis(200);
+    cluster.submitBatch("alice", 1_000_000);
+
+    assertThat(listTaskCounts()).containsExactly(0, 4, 4, 0);
+  }
+
+  @Test
+  void survivorsTakeTheCoresOfFailedWorkersUpToTheirLimit() {
+    addHost("host", 16, 4, 4);
+
+    cluster.killWorker(cluster.workers.get(0));
+    cluster.advanceMillis(100);
+    assertThat(cluster.scheduler.getLoad().slotCount()).isEqualTo(15);
+
+    cluster.killWorker(cluster.workers.get(1));
+    cluster.killWorker(cluster.workers.get(2));
+    cluster.advanceMillis(100);
+    assertThat(cluster.scheduler.getLoad().slotCount()).isEqualTo(8);
+  }
+
+  @Test
+  void warmWorkersKeepTheHostsCoresWhileANewOneCompiles() {
+    addHost("host", 16, 2, 4);
+    cluster.workers.forEach(worker -> worker.warmUpCount = 30);
+    cluster.advanceMillis(100);
+    addHost("host", 16, 1, 4);
+
+    cluster.submitBatch("alice", 2_000);
+
+    assertThat(listTaskCounts()).containsExactly(8, 8, 0);
+  }
+
+  @Test
+  void spareGetsATaskThatFitsNoOtherWorker() {
+    addHost("host", 4, 2, 4);
+    cluster.addWorker(new WorkerCapacity(4, 9_000, Set.of(1), new WorkerCapacity.Host("host", 4, 4)));
+    cluster.advanceMillis(100);
+
+    var cost = new CostEstimate(0, Times.MILLISECOND, 5_000);
+    cluster.submitRun("alice", RunMode.BATCH, new WindowRange(0, 5), "input", cost);
+
+    assertThat(listTaskCounts()).containsExactly(0, 0, 1);
+  }
+
+  private void addHost(String name, int coreCount, int workerCount, int slotCount) {
+    var host = new WorkerCapacity.Host(name, coreCount, 2 * slotCount);
+    for (int index = 0; index < workerCount; index++) {
+      cluster.addWorker(
+          new WorkerCapacity(slotCount, SchedulerFixture.WORKER_MEMORY_BYTES, Set.of(1), host));
+    }
+    cluster.advanceMillis(100);
+  }
+
+  private List<Integer> listTaskCounts() {
+    return cluster.workers.stream().map(worker -> worker.assignments.size()).toList();
+  }
+}
