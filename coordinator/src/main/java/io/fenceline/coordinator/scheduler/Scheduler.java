@@ -49,6 +49,7 @@ public final class Scheduler {
   private final FairQueue queue = new FairQueue();
   private final WorkerPool workers = new WorkerPool();
   private final GrantLatency grantLatency = new GrantLatency();
+  private final HedgeBudget hedgeBudget = new HedgeBudget();
   private final Set<NodeId> notifiedWorkerIds = new LinkedHashSet<>();
   private final List<ShardView> shards;
   private final LeaseRevoker revoker;
@@ -226,7 +227,11 @@ public final class Scheduler {
     WindowRange windows =
         TaskSizer.chooseWindows(
             run, queue.computeRunShare(run, slotCount), grantLatency.getNanos());
-    return placeTask(run, run.createTask(windows), usesReservedSlot, nowNanos);
+    boolean isPlaced = placeTask(run, run.createTask(windows), usesReservedSlot, nowNanos);
+    if (isPlaced) {
+      hedgeBudget.recordFirstAttempt(run.estimateTaskNanos(windows));
+    }
+    return isPlaced;
   }
 
   private boolean placeTask(RunDemand run, Task task, boolean usesReservedSlot, long nowNanos) {
@@ -239,7 +244,10 @@ public final class Scheduler {
 
   private void placeHedge(Placement attempt, boolean usesReservedSlot, long nowNanos) {
     RunDemand run = attempt.run;
+    // The copy of a failed worker's task replaces it, and so adds no load.
+    boolean isSpeculative = !attempt.worker.health.isFailed(nowNanos);
     if (!getShard(run).isReachable()
+        || (isSpeculative && !hedgeBudget.allowsHedge())
         || (attempt.worker.isSlow() && Hedges.hasHealthyCopy(run, attempt.windows.end()))) {
       return;
     }
@@ -248,6 +256,7 @@ public final class Scheduler {
     WorkerState worker = workers.chooseHedgeWorker(attempt, copy, usesReservedSlot);
     if (worker != null) {
       attempt.hedgeCount++;
+      hedgeBudget.recordHedge(isSpeculative ? run.estimateTaskNanos(attempt.windows) : 0);
       getShard(run).addGrant(new Placement(run, worker, copy, nowNanos), true);
     }
   }

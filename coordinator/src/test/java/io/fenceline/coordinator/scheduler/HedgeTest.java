@@ -144,6 +144,27 @@ class HedgeTest {
   }
 
   @Test
+  void lateTasksAreHedgedOnlyWithinTheBudgetButAFailedWorkersAlways() {
+    cluster.listAssignments().forEach(cluster::finishTask);
+    long hedgedCount = 0;
+    for (int round = 0; round < 100; round++) {
+      cluster.submitBatch("alice", 1_000);
+      finishTasksExcept(List.of(victim));
+      cluster.advanceMillis(500);
+      hedgedCount += cluster.listAssignments().size() - 1;
+      finishTasksExcept(cluster.workers.stream().filter(other -> other != victim).toList());
+      cluster.advanceMillis(100);
+    }
+    // Each copy takes 0.1 s, of an initial 4 s and 5% of 100 s.
+    assertThat(hedgedCount).isBetween(85L, 90L);
+
+    cluster.submitBatch("alice", 2_900);
+    cluster.workers.subList(0, 3).forEach(worker -> worker.isPaused = true);
+    cluster.advanceMillis(600);
+    assertThat(cluster.listAssignments()).hasSize(10);
+  }
+
+  @Test
   void tasksThatAreLateOnSeveralWorkersAreNotHedged() {
     finishTasksExcept(List.of(victim, cluster.workers.get(cluster.workers.indexOf(victim) ^ 1)));
 
