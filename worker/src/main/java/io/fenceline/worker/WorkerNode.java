@@ -1,6 +1,5 @@
 package io.fenceline.worker;
 
-import io.fenceline.worker.task.SharedThreads;
 import io.fenceline.cluster.NodeContext;
 import io.fenceline.cluster.blob.BlobClient;
 import io.fenceline.cluster.catalog.AttachmentReader;
@@ -33,6 +32,7 @@ import io.fenceline.worker.memory.WorkerMemory;
 import io.fenceline.worker.session.TaskAttempt;
 import io.fenceline.worker.session.WorkerSession;
 import io.fenceline.worker.task.BatchThreads;
+import io.fenceline.worker.task.SharedThreads;
 import io.fenceline.worker.task.TaskThreads;
 import io.fenceline.worker.task.ThreadPools;
 import io.fenceline.worker.warmup.WorkerWarmUp;
@@ -97,7 +97,8 @@ public final class WorkerNode implements AutoCloseable {
                 new WorkerCapacity(
                     options.slotCount(),
                     Math.max(0, memory.getPool().getLimit() - liveInputs.getReservedByteCount()),
-                    Set.of(Plan.KERNEL_VERSION), options.host()),
+                    Set.of(Plan.KERNEL_VERSION),
+                    options.host()),
             this::startAttempt);
     context
         .getMetrics()

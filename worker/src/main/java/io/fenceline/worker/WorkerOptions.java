@@ -13,7 +13,11 @@ import io.fenceline.worker.memory.DiskCache;
  * @param hostWorkerCount the workers on its host, this one included
  */
 public record WorkerOptions(
-    int slotCount, WorkerCapacity.Host host, long blockByteCount, long diskByteCount, int hostWorkerCount) {
+    int slotCount,
+    WorkerCapacity.Host host,
+    long blockByteCount,
+    long diskByteCount,
+    int hostWorkerCount) {
   public static final long DEFAULT_DISK_BYTE_COUNT = 16L << 30;
 
   /** Shares a third of the disk among few workers, and leaves the rest to stores and gateways. */

@@ -90,11 +90,18 @@ final class FairQueue {
 
   /** Returns the part of its owner's slots that a range run gets: 0 for one of many. */
   int computeRunShare(RunDemand run, int slotCount) {
-    SlotClass slotClass = run.burst.getSlotClass();
-    return slotCount
-        / getIndex(slotClass).countOwners()
-        / getIndex(slotClass).countBursts(run.burst.owner)
-        / run.burst.runs.size();
+    return computeBurstShare(run.burst, slotCount) / run.burst.runs.size();
+  }
+
+  /** Only another burst can keep one from its share. */
+  private boolean isUnderserved(Burst burst, int slotCount) {
+    int share = computeBurstShare(burst, slotCount);
+    return burst.slotCount == 0 || (burst.slotCount < share && share < slotCount);
+  }
+
+  private int computeBurstShare(Burst burst, int slotCount) {
+    RunIndex index = getIndex(burst.getSlotClass());
+    return slotCount / index.countOwners() / index.countBursts(burst.owner);
   }
 
   Map<String, Integer> countRunsByOwner() {
@@ -109,14 +116,15 @@ final class FairQueue {
     offerRuns(getIndex(slotClass)::findFirstPosition, maxTaskCount, placeTask);
   }
 
-  /** As {@link #drainRuns}, for only the short bursts of owners that have no slot. */
-  void drainUnservedRuns(int maxTaskCount, Predicate<RunDemand> placeTask) {
+  /**
+   * As {@link #drainRuns}, for only the short bursts that lack their share of {@code slotCount}.
+   */
+  void drainUnderservedRuns(int slotCount, Predicate<RunDemand> placeTask) {
+    RunIndex index = getIndex(SlotClass.SHORT);
     offerRuns(
         () ->
-            getIndex(SlotClass.SHORT)
-                .findFirstPosition()
-                .filter(first -> first.burstSlotCount() == 0),
-        maxTaskCount,
+            index.findFirstPosition().filter(first -> isUnderserved(first.run().burst, slotCount)),
+        slotCount,
         placeTask);
   }
 

@@ -159,7 +159,10 @@ public final class Scheduler {
         workers.listWorkers().stream().map(WorkerState::getCapacity).toList();
     return new ClusterLoad(
         available.size(),
-        available.stream().filter(worker -> !worker.isSpare()).mapToInt(WorkerState::getSlotCount).sum(),
+        available.stream()
+            .filter(worker -> !worker.isSpare())
+            .mapToInt(WorkerState::getSlotCount)
+            .sum(),
         available.stream().mapToInt(WorkerState::getUsedSlotCount).sum(),
         available.stream().mapToInt(WorkerState::getStreamCount).sum(),
         capacities.stream().mapToLong(WorkerCapacity::memoryBytes).max().orElse(0),
@@ -206,9 +209,11 @@ public final class Scheduler {
       queue.drainRuns(
           slotClass, countFreeSlots(slotClass), run -> placeNewTask(run, false, nowNanos));
     }
-    queue.drainUnservedRuns(
-        countSlots(tier -> tier.listCandidates(SlotClass.SHORT, true).size()),
-        run -> placeNewTask(run, true, nowNanos));
+    if (countSlots(tier -> tier.listCandidates(SlotClass.SHORT, true).size()) > 0) {
+      queue.drainUnderservedRuns(
+          workers.slowStart.countPreferredSlots(SlotClass.SHORT),
+          run -> placeNewTask(run, true, nowNanos));
+    }
   }
 
   private int countFreeSlots(SlotClass slotClass) {

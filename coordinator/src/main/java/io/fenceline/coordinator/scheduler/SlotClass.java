@@ -13,6 +13,14 @@ enum SlotClass {
 
   private static final double MAX_MEDIUM_NANOS = 3 * RunSpec.MAX_SHORT_RUN_NANOS;
 
+  /**
+   * Returns a worker's further slots, for retries and hedges. Short tasks often hold their slots
+   * without computing, so these also give each new short run its share at once.
+   */
+  int countReservedSlots(int slotCount) {
+    return this == SHORT ? slotCount : 1;
+  }
+
   static SlotClass ofWork(double workNanos) {
     if (workNanos <= RunSpec.MAX_SHORT_RUN_NANOS) {
       return SHORT;

@@ -41,6 +41,9 @@ final class WaitReasons {
                     workers.stream()
                         .mapToInt(worker -> worker.usedSlots.getCount(run.burst.getSlotClass()))
                         .sum(),
-                    workers.stream().filter(worker -> !worker.isSpare()).mapToInt(WorkerState::getSlotCount).sum()));
+                    workers.stream()
+                        .filter(worker -> !worker.isSpare())
+                        .mapToInt(WorkerState::getSlotCount)
+                        .sum()));
   }
 }

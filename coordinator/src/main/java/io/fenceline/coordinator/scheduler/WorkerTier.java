@@ -2,7 +2,6 @@ package io.fenceline.coordinator.scheduler;
 
 import static java.util.Objects.requireNonNull;
 
-import io.fenceline.protocol.gate.WorkerCapacity;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -27,7 +26,7 @@ final class WorkerTier {
   private record Availability(SlotClass slotClass, boolean usesReservedSlot) {
     boolean holdsFor(Entry entry) {
       return entry.countFreeSlots(slotClass)
-              + (usesReservedSlot ? WorkerCapacity.RESERVED_SLOT_COUNT : 0)
+              + (usesReservedSlot ? slotClass.countReservedSlots(entry.slotCount()) : 0)
           > 0;
     }
   }

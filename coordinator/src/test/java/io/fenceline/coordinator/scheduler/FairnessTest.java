@@ -54,6 +54,18 @@ class FairnessTest {
   }
 
   @Test
+  void shortRunGetsItsShareWhileAnotherHoldsEverySlot() {
+    cluster.addWorkers(2, 6);
+    cluster.submitBatch("first", 2_400);
+
+    cluster.submitBatch("second", 1_200);
+    cluster.submitBatch("third", 1_200);
+
+    assertThat(Stream.of("first", "second", "third").map(owner -> listTasks(owner).size()))
+        .containsExactly(12, 6, 4);
+  }
+
+  @Test
   void mediumRunGetsEverySlotWhileLongRunsHoldTheirs() {
     cluster.addWorkers(2, 4);
     cluster.submitBatch("heavy", 1_000_000);

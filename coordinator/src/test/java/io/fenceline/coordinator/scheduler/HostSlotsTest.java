@@ -69,7 +69,8 @@ class HostSlotsTest {
   @Test
   void spareGetsATaskThatFitsNoOtherWorker() {
     addHost("host", 4, 2, 4);
-    cluster.addWorker(new WorkerCapacity(4, 9_000, Set.of(1), new WorkerCapacity.Host("host", 4, 4)));
+    cluster.addWorker(
+        new WorkerCapacity(4, 9_000, Set.of(1), new WorkerCapacity.Host("host", 4, 4)));
     cluster.advanceMillis(100);
 
     var cost = new CostEstimate(0, Times.MILLISECOND, 5_000);

@@ -1,6 +1,5 @@
 package io.fenceline.node.command;
 
-import io.fenceline.protocol.gate.WorkerCapacity;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -19,6 +18,7 @@ import io.fenceline.node.config.Topology;
 import io.fenceline.node.config.WorkerSize;
 import io.fenceline.node.launcher.JvmOptions;
 import io.fenceline.protocol.cluster.NodeRole;
+import io.fenceline.protocol.gate.WorkerCapacity;
 import io.fenceline.raft.RaftSettings;
 import io.fenceline.store.StoreNode;
 import io.fenceline.store.StoreOptions;

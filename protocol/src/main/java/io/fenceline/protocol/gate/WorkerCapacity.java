@@ -1,7 +1,7 @@
 package io.fenceline.protocol.gate;
 
-import org.jspecify.annotations.Nullable;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a worker offers to the scheduler.
@@ -12,9 +12,6 @@ import java.util.Set;
  */
 public record WorkerCapacity(
     int slotCount, long memoryBytes, Set<Integer> kernelVersions, @Nullable Host host) {
-  /** The further slots of each worker, for retries, hedges and short runs that have no slot. */
-  public static final int RESERVED_SLOT_COUNT = 1;
-
   /**
    * The cores that a worker shares with the others that report the same {@code name}.
    *

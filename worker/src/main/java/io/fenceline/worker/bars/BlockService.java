@@ -1,10 +1,10 @@
 package io.fenceline.worker.bars;
 
-import io.fenceline.core.trace.Trace;
 import io.fenceline.cluster.NodeContext;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Futures;
+import io.fenceline.core.trace.Trace;
 import io.fenceline.engine.bars.block.BarBlockGroup;
 import io.fenceline.engine.bars.block.BarBlockPlanner;
 import io.fenceline.flow.fragment.Column;

@@ -1,10 +1,10 @@
 package io.fenceline.worker.task;
 
-import io.fenceline.core.trace.Phase;
-import io.fenceline.core.trace.PhaseTimes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fenceline.core.Times;
+import io.fenceline.core.trace.Phase;
+import io.fenceline.core.trace.PhaseTimes;
 import io.fenceline.worker.task.CorePool.Use;
 import java.util.ArrayList;
 import java.util.List;
