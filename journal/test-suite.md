@@ -23,6 +23,7 @@ The integration tests alone need 4.5 minutes of 32 cores. The other stages fit b
 - **Two Maven processes test one build.** The `prebuilt` profile turns off compilation and resources, so neither can replace a class that the other's tests use. Surefire stays, because its reports and closing lines are what tools read.
 - **Error Prone compiles into another directory.** That takes it off the critical path. It also cannot skip a module that `-Dquick` has already compiled.
 - **The longest classes start first.** Surefire's `balanced` order reads a statistics file, which `bin/test` writes from a committed list, so that a fresh clone has it too. In the file system's order, the longest class (453 s) started after more than half of the run.
+- **Each stage has its own session.** Linux divides the CPU between sessions first, and the launcher gives each node one. In the first trial, at a load average of 110 to 190, the stages shared a session, and the unit tests had not finished `engine` after 18 minutes. The gain was not measured by itself.
 - **`--fail-never`** lets the modules after a failed one run. `--fail-at-end` skips them, and `maven.test.failure.ignore` reports a successful build.
 - **One integration JVM for 3 cores.** A class used 1.5 cores on average under load. Fault tests have real deadlines, so the rest is slack.
 

@@ -6,12 +6,16 @@ journal/test-suite.md has the measurements behind the stages and the fork counts
 import os
 import re
 import shutil
+import signal
 import subprocess
 import sys
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
+from typing import TextIO
 
 from class_durations import format_slowest_classes, write_run_order
 from node_archive import record_node_archive
@@ -31,6 +35,33 @@ FAILED_TEST_LINE = re.compile(
     r"\[ERROR\] (.*<<< (FAILURE|ERROR)!|[\w.]+(Test|IT))$|(FAILED|ERROR) python/"
 )
 
+session_ids: set[int] = set()
+
+
+def run_in_session(command: list[str], log: TextIO) -> int:
+    """Linux divides the CPU between sessions, and each node of a test cluster has its own.
+
+    So stages that shared one session would together get as little CPU time as a single node.
+    """
+    process = subprocess.Popen(
+        command, stdin=subprocess.DEVNULL, stdout=log, stderr=log, start_new_session=True
+    )
+    session_ids.add(process.pid)
+    exit_code = process.wait()
+    session_ids.remove(process.pid)
+    return exit_code
+
+
+def interrupt_sessions(signal_number: int, _frame: object) -> None:
+    """Sends SIGINT, on which pytest stops its clusters."""
+    for session_id in list(session_ids):
+        with suppress(ProcessLookupError):
+            os.killpg(session_id, signal.SIGINT)
+    if threading.active_count() > 1:
+        # An ordinary exit would wait for the pool's threads, which would start further commands.
+        os._exit(128 + signal_number)
+    sys.exit(128 + signal_number)
+
 
 @dataclass(frozen=True)
 class Stage:
@@ -47,10 +78,7 @@ class Stage:
         """Runs every command, and returns whether all passed. Prints the log of a failure."""
         start_seconds = time.monotonic()
         with self.get_log_file().open("w") as log:
-            exit_codes = [
-                subprocess.call(command, stdin=subprocess.DEVNULL, stdout=log, stderr=log)
-                for command in self.commands
-            ]
+            exit_codes = [run_in_session(command, log) for command in self.commands]
         # With --fail-never, Maven tests the modules after a failed one, but exits with 0.
         has_passed = not any(exit_codes) and (
             not any("--fail-never" in command for command in self.commands)
@@ -141,6 +169,8 @@ def print_summary(stages: list[Stage]) -> None:
 
 def main() -> int:
     start_seconds = time.monotonic()
+    for signal_number in (signal.SIGHUP, signal.SIGINT, signal.SIGTERM):
+        signal.signal(signal_number, interrupt_sessions)
     shutil.rmtree(OUTPUT_DIRECTORY, ignore_errors=True)
     OUTPUT_DIRECTORY.mkdir(parents=True)
     build = Stage(
@@ -158,11 +188,8 @@ def main() -> int:
     core_count = count_usable_cores()
     stages = create_stages(core_count, record_node_archive(OUTPUT_DIRECTORY))
     print(f"Testing on {core_count} cores. The logs are in {OUTPUT_DIRECTORY}.", flush=True)
-    pool = ThreadPoolExecutor(max(1, core_count // CORES_PER_STAGE))
-    try:
+    with ThreadPoolExecutor(max(1, core_count // CORES_PER_STAGE)) as pool:
         outcomes = list(pool.map(Stage.run_commands, stages))
-    finally:
-        pool.shutdown(cancel_futures=True)
 
     print_summary(stages)
     failed_names = [
