@@ -88,11 +88,16 @@ public final class FeedApi {
       long sequence,
       @Nullable ReadOptions options) {}
 
-  /** {@code notes} are those of an import, such as that a column is stored under another name. */
+  /**
+ * A durable batch.
+ *
+ * @param notes those of an import, such as that a column is stored under another name
+ * @param batchIntervalMillis if positive, every as-of time of the dataset's streams is a multiple of it, so a batch just before each multiple suffices
+ */
   public record AppendResult(
       Instant knownTime,
       int rowCount,
-      @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> notes) {
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> notes, @Nullable Integer batchIntervalMillis) {
     public AppendResult {
       notes = List.copyOf(requireNonNullElse(notes, List.of()));
     }

@@ -1,5 +1,6 @@
 package io.fenceline.client.ingest;
 
+import io.fenceline.core.TimeSource;
 import io.fenceline.client.http.GatewayConnection;
 import io.fenceline.client.ingest.RowQueue.Slice;
 import io.fenceline.core.FencelineException;
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * Appends records to a live dataset exactly once and in order, through any gateway that answers.
  *
  * <p>Rows that arrive while a batch is in flight form the next batch, so batches grow with the
- * load. After a failure that retries could not overcome, every call throws it. Thread-safe.
+ * load. While rows keep arriving, a {@link BatchPacer} can delay a batch further. After a failure that retries could not overcome, every call throws it. Thread-safe.
  */
 public final class FeedProducer implements AutoCloseable {
   private static final int MAX_UNACKNOWLEDGED_ROW_COUNT = 1 << 20;
@@ -25,14 +26,20 @@ public final class FeedProducer implements AutoCloseable {
   /** A larger batch must take under a second at the previous batch's rate. */
   private static final int MIN_BATCH_ROW_LIMIT = 1 << 16;
 
-  private final ProducerSession session;
+  /** A caller that has appended nothing for this long may be waiting for an acknowledgement. */
+private static final long MAX_APPEND_GAP_NANOS = 12 * Times.MILLISECOND;
+
+private final ProducerSession session;
+private final BatchPacer pacer = new BatchPacer();
 
   private final RowQueue unacknowledgedRows = new RowQueue();
   private final CallbackDispatcher callbacks = new CallbackDispatcher();
   private final CompletableFuture<?> sender;
   private long appendedRowCount;
   private long acknowledgedRowCount;
-  private boolean isClosed;
+  private long flushedRowCount;
+private long lastAppendNanos;
+private boolean isClosed;
   private @Nullable FencelineException failure;
 
   /**
@@ -69,13 +76,18 @@ public final class FeedProducer implements AutoCloseable {
       return CompletableFuture.completedFuture(acknowledgedRowCount);
     }
     appendedRowCount += batch.rowCount();
-    notifyAll();
+lastAppendNanos = System.nanoTime();
+if (unacknowledgedRows.isEmpty() || isBatchDue()) {
+notifyAll();
+}
     return callbacks.forwardOutcome(unacknowledgedRows.addBatch(batch));
   }
 
   /** Blocks until every row appended so far is durable. */
   public synchronized void flush() {
     long expectedRowCount = appendedRowCount;
+flushedRowCount = expectedRowCount;
+notifyAll();
     waitUntil(() -> acknowledgedRowCount >= expectedRowCount);
   }
 
@@ -135,7 +147,10 @@ public final class FeedProducer implements AutoCloseable {
   /** Returns the next batch's slices, none if the lease needs a renewal, or null when closed. */
   private synchronized @Nullable List<Slice> awaitSlices(long rowLimit)
       throws InterruptedException {
-    long deadline = System.nanoTime() + ProducerSession.RENEWAL_INTERVAL.toNanos();
+    if (!unacknowledgedRows.isEmpty()) {
+awaitFurtherRows();
+}
+long deadline = System.nanoTime() + ProducerSession.RENEWAL_INTERVAL.toNanos();
     while (unacknowledgedRows.isEmpty() && !isClosed && deadline - System.nanoTime() > 0) {
       TimeUnit.NANOSECONDS.timedWait(this, deadline - System.nanoTime());
     }
@@ -144,8 +159,25 @@ public final class FeedProducer implements AutoCloseable {
         : unacknowledgedRows.peekSlices(rowLimit);
   }
 
-  /**
-   * Sends {@code slices}, in halves if long strings make them too large, and returns their row
+  /** Waits for the pacer's time, but only while the caller keeps appending. */
+private synchronized void awaitFurtherRows() throws InterruptedException {
+ long deadlineNanos = System.nanoTime() + pacer.computeDelay(TimeSource.SYSTEM.getWallNanos());
+ while (!isBatchDue()) {
+  long nowNanos = System.nanoTime();
+  long waitNanos = Math.min(deadlineNanos - nowNanos, lastAppendNanos + MAX_APPEND_GAP_NANOS - nowNanos);
+  if (waitNanos <= 0) {
+   return;
+  }
+  TimeUnit.NANOSECONDS.timedWait(this, waitNanos);
+ }
+}
+
+private synchronized boolean isBatchDue() {
+ return isClosed || flushedRowCount > acknowledgedRowCount || appendedRowCount - acknowledgedRowCount >= MIN_BATCH_ROW_LIMIT || unacknowledgedRows.isFull();
+}
+
+/**
+ * Sends {@code slices}, in halves if long strings make them too large, and returns their row
    * count.
    */
   private int sendSlices(List<Slice> slices) {
@@ -163,13 +195,14 @@ public final class FeedProducer implements AutoCloseable {
 
   /** Returns false, and sends nothing, if several rows exceed the byte limit of a batch. */
   private boolean trySendBatch(List<Slice> slices, int rowCount) {
-    var builder = new RecordBatchBuilder(slices.getFirst().batch().schema(), rowCount);
+    long startTime = TimeSource.SYSTEM.getWallNanos();
+var builder = new RecordBatchBuilder(slices.getFirst().batch().schema(), rowCount);
     slices.forEach(slice -> builder.addRows(slice.batch(), slice.fromRow(), slice.toRow()));
     byte[] bytes = NativeBatch.encode(builder.build());
     if (bytes.length > FeedApi.MAX_BATCH_BYTE_COUNT && rowCount > 1) {
       return false;
     }
-    session.appendBatch(bytes);
+    pacer.recordBatch(startTime, session.appendBatch(bytes));
     return true;
   }
 

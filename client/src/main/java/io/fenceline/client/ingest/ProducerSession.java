@@ -44,11 +44,11 @@ final class ProducerSession {
   }
 
   /** Renews the lease meanwhile, because an upload over a slow link can outlast it. */
-  void appendBatch(byte[] nativeBatch) {
+  FeedApi.AppendResult appendBatch(byte[] nativeBatch) {
     var completion = new CountDownLatch(1);
     Thread.startVirtualThread(() -> renewLeaseUntil(completion));
     try {
-      commitBatch(nextSequence++, nativeBatch);
+      return commitBatch(nextSequence++, nativeBatch);
     } finally {
       completion.countDown();
     }
@@ -68,18 +68,16 @@ final class ProducerSession {
     }
   }
 
-  private void commitBatch(long sequence, byte[] nativeBatch) {
+  private FeedApi.AppendResult commitBatch(long sequence, byte[] nativeBatch) {
     for (int resumeCount = 0; ; resumeCount++) {
       try {
-        connection
-            .upload(
+        FeedApi.AppendResult result = connection.upload(
                 FeedApi.APPEND,
                 new AppendRequest(
                     dataset, producerId, fenceToken.get(), sequence, NativeBatch.READ_OPTIONS),
-                nativeBatch)
-            .notes()
-            .forEach(this::logNote);
-        return;
+                nativeBatch);
+result.notes().forEach(this::logNote);
+return result;
       } catch (FencelineException e) {
         if (e.getErrorCode() != ErrorCode.STALE_FENCE_TOKEN || resumeCount == MAX_RESUME_COUNT) {
           throw e;

@@ -1,5 +1,6 @@
 package io.fenceline.coordinator.catalog;
 
+import io.fenceline.protocol.catalog.GetBatchInterval;
 import io.fenceline.cluster.NodeContext;
 import io.fenceline.cluster.PeriodicTask;
 import io.fenceline.coordinator.lease.BlobLedger;
@@ -77,6 +78,7 @@ public final class CatalogService implements FencedGroup, AutoCloseable {
         ReservationRequest.class,
         (request, _) -> group.read((_, now) -> reservations.handleRequest(request, now)));
     router.registerFamily(Heartbeat.class, liveness::receiveHeartbeat);
+    router.registerAsync(GetBatchInterval.class, (request, _) -> polls.getBatchInterval(request));
     router.register(ListNodes.class, liveness::listNodes);
     clockChecks =
         PeriodicTask.startOnPlatformThread("catalog-clock", CLOCK_CHECK_INTERVAL, this::checkClock);

@@ -1,5 +1,9 @@
 package io.fenceline.coordinator.catalog;
 
+import java.time.Duration;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.Cache;
+import io.fenceline.protocol.catalog.GetBatchInterval;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
@@ -28,6 +32,10 @@ import java.util.function.Predicate;
 final class ManifestPolls implements GroupListener<CatalogMachine> {
   private static final int MAX_POLL_COUNT = 100_000;
 
+  /** Exceeds the time between the polls of a partition's host. */
+  private static final Duration UNALIGNED_POLL_RETENTION = Duration.ofSeconds(10);
+
+
   private record Poll(
       ReadManifest request, CompletableFuture<Manifest> reply, long deadlineNanos) {}
 
@@ -38,6 +46,10 @@ final class ManifestPolls implements GroupListener<CatalogMachine> {
   private final ManifestPages largePages = new ManifestPages();
   private final List<Poll> polls = new ArrayList<>();
   private final Set<Long> scheduledFrontiers = new HashSet<>();
+
+  /** The names of the datasets whose streams await times that aligned batches would miss. */
+  private final Cache<String, Boolean> unalignedDatasets = Caffeine.newBuilder().executor(Runnable::run).expireAfterWrite(UNALIGNED_POLL_RETENTION).build();
+
 
   ManifestPolls(
       ReplicatedGroup<CatalogEntry, CatalogMachine> group, ScheduledExecutorService timer) {
@@ -55,7 +67,10 @@ final class ManifestPolls implements GroupListener<CatalogMachine> {
       if (request.waitMillis() > 0
           && group.isLeader()
           && datasets.hasGeneration(request.datasetId())) {
-        if (isSatisfied(request, datasets)) {
+        if (request.wakesOnAppend() && !isAligned(request.minFrontier())) {
+ unalignedDatasets.put(datasets.getGeneration(request.datasetId()).name(), true);
+}
+if (isSatisfied(request, datasets)) {
           return CompletableFuture.completedFuture(largePages.readManifest(machine, request));
         }
         if (datasets.getGeneration(request.datasetId()).isLive()) {
@@ -68,8 +83,11 @@ final class ManifestPolls implements GroupListener<CatalogMachine> {
     });
   }
 
-  @Override
-  public void onEntriesApplied(CatalogMachine machine, LogTime now) {
+  CompletableFuture<Integer> getBatchInterval(GetBatchInterval request) {
+ return group.read((_, _) -> unalignedDatasets.getIfPresent(request.dataset()) == null ? GetBatchInterval.ALIGNED_MILLIS : 0);
+}
+
+@Override public void onEntriesApplied(CatalogMachine machine, LogTime now) {
     completePolls(machine, now);
   }
 
@@ -146,4 +164,8 @@ final class ManifestPolls implements GroupListener<CatalogMachine> {
         || (request.wakesOnAppend()
             && dataset.content().statistics().rowCount() > request.fromOrdinal());
   }
+
+private static boolean isAligned(long frontier) {
+ return frontier == Long.MAX_VALUE || frontier % (GetBatchInterval.ALIGNED_MILLIS * Times.MILLISECOND) == 0;
+}
 }

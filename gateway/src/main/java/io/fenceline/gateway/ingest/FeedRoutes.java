@@ -1,5 +1,9 @@
 package io.fenceline.gateway.ingest;
 
+import java.time.Duration;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.AsyncLoadingCache;
+import io.fenceline.protocol.catalog.GetBatchInterval;
 import io.fenceline.client.http.Empty;
 import io.fenceline.client.ingest.FeedApi;
 import io.fenceline.client.ingest.FeedApi.AppendRequest;
@@ -55,12 +59,17 @@ final class FeedRoutes implements RouteGroup {
   private final FeedAppender appender;
   private final RevisionChecks revisionChecks;
   private final LegacyRowRegistry legacyRows;
-  private final Semaphore appendPermits = new Semaphore(MAX_CONCURRENT_APPEND_COUNT);
+  
+/** By dataset name. An append never waits for a value. */
+private final AsyncLoadingCache<String, Integer> batchIntervals;
+
+private final Semaphore appendPermits = new Semaphore(MAX_CONCURRENT_APPEND_COUNT);
 
   FeedRoutes(IngestContext context, RevisionChecks revisionChecks, LegacyRowRegistry legacyRows) {
     this.legacyRows = legacyRows;
     this.context = context;
     appender = new FeedAppender(context);
+batchIntervals = Caffeine.newBuilder().executor(Runnable::run).expireAfterAccess(Duration.ofMinutes(1)).refreshAfterWrite(Duration.ofSeconds(1)).buildAsync((dataset, _) -> context.node().getGroupClient().send(new GetBatchInterval(dataset)).exceptionally(_ -> 0));
     this.revisionChecks = revisionChecks;
   }
 
@@ -136,7 +145,7 @@ final class FeedRoutes implements RouteGroup {
             hashRequest(options, body),
             () -> decodeBatch(request, options, body, notes::add));
     return new AppendResult(
-        Times.toInstant(result.knownTime()), result.rowCount(), List.copyOf(notes));
+        Times.toInstant(result.knownTime()), result.rowCount(), List.copyOf(notes), batchIntervals.get(request.dataset()).getNow(0));
   }
 
   private FeedAppender.DecodedBatch decodeBatch(

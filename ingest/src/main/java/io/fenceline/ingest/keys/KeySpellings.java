@@ -24,8 +24,12 @@ final class KeySpellings {
   private KeySpellings() {}
 
   static boolean hasOtherSpellings(String key) {
-    return TOKEN.matcher(key).find();
-  }
+    // A symbol such as AAPL needs no regular expression.
+boolean isWord = !key.isEmpty() && key.charAt(0) >= 'A' && !key.equalsIgnoreCase("true") && !key.equalsIgnoreCase("false");
+for (int index = 0; isWord && index < key.length(); index++) {
+ isWord = key.charAt(index) < 128 && Character.isLetterOrDigit(key.charAt(index));
+}
+return !isWord && TOKEN.matcher(key).find(); }
 
   /** Returns the text that all spellings of {@code key} share. */
   static String normalizeKey(String key) {

@@ -1,0 +1,40 @@
+package io.fenceline.client.ingest;
+
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+import java.util.List;
+import io.fenceline.core.Times;
+class BatchPacerTest {
+  private static final long MILLISECOND = Times.MILLISECOND;
+  private final BatchPacer pacer = new BatchPacer();
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 3_600_037, -251})
+  void commitsJustBeforeEachMultipleWhateverTheClockOffset(long offsetMillis) {
+    long commitOffset = (offsetMillis + 10) * MILLISECOND;
+    for (int index = 0; index < 20; index++) {
+      long stallNanos = index == 18 ? 1_234 * MILLISECOND : 0;
+      recordBatch(index * Times.SECOND, commitOffset + stallNanos, 100);
+    }
+    long time = 20_055 * MILLISECOND;
+
+    long delayNanos = pacer.computeDelay(time);
+
+    assertThat(delayNanos).isBetween(0L, 100 * MILLISECOND);
+    assertThat((time + delayNanos + commitOffset) % (100 * MILLISECOND)).isEqualTo(98 * MILLISECOND);
+  }
+
+  @Test
+  void delaysNothingWithoutAnInterval() {
+    assertThat(pacer.computeDelay(1)).isZero();
+    recordBatch(0, MILLISECOND, 100);
+    recordBatch(0, MILLISECOND, 0);
+    assertThat(pacer.computeDelay(1)).isZero();
+  }
+
+  private void recordBatch(long startTime, long commitOffset, int intervalMillis) {
+    pacer.recordBatch(startTime, new FeedApi.AppendResult(Times.toInstant(startTime + commitOffset), 1, List.of(), intervalMillis));
+  }
+}
