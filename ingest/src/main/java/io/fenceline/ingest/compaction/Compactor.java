@@ -61,7 +61,7 @@ public final class Compactor implements AutoCloseable {
   /** Merges all of a dataset's small segments now, and returns its segment count. */
   public int compactDataset(String name) {
     DatasetInfo dataset = context.catalog().call(new CatalogQuery.GetDataset(name));
-    compactRows(dataset, dataset.statistics().rowCount(), true);
+    compactRows(dataset, dataset.statistics().rowCount(), true, 0);
     return context.catalog().getManifest(dataset.datasetId()).segments().size();
   }
 
@@ -88,24 +88,22 @@ public final class Compactor implements AutoCloseable {
   private void compactObservedRows(DatasetInfo dataset) {
     Progress progress = progressByDataset.getOrDefault(dataset.name(), new Progress(0, 0));
     try {
-      if (progress.observedRowCount() > progress.compactedRowCount()) {
-        compactRows(dataset, progress.observedRowCount(), false);
-      }
-      progressByDataset.put(
-          dataset.name(),
-          new Progress(dataset.statistics().rowCount(), progress.observedRowCount()));
+      // Rows are deferred only while others arrive, so a later pass follows each deferral.
+long rowCount = dataset.statistics().rowCount();
+if (progress.observedRowCount() > progress.compactedRowCount()) { compactRows(dataset, progress.observedRowCount(), false, rowCount - progress.observedRowCount()); }
+progressByDataset.put( dataset.name(), new Progress(rowCount, progress.observedRowCount()));
     } catch (FencelineException e) {
       LOGGER.warn(
           "Compaction of {} failed and will be retried: {}", dataset.name(), e.getMessage());
     }
   }
 
-  private void compactRows(DatasetInfo dataset, long endOrdinal, boolean isEager) {
+  private void compactRows(DatasetInfo dataset, long endOrdinal, boolean isEager, long addedRowCount) {
     if (!activeDatasets.add(dataset.name())) {
       throw createBusyError(dataset);
     }
     try {
-      mergeGroups(dataset, endOrdinal, isEager);
+      mergeGroups(dataset, endOrdinal, isEager, addedRowCount);
     } catch (FencelineException e) {
       throw e.getErrorCode() == ErrorCode.LEASE_HELD ? createBusyError(dataset) : e;
     } finally {
@@ -113,14 +111,14 @@ public final class Compactor implements AutoCloseable {
     }
   }
 
-  private void mergeGroups(DatasetInfo dataset, long endOrdinal, boolean isEager) {
+  private void mergeGroups(DatasetInfo dataset, long endOrdinal, boolean isEager, long addedRowCount) {
     while (true) {
       Manifest tail = readManifest(dataset, tailOrdinals.getOrDefault(dataset.datasetId(), 0L));
       var policy =
           new CompactionPolicy(
               PartitionPlanner.forSchema(tail.dataset().schema()).getMinFinalRowCount());
       List<SegmentRef> originals = policy.selectSegments(tail.segments(), endOrdinal, isEager);
-      if (originals.isEmpty()) {
+      if (originals.isEmpty() || policy.shouldDefer(originals, tail.segments(), endOrdinal, addedRowCount)) {
         policy
             .findEndOfFinalRuns(tail.segments(), endOrdinal)
             .ifPresent(ordinal -> tailOrdinals.put(dataset.datasetId(), ordinal));
