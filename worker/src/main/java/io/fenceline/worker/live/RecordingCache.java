@@ -95,7 +95,7 @@ final class RecordingCache {
   }
 
   /**
-   * Makes the dataset's tails stand for {@code segments}.
+   * Makes the dataset's tails stand for all but a few of {@code segments}.
    *
    * @param cachedAfterTime older segments bypass the cache, because nothing else will read them
    * @param mayWait otherwise it does nothing while another thread updates them
@@ -107,7 +107,8 @@ final class RecordingCache {
       long cachedAfterTime,
       boolean mayWait) {
     Dataset dataset = getDataset(datasetId);
-    if (segments.size() <= KeyTails.MAX_SEARCHED_SEGMENT_COUNT) {
+    // An update encodes every key's rows again, which costs more than searching a few segments.
+if (dataset.tails.countMissingSegments(segments) <= KeyTails.MAX_SEARCHED_SEGMENT_COUNT) {
       return;
     }
     if (mayWait) {

@@ -1,5 +1,7 @@
 package io.fenceline.engine.bars.live;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
 import static io.fenceline.engine.bars.live.PagePool.DELETED;
 import static io.fenceline.engine.bars.live.PagePool.EVENT_TIME;
 import static io.fenceline.engine.bars.live.PagePool.FIRST_VALUE;
@@ -35,7 +37,17 @@ final class ArchiveReader {
   private final int fieldCount;
   private final AggregatorStrings strings;
   private final LongHeapPriorityQueue latestTimes = new LongHeapPriorityQueue();
-  private final long[] eventTimes = new long[CHUNK_ROW_COUNT];
+  private final List<ArchivedSegment> foundSources = new ArrayList<>();
+
+/** The first row and the end row of the run in each of {@link #foundSources}. */
+private final IntArrayList foundBounds = new IntArrayList();
+
+private final RunVisitor runCollector = (source, fromRow, toRow) -> {
+ foundSources.add(source);
+ foundBounds.add(fromRow);
+ foundBounds.add(toRow);
+};
+private final long[] eventTimes = new long[CHUNK_ROW_COUNT];
   private final long[] column = new long[CHUNK_ROW_COUNT];
   private final double[] values = new double[CHUNK_ROW_COUNT];
 
@@ -70,22 +82,13 @@ final class ArchiveReader {
     return earliestTime;
   }
 
-  /** Adds the key's known versions with an event time in (afterTime, throughTime]. */
-  void readRuns(int slot, long afterTime, long throughTime, VersionRuns runs) {
-    visitRuns(
-        slot,
-        afterTime,
-        throughTime,
-        (source, fromRow, toRow) -> readRun(source, fromRow, toRow, runs));
-  }
-
-  /** Returns the most rows that {@link #readRuns} needs room for. */
-  long countRows(int slot, long afterTime, long throughTime) {
-    return visitRuns(slot, afterTime, throughTime, (_, _, _) -> {});
-  }
-
-  /** Returns the row count of the runs. */
-  private long visitRuns(int slot, long afterTime, long throughTime, RunVisitor visitor) {
+  /**
+   * Finds the key's rows with an event time in (afterTime, throughTime], and returns the most rows
+   * that {@link #readFoundRuns} needs room for.
+   */
+  long findRuns(int slot, long afterTime, long throughTime) {
+    foundSources.clear();
+    foundBounds.clear();
     long rowCount = 0;
     for (RecordArchive.Level level : view.getArchive().getLevels()) {
       if (level.getCompleteAfterTime(slot) <= afterTime) {
@@ -93,12 +96,20 @@ final class ArchiveReader {
           if (source.statistics.maxEventTime() <= afterTime) {
             break;
           }
-          rowCount += visitRun(source, slot, afterTime, throughTime, visitor);
+          rowCount += visitRun(source, slot, afterTime, throughTime, runCollector);
         }
         break;
       }
     }
     return rowCount;
+  }
+
+  /** Adds the known versions among the rows of the last {@link #findRuns}. */
+  void readFoundRuns(VersionRuns runs) {
+    for (int index = 0; index < foundSources.size(); index++) {
+      readRun(foundSources.get(index), foundBounds.getInt(2 * index), foundBounds.getInt(2 * index + 1), runs);
+    }
+    foundSources.clear();
   }
 
   /** Returns the greatest time that {@code rowCount} rows follow, as they do {@code afterTime}. */
@@ -181,8 +192,10 @@ final class ArchiveReader {
     int fromRow = segment.findFirstRowAfter(segment.getKeyStart(keyIndex), keyEnd, afterTime);
     int toRow =
         fromRow == keyEnd ? keyEnd : segment.findFirstRowAfter(fromRow, keyEnd, throughTime);
-    visitor.visitRun(source, fromRow, toRow);
-    return toRow - fromRow;
+    if (toRow > fromRow) {
+visitor.visitRun(source, fromRow, toRow);
+}
+return toRow - fromRow;
   }
 
   private void readRun(ArchivedSegment source, int fromRow, int toRow, VersionRuns runs) {

@@ -219,9 +219,9 @@ final class LiveDataset {
         afterTime = reader.findCutoffTime(slot, view.getExpiryTime(), afterTime, EARLIER_ROW_COUNT);
       }
       if (afterTime < view.getCompleteAfterTime(slot)
-          && reader.countRows(slot, afterTime, Long.MAX_VALUE) <= MAX_LOADED_ROW_COUNT) {
+          && reader.findRuns(slot, afterTime, Long.MAX_VALUE) <= MAX_LOADED_ROW_COUNT) {
         runs.clear();
-        reader.readRuns(slot, afterTime, Long.MAX_VALUE, runs);
+        reader.readFoundRuns(runs);
         long[] fields = new long[runs.getRowCount() * fieldCount];
         int[] rowSlots = new int[runs.mergeInto(fields, 0)];
         Arrays.fill(rowSlots, slot);

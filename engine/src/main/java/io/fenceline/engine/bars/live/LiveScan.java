@@ -36,7 +36,8 @@ final class LiveScan {
   private final KeySelection selection;
   private final int shardIndex;
   private final int shardCount;
-  private final OpenBar openBar;
+  private final BitSet shardSlots = new BitSet();
+private final OpenBar openBar;
   private final CellReviser reviser;
   private final long firstStep;
 
@@ -197,11 +198,8 @@ final class LiveScan {
 
   private BitSet listSlots() {
     BitSet slots = selection.listSlots(views.context().keys());
-    for (int slot = slots.nextSetBit(0);
-        shardCount > 1 && slot >= 0;
-        slot = slots.nextSetBit(slot + 1)) {
-      slots.set(slot, slot % shardCount == shardIndex);
-    }
+    for (int slot = shardSlots.isEmpty() ? shardIndex : shardSlots.length() - 1 + shardCount; slot < slots.length(); slot += shardCount) { shardSlots.set(slot); }
+slots.and(shardSlots);
     return slots;
   }
 

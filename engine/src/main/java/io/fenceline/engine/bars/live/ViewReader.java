@@ -164,7 +164,7 @@ final class ViewReader extends RecordReader {
     long archivedTime = Math.min(throughTime, view.getCompleteAfterTime(slot));
     long maxRowCount =
         listPages(slot, afterTime, throughTime)
-            + getArchiveReader().countRows(slot, afterTime, archivedTime);
+            + getArchiveReader().findRuns(slot, afterTime, archivedTime);
     if (!reserveRows(maxRowCount)) {
       return;
     }
@@ -176,7 +176,7 @@ final class ViewReader extends RecordReader {
     System.arraycopy(
         fields, firstRow * fieldCount, runs.reserveRows(copiedCount), 0, copiedCount * fieldCount);
     runs.addRows(copiedCount, true);
-    getArchiveReader().readRuns(slot, afterTime, archivedTime, runs);
+    getArchiveReader().readFoundRuns(runs);
     rowCount = firstRow + runs.mergeInto(fields, firstRow);
   }
 
