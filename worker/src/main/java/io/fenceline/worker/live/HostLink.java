@@ -39,7 +39,10 @@ final class HostLink {
   /** The last time that it was behind another host, or had failed. */
   volatile long lastBehindNanos = System.nanoTime();
 
-  volatile boolean isClosed;
+  /** Whether it was not behind another host at its last poll. */
+volatile boolean isCurrent;
+
+volatile boolean isClosed;
 
   HostLink(NodeInfo node, PartitionId partition, Transport transport, AggregatorKeys keys) {
     this.node = node;

@@ -86,23 +86,23 @@ final class PartitionClient {
         candidates -> {
           long asOfTime = series.series.getAsOfTime(range.firstStep());
           boolean isLost = true;
-          HostLink computer = null;
+          
           for (HostLink link : candidates) {
             Reply reply = requestSteps(link, series, range, FetchMode.RETAINED);
             if (!reply.steps().isEmpty()) {
               return reply;
             }
             isLost &= reply.time() >= asOfTime;
-            computer = computer == null && reply.time() >= asOfTime ? link : computer;
+            
           }
           if (isLost && !mayCompute) {
             throw new FencelineException(
                 ErrorCode.OVERLOADED, "The hosts no longer have step " + range.firstStep());
           }
           FetchMode mode = mayCompute ? FetchMode.COMPUTE : FetchMode.PROBE;
-          Reply reply =
-              requestSteps(
-                  computer == null ? candidates.getFirst() : computer, series, range, mode);
+          // All workers must choose the same host, or both would fold the range.
+HostLink computer = candidates.stream().filter(link -> link.isCurrent).findFirst().orElse(candidates.getFirst());
+Reply reply = requestSteps(computer, series, range, mode);
           return reply.steps().isEmpty() ? null : reply;
         });
   }
@@ -255,7 +255,8 @@ final class PartitionClient {
 
         Futures.sleep(RETRY_INTERVAL);
       }
-      if (!isCurrent) {
+      link.isCurrent = isCurrent;
+if (!isCurrent) {
         link.lastBehindNanos = System.nanoTime();
       }
     }

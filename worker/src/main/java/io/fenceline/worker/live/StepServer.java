@@ -1,5 +1,6 @@
 package io.fenceline.worker.live;
 
+import java.util.stream.LongStream;
 import static java.util.Objects.requireNonNull;
 
 import io.fenceline.core.ContentHash;
@@ -164,7 +165,7 @@ record StepServer(PartitionHost host, Interest interest) {
     return steps;
   }
 
-  /** Computes the range, and the lookbacks of the other series that read the same rows. */
+  /** Computes the range, and the missing lookbacks of the other series that read the same rows. */
   private CompletableFuture<?> startComputation(HostedSeries hosted, StepRange range) {
     Map<Series, Demand> allDemands = host.registry.getDemands();
     long windowBar = Math.max(range.firstStep(), range.windowBar());
@@ -176,8 +177,8 @@ record StepServer(PartitionHost host, Interest interest) {
       for (Series series : scan.contains(hosted.series) ? scan : List.<Series>of()) {
         HostedSeries member = requireNonNull(host.registry.findSeries(series));
         Demand demand = requireNonNull(allDemands.get(series));
-        if (member.pastSteps.isDone()) {
-          int horizon = demand.horizon() <= maxHorizon ? demand.horizon() : range.lookback();
+        int horizon = demand.horizon() <= maxHorizon ? demand.horizon() : range.lookback();
+if (member.pastSteps.isDone() && (member.equals(hosted) || !hasLookback(member, demand, windowBar, range.lastStep()))) {
           // One computation serves all the streams that are waiting, whenever they joined.
           long unreadStep =
               Math.max(member.findUnreadStep(), windowBar - horizon - MAX_EXTENDED_HORIZON);
@@ -198,7 +199,13 @@ record StepServer(PartitionHost host, Interest interest) {
     return computation;
   }
 
-  private void computePastSteps(
+  /** Tells whether a series' log has all that its streams read for {@code windowBar}. */
+private boolean hasLookback(HostedSeries hosted, Demand demand, long windowBar, long lastStep) {
+ long firstStep = windowBar - host.registry.findRetainedStepCount(hosted);
+ return LongStream.rangeClosed(Math.min(firstStep, lastStep), lastStep).allMatch(step -> hosted.log.findEntry(step, Math.max(firstStep, step - demand.horizon()), demand.keys()) != null);
+}
+
+private void computePastSteps(
       RecordingLoader loader,
       Map<Series, Long> firstBars,
       List<HostedSeries> group,
