@@ -1,5 +1,7 @@
 package io.fenceline.store;
 
+import static java.util.Objects.requireNonNull;
+import io.fenceline.core.ByteRange;
 import static java.util.Objects.requireNonNullElse;
 
 import io.fenceline.core.BlobId;
@@ -35,27 +37,25 @@ record ReadService(PackReader disk, @Nullable MovedBlobReader bucket) {
             () -> new FencelineException(ErrorCode.BLOB_NOT_FOUND, "The store has no copy")));
   }
 
-  CompletableFuture<List<Payload>> readContents(ReadBlobs request) {
-    Map<BlobId, Payload> local = new HashMap<>();
-    List<BlobId> missingBlobIds = new ArrayList<>();
-    for (BlobId blobId : request.blobIds()) {
-      disk.findContent(blobId)
-          .ifPresentOrElse(content -> local.put(blobId, content), () -> missingBlobIds.add(blobId));
-    }
-    CompletableFuture<Map<BlobId, Payload>> movedContents =
-        missingBlobIds.isEmpty()
-            ? CompletableFuture.completedFuture(Map.of())
-            : askBucket(reader -> reader.findContents(missingBlobIds), Map.of());
-    // A moved payload can be sent only once, and the client asks again for one that is missing.
-    return movedContents
-        .thenApply(HashMap::new)
-        .thenApply(moved ->
-            request.blobIds().stream()
-                .map(blobId ->
-                    local.getOrDefault(
-                        blobId, requireNonNullElse(moved.remove(blobId), NO_CONTENT)))
-                .toList());
+CompletableFuture<List<Payload>> readContents(ReadBlobs request) {
+ List<Payload> contents = new ArrayList<>();
+ // A moved payload can be sent only once, and the client asks again for one that is missing.
+ Map<BlobId, Integer> missingIndexes = new HashMap<>();
+ Map<BlobId, ByteRange> missingSlices = new HashMap<>();
+ for (BlobId blobId : request.blobIds()) {
+  ByteRange slice = request.slices().get(contents.size());
+  Optional<Payload> local = slice == null ? disk.findContent(blobId) : disk.findRanges(blobId, List.of(slice));
+  if (local.isEmpty() && missingIndexes.putIfAbsent(blobId, contents.size()) == null && slice != null) {
+   missingSlices.put(blobId, slice);
   }
+  contents.add(local.orElse(NO_CONTENT));
+ }
+ if (missingIndexes.isEmpty()) { return CompletableFuture.completedFuture(contents); }
+ return askBucket(reader -> {
+   reader.findContents(List.copyOf(missingIndexes.keySet()), missingSlices).forEach((blobId, content) -> contents.set(requireNonNull(missingIndexes.get(blobId)), content));
+   return contents;
+ }, contents);
+}
 
   /** Checks a moved blob in the background, after a reader's report of a wrong hash. */
   void verifyMovedBlob(BlobId blobId) {

@@ -305,44 +305,18 @@ class StoreNodeTest {
         .containsExactly(CONTENT, new byte[3]);
   }
 
-  @Test
-  void stagesTheBlobsOfSeveralWritersOnTheStoresThatEachIdSelects() throws IOException {
-    fixture.startStore("d", "d");
-    fixture.startStore("e", "e");
-    List<byte[]> contents =
-        IntStream.range(0, 8).mapToObj(index -> Arrays.copyOf(CONTENT, 9_000 * index + 1)).toList();
-    List<NodeInfo> stores =
-        Stream.of("a", "b", "c", "d", "e")
-            .map(name -> fixture.getContext(name).getNodeInfo())
-            .toList();
+@Test
+void readsTheSlicesOfASharedBlob() {
+ BlobRef blob = createWriter(0, StoreFixture.CURRENT_TOKEN).stageBlob(new byte[] {1, 2, 3, 4, 5}).toBlobRef();
+ byte[] first = {1, 2};
+ byte[] second = {3, 4, 5};
+ var firstSlice = new BlobRef(blob.blobId(), ContentHash.of(first), 2, blob.storeIds(), 0);
+ var secondSlice = new BlobRef(blob.blobId(), ContentHash.of(second), 3, blob.storeIds(), 2);
 
-    List<StagedBlob> blobs =
-        BlobWriter.stageTogether(
-            IntStream.range(0, 8)
-                .mapToObj(index -> createWriter(index, StoreFixture.CURRENT_TOKEN))
-                .toList(),
-            contents);
-
-    assertThat(client.readAll(blobs.stream().map(StagedBlob::toBlobRef).toList()))
-        .containsExactlyElementsOf(contents);
-    ClusterSecret secret = fixture.coordinator.getCredentials().secret();
-    assertThat(blobs).allMatch(blob -> Receipt.findInvalidReceipt(blob, secret).isEmpty());
-    assertThat(
-            blobs.stream().map(blob -> BlobPlacement.rankStores(blob.blobId(), stores)).distinct())
-        .hasSize(1);
-  }
-
-  @Test
-  void signsNoReceiptForABatchWithAStaleToken() {
-    List<BlobWriter> writers =
-        List.of(
-            createWriter(0, StoreFixture.CURRENT_TOKEN),
-            createWriter(1, StoreFixture.CURRENT_TOKEN - 1));
-
-    assertThatThrownBy(() -> BlobWriter.stageTogether(writers, List.of(CONTENT, CONTENT)))
-        .hasFieldOrPropertyWithValue("errorCode", ErrorCode.STALE_FENCE_TOKEN)
-        .hasMessageContaining("task-1");
-  }
+ assertThat(client.read(secondSlice)).isEqualTo(second);
+ assertThat(client.readRanges(secondSlice, List.of(new ByteRange(1, 1)), _ -> true)).containsExactly(4);
+ assertThat(client.readAll(List.of(secondSlice, firstSlice))).containsExactly(second, first);
+}
 
   @Test
   void readsRangesPastACorruptCopy() throws IOException {

@@ -66,7 +66,7 @@ public final class BlobClient {
         .getFirst();
   }
 
-  /** Stages blobs that {@link BlobPlacement#colocate} has named. It fails as a whole. */
+  /** Stages blobs on the stores that the first one selects. It fails as a whole. */ private
   List<StagedBlob> stageAll(StoreProtocol.StageBlobs request) {
     ClusterConfig config = context.getConfig();
     var policy = new StagingPolicy(config.copyCount(), config.getMinCopyCount(), request.isBulk());

@@ -16,20 +16,7 @@ public final class BlobPlacement {
 
   private BlobPlacement() {}
 
-  /**
-   * Returns the ids with a common key after their resources, which places them on the same stores.
-   */
-  static List<BlobId> colocate(List<BlobId> blobIds) {
-    String suffix =
-        KEY_PREFIX
-            + ContentHash.of(blobIds.getFirst().toString())
-                .toString()
-                .substring(0, KEY_DIGIT_COUNT);
-    return blobIds.stream()
-        .map(id -> new BlobId(id.groupId(), id.resource() + suffix, id.fenceToken(), id.part()))
-        .toList();
-  }
-
+/** Releases 0.4.0 and 0.5.0 ended the resources of a step's blobs with a common placement key. */
   public static List<NodeInfo> rankStores(BlobId blobId, Collection<NodeInfo> stores) {
     String resource = blobId.resource();
     int keyStart = resource.length() - KEY_DIGIT_COUNT;

@@ -59,21 +59,6 @@ public final class BlobWriter {
   }
 
   /**
-   * Stages one content for each of {@code writers}, whose leases are of one group and priority,
-   * with one request to each store. It fails as a whole, also for one stale token.
-   */
-  public static List<StagedBlob> stageTogether(List<BlobWriter> writers, List<byte[]> contents) {
-    List<BlobId> blobIds =
-        IntStream.range(0, writers.size())
-            .mapToObj(index -> writers.get(index).idAllocator.apply(contents.get(index)))
-            .toList();
-    BlobWriter first = writers.getFirst();
-    List<Payload> payloads = contents.stream().map(Payload::of).toList();
-    return first.blobs.stageAll(
-        new StoreProtocol.StageBlobs(BlobPlacement.colocate(blobIds), payloads, first.priority));
-  }
-
-  /**
    * Passes {@code stagedBlobs} to {@code commit}. If a store's restart has voided their receipts,
    * or their stores have gone down, stages them again and passes the same blobs, in the same order,
    * with new receipts.

@@ -1,5 +1,14 @@
 package io.fenceline.coordinator.gate;
 
+import java.util.ArrayList;
+import org.jspecify.annotations.Nullable;
+import io.fenceline.protocol.gate.TaskTimes;
+import io.fenceline.protocol.gate.DatasetReads;
+import io.fenceline.core.result.ResultIndex;
+import io.fenceline.protocol.gate.InputState;
+import io.fenceline.protocol.gate.GateCommand.SliceOutcome;
+import io.fenceline.protocol.gate.GateCommand.SliceCommit;
+import io.fenceline.protocol.gate.GateCommand.CommitSharedBlob;
 import static java.util.Objects.requireNonNull;
 
 import io.fenceline.core.BlobRef;
@@ -40,7 +49,14 @@ final class CommitCommands {
   private record OverlapWrite(
       Lease lease, WindowRange windows, List<BlobRef> blobs, CommitResult result) {}
 
-  private static final CommitResult NO_OVERLAP = new CommitResult(List.of());
+  /** An {@link OutputPart} or a slice, without receipts. */
+private record Part(WindowRange windows, BlobRef blob, InputState inputs, ResultIndex.@Nullable Reference index, @Nullable DatasetReads reads) {
+ static Part of(OutputPart part) { return new Part(part.windows(), part.blob().toBlobRef(), part.inputs(), part.index(), part.reads()); }
+
+ static Part of(SliceCommit slice, BlobRef blob) { return new Part(slice.windows(), blob, slice.inputs(), slice.index(), slice.reads()); }
+}
+
+private static final CommitResult NO_OVERLAP = new CommitResult(List.of());
 
   private final GateState state;
   private final TaskTransitions transitions;
@@ -60,20 +76,74 @@ final class CommitCommands {
 
   /** {@code isVerified} tells that the leader has checked the signatures of the receipts. */
   CommitResult commitOutput(CommitOutput commit, boolean isVerified, LogTime time) {
-    WindowRange windows = joinWindows(commit.parts());
+    List<Part> parts = commit.parts().stream().map(Part::of).toList();
+WindowRange windows = joinWindows(parts);
     List<StagedBlob> blobs = commit.listBlobs();
     Task task;
     try {
       task = requireNextWindows(commit.lease(), windows, time);
-      requireUnrevertedInputs(state.runs.requireRun(task.runId()), commit.parts(), time);
+      requireUnrevertedInputs(state.runs.requireRun(task.runId()), parts, time);
       if (isVerified) {
         state.blobs.commitVerifiedBlobs(commit.lease(), blobs, time);
       } else {
         state.blobs.commitBlobs(commit.lease(), blobs, time);
       }
     } catch (FencelineException rejection) {
-      return answerRepeat(commit.lease(), windows, blobs, rejection, time);
-    }
+      return answerRepeat(commit.lease(), windows, blobs, rejection, time); }
+return publishParts(task.withTrace(commit.trace()), commit.lease(), parts, commit.times(), time);
+}
+
+/** Only the command that commits the blob can publish its slices, so each outcome is final. */
+List<SliceOutcome> commitSharedBlob(CommitSharedBlob commit, LogTime time) {
+ requireOwnSlices(commit);
+ List<BlobRef> sliceRefs = commit.listSliceRefs();
+ boolean isNew = true;
+ try {
+  state.blobs.commitSharedBlob(commit.lease(), commit.blob(), sliceRefs, time);
+ } catch (FencelineException _) {
+  isNew = false;
+ }
+ List<SliceOutcome> outcomes = new ArrayList<>();
+ for (SliceCommit slice : commit.slices()) {
+  Part part = Part.of(slice, sliceRefs.get(outcomes.size()));
+  CommitResult result = isNew ? commitSlice(slice.lease(), part, time) : findSliceResult(slice.lease(), part);
+  if (result == null) {
+   state.history.recordRejection(AttemptEvent.Type.COMMIT_REJECTED, slice.lease().fenceToken(), time);
+  }
+  outcomes.add(new SliceOutcome(result));
+ }
+ return outcomes;
+}
+
+private static void requireOwnSlices(CommitSharedBlob commit) {
+ boolean isValid = commit.slices().stream().allMatch(slice -> slice.byteCount() > 0 && slice.lease().holder().equals(commit.lease().holder()))
+   && commit.slices().stream().mapToLong(SliceCommit::byteCount).sum() == commit.blob().byteCount();
+ if (!isValid) {
+  throw new FencelineException(ErrorCode.INVALID_RECEIPT, "The slices of blob %s must be of leases of %s, and add up to byteCount=%d".formatted(commit.blob().blobId(), commit.lease().holder(), commit.blob().byteCount()));
+ }
+}
+
+/** Returns null, and retires the slice, if it is rejected. */
+private @Nullable CommitResult commitSlice(Lease lease, Part part, LogTime time) {
+ Task task;
+ try {
+  task = requireNextWindows(lease, part.windows(), time);
+  requireUnrevertedInputs(state.runs.requireRun(task.runId()), List.of(part), time);
+ } catch (FencelineException _) {
+  state.blobs.retireReference(part.blob());
+  return null;
+ }
+ return publishParts(task, lease, List.of(part), null, time);
+}
+
+/** Returns the first answer to a slice's commit, or null unless that has succeeded. */
+private @Nullable CommitResult findSliceResult(Lease lease, Part part) {
+ return findOverlapResult(lease, part.windows(), List.of(part.blob())).orElse(state.blobs.hasSlice(part.blob()) ? NO_OVERLAP : null);
+}
+
+/** Publishes parts that have passed all checks, and whose blobs are committed. */
+private CommitResult publishParts(Task task, Lease lease, List<Part> parts, @Nullable TaskTimes times, LogTime time) {
+WindowRange windows = joinWindows(parts);
 
     Run run = state.runs.requireRun(task.runId());
     long overlapCount = state.runs.getFlow(run).publishedWindows().countWindows(windows);
@@ -82,17 +152,16 @@ final class CommitCommands {
     }
     var unverifiedWindows = new WindowSet();
     rollUpCommands.scheduleRollUp(run, windows.start(), time.policy().rollUps());
-    for (OutputPart part : commit.parts()) {
-      publishPart(run, commit.lease(), part, time).forEach(unverifiedWindows::add);
+    for (Part part : parts) { publishPart(run, lease, part, time).forEach(unverifiedWindows::add);
     }
     var result = new CommitResult(unverifiedWindows.listRanges());
     state.counters.commitCount++;
-    run.taskTimes = commit.times() == null ? run.taskTimes : commit.times().addTimes(run.taskTimes);
+    run.taskTimes = times == null ? run.taskTimes : times.addTimes(run.taskTimes);
     if (overlapCount > 0) {
-      saveOverlapWrite(commit.lease(), windows, blobs, result);
+      saveOverlapWrite(lease, windows, parts.stream().map(Part::blob).toList(), result);
     }
     if (unverifiedWindows.isEmpty()) {
-      finishWindows(run, task.withTrace(commit.trace()), windows, time);
+      finishWindows(run, task, windows, time);
     } else {
       runCommands.completeFinishedRuns(state.runs.getFlow(run), time);
     }
@@ -152,8 +221,8 @@ final class CommitCommands {
    * Ends the run and throws if a part would publish a window from what a revert has dropped. A part
    * that only repeats published windows passes.
    */
-  private void requireUnrevertedInputs(Run run, List<OutputPart> parts, LogTime time) {
-    for (OutputPart part : parts) {
+  private void requireUnrevertedInputs(Run run, List<Part> parts, LogTime time) {
+    for (Part part : parts) {
       RevertedGenerations.Entry reverted =
           part.reads() == null ? null : state.reverts.findRevertedInput(run.spec, part.reads());
       if (reverted == null || state.runs.getFlow(run).publishedWindows().contains(part.windows())) {
@@ -176,7 +245,7 @@ final class CommitCommands {
    * Publishes the part's windows that have no version, and returns those that the worker must
    * compare.
    */
-  private List<WindowRange> publishPart(Run run, Lease lease, OutputPart part, LogTime time) {
+  private List<WindowRange> publishPart(Run run, Lease lease, Part part, LogTime time) {
     ActiveFlow flow = state.runs.getFlow(run);
     var provenance =
         new Provenance(
@@ -189,13 +258,13 @@ final class CommitCommands {
     List<WindowRange> gaps = flow.publishedWindows().listGaps(part.windows());
     for (WindowRange gap : gaps) {
       state.publications.insertPublication(
-          flow, new Publication(gap, part.blob().toBlobRef(), provenance, null, part.index()));
+          flow, new Publication(gap, part.blob(), provenance, null, part.index()));
       state.counters.publishedWindowCount += gap.getWindowCount();
     }
     if (gaps.isEmpty()) {
-      state.blobs.retireBlob(part.blob().blobId());
+      state.blobs.retireReference(part.blob());
     } else {
-      rollUpCommands.addToBacklog(run, part);
+      rollUpCommands.addToBacklog(run, part.windows(), part.blob().byteCount());
       if (time.policy().isAtLeast(FeatureLevel.RELEASE_0_4)) {
         state.counters.resultBytesByOwner.merge(
             run.spec.owner(), countNewBytes(part, gaps, time), Long::sum);
@@ -210,7 +279,7 @@ final class CommitCommands {
   }
 
   /** Returns the share of the part's bytes that its newly published {@code gaps} have. */
-  private static long countNewBytes(OutputPart part, List<WindowRange> gaps, LogTime time) {
+  private static long countNewBytes(Part part, List<WindowRange> gaps, LogTime time) {
     if (!time.policy().isAtLeast(FeatureLevel.RELEASE_0_5)) {
       return part.blob().byteCount();
     }
@@ -219,7 +288,7 @@ final class CommitCommands {
         Math.ceil(part.blob().byteCount() * (newWindowCount / part.windows().getWindowCount()));
   }
 
-  private boolean isPublishedFromEqualBlob(ActiveFlow flow, OutputPart part, LogTime time) {
+  private boolean isPublishedFromEqualBlob(ActiveFlow flow, Part part, LogTime time) {
     int maxCount = time.policy().gate().maxComparedPublicationCount();
     List<Publication> publications =
         state.publications.listPublications(flow.flowId(), part.windows(), maxCount + 1);
@@ -263,11 +332,7 @@ final class CommitCommands {
       List<StagedBlob> blobs,
       FencelineException rejection,
       LogTime time) {
-    Optional<OverlapWrite> write =
-        findOverlapWrite(lease, windows).filter(first -> first.blobs().equals(toBlobRefs(blobs)));
-    if (write.isPresent()) {
-      return write.get().result();
-    }
+    Optional<CommitResult> result = findOverlapResult(lease, windows, toBlobRefs(blobs)); if (result.isPresent()) { return result.get(); }
     if (state.blobs.areCommitted(lease, blobs)) {
       return NO_OVERLAP;
     }
@@ -275,7 +340,11 @@ final class CommitCommands {
     throw rejection;
   }
 
-  private Optional<OverlapWrite> findOverlapWrite(Lease lease, WindowRange windows) {
+  private Optional<CommitResult> findOverlapResult(Lease lease, WindowRange windows, List<BlobRef> blobs) {
+return findOverlapWrite(lease, windows).filter(first -> first.blobs().equals(blobs)).map(OverlapWrite::result);
+}
+
+private Optional<OverlapWrite> findOverlapWrite(Lease lease, WindowRange windows) {
     return state
         .records
         .find(GateKeys.OVERLAP_WRITES.add(lease.fenceToken()), OverlapWrite.class)
@@ -283,20 +352,19 @@ final class CommitCommands {
   }
 
   private void saveOverlapWrite(
-      Lease lease, WindowRange windows, List<StagedBlob> blobs, CommitResult result) {
-    state.records.put(
+      Lease lease, WindowRange windows, List<BlobRef> blobs, CommitResult result) { state.records.put(
         GateKeys.OVERLAP_WRITES.add(lease.fenceToken()),
-        new OverlapWrite(lease, windows, toBlobRefs(blobs), result));
+        new OverlapWrite(lease, windows, blobs, result));
   }
 
   private static List<BlobRef> toBlobRefs(List<StagedBlob> blobs) {
     return blobs.stream().map(StagedBlob::toBlobRef).toList();
   }
 
-  private static WindowRange joinWindows(List<OutputPart> parts) {
+  private static WindowRange joinWindows(List<Part> parts) {
     long start = parts.isEmpty() ? 0 : parts.getFirst().windows().start();
     long end = start;
-    for (OutputPart part : parts) {
+    for (Part part : parts) {
       if (part.windows().start() != end || part.windows().isEmpty()) {
         throw new FencelineException(
             ErrorCode.OUT_OF_ORDER,

@@ -145,7 +145,8 @@ public final class GateMachine implements StateMachine<GateEntry> {
       case GateCommand.FailRun failure -> runCommands.failSupervisedRun(failure, time);
       case CommitOutput commit ->
           commitCommands.commitOutput(commit, /* isVerified= */ false, time);
-      case ConfirmWindows confirmation -> commitCommands.confirmWindows(confirmation, time);
+      case GateCommand.CommitSharedBlob commit -> commitCommands.commitSharedBlob(commit, time);
+case ConfirmWindows confirmation -> commitCommands.confirmWindows(confirmation, time);
       case ConfirmCaughtUp(Lease lease) -> attemptCommands.confirmCaughtUp(lease, time);
       case GateCommand.CommitCheckpoint commit -> checkpointCommands.commitCheckpoint(commit, time);
       case FailAttempt failure -> attemptCommands.failAttempt(failure, time);

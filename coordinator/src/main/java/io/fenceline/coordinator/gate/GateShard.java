@@ -11,8 +11,6 @@ import io.fenceline.protocol.blob.FencingProtocol.CheckTokens;
 import io.fenceline.protocol.blob.FencingProtocol.GetVerdicts;
 import io.fenceline.protocol.blob.FencingProtocol.RaiseStoreEpoch;
 import io.fenceline.protocol.cluster.GroupRequest;
-import io.fenceline.protocol.gate.GateBatch.CommitOutcome;
-import io.fenceline.protocol.gate.GateBatch.CommitOutputs;
 import io.fenceline.protocol.gate.GateBatch.ReadRuns;
 import io.fenceline.protocol.gate.GateCommand;
 import io.fenceline.protocol.gate.GateCommand.CommitResult;
@@ -61,7 +59,7 @@ public final class GateShard implements FencedGroup {
     return switch (request) {
       case GateCommand command -> applyCommand(command);
       case GateQuery query -> answerQuery(query);
-      case CommitOutputs batch -> commitOutputs(batch);
+      
       case ReadRuns batch ->
           group
               .read((machine, now) -> runWatches.readRuns(machine, batch, now))
@@ -90,20 +88,6 @@ public final class GateShard implements FencedGroup {
           failure.message());
     }
     return group.propose(new GateEntry.Command(command));
-  }
-
-  private CompletableFuture<List<CommitOutcome>> commitOutputs(CommitOutputs batch) {
-    if (!group.isLeader()) {
-      throw createNotLeaderException();
-    }
-    List<CompletableFuture<CommitOutcome>> outcomes =
-        group
-            .proposeAll(batch.commits().stream().<GateEntry>map(GateEntry.Command::new).toList())
-            .stream()
-            .map(reply -> reply.handle((result, _) -> new CommitOutcome((CommitResult) result)))
-            .toList();
-    return CompletableFuture.allOf(outcomes.toArray(CompletableFuture<?>[]::new))
-        .thenApply(_ -> outcomes.stream().map(CompletableFuture::join).toList());
   }
 
   private CompletableFuture<Object> answerQuery(GateQuery query) {

@@ -29,16 +29,16 @@ final class RollUpCommands {
     this.transitions = transitions;
   }
 
-  void addToBacklog(Run run, OutputPart part) {
+  void addToBacklog(Run run, WindowRange windows, int byteCount) {
     if (run.spec.isStream()) {
       Run.RollUpBacklog backlog =
           Objects.requireNonNullElse(
-              run.rollUpBacklog, new Run.RollUpBacklog(part.windows().start(), 0, 0));
+              run.rollUpBacklog, new Run.RollUpBacklog(windows.start(), 0, 0));
       run.rollUpBacklog =
           new Run.RollUpBacklog(
               backlog.start(),
               backlog.partCount() + 1,
-              backlog.byteCount() + part.blob().byteCount());
+              backlog.byteCount() + byteCount);
     }
   }
 
@@ -88,7 +88,7 @@ final class RollUpCommands {
               rollUp.provenanceBlob().toBlobRef(),
               rollUp.index());
       state.publications.replacePublications(flowId, originals.get(index), merged);
-      originals.get(index).forEach(original -> state.blobs.retireBlob(original.blob().blobId()));
+      originals.get(index).forEach(original -> state.blobs.retireReference(original.blob()));
     }
     transitions.advanceTask(task, task.windows().end(), time);
     return Ack.INSTANCE;
@@ -107,7 +107,7 @@ final class RollUpCommands {
   }
 
   /**
-   * Returns the publications that exactly cover {@code windows}, each the only user of its blob.
+   * Returns the publications that exactly cover {@code windows}, each the only user of its blob or slice.
    */
   private List<Publication> listOriginals(ContentHash flowId, WindowRange windows) {
     List<Publication> originals =

@@ -13,16 +13,6 @@ import org.jspecify.annotations.Nullable;
 /** Requests that carry those of many streams to one shard. */
 public sealed interface GateBatch {
   /**
-   * Logs {@code commits} together. Each is checked and applied as if it had come alone. The reply
-   * has an outcome for each, in order.
-   */
-  record CommitOutputs(GroupId groupId, List<CommitOutput> commits)
-      implements GateBatch, GroupRequest<List<CommitOutcome>> {}
-
-  /** {@code result} is null if the commit failed, which repeating it alone explains. */
-  record CommitOutcome(@Nullable CommitResult result) {}
-
-  /**
    * Waits for up to {@code waitMillis} until any of {@code reads} need not wait, and answers all
    * such reads.
    */

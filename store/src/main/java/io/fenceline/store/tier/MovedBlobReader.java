@@ -58,13 +58,12 @@ public final class MovedBlobReader {
   /**
    * Returns the contents of those blobs that have moved. Neighbors in an object share a request.
    */
-  public Map<BlobId, Payload> findContents(List<BlobId> blobIds) {
+  public Map<BlobId, Payload> findContents(List<BlobId> blobIds, Map<BlobId, ByteRange> slices) {
     Map<ObjectId, Map<BlobLocation, List<ByteRange>>> readsByObject = new HashMap<>();
     for (BlobLocation location : locateBlobs(blobIds)) {
       readsByObject
           .computeIfAbsent(location.objectId(), _ -> new HashMap<>())
-          .put(location, List.of(new ByteRange(0, location.blob().byteCount())));
-    }
+          .put(location, List.of(slices.getOrDefault(location.blob().blobId(), new ByteRange(0, location.blob().byteCount())))); }
     Map<BlobId, Payload> contents = new HashMap<>();
     mapConcurrently(readsByObject.entrySet(), read -> readObject(read.getKey(), read.getValue()))
         .forEach(contents::putAll);

@@ -1,5 +1,11 @@
 package io.fenceline.testing.simulation;
 
+import java.util.Collections;
+import java.util.List;
+import io.fenceline.core.BlobRef;
+import io.fenceline.protocol.gate.GateCommand.SliceOutcome;
+import io.fenceline.protocol.gate.GateCommand.SliceCommit;
+import io.fenceline.protocol.gate.GateCommand.CommitSharedBlob;
 import static java.util.Objects.requireNonNull;
 
 import io.fenceline.coordinator.catalog.CatalogEntry;
@@ -47,7 +53,8 @@ final class LogChecker {
   private final Map<Lease, Assignment> assignments = new HashMap<>();
   private final Map<ContentHash, NavigableSet<Long>> committedWindows = new HashMap<>();
   private final Set<BlobId> committedBlobIds = new HashSet<>();
-  private final Set<String> appendedBatches = new HashSet<>();
+  private final Map<BlobRef, Boolean> sliceOutcomes = new HashMap<>();
+private final Set<String> appendedBatches = new HashSet<>();
 
   LogChecker(Violations violations) {
     this.violations = violations;
@@ -67,7 +74,7 @@ final class LogChecker {
             !hasEnded, Invariant.STALE_TOKEN_IS_REJECTED, "A store signed for %s", blobId);
   }
 
-  void observeGateEntry(GroupId groupId, GateEntry entry, LogTime time) {
+  void observeGateEntry(GroupId groupId, GateEntry entry, Object reply, LogTime time) {
     switch (entry) {
       case GateEntry.Dispatch dispatch ->
           dispatch
@@ -81,7 +88,8 @@ final class LogChecker {
           endedTokens.add(new Token(groupId, failure.lease().fenceToken()));
       case GateEntry.Command(CommitOutput commit) -> observeCommit(commit, time);
       case GateEntry.VerifiedCommit(CommitOutput commit) -> observeCommit(commit, time);
-      case GateEntry.Command(CommitRollUps commit) ->
+      case GateEntry.Command(CommitSharedBlob commit) -> observeSharedBlob(commit, (List<?>) reply, time);
+case GateEntry.Command(CommitRollUps commit) ->
           commit.rollUps().forEach(rollUp -> observeBlob(rollUp.blob().blobId(), time));
       default -> {}
     }
@@ -102,23 +110,44 @@ final class LogChecker {
     }
   }
 
-  boolean wasCommitted(BlobId blobId) {
-    return committedBlobIds.contains(blobId);
-  }
+  boolean wasCommitted(BlobRef blob) { return blob.offset() == null ? committedBlobIds.contains(blob.blobId()) : sliceOutcomes.getOrDefault(blob, false); }
+
+/** Counts the slices with the given outcome in blobs that have another, committed slice. */
+long countSharedSlices(boolean isCommitted) {
+ List<BlobId> blobIds = sliceOutcomes.keySet().stream().filter(this::wasCommitted).map(BlobRef::blobId).toList();
+ return sliceOutcomes.keySet().stream().filter(slice -> wasCommitted(slice) == isCommitted && Collections.frequency(blobIds, slice.blobId()) > (isCommitted ? 1 : 0)).count();
+}
 
   NavigableSet<Long> copyCommittedWindows(ContentHash flowId, WindowRange windows) {
     return new TreeSet<>(getCommittedWindows(flowId).subSet(windows.start(), windows.end()));
   }
 
   private void observeCommit(CommitOutput commit, LogTime time) {
-    commit.parts().forEach(part -> observePart(commit.lease(), part, time));
-  }
+    for (OutputPart part : commit.parts()) {
+ observeBlob(part.blob().blobId(), time);
+ observeWindows(commit.lease(), part.windows());
+}
+}
 
-  private void observePart(Lease lease, OutputPart part, LogTime time) {
-    observeBlob(part.blob().blobId(), time);
+private void observeSharedBlob(CommitSharedBlob commit, List<?> outcomes, LogTime time) {
+ List<BlobRef> sliceRefs = commit.listSliceRefs();
+ for (int index = 0; index < sliceRefs.size(); index++) {
+  SliceCommit slice = commit.slices().get(index);
+  boolean isCommitted = ((SliceOutcome) outcomes.get(index)).result() != null;
+  Boolean firstOutcome = sliceOutcomes.putIfAbsent(sliceRefs.get(index), isCommitted);
+  violations.check(firstOutcome == null || firstOutcome || !isCommitted, Invariant.STAGED_OUTPUT_IS_INVISIBLE, "%s was committed after its rejection", slice);
+  if (isCommitted && firstOutcome == null) {
+   observeBlob(commit.blob().blobId(), time);
+   violations.check(!isStale(new Token(slice.lease().groupId(), slice.lease().fenceToken()), time), Invariant.STALE_TOKEN_IS_REJECTED, "%s was committed", slice);
+   observeWindows(slice.lease(), slice.windows());
+  }
+ }
+}
+
+private void observeWindows(Lease lease, WindowRange range) {
     Assignment assignment = requireNonNull(assignments.get(lease));
     NavigableSet<Long> windows = getCommittedWindows(assignment.run().flow().flowId());
-    long start = part.windows().start();
+    long start = range.start();
     boolean isInOrder = start == assignment.windows().start() || windows.contains(start - 1);
     violations.check(
         isInOrder,
@@ -126,7 +155,7 @@ final class LogChecker {
         "%s published window %d before its predecessor",
         lease,
         start);
-    LongStream.range(start, part.windows().end()).forEach(windows::add);
+    LongStream.range(start, range.end()).forEach(windows::add);
   }
 
   private void observeBlob(BlobId blobId, LogTime time) {

@@ -55,7 +55,7 @@ final class ReadChecker {
     for (Publication publication : publications) {
       WindowRange windows = publication.windows();
       boolean isCommitted =
-          cluster.logChecker.wasCommitted(publication.blob().blobId())
+          cluster.logChecker.wasCommitted(publication.blob())
               && cluster.logChecker.copyCommittedWindows(flowId, windows).size()
                   == windows.getWindowCount();
       cluster.violations.check(
@@ -67,7 +67,7 @@ final class ReadChecker {
       // A roll-up can have retired the blob while the reply was in flight.
       cluster
           .stores
-          .findIntactCopy(publication.blob().blobId())
+          .findContent(publication.blob())
           .ifPresent(blob -> observeValues(flowId, windows, WindowValues.decode(List.of(blob))));
     }
   }

@@ -1,5 +1,6 @@
 package io.fenceline.testing.simulation;
 
+import io.fenceline.protocol.gate.GateCommand.CommitResult;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
@@ -27,13 +28,16 @@ import java.util.function.Consumer;
 final class SimulatedAttempt {
   private final SimulatedProcess process;
   private final SimulatedCluster cluster;
-  private final Assignment assignment;
+  private final SimulatedPublisher publisher;
+private final Assignment assignment;
   private final Lease lease;
   private final Runnable onEnded;
   private long nextPartNumber;
+private long sliceCount;
 
   SimulatedAttempt(
-      SimulatedProcess process, SimulatedCluster cluster, Assignment assignment, Runnable onEnded) {
+      SimulatedProcess process, SimulatedCluster cluster, SimulatedPublisher publisher, Assignment assignment, Runnable onEnded) {
+this.publisher = publisher;
     this.process = process;
     this.cluster = cluster;
     this.assignment = assignment;
@@ -50,7 +54,7 @@ final class SimulatedAttempt {
   }
 
   AttemptProgress getProgress() {
-    return new AttemptProgress(lease, nextPartNumber);
+    return new AttemptProgress(lease, nextPartNumber + sliceCount);
   }
 
   private void computeFrom(long cursor) {
@@ -95,23 +99,29 @@ final class SimulatedAttempt {
     } else if (assignment.isPublished()) {
       nextPartNumber++;
       verifyValues(windows, values);
-    } else {
-      stageBlob(
-          values,
-          blob -> {
-            var part = new OutputPart(windows, blob, new InputState(ContentHash.ZERO, List.of()));
-            callGroup(
-                new CommitOutput(lease, List.of(part)),
-                result -> {
-                  if (result.overlaps().isEmpty()) {
-                    computeFrom(windows.end());
-                  } else {
-                    verifyValues(windows, values);
-                  }
-                });
-          });
-    }
-  }
+} else if (process.loop.drawBoolean(0.4)) {
+ publisher.publishPart(new SimulatedPublisher.Submission(lease, windows, values.encode(), () -> lease.getBlobId(nextPartNumber++), outcome -> {
+   if (outcome.result() == null) {
+    
+    publishAlone(windows, values);
+   } else {
+    sliceCount++;
+    finishCommit(windows, values, outcome.result());
+   }
+ }));
+} else { publishAlone(windows, values); }
+}
+
+private void publishAlone(WindowRange windows, WindowValues values) {
+ stageBlob(values, blob -> {
+  var part = new OutputPart(windows, blob, new InputState(ContentHash.ZERO, List.of()));
+  callGroup(new CommitOutput(lease, List.of(part)), result -> finishCommit(windows, values, result));
+ });
+}
+
+private void finishCommit(WindowRange windows, WindowValues values, CommitResult result) {
+ if (result.overlaps().isEmpty()) { computeFrom(windows.end()); } else { verifyValues(windows, values); }
+}
 
   private void verifyValues(WindowRange windows, WindowValues values) {
     listPublications(
@@ -127,7 +137,7 @@ final class SimulatedAttempt {
         publications.stream().takeWhile(Publication::isMergeable).toList();
     List<byte[]> blobs =
         originals.stream()
-            .flatMap(original -> cluster.stores.findIntactCopy(original.blob().blobId()).stream())
+            .flatMap(original -> cluster.stores.findContent(original.blob()).stream())
             .toList();
     if (originals.isEmpty() || blobs.size() < originals.size()) {
       callGroup(new CommitRollUps(lease, List.of()), _ -> onEnded.run());

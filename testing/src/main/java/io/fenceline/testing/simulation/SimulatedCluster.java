@@ -60,7 +60,7 @@ final class SimulatedCluster {
               loop,
               GateEntry.class,
               store -> new GateMachine(groupId, store, SimulatedStores.POLICY),
-              (entry, _, time) -> logChecker.observeGateEntry(groupId, entry, time)));
+              (entry, reply, time) -> logChecker.observeGateEntry(groupId, entry, reply, time)));
     }
     addProcesses();
   }

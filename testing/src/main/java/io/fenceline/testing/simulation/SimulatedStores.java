@@ -1,5 +1,6 @@
 package io.fenceline.testing.simulation;
 
+import java.util.Arrays;
 import io.fenceline.coordinator.lease.ReceiptPolicy;
 import io.fenceline.core.BlobId;
 import io.fenceline.core.BlobRef;
@@ -84,12 +85,15 @@ final class SimulatedStores {
         .findFirst();
   }
 
-  boolean isIntactOnEverySigner(BlobRef blob) {
+  Optional<byte[]> findContent(BlobRef blob) {
+ return findIntactCopy(blob.blobId()).map(copy -> selectContent(blob, copy));
+}
+
+boolean isIntactOnEverySigner(BlobRef blob) {
     return stores.stream()
         .filter(store -> blob.storeIds().contains(store.process.nodeId))
         .allMatch(store ->
-            blob.contentHash()
-                .equals(ContentHash.of(store.blobs.getOrDefault(blob.blobId(), new byte[0]))));
+            blob.hasContent(selectContent(blob, store.blobs.getOrDefault(blob.blobId(), new byte[0]))));
   }
 
   Set<BlobId> listBlobIds() {
@@ -118,4 +122,9 @@ final class SimulatedStores {
     receipt.thenRun(checkReceipt);
     return receipt;
   }
+
+private static byte[] selectContent(BlobRef blob, byte[] copy) {
+ Integer offset = blob.offset();
+ return offset == null || copy.length == 0 ? copy : Arrays.copyOfRange(copy, offset, offset + blob.byteCount());
+}
 }

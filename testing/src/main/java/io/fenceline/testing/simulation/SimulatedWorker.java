@@ -23,13 +23,15 @@ final class SimulatedWorker {
 
   private final SimulatedProcess process;
   private final SimulatedCluster cluster;
-  private final Map<Lease, SimulatedAttempt> attempts = new LinkedHashMap<>();
+  private final SimulatedPublisher publisher;
+private final Map<Lease, SimulatedAttempt> attempts = new LinkedHashMap<>();
   private final Set<RunId> standbyRunIds = new LinkedHashSet<>();
   private final Set<Lease> startedLeases = new HashSet<>();
 
   SimulatedWorker(SimulatedProcess process, SimulatedCluster cluster) {
     this.process = process;
     this.cluster = cluster;
+publisher = new SimulatedPublisher(process, cluster);
   }
 
   void start() {
@@ -64,7 +66,7 @@ final class SimulatedWorker {
       cluster.logChecker.observeAssignment(assignment);
       var attempt =
           new SimulatedAttempt(
-              process, cluster, assignment, () -> attempts.remove(assignment.lease()));
+              process, cluster, publisher, assignment, () -> attempts.remove(assignment.lease()));
       attempts.put(assignment.lease(), attempt);
       attempt.start();
     }

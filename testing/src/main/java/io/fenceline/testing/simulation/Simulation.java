@@ -147,7 +147,9 @@ public final class Simulation {
           group.getEntryCount());
       addCount("log_entries", group.getEntryCount());
     }
-    addCount("events", loop.getEventCount());
+    addCount("shared_slices", cluster.logChecker.countSharedSlices(true));
+addCount("rejected_slices", cluster.logChecker.countSharedSlices(false));
+addCount("events", loop.getEventCount());
   }
 
   private void checkPublications(ContentHash flowId) {

@@ -22,7 +22,7 @@ final class AttemptLease {
   private static final Logger LOGGER = LoggerFactory.getLogger(AttemptLease.class);
 
   // After this time without an answer the lease has expired, and the gate has settled the task.
-  private static final Duration RETRY_TIMEOUT = Lease.DURATION.multipliedBy(3);
+  static final Duration RETRY_TIMEOUT = Lease.DURATION.multipliedBy(3);
 
   private final Lease lease;
   private final GroupClient groupClient;

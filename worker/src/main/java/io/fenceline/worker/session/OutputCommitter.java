@@ -139,18 +139,9 @@ final class OutputCommitter {
   private List<WindowRange> publishParts() {
     if (stagedParts.isEmpty() && !lease.isRevoked()) {
       // This is a live stream's only part.
-      StreamPublisher.Progress progress =
-          services
-              .streamPublisher()
-              .publishPart(assignment.lease(), writer, parts.listParts().getFirst());
-      if (progress.result() != null) {
-        return progress.result().overlaps();
-      }
-      if (progress.blob() != null) {
-        stagedParts.add(
-            CompletableFuture.completedFuture(new Timed<>(progress.blob(), PhaseTimes.EMPTY)));
-      }
-    }
+GateCommand.CommitResult result = services.streamPublisher().publishPart(assignment.lease(), writer, parts.listParts().getFirst());
+if (result != null) { return result.overlaps(); }
+}
     long evaluatedNanos = System.nanoTime();
     return writer.commitBlobs(finishStaging(), blobs -> sendCommit(blobs, evaluatedNanos));
   }

@@ -1,5 +1,8 @@
 package io.fenceline.worker.session;
 
+import io.fenceline.core.ContentHash;
+import io.fenceline.protocol.lease.Lease;
+import io.fenceline.protocol.gate.GateCommand.SliceCommit;
 import io.fenceline.core.result.ResultIndex;
 import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.protocol.blob.StagedBlob;
@@ -12,4 +15,6 @@ record ResultPart(WindowRange windows, byte[] content, DatasetReads reads, Input
   OutputPart toOutputPart(StagedBlob blob) {
     return new OutputPart(windows, blob, inputs, ResultIndex.createReference(content), reads);
   }
+
+SliceCommit toSliceCommit(Lease lease, ContentHash contentHash) { return new SliceCommit(lease, windows, contentHash, content.length, inputs, ResultIndex.createReference(content), reads); }
 }

@@ -1,5 +1,13 @@
 package io.fenceline.worker.session;
 
+import java.util.Collections;
+import java.security.MessageDigest;
+import java.nio.ByteBuffer;
+import io.fenceline.core.ContentHash;
+import io.fenceline.core.Futures;
+import io.fenceline.protocol.gate.GateCommand.SliceOutcome;
+import io.fenceline.protocol.gate.GateCommand.SliceCommit;
+import io.fenceline.protocol.gate.GateCommand.CommitSharedBlob;
 import io.fenceline.cluster.Batcher;
 import io.fenceline.cluster.GroupClient;
 import io.fenceline.cluster.WaitHistogram;
@@ -11,8 +19,6 @@ import io.fenceline.core.trace.PhaseTimes;
 import io.fenceline.core.trace.Trace;
 import io.fenceline.core.trace.Trace.Timed;
 import io.fenceline.protocol.blob.StagedBlob;
-import io.fenceline.protocol.gate.GateBatch.CommitOutcome;
-import io.fenceline.protocol.gate.GateBatch.CommitOutputs;
 import io.fenceline.protocol.gate.GateCommand.CommitOutput;
 import io.fenceline.protocol.gate.GateCommand.CommitResult;
 import io.fenceline.protocol.lease.Lease;
@@ -27,11 +33,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Stages and commits the windows of a step together: those of one shard's live streams share a
- * request to each store, and one log entry. Each keeps its own blob, token and receipts.
+ * Stages and commits the windows of a step together: those of one shard's live streams are slices of one blob, which is staged under the first stream's lease. Each keeps its own token, hash and publication.
  *
- * <p>It handles no failure. A stream continues alone from where its batch stopped, so a stale token
- * or a rejected commit affects no other stream's outcome. Thread-safe.
+ * <p>A stream whose slice is not committed publishes its part alone, so a stale token or a rejected commit affects no other stream's outcome. Thread-safe.
  */
 final class StreamPublisher {
   private static final Logger LOGGER = LoggerFactory.getLogger(StreamPublisher.class);
@@ -42,23 +46,15 @@ final class StreamPublisher {
   /** Keeps a batch below the size of a bulk request, which would queue behind batch results. */
   private static final int FULL_BYTE_COUNT = 512 << 10;
 
-  /**
-   * How far a part has come.
-   *
-   * @param blob null if it must be staged
-   * @param result null if it must be committed, which may repeat a commit that succeeded
-   */
-  record Progress(@Nullable StagedBlob blob, @Nullable CommitResult result) {
-    static final Progress NONE = new Progress(null, null);
-  }
-
   private record Submission(
       Lease lease,
       BlobWriter writer,
       ResultPart part,
-      CompletableFuture<Timed<Progress>> progress) {}
+      CompletableFuture<Timed<SliceOutcome>> outcome) {}
 
-  private final GroupClient groupClient;
+  private static final SliceOutcome NOT_COMMITTED = new SliceOutcome(null);
+
+private final GroupClient groupClient;
   private final WaitHistogram commitLatencies;
   private final Batcher<GroupId, Submission> batcher = new Batcher<>(MAX_DELAY);
   private final Map<GroupId, Integer> streamCounts = new ConcurrentHashMap<>();
@@ -74,73 +70,71 @@ final class StreamPublisher {
     lease.onEnded(() -> streamCounts.merge(groupId, -1, Integer::sum));
   }
 
-  /** Blocks until the part's batch has been committed or has failed. */
-  Progress publishPart(Lease lease, BlobWriter writer, ResultPart part) {
-    if (part.content().length >= FULL_BYTE_COUNT) {
-      return Progress.NONE;
-    }
-    var submission = new Submission(lease, writer, part, new CompletableFuture<>());
-    long startNanos = System.nanoTime();
-    try (var span = Trace.enterPhase(Phase.QUEUE)) {
-      List<Submission> batch = batcher.joinBatch(lease.groupId(), submission, this::isFull);
-      if (!batch.isEmpty()) {
-        try (var _ = Trace.startElapsed(Phase.STAGING)) {
-          publishBatch(batch);
-        }
-      }
-      Timed<Progress> progress = submission.progress().join();
-      long otherNanos = System.nanoTime() - startNanos - progress.times().sumNanos();
-      span.divideBy(progress.times().addNanos(Phase.QUEUE, otherNanos));
-      return progress.value();
-    }
-  }
 
-  private boolean isFull(List<Submission> batch) {
-    return batch.size() >= streamCounts.getOrDefault(batch.getFirst().lease().groupId(), 0)
-        || batch.stream().mapToInt(submission -> submission.part().content().length).sum()
-            >= FULL_BYTE_COUNT;
-  }
+/**
+ * Blocks until the part's batch has ended, and returns null if the part is certain not to be committed.
+ *
+ * @throws FencelineException if the gate has not answered
+ */
+@Nullable CommitResult publishPart(Lease lease, BlobWriter writer, ResultPart part) {
+ if (part.content().length >= FULL_BYTE_COUNT) { return null; }
+ var submission = new Submission(lease, writer, part, new CompletableFuture<>());
+ long startNanos = System.nanoTime();
+ try (var span = Trace.enterPhase(Phase.QUEUE)) {
+  List<Submission> batch = batcher.joinBatch(lease.groupId(), submission, this::isFull);
+  if (!batch.isEmpty()) { publishBatch(batch); }
+  Timed<SliceOutcome> outcome = Futures.await(submission.outcome());
+  long otherNanos = System.nanoTime() - startNanos - outcome.times().sumNanos();
+  span.divideBy(outcome.times().addNanos(Phase.QUEUE, otherNanos));
+  return outcome.value().result();
+ }
+}
 
-  private void publishBatch(List<Submission> batch) {
-    List<StagedBlob> blobs = List.of();
-    List<CommitOutcome> outcomes = List.of();
-    try {
-      if (batch.size() > 1) {
-        blobs =
-            BlobWriter.stageTogether(
-                batch.stream().map(Submission::writer).toList(),
-                batch.stream().map(submission -> submission.part().content()).toList());
-        outcomes = commitParts(batch, blobs);
-      }
-    } catch (FencelineException e) {
-      LOGGER.info("{} streams publish separately: {}", batch.size(), e.getMessage());
-    } finally {
-      PhaseTimes times = Trace.readTimes();
-      for (int index = 0; index < batch.size(); index++) {
-        batch
-            .get(index)
-            .progress()
-            .complete(
-                new Timed<>(
-                    new Progress(
-                        blobs.isEmpty() ? null : blobs.get(index),
-                        outcomes.isEmpty() ? null : outcomes.get(index).result()),
-                    times));
-      }
-    }
-  }
+private boolean isFull(List<Submission> batch) {
+ return batch.size() >= streamCounts.getOrDefault(batch.getFirst().lease().groupId(), 0) || countBytes(batch) >= FULL_BYTE_COUNT;
+}
 
-  private List<CommitOutcome> commitParts(List<Submission> batch, List<StagedBlob> blobs) {
-    List<CommitOutput> commits = new ArrayList<>();
-    for (Submission submission : batch) {
-      commits.add(
-          new CommitOutput(
-              submission.lease(),
-              List.of(submission.part().toOutputPart(blobs.get(commits.size())))));
-    }
-    var request = new CommitOutputs(batch.getFirst().lease().groupId(), commits);
-    try (var _ = Trace.enterPhase(Phase.COMMIT)) {
-      return commitLatencies.measureCall(() -> groupClient.call(request));
-    }
+private void publishBatch(List<Submission> batch) {
+ try (var _ = Trace.startElapsed(Phase.STAGING)) {
+  CommitSharedBlob commit = batch.size() > 1 ? stageBatch(batch) : null;
+  List<SliceOutcome> outcomes = commit == null ? Collections.nCopies(batch.size(), NOT_COMMITTED) : sendCommit(commit);
+  PhaseTimes times = Trace.readTimes();
+  for (int index = 0; index < batch.size(); index++) {
+   batch.get(index).outcome().complete(new Timed<>(outcomes.get(index), times));
   }
+ } catch (RuntimeException | Error e) {
+  batch.forEach(submission -> submission.outcome().completeExceptionally(e));
+ }
+}
+
+/** Returns null if the stores refuse the blob, as they do if the first lease has ended. */
+private static @Nullable CommitSharedBlob stageBatch(List<Submission> batch) {
+ var content = ByteBuffer.allocate(countBytes(batch));
+ List<SliceCommit> slices = new ArrayList<>();
+ for (Submission submission : batch) {
+  int offset = content.position();
+  content.put(submission.part().content());
+  // The hash is that of the very bytes whose receipts the stores sign.
+  MessageDigest digest = ContentHash.createDigest();
+  digest.update(content.array(), offset, content.position() - offset);
+  slices.add(submission.part().toSliceCommit(submission.lease(), ContentHash.fromDigest(digest)));
+ }
+ Submission first = batch.getFirst();
+ try {
+  return new CommitSharedBlob(first.lease(), first.writer().stageBlob(content.array()), slices);
+ } catch (FencelineException e) {
+  LOGGER.info("{} streams publish separately: {}", batch.size(), e.getMessage());
+  return null;
+ }
+}
+
+private List<SliceOutcome> sendCommit(CommitSharedBlob commit) {
+ try (var _ = Trace.enterPhase(Phase.COMMIT)) {
+  return commitLatencies.measureCall(() -> groupClient.call(commit, AttemptLease.RETRY_TIMEOUT));
+ }
+}
+
+private static int countBytes(List<Submission> batch) {
+ return batch.stream().mapToInt(submission -> submission.part().content().length).sum();
+}
 }
