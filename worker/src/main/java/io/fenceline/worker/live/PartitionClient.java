@@ -100,14 +100,23 @@ final class PartitionClient {
                 ErrorCode.OVERLOADED, "The hosts no longer have step " + range.firstStep());
           }
           FetchMode mode = mayCompute ? FetchMode.COMPUTE : FetchMode.PROBE;
-          // All workers must choose the same host, or both would fold the range.
-HostLink computer = candidates.stream().filter(link -> link.isCurrent).findFirst().orElse(candidates.getFirst());
-Reply reply = requestSteps(computer, series, range, mode);
+          Reply reply = requestSteps(chooseComputer(series, candidates), series, range, mode);
           return reply.steps().isEmpty() ? null : reply;
         });
   }
 
-  /** Waits until a host computes the series, and returns the time after which it does. */
+  /**
+ * Chooses the host that folds a series' past steps. All workers must agree, or both hosts would fold them. The datasets are divided between the hosts, unless one is still loading beside one that has long been current.
+ */
+private HostLink chooseComputer(MirroredSeries series, List<HostLink> candidates) {
+ int hash = series.series.aggregate().input().name().hashCode() + partition.keys().index();
+ HostLink preferred = candidates.get(Math.floorMod(hash, Math.min(HOST_COUNT, candidates.size())));
+ return preferred.isCurrent ? preferred : candidates.stream().filter(PartitionClient::isSettled).findFirst().orElse(preferred);
+}
+
+private static boolean isSettled(HostLink link) { return System.nanoTime() - link.lastBehindNanos > HANDOVER_NANOS; }
+
+/** Waits until a host computes the series, and returns the time after which it does. */
   long awaitCoverage(MirroredSeries series, BooleanSupplier isCancelled) {
     return repeatRequests(
             isCancelled,
@@ -190,7 +199,7 @@ Reply reply = requestSteps(computer, series, range, mode);
         link = link == null ? startLink(node) : link;
         if (link.failure == null) {
           workingCount++;
-          isSettled &= System.nanoTime() - link.lastBehindNanos > HANDOVER_NANOS;
+          isSettled &= isSettled(link);
         }
         kept.add(link);
       } else if (link != null && !isSettled && link.failure == null) {
