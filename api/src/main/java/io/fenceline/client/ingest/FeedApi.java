@@ -78,26 +78,25 @@ public final class FeedApi {
 
   public record SchemaRequest(String dataset) {}
 
-  /** A dataset's value columns, and the meaning of its repeats if that was stated. */
-  public record FeedSchema(List<Schema.Column> columns, @Nullable Repeats repeats) {}
+  /**
+ * A dataset's value columns, and the meaning of its repeats if that was stated.
+ *
+ * @param batchIntervalMillis if positive, every as-of time of the dataset's streams is a multiple of it, so a batch just before each multiple suffices
+ */
+  public record FeedSchema(List<Schema.Column> columns, @Nullable Repeats repeats, @Nullable Integer batchIntervalMillis) {}
 
-  public record AppendRequest(
+public record AppendRequest(
       String dataset,
       String producerId,
       long fenceToken,
       long sequence,
       @Nullable ReadOptions options) {}
 
-  /**
- * A durable batch.
- *
- * @param notes those of an import, such as that a column is stored under another name
- * @param batchIntervalMillis if positive, every as-of time of the dataset's streams is a multiple of it, so a batch just before each multiple suffices
- */
+  /** {@code notes} are those of an import, such as that a column is stored under another name. */
   public record AppendResult(
       Instant knownTime,
       int rowCount,
-      @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> notes, @Nullable Integer batchIntervalMillis) {
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> notes) {
     public AppendResult {
       notes = List.copyOf(requireNonNullElse(notes, List.of()));
     }

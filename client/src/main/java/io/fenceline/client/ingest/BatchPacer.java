@@ -17,12 +17,11 @@ final class BatchPacer {
   /** The known times of recent batches, less the times at which they were started. */
   private final Deque<Long> commitOffsets = new ArrayDeque<>();
 
-  private long intervalNanos;
+  
   private long leadNanos;
 
-  void recordBatch(long startTime, FeedApi.AppendResult result) {
-    intervalNanos = requireNonNullElse(result.batchIntervalMillis(), 0) * Times.MILLISECOND;
-    commitOffsets.add(Times.toNanos(result.knownTime()) - startTime);
+  void recordBatch(long startTime, long knownTime) {
+    commitOffsets.add(knownTime - startTime);
     if (commitOffsets.size() > SAMPLE_COUNT) {
       commitOffsets.remove();
     }
@@ -31,8 +30,8 @@ final class BatchPacer {
     leadNanos = sorted.get(Math.max(0, sorted.size() - 2)) + MARGIN_NANOS;
   }
 
-  /** Returns the nanoseconds from {@code time} to the latest start of the next batch. */
-  long computeDelay(long time) {
+  /** Returns the nanoseconds from {@code time} to the latest start of the next batch, or 0 without an interval. */
+  long computeDelay(long time, long intervalNanos) {
     return intervalNanos <= 0 ? 0 : Math.floorMod(-(time + leadNanos), intervalNanos);
   }
 }

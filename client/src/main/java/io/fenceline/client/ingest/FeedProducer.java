@@ -161,8 +161,8 @@ long deadline = System.nanoTime() + ProducerSession.RENEWAL_INTERVAL.toNanos();
 
   /** Waits for the pacer's time, but only while the caller keeps appending. */
 private synchronized void awaitFurtherRows() throws InterruptedException {
- long deadlineNanos = System.nanoTime() + pacer.computeDelay(TimeSource.SYSTEM.getWallNanos());
- while (!isBatchDue()) {
+ long deadlineNanos = System.nanoTime() + pacer.computeDelay(TimeSource.SYSTEM.getWallNanos(), session.getBatchIntervalNanos());
+while (!isBatchDue()) {
   long nowNanos = System.nanoTime();
   long waitNanos = Math.min(deadlineNanos - nowNanos, lastAppendNanos + MAX_APPEND_GAP_NANOS - nowNanos);
   if (waitNanos <= 0) {
@@ -202,7 +202,7 @@ var builder = new RecordBatchBuilder(slices.getFirst().batch().schema(), rowCoun
     if (bytes.length > FeedApi.MAX_BATCH_BYTE_COUNT && rowCount > 1) {
       return false;
     }
-    pacer.recordBatch(startTime, session.appendBatch(bytes));
+    pacer.recordBatch(startTime, Times.toNanos(session.appendBatch(bytes).knownTime()));
     return true;
   }
 

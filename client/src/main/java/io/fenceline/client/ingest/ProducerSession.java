@@ -1,5 +1,9 @@
 package io.fenceline.client.ingest;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.Objects;
+import io.fenceline.core.Futures;
+import io.fenceline.core.Times;
 import io.fenceline.client.http.GatewayConnection;
 import io.fenceline.client.ingest.FeedApi.AppendRequest;
 import io.fenceline.client.ingest.FeedApi.OpenProducerRequest;
@@ -33,6 +37,8 @@ final class ProducerSession {
   private final AtomicLong fenceToken = new AtomicLong();
   private final Set<String> loggedNotes = new HashSet<>();
   private long nextSequence;
+private CompletableFuture<?> intervalQuery = CompletableFuture.completedFuture(true);
+private volatile int batchIntervalMillis;
 
   ProducerSession(
       GatewayConnection connection, String dataset, String producerId, ProducerOptions options) {
@@ -54,7 +60,25 @@ final class ProducerSession {
     }
   }
 
-  private void renewLeaseUntil(CountDownLatch completion) {
+  /** Returns the dataset's last known batch interval, and refreshes it in the background. */
+long getBatchIntervalNanos() {
+ if (intervalQuery.isDone()) {
+  intervalQuery = CompletableFuture.runAsync(this::queryBatchInterval, Thread::startVirtualThread);
+ }
+ return batchIntervalMillis * Times.MILLISECOND;
+}
+
+private void queryBatchInterval() {
+ try {
+  FeedApi.FeedSchema schema = connection.call(FeedApi.GET_SCHEMA, new FeedApi.SchemaRequest(dataset));
+  batchIntervalMillis = Objects.requireNonNullElse(schema.batchIntervalMillis(), 0);
+ } catch (FencelineException _) {
+  // An append reports a failure that persists.
+ }
+ Futures.sleep(RENEWAL_INTERVAL);
+}
+
+private void renewLeaseUntil(CountDownLatch completion) {
     try {
       while (!completion.await(RENEWAL_INTERVAL.toMillis(), TimeUnit.MILLISECONDS)) {
         synchronized (this) { // A renewal must not follow the release.

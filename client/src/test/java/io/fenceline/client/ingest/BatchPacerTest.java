@@ -16,25 +16,19 @@ class BatchPacerTest {
     long commitOffset = (offsetMillis + 10) * MILLISECOND;
     for (int index = 0; index < 20; index++) {
       long stallNanos = index == 18 ? 1_234 * MILLISECOND : 0;
-      recordBatch(index * Times.SECOND, commitOffset + stallNanos, 100);
+      pacer.recordBatch(index * Times.SECOND, index * Times.SECOND + commitOffset + stallNanos);
     }
     long time = 20_055 * MILLISECOND;
 
-    long delayNanos = pacer.computeDelay(time);
+    long delayNanos = pacer.computeDelay(time, 100 * MILLISECOND);
 
     assertThat(delayNanos).isBetween(0L, 100 * MILLISECOND);
     assertThat((time + delayNanos + commitOffset) % (100 * MILLISECOND)).isEqualTo(98 * MILLISECOND);
   }
 
-  @Test
-  void delaysNothingWithoutAnInterval() {
-    assertThat(pacer.computeDelay(1)).isZero();
-    recordBatch(0, MILLISECOND, 100);
-    recordBatch(0, MILLISECOND, 0);
-    assertThat(pacer.computeDelay(1)).isZero();
-  }
-
-  private void recordBatch(long startTime, long commitOffset, int intervalMillis) {
-    pacer.recordBatch(startTime, new FeedApi.AppendResult(Times.toInstant(startTime + commitOffset), 1, List.of(), intervalMillis));
-  }
+@Test
+void delaysNothingWithoutAnInterval() {
+ pacer.recordBatch(0, MILLISECOND);
+ assertThat(pacer.computeDelay(1, 0)).isZero();
+}
 }

@@ -1,8 +1,5 @@
 package io.fenceline.gateway.ingest;
 
-import java.time.Duration;
-import com.github.benmanes.caffeine.cache.Caffeine;
-import com.github.benmanes.caffeine.cache.AsyncLoadingCache;
 import io.fenceline.protocol.catalog.GetBatchInterval;
 import io.fenceline.client.http.Empty;
 import io.fenceline.client.ingest.FeedApi;
@@ -59,17 +56,12 @@ final class FeedRoutes implements RouteGroup {
   private final FeedAppender appender;
   private final RevisionChecks revisionChecks;
   private final LegacyRowRegistry legacyRows;
-  
-/** By dataset name. An append never waits for a value. */
-private final AsyncLoadingCache<String, Integer> batchIntervals;
-
-private final Semaphore appendPermits = new Semaphore(MAX_CONCURRENT_APPEND_COUNT);
+  private final Semaphore appendPermits = new Semaphore(MAX_CONCURRENT_APPEND_COUNT);
 
   FeedRoutes(IngestContext context, RevisionChecks revisionChecks, LegacyRowRegistry legacyRows) {
     this.legacyRows = legacyRows;
     this.context = context;
     appender = new FeedAppender(context);
-batchIntervals = Caffeine.newBuilder().executor(Runnable::run).expireAfterAccess(Duration.ofMinutes(1)).refreshAfterWrite(Duration.ofSeconds(1)).buildAsync((dataset, _) -> context.node().getGroupClient().send(new GetBatchInterval(dataset)).exceptionally(_ -> 0));
     this.revisionChecks = revisionChecks;
   }
 
@@ -80,7 +72,7 @@ batchIntervals = Caffeine.newBuilder().executor(Runnable::run).expireAfterAccess
         (_, request) ->
             new FeedApi.FeedSchema(
                 context.getSchema(request.dataset()).columns(),
-                context.findRepeats(request.dataset(), null)));
+                context.findRepeats(request.dataset(), null), context.catalog().call(new GetBatchInterval(request.dataset()))));
     router.add(FeedApi.OPEN, this::openProducer);
     router.add(FeedApi.APPEND, this::receiveBatch);
     router.add(FeedApi.CLOSE, (_, request) -> closeProducer(request));
@@ -145,7 +137,7 @@ batchIntervals = Caffeine.newBuilder().executor(Runnable::run).expireAfterAccess
             hashRequest(options, body),
             () -> decodeBatch(request, options, body, notes::add));
     return new AppendResult(
-        Times.toInstant(result.knownTime()), result.rowCount(), List.copyOf(notes), batchIntervals.get(request.dataset()).getNow(0));
+        Times.toInstant(result.knownTime()), result.rowCount(), List.copyOf(notes));
   }
 
   private FeedAppender.DecodedBatch decodeBatch(
