@@ -1,10 +1,9 @@
 package io.fenceline.store;
 
 import static java.util.Objects.requireNonNull;
-import io.fenceline.core.ByteRange;
-import static java.util.Objects.requireNonNullElse;
 
 import io.fenceline.core.BlobId;
+import io.fenceline.core.ByteRange;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.protocol.blob.StoreProtocol.ReadBlob;
@@ -37,25 +36,35 @@ record ReadService(PackReader disk, @Nullable MovedBlobReader bucket) {
             () -> new FencelineException(ErrorCode.BLOB_NOT_FOUND, "The store has no copy")));
   }
 
-CompletableFuture<List<Payload>> readContents(ReadBlobs request) {
- List<Payload> contents = new ArrayList<>();
- // A moved payload can be sent only once, and the client asks again for one that is missing.
- Map<BlobId, Integer> missingIndexes = new HashMap<>();
- Map<BlobId, ByteRange> missingSlices = new HashMap<>();
- for (BlobId blobId : request.blobIds()) {
-  ByteRange slice = request.slices().get(contents.size());
-  Optional<Payload> local = slice == null ? disk.findContent(blobId) : disk.findRanges(blobId, List.of(slice));
-  if (local.isEmpty() && missingIndexes.putIfAbsent(blobId, contents.size()) == null && slice != null) {
-   missingSlices.put(blobId, slice);
+  CompletableFuture<List<Payload>> readContents(ReadBlobs request) {
+    List<Payload> contents = new ArrayList<>();
+    // A moved payload can be sent only once, and the client asks again for one that is missing.
+    Map<BlobId, Integer> missingIndexes = new HashMap<>();
+    Map<BlobId, ByteRange> missingSlices = new HashMap<>();
+    for (BlobId blobId : request.blobIds()) {
+      ByteRange slice = request.slices().get(contents.size());
+      Optional<Payload> local =
+          slice == null ? disk.findContent(blobId) : disk.findRanges(blobId, List.of(slice));
+      if (local.isEmpty()
+          && missingIndexes.putIfAbsent(blobId, contents.size()) == null
+          && slice != null) {
+        missingSlices.put(blobId, slice);
+      }
+      contents.add(local.orElse(NO_CONTENT));
+    }
+    if (missingIndexes.isEmpty()) {
+      return CompletableFuture.completedFuture(contents);
+    }
+    return askBucket(
+        reader -> {
+          reader
+              .findContents(List.copyOf(missingIndexes.keySet()), missingSlices)
+              .forEach((blobId, content) ->
+                  contents.set(requireNonNull(missingIndexes.get(blobId)), content));
+          return contents;
+        },
+        contents);
   }
-  contents.add(local.orElse(NO_CONTENT));
- }
- if (missingIndexes.isEmpty()) { return CompletableFuture.completedFuture(contents); }
- return askBucket(reader -> {
-   reader.findContents(List.copyOf(missingIndexes.keySet()), missingSlices).forEach((blobId, content) -> contents.set(requireNonNull(missingIndexes.get(blobId)), content));
-   return contents;
- }, contents);
-}
 
   /** Checks a moved blob in the background, after a reader's report of a wrong hash. */
   void verifyMovedBlob(BlobId blobId) {

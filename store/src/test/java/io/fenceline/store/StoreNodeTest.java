@@ -6,7 +6,6 @@ import static org.awaitility.Awaitility.await;
 
 import io.fenceline.cluster.NodeContext;
 import io.fenceline.cluster.blob.BlobClient;
-import io.fenceline.cluster.blob.BlobPlacement;
 import io.fenceline.cluster.blob.BlobWriter;
 import io.fenceline.core.BlobId;
 import io.fenceline.core.BlobRef;
@@ -24,7 +23,6 @@ import io.fenceline.protocol.blob.StoreProtocol.CopyBlob;
 import io.fenceline.protocol.blob.StoreProtocol.FindBlobs;
 import io.fenceline.protocol.blob.StoreProtocol.ReadBlob;
 import io.fenceline.protocol.blob.StoreProtocol.ScrubBlob;
-import io.fenceline.protocol.cluster.NodeInfo;
 import io.fenceline.protocol.cluster.NodeRole;
 import io.fenceline.protocol.lease.Lease;
 import io.fenceline.protocol.tier.OwnerState;
@@ -305,18 +303,22 @@ class StoreNodeTest {
         .containsExactly(CONTENT, new byte[3]);
   }
 
-@Test
-void readsTheSlicesOfASharedBlob() {
- BlobRef blob = createWriter(0, StoreFixture.CURRENT_TOKEN).stageBlob(new byte[] {1, 2, 3, 4, 5}).toBlobRef();
- byte[] first = {1, 2};
- byte[] second = {3, 4, 5};
- var firstSlice = new BlobRef(blob.blobId(), ContentHash.of(first), 2, blob.storeIds(), 0);
- var secondSlice = new BlobRef(blob.blobId(), ContentHash.of(second), 3, blob.storeIds(), 2);
+  @Test
+  void readsTheSlicesOfASharedBlob() {
+    BlobRef blob =
+        createWriter(0, StoreFixture.CURRENT_TOKEN)
+            .stageBlob(new byte[] {1, 2, 3, 4, 5})
+            .toBlobRef();
+    byte[] first = {1, 2};
+    byte[] second = {3, 4, 5};
+    var firstSlice = new BlobRef(blob.blobId(), ContentHash.of(first), 2, blob.storeIds(), 0);
+    var secondSlice = new BlobRef(blob.blobId(), ContentHash.of(second), 3, blob.storeIds(), 2);
 
- assertThat(client.read(secondSlice)).isEqualTo(second);
- assertThat(client.readRanges(secondSlice, List.of(new ByteRange(1, 1)), _ -> true)).containsExactly(4);
- assertThat(client.readAll(List.of(secondSlice, firstSlice))).containsExactly(second, first);
-}
+    assertThat(client.read(secondSlice)).isEqualTo(second);
+    assertThat(client.readRanges(secondSlice, List.of(new ByteRange(1, 1)), _ -> true))
+        .containsExactly(4);
+    assertThat(client.readAll(List.of(secondSlice, firstSlice))).containsExactly(second, first);
+  }
 
   @Test
   void readsRangesPastACorruptCopy() throws IOException {

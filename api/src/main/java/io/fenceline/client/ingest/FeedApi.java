@@ -79,13 +79,17 @@ public final class FeedApi {
   public record SchemaRequest(String dataset) {}
 
   /**
- * A dataset's value columns, and the meaning of its repeats if that was stated.
- *
- * @param batchIntervalMillis if positive, every as-of time of the dataset's streams is a multiple of it, so a batch just before each multiple suffices
- */
-  public record FeedSchema(List<Schema.Column> columns, @Nullable Repeats repeats, @Nullable Integer batchIntervalMillis) {}
+   * A dataset's value columns, and the meaning of its repeats if that was stated.
+   *
+   * @param batchIntervalMillis if positive, every as-of time of the dataset's streams is a multiple
+   *     of it, so a batch just before each multiple suffices
+   */
+  public record FeedSchema(
+      List<Schema.Column> columns,
+      @Nullable Repeats repeats,
+      @Nullable Integer batchIntervalMillis) {}
 
-public record AppendRequest(
+  public record AppendRequest(
       String dataset,
       String producerId,
       long fenceToken,

@@ -1,14 +1,14 @@
 package io.fenceline.client.ingest;
 
-import static java.util.Objects.requireNonNullElse;
-import java.util.List;
+import io.fenceline.core.Times;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import io.fenceline.core.Times;
+import java.util.List;
+
 /**
- * Times a busy producer's batches so that each commits just before a time at which a stream can read
- * it. A batch costs the cluster about as much as 3,000 rows: journal/feed-path.md. Times are of the
- * producer's wall clock, which need not agree with the cluster's. Not thread-safe.
+ * Times a busy producer's batches so that each commits just before a time at which a stream can
+ * read it. A batch costs the cluster about as much as 3,000 rows: journal/feed-path.md. Times are
+ * of the producer's wall clock, which need not agree with the cluster's. Not thread-safe.
  */
 final class BatchPacer {
   private static final int SAMPLE_COUNT = 16;
@@ -17,7 +17,6 @@ final class BatchPacer {
   /** The known times of recent batches, less the times at which they were started. */
   private final Deque<Long> commitOffsets = new ArrayDeque<>();
 
-  
   private long leadNanos;
 
   void recordBatch(long startTime, long knownTime) {
@@ -30,7 +29,10 @@ final class BatchPacer {
     leadNanos = sorted.get(Math.max(0, sorted.size() - 2)) + MARGIN_NANOS;
   }
 
-  /** Returns the nanoseconds from {@code time} to the latest start of the next batch, or 0 without an interval. */
+  /**
+   * Returns the nanoseconds from {@code time} to the latest start of the next batch, or 0 without
+   * an interval.
+   */
   long computeDelay(long time, long intervalNanos) {
     return intervalNanos <= 0 ? 0 : Math.floorMod(-(time + leadNanos), intervalNanos);
   }

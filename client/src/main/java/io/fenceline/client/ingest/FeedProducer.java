@@ -1,10 +1,10 @@
 package io.fenceline.client.ingest;
 
-import io.fenceline.core.TimeSource;
 import io.fenceline.client.http.GatewayConnection;
 import io.fenceline.client.ingest.RowQueue.Slice;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Futures;
+import io.fenceline.core.TimeSource;
 import io.fenceline.core.Times;
 import io.fenceline.core.record.RecordBatch;
 import io.fenceline.core.record.RecordBatchBuilder;
@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  * Appends records to a live dataset exactly once and in order, through any gateway that answers.
  *
  * <p>Rows that arrive while a batch is in flight form the next batch, so batches grow with the
- * load. While rows keep arriving, a {@link BatchPacer} can delay a batch further. After a failure that retries could not overcome, every call throws it. Thread-safe.
+ * load. While rows keep arriving, a {@link BatchPacer} can delay a batch further. After a failure
+ * that retries could not overcome, every call throws it. Thread-safe.
  */
 public final class FeedProducer implements AutoCloseable {
   private static final int MAX_UNACKNOWLEDGED_ROW_COUNT = 1 << 20;
@@ -27,10 +28,10 @@ public final class FeedProducer implements AutoCloseable {
   private static final int MIN_BATCH_ROW_LIMIT = 1 << 16;
 
   /** A caller that has appended nothing for this long may be waiting for an acknowledgement. */
-private static final long MAX_APPEND_GAP_NANOS = 12 * Times.MILLISECOND;
+  private static final long MAX_APPEND_GAP_NANOS = 12 * Times.MILLISECOND;
 
-private final ProducerSession session;
-private final BatchPacer pacer = new BatchPacer();
+  private final ProducerSession session;
+  private final BatchPacer pacer = new BatchPacer();
 
   private final RowQueue unacknowledgedRows = new RowQueue();
   private final CallbackDispatcher callbacks = new CallbackDispatcher();
@@ -38,8 +39,8 @@ private final BatchPacer pacer = new BatchPacer();
   private long appendedRowCount;
   private long acknowledgedRowCount;
   private long flushedRowCount;
-private long lastAppendNanos;
-private boolean isClosed;
+  private long lastAppendNanos;
+  private boolean isClosed;
   private @Nullable FencelineException failure;
 
   /**
@@ -76,18 +77,18 @@ private boolean isClosed;
       return CompletableFuture.completedFuture(acknowledgedRowCount);
     }
     appendedRowCount += batch.rowCount();
-lastAppendNanos = System.nanoTime();
-if (unacknowledgedRows.isEmpty() || isBatchDue()) {
-notifyAll();
-}
+    lastAppendNanos = System.nanoTime();
+    if (unacknowledgedRows.isEmpty() || isBatchDue()) {
+      notifyAll();
+    }
     return callbacks.forwardOutcome(unacknowledgedRows.addBatch(batch));
   }
 
   /** Blocks until every row appended so far is durable. */
   public synchronized void flush() {
     long expectedRowCount = appendedRowCount;
-flushedRowCount = expectedRowCount;
-notifyAll();
+    flushedRowCount = expectedRowCount;
+    notifyAll();
     waitUntil(() -> acknowledgedRowCount >= expectedRowCount);
   }
 
@@ -148,9 +149,9 @@ notifyAll();
   private synchronized @Nullable List<Slice> awaitSlices(long rowLimit)
       throws InterruptedException {
     if (!unacknowledgedRows.isEmpty()) {
-awaitFurtherRows();
-}
-long deadline = System.nanoTime() + ProducerSession.RENEWAL_INTERVAL.toNanos();
+      awaitFurtherRows();
+    }
+    long deadline = System.nanoTime() + ProducerSession.RENEWAL_INTERVAL.toNanos();
     while (unacknowledgedRows.isEmpty() && !isClosed && deadline - System.nanoTime() > 0) {
       TimeUnit.NANOSECONDS.timedWait(this, deadline - System.nanoTime());
     }
@@ -160,24 +161,30 @@ long deadline = System.nanoTime() + ProducerSession.RENEWAL_INTERVAL.toNanos();
   }
 
   /** Waits for the pacer's time, but only while the caller keeps appending. */
-private synchronized void awaitFurtherRows() throws InterruptedException {
- long deadlineNanos = System.nanoTime() + pacer.computeDelay(TimeSource.SYSTEM.getWallNanos(), session.getBatchIntervalNanos());
-while (!isBatchDue()) {
-  long nowNanos = System.nanoTime();
-  long waitNanos = Math.min(deadlineNanos - nowNanos, lastAppendNanos + MAX_APPEND_GAP_NANOS - nowNanos);
-  if (waitNanos <= 0) {
-   return;
+  private synchronized void awaitFurtherRows() throws InterruptedException {
+    long deadlineNanos =
+        System.nanoTime()
+            + pacer.computeDelay(TimeSource.SYSTEM.getWallNanos(), session.getBatchIntervalNanos());
+    while (!isBatchDue()) {
+      long nowNanos = System.nanoTime();
+      long waitNanos =
+          Math.min(deadlineNanos - nowNanos, lastAppendNanos + MAX_APPEND_GAP_NANOS - nowNanos);
+      if (waitNanos <= 0) {
+        return;
+      }
+      TimeUnit.NANOSECONDS.timedWait(this, waitNanos);
+    }
   }
-  TimeUnit.NANOSECONDS.timedWait(this, waitNanos);
- }
-}
 
-private synchronized boolean isBatchDue() {
- return isClosed || flushedRowCount > acknowledgedRowCount || appendedRowCount - acknowledgedRowCount >= MIN_BATCH_ROW_LIMIT || unacknowledgedRows.isFull();
-}
+  private synchronized boolean isBatchDue() {
+    return isClosed
+        || flushedRowCount > acknowledgedRowCount
+        || appendedRowCount - acknowledgedRowCount >= MIN_BATCH_ROW_LIMIT
+        || unacknowledgedRows.isFull();
+  }
 
-/**
- * Sends {@code slices}, in halves if long strings make them too large, and returns their row
+  /**
+   * Sends {@code slices}, in halves if long strings make them too large, and returns their row
    * count.
    */
   private int sendSlices(List<Slice> slices) {
@@ -196,7 +203,7 @@ private synchronized boolean isBatchDue() {
   /** Returns false, and sends nothing, if several rows exceed the byte limit of a batch. */
   private boolean trySendBatch(List<Slice> slices, int rowCount) {
     long startTime = TimeSource.SYSTEM.getWallNanos();
-var builder = new RecordBatchBuilder(slices.getFirst().batch().schema(), rowCount);
+    var builder = new RecordBatchBuilder(slices.getFirst().batch().schema(), rowCount);
     slices.forEach(slice -> builder.addRows(slice.batch(), slice.fromRow(), slice.toRow()));
     byte[] bytes = NativeBatch.encode(builder.build());
     if (bytes.length > FeedApi.MAX_BATCH_BYTE_COUNT && rowCount > 1) {

@@ -1,9 +1,5 @@
 package io.fenceline.client.ingest;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.Objects;
-import io.fenceline.core.Futures;
-import io.fenceline.core.Times;
 import io.fenceline.client.http.GatewayConnection;
 import io.fenceline.client.ingest.FeedApi.AppendRequest;
 import io.fenceline.client.ingest.FeedApi.OpenProducerRequest;
@@ -11,10 +7,14 @@ import io.fenceline.client.ingest.FeedApi.ProducerLease;
 import io.fenceline.client.ingest.FeedApi.ProducerState;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
+import io.fenceline.core.Futures;
+import io.fenceline.core.Times;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -37,8 +37,8 @@ final class ProducerSession {
   private final AtomicLong fenceToken = new AtomicLong();
   private final Set<String> loggedNotes = new HashSet<>();
   private long nextSequence;
-private CompletableFuture<?> intervalQuery = CompletableFuture.completedFuture(true);
-private volatile int batchIntervalMillis;
+  private CompletableFuture<?> intervalQuery = CompletableFuture.completedFuture(true);
+  private volatile int batchIntervalMillis;
 
   ProducerSession(
       GatewayConnection connection, String dataset, String producerId, ProducerOptions options) {
@@ -61,24 +61,26 @@ private volatile int batchIntervalMillis;
   }
 
   /** Returns the dataset's last known batch interval, and refreshes it in the background. */
-long getBatchIntervalNanos() {
- if (intervalQuery.isDone()) {
-  intervalQuery = CompletableFuture.runAsync(this::queryBatchInterval, Thread::startVirtualThread);
- }
- return batchIntervalMillis * Times.MILLISECOND;
-}
+  long getBatchIntervalNanos() {
+    if (intervalQuery.isDone()) {
+      intervalQuery =
+          CompletableFuture.runAsync(this::queryBatchInterval, Thread::startVirtualThread);
+    }
+    return batchIntervalMillis * Times.MILLISECOND;
+  }
 
-private void queryBatchInterval() {
- try {
-  FeedApi.FeedSchema schema = connection.call(FeedApi.GET_SCHEMA, new FeedApi.SchemaRequest(dataset));
-  batchIntervalMillis = Objects.requireNonNullElse(schema.batchIntervalMillis(), 0);
- } catch (FencelineException _) {
-  // An append reports a failure that persists.
- }
- Futures.sleep(RENEWAL_INTERVAL);
-}
+  private void queryBatchInterval() {
+    try {
+      FeedApi.FeedSchema schema =
+          connection.call(FeedApi.GET_SCHEMA, new FeedApi.SchemaRequest(dataset));
+      batchIntervalMillis = Objects.requireNonNullElse(schema.batchIntervalMillis(), 0);
+    } catch (FencelineException _) {
+      // An append reports a failure that persists.
+    }
+    Futures.sleep(RENEWAL_INTERVAL);
+  }
 
-private void renewLeaseUntil(CountDownLatch completion) {
+  private void renewLeaseUntil(CountDownLatch completion) {
     try {
       while (!completion.await(RENEWAL_INTERVAL.toMillis(), TimeUnit.MILLISECONDS)) {
         synchronized (this) { // A renewal must not follow the release.
@@ -95,13 +97,14 @@ private void renewLeaseUntil(CountDownLatch completion) {
   private FeedApi.AppendResult commitBatch(long sequence, byte[] nativeBatch) {
     for (int resumeCount = 0; ; resumeCount++) {
       try {
-        FeedApi.AppendResult result = connection.upload(
+        FeedApi.AppendResult result =
+            connection.upload(
                 FeedApi.APPEND,
                 new AppendRequest(
                     dataset, producerId, fenceToken.get(), sequence, NativeBatch.READ_OPTIONS),
                 nativeBatch);
-result.notes().forEach(this::logNote);
-return result;
+        result.notes().forEach(this::logNote);
+        return result;
       } catch (FencelineException e) {
         if (e.getErrorCode() != ErrorCode.STALE_FENCE_TOKEN || resumeCount == MAX_RESUME_COUNT) {
           throw e;

@@ -1,11 +1,12 @@
 package io.fenceline.client.ingest;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
-import java.util.List;
+
 import io.fenceline.core.Times;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
 class BatchPacerTest {
   private static final long MILLISECOND = Times.MILLISECOND;
   private final BatchPacer pacer = new BatchPacer();
@@ -23,12 +24,13 @@ class BatchPacerTest {
     long delayNanos = pacer.computeDelay(time, 100 * MILLISECOND);
 
     assertThat(delayNanos).isBetween(0L, 100 * MILLISECOND);
-    assertThat((time + delayNanos + commitOffset) % (100 * MILLISECOND)).isEqualTo(98 * MILLISECOND);
+    assertThat((time + delayNanos + commitOffset) % (100 * MILLISECOND))
+        .isEqualTo(98 * MILLISECOND);
   }
 
-@Test
-void delaysNothingWithoutAnInterval() {
- pacer.recordBatch(0, MILLISECOND);
- assertThat(pacer.computeDelay(1, 0)).isZero();
-}
+  @Test
+  void delaysNothingWithoutAnInterval() {
+    pacer.recordBatch(0, MILLISECOND);
+    assertThat(pacer.computeDelay(1, 0)).isZero();
+  }
 }

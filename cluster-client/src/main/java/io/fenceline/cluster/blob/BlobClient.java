@@ -66,8 +66,8 @@ public final class BlobClient {
         .getFirst();
   }
 
-  /** Stages blobs on the stores that the first one selects. It fails as a whole. */ private
-  List<StagedBlob> stageAll(StoreProtocol.StageBlobs request) {
+  /** Stages blobs on the stores that the first one selects. It fails as a whole. */
+  private List<StagedBlob> stageAll(StoreProtocol.StageBlobs request) {
     ClusterConfig config = context.getConfig();
     var policy = new StagingPolicy(config.copyCount(), config.getMinCopyCount(), request.isBulk());
     return callStores(stores ->

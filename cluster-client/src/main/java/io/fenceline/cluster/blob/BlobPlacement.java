@@ -16,7 +16,7 @@ public final class BlobPlacement {
 
   private BlobPlacement() {}
 
-/** Releases 0.4.0 and 0.5.0 ended the resources of a step's blobs with a common placement key. */
+  /** Releases 0.4.0 and 0.5.0 ended the resources of a step's blobs with a common placement key. */
   public static List<NodeInfo> rankStores(BlobId blobId, Collection<NodeInfo> stores) {
     String resource = blobId.resource();
     int keyStart = resource.length() - KEY_DIGIT_COUNT;

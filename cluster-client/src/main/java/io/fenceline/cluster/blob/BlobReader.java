@@ -41,7 +41,9 @@ record BlobReader(Transport transport, GroupClient groupClient, List<NodeStatus>
     ranked.sort(Comparator.comparing(store -> !isHolder(store, blob)));
     // Many readers of one blob spread over its copies.
     Collections.shuffle(ranked.subList(0, Math.min(ranked.size(), blob.storeIds().size())));
-    try (var call = createCall(new ReadBlob(blob.blobId(), ranges.stream().map(blob::locateRange).toList()), ranked)) {
+    try (var call =
+        createCall(
+            new ReadBlob(blob.blobId(), ranges.stream().map(blob::locateRange).toList()), ranked)) {
       CompletableFuture<Boolean> isRetired = null;
       while (!isMissingAtUpStores(blob, call) && ensurePendingRead(call)) {
         if (isRetired == null && isMissingAtHolder(blob, call)) {
@@ -87,11 +89,16 @@ record BlobReader(Transport transport, GroupClient groupClient, List<NodeStatus>
 
   private void readBatch(NodeInfo store, List<BlobRef> batch, Map<BlobRef, byte[]> contents) {
     Map<Integer, ByteRange> slices = new HashMap<>();
-for (int index = 0; index < batch.size(); index++) {
- BlobRef blob = batch.get(index);
- if (blob.offset() != null) { slices.put(index, new ByteRange(blob.offset(), blob.byteCount())); }
-}
-var request = new ReadBlobs( batch.stream().map(BlobRef::blobId).toList(), slices,
+    for (int index = 0; index < batch.size(); index++) {
+      BlobRef blob = batch.get(index);
+      if (blob.offset() != null) {
+        slices.put(index, new ByteRange(blob.offset(), blob.byteCount()));
+      }
+    }
+    var request =
+        new ReadBlobs(
+            batch.stream().map(BlobRef::blobId).toList(),
+            slices,
             batch.stream().mapToInt(BlobRef::byteCount).sum());
     try (var call = createCall(request, List.of(store))) {
       call.startAttempt(call::isResponsive);

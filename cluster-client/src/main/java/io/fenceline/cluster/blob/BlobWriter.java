@@ -8,13 +8,11 @@ import io.fenceline.core.trace.Phase;
 import io.fenceline.core.trace.Trace;
 import io.fenceline.protocol.blob.SpacePriority;
 import io.fenceline.protocol.blob.StagedBlob;
-import io.fenceline.protocol.blob.StoreProtocol;
 import io.fenceline.protocol.lease.Lease;
 import io.fenceline.transport.Payload;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 
 /**
  * Stages and commits the blobs of one lease. Every task, roll-up, import, feed batch and compaction

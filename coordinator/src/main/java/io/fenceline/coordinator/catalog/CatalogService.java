@@ -1,6 +1,5 @@
 package io.fenceline.coordinator.catalog;
 
-import io.fenceline.protocol.catalog.GetBatchInterval;
 import io.fenceline.cluster.NodeContext;
 import io.fenceline.cluster.PeriodicTask;
 import io.fenceline.coordinator.lease.BlobLedger;
@@ -14,6 +13,7 @@ import io.fenceline.protocol.blob.FencingProtocol.RaiseStoreEpoch;
 import io.fenceline.protocol.catalog.CatalogCommand;
 import io.fenceline.protocol.catalog.CatalogQuery;
 import io.fenceline.protocol.catalog.FencedCatalogCommand;
+import io.fenceline.protocol.catalog.GetBatchInterval;
 import io.fenceline.protocol.catalog.ReadManifest;
 import io.fenceline.protocol.catalog.ReadRequestFence;
 import io.fenceline.protocol.catalog.ReservationRequest;

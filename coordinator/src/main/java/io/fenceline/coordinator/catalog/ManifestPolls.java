@@ -1,18 +1,18 @@
 package io.fenceline.coordinator.catalog;
 
-import java.time.Duration;
-import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.Cache;
-import io.fenceline.protocol.catalog.GetBatchInterval;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Times;
+import io.fenceline.protocol.catalog.GetBatchInterval;
 import io.fenceline.protocol.catalog.Manifest;
 import io.fenceline.protocol.catalog.ReadManifest;
 import io.fenceline.raft.state.GroupListener;
 import io.fenceline.raft.state.LogTime;
 import io.fenceline.raft.state.ReplicatedGroup;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -35,7 +35,6 @@ final class ManifestPolls implements GroupListener<CatalogMachine> {
   /** Exceeds the time between the polls of a partition's host. */
   private static final Duration UNALIGNED_POLL_RETENTION = Duration.ofSeconds(10);
 
-
   private record Poll(
       ReadManifest request, CompletableFuture<Manifest> reply, long deadlineNanos) {}
 
@@ -48,8 +47,11 @@ final class ManifestPolls implements GroupListener<CatalogMachine> {
   private final Set<Long> scheduledFrontiers = new HashSet<>();
 
   /** The names of the datasets whose streams await times that aligned batches would miss. */
-  private final Cache<String, Boolean> unalignedDatasets = Caffeine.newBuilder().executor(Runnable::run).expireAfterWrite(UNALIGNED_POLL_RETENTION).build();
-
+  private final Cache<String, Boolean> unalignedDatasets =
+      Caffeine.newBuilder()
+          .executor(Runnable::run)
+          .expireAfterWrite(UNALIGNED_POLL_RETENTION)
+          .build();
 
   ManifestPolls(
       ReplicatedGroup<CatalogEntry, CatalogMachine> group, ScheduledExecutorService timer) {
@@ -68,9 +70,9 @@ final class ManifestPolls implements GroupListener<CatalogMachine> {
           && group.isLeader()
           && datasets.hasGeneration(request.datasetId())) {
         if (request.wakesOnAppend() && !isAligned(request.minFrontier())) {
- unalignedDatasets.put(datasets.getGeneration(request.datasetId()).name(), true);
-}
-if (isSatisfied(request, datasets)) {
+          unalignedDatasets.put(datasets.getGeneration(request.datasetId()).name(), true);
+        }
+        if (isSatisfied(request, datasets)) {
           return CompletableFuture.completedFuture(largePages.readManifest(machine, request));
         }
         if (datasets.getGeneration(request.datasetId()).isLive()) {
@@ -84,10 +86,14 @@ if (isSatisfied(request, datasets)) {
   }
 
   CompletableFuture<Integer> getBatchInterval(GetBatchInterval request) {
- return group.read((_, _) -> unalignedDatasets.getIfPresent(request.dataset()) == null ? GetBatchInterval.ALIGNED_MILLIS : 0);
-}
+    return group.read((_, _) ->
+        unalignedDatasets.getIfPresent(request.dataset()) == null
+            ? GetBatchInterval.ALIGNED_MILLIS
+            : 0);
+  }
 
-@Override public void onEntriesApplied(CatalogMachine machine, LogTime now) {
+  @Override
+  public void onEntriesApplied(CatalogMachine machine, LogTime now) {
     completePolls(machine, now);
   }
 
@@ -165,7 +171,8 @@ if (isSatisfied(request, datasets)) {
             && dataset.content().statistics().rowCount() > request.fromOrdinal());
   }
 
-private static boolean isAligned(long frontier) {
- return frontier == Long.MAX_VALUE || frontier % (GetBatchInterval.ALIGNED_MILLIS * Times.MILLISECOND) == 0;
-}
+  private static boolean isAligned(long frontier) {
+    return frontier == Long.MAX_VALUE
+        || frontier % (GetBatchInterval.ALIGNED_MILLIS * Times.MILLISECOND) == 0;
+  }
 }

@@ -1,39 +1,39 @@
 package io.fenceline.coordinator.gate;
 
-import java.util.ArrayList;
-import org.jspecify.annotations.Nullable;
-import io.fenceline.protocol.gate.TaskTimes;
-import io.fenceline.protocol.gate.DatasetReads;
-import io.fenceline.core.result.ResultIndex;
-import io.fenceline.protocol.gate.InputState;
-import io.fenceline.protocol.gate.GateCommand.SliceOutcome;
-import io.fenceline.protocol.gate.GateCommand.SliceCommit;
-import io.fenceline.protocol.gate.GateCommand.CommitSharedBlob;
 import static java.util.Objects.requireNonNull;
 
 import io.fenceline.core.BlobRef;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
+import io.fenceline.core.result.ResultIndex;
 import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.protocol.blob.StagedBlob;
 import io.fenceline.protocol.catalog.RevertedGenerations;
 import io.fenceline.protocol.gate.AttemptEvent;
 import io.fenceline.protocol.gate.AttemptTrace;
+import io.fenceline.protocol.gate.DatasetReads;
 import io.fenceline.protocol.gate.GateCommand.CommitOutput;
 import io.fenceline.protocol.gate.GateCommand.CommitResult;
+import io.fenceline.protocol.gate.GateCommand.CommitSharedBlob;
 import io.fenceline.protocol.gate.GateCommand.ConfirmWindows;
+import io.fenceline.protocol.gate.GateCommand.SliceCommit;
+import io.fenceline.protocol.gate.GateCommand.SliceOutcome;
+import io.fenceline.protocol.gate.InputState;
 import io.fenceline.protocol.gate.OutputPart;
 import io.fenceline.protocol.gate.Provenance;
 import io.fenceline.protocol.gate.Publication;
 import io.fenceline.protocol.gate.RunFailure;
 import io.fenceline.protocol.gate.RunMode;
 import io.fenceline.protocol.gate.TaskKind;
+import io.fenceline.protocol.gate.TaskTimes;
 import io.fenceline.protocol.lease.Lease;
 import io.fenceline.raft.state.FeatureLevel;
 import io.fenceline.raft.state.LogTime;
 import io.fenceline.transport.Ack;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The commit: checks owner, token, window order, reverts and receipts, and only then publishes,
@@ -50,13 +50,23 @@ final class CommitCommands {
       Lease lease, WindowRange windows, List<BlobRef> blobs, CommitResult result) {}
 
   /** An {@link OutputPart} or a slice, without receipts. */
-private record Part(WindowRange windows, BlobRef blob, InputState inputs, ResultIndex.@Nullable Reference index, @Nullable DatasetReads reads) {
- static Part of(OutputPart part) { return new Part(part.windows(), part.blob().toBlobRef(), part.inputs(), part.index(), part.reads()); }
+  private record Part(
+      WindowRange windows,
+      BlobRef blob,
+      InputState inputs,
+      ResultIndex.@Nullable Reference index,
+      @Nullable DatasetReads reads) {
+    static Part of(OutputPart part) {
+      return new Part(
+          part.windows(), part.blob().toBlobRef(), part.inputs(), part.index(), part.reads());
+    }
 
- static Part of(SliceCommit slice, BlobRef blob) { return new Part(slice.windows(), blob, slice.inputs(), slice.index(), slice.reads()); }
-}
+    static Part of(SliceCommit slice, BlobRef blob) {
+      return new Part(slice.windows(), blob, slice.inputs(), slice.index(), slice.reads());
+    }
+  }
 
-private static final CommitResult NO_OVERLAP = new CommitResult(List.of());
+  private static final CommitResult NO_OVERLAP = new CommitResult(List.of());
 
   private final GateState state;
   private final TaskTransitions transitions;
@@ -77,7 +87,7 @@ private static final CommitResult NO_OVERLAP = new CommitResult(List.of());
   /** {@code isVerified} tells that the leader has checked the signatures of the receipts. */
   CommitResult commitOutput(CommitOutput commit, boolean isVerified, LogTime time) {
     List<Part> parts = commit.parts().stream().map(Part::of).toList();
-WindowRange windows = joinWindows(parts);
+    WindowRange windows = joinWindows(parts);
     List<StagedBlob> blobs = commit.listBlobs();
     Task task;
     try {
@@ -89,61 +99,75 @@ WindowRange windows = joinWindows(parts);
         state.blobs.commitBlobs(commit.lease(), blobs, time);
       }
     } catch (FencelineException rejection) {
-      return answerRepeat(commit.lease(), windows, blobs, rejection, time); }
-return publishParts(task.withTrace(commit.trace()), commit.lease(), parts, commit.times(), time);
-}
-
-/** Only the command that commits the blob can publish its slices, so each outcome is final. */
-List<SliceOutcome> commitSharedBlob(CommitSharedBlob commit, LogTime time) {
- requireOwnSlices(commit);
- List<BlobRef> sliceRefs = commit.listSliceRefs();
- boolean isNew = true;
- try {
-  state.blobs.commitSharedBlob(commit.lease(), commit.blob(), sliceRefs, time);
- } catch (FencelineException _) {
-  isNew = false;
- }
- List<SliceOutcome> outcomes = new ArrayList<>();
- for (SliceCommit slice : commit.slices()) {
-  Part part = Part.of(slice, sliceRefs.get(outcomes.size()));
-  CommitResult result = isNew ? commitSlice(slice.lease(), part, time) : findSliceResult(slice.lease(), part);
-  if (result == null) {
-   state.history.recordRejection(AttemptEvent.Type.COMMIT_REJECTED, slice.lease().fenceToken(), time);
+      return answerRepeat(commit.lease(), windows, blobs, rejection, time);
+    }
+    return publishParts(
+        task.withTrace(commit.trace()), commit.lease(), parts, commit.times(), time);
   }
-  outcomes.add(new SliceOutcome(result));
- }
- return outcomes;
-}
 
-private static void requireOwnSlices(CommitSharedBlob commit) {
- boolean isValid = commit.slices().stream().allMatch(slice -> slice.byteCount() > 0 && slice.lease().holder().equals(commit.lease().holder()))
-   && commit.slices().stream().mapToLong(SliceCommit::byteCount).sum() == commit.blob().byteCount();
- if (!isValid) {
-  throw new FencelineException(ErrorCode.INVALID_RECEIPT, "The slices of blob %s must be of leases of %s, and add up to byteCount=%d".formatted(commit.blob().blobId(), commit.lease().holder(), commit.blob().byteCount()));
- }
-}
+  /** Only the command that commits the blob can publish its slices, so each outcome is final. */
+  List<SliceOutcome> commitSharedBlob(CommitSharedBlob commit, LogTime time) {
+    requireOwnSlices(commit);
+    List<BlobRef> sliceRefs = commit.listSliceRefs();
+    boolean isNew = true;
+    try {
+      state.blobs.commitSharedBlob(commit.lease(), commit.blob(), sliceRefs, time);
+    } catch (FencelineException _) {
+      isNew = false;
+    }
+    List<SliceOutcome> outcomes = new ArrayList<>();
+    for (SliceCommit slice : commit.slices()) {
+      Part part = Part.of(slice, sliceRefs.get(outcomes.size()));
+      CommitResult result =
+          isNew ? commitSlice(slice.lease(), part, time) : findSliceResult(slice.lease(), part);
+      if (result == null) {
+        state.history.recordRejection(
+            AttemptEvent.Type.COMMIT_REJECTED, slice.lease().fenceToken(), time);
+      }
+      outcomes.add(new SliceOutcome(result));
+    }
+    return outcomes;
+  }
 
-/** Returns null, and retires the slice, if it is rejected. */
-private @Nullable CommitResult commitSlice(Lease lease, Part part, LogTime time) {
- Task task;
- try {
-  task = requireNextWindows(lease, part.windows(), time);
-  requireUnrevertedInputs(state.runs.requireRun(task.runId()), List.of(part), time);
- } catch (FencelineException _) {
-  state.blobs.retireReference(part.blob());
-  return null;
- }
- return publishParts(task, lease, List.of(part), null, time);
-}
+  private static void requireOwnSlices(CommitSharedBlob commit) {
+    boolean isValid =
+        commit.slices().stream()
+                .allMatch(slice ->
+                    slice.byteCount() > 0 && slice.lease().holder().equals(commit.lease().holder()))
+            && commit.slices().stream().mapToLong(SliceCommit::byteCount).sum()
+                == commit.blob().byteCount();
+    if (!isValid) {
+      throw new FencelineException(
+          ErrorCode.INVALID_RECEIPT,
+          "The slices of blob %s must be of leases of %s, and add up to byteCount=%d"
+              .formatted(
+                  commit.blob().blobId(), commit.lease().holder(), commit.blob().byteCount()));
+    }
+  }
 
-/** Returns the first answer to a slice's commit, or null unless that has succeeded. */
-private @Nullable CommitResult findSliceResult(Lease lease, Part part) {
- return findOverlapResult(lease, part.windows(), List.of(part.blob())).orElse(state.blobs.hasSlice(part.blob()) ? NO_OVERLAP : null);
-}
+  /** Returns null, and retires the slice, if it is rejected. */
+  private @Nullable CommitResult commitSlice(Lease lease, Part part, LogTime time) {
+    Task task;
+    try {
+      task = requireNextWindows(lease, part.windows(), time);
+      requireUnrevertedInputs(state.runs.requireRun(task.runId()), List.of(part), time);
+    } catch (FencelineException _) {
+      state.blobs.retireReference(part.blob());
+      return null;
+    }
+    return publishParts(task, lease, List.of(part), null, time);
+  }
 
-/** Publishes parts that have passed all checks, and whose blobs are committed. */
-private CommitResult publishParts(Task task, Lease lease, List<Part> parts, @Nullable TaskTimes times, LogTime time) {
-WindowRange windows = joinWindows(parts);
+  /** Returns the first answer to a slice's commit, or null unless that has succeeded. */
+  private @Nullable CommitResult findSliceResult(Lease lease, Part part) {
+    return findOverlapResult(lease, part.windows(), List.of(part.blob()))
+        .orElse(state.blobs.hasSlice(part.blob()) ? NO_OVERLAP : null);
+  }
+
+  /** Publishes parts that have passed all checks, and whose blobs are committed. */
+  private CommitResult publishParts(
+      Task task, Lease lease, List<Part> parts, @Nullable TaskTimes times, LogTime time) {
+    WindowRange windows = joinWindows(parts);
 
     Run run = state.runs.requireRun(task.runId());
     long overlapCount = state.runs.getFlow(run).publishedWindows().countWindows(windows);
@@ -152,7 +176,8 @@ WindowRange windows = joinWindows(parts);
     }
     var unverifiedWindows = new WindowSet();
     rollUpCommands.scheduleRollUp(run, windows.start(), time.policy().rollUps());
-    for (Part part : parts) { publishPart(run, lease, part, time).forEach(unverifiedWindows::add);
+    for (Part part : parts) {
+      publishPart(run, lease, part, time).forEach(unverifiedWindows::add);
     }
     var result = new CommitResult(unverifiedWindows.listRanges());
     state.counters.commitCount++;
@@ -332,7 +357,10 @@ WindowRange windows = joinWindows(parts);
       List<StagedBlob> blobs,
       FencelineException rejection,
       LogTime time) {
-    Optional<CommitResult> result = findOverlapResult(lease, windows, toBlobRefs(blobs)); if (result.isPresent()) { return result.get(); }
+    Optional<CommitResult> result = findOverlapResult(lease, windows, toBlobRefs(blobs));
+    if (result.isPresent()) {
+      return result.get();
+    }
     if (state.blobs.areCommitted(lease, blobs)) {
       return NO_OVERLAP;
     }
@@ -340,11 +368,14 @@ WindowRange windows = joinWindows(parts);
     throw rejection;
   }
 
-  private Optional<CommitResult> findOverlapResult(Lease lease, WindowRange windows, List<BlobRef> blobs) {
-return findOverlapWrite(lease, windows).filter(first -> first.blobs().equals(blobs)).map(OverlapWrite::result);
-}
+  private Optional<CommitResult> findOverlapResult(
+      Lease lease, WindowRange windows, List<BlobRef> blobs) {
+    return findOverlapWrite(lease, windows)
+        .filter(first -> first.blobs().equals(blobs))
+        .map(OverlapWrite::result);
+  }
 
-private Optional<OverlapWrite> findOverlapWrite(Lease lease, WindowRange windows) {
+  private Optional<OverlapWrite> findOverlapWrite(Lease lease, WindowRange windows) {
     return state
         .records
         .find(GateKeys.OVERLAP_WRITES.add(lease.fenceToken()), OverlapWrite.class)
@@ -352,7 +383,8 @@ private Optional<OverlapWrite> findOverlapWrite(Lease lease, WindowRange windows
   }
 
   private void saveOverlapWrite(
-      Lease lease, WindowRange windows, List<BlobRef> blobs, CommitResult result) { state.records.put(
+      Lease lease, WindowRange windows, List<BlobRef> blobs, CommitResult result) {
+    state.records.put(
         GateKeys.OVERLAP_WRITES.add(lease.fenceToken()),
         new OverlapWrite(lease, windows, blobs, result));
   }

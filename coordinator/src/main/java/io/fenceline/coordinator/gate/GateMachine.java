@@ -146,7 +146,7 @@ public final class GateMachine implements StateMachine<GateEntry> {
       case CommitOutput commit ->
           commitCommands.commitOutput(commit, /* isVerified= */ false, time);
       case GateCommand.CommitSharedBlob commit -> commitCommands.commitSharedBlob(commit, time);
-case ConfirmWindows confirmation -> commitCommands.confirmWindows(confirmation, time);
+      case ConfirmWindows confirmation -> commitCommands.confirmWindows(confirmation, time);
       case ConfirmCaughtUp(Lease lease) -> attemptCommands.confirmCaughtUp(lease, time);
       case GateCommand.CommitCheckpoint commit -> checkpointCommands.commitCheckpoint(commit, time);
       case FailAttempt failure -> attemptCommands.failAttempt(failure, time);

@@ -13,7 +13,6 @@ import io.fenceline.protocol.blob.FencingProtocol.RaiseStoreEpoch;
 import io.fenceline.protocol.cluster.GroupRequest;
 import io.fenceline.protocol.gate.GateBatch.ReadRuns;
 import io.fenceline.protocol.gate.GateCommand;
-import io.fenceline.protocol.gate.GateCommand.CommitResult;
 import io.fenceline.protocol.gate.GateCommand.FailAttempt;
 import io.fenceline.protocol.gate.GateQuery;
 import io.fenceline.protocol.gate.RunFailure;
@@ -59,7 +58,7 @@ public final class GateShard implements FencedGroup {
     return switch (request) {
       case GateCommand command -> applyCommand(command);
       case GateQuery query -> answerQuery(query);
-      
+
       case ReadRuns batch ->
           group
               .read((machine, now) -> runWatches.readRuns(machine, batch, now))

@@ -9,7 +9,6 @@ import io.fenceline.protocol.gate.AttemptEvent;
 import io.fenceline.protocol.gate.GateCommand.CommitRollUps;
 import io.fenceline.protocol.gate.GateCommand.RollUp;
 import io.fenceline.protocol.gate.GateQuery;
-import io.fenceline.protocol.gate.OutputPart;
 import io.fenceline.protocol.gate.Publication;
 import io.fenceline.protocol.gate.TaskKind;
 import io.fenceline.raft.state.LogPolicy;
@@ -36,9 +35,7 @@ final class RollUpCommands {
               run.rollUpBacklog, new Run.RollUpBacklog(windows.start(), 0, 0));
       run.rollUpBacklog =
           new Run.RollUpBacklog(
-              backlog.start(),
-              backlog.partCount() + 1,
-              backlog.byteCount() + byteCount);
+              backlog.start(), backlog.partCount() + 1, backlog.byteCount() + byteCount);
     }
   }
 
@@ -107,7 +104,8 @@ final class RollUpCommands {
   }
 
   /**
-   * Returns the publications that exactly cover {@code windows}, each the only user of its blob or slice.
+   * Returns the publications that exactly cover {@code windows}, each the only user of its blob or
+   * slice.
    */
   private List<Publication> listOriginals(ContentHash flowId, WindowRange windows) {
     List<Publication> originals =

@@ -1,6 +1,7 @@
 package io.fenceline.coordinator.lease;
 
 import static java.util.Objects.requireNonNull;
+
 import io.fenceline.core.BlobId;
 import io.fenceline.core.BlobRef;
 import io.fenceline.core.ErrorCode;
@@ -27,17 +28,18 @@ import org.jspecify.annotations.Nullable;
  * The blobs that one group's state references, in table tag 4, and the verdicts that follow.
  *
  * <p>Invariant: a blob whose verdict was {@code DEAD} can never be committed. A blob dies when its
- * lease ends, when the same or a later part of its lease is committed without it, or when it is retired. A shared blob is retired with its last slice. Confined to its state machine.
+ * lease ends, when the same or a later part of its lease is committed without it, or when it is
+ * retired. A shared blob is retired with its last slice. Confined to its state machine.
  */
 public final class BlobLedger {
   private static final Key BLOBS = Key.of(4);
 
   private static final Key SHARED_BLOBS = Key.of(12);
 
-/** The offsets of a shared blob's slices that the state references. There is at least one. */
-private record Slices(List<Integer> offsets) {}
+  /** The offsets of a shared blob's slices that the state references. There is at least one. */
+  private record Slices(List<Integer> offsets) {}
 
-private final RecordStore records;
+  private final RecordStore records;
   private final LeaseTable leases;
   private final StoreEpochs storeEpochs;
   private final TierLedger tier;
@@ -121,27 +123,30 @@ private final RecordStore records;
   }
 
   /** As {@link #commitBlobs}, for a blob that stays until all of {@code slices} are retired. */
-public void commitSharedBlob(Lease lease, StagedBlob blob, List<BlobRef> slices, LogTime time) {
- commitBlobs(lease, List.of(blob), time);
- saveSlices(blob.blobId(), slices.stream().map(slice -> requireNonNull(slice.offset())).toList());
-}
+  public void commitSharedBlob(Lease lease, StagedBlob blob, List<BlobRef> slices, LogTime time) {
+    commitBlobs(lease, List.of(blob), time);
+    saveSlices(
+        blob.blobId(), slices.stream().map(slice -> requireNonNull(slice.offset())).toList());
+  }
 
-/** Returns whether {@code slice} is of a committed blob, and is still referenced. */
-public boolean hasSlice(BlobRef slice) {
- return listOffsets(slice.blobId()).contains(slice.offset());
-}
+  /** Returns whether {@code slice} is of a committed blob, and is still referenced. */
+  public boolean hasSlice(BlobRef slice) {
+    return listOffsets(slice.blobId()).contains(slice.offset());
+  }
 
-/** As {@link #retireBlob}, for a whole blob or one slice. */
-public void retireReference(BlobRef reference) {
- Integer offset = reference.offset();
- if (offset == null) {
-  retireBlob(reference.blobId());
- } else {
-  saveSlices(reference.blobId(), listOffsets(reference.blobId()).stream().filter(each -> !each.equals(offset)).toList());
- }
-}
+  /** As {@link #retireBlob}, for a whole blob or one slice. */
+  public void retireReference(BlobRef reference) {
+    Integer offset = reference.offset();
+    if (offset == null) {
+      retireBlob(reference.blobId());
+    } else {
+      saveSlices(
+          reference.blobId(),
+          listOffsets(reference.blobId()).stream().filter(each -> !each.equals(offset)).toList());
+    }
+  }
 
-/** Answers a store's collector. The read must be linearizable. */
+  /** Answers a store's collector. The read must be linearizable. */
   public List<Verdict> getVerdicts(List<BlobId> blobIds) {
     return blobIds.stream().map(this::getVerdict).toList();
   }
@@ -165,19 +170,22 @@ public void retireReference(BlobRef reference) {
   }
 
   private List<Integer> listOffsets(BlobId blobId) {
- return records.find(createSlicesKey(blobId), Slices.class).map(Slices::offsets).orElse(List.of());
-}
+    return records
+        .find(createSlicesKey(blobId), Slices.class)
+        .map(Slices::offsets)
+        .orElse(List.of());
+  }
 
-private void saveSlices(BlobId blobId, List<Integer> offsets) {
- if (offsets.isEmpty()) {
-  records.delete(createSlicesKey(blobId));
-  retireBlob(blobId);
- } else {
-  records.put(createSlicesKey(blobId), new Slices(offsets));
- }
-}
+  private void saveSlices(BlobId blobId, List<Integer> offsets) {
+    if (offsets.isEmpty()) {
+      records.delete(createSlicesKey(blobId));
+      retireBlob(blobId);
+    } else {
+      records.put(createSlicesKey(blobId), new Slices(offsets));
+    }
+  }
 
-private Verdict getVerdict(BlobId blobId) {
+  private Verdict getVerdict(BlobId blobId) {
     long fenceToken = blobId.fenceToken();
     if (leases.isHeld(fenceToken) && blobId.part() >= leases.getNextPart(fenceToken)) {
       return Verdict.PENDING;
@@ -205,5 +213,7 @@ private Verdict getVerdict(BlobId blobId) {
     return BLOBS.add(blobId.fenceToken()).add(blobId.part());
   }
 
-private static Key createSlicesKey(BlobId blobId) { return SHARED_BLOBS.add(blobId.fenceToken()).add(blobId.part()); }
+  private static Key createSlicesKey(BlobId blobId) {
+    return SHARED_BLOBS.add(blobId.fenceToken()).add(blobId.part());
+  }
 }

@@ -1,6 +1,5 @@
 package io.fenceline.gateway.ingest;
 
-import io.fenceline.protocol.catalog.GetBatchInterval;
 import io.fenceline.client.http.Empty;
 import io.fenceline.client.ingest.FeedApi;
 import io.fenceline.client.ingest.FeedApi.AppendRequest;
@@ -36,6 +35,7 @@ import io.fenceline.ingest.keys.KeySpellingCheck;
 import io.fenceline.ingest.table.SourceFile;
 import io.fenceline.protocol.catalog.CatalogCommand;
 import io.fenceline.protocol.catalog.DatasetInfo;
+import io.fenceline.protocol.catalog.GetBatchInterval;
 import io.fenceline.protocol.catalog.ProducerInfo;
 import java.io.IOException;
 import java.security.MessageDigest;
@@ -72,7 +72,8 @@ final class FeedRoutes implements RouteGroup {
         (_, request) ->
             new FeedApi.FeedSchema(
                 context.getSchema(request.dataset()).columns(),
-                context.findRepeats(request.dataset(), null), context.catalog().call(new GetBatchInterval(request.dataset()))));
+                context.findRepeats(request.dataset(), null),
+                context.catalog().call(new GetBatchInterval(request.dataset()))));
     router.add(FeedApi.OPEN, this::openProducer);
     router.add(FeedApi.APPEND, this::receiveBatch);
     router.add(FeedApi.CLOSE, (_, request) -> closeProducer(request));

@@ -11,7 +11,8 @@ import java.util.OptionalLong;
  * and export never have to merge more than one compaction's output.
  *
  * <p>A run is the output of one append, import or compaction. Small runs merge in groups in which
- * the oldest has at most 1/8 of the rows, so a row is rewritten about log8 times. The rows of a fast feed wait until they fill a final run, and are rewritten once.
+ * the oldest has at most 1/8 of the rows, so a row is rewritten about log8 times. The rows of a
+ * fast feed wait until they fill a final run, and are rewritten once.
  *
  * @param minFinalRowCount the size from which a run is left alone
  */
@@ -25,10 +26,12 @@ record CompactionPolicy(int minFinalRowCount) {
   private static final long MAX_ROW_COUNT = 8 << 20;
   private static final int MAX_RUN_COUNT = 2048;
 
-/** A feed that needs more passes to fill a segment is slow enough for its rewrites to be cheap. */
-private static final int MAX_DEFERRED_PASS_COUNT = 24;
+  /**
+   * A feed that needs more passes to fill a segment is slow enough for its rewrites to be cheap.
+   */
+  private static final int MAX_DEFERRED_PASS_COUNT = 24;
 
-private static final int MAX_DEFERRED_SEGMENT_COUNT = 512;
+  private static final int MAX_DEFERRED_SEGMENT_COUNT = 512;
 
   private record Run(List<SegmentRef> segments) {
     long countRows() {
@@ -79,27 +82,28 @@ private static final int MAX_DEFERRED_SEGMENT_COUNT = 512;
   }
 
   /**
- * Returns whether {@code group} should wait for more rows, because the feed will soon make it large
- * enough to be merged only once. {@code segments} are those from which it was selected.
- *
- * @param addedRowCount the rows that the dataset has gained since the previous pass
- */
-boolean shouldDefer(List<SegmentRef> group, List<SegmentRef> segments, long endOrdinal, long addedRowCount) {
- var merged = new Run(group);
- long groupEnd = group.getLast().statistics().maxOrdinal() + 1;
- boolean canGrow = groupEnd >= endOrdinal && segments.size() < MAX_DEFERRED_SEGMENT_COUNT;
- return canGrow
-   && addedRowCount * MAX_DEFERRED_PASS_COUNT >= minFinalRowCount
-   && merged.countBytes() < MIN_FINAL_BYTE_COUNT
-   && merged.countRows() < getTargetRowCount(addedRowCount);
-}
+   * Returns whether {@code group} should wait for more rows, because the feed will soon make it
+   * large enough to be merged only once. {@code segments} are those from which it was selected.
+   *
+   * @param addedRowCount the rows that the dataset has gained since the previous pass
+   */
+  boolean shouldDefer(
+      List<SegmentRef> group, List<SegmentRef> segments, long endOrdinal, long addedRowCount) {
+    var merged = new Run(group);
+    long groupEnd = group.getLast().statistics().maxOrdinal() + 1;
+    boolean canGrow = groupEnd >= endOrdinal && segments.size() < MAX_DEFERRED_SEGMENT_COUNT;
+    return canGrow
+        && addedRowCount * MAX_DEFERRED_PASS_COUNT >= minFinalRowCount
+        && merged.countBytes() < MIN_FINAL_BYTE_COUNT
+        && merged.countRows() < getTargetRowCount(addedRowCount);
+  }
 
-/** A fast feed gets larger segments, because a revision searches each segment after its time. */
-private long getTargetRowCount(long addedRowCount) {
- return Math.clamp(addedRowCount * 3, minFinalRowCount * 9L / 8, minFinalRowCount * 2L);
-}
+  /** A fast feed gets larger segments, because a revision searches each segment after its time. */
+  private long getTargetRowCount(long addedRowCount) {
+    return Math.clamp(addedRowCount * 3, minFinalRowCount * 9L / 8, minFinalRowCount * 2L);
+  }
 
-/** Returns the ordinal after the last final run that starts before {@code endOrdinal}. */
+  /** Returns the ordinal after the last final run that starts before {@code endOrdinal}. */
   OptionalLong findEndOfFinalRuns(List<SegmentRef> segments, long endOrdinal) {
     return groupRuns(segments, endOrdinal).stream()
         .filter(this::isFinal)

@@ -89,16 +89,20 @@ public final class Compactor implements AutoCloseable {
     Progress progress = progressByDataset.getOrDefault(dataset.name(), new Progress(0, 0));
     try {
       // Rows are deferred only while others arrive, so a later pass follows each deferral.
-long rowCount = dataset.statistics().rowCount();
-if (progress.observedRowCount() > progress.compactedRowCount()) { compactRows(dataset, progress.observedRowCount(), false, rowCount - progress.observedRowCount()); }
-progressByDataset.put( dataset.name(), new Progress(rowCount, progress.observedRowCount()));
+      long rowCount = dataset.statistics().rowCount();
+      if (progress.observedRowCount() > progress.compactedRowCount()) {
+        compactRows(
+            dataset, progress.observedRowCount(), false, rowCount - progress.observedRowCount());
+      }
+      progressByDataset.put(dataset.name(), new Progress(rowCount, progress.observedRowCount()));
     } catch (FencelineException e) {
       LOGGER.warn(
           "Compaction of {} failed and will be retried: {}", dataset.name(), e.getMessage());
     }
   }
 
-  private void compactRows(DatasetInfo dataset, long endOrdinal, boolean isEager, long addedRowCount) {
+  private void compactRows(
+      DatasetInfo dataset, long endOrdinal, boolean isEager, long addedRowCount) {
     if (!activeDatasets.add(dataset.name())) {
       throw createBusyError(dataset);
     }
@@ -111,14 +115,16 @@ progressByDataset.put( dataset.name(), new Progress(rowCount, progress.observedR
     }
   }
 
-  private void mergeGroups(DatasetInfo dataset, long endOrdinal, boolean isEager, long addedRowCount) {
+  private void mergeGroups(
+      DatasetInfo dataset, long endOrdinal, boolean isEager, long addedRowCount) {
     while (true) {
       Manifest tail = readManifest(dataset, tailOrdinals.getOrDefault(dataset.datasetId(), 0L));
       var policy =
           new CompactionPolicy(
               PartitionPlanner.forSchema(tail.dataset().schema()).getMinFinalRowCount());
       List<SegmentRef> originals = policy.selectSegments(tail.segments(), endOrdinal, isEager);
-      if (originals.isEmpty() || policy.shouldDefer(originals, tail.segments(), endOrdinal, addedRowCount)) {
+      if (originals.isEmpty()
+          || policy.shouldDefer(originals, tail.segments(), endOrdinal, addedRowCount)) {
         policy
             .findEndOfFinalRuns(tail.segments(), endOrdinal)
             .ifPresent(ordinal -> tailOrdinals.put(dataset.datasetId(), ordinal));

@@ -25,11 +25,16 @@ final class KeySpellings {
 
   static boolean hasOtherSpellings(String key) {
     // A symbol such as AAPL needs no regular expression.
-boolean isWord = !key.isEmpty() && key.charAt(0) >= 'A' && !key.equalsIgnoreCase("true") && !key.equalsIgnoreCase("false");
-for (int index = 0; isWord && index < key.length(); index++) {
- isWord = key.charAt(index) < 128 && Character.isLetterOrDigit(key.charAt(index));
-}
-return !isWord && TOKEN.matcher(key).find(); }
+    boolean isWord =
+        !key.isEmpty()
+            && key.charAt(0) >= 'A'
+            && !key.equalsIgnoreCase("true")
+            && !key.equalsIgnoreCase("false");
+    for (int index = 0; isWord && index < key.length(); index++) {
+      isWord = key.charAt(index) < 128 && Character.isLetterOrDigit(key.charAt(index));
+    }
+    return !isWord && TOKEN.matcher(key).find();
+  }
 
   /** Returns the text that all spellings of {@code key} share. */
   static String normalizeKey(String key) {

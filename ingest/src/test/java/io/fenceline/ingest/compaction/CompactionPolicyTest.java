@@ -46,38 +46,40 @@ class CompactionPolicyTest {
   }
 
   @ParameterizedTest
-@CsvSource({"2500, 20", "13500, 20", "2700, 100", "135000, 20"})
-void rewritesFastFeedOnce(int batchRowCount, int batchCountPerPass) {
-  List<SegmentRef> segments = new ArrayList<>();
-  long rowCount = 0;
-  long rewrittenRowCount = 0;
-  for (int pass = 0; pass < 200; pass++) {
-    for (int index = 0; index < batchCountPerPass; index++) {
-      segments.add(createSegment(rowCount, batchRowCount));
-      rowCount += batchRowCount;
+  @CsvSource({"2500, 20", "13500, 20", "2700, 100", "135000, 20"})
+  void rewritesFastFeedOnce(int batchRowCount, int batchCountPerPass) {
+    List<SegmentRef> segments = new ArrayList<>();
+    long rowCount = 0;
+    long rewrittenRowCount = 0;
+    for (int pass = 0; pass < 200; pass++) {
+      for (int index = 0; index < batchCountPerPass; index++) {
+        segments.add(createSegment(rowCount, batchRowCount));
+        rowCount += batchRowCount;
+      }
+      var group = POLICY.selectSegments(segments, rowCount, false);
+      if (!POLICY.shouldDefer(
+          group, segments, rowCount, (long) batchRowCount * batchCountPerPass)) {
+        int groupRowCount = group.stream().mapToInt(each -> each.statistics().rowCount()).sum();
+        assertThat(groupRowCount).isGreaterThan(1_000_000);
+        segments.removeAll(Set.copyOf(group));
+        rewrittenRowCount += groupRowCount;
+      }
     }
-    var group = POLICY.selectSegments(segments, rowCount, false);
-    if (!POLICY.shouldDefer(group, segments, rowCount, (long) batchRowCount * batchCountPerPass)) {
-      int groupRowCount = group.stream().mapToInt(each -> each.statistics().rowCount()).sum();
-      assertThat(groupRowCount).isGreaterThan(1_000_000);
-      segments.removeAll(Set.copyOf(group));
-      rewrittenRowCount += groupRowCount;
-    }
+
+    assertThat(rewrittenRowCount).isBetween(rowCount - 2_000_000, rowCount);
   }
 
-  assertThat(rewrittenRowCount).isBetween(rowCount - 2_000_000, rowCount);
-}
+  @Test
+  void defersNothingOnceFeedSlowsOrFinalRunFollows() {
+    var segments = List.of(createSegment(0, 5), createSegment(5, 5));
 
-@Test
-void defersNothingOnceFeedSlowsOrFinalRunFollows() {
-  var segments = List.of(createSegment(0, 5), createSegment(5, 5));
+    assertThat(POLICY.shouldDefer(segments, segments, 10, 100_000)).isTrue();
+    assertThat(POLICY.shouldDefer(segments, segments, 10, 100)).isFalse();
+    assertThat(POLICY.shouldDefer(segments, segments, 2_000_000, 100_000)).isFalse();
+  }
 
-  assertThat(POLICY.shouldDefer(segments, segments, 10, 100_000)).isTrue();
-  assertThat(POLICY.shouldDefer(segments, segments, 10, 100)).isFalse();
-  assertThat(POLICY.shouldDefer(segments, segments, 2_000_000, 100_000)).isFalse();
-}
-
-@Test void leavesTheNewestRowsAlone() {
+  @Test
+  void leavesTheNewestRowsAlone() {
     var segments = List.of(createSegment(0, 5), createSegment(5, 5), createSegment(10, 5));
 
     assertThat(POLICY.selectSegments(segments, 10, true)).isEqualTo(segments.subList(0, 2));

@@ -1,6 +1,5 @@
 package io.fenceline.protocol.blob;
 
-import java.util.Map;
 import io.fenceline.core.BlobId;
 import io.fenceline.core.ByteRange;
 import io.fenceline.core.NodeId;
@@ -10,6 +9,7 @@ import io.fenceline.transport.Payload;
 import io.fenceline.transport.Request;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 
 /** The requests that a store serves. */
 public final class StoreProtocol {
@@ -77,11 +77,12 @@ public final class StoreProtocol {
   }
 
   /**
- * Returns each blob's bytes unverified, or no bytes if the store lacks it.
- *
- * @param slices by index in {@code blobIds}, the range of each blob that is not read whole
- */
-  public record ReadBlobs(List<BlobId> blobIds, Map<Integer, ByteRange> slices, int byteCount) implements Transfer<List<Payload>> {}
+   * Returns each blob's bytes unverified, or no bytes if the store lacks it.
+   *
+   * @param slices by index in {@code blobIds}, the range of each blob that is not read whole
+   */
+  public record ReadBlobs(List<BlobId> blobIds, Map<Integer, ByteRange> slices, int byteCount)
+      implements Transfer<List<Payload>> {}
 
   /**
    * Asks how long the store has had disk writes, or token checks, in progress without completing

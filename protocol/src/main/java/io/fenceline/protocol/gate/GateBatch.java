@@ -2,13 +2,10 @@ package io.fenceline.protocol.gate;
 
 import io.fenceline.core.GroupId;
 import io.fenceline.protocol.cluster.GroupRequest;
-import io.fenceline.protocol.gate.GateCommand.CommitOutput;
-import io.fenceline.protocol.gate.GateCommand.CommitResult;
 import io.fenceline.protocol.gate.GateQuery.ReadRun;
 import io.fenceline.protocol.gate.GateQuery.RunPage;
 import java.time.Duration;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** Requests that carry those of many streams to one shard. */
 public sealed interface GateBatch {

@@ -1,10 +1,9 @@
 package io.fenceline.protocol.gate;
 
-import java.util.ArrayList;
-import io.fenceline.core.ContentHash;
-import io.fenceline.core.NodeId;
 import io.fenceline.core.BlobRef;
+import io.fenceline.core.ContentHash;
 import io.fenceline.core.GroupId;
+import io.fenceline.core.NodeId;
 import io.fenceline.core.Polymorphic;
 import io.fenceline.core.result.ResultIndex;
 import io.fenceline.core.schedule.WindowRange;
@@ -16,6 +15,7 @@ import io.fenceline.protocol.cluster.RequestToken;
 import io.fenceline.protocol.lease.Lease;
 import io.fenceline.transport.Ack;
 import io.fenceline.transport.codec.TypeTag;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -98,35 +98,50 @@ public sealed interface GateCommand {
   record CommitResult(List<WindowRange> overlaps) {}
 
   /**
- * Commits a blob that was staged under {@code lease}, and whose consecutive slices are parts of that worker's tasks. Each slice is checked and published as a {@link CommitOutput} of its own lease. The reply has an outcome for each, in order.
- */
-@TypeTag(71)
-record CommitSharedBlob(Lease lease, StagedBlob blob, List<SliceCommit> slices) implements GateCommand, AttemptRequest<List<SliceOutcome>>, BlobCommit {
- @Override public List<StagedBlob> listBlobs() { return List.of(blob); }
+   * Commits a blob that was staged under {@code lease}, and whose consecutive slices are parts of
+   * that worker's tasks. Each slice is checked and published as a {@link CommitOutput} of its own
+   * lease. The reply has an outcome for each, in order.
+   */
+  @TypeTag(71)
+  record CommitSharedBlob(Lease lease, StagedBlob blob, List<SliceCommit> slices)
+      implements GateCommand, AttemptRequest<List<SliceOutcome>>, BlobCommit {
+    @Override
+    public List<StagedBlob> listBlobs() {
+      return List.of(blob);
+    }
 
- /** Returns the reference to each slice, in order. */
- public List<BlobRef> listSliceRefs() {
-  List<NodeId> storeIds = blob.toBlobRef().storeIds();
-  List<BlobRef> sliceRefs = new ArrayList<>();
-  int offset = 0;
-  for (SliceCommit slice : slices) {
-   sliceRefs.add(new BlobRef(blob.blobId(), slice.contentHash(), slice.byteCount(), storeIds, offset));
-   offset += slice.byteCount();
+    /** Returns the reference to each slice, in order. */
+    public List<BlobRef> listSliceRefs() {
+      List<NodeId> storeIds = blob.toBlobRef().storeIds();
+      List<BlobRef> sliceRefs = new ArrayList<>();
+      int offset = 0;
+      for (SliceCommit slice : slices) {
+        sliceRefs.add(
+            new BlobRef(blob.blobId(), slice.contentHash(), slice.byteCount(), storeIds, offset));
+        offset += slice.byteCount();
+      }
+      return sliceRefs;
+    }
   }
-  return sliceRefs;
- }
-}
 
-/** An {@link OutputPart} of {@code lease} whose result blob is a slice of a shared blob. */
-record SliceCommit(Lease lease, WindowRange windows, ContentHash contentHash, int byteCount, InputState inputs, ResultIndex.@Nullable Reference index, @Nullable DatasetReads reads) {}
+  /** An {@link OutputPart} of {@code lease} whose result blob is a slice of a shared blob. */
+  record SliceCommit(
+      Lease lease,
+      WindowRange windows,
+      ContentHash contentHash,
+      int byteCount,
+      InputState inputs,
+      ResultIndex.@Nullable Reference index,
+      @Nullable DatasetReads reads) {}
 
-/**
- * {@code result} is null if the slice is not committed and never can be. Its attempt then commits the part in a blob of its own, which succeeds or explains the rejection.
- */
-record SliceOutcome(@Nullable CommitResult result) {}
+  /**
+   * {@code result} is null if the slice is not committed and never can be. Its attempt then commits
+   * the part in a blob of its own, which succeeds or explains the rejection.
+   */
+  record SliceOutcome(@Nullable CommitResult result) {}
 
-/**
- * Advances a task over published windows whose hashes equal those that the worker computed, or
+  /**
+   * Advances a task over published windows whose hashes equal those that the worker computed, or
    * over a preview's windows that its gateway has received.
    */
   @TypeTag(6)

@@ -63,7 +63,12 @@ public final class MovedBlobReader {
     for (BlobLocation location : locateBlobs(blobIds)) {
       readsByObject
           .computeIfAbsent(location.objectId(), _ -> new HashMap<>())
-          .put(location, List.of(slices.getOrDefault(location.blob().blobId(), new ByteRange(0, location.blob().byteCount())))); }
+          .put(
+              location,
+              List.of(
+                  slices.getOrDefault(
+                      location.blob().blobId(), new ByteRange(0, location.blob().byteCount()))));
+    }
     Map<BlobId, Payload> contents = new HashMap<>();
     mapConcurrently(readsByObject.entrySet(), read -> readObject(read.getKey(), read.getValue()))
         .forEach(contents::putAll);

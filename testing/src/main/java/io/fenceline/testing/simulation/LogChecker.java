@@ -1,16 +1,11 @@
 package io.fenceline.testing.simulation;
 
-import java.util.Collections;
-import java.util.List;
-import io.fenceline.core.BlobRef;
-import io.fenceline.protocol.gate.GateCommand.SliceOutcome;
-import io.fenceline.protocol.gate.GateCommand.SliceCommit;
-import io.fenceline.protocol.gate.GateCommand.CommitSharedBlob;
 import static java.util.Objects.requireNonNull;
 
 import io.fenceline.coordinator.catalog.CatalogEntry;
 import io.fenceline.coordinator.gate.GateEntry;
 import io.fenceline.core.BlobId;
+import io.fenceline.core.BlobRef;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.GroupId;
 import io.fenceline.core.schedule.WindowRange;
@@ -19,13 +14,18 @@ import io.fenceline.protocol.catalog.ProducerInfo;
 import io.fenceline.protocol.gate.Assignment;
 import io.fenceline.protocol.gate.GateCommand.CommitOutput;
 import io.fenceline.protocol.gate.GateCommand.CommitRollUps;
+import io.fenceline.protocol.gate.GateCommand.CommitSharedBlob;
 import io.fenceline.protocol.gate.GateCommand.FailAttempt;
+import io.fenceline.protocol.gate.GateCommand.SliceCommit;
+import io.fenceline.protocol.gate.GateCommand.SliceOutcome;
 import io.fenceline.protocol.gate.OutputPart;
 import io.fenceline.protocol.lease.Lease;
 import io.fenceline.protocol.lease.RenewLeases;
 import io.fenceline.raft.state.LogTime;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Set;
@@ -54,7 +54,7 @@ final class LogChecker {
   private final Map<ContentHash, NavigableSet<Long>> committedWindows = new HashMap<>();
   private final Set<BlobId> committedBlobIds = new HashSet<>();
   private final Map<BlobRef, Boolean> sliceOutcomes = new HashMap<>();
-private final Set<String> appendedBatches = new HashSet<>();
+  private final Set<String> appendedBatches = new HashSet<>();
 
   LogChecker(Violations violations) {
     this.violations = violations;
@@ -88,8 +88,9 @@ private final Set<String> appendedBatches = new HashSet<>();
           endedTokens.add(new Token(groupId, failure.lease().fenceToken()));
       case GateEntry.Command(CommitOutput commit) -> observeCommit(commit, time);
       case GateEntry.VerifiedCommit(CommitOutput commit) -> observeCommit(commit, time);
-      case GateEntry.Command(CommitSharedBlob commit) -> observeSharedBlob(commit, (List<?>) reply, time);
-case GateEntry.Command(CommitRollUps commit) ->
+      case GateEntry.Command(CommitSharedBlob commit) ->
+          observeSharedBlob(commit, (List<?>) reply, time);
+      case GateEntry.Command(CommitRollUps commit) ->
           commit.rollUps().forEach(rollUp -> observeBlob(rollUp.blob().blobId(), time));
       default -> {}
     }
@@ -110,13 +111,22 @@ case GateEntry.Command(CommitRollUps commit) ->
     }
   }
 
-  boolean wasCommitted(BlobRef blob) { return blob.offset() == null ? committedBlobIds.contains(blob.blobId()) : sliceOutcomes.getOrDefault(blob, false); }
+  boolean wasCommitted(BlobRef blob) {
+    return blob.offset() == null
+        ? committedBlobIds.contains(blob.blobId())
+        : sliceOutcomes.getOrDefault(blob, false);
+  }
 
-/** Counts the slices with the given outcome in blobs that have another, committed slice. */
-long countSharedSlices(boolean isCommitted) {
- List<BlobId> blobIds = sliceOutcomes.keySet().stream().filter(this::wasCommitted).map(BlobRef::blobId).toList();
- return sliceOutcomes.keySet().stream().filter(slice -> wasCommitted(slice) == isCommitted && Collections.frequency(blobIds, slice.blobId()) > (isCommitted ? 1 : 0)).count();
-}
+  /** Counts the slices with the given outcome in blobs that have another, committed slice. */
+  long countSharedSlices(boolean isCommitted) {
+    List<BlobId> blobIds =
+        sliceOutcomes.keySet().stream().filter(this::wasCommitted).map(BlobRef::blobId).toList();
+    return sliceOutcomes.keySet().stream()
+        .filter(slice ->
+            wasCommitted(slice) == isCommitted
+                && Collections.frequency(blobIds, slice.blobId()) > (isCommitted ? 1 : 0))
+        .count();
+  }
 
   NavigableSet<Long> copyCommittedWindows(ContentHash flowId, WindowRange windows) {
     return new TreeSet<>(getCommittedWindows(flowId).subSet(windows.start(), windows.end()));
@@ -124,27 +134,35 @@ long countSharedSlices(boolean isCommitted) {
 
   private void observeCommit(CommitOutput commit, LogTime time) {
     for (OutputPart part : commit.parts()) {
- observeBlob(part.blob().blobId(), time);
- observeWindows(commit.lease(), part.windows());
-}
-}
-
-private void observeSharedBlob(CommitSharedBlob commit, List<?> outcomes, LogTime time) {
- List<BlobRef> sliceRefs = commit.listSliceRefs();
- for (int index = 0; index < sliceRefs.size(); index++) {
-  SliceCommit slice = commit.slices().get(index);
-  boolean isCommitted = ((SliceOutcome) outcomes.get(index)).result() != null;
-  Boolean firstOutcome = sliceOutcomes.putIfAbsent(sliceRefs.get(index), isCommitted);
-  violations.check(firstOutcome == null || firstOutcome || !isCommitted, Invariant.STAGED_OUTPUT_IS_INVISIBLE, "%s was committed after its rejection", slice);
-  if (isCommitted && firstOutcome == null) {
-   observeBlob(commit.blob().blobId(), time);
-   violations.check(!isStale(new Token(slice.lease().groupId(), slice.lease().fenceToken()), time), Invariant.STALE_TOKEN_IS_REJECTED, "%s was committed", slice);
-   observeWindows(slice.lease(), slice.windows());
+      observeBlob(part.blob().blobId(), time);
+      observeWindows(commit.lease(), part.windows());
+    }
   }
- }
-}
 
-private void observeWindows(Lease lease, WindowRange range) {
+  private void observeSharedBlob(CommitSharedBlob commit, List<?> outcomes, LogTime time) {
+    List<BlobRef> sliceRefs = commit.listSliceRefs();
+    for (int index = 0; index < sliceRefs.size(); index++) {
+      SliceCommit slice = commit.slices().get(index);
+      boolean isCommitted = ((SliceOutcome) outcomes.get(index)).result() != null;
+      Boolean firstOutcome = sliceOutcomes.putIfAbsent(sliceRefs.get(index), isCommitted);
+      violations.check(
+          firstOutcome == null || firstOutcome || !isCommitted,
+          Invariant.STAGED_OUTPUT_IS_INVISIBLE,
+          "%s was committed after its rejection",
+          slice);
+      if (isCommitted && firstOutcome == null) {
+        observeBlob(commit.blob().blobId(), time);
+        violations.check(
+            !isStale(new Token(slice.lease().groupId(), slice.lease().fenceToken()), time),
+            Invariant.STALE_TOKEN_IS_REJECTED,
+            "%s was committed",
+            slice);
+        observeWindows(slice.lease(), slice.windows());
+      }
+    }
+  }
+
+  private void observeWindows(Lease lease, WindowRange range) {
     Assignment assignment = requireNonNull(assignments.get(lease));
     NavigableSet<Long> windows = getCommittedWindows(assignment.run().flow().flowId());
     long start = range.start();

@@ -1,6 +1,5 @@
 package io.fenceline.testing.simulation;
 
-import io.fenceline.protocol.gate.GateCommand.CommitResult;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
@@ -10,6 +9,7 @@ import io.fenceline.protocol.catalog.ReadManifest;
 import io.fenceline.protocol.cluster.GroupRequest;
 import io.fenceline.protocol.gate.Assignment;
 import io.fenceline.protocol.gate.GateCommand.CommitOutput;
+import io.fenceline.protocol.gate.GateCommand.CommitResult;
 import io.fenceline.protocol.gate.GateCommand.CommitRollUps;
 import io.fenceline.protocol.gate.GateCommand.ConfirmWindows;
 import io.fenceline.protocol.gate.GateCommand.FailAttempt;
@@ -29,15 +29,19 @@ final class SimulatedAttempt {
   private final SimulatedProcess process;
   private final SimulatedCluster cluster;
   private final SimulatedPublisher publisher;
-private final Assignment assignment;
+  private final Assignment assignment;
   private final Lease lease;
   private final Runnable onEnded;
   private long nextPartNumber;
-private long sliceCount;
+  private long sliceCount;
 
   SimulatedAttempt(
-      SimulatedProcess process, SimulatedCluster cluster, SimulatedPublisher publisher, Assignment assignment, Runnable onEnded) {
-this.publisher = publisher;
+      SimulatedProcess process,
+      SimulatedCluster cluster,
+      SimulatedPublisher publisher,
+      Assignment assignment,
+      Runnable onEnded) {
+    this.publisher = publisher;
     this.process = process;
     this.cluster = cluster;
     this.assignment = assignment;
@@ -99,29 +103,45 @@ this.publisher = publisher;
     } else if (assignment.isPublished()) {
       nextPartNumber++;
       verifyValues(windows, values);
-} else if (process.loop.drawBoolean(0.4)) {
- publisher.publishPart(new SimulatedPublisher.Submission(lease, windows, values.encode(), () -> lease.getBlobId(nextPartNumber++), outcome -> {
-   if (outcome.result() == null) {
-    
-    publishAlone(windows, values);
-   } else {
-    sliceCount++;
-    finishCommit(windows, values, outcome.result());
-   }
- }));
-} else { publishAlone(windows, values); }
-}
+    } else if (process.loop.drawBoolean(0.4)) {
+      publisher.publishPart(
+          new SimulatedPublisher.Submission(
+              lease,
+              windows,
+              values.encode(),
+              () -> lease.getBlobId(nextPartNumber++),
+              outcome -> {
+                if (outcome.result() == null) {
 
-private void publishAlone(WindowRange windows, WindowValues values) {
- stageBlob(values, blob -> {
-  var part = new OutputPart(windows, blob, new InputState(ContentHash.ZERO, List.of()));
-  callGroup(new CommitOutput(lease, List.of(part)), result -> finishCommit(windows, values, result));
- });
-}
+                  publishAlone(windows, values);
+                } else {
+                  sliceCount++;
+                  finishCommit(windows, values, outcome.result());
+                }
+              }));
+    } else {
+      publishAlone(windows, values);
+    }
+  }
 
-private void finishCommit(WindowRange windows, WindowValues values, CommitResult result) {
- if (result.overlaps().isEmpty()) { computeFrom(windows.end()); } else { verifyValues(windows, values); }
-}
+  private void publishAlone(WindowRange windows, WindowValues values) {
+    stageBlob(
+        values,
+        blob -> {
+          var part = new OutputPart(windows, blob, new InputState(ContentHash.ZERO, List.of()));
+          callGroup(
+              new CommitOutput(lease, List.of(part)),
+              result -> finishCommit(windows, values, result));
+        });
+  }
+
+  private void finishCommit(WindowRange windows, WindowValues values, CommitResult result) {
+    if (result.overlaps().isEmpty()) {
+      computeFrom(windows.end());
+    } else {
+      verifyValues(windows, values);
+    }
+  }
 
   private void verifyValues(WindowRange windows, WindowValues values) {
     listPublications(

@@ -1,6 +1,5 @@
 package io.fenceline.testing.simulation;
 
-import java.util.Arrays;
 import io.fenceline.coordinator.lease.ReceiptPolicy;
 import io.fenceline.core.BlobId;
 import io.fenceline.core.BlobRef;
@@ -10,6 +9,7 @@ import io.fenceline.protocol.blob.Receipt;
 import io.fenceline.protocol.blob.StagedBlob;
 import io.fenceline.transport.ClusterSecret;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -86,14 +86,15 @@ final class SimulatedStores {
   }
 
   Optional<byte[]> findContent(BlobRef blob) {
- return findIntactCopy(blob.blobId()).map(copy -> selectContent(blob, copy));
-}
+    return findIntactCopy(blob.blobId()).map(copy -> selectContent(blob, copy));
+  }
 
-boolean isIntactOnEverySigner(BlobRef blob) {
+  boolean isIntactOnEverySigner(BlobRef blob) {
     return stores.stream()
         .filter(store -> blob.storeIds().contains(store.process.nodeId))
         .allMatch(store ->
-            blob.hasContent(selectContent(blob, store.blobs.getOrDefault(blob.blobId(), new byte[0]))));
+            blob.hasContent(
+                selectContent(blob, store.blobs.getOrDefault(blob.blobId(), new byte[0]))));
   }
 
   Set<BlobId> listBlobIds() {
@@ -123,8 +124,10 @@ boolean isIntactOnEverySigner(BlobRef blob) {
     return receipt;
   }
 
-private static byte[] selectContent(BlobRef blob, byte[] copy) {
- Integer offset = blob.offset();
- return offset == null || copy.length == 0 ? copy : Arrays.copyOfRange(copy, offset, offset + blob.byteCount());
-}
+  private static byte[] selectContent(BlobRef blob, byte[] copy) {
+    Integer offset = blob.offset();
+    return offset == null || copy.length == 0
+        ? copy
+        : Arrays.copyOfRange(copy, offset, offset + blob.byteCount());
+  }
 }

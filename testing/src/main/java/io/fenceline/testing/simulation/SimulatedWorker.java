@@ -24,14 +24,14 @@ final class SimulatedWorker {
   private final SimulatedProcess process;
   private final SimulatedCluster cluster;
   private final SimulatedPublisher publisher;
-private final Map<Lease, SimulatedAttempt> attempts = new LinkedHashMap<>();
+  private final Map<Lease, SimulatedAttempt> attempts = new LinkedHashMap<>();
   private final Set<RunId> standbyRunIds = new LinkedHashSet<>();
   private final Set<Lease> startedLeases = new HashSet<>();
 
   SimulatedWorker(SimulatedProcess process, SimulatedCluster cluster) {
     this.process = process;
     this.cluster = cluster;
-publisher = new SimulatedPublisher(process, cluster);
+    publisher = new SimulatedPublisher(process, cluster);
   }
 
   void start() {

@@ -148,8 +148,8 @@ public final class Simulation {
       addCount("log_entries", group.getEntryCount());
     }
     addCount("shared_slices", cluster.logChecker.countSharedSlices(true));
-addCount("rejected_slices", cluster.logChecker.countSharedSlices(false));
-addCount("events", loop.getEventCount());
+    addCount("rejected_slices", cluster.logChecker.countSharedSlices(false));
+    addCount("events", loop.getEventCount());
   }
 
   private void checkPublications(ContentHash flowId) {

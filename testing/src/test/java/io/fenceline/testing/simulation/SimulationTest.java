@@ -28,8 +28,8 @@ class SimulationTest {
             "deadlines_reached",
             "verified_windows",
             "roll_ups",
-"shared_slices",
-"rejected_slices",
+            "shared_slices",
+            "rejected_slices",
             "input_batches");
     assertThat(situations)
         .as("situations that the seeds must reach")

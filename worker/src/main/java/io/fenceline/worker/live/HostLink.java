@@ -40,9 +40,9 @@ final class HostLink {
   volatile long lastBehindNanos = System.nanoTime();
 
   /** Whether it was not behind another host at its last poll. */
-volatile boolean isCurrent;
+  volatile boolean isCurrent;
 
-volatile boolean isClosed;
+  volatile boolean isClosed;
 
   HostLink(NodeInfo node, PartitionId partition, Transport transport, AggregatorKeys keys) {
     this.node = node;

@@ -86,14 +86,13 @@ final class PartitionClient {
         candidates -> {
           long asOfTime = series.series.getAsOfTime(range.firstStep());
           boolean isLost = true;
-          
+
           for (HostLink link : candidates) {
             Reply reply = requestSteps(link, series, range, FetchMode.RETAINED);
             if (!reply.steps().isEmpty()) {
               return reply;
             }
             isLost &= reply.time() >= asOfTime;
-            
           }
           if (isLost && !mayCompute) {
             throw new FencelineException(
@@ -106,17 +105,24 @@ final class PartitionClient {
   }
 
   /**
- * Chooses the host that folds a series' past steps. All workers must agree, or both hosts would fold them. The datasets are divided between the hosts, unless one is still loading beside one that has long been current.
- */
-private HostLink chooseComputer(MirroredSeries series, List<HostLink> candidates) {
- int hash = series.series.aggregate().input().name().hashCode() + partition.keys().index();
- HostLink preferred = candidates.get(Math.floorMod(hash, Math.min(HOST_COUNT, candidates.size())));
- return preferred.isCurrent ? preferred : candidates.stream().filter(PartitionClient::isSettled).findFirst().orElse(preferred);
-}
+   * Chooses the host that folds a series' past steps. All workers must agree, or both hosts would
+   * fold them. The datasets are divided between the hosts, unless one is still loading beside one
+   * that has long been current.
+   */
+  private HostLink chooseComputer(MirroredSeries series, List<HostLink> candidates) {
+    int hash = series.series.aggregate().input().name().hashCode() + partition.keys().index();
+    HostLink preferred =
+        candidates.get(Math.floorMod(hash, Math.min(HOST_COUNT, candidates.size())));
+    return preferred.isCurrent
+        ? preferred
+        : candidates.stream().filter(PartitionClient::isSettled).findFirst().orElse(preferred);
+  }
 
-private static boolean isSettled(HostLink link) { return System.nanoTime() - link.lastBehindNanos > HANDOVER_NANOS; }
+  private static boolean isSettled(HostLink link) {
+    return System.nanoTime() - link.lastBehindNanos > HANDOVER_NANOS;
+  }
 
-/** Waits until a host computes the series, and returns the time after which it does. */
+  /** Waits until a host computes the series, and returns the time after which it does. */
   long awaitCoverage(MirroredSeries series, BooleanSupplier isCancelled) {
     return repeatRequests(
             isCancelled,
@@ -265,7 +271,7 @@ private static boolean isSettled(HostLink link) { return System.nanoTime() - lin
         Futures.sleep(RETRY_INTERVAL);
       }
       link.isCurrent = isCurrent;
-if (!isCurrent) {
+      if (!isCurrent) {
         link.lastBehindNanos = System.nanoTime();
       }
     }

@@ -108,7 +108,7 @@ final class RecordingCache {
       boolean mayWait) {
     Dataset dataset = getDataset(datasetId);
     // An update encodes every key's rows again, which costs more than searching a few segments.
-if (dataset.tails.countMissingSegments(segments) <= KeyTails.MAX_SEARCHED_SEGMENT_COUNT) {
+    if (dataset.tails.countMissingSegments(segments) <= KeyTails.MAX_SEARCHED_SEGMENT_COUNT) {
       return;
     }
     if (mayWait) {

@@ -1,6 +1,5 @@
 package io.fenceline.worker.live;
 
-import java.util.stream.LongStream;
 import static java.util.Objects.requireNonNull;
 
 import io.fenceline.core.ContentHash;
@@ -28,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.LongStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -178,7 +178,9 @@ record StepServer(PartitionHost host, Interest interest) {
         HostedSeries member = requireNonNull(host.registry.findSeries(series));
         Demand demand = requireNonNull(allDemands.get(series));
         int horizon = demand.horizon() <= maxHorizon ? demand.horizon() : range.lookback();
-if (member.pastSteps.isDone() && (member.equals(hosted) || !hasLookback(member, demand, windowBar, range.lastStep()))) {
+        if (member.pastSteps.isDone()
+            && (member.equals(hosted)
+                || !hasLookback(member, demand, windowBar, range.lastStep()))) {
           // One computation serves all the streams that are waiting, whenever they joined.
           long unreadStep =
               Math.max(member.findUnreadStep(), windowBar - horizon - MAX_EXTENDED_HORIZON);
@@ -200,12 +202,15 @@ if (member.pastSteps.isDone() && (member.equals(hosted) || !hasLookback(member, 
   }
 
   /** Tells whether a series' log has all that its streams read for {@code windowBar}. */
-private boolean hasLookback(HostedSeries hosted, Demand demand, long windowBar, long lastStep) {
- long firstStep = windowBar - host.registry.findRetainedStepCount(hosted);
- return LongStream.rangeClosed(Math.min(firstStep, lastStep), lastStep).allMatch(step -> hosted.log.findEntry(step, Math.max(firstStep, step - demand.horizon()), demand.keys()) != null);
-}
+  private boolean hasLookback(HostedSeries hosted, Demand demand, long windowBar, long lastStep) {
+    long firstStep = windowBar - host.registry.findRetainedStepCount(hosted);
+    return LongStream.rangeClosed(Math.min(firstStep, lastStep), lastStep)
+        .allMatch(step ->
+            hosted.log.findEntry(step, Math.max(firstStep, step - demand.horizon()), demand.keys())
+                != null);
+  }
 
-private void computePastSteps(
+  private void computePastSteps(
       RecordingLoader loader,
       Map<Series, Long> firstBars,
       List<HostedSeries> group,

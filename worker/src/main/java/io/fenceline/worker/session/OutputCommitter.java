@@ -139,9 +139,14 @@ final class OutputCommitter {
   private List<WindowRange> publishParts() {
     if (stagedParts.isEmpty() && !lease.isRevoked()) {
       // This is a live stream's only part.
-GateCommand.CommitResult result = services.streamPublisher().publishPart(assignment.lease(), writer, parts.listParts().getFirst());
-if (result != null) { return result.overlaps(); }
-}
+      GateCommand.CommitResult result =
+          services
+              .streamPublisher()
+              .publishPart(assignment.lease(), writer, parts.listParts().getFirst());
+      if (result != null) {
+        return result.overlaps();
+      }
+    }
     long evaluatedNanos = System.nanoTime();
     return writer.commitBlobs(finishStaging(), blobs -> sendCommit(blobs, evaluatedNanos));
   }

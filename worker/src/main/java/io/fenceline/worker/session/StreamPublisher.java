@@ -1,29 +1,27 @@
 package io.fenceline.worker.session;
 
-import java.util.Collections;
-import java.security.MessageDigest;
-import java.nio.ByteBuffer;
-import io.fenceline.core.ContentHash;
-import io.fenceline.core.Futures;
-import io.fenceline.protocol.gate.GateCommand.SliceOutcome;
-import io.fenceline.protocol.gate.GateCommand.SliceCommit;
-import io.fenceline.protocol.gate.GateCommand.CommitSharedBlob;
 import io.fenceline.cluster.Batcher;
 import io.fenceline.cluster.GroupClient;
 import io.fenceline.cluster.WaitHistogram;
 import io.fenceline.cluster.blob.BlobWriter;
+import io.fenceline.core.ContentHash;
 import io.fenceline.core.FencelineException;
+import io.fenceline.core.Futures;
 import io.fenceline.core.GroupId;
 import io.fenceline.core.trace.Phase;
 import io.fenceline.core.trace.PhaseTimes;
 import io.fenceline.core.trace.Trace;
 import io.fenceline.core.trace.Trace.Timed;
-import io.fenceline.protocol.blob.StagedBlob;
-import io.fenceline.protocol.gate.GateCommand.CommitOutput;
 import io.fenceline.protocol.gate.GateCommand.CommitResult;
+import io.fenceline.protocol.gate.GateCommand.CommitSharedBlob;
+import io.fenceline.protocol.gate.GateCommand.SliceCommit;
+import io.fenceline.protocol.gate.GateCommand.SliceOutcome;
 import io.fenceline.protocol.lease.Lease;
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -33,9 +31,12 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Stages and commits the windows of a step together: those of one shard's live streams are slices of one blob, which is staged under the first stream's lease. Each keeps its own token, hash and publication.
+ * Stages and commits the windows of a step together: those of one shard's live streams are slices
+ * of one blob, which is staged under the first stream's lease. Each keeps its own token, hash and
+ * publication.
  *
- * <p>A stream whose slice is not committed publishes its part alone, so a stale token or a rejected commit affects no other stream's outcome. Thread-safe.
+ * <p>A stream whose slice is not committed publishes its part alone, so a stale token or a rejected
+ * commit affects no other stream's outcome. Thread-safe.
  */
 final class StreamPublisher {
   private static final Logger LOGGER = LoggerFactory.getLogger(StreamPublisher.class);
@@ -54,7 +55,7 @@ final class StreamPublisher {
 
   private static final SliceOutcome NOT_COMMITTED = new SliceOutcome(null);
 
-private final GroupClient groupClient;
+  private final GroupClient groupClient;
   private final WaitHistogram commitLatencies;
   private final Batcher<GroupId, Submission> batcher = new Batcher<>(MAX_DELAY);
   private final Map<GroupId, Integer> streamCounts = new ConcurrentHashMap<>();
@@ -70,71 +71,79 @@ private final GroupClient groupClient;
     lease.onEnded(() -> streamCounts.merge(groupId, -1, Integer::sum));
   }
 
-
-/**
- * Blocks until the part's batch has ended, and returns null if the part is certain not to be committed.
- *
- * @throws FencelineException if the gate has not answered
- */
-@Nullable CommitResult publishPart(Lease lease, BlobWriter writer, ResultPart part) {
- if (part.content().length >= FULL_BYTE_COUNT) { return null; }
- var submission = new Submission(lease, writer, part, new CompletableFuture<>());
- long startNanos = System.nanoTime();
- try (var span = Trace.enterPhase(Phase.QUEUE)) {
-  List<Submission> batch = batcher.joinBatch(lease.groupId(), submission, this::isFull);
-  if (!batch.isEmpty()) { publishBatch(batch); }
-  Timed<SliceOutcome> outcome = Futures.await(submission.outcome());
-  long otherNanos = System.nanoTime() - startNanos - outcome.times().sumNanos();
-  span.divideBy(outcome.times().addNanos(Phase.QUEUE, otherNanos));
-  return outcome.value().result();
- }
-}
-
-private boolean isFull(List<Submission> batch) {
- return batch.size() >= streamCounts.getOrDefault(batch.getFirst().lease().groupId(), 0) || countBytes(batch) >= FULL_BYTE_COUNT;
-}
-
-private void publishBatch(List<Submission> batch) {
- try (var _ = Trace.startElapsed(Phase.STAGING)) {
-  CommitSharedBlob commit = batch.size() > 1 ? stageBatch(batch) : null;
-  List<SliceOutcome> outcomes = commit == null ? Collections.nCopies(batch.size(), NOT_COMMITTED) : sendCommit(commit);
-  PhaseTimes times = Trace.readTimes();
-  for (int index = 0; index < batch.size(); index++) {
-   batch.get(index).outcome().complete(new Timed<>(outcomes.get(index), times));
+  /**
+   * Blocks until the part's batch has ended, and returns null if the part is certain not to be
+   * committed.
+   *
+   * @throws FencelineException if the gate has not answered
+   */
+  @Nullable CommitResult publishPart(Lease lease, BlobWriter writer, ResultPart part) {
+    if (part.content().length >= FULL_BYTE_COUNT) {
+      return null;
+    }
+    var submission = new Submission(lease, writer, part, new CompletableFuture<>());
+    long startNanos = System.nanoTime();
+    try (var span = Trace.enterPhase(Phase.QUEUE)) {
+      List<Submission> batch = batcher.joinBatch(lease.groupId(), submission, this::isFull);
+      if (!batch.isEmpty()) {
+        publishBatch(batch);
+      }
+      Timed<SliceOutcome> outcome = Futures.await(submission.outcome());
+      long otherNanos = System.nanoTime() - startNanos - outcome.times().sumNanos();
+      span.divideBy(outcome.times().addNanos(Phase.QUEUE, otherNanos));
+      return outcome.value().result();
+    }
   }
- } catch (RuntimeException | Error e) {
-  batch.forEach(submission -> submission.outcome().completeExceptionally(e));
- }
-}
 
-/** Returns null if the stores refuse the blob, as they do if the first lease has ended. */
-private static @Nullable CommitSharedBlob stageBatch(List<Submission> batch) {
- var content = ByteBuffer.allocate(countBytes(batch));
- List<SliceCommit> slices = new ArrayList<>();
- for (Submission submission : batch) {
-  int offset = content.position();
-  content.put(submission.part().content());
-  // The hash is that of the very bytes whose receipts the stores sign.
-  MessageDigest digest = ContentHash.createDigest();
-  digest.update(content.array(), offset, content.position() - offset);
-  slices.add(submission.part().toSliceCommit(submission.lease(), ContentHash.fromDigest(digest)));
- }
- Submission first = batch.getFirst();
- try {
-  return new CommitSharedBlob(first.lease(), first.writer().stageBlob(content.array()), slices);
- } catch (FencelineException e) {
-  LOGGER.info("{} streams publish separately: {}", batch.size(), e.getMessage());
-  return null;
- }
-}
+  private boolean isFull(List<Submission> batch) {
+    return batch.size() >= streamCounts.getOrDefault(batch.getFirst().lease().groupId(), 0)
+        || countBytes(batch) >= FULL_BYTE_COUNT;
+  }
 
-private List<SliceOutcome> sendCommit(CommitSharedBlob commit) {
- try (var _ = Trace.enterPhase(Phase.COMMIT)) {
-  return commitLatencies.measureCall(() -> groupClient.call(commit, AttemptLease.RETRY_TIMEOUT));
- }
-}
+  private void publishBatch(List<Submission> batch) {
+    try (var _ = Trace.startElapsed(Phase.STAGING)) {
+      CommitSharedBlob commit = batch.size() > 1 ? stageBatch(batch) : null;
+      List<SliceOutcome> outcomes =
+          commit == null ? Collections.nCopies(batch.size(), NOT_COMMITTED) : sendCommit(commit);
+      PhaseTimes times = Trace.readTimes();
+      for (int index = 0; index < batch.size(); index++) {
+        batch.get(index).outcome().complete(new Timed<>(outcomes.get(index), times));
+      }
+    } catch (RuntimeException | Error e) {
+      batch.forEach(submission -> submission.outcome().completeExceptionally(e));
+    }
+  }
 
-private static int countBytes(List<Submission> batch) {
- return batch.stream().mapToInt(submission -> submission.part().content().length).sum();
-}
+  /** Returns null if the stores refuse the blob, as they do if the first lease has ended. */
+  private static @Nullable CommitSharedBlob stageBatch(List<Submission> batch) {
+    var content = ByteBuffer.allocate(countBytes(batch));
+    List<SliceCommit> slices = new ArrayList<>();
+    for (Submission submission : batch) {
+      int offset = content.position();
+      content.put(submission.part().content());
+      // The hash is that of the very bytes whose receipts the stores sign.
+      MessageDigest digest = ContentHash.createDigest();
+      digest.update(content.array(), offset, content.position() - offset);
+      slices.add(
+          submission.part().toSliceCommit(submission.lease(), ContentHash.fromDigest(digest)));
+    }
+    Submission first = batch.getFirst();
+    try {
+      return new CommitSharedBlob(first.lease(), first.writer().stageBlob(content.array()), slices);
+    } catch (FencelineException e) {
+      LOGGER.info("{} streams publish separately: {}", batch.size(), e.getMessage());
+      return null;
+    }
+  }
+
+  private List<SliceOutcome> sendCommit(CommitSharedBlob commit) {
+    try (var _ = Trace.enterPhase(Phase.COMMIT)) {
+      return commitLatencies.measureCall(
+          () -> groupClient.call(commit, AttemptLease.RETRY_TIMEOUT));
+    }
+  }
+
+  private static int countBytes(List<Submission> batch) {
+    return batch.stream().mapToInt(submission -> submission.part().content().length).sum();
+  }
 }

@@ -1,7 +1,5 @@
 package io.fenceline.engine.bars.live;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.ArrayList;
 import static io.fenceline.engine.bars.live.PagePool.DELETED;
 import static io.fenceline.engine.bars.live.PagePool.EVENT_TIME;
 import static io.fenceline.engine.bars.live.PagePool.FIRST_VALUE;
@@ -14,7 +12,9 @@ import io.fenceline.core.segment.Bitmap;
 import io.fenceline.core.segment.Segment;
 import io.fenceline.core.segment.SegmentColumn;
 import io.fenceline.core.segment.StringTable;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongHeapPriorityQueue;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -39,15 +39,16 @@ final class ArchiveReader {
   private final LongHeapPriorityQueue latestTimes = new LongHeapPriorityQueue();
   private final List<ArchivedSegment> foundSources = new ArrayList<>();
 
-/** The first row and the end row of the run in each of {@link #foundSources}. */
-private final IntArrayList foundBounds = new IntArrayList();
+  /** The first row and the end row of the run in each of {@link #foundSources}. */
+  private final IntArrayList foundBounds = new IntArrayList();
 
-private final RunVisitor runCollector = (source, fromRow, toRow) -> {
- foundSources.add(source);
- foundBounds.add(fromRow);
- foundBounds.add(toRow);
-};
-private final long[] eventTimes = new long[CHUNK_ROW_COUNT];
+  private final RunVisitor runCollector =
+      (source, fromRow, toRow) -> {
+        foundSources.add(source);
+        foundBounds.add(fromRow);
+        foundBounds.add(toRow);
+      };
+  private final long[] eventTimes = new long[CHUNK_ROW_COUNT];
   private final long[] column = new long[CHUNK_ROW_COUNT];
   private final double[] values = new double[CHUNK_ROW_COUNT];
 
@@ -107,7 +108,11 @@ private final long[] eventTimes = new long[CHUNK_ROW_COUNT];
   /** Adds the known versions among the rows of the last {@link #findRuns}. */
   void readFoundRuns(VersionRuns runs) {
     for (int index = 0; index < foundSources.size(); index++) {
-      readRun(foundSources.get(index), foundBounds.getInt(2 * index), foundBounds.getInt(2 * index + 1), runs);
+      readRun(
+          foundSources.get(index),
+          foundBounds.getInt(2 * index),
+          foundBounds.getInt(2 * index + 1),
+          runs);
     }
     foundSources.clear();
   }
@@ -193,9 +198,9 @@ private final long[] eventTimes = new long[CHUNK_ROW_COUNT];
     int toRow =
         fromRow == keyEnd ? keyEnd : segment.findFirstRowAfter(fromRow, keyEnd, throughTime);
     if (toRow > fromRow) {
-visitor.visitRun(source, fromRow, toRow);
-}
-return toRow - fromRow;
+      visitor.visitRun(source, fromRow, toRow);
+    }
+    return toRow - fromRow;
   }
 
   private void readRun(ArchivedSegment source, int fromRow, int toRow, VersionRuns runs) {

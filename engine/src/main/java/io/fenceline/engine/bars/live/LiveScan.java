@@ -37,7 +37,7 @@ final class LiveScan {
   private final int shardIndex;
   private final int shardCount;
   private final BitSet shardSlots = new BitSet();
-private final OpenBar openBar;
+  private final OpenBar openBar;
   private final CellReviser reviser;
   private final long firstStep;
 
@@ -198,8 +198,12 @@ private final OpenBar openBar;
 
   private BitSet listSlots() {
     BitSet slots = selection.listSlots(views.context().keys());
-    for (int slot = shardSlots.isEmpty() ? shardIndex : shardSlots.length() - 1 + shardCount; slot < slots.length(); slot += shardCount) { shardSlots.set(slot); }
-slots.and(shardSlots);
+    for (int slot = shardSlots.isEmpty() ? shardIndex : shardSlots.length() - 1 + shardCount;
+        slot < slots.length();
+        slot += shardCount) {
+      shardSlots.set(slot);
+    }
+    slots.and(shardSlots);
     return slots;
   }
 
