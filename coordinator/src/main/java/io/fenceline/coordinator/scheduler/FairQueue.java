@@ -25,6 +25,10 @@ final class FairQueue {
   /** Younger tasks mostly end before a release could take effect. */
   private static final long MIN_RELEASE_AGE_NANOS = Times.SECOND;
 
+  /** The shares of this many successive runs about fill the reserved slots. */
+  private static final int MAX_UNSATURATED_OWNER_COUNT = 4;
+
+  private final SlotCounts usedSlots = new SlotCounts();
   private final Map<String, RunOwner> owners = new HashMap<>();
   private final Set<RunOwner> competingOwners = new LinkedHashSet<>();
   final CostScale costScale = new CostScale();
@@ -71,6 +75,7 @@ final class FairQueue {
   }
 
   void addSlots(RunDemand run, SlotClass slotClass, int count) {
+    usedSlots.addSlots(slotClass, count);
     run.burst.slotCount += count;
     run.burst.owner.usedSlots.addSlots(slotClass, count);
     changedRuns.add(run);
@@ -93,10 +98,15 @@ final class FairQueue {
     return computeBurstShare(run.burst, slotCount) / run.burst.runs.size();
   }
 
-  /** Only another burst can keep one from its share. */
-  private boolean isUnderserved(Burst burst, int slotCount) {
+  /** With many owners the cores are the limit, and further tasks would only share them. */
+  private boolean isUnderserved(Burst burst, int slotCount, int workerCount) {
     int share = computeBurstShare(burst, slotCount);
-    return burst.slotCount == 0 || (burst.slotCount < share && share < slotCount);
+    // Only another burst can keep one from its share.
+    if (share < slotCount
+        && getIndex(SlotClass.SHORT).countOwners() <= MAX_UNSATURATED_OWNER_COUNT) {
+      return burst.slotCount < Math.max(1, share);
+    }
+    return burst.slotCount == 0 && usedSlots.getCount(SlotClass.SHORT) < slotCount + workerCount;
   }
 
   private int computeBurstShare(Burst burst, int slotCount) {
@@ -117,13 +127,15 @@ final class FairQueue {
   }
 
   /**
-   * As {@link #drainRuns}, for only the short bursts that lack their share of {@code slotCount}.
+   * As {@link #drainRuns}, for only the short bursts that lack their share of the {@code slotCount}
+   * slots of {@code workerCount} workers.
    */
-  void drainUnderservedRuns(int slotCount, Predicate<RunDemand> placeTask) {
-    RunIndex index = getIndex(SlotClass.SHORT);
+  void drainUnderservedRuns(int slotCount, int workerCount, Predicate<RunDemand> placeTask) {
     offerRuns(
         () ->
-            index.findFirstPosition().filter(first -> isUnderserved(first.run().burst, slotCount)),
+            getIndex(SlotClass.SHORT)
+                .findFirstPosition()
+                .filter(first -> isUnderserved(first.run().burst, slotCount, workerCount)),
         slotCount,
         placeTask);
   }

@@ -212,6 +212,7 @@ public final class Scheduler {
     if (countSlots(tier -> tier.listCandidates(SlotClass.SHORT, true).size()) > 0) {
       queue.drainUnderservedRuns(
           workers.slowStart.countPreferredSlots(SlotClass.SHORT),
+          countSlots(tier -> tier.listWorkers().size()),
           run -> placeNewTask(run, true, nowNanos));
     }
   }

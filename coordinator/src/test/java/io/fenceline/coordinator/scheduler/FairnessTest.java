@@ -66,6 +66,16 @@ class FairnessTest {
   }
 
   @Test
+  void queueOfShortRunsTakesOneReservedSlotOfEachWorker() {
+    cluster.addWorkers(2, 6);
+    for (int index = 0; index < 40; index++) {
+      cluster.submitBatch("user-" + index, 5);
+    }
+
+    assertThat(cluster.listAssignments()).hasSize(2 * 7);
+  }
+
+  @Test
   void mediumRunGetsEverySlotWhileLongRunsHoldTheirs() {
     cluster.addWorkers(2, 4);
     cluster.submitBatch("heavy", 1_000_000);
