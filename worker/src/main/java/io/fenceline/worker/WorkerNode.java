@@ -27,7 +27,6 @@ import io.fenceline.worker.input.PlanCache;
 import io.fenceline.worker.input.SegmentCache;
 import io.fenceline.worker.live.LiveInputs;
 import io.fenceline.worker.live.ViewMemory;
-import io.fenceline.worker.memory.DiskCache;
 import io.fenceline.worker.memory.WorkerMemory;
 import io.fenceline.worker.session.TaskAttempt;
 import io.fenceline.worker.session.WorkerSession;
@@ -70,11 +69,11 @@ public final class WorkerNode implements AutoCloseable {
     memory = new WorkerMemory(context, options);
     memory.getDiskCache().adjustLimit();
     InputServices inputs =
-        createInputServices(context, memory.getDiskCache(), SMALL_SEGMENT_BYTE_COUNT);
-    // Downloads for the feed must not queue behind those of research. They share the disk cache.
+        createInputServices(context, memory, SMALL_SEGMENT_BYTE_COUNT);
+    // Downloads for the feed must not queue behind those of research. They share the caches.
     InputServices feedInputs =
-        createInputServices(context, memory.getDiskCache(), SMALL_SEGMENT_BYTE_COUNT / 4);
-    blockService = new BlockService(context, plans, inputs, memory, options.slotCount());
+        createInputServices(context, memory, SMALL_SEGMENT_BYTE_COUNT / 4);
+    blockService = new BlockService(context, plans, inputs, memory, options);
     var barLoader =
         new BarLoader(blockService, inputs, memory.getBlockByteLimit() / 2 / options.slotCount());
     liveInputs =
@@ -139,7 +138,7 @@ public final class WorkerNode implements AutoCloseable {
   }
 
   private static InputServices createInputServices(
-      NodeContext context, DiskCache disk, long heapByteLimit) {
+      NodeContext context, WorkerMemory memory, long heapByteLimit) {
     var catalog = new CatalogClient(context);
     var blobs = new BlobClient(context);
     var flowSegments = new FlowSegments(new GateClient(context), blobs, context.getTransport());
@@ -147,7 +146,7 @@ public final class WorkerNode implements AutoCloseable {
         catalog,
         blobs,
         new ManifestCache(catalog::getManifest),
-        new SegmentCache(flowSegments::readBlob, blobs::readRanges, disk, heapByteLimit),
+        new SegmentCache(flowSegments::readBlob, blobs::readRanges, memory.getHostCache(), memory.getDiskCache(), heapByteLimit),
         flowSegments);
   }
 

@@ -1,6 +1,7 @@
 package io.fenceline.worker;
 
 import io.fenceline.protocol.gate.WorkerCapacity;
+import java.nio.file.Path;
 import io.fenceline.worker.memory.DiskCache;
 
 /**
@@ -8,17 +9,18 @@ import io.fenceline.worker.memory.DiskCache;
  *
  * @param slotCount the number of batch and replay tasks that it runs at once
  * @param host the cores that it shares with its host's other workers
- * @param blockByteCount the native memory for its cached blocks
- * @param diskByteCount the most disk space that its cached segments and blocks take
+ * @param blockByteCount its share of the host's memory for blocks and segments
+ * @param diskByteCount the most disk space that its cached segments take
  * @param hostWorkerCount the workers on its host, this one included
+ * @param hostCacheDirectory the directory of the cache that those workers share
  */
 public record WorkerOptions(
-    int slotCount,
-    WorkerCapacity.Host host,
-    long blockByteCount,
-    long diskByteCount,
-    int hostWorkerCount) {
+    int slotCount, WorkerCapacity.Host host, long blockByteCount, long diskByteCount, int hostWorkerCount, Path hostCacheDirectory) {
   public static final long DEFAULT_DISK_BYTE_COUNT = 16L << 30;
+
+  public long getHostCacheByteCount() {
+    return blockByteCount * hostWorkerCount;
+  }
 
   /** Shares a third of the disk among few workers, and leaves the rest to stores and gateways. */
   public DiskCache.Limit getDiskLimit() {

@@ -209,6 +209,7 @@ public final class NodeCommand implements Callable<Integer> {
             hasFixedSlots ? workerSlotCount : Runtime.getRuntime().availableProcessors()),
         (long) size.blockMegabytes() << 20,
         requireNonNullElse(capacityByteCount, WorkerOptions.DEFAULT_DISK_BYTE_COUNT),
-        topology.countHostPeers(spec));
+        topology.countHostPeers(spec),
+        directoryOption.getDirectory().resolveHostCacheDirectory(spec.address().host()));
   }
 }

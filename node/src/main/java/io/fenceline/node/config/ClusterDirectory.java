@@ -2,6 +2,10 @@ package io.fenceline.node.config;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.fenceline.worker.memory.HostDirectory;
+import java.util.stream.Stream;
+import java.util.stream.Collectors;
+import java.io.UncheckedIOException;
 import io.fenceline.client.ClientConfig;
 import io.fenceline.core.Codec;
 import io.fenceline.core.DurableFiles;
@@ -128,6 +132,29 @@ public record ClusterDirectory(Path path) {
 
   public Path getDataDirectory(NodeId nodeId) {
     return path.resolve("nodes", nodeId.name());
+  }
+
+  /**
+   * Returns where the workers of {@code host} share their cache. Another release, or a copy or
+   * restore of this directory, can give the same ids to other content, and so gets another path.
+   */
+  public Path resolveHostCacheDirectory(String host) {
+    try {
+      String scope =
+          Stream.of(
+                  "host cache",
+                  HostDirectory.class.getPackage().getImplementationVersion(),
+                  host,
+                  path.toRealPath(),
+                  Files.getLastModifiedTime(getSecretFile()),
+                  readConfig().identity())
+              .map(String::valueOf)
+              .collect(Collectors.joining("\n"));
+      var secret = new ClusterSecret(Tokens.readTokenFile(getSecretFile()));
+      return HostDirectory.resolvePath(secret.signMessage(scope));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   public Path getLogFile(NodeId nodeId) {

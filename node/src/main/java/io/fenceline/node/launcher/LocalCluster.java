@@ -1,5 +1,7 @@
 package io.fenceline.node.launcher;
 
+import io.fenceline.worker.memory.HostDirectory;
+import java.nio.file.Path;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Futures;
@@ -150,6 +152,7 @@ public final class LocalCluster {
         node.kill();
       }
     }
+    deleteHostCache();
   }
 
   /** Sends SIGKILL to all nodes at once, and waits for them to end. */
@@ -164,6 +167,21 @@ public final class LocalCluster {
         .children()
         .filter(processes::contains)
         .forEach(child -> Futures.await(child.onExit()));
+    deleteHostCache();
+  }
+
+  /** Returns where this host's workers share their blocks and segments. */
+  public Path resolveHostCacheDirectory() {
+    return directory.resolveHostCacheDirectory(host);
+  }
+
+  /** Frees the memory that killed workers have left. */
+  private void deleteHostCache() {
+    try {
+      HostDirectory.deleteDirectory(resolveHostCacheDirectory());
+    } catch (UncheckedIOException | FencelineException _) {
+      // The cluster's files are damaged. The machine's next worker deletes the abandoned cache.
+    }
   }
 
   private static boolean hasExecutedJvm(NodeProcess node) {

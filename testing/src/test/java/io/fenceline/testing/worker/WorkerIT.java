@@ -3,6 +3,7 @@ package io.fenceline.testing.worker;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.fenceline.node.launcher.LocalCluster;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.cluster.CacheApi;
 import io.fenceline.client.http.Empty;
@@ -25,7 +26,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
-/** The workers' heaps are so small that each task loads its bars in several chunks. */
+/** The workers' heaps are so small that each task loads its bars in several chunks. Each has another user's name, so they share no files, like workers on different hosts. */
 @Timeout(300)
 class WorkerIT {
   private static final Instant START_TIME = Instant.parse("2024-01-02T00:00:00Z");
@@ -36,7 +37,9 @@ class WorkerIT {
 
   @BeforeAll
   static void startCluster() {
-    cluster = TestCluster.builder().coordinators(1).slots(2).workerHeapMegabytes(128).start();
+    cluster = TestCluster.builder().coordinators(1).slots(2).workerHeapMegabytes(128)
+        .extraOptions(node -> new LocalCluster.ExtraOptions(List.of("-Duser.name=" + node.nodeId()), List.of()))
+        .start();
     client = cluster.getClient();
     cluster.runCli("import", "ticks", writeTicks(START_TIME, 120_000, 30)).requireOutput();
   }

@@ -65,17 +65,17 @@ class WorkerMemoryIT {
   }
 
   @Test
-  void restartedWorkersKeepTheirDiskCache() {
+  void restartedWorkersKeepTheirCache() {
     importPrices("large", 5_000, 60);
     String flow = "flow f\ninput large\nbar 1d\noutput total = cs_sum(%s(large.price))";
     runFlow(flow.formatted("last"));
-    long byteCount = sumDiskCacheBytes();
+    long byteCount = sumCacheBytes();
     assertThat(byteCount).isPositive();
 
     cluster.listNodes(NodeRole.WORKER).forEach(NodeProcess::kill);
     cluster.startAllNodes();
 
-    assertThat(sumDiskCacheBytes()).isGreaterThanOrEqualTo(byteCount);
+    assertThat(sumCacheBytes()).isGreaterThanOrEqualTo(byteCount);
     assertThat(runFlow(flow.formatted("sum"))).isEqualTo(60 * 4_999 * 5_000 / 2.0);
   }
 
@@ -245,9 +245,9 @@ class WorkerMemoryIT {
     return Double.parseDouble(rows.substring(rows.lastIndexOf(',') + 1));
   }
 
-  private static long sumDiskCacheBytes() {
+  private static long sumCacheBytes() {
     return cluster.listNodes(NodeRole.WORKER).stream()
-        .mapToLong(worker -> cluster.readMetric(worker, "disk_cache_bytes"))
+        .mapToLong(worker -> cluster.readMetric(worker, "disk_cache_bytes") + cluster.readMetric(worker, "host_cache_bytes"))
         .sum();
   }
 }

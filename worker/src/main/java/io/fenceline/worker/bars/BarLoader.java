@@ -101,11 +101,21 @@ public final class BarLoader {
           new FragmentLoader(fetcher, inputs.manifests().getSegments(plan, asOfTime), asOfTime)
               .loadPrefix(Fragment.of(plan, 1), window, window, FragmentLoader.Bounds.NONE)
               .source();
-      return new LoadedBars(plan, source, window, fetcher::close);
+      return new LoadedBars(plan, source, window, watchBlocks(task, fetcher));
     } catch (RuntimeException | Error e) {
-      fetcher.close();
+      fetcher.closeAfterFailure();
       throw e;
     }
+  }
+
+  /** Verifies the blocks before each part is staged. Returns what releases them. */
+  private static Runnable watchBlocks(TaskContext task, BlockFetcher fetcher) {
+    task.getOutput().setInputVerifier(fetcher::verifyBlocks);
+    return () -> {
+      try (fetcher) {
+        task.getOutput().setInputVerifier(() -> {});
+      }
+    };
   }
 
   private BlockFetcher openFetcher(
@@ -158,9 +168,9 @@ public final class BarLoader {
         Plan plan = service.getFragment(key).plan();
         keyCount = Math.max(keyCount, Long.highestOneBit(2L * loaded.source().getKeyCount()));
         evaluator.setSource(plan, loaded.source());
-        return new LoadedBars(plan, loaded.source(), loaded.lastWindow(), fetcher::close);
+        return new LoadedBars(plan, loaded.source(), loaded.lastWindow(), watchBlocks(task, fetcher));
       } catch (RuntimeException | Error e) {
-        fetcher.close();
+        fetcher.closeAfterFailure();
         if (replanCount == MAX_REPLAN_COUNT || !isShortage(e)) {
           throw e;
         }

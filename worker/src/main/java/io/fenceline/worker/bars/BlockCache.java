@@ -1,13 +1,13 @@
 package io.fenceline.worker.bars;
 
-import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.util.Objects.requireNonNull;
 
+import io.fenceline.engine.bars.block.BarBlock;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.Futures;
 import io.fenceline.worker.bars.BlockMemory.Entry;
 import io.fenceline.worker.bars.BlockMemory.Pins;
-import io.fenceline.worker.memory.DiskCache;
+import io.fenceline.worker.memory.HostCache;
 import java.lang.foreign.MemorySegment;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -21,10 +21,10 @@ import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 
 /**
- * A cache of blocks in memory and on disk, in which concurrent misses share their work.
+ * A cache of blocks, in which concurrent misses share their work.
  * Thread-safe.
  */
-final class BlockCache implements AutoCloseable {
+final class BlockCache {
   private static final Duration MAX_MEMORY_WAIT = Duration.ofSeconds(4);
 
   /**
@@ -42,12 +42,10 @@ final class BlockCache implements AutoCloseable {
       Executors.newSingleThreadExecutor(
           Thread.ofPlatform().daemon().name("block-releaser").factory());
   private final BlockMemory memory;
-  private final BlockFiles files;
   private final Map<LoadKey, Load> pendingLoads = new HashMap<>();
 
-  BlockCache(long maxByteCount, DiskCache disk, Duration writeDelay) {
-    memory = new BlockMemory(maxByteCount, MAX_MEMORY_WAIT, releaser);
-    files = new BlockFiles(disk, memory, writeDelay);
+  BlockCache(HostCache host, int hostWorkerCount, long shareByteCount) {
+    memory = new BlockMemory(host, hostWorkerCount, shareByteCount, MAX_MEMORY_WAIT, releaser);
   }
 
   BlockMemory getMemory() {
@@ -64,7 +62,11 @@ final class BlockCache implements AutoCloseable {
     List<CompletableFuture<Entry>> results = new ArrayList<>();
     List<Load> loads = new ArrayList<>();
     for (ContentHash blockId : job.listBlockIds()) {
-      results.add(findOrClaimBlock(results.size(), new LoadKey(blockId, origin), pins, loads));
+      Entry cached = pins.pinBlock(blockId);
+      results.add(
+          cached == null
+              ? joinLoad(results.size(), new LoadKey(blockId, origin), pins, loads)
+              : CompletableFuture.completedFuture(cached));
     }
     if (!loads.isEmpty()) {
       Thread.startVirtualThread(() -> runLoads(job, loads, loader));
@@ -72,12 +74,11 @@ final class BlockCache implements AutoCloseable {
     return results;
   }
 
-  /** Returns the blocks if all of them are in memory or on disk, and otherwise none. */
+  /** Returns the blocks if all of them are cached on this host, and otherwise none. */
   List<Entry> findBlocks(List<ContentHash> blockIds, Pins pins) {
     List<Entry> entries = new ArrayList<>();
     for (ContentHash blockId : blockIds) {
-      Entry entry = pins.pinBlock(blockId);
-      entry = entry == null ? files.loadBlock(blockId, pins) : entry;
+      Entry entry = pins.loadBlock(blockId);
       if (entry == null) {
         return List.of();
       }
@@ -89,47 +90,26 @@ final class BlockCache implements AutoCloseable {
   /** Copies in the blocks of {@code job} that this worker computed. */
   List<Entry> addComputedBlocks(BlockJob job, BlockJob.Result result, Pins pins) {
     long costNanos = result.cpuNanos() / result.blocks().size();
-    List<Entry> entries =
-        addBlocks(job, result.blocks().stream().map(b -> b.getMemory()).toList(), costNanos, pins);
-    entries.forEach(entry -> files.offerBlock(entry, costNanos));
-    return entries;
+    return addBlocks(
+        job, result.blocks().stream().map(BarBlock::getMemory).toList(), costNanos, pins);
   }
 
   /** Copies in the blocks of {@code job}. Each costs {@code costNanos}, or its transfer. */
   List<Entry> addBlocks(BlockJob job, List<MemorySegment> contents, long costNanos, Pins pins) {
     List<ContentHash> blockIds = job.listBlockIds();
     return IntStream.range(0, blockIds.size())
-        .mapToObj(index -> {
-          MemorySegment content = contents.get(index);
-          long byteCount = content.byteSize();
-          return memory.addBlock(
-              blockIds.get(index),
-              byteCount,
-              Math.max(costNanos, BlockFiles.estimateTransferNanos(byteCount)),
-              arena -> arena.allocateFrom(JAVA_BYTE, content, JAVA_BYTE, 0, byteCount),
-              pins);
-        })
+        .mapToObj(index -> memory.addBlock(blockIds.get(index), contents.get(index), costNanos, pins))
         .toList();
   }
 
   /** Returns once the memory of the unpinned blocks is free. */
   void clear() {
     memory.clear();
-    files.clear();
     Futures.await(releaser.submit(() -> {}));
   }
 
-  @Override
-  public void close() {
-    files.close();
-  }
-
-  private synchronized CompletableFuture<Entry> findOrClaimBlock(
+  private synchronized CompletableFuture<Entry> joinLoad(
       int index, LoadKey key, Pins pins, List<Load> newLoads) {
-    Entry cached = pins.pinBlock(key.blockId());
-    if (cached != null) {
-      return CompletableFuture.completedFuture(cached);
-    }
     Load load =
         pendingLoads.computeIfAbsent(
             key,
@@ -146,7 +126,7 @@ final class BlockCache implements AutoCloseable {
     try (Pins pins = memory.openPins()) {
       List<Load> missing = new ArrayList<>();
       for (Load load : loads) {
-        Entry entry = files.loadBlock(load.key().blockId(), pins);
+        Entry entry = pins.loadBlock(load.key().blockId());
         if (entry == null) {
           missing.add(load);
         } else {

@@ -133,7 +133,7 @@ final class BlockFetcher implements BlockProvider, AutoCloseable {
                     + source.estimateStringBytes()));
       }
       core.acquireCore();
-      return ColumnComputer.computeBlock(
+      BarBlock block = ColumnComputer.computeBlock(
           column,
           range,
           source,
@@ -141,6 +141,20 @@ final class BlockFetcher implements BlockProvider, AutoCloseable {
             progressReporter.accept(1);
             core.acquireCore();
           });
+      verifyBlocks();
+      return block;
+    }
+  }
+
+  /** Throws if a block that it has returned has changed since. */
+  void verifyBlocks() {
+    pins.verifyBlocks();
+  }
+
+  /** Releases the blocks after a failure, which a changed block explains better if there is one. */
+  void closeAfterFailure() {
+    try (pins) {
+      verifyBlocks();
     }
   }
 
@@ -165,7 +179,7 @@ final class BlockFetcher implements BlockProvider, AutoCloseable {
     try (var _ = entry.isDone() ? null : Trace.enterPhase(Phase.INPUTS)) {
       waiter.accept(entry);
     }
-    BarBlock block = entry.resultNow().block;
+    BarBlock block = entry.resultNow().block();
     progressReporter.accept(block.getByteCount());
     return block;
   }

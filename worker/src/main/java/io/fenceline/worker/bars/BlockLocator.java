@@ -73,7 +73,11 @@ final class BlockLocator {
 
   private List<Entry> fetchOrComputeBlocks(BlockJob job, BlockPriority priority, Pins pins) {
     return fetchPayloads(job, KeyBucket.ALL, priority)
-        .map(payloads -> addPayloads(job, payloads, pins))
+        .map(payloads ->
+            payloads.isEmpty()
+                ? cache.findBlocks(job.listBlockIds(), pins)
+                : addPayloads(job, payloads, pins))
+        .filter(entries -> !entries.isEmpty())
         .orElseGet(() -> computeBlocks(job, priority, pins));
   }
 
@@ -85,12 +89,14 @@ final class BlockLocator {
       List<Entry> entries = cache.findBlocks(whole.listBlockIds(), wholePins);
       if (entries.isEmpty()) {
         Optional<List<Payload>> slices = fetchPayloads(whole, bucket, priority);
-        if (slices.isPresent()) {
+        if (slices.isPresent() && !slices.get().isEmpty()) {
           return addPayloads(job, slices.get(), pins);
         }
         entries = computeBlocks(whole, priority, wholePins);
       }
-      return addPayloads(job, sliceBlocks(entries, bucket), pins);
+      List<Payload> slices = sliceBlocks(entries, bucket);
+      wholePins.verifyBlocks();
+      return addPayloads(job, slices, pins);
     }
   }
 
@@ -107,7 +113,7 @@ final class BlockLocator {
             job.listBlockIds(),
             bucket,
             new GetBlocks.Definition(job.getRecipe(), priority));
-    payloads.ifPresent(blocks -> fetchedBlockCount.add(blocks.size()));
+    payloads.ifPresent(_ -> fetchedBlockCount.add(job.listBlockIds().size()));
     return payloads;
   }
 
@@ -119,7 +125,7 @@ final class BlockLocator {
     slicePermits.acquireUninterruptibly();
     try (CorePool.Permit permit = cores.openPermit(() -> CorePool.Use.SHORT, Futures::await)) {
       permit.acquireCore();
-      return BucketSlicer.sliceBlocks(entries.stream().map(entry -> entry.block).toList(), bucket)
+      return BucketSlicer.sliceBlocks(entries.stream().map(Entry::block).toList(), bucket)
           .stream()
           .map(slice -> Payload.of((byte[]) slice.getMemory().heapBase().orElseThrow()))
           .toList();

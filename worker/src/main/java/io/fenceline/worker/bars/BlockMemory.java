@@ -1,5 +1,9 @@
 package io.fenceline.worker.bars;
 
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+import io.fenceline.worker.memory.CacheKey;
+import io.fenceline.worker.memory.HostCache;
+import io.fenceline.worker.memory.HostFile;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
@@ -18,27 +22,35 @@ import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Blocks in native memory, which readers pin and read in place.
+ * The blocks that a worker's readers pin and read in place: those of the {@link HostCache}, and
+ * private ones in native memory for which that has no room.
  *
- * <p>Eviction is Greedy-Dual-Size-Frequency: it takes the unpinned block that saves the least time
- * for each byte, and ages all others. Each block has its own arena, so a read after its release
- * throws instead of returning other bytes. Thread-safe.
+ * <p>Private blocks are evicted by Greedy-Dual-Size-Frequency, which takes the unpinned block that
+ * saves the least time for each byte, and ages all others. Each has its own arena, so a read after
+ * its release throws instead of returning other bytes. Thread-safe.
  */
 final class BlockMemory {
   /** Covers a block's objects on the heap, and so bounds their number. */
   private static final int MIN_BLOCK_BYTE_COUNT = 16 << 10;
 
-  private final long maxByteCount;
+  /** A transfer takes this long, and a nanosecond for each byte. */
+  private static final long TRANSFER_LATENCY_NANOS = 200_000;
+
+  /** Nothing signals that another worker has released its blocks. */
+  private static final long MAX_POLL_NANOS = 100_000_000;
+
+  private final HostCache host;
+  private final int hostWorkerCount;
+  private final long shareByteCount;
   private final Duration maxWait;
   private final Executor releaser;
-  private final Map<ContentHash, Entry> entries = new HashMap<>();
-  private final NavigableSet<Entry> unpinnedEntries =
+  private final Map<ContentHash, PrivateEntry> entries = new HashMap<>();
+  private final NavigableSet<PrivateEntry> unpinnedEntries =
       new TreeSet<>(
-          Comparator.<Entry>comparingDouble(entry -> entry.priority)
+          Comparator.<PrivateEntry>comparingDouble(entry -> entry.priority)
               .thenComparingLong(entry -> entry.releaseNumber));
 
   private long byteCount;
@@ -53,10 +65,29 @@ final class BlockMemory {
   private double basePriority;
 
   /** A block that is valid while it is pinned. */
-  static final class Entry {
-    final ContentHash id;
-    final BarBlock block;
-    final long checksum;
+  sealed interface Entry {
+    BarBlock block();
+
+    long checksum();
+  }
+
+  /** A block that all workers of the host can map. */
+  record SharedEntry(HostFile file) implements Entry {
+    @Override
+    public BarBlock block() {
+      return file.decodeContent(BarBlock.class, BarBlock::fromMemory);
+    }
+
+    @Override
+    public long checksum() {
+      return file.getChecksum();
+    }
+  }
+
+  private static final class PrivateEntry implements Entry {
+    private final ContentHash id;
+    private final BarBlock block;
+    private final long checksum;
     private final Arena arena;
     private final long costNanos;
     private int pinCount;
@@ -64,12 +95,22 @@ final class BlockMemory {
     private double priority;
     private long releaseNumber;
 
-    private Entry(ContentHash id, Arena arena, MemorySegment memory, long costNanos) {
+    private PrivateEntry(ContentHash id, Arena arena, MemorySegment memory, long costNanos) {
       this.id = id;
       this.arena = arena;
       this.costNanos = costNanos;
       block = BarBlock.fromMemory(memory);
       checksum = MappedCopy.computeChecksum(memory);
+    }
+
+    @Override
+    public BarBlock block() {
+      return block;
+    }
+
+    @Override
+    public long checksum() {
+      return checksum;
     }
 
     private long getWeight() {
@@ -79,42 +120,77 @@ final class BlockMemory {
 
   /** The blocks that one reader uses. A block that arrives after {@link #close} is not pinned. */
   final class Pins implements AutoCloseable {
-    private final List<Entry> pinnedEntries = new ArrayList<>();
+    private final List<PrivateEntry> pinnedEntries = new ArrayList<>();
+    private final List<HostFile> pinnedFiles = new ArrayList<>();
     private boolean isClosed;
 
-    /** Pins and returns a block, or returns null if it is not in memory. */
+    /** Pins and returns a block, or returns null unless this worker has used it. Never blocks. */
     @Nullable Entry pinBlock(ContentHash id) {
+      HostFile file = host.findMappedFile(createKey(id));
+      if (file != null) {
+        return pinEntry(new SharedEntry(file));
+      }
       synchronized (BlockMemory.this) {
         Entry entry = entries.get(id);
-        if (entry != null) {
-          pinEntry(entry);
+        return entry == null ? null : pinEntry(entry);
+      }
+    }
+
+    /** As {@link #pinBlock}, but it also maps the blocks of the host's other workers. */
+    @Nullable Entry loadBlock(ContentHash id) {
+      HostFile file = host.findFile(createKey(id));
+      return file == null ? pinBlock(id) : pinEntry(new SharedEntry(file));
+    }
+
+    /** A private entry must be pinned by another reader, or be in memory under the same lock. */
+    Entry pinEntry(Entry entry) {
+      synchronized (BlockMemory.this) {
+        if (isClosed) {
+          return entry;
+        }
+        switch (entry) {
+          case SharedEntry(HostFile file) -> {
+            pinnedFiles.add(file);
+            host.pinFile(file);
+          }
+          case PrivateEntry own -> {
+            pinnedEntries.add(own);
+            own.useCount++;
+            if (own.pinCount++ == 0 && unpinnedEntries.remove(own)) {
+              unpinnedByteCount -= own.getWeight();
+            }
+          }
         }
         return entry;
       }
     }
 
-    /** {@code entry} must be pinned by another reader, or be in memory under the same lock. */
-    void pinEntry(Entry entry) {
+    /** Throws if a shared block has changed. Call it after reading, and before using the result. */
+    void verifyBlocks() {
+      List<HostFile> files;
       synchronized (BlockMemory.this) {
-        if (!isClosed) {
-          pinnedEntries.add(entry);
-          entry.useCount++;
-          if (entry.pinCount++ == 0 && unpinnedEntries.remove(entry)) {
-            unpinnedByteCount -= entry.getWeight();
-          }
-        }
+        files = List.copyOf(pinnedFiles);
+      }
+      if (!files.stream().allMatch(HostFile::isIntact)) {
+        throw new FencelineException(
+            ErrorCode.BLOB_UNAVAILABLE, "Another process has changed a shared block");
       }
     }
 
-    /** Tells whether the worker's readers together leave room to pin blocks ahead of need. */
+    /** Tells whether the host's readers together leave room to pin blocks ahead of need. */
     boolean allowsReadAhead(BlockPriority priority) {
-      return getPinnedByteCount() < (priority.isLong() ? maxByteCount / 2 : maxByteCount);
+      long sharedByteCount = host.getPinnedByteCount() / hostWorkerCount;
+      return !host.isOverfull()
+          && getPinnedPrivateByteCount() + sharedByteCount
+              < (priority.isLong() ? shareByteCount / 2 : shareByteCount);
     }
 
     @Override
     public void close() {
       synchronized (BlockMemory.this) {
         isClosed = true;
+        pinnedFiles.forEach(host::unpinFile);
+        pinnedFiles.clear();
         pinnedEntries.forEach(BlockMemory.this::unpinEntry);
         pinnedEntries.clear();
         evictEntries(0);
@@ -124,12 +200,20 @@ final class BlockMemory {
   }
 
   /**
-   * Pinned blocks can exceed {@code maxByteCount} by half. Past that, a new block waits for up to
-   * {@code maxWait}. {@code releaser} closes arenas, which waits for all threads to respond. A new
-   * block also waits while the releaser's backlog exceeds half of {@code maxByteCount}.
+   * {@code shareByteCount} limits the private blocks plus one worker's part of {@code host}. Pinned
+   * blocks can exceed it by half. Past that, a new block waits for up to {@code maxWait}. {@code
+   * releaser} closes arenas, which waits for all threads to respond. A new private block also waits
+   * while the releaser's backlog exceeds half of {@code shareByteCount}.
    */
-  BlockMemory(long maxByteCount, Duration maxWait, Executor releaser) {
-    this.maxByteCount = maxByteCount;
+  BlockMemory(
+      HostCache host,
+      int hostWorkerCount,
+      long shareByteCount,
+      Duration maxWait,
+      Executor releaser) {
+    this.host = host;
+    this.hostWorkerCount = hostWorkerCount;
+    this.shareByteCount = shareByteCount;
     this.maxWait = maxWait;
     this.releaser = releaser;
   }
@@ -139,71 +223,83 @@ final class BlockMemory {
   }
 
   /**
-   * Adds the block that {@code reader} allocates, and pins it in {@code pins}, which must be open.
+   * Copies in a block, and pins it in {@code pins}, which must be open.
    *
-   * @param costNanos the time that it would take to get the block again
+   * @param costNanos the time that its computation took, or 0 if it was fetched
    */
+  Entry addBlock(ContentHash id, MemorySegment content, long costNanos, Pins pins) {
+    long transferNanos = TRANSFER_LATENCY_NANOS + content.byteSize();
+    // A scan takes about as long as a transfer, but needs its segments too.
+    HostFile file = host.writeFile(createKey(id), content, 2 + costNanos / transferNanos);
+    return file != null
+        ? pins.pinEntry(new SharedEntry(file))
+        : addPrivateBlock(id, content, Math.max(costNanos, transferNanos), pins);
+  }
+
   @SuppressWarnings("MustBeClosedChecker") // Eviction closes the arena.
-  Entry addBlock(
-      ContentHash id,
-      long blockByteCount,
-      long costNanos,
-      Function<Arena, MemorySegment> reader,
-      Pins pins) {
-    long weight = computeWeight(blockByteCount);
+  private Entry addPrivateBlock(ContentHash id, MemorySegment content, long costNanos, Pins pins) {
+    long weight = computeWeight(content.byteSize());
     reserveBytes(weight);
     Arena arena = Arena.ofShared();
-    Entry entry;
+    PrivateEntry entry;
     try {
-      entry = new Entry(id, arena, reader.apply(arena), costNanos);
+      MemorySegment copy = arena.allocateFrom(JAVA_BYTE, content, JAVA_BYTE, 0, content.byteSize());
+      entry = new PrivateEntry(id, arena, copy, costNanos);
     } catch (RuntimeException | Error e) {
       freeArena(arena, weight);
       throw e;
     }
     synchronized (this) {
-      Entry existing = entries.putIfAbsent(id, entry);
+      PrivateEntry existing = entries.putIfAbsent(id, entry);
       if (existing != null) {
         freeArena(arena, weight);
         entry = existing;
       }
-      pins.pinEntry(entry);
-      return entry;
+      return pins.pinEntry(entry);
     }
   }
 
-  synchronized long getByteCount() {
+  synchronized long getPrivateByteCount() {
     return byteCount;
   }
 
-  synchronized long getPinnedByteCount() {
+  long getPinnedByteCount() {
+    return getPinnedPrivateByteCount() + host.getPinnedByteCount();
+  }
+
+  private synchronized long getPinnedPrivateByteCount() {
     return byteCount - unpinnedByteCount;
   }
 
-  synchronized boolean isNearlyFull() {
-    return byteCount > maxByteCount * 3 / 4;
+  /** Returns the private blocks plus this worker's part of the host's files. */
+  private long getUsedByteCount() {
+    return byteCount + host.getResidentByteCount() / hostWorkerCount;
   }
 
   /** Forgets all blocks. Those that are pinned stay valid for their readers. */
-  synchronized void clear() {
-    while (!unpinnedEntries.isEmpty()) {
-      evictFirstEntry();
+  void clear() {
+    host.deleteFiles(CacheKey.Kind.BLOCK);
+    synchronized (this) {
+      while (!unpinnedEntries.isEmpty()) {
+        evictFirstEntry();
+      }
+      entries.clear();
     }
-    entries.clear();
   }
 
   private synchronized void reserveBytes(long weight) {
     long deadlineNanos = System.nanoTime() + maxWait.toNanos();
     // A slow releaser delays the block, but never fails it.
-    while (releasingByteCount > maxByteCount / 2 && System.nanoTime() - deadlineNanos < 0) {
+    while (releasingByteCount > shareByteCount / 2 && System.nanoTime() - deadlineNanos < 0) {
       awaitChange(deadlineNanos);
     }
     deadlineNanos = System.nanoTime() + maxWait.toNanos();
-    for (evictEntries(weight); byteCount + weight > maxByteCount * 3 / 2; evictEntries(weight)) {
+    for (evictEntries(weight); getUsedByteCount() + weight > shareByteCount * 3 / 2; evictEntries(weight)) {
       if (System.nanoTime() - deadlineNanos >= 0) {
         throw new FencelineException(
             ErrorCode.OVERLOADED,
             "The blocks in use take %d MiB, and leave no room for %d MiB more. Shorten the lookback or raise --worker-heap"
-                .formatted(byteCount >> 20, Math.ceilDiv(weight, 1 << 20)));
+                .formatted(getUsedByteCount() >> 20, Math.ceilDiv(weight, 1 << 20)));
       }
       awaitChange(deadlineNanos);
     }
@@ -212,13 +308,13 @@ final class BlockMemory {
 
   private synchronized void awaitChange(long deadlineNanos) {
     try {
-      TimeUnit.NANOSECONDS.timedWait(this, deadlineNanos - System.nanoTime());
+      TimeUnit.NANOSECONDS.timedWait(this, Math.min(MAX_POLL_NANOS, deadlineNanos - System.nanoTime()));
     } catch (InterruptedException e) {
       throw Futures.toCancellation(e);
     }
   }
 
-  private void unpinEntry(Entry entry) {
+  private void unpinEntry(PrivateEntry entry) {
     if (--entry.pinCount > 0) {
       return;
     }
@@ -233,13 +329,13 @@ final class BlockMemory {
   }
 
   private void evictEntries(long neededByteCount) {
-    while (byteCount + neededByteCount > maxByteCount && !unpinnedEntries.isEmpty()) {
+    while (!unpinnedEntries.isEmpty() && getUsedByteCount() + neededByteCount > shareByteCount) {
       evictFirstEntry();
     }
   }
 
   private void evictFirstEntry() {
-    Entry entry = unpinnedEntries.removeFirst();
+    PrivateEntry entry = unpinnedEntries.removeFirst();
     basePriority = entry.priority;
     unpinnedByteCount -= entry.getWeight();
     entries.remove(entry.id);
@@ -261,6 +357,10 @@ final class BlockMemory {
   private synchronized void recordRelease(long weight) {
     releasingByteCount -= weight;
     notifyAll();
+  }
+
+  private static CacheKey createKey(ContentHash id) {
+    return new CacheKey(CacheKey.Kind.BLOCK, id);
   }
 
   private static long computeWeight(long blockByteCount) {

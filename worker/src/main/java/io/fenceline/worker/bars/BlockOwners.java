@@ -1,5 +1,6 @@
 package io.fenceline.worker.bars;
 
+import java.util.function.Predicate;
 import io.fenceline.cluster.NodeContext;
 import io.fenceline.cluster.Rendezvous;
 import io.fenceline.core.ContentHash;
@@ -41,17 +42,27 @@ final class BlockOwners {
   private final NodeId localId;
   private final Transport transport;
   private final Supplier<List<NodeStatus>> workers;
+  private final Predicate<NodeInfo> isOnHost;
   private final Set<NodeId> failedOwners = ConcurrentHashMap.newKeySet();
   private final Set<NodeId> contactedOwners = ConcurrentHashMap.newKeySet();
   private final LongAdder progressCount = new LongAdder();
 
-  BlockOwners(NodeId localId, Transport transport, Supplier<List<NodeStatus>> workers) {
+  /** {@code isOnHost} tells whether a worker shares this one's host cache. */
+  BlockOwners(
+      NodeId localId,
+      Transport transport,
+      Supplier<List<NodeStatus>> workers,
+      Predicate<NodeInfo> isOnHost) {
+    this.isOnHost = isOnHost;
     this.localId = localId;
     this.transport = transport;
     this.workers = workers;
   }
 
-  /** Returns empty if this worker should compute the blocks. */
+  /**
+   * Returns empty if this worker should compute the blocks, and no payloads if their owner has left
+   * them in the host cache.
+   */
   Optional<List<Payload>> fetchBlocks(
       long placementKey, List<ContentHash> blockIds, KeyBucket bucket, Definition definition) {
     List<NodeInfo> owners = listOwners(placementKey);
@@ -59,12 +70,12 @@ final class BlockOwners {
         .or(() -> requestComputation(owners, blockIds, bucket, definition));
   }
 
-  /** A restarted owner has lost its blocks, but its substitute or another reader still has them. */
+  /** The owner on a restarted host has lost its blocks, but its substitute or another reader still has them. */
   private Optional<List<Payload>> findCachedBlocks(
       List<NodeInfo> owners, List<ContentHash> blockIds, KeyBucket bucket, boolean isBackground) {
     int failedOwnerCount = 0;
     for (NodeInfo owner : owners) {
-      if (!isLocal(owner) && !isSuspected(owner)) {
+      if (!isLocal(owner) && !isSuspected(owner) && !isOnHost.test(owner)) {
         var request =
             new GetBlocks(
                 blockIds,
@@ -72,7 +83,8 @@ final class BlockOwners {
                 null,
                 failedOwnerCount,
                 !contactedOwners.contains(owner.nodeId()),
-                isBackground);
+                isBackground,
+                false);
         Optional<List<Payload>> blocks =
             callOwner(owner, () -> transport.call(owner.address(), request).getVerifiedBlocks());
         if (blocks.isEmpty()) {
@@ -100,8 +112,9 @@ final class BlockOwners {
               bucket,
               definition,
               index + suspected.size(),
-              false,
-              definition.isBackground());
+              !contactedOwners.contains(owner.nodeId()),
+              definition.isBackground(),
+              isOnHost.test(owner));
       Optional<List<Payload>> blocks = callOwner(owner, () -> pollOwner(owner, request));
       if (blocks.isPresent()) {
         return blocks;
@@ -181,7 +194,7 @@ final class BlockOwners {
     long oldProgressCount = -1;
     for (int stalledPollCount = 0; stalledPollCount < MAX_STALLED_POLL_COUNT; ) {
       Reply reply = transport.call(owner.address(), request);
-      if (!reply.blocks().isEmpty()) {
+      if (reply.isShared() || !reply.blocks().isEmpty()) {
         return reply.getVerifiedBlocks();
       }
       boolean hasProgressed = reply.progressCount() != oldProgressCount;

@@ -25,8 +25,9 @@ final class BlockReplies {
   static GetBlocks.Reply createReply(List<Entry> entries, BlockMemory memory) {
     return new GetBlocks.Reply(
         entries.stream().map(entry -> createPayload(entry, memory)).toList(),
-        entries.stream().map(entry -> entry.checksum).toList(),
-        0);
+        entries.stream().map(Entry::checksum).toList(),
+        0,
+        false);
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // Closing pins cannot fail.
@@ -36,12 +37,12 @@ final class BlockReplies {
     var isSent = new CompletableFuture<Boolean>();
     isSent.completeOnTimeout(false, MAX_PIN_SECONDS, TimeUnit.SECONDS).thenRun(pins::close);
     return Payload.ofSource(
-        entry.block.getByteCount(),
+        entry.block().getByteCount(),
         output -> {
           try {
-            writeMemory(entry.block.getMemory(), output);
-          } catch (IllegalStateException e) {
-            throw new IOException("A block was evicted while its reply waited", e);
+            writeMemory(entry.block().getMemory(), output);
+          } catch (IllegalStateException | InternalError e) {
+            throw new IOException("A block was evicted or truncated while its reply waited", e);
           } finally {
             isSent.complete(true);
           }

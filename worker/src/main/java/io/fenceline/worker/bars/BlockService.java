@@ -1,5 +1,6 @@
 package io.fenceline.worker.bars;
 
+import io.fenceline.worker.WorkerOptions;
 import io.fenceline.cluster.NodeContext;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
@@ -22,7 +23,6 @@ import io.fenceline.worker.input.SegmentCache;
 import io.fenceline.worker.memory.MemoryPool;
 import io.fenceline.worker.memory.WorkerMemory;
 import io.fenceline.worker.task.CorePool;
-import java.time.Duration;
 import java.util.EnumMap;
 import java.util.EnumSet;
 import java.util.List;
@@ -42,8 +42,6 @@ public final class BlockService implements AutoCloseable {
   /** A scan holds its blocks twice while it builds them. */
   private static final long HEAP_BYTES_PER_SCAN_THREAD = 112 << 20;
 
-  private static final Duration DISK_WRITE_DELAY = Duration.ofSeconds(2);
-
   private final PlanCache plans;
   private final FragmentCache fragments;
   private final SegmentCache segments;
@@ -62,7 +60,8 @@ public final class BlockService implements AutoCloseable {
       PlanCache plans,
       InputServices inputs,
       WorkerMemory memory,
-      int slotCount) {
+      WorkerOptions options) {
+    int slotCount = options.slotCount();
     this.plans = plans;
     segments = inputs.segments();
     fragments = new FragmentCache(plans);
@@ -76,12 +75,13 @@ public final class BlockService implements AutoCloseable {
             () -> memory.getPool().getByteCount(MemoryPool.Use.LIVE) > 0);
 
     blockByteLimit = memory.getBlockByteLimit();
-    cache = new BlockCache(blockByteLimit, memory.getDiskCache(), DISK_WRITE_DELAY);
+    cache = new BlockCache(memory.getHostCache(), options.hostWorkerCount(), blockByteLimit);
     owners =
         new BlockOwners(
             context.getNodeId(),
             context.getTransport(),
-            () -> context.getNodeDirectory().getNodes(NodeRole.WORKER));
+            () -> context.getNodeDirectory().getNodes(NodeRole.WORKER),
+            worker -> memory.getHostCache().isSharedWith(worker.incarnation()));
     Runtime runtime = Runtime.getRuntime();
     int threadCount =
         Math.clamp(
@@ -105,7 +105,7 @@ public final class BlockService implements AutoCloseable {
     fetchedBlockCount = context.getMetrics().getCounter("fetched_bar_block_count");
     locator = new BlockLocator(cache, owners, cores, slotCount, fetchedBlockCount);
     columns = new ColumnPool(this, inputs.manifests(), slotCount, context.getMetrics());
-    context.getMetrics().registerGauge("bar_cache_bytes", cache.getMemory()::getByteCount);
+    context.getMetrics().registerGauge("bar_cache_bytes", cache.getMemory()::getPrivateByteCount);
     context.getMetrics().registerGauge("pinned_block_bytes", cache.getMemory()::getPinnedByteCount);
     context.getRouter().register(GetBlocks.class, this::serveBlocks);
     context.getRouter().register(DropBarCache.class, _ -> dropCache());
@@ -175,7 +175,6 @@ public final class BlockService implements AutoCloseable {
   public void close() {
     scanPools.values().forEach(ScanPool::close);
     columns.close();
-    cache.close();
   }
 
   private long getScanProgressCount() {
@@ -189,8 +188,15 @@ public final class BlockService implements AutoCloseable {
     try (Pins pins = openPins()) {
       List<Entry> entries = cache.findBlocks(request.blockIds(), pins);
       entries = entries.isEmpty() ? pollLocalBlocks(request, pins) : entries;
+      if (!entries.isEmpty()
+          && request.sharesCache()
+          && entries.stream().allMatch(BlockMemory.SharedEntry.class::isInstance)) {
+        return Reply.SHARED;
+      }
       if (!entries.isEmpty() && request.bucket().count() > 1) {
-        return new Reply(locator.sliceBlocks(entries, request.bucket()), 0);
+        var reply = new Reply(locator.sliceBlocks(entries, request.bucket()), 0);
+        pins.verifyBlocks();
+        return reply;
       }
       if (!entries.isEmpty() || definition == null) {
         return BlockReplies.createReply(entries, cache.getMemory());

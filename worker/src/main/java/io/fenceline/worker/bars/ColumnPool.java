@@ -100,7 +100,7 @@ final class ColumnPool implements AutoCloseable {
       Column column, BlockRecipe.ColumnBlock recipe, BlockPriority priority) {
     Plan plan = column.fragment().plan();
     long asOfTime = plan.getSchedule().getAsOfTime(recipe.range().lastWindow());
-    try (var fetcher =
+    var fetcher =
         new BlockFetcher(
             service,
             recipe.key(),
@@ -108,7 +108,8 @@ final class ColumnPool implements AutoCloseable {
             MemoryPool.Use.COLUMN,
             Long.MAX_VALUE,
             Futures::await,
-            progressCount::add)) {
+            progressCount::add);
+    try {
       BarSource source =
           new FragmentLoader(
                   fetcher,
@@ -118,6 +119,11 @@ final class ColumnPool implements AutoCloseable {
       BarBlock block = fetcher.computeColumnBlock(column, recipe.range(), source);
       computedBlockCount.increment();
       return block;
+    } catch (RuntimeException | Error e) {
+      fetcher.closeAfterFailure();
+      throw e;
+    } finally {
+      fetcher.close();
     }
   }
 

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param failedOwnerCount the owners that the caller has already given up on
  * @param isFirstContact whether no earlier call from the caller to this owner has ended
  * @param isBackground whether a long run needs the blocks
+ * @param sharesCache whether the caller can map the blocks from the owner's host cache
  */
 record GetBlocks(
     List<ContentHash> blockIds,
@@ -28,7 +29,8 @@ record GetBlocks(
     @Nullable Definition definition,
     int failedOwnerCount,
     boolean isFirstContact,
-    boolean isBackground)
+    boolean isBackground,
+    boolean sharesCache)
     implements Request<GetBlocks.Reply> {
   static final Duration POLL_WAIT = Duration.ofSeconds(1);
 
@@ -40,10 +42,14 @@ record GetBlocks(
 
   /**
    * The blocks, or if their computation is unfinished, a count that grows while the owner works.
+   *
+   * @param isShared whether the blocks are ready in the caller's host cache, and so are not sent
    */
-  record Reply(List<Payload> blocks, List<Long> checksums, long progressCount) {
+  record Reply(List<Payload> blocks, List<Long> checksums, long progressCount, boolean isShared) {
+    static final Reply SHARED = new Reply(List.of(), List.of(), 0, true);
+
     Reply(List<Payload> blocks, long progressCount) {
-      this(blocks, computeChecksums(blocks), progressCount);
+      this(blocks, computeChecksums(blocks), progressCount, false);
     }
 
     List<Payload> getVerifiedBlocks() {

@@ -6,7 +6,7 @@ import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Futures;
 import io.fenceline.core.segment.MappedCopy;
-import io.fenceline.worker.memory.DiskCache;
+import io.fenceline.worker.memory.CacheKey;
 import java.lang.foreign.Arena;
 import java.lang.foreign.ValueLayout;
 import java.time.Duration;
@@ -23,7 +23,7 @@ final class NativeCopies {
 
   private final long maxByteCount;
   private final Duration maxWait;
-  private final Cache<DiskCache.Key, MappedCopy> copies;
+  private final Cache<CacheKey, MappedCopy> copies;
   private final AtomicLong byteCount = new AtomicLong();
 
   NativeCopies(long maxByteCount, Duration maxWait) {
@@ -33,21 +33,21 @@ final class NativeCopies {
         Caffeine.newBuilder()
             .executor(Runnable::run)
             .maximumWeight(maxByteCount / 2)
-            .weigher((DiskCache.Key _, MappedCopy copy) -> (int) copy.getMemory().byteSize())
+            .weigher((CacheKey _, MappedCopy copy) -> (int) copy.getMemory().byteSize())
             .build();
   }
 
-  Optional<MappedCopy> findCopy(DiskCache.Key key) {
+  Optional<MappedCopy> findCopy(CacheKey key) {
     return Optional.ofNullable(copies.getIfPresent(key));
   }
 
-  void removeCopy(DiskCache.Key key) {
+  void removeCopy(CacheKey key) {
     copies.invalidate(key);
   }
 
   /** Waits for room, and throws {@code DISK_FULL} if readers leave none. */
   @SuppressWarnings("restricted")
-  MappedCopy addCopy(DiskCache.Key key, byte[] bytes) {
+  MappedCopy addCopy(CacheKey key, byte[] bytes) {
     int length = bytes.length;
     reserveBytes(length, System.nanoTime() + maxWait.toNanos());
     Arena arena = Arena.ofAuto();

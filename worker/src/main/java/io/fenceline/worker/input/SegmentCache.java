@@ -2,12 +2,12 @@ package io.fenceline.worker.input;
 
 import static java.util.Objects.requireNonNull;
 
+import io.fenceline.worker.memory.HostCache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.fenceline.core.BlobRef;
 import io.fenceline.core.ByteRange;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.Futures;
-import io.fenceline.core.segment.MappedCopy;
 import io.fenceline.core.segment.Segment;
 import io.fenceline.core.segment.SegmentIndex;
 import io.fenceline.core.segment.SegmentLoader;
@@ -30,8 +30,8 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps verified copies of segments: small ones on the heap, and large ones or their parts in the
- * disk cache.
+ * Keeps verified copies of segments: small ones on the heap, and large ones or their parts in
+ * mapped files.
  *
  * <p>Concurrent requests share one download. A copy that fails {@link Segment#verifyReads} is
  * downloaded again. Thread-safe.
@@ -59,11 +59,12 @@ public final class SegmentCache implements SegmentLoader {
   public SegmentCache(
       Function<BlobRef, byte[]> blobReader,
       RangeReader rangeReader,
+      HostCache host,
       DiskCache disk,
       long heapByteLimit) {
     this.blobReader = blobReader;
     this.rangeReader = rangeReader;
-    files = new SegmentFiles(disk, this::downloadContent);
+    files = new SegmentFiles(host, disk, this::downloadContent);
     heapSegments =
         new SingleFlightCache<>(
             Caffeine.newBuilder()
@@ -122,12 +123,9 @@ public final class SegmentCache implements SegmentLoader {
           .getValue(blob)
           .thenApply(memory -> FlowSegments.openSegment(memory, segment, () -> {}));
     }
-    var content = new Content(blob, null);
     return files
-        .getMapping(content)
-        .thenApply(copy ->
-            FlowSegments.openSegment(
-                copy.getMemory(), segment, () -> files.verifyCopy(content, copy)));
+        .getMapping(new Content(blob, null))
+        .thenApply(copy -> FlowSegments.openSegment(copy.memory(), segment, copy.verifier()));
   }
 
   public long getDownloadCount() {
@@ -154,20 +152,17 @@ public final class SegmentCache implements SegmentLoader {
 
   private CompletableFuture<Segment> loadParts(
       SegmentRef segment, SegmentIndex index, SegmentUsage usage) {
-    Map<SegmentIndex.Part, CompletableFuture<MappedCopy>> copies = new HashMap<>();
+    Map<SegmentIndex.Part, CompletableFuture<SegmentFiles.Copy>> copies = new HashMap<>();
     LongPredicate readsTimes = maxDelay -> usage.readsTimes(segment.statistics(), maxDelay);
     for (SegmentIndex.Part part :
         index.listParts(usage.columnNames(), usage.readsIds(), readsTimes)) {
       copies.put(part, files.getMapping(new Content(segment.blob(), part)));
     }
-    Runnable verifier =
-        () ->
-            copies.forEach((part, copy) ->
-                files.verifyCopy(new Content(segment.blob(), part), copy.resultNow()));
+    Runnable verifier = () -> copies.values().forEach(copy -> copy.resultNow().verifier().run());
     return CompletableFuture.allOf(copies.values().toArray(CompletableFuture<?>[]::new))
         .thenApply(_ -> {
           Map<SegmentIndex.Part, MemorySegment> contents = new HashMap<>();
-          copies.forEach((part, copy) -> contents.put(part, copy.resultNow().getMemory()));
+          copies.forEach((part, copy) -> contents.put(part, copy.resultNow().memory()));
           return index.openParts(contents, segment.statistics(), verifier);
         });
   }

@@ -1,5 +1,9 @@
 package io.fenceline.worker.input;
 
+import io.fenceline.worker.memory.CacheKey;
+import io.fenceline.worker.memory.HostCache;
+import io.fenceline.worker.memory.HostFile;
+import io.fenceline.core.ErrorCode;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.fenceline.core.BlobRef;
 import io.fenceline.core.ContentHash;
@@ -18,8 +22,8 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Maps large segments, or their parts, from the disk cache, and downloads those that it lacks. The
- * garbage collector unmaps a file once neither the cache nor a task refers to it. Thread-safe.
+ * Maps large segments, or their parts, from the host's cache or else from the disk's, and
+ * downloads those that both lack. The garbage collector unmaps a file once neither a cache nor a task refers to it. Thread-safe.
  */
 final class SegmentFiles {
   private static final int MAX_DOWNLOAD_BYTE_COUNT =
@@ -27,79 +31,115 @@ final class SegmentFiles {
 
   /** What one file holds: a part of a segment, or all of it if {@code part} is null. */
   record Content(BlobRef blob, SegmentIndex.@Nullable Part part) {
-    DiskCache.Key createKey() {
-      return new DiskCache.Key(
-          DiskCache.Kind.SEGMENT,
+    CacheKey createKey() {
+      return new CacheKey(
+          CacheKey.Kind.SEGMENT,
           part == null
               ? blob.contentHash()
               : ContentHash.of(blob.contentHash() + " " + part.number()));
     }
   }
 
+  /** {@code verifier} throws if the bytes are damaged, and then the next load downloads them. */
+  record Copy(MemorySegment memory, Runnable verifier) {}
+
   /** Leaves half of the JVM's limit on direct memory, which is the heap size, to connections. */
   private final NativeCopies nativeCopies =
       new NativeCopies(Runtime.getRuntime().maxMemory() / 2, Duration.ofSeconds(5));
 
+  private final HostCache host;
   private final DiskCache disk;
   private final Function<Content, byte[]> downloader;
   private final Semaphore downloadBudget = new Semaphore(MAX_DOWNLOAD_BYTE_COUNT, true);
 
-  /** Keeps nothing, so that the disk cache's eviction frees a mapping. */
-  private final SingleFlightCache<Content, MappedCopy> loads =
+  /** Keeps nothing, so that a cache's eviction frees a mapping. */
+  private final SingleFlightCache<Content, Copy> loads =
       new SingleFlightCache<>(
           Caffeine.newBuilder().executor(Runnable::run).maximumSize(0).build(), this::loadFile);
 
-  SegmentFiles(DiskCache disk, Function<Content, byte[]> downloader) {
+  SegmentFiles(HostCache host, DiskCache disk, Function<Content, byte[]> downloader) {
+    this.host = host;
     this.disk = disk;
     this.downloader = downloader;
   }
 
   boolean hasFile(Content content) {
-    return disk.findFile(content.createKey()).isPresent();
+    CacheKey key = content.createKey();
+    return host.containsFile(key) || disk.findFile(key).isPresent();
   }
 
   /** Never blocks. */
-  CompletableFuture<MappedCopy> getMapping(Content content) {
-    return disk.findFile(content.createKey())
-        .flatMap(CachedFile::findMapping)
-        .or(() -> nativeCopies.findCopy(content.createKey()))
+  CompletableFuture<Copy> getMapping(Content content) {
+    CacheKey key = content.createKey();
+    return Optional.ofNullable(host.findMappedFile(key))
+        .map(SegmentFiles::wrapHostFile)
+        .or(() ->
+            disk.findFile(key)
+                .flatMap(CachedFile::findMapping)
+                .or(() -> nativeCopies.findCopy(key))
+                .map(copy -> wrapOwnCopy(key, copy)))
         .map(CompletableFuture::completedFuture)
         .orElseGet(() -> loads.getValue(content));
   }
 
-  /** Throws if {@code copy} is damaged, and then the next load downloads it again. */
-  void verifyCopy(Content content, MappedCopy copy) {
-    try {
-      copy.verifyContent();
-    } catch (FencelineException e) {
-      nativeCopies.removeCopy(content.createKey());
-      disk.findFile(content.createKey()).ifPresent(file -> disk.discardFile(file, e));
-      throw e;
-    }
+  private static Copy wrapHostFile(HostFile file) {
+    return new Copy(
+        file.getMemory(),
+        () -> {
+          if (!file.isIntact()) {
+            throw new FencelineException(
+                ErrorCode.BLOB_UNAVAILABLE, "Another process has changed a shared segment");
+          }
+        });
   }
 
-  private MappedCopy loadFile(Content content) {
-    return disk.findFile(content.createKey())
-        .flatMap(this::mapFile)
+  private Copy wrapOwnCopy(CacheKey key, MappedCopy copy) {
+    return new Copy(
+        copy.getMemory(),
+        () -> {
+          try {
+            copy.verifyContent();
+          } catch (FencelineException e) {
+            nativeCopies.removeCopy(key);
+            disk.findFile(key).ifPresent(file -> disk.discardFile(file, e));
+            throw e;
+          }
+        });
+  }
+
+  private Copy loadFile(Content content) {
+    CacheKey key = content.createKey();
+    return Optional.ofNullable(host.findFile(key))
+        .map(SegmentFiles::wrapHostFile)
+        .or(() -> disk.findFile(key).flatMap(this::mapFile).map(copy -> wrapOwnCopy(key, copy)))
         .orElseGet(() -> downloadFile(content));
   }
 
-  private MappedCopy downloadFile(Content content) {
+  private Copy downloadFile(Content content) {
     int byteCount = content.part == null ? content.blob.byteCount() : content.part.getByteCount();
     int permitCount = Math.clamp(byteCount, MAX_DOWNLOAD_BYTE_COUNT / 32, MAX_DOWNLOAD_BYTE_COUNT);
     downloadBudget.acquireUninterruptibly(permitCount);
     try {
-      return saveBytes(content, downloader.apply(content));
+      // Another worker may have downloaded it during the wait.
+      HostFile file = host.findFile(content.createKey());
+      return file == null
+          ? saveBytes(content.createKey(), downloader.apply(content))
+          : wrapHostFile(file);
     } finally {
       downloadBudget.release(permitCount);
     }
   }
 
-  private MappedCopy saveBytes(Content content, byte[] bytes) {
+  private Copy saveBytes(CacheKey key, byte[] bytes) {
     MemorySegment memory = MemorySegment.ofArray(bytes);
-    return disk.writeFile(content.createKey(), memory, MappedCopy.computeChecksum(memory))
-        .flatMap(this::mapFile)
-        .orElseGet(() -> nativeCopies.addCopy(content.createKey(), bytes));
+    HostFile file = host.writeFile(key, memory, 1);
+    return file != null
+        ? wrapHostFile(file)
+        : wrapOwnCopy(
+            key,
+            disk.writeFile(key, memory, MappedCopy.computeChecksum(memory))
+                .flatMap(this::mapFile)
+                .orElseGet(() -> nativeCopies.addCopy(key, bytes)));
   }
 
   private Optional<MappedCopy> mapFile(CachedFile file) {

@@ -11,7 +11,6 @@ import io.fenceline.core.segment.ScratchMemory;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
-import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -27,26 +26,26 @@ import org.jspecify.annotations.Nullable;
 /** A file of a {@link DiskCache}. Its name holds its key, size and checksum. Thread-safe. */
 public final class CachedFile {
   private static final Pattern NAME =
-      Pattern.compile("([0-9a-f]+)-(SEGMENT|BLOCK)-([0-9a-f]{64})-([0-9]{1,10})-([0-9]{1,10})");
+      Pattern.compile("([0-9a-f]+)-SEGMENT-([0-9a-f]{64})-([0-9]{1,10})-([0-9]{1,10})");
 
   // Stand for the modification time. The mapping of a deleted file stays valid.
   private static final long TRUNCATED = Long.MIN_VALUE;
   private static final long DELETED = Long.MIN_VALUE / 2;
 
   private final Path path;
-  private final DiskCache.Key key;
+  private final CacheKey key;
   private final long byteCount;
   private final long checksum;
   private volatile @Nullable MappedCopy mapping;
   private volatile boolean isOwnWrite;
 
-  CachedFile(Path directory, String scope, DiskCache.Key key, long byteCount, long checksum) {
+  CachedFile(Path directory, String scope, CacheKey key, long byteCount, long checksum) {
     this.key = key;
     this.byteCount = byteCount;
     this.checksum = checksum;
     path =
         directory.resolve(
-            scope + "-" + key.kind() + "-" + key.id() + "-" + byteCount + "-" + checksum);
+            scope + "-" + key.getFileName() + "-" + byteCount + "-" + checksum);
   }
 
   /** Returns empty unless {@code path} is the name of a complete file of {@code scope}. */
@@ -59,18 +58,13 @@ public final class CachedFile {
         new CachedFile(
             path.resolveSibling(""),
             scope,
-            new DiskCache.Key(
-                DiskCache.Kind.valueOf(name.group(2)), ContentHash.parse(name.group(3))),
-            Long.parseLong(name.group(4)),
-            Long.parseLong(name.group(5))));
+            new CacheKey(CacheKey.Kind.SEGMENT, ContentHash.parse(name.group(2))),
+            Long.parseLong(name.group(3)),
+            Long.parseLong(name.group(4))));
   }
 
   public long getByteCount() {
     return byteCount;
-  }
-
-  public long getChecksum() {
-    return checksum;
   }
 
   /** Returns the file's mapping if it has one that needs no new check before it is read. */
@@ -99,22 +93,7 @@ public final class CachedFile {
     return mapping;
   }
 
-  /** Fills {@code target}, which has the file's size, and verifies it. */
-  public void readContent(MemorySegment target) throws IOException {
-    ByteBuffer buffer = target.asByteBuffer();
-    try (FileChannel channel = FileChannel.open(path)) {
-      while (buffer.hasRemaining()) {
-        if (channel.read(buffer) < 0) {
-          throw new IOException("%s is truncated".formatted(path));
-        }
-      }
-    }
-    if (MappedCopy.computeChecksum(target) != checksum) {
-      throw new IOException("%s differs from its checksum".formatted(path));
-    }
-  }
-
-  DiskCache.Key getKey() {
+  CacheKey getKey() {
     return key;
   }
 

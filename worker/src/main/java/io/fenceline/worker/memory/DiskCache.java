@@ -21,7 +21,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A worker's copies of segments and blocks, in files that outlive the process. Nothing is synced,
+ * A worker's copies of the segments for which the {@link HostCache} has no room, in files that outlive the process. Nothing is synced,
  * because each file is verified when it is read. The cache shrinks as the disk fills. Thread-safe.
  */
 public final class DiskCache {
@@ -30,17 +30,7 @@ public final class DiskCache {
   /** Linux allows a process 65,530 mappings by default. */
   private static final int MAX_SEGMENT_COUNT = 30_000;
 
-  private static final int MAX_BLOCK_COUNT = 200_000;
   private static final long MIN_COLLECTED_BYTE_COUNT = 256 << 20;
-
-  /** What a file holds. */
-  public enum Kind {
-    SEGMENT,
-    BLOCK
-  }
-
-  /** Identifies content that never changes. */
-  public record Key(Kind kind, ContentHash id) {}
 
   /**
    * The size of a cache.
@@ -60,8 +50,8 @@ public final class DiskCache {
   private final String scope;
   private final Limit limit;
   private final Supplier<DiskSpace> spaceMeter;
-  private final Cache<Key, CachedFile> files;
-  private final Policy.Eviction<Key, CachedFile> eviction;
+  private final Cache<CacheKey, CachedFile> files;
+  private final Policy.Eviction<CacheKey, CachedFile> eviction;
   private final AtomicLong byteCount = new AtomicLong();
   private final AtomicLong uncollectedByteCount = new AtomicLong();
 
@@ -78,7 +68,7 @@ public final class DiskCache {
             .executor(Runnable::run)
             .maximumWeight(limit.maxByteCount())
             .weigher(this::computeWeight)
-            .<Key, CachedFile>removalListener(
+            .<CacheKey, CachedFile>removalListener(
                 (_, file, cause) -> deleteFile(requireNonNull(file), cause))
             .build();
     eviction = files.policy().eviction().orElseThrow();
@@ -90,12 +80,12 @@ public final class DiskCache {
     adjustLimit();
   }
 
-  public Optional<CachedFile> findFile(Key key) {
+  public Optional<CachedFile> findFile(CacheKey key) {
     return Optional.ofNullable(files.getIfPresent(key));
   }
 
   /** Returns empty if the disk has no room for {@code content}, or fails. */
-  public Optional<CachedFile> writeFile(Key key, MemorySegment content, long checksum) {
+  public Optional<CachedFile> writeFile(CacheKey key, MemorySegment content, long checksum) {
     if (content.byteSize() > adjustLimit()) {
       return Optional.empty();
     }
@@ -117,10 +107,6 @@ public final class DiskCache {
     }
   }
 
-  public void removeFiles(Kind kind) {
-    files.asMap().keySet().removeIf(key -> key.kind() == kind);
-  }
-
   public long getByteCount() {
     return byteCount.get();
   }
@@ -140,9 +126,8 @@ public final class DiskCache {
     return maxByteCount;
   }
 
-  private int computeWeight(Key key, CachedFile file) {
-    int maxCount = key.kind() == Kind.SEGMENT ? MAX_SEGMENT_COUNT : MAX_BLOCK_COUNT;
-    long minWeight = Math.min(limit.maxByteCount(), eviction.getMaximum()) / maxCount;
+  private int computeWeight(CacheKey key, CachedFile file) {
+    long minWeight = Math.min(limit.maxByteCount(), eviction.getMaximum()) / MAX_SEGMENT_COUNT;
     return Math.clamp(Math.max(file.getByteCount(), minWeight), 1, Integer.MAX_VALUE);
   }
 

@@ -16,12 +16,14 @@ public final class WorkerMemory implements AutoCloseable {
   /** The rest is for small segments, transfers, staged parts, reusable rows and the collector. */
   private static final int POOL_HEAP_PERCENT = 60;
 
-  private static final Duration DISK_CHECK_INTERVAL = Duration.ofMillis(500);
+  private static final Duration CACHE_CHECK_INTERVAL = Duration.ofMillis(500);
   private static final Duration ROW_CHECK_INTERVAL = Duration.ofMillis(200);
 
   private final MemoryPool pool =
       new MemoryPool(Runtime.getRuntime().maxMemory() * POOL_HEAP_PERCENT / 100);
   private final long blockByteLimit;
+  private final HostCache hostCache;
+  private final PeriodicTask hostChecks;
   private final DiskCache diskCache;
   private final PeriodicTask diskChecks;
   private final PeriodicTask rowChecks;
@@ -35,6 +37,18 @@ public final class WorkerMemory implements AutoCloseable {
             .getCredentials()
             .secret()
             .signMessage("cache " + WorkerMemory.class.getPackage().getImplementationVersion());
+    Path hostPath = options.hostCacheDirectory();
+    hostCache =
+        new HostCache(
+            new HostCache.Settings(
+                hostPath,
+                options.getHostCacheByteCount(),
+                context.getNodeInfo().incarnation(),
+                () -> HostDirectory.measureSpace(hostPath),
+                System::currentTimeMillis));
+    hostChecks =
+        PeriodicTask.startOnPlatformThread(
+            "host-cache", CACHE_CHECK_INTERVAL, hostCache::maintainFiles);
     diskCache =
         new DiskCache(
             directory.resolve("cache"),
@@ -43,13 +57,14 @@ public final class WorkerMemory implements AutoCloseable {
             () -> DiskSpace.measure(directory));
     diskChecks =
         PeriodicTask.startOnPlatformThread(
-            "disk-cache", DISK_CHECK_INTERVAL, diskCache::adjustLimit);
+            "disk-cache", CACHE_CHECK_INTERVAL, diskCache::adjustLimit);
     rowChecks =
         PeriodicTask.startOnPlatformThread(
             "row-pool",
             ROW_CHECK_INTERVAL,
             () -> RowPool.SHARED.setSpareByteCount(pool.getFreeByteCount() / 2));
     NodeMetrics metrics = context.getMetrics();
+    metrics.registerGauge("host_cache_bytes", hostCache::getByteCount);
     metrics.registerGauge("disk_cache_bytes", diskCache::getByteCount);
     metrics.registerGauge("memory_wait_millis", pool::getWaitMillis);
     for (MemoryPool.Use use : MemoryPool.Use.values()) {
@@ -63,9 +78,13 @@ public final class WorkerMemory implements AutoCloseable {
     return pool;
   }
 
-  /** Returns the native memory for cached blocks. */
+  /** Returns the worker's share of the host's memory for blocks. */
   public long getBlockByteLimit() {
     return blockByteLimit;
+  }
+
+  public HostCache getHostCache() {
+    return hostCache;
   }
 
   public DiskCache getDiskCache() {
@@ -74,6 +93,8 @@ public final class WorkerMemory implements AutoCloseable {
 
   @Override
   public void close() {
+    hostChecks.close();
+    hostCache.close();
     diskChecks.close();
     rowChecks.close();
   }

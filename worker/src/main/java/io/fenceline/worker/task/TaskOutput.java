@@ -32,6 +32,7 @@ public final class TaskOutput {
   private final long lastWindow;
   private ResultBlobWriter writer = new ResultBlobWriter();
   private @Nullable InputState liveInputs;
+  private Runnable inputVerifier = () -> {};
   private long nextWindow;
 
   /** The windows before this one only bring the states up to date. */
@@ -82,6 +83,15 @@ public final class TaskOutput {
       writePart(false);
       liveInputs = inputs;
     }
+  }
+
+  /**
+   * Runs {@code verifier} before each part is staged, and a last time when it is replaced. If it
+   * throws, the attempt ends and the windows that are not staged are discarded.
+   */
+  public void setInputVerifier(Runnable verifier) {
+    runWrite(inputVerifier);
+    inputVerifier = verifier;
   }
 
   public void appendWindow(WindowResult result) {
@@ -140,6 +150,7 @@ public final class TaskOutput {
 
   private void writePart(boolean mustCommit) {
     runWrite(() -> {
+      inputVerifier.run();
       stagePart();
       if (mustCommit || isCommitDue()) {
         attempt.commitParts();

@@ -3,6 +3,10 @@ package io.fenceline.worker.bars;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.fenceline.worker.memory.TestHostCaches;
+import io.fenceline.worker.memory.HostCache;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.Futures;
@@ -12,7 +16,6 @@ import io.fenceline.engine.bars.block.BarBlock;
 import io.fenceline.engine.bars.block.ColumnBuilder;
 import io.fenceline.worker.bars.BlockMemory.Entry;
 import io.fenceline.worker.bars.BlockMemory.Pins;
-import io.fenceline.worker.memory.DiskCache;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
@@ -35,21 +38,22 @@ class BlockCacheTest {
   private static final int BLOCK_WEIGHT = 16 << 10;
 
   @TempDir Path directory;
+  private final HostCache noHost = TestHostCaches.openUnavailableCache();
   private final BlockMemory memory =
-      new BlockMemory(2 * BLOCK_WEIGHT, Duration.ZERO, Runnable::run);
+      new BlockMemory(noHost, 1, 2 * BLOCK_WEIGHT, Duration.ZERO, Runnable::run);
   private final AtomicInteger computationCount = new AtomicInteger();
 
   @Test
   void keepsCostlyBlockOverNewerCheapOnesUntilItHasAged() {
-    addUnpinnedBlock(0, 1_000);
+    addUnpinnedBlock(0, 10 * Times.SECOND);
     for (int value = 1; value <= 5; value++) {
-      addUnpinnedBlock(value, 100);
+      addUnpinnedBlock(value, Times.SECOND);
     }
     assertThat(isInMemory(0)).isTrue();
     assertThat(isInMemory(4)).isFalse();
 
     for (int value = 6; value < 40; value++) {
-      addUnpinnedBlock(value, 100);
+      addUnpinnedBlock(value, Times.SECOND);
     }
     assertThat(isInMemory(0)).isFalse();
   }
@@ -57,12 +61,12 @@ class BlockCacheTest {
   @Test
   void newBlockWaitsWhileManyEvictedOnesAreNotFreed() {
     var releases = new ConcurrentLinkedQueue<Runnable>();
-    var slowMemory = new BlockMemory(BLOCK_WEIGHT, Duration.ofHours(1), releases::add);
+    var slowMemory = new BlockMemory(noHost, 1, BLOCK_WEIGHT, Duration.ofHours(1), releases::add);
     IntConsumer adder =
         value -> {
           try (Pins pins = slowMemory.openPins()) {
             slowMemory.addBlock(
-                ContentHash.of("block " + value), 1, 1, _ -> createBlock(value).getMemory(), pins);
+                ContentHash.of("block " + value), createBlock(value).getMemory(), 1, pins);
           }
         };
     adder.accept(0);
@@ -82,9 +86,9 @@ class BlockCacheTest {
   @Test
   void pinnedBlockOutlivesEvictionAndClearButNotItsPins() {
     Pins pins = memory.openPins();
-    MemorySegment content = addBlock(0, 1, pins).block.getMemory();
+    MemorySegment content = addBlock(0, 1, pins).block().getMemory();
     for (int value = 1; value <= 5; value++) {
-      addUnpinnedBlock(value, 100);
+      addUnpinnedBlock(value, Times.SECOND);
     }
     memory.clear();
     assertThat(content.mismatch(createBlock(0).getMemory())).isEqualTo(-1);
@@ -92,7 +96,7 @@ class BlockCacheTest {
     pins.close();
 
     assertThat(content.scope().isAlive()).isFalse();
-    assertThat(memory.getByteCount()).isZero();
+    assertThat(memory.getPrivateByteCount()).isZero();
   }
 
   @Test
@@ -105,49 +109,45 @@ class BlockCacheTest {
     assertThatThrownBy(() -> addBlock(3, 1, pins))
         .hasFieldOrPropertyWithValue("errorCode", ErrorCode.OVERLOADED);
     pins.close();
-    assertThat(memory.getByteCount()).isEqualTo(2 * BLOCK_WEIGHT);
+    assertThat(memory.getPrivateByteCount()).isEqualTo(2 * BLOCK_WEIGHT);
   }
 
   @Test
-  void readsBlockFromDiskAfterRestartUnlessItIsDamaged() throws IOException {
-    checkBlockOfNewProcess(true);
-    checkBlockOfNewProcess(false);
+  @EnabledOnOs(OS.LINUX)
+  void readsBlockOfAnotherProcessUnlessItIsDamaged() throws IOException {
+    readBlockInNewProcess();
+    Pins pins = readBlockInNewProcess();
+    pins.verifyBlocks();
     assertThat(computationCount).hasValue(1);
 
-    Path file = directory.toFile().listFiles()[0].toPath();
+    Path file = directory.resolve("cache/BLOCK-" + createId(7));
     byte[] bytes = Files.readAllBytes(file);
-    bytes[bytes.length - 1] ^= 1;
+    bytes[bytes.length / 2] ^= 1;
     Files.write(file, bytes);
 
-    checkBlockOfNewProcess(true);
+    assertThatThrownBy(pins::verifyBlocks)
+        .hasFieldOrPropertyWithValue("errorCode", ErrorCode.BLOB_UNAVAILABLE);
+    readBlockInNewProcess();
     assertThat(computationCount).hasValue(2);
   }
 
-  private void checkBlockOfNewProcess(boolean expectsWrite) {
-    var disk =
-        new DiskCache(
-            directory,
-            ContentHash.ZERO,
-            new DiskCache.Limit(1 << 20, 3),
-            () -> new DiskSpace(1L << 40, 1L << 39));
-    try (var cache = new BlockCache(1 << 20, disk, Duration.ZERO);
-        Pins pins = cache.getMemory().openPins()) {
-      Entry entry =
-          cache
-              .getBlocks(
-                  new CountedJob(),
-                  new BlockCache.Origin(false, BlockPriority.BATCH),
-                  pins,
-                  (job, loadPins) ->
-                      cache.addComputedBlocks(
-                          job, job.computeBlocks(BlockPriority.BATCH), loadPins))
-              .getFirst()
-              .join();
-      assertThat(entry.block.getMemory().mismatch(createBlock(7).getMemory())).isEqualTo(-1);
-      while (expectsWrite && disk.getByteCount() == 0) {
-        Futures.sleep(Duration.ofMillis(1));
-      }
-    }
+  private Pins readBlockInNewProcess() {
+    var cache =
+        new BlockCache(TestHostCaches.openCache(directory.resolve("cache"), 1 << 20), 1, 1 << 20);
+    Pins pins = cache.getMemory().openPins();
+    Entry entry =
+        cache
+            .getBlocks(
+                new CountedJob(),
+                new BlockCache.Origin(false, BlockPriority.BATCH),
+                pins,
+                (job, loadPins) ->
+                    cache.addComputedBlocks(job, job.computeBlocks(BlockPriority.BATCH), loadPins))
+            .getFirst()
+            .join();
+    assertThat(entry.block().getMemory().mismatch(createBlock(7).getMemory())).isEqualTo(-1);
+    assertThat(cache.getMemory().getPrivateByteCount()).isZero();
+    return pins;
   }
 
   private void addUnpinnedBlock(int value, long costNanos) {
@@ -157,13 +157,7 @@ class BlockCacheTest {
   }
 
   private Entry addBlock(int value, long costNanos, Pins pins) {
-    byte[] bytes = createBlock(value).getMemory().toArray(ValueLayout.JAVA_BYTE);
-    return memory.addBlock(
-        createId(value),
-        bytes.length,
-        costNanos,
-        arena -> arena.allocateFrom(ValueLayout.JAVA_BYTE, bytes),
-        pins);
+    return memory.addBlock(createId(value), createBlock(value).getMemory(), costNanos, pins);
   }
 
   private boolean isInMemory(int value) {

@@ -38,6 +38,7 @@ class BlockOwnersTest {
   /** The owners that were asked to compute. */
   private final List<Integer> askedRanks = new ArrayList<>();
 
+  private boolean isOnHost;
   private int cachingRank = -1;
   private IntToLongFunction uptimeSeconds = _ -> 0;
   private Duration lookupLatency = Duration.ZERO;
@@ -72,6 +73,15 @@ class BlockOwnersTest {
   }
 
   @Test
+  void asksOnlyTheFirstOwnerOnItsHostAndGetsNoPayload() {
+    isOnHost = true;
+    cachingRank = 1;
+
+    assertThat(fetchBlocks(createOwners(4, _ -> Reply.SHARED))).contains(List.of());
+    assertThat(askedRanks).containsExactly(0);
+  }
+
+  @Test
   void workerThatJoinsOlderOnesOwnsNothingAtFirst() {
     BlockOwners owners = createOwners(4, _ -> new Reply(BLOCKS, 0));
     fetchBlocks(owners);
@@ -86,7 +96,7 @@ class BlockOwnersTest {
     List<Payload> damaged = List.of(Payload.of(new byte[] {1}));
     Reply intact = new Reply(BLOCKS, 0);
     BlockOwners owners =
-        createOwners(4, rank -> rank == 0 ? new Reply(damaged, intact.checksums(), 0) : intact);
+        createOwners(4, rank -> rank == 0 ? new Reply(damaged, intact.checksums(), 0, false) : intact);
 
     assertThat(fetchBlocks(owners)).contains(BLOCKS);
     assertThat(askedRanks).containsExactly(0, 1);
@@ -179,7 +189,7 @@ class BlockOwnersTest {
                     Map.of(
                         "uptime_seconds", uptimeSeconds.applyAsLong(RANKED_WORKERS.indexOf(node)))))
             .toList();
-    return new BlockOwners(RANKED_WORKERS.get(localRank).nodeId(), transport, () -> workers);
+    return new BlockOwners(RANKED_WORKERS.get(localRank).nodeId(), transport, () -> workers, _ -> isOnHost);
   }
 
   private static NodeInfo createWorker(int index) {

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.segment.MappedCopy;
-import io.fenceline.worker.memory.DiskCache;
+import io.fenceline.worker.memory.CacheKey;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
@@ -31,7 +31,7 @@ class NativeCopiesTest {
     assertThat(copies.findCopy(createKey(0))).containsSame(held);
   }
 
-  private static DiskCache.Key createKey(int index) {
-    return new DiskCache.Key(DiskCache.Kind.SEGMENT, ContentHash.of("segment " + index));
+  private static CacheKey createKey(int index) {
+    return new CacheKey(CacheKey.Kind.SEGMENT, ContentHash.of("segment " + index));
   }
 }

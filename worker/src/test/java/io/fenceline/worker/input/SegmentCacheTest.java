@@ -3,6 +3,10 @@ package io.fenceline.worker.input;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.fenceline.worker.memory.TestHostCaches;
+import io.fenceline.worker.memory.HostCache;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import io.fenceline.core.BlobId;
 import io.fenceline.core.BlobRef;
 import io.fenceline.core.ContentHash;
@@ -40,6 +44,8 @@ class SegmentCacheTest {
           ENCODED.statistics());
 
   @TempDir Path directory;
+  @TempDir Path hostRoot;
+  private HostCache host = TestHostCaches.openUnavailableCache();
   private DiskSpace space = new DiskSpace(1L << 40, 1L << 39);
 
   @Test
@@ -99,8 +105,39 @@ class SegmentCacheTest {
     assertThat(directory).isEmptyDirectory();
   }
 
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void workersOfAHostDownloadSegmentOnceAndWriteNothingToTheDisk() {
+    host = TestHostCaches.openCache(hostRoot.resolve("cache"), 64 << 20);
+    readContent(createCache());
+    host = TestHostCaches.openCache(hostRoot.resolve("cache"), 64 << 20);
+    SegmentCache other = createCache();
+
+    assertThat(readContent(other)).isEqualTo(ENCODED.bytes());
+    assertThat(other.getDownloadCount()).isZero();
+    assertThat(directory).isEmptyDirectory();
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void failsReadOfSharedFileThatChangesAndDownloadsSegmentAgain() {
+    directory = hostRoot.resolve("cache");
+    host = TestHostCaches.openCache(directory, 64 << 20);
+    SegmentCache cache = createCache(hostRoot.resolve("disk"));
+
+    assertThatThrownBy(() ->
+            cache.readVerified(loader -> {
+              Segment segment = loader.load(SEGMENT);
+              flipBit();
+              return segment;
+            }))
+        .hasMessageContaining("changed a shared segment");
+
+    assertThat(readContent(cache)).isEqualTo(ENCODED.bytes());
+  }
+
   private Path findFile() {
-    return directory.toFile().listFiles()[0].toPath();
+    return directory.toFile().listFiles((_, name) -> name.contains("SEGMENT"))[0].toPath();
   }
 
   private void flipBit() {
@@ -119,13 +156,18 @@ class SegmentCacheTest {
   }
 
   private SegmentCache createCache() {
+    return createCache(directory);
+  }
+
+  private SegmentCache createCache(Path diskDirectory) {
     var disk =
-        new DiskCache(directory, ContentHash.ZERO, new DiskCache.Limit(64 << 20, 3), () -> space);
+        new DiskCache(diskDirectory, ContentHash.ZERO, new DiskCache.Limit(64 << 20, 3), () -> space);
     return new SegmentCache(
         _ -> ENCODED.bytes().clone(),
         (_, _, _) -> {
           throw new AssertionError();
         },
+        host,
         disk,
         1 << 20);
   }

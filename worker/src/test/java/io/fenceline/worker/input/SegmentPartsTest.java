@@ -3,6 +3,7 @@ package io.fenceline.worker.input;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.fenceline.worker.memory.TestHostCaches;
 import io.fenceline.core.BlobId;
 import io.fenceline.core.BlobRef;
 import io.fenceline.core.ByteRange;
@@ -67,7 +68,7 @@ class SegmentPartsTest {
             ContentHash.ZERO,
             new DiskCache.Limit(1L << 30, 3),
             () -> new DiskSpace(1L << 40, 1L << 39));
-    cache = new SegmentCache(blobs::get, this::readRanges, disk, 1 << 20);
+    cache = new SegmentCache(blobs::get, this::readRanges, TestHostCaches.openUnavailableCache(), disk, 1 << 20);
   }
 
   @Test

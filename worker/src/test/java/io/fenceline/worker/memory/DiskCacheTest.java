@@ -51,7 +51,7 @@ class DiskCacheTest {
     cache.writeFile(createKey(index), MemorySegment.ofArray(new byte[FILE_BYTE_COUNT]), 0);
   }
 
-  private static DiskCache.Key createKey(int index) {
-    return new DiskCache.Key(DiskCache.Kind.BLOCK, ContentHash.of("block " + index));
+  private static CacheKey createKey(int index) {
+    return new CacheKey(CacheKey.Kind.SEGMENT, ContentHash.of("segment " + index));
   }
 }

@@ -84,6 +84,19 @@ class TaskContextTest {
   }
 
   @Test
+  void discardsWindowsWhoseInputsHaveChanged() {
+    var failure = new FencelineException(ErrorCode.BLOB_UNAVAILABLE, "injected");
+    appendWindows(1);
+    task.getOutput().setInputVerifier(() -> { throw failure; });
+
+    task.getOutput().setInputVerifier(() -> {});
+
+    assertCancelled(task.getOutput()::commitWindows);
+    assertThat(attempt.reportedFailure).isSameAs(failure);
+    assertThat(attempt.stagedWindows).isEmpty();
+  }
+
+  @Test
   void boundsUncommittedBytes() {
     appendWindows(2 * TaskOutput.MAX_UNCOMMITTED_BYTE_COUNT / (KEY_COUNT * Double.BYTES));
 

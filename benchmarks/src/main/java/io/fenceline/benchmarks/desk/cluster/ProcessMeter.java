@@ -1,5 +1,6 @@
 package io.fenceline.benchmarks.desk.cluster;
 
+import java.io.File;
 import io.fenceline.node.launcher.LocalCluster;
 import io.fenceline.node.launcher.NodeProcess;
 import io.fenceline.protocol.cluster.NodeRole;
@@ -24,6 +25,7 @@ public final class ProcessMeter {
   private static final int STEAL_INDEX = 7;
 
   private final List<NodeProcess> nodes;
+  private final Path hostCacheDirectory;
   private final long[] startTicks = readHostTicks();
   private long[] lastTicks = startTicks;
   private final Map<Long, Duration> cpuTimesByPid = new HashMap<>();
@@ -32,6 +34,7 @@ public final class ProcessMeter {
 
   public ProcessMeter(LocalCluster cluster) {
     nodes = cluster.listNodes();
+    hostCacheDirectory = cluster.resolveHostCacheDirectory();
     takeSample();
     cpuSecondsByRole.clear();
   }
@@ -70,22 +73,28 @@ public final class ProcessMeter {
 
   /**
    * Describes the host's steal time, and the workers' greatest anonymous memory plus their present
-   * share of mapped files. Reading that share walks their page tables, so call it afterwards.
+   * share of mapped files and their host cache. Reading that share walks their page tables, so call it afterwards.
    */
   public String formatHostUsage() {
     long mappedKibibytes =
         nodes.stream()
             .filter(node -> node.getSpec().role() == NodeRole.WORKER)
             .flatMap(node -> node.findProcess().stream())
-            .mapToLong(process -> readKibibytes(process, "smaps_rollup", "Pss_(File|Shmem):.*"))
+            .mapToLong(process -> readKibibytes(process, "smaps_rollup", "Pss_File:.*"))
             .sum();
     long anonymousKibibytes = peakKibibytesByRole.getOrDefault(NodeRole.WORKER.toString(), 0L);
     return "workers with mappings %.1f GB; steal %.1f%%"
         .formatted(
-            (anonymousKibibytes + mappedKibibytes) * 1024 / 1e9,
+            ((anonymousKibibytes + mappedKibibytes) * 1024 + measureHostCache()) / 1e9,
             100.0
                 * (lastTicks[STEAL_INDEX] - startTicks[STEAL_INDEX])
                 / (LongStream.of(lastTicks).sum() - LongStream.of(startTicks).sum()));
+  }
+
+  /** Counts also the files that no worker maps. */
+  private long measureHostCache() {
+    File[] files = hostCacheDirectory.toFile().listFiles();
+    return files == null ? 0 : Stream.of(files).mapToLong(File::length).sum();
   }
 
   private static long[] readHostTicks() {

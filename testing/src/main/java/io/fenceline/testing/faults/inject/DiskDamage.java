@@ -42,7 +42,7 @@ final class DiskDamage {
   /** Returns false if {@code directory} has no cached block. */
   static boolean damageBlocks(Path directory, SplittableRandom random) throws IOException {
     List<Path> files =
-        listFiles(directory).filter(file -> file.toString().contains("-BLOCK-")).toList();
+        listFiles(directory).filter(file -> file.toString().contains("/BLOCK-")).toList();
     for (Path file : files) {
       FileDamage.FLIPPED_BIT.damageFile(file, random);
     }

@@ -32,7 +32,7 @@ enum FaultKind {
   FLIPPED_BITS,
   TRUNCATED_FILE,
   DELETED_FILE,
-  /** Flips a bit in every block that a worker has on its disk, and restarts it. */
+  /** Flips a bit in every block that the workers share, and restarts only one of them. */
   DAMAGED_BLOCKS,
   OLD_DISK,
   EMPTY_DISK,

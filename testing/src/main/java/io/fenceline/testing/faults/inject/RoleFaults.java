@@ -90,7 +90,8 @@ final class RoleFaults {
       case TRUNCATED_FILE -> damageFiles(node, FileDamage.TRUNCATION);
       case DELETED_FILE -> damageFiles(node, FileDamage.DELETION);
       case DAMAGED_BLOCKS -> {
-        if (!DiskDamage.damageBlocks(node.getDataDirectory(), random.split())) {
+        Path hostCache = cluster.getCluster().getLauncher().resolveHostCacheDirectory();
+        if (!DiskDamage.damageBlocks(hostCache, random.split())) {
           return Optional.empty();
         }
       }
