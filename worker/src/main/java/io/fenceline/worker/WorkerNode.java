@@ -68,11 +68,9 @@ public final class WorkerNode implements AutoCloseable {
 
     memory = new WorkerMemory(context, options);
     memory.getDiskCache().adjustLimit();
-    InputServices inputs =
-        createInputServices(context, memory, SMALL_SEGMENT_BYTE_COUNT);
+    InputServices inputs = createInputServices(context, memory, SMALL_SEGMENT_BYTE_COUNT);
     // Downloads for the feed must not queue behind those of research. They share the caches.
-    InputServices feedInputs =
-        createInputServices(context, memory, SMALL_SEGMENT_BYTE_COUNT / 4);
+    InputServices feedInputs = createInputServices(context, memory, SMALL_SEGMENT_BYTE_COUNT / 4);
     blockService = new BlockService(context, plans, inputs, memory, options);
     var barLoader =
         new BarLoader(blockService, inputs, memory.getBlockByteLimit() / 2 / options.slotCount());
@@ -146,7 +144,12 @@ public final class WorkerNode implements AutoCloseable {
         catalog,
         blobs,
         new ManifestCache(catalog::getManifest),
-        new SegmentCache(flowSegments::readBlob, blobs::readRanges, memory.getHostCache(), memory.getDiskCache(), heapByteLimit),
+        new SegmentCache(
+            flowSegments::readBlob,
+            blobs::readRanges,
+            memory.getHostCache(),
+            memory.getDiskCache(),
+            heapByteLimit),
         flowSegments);
   }
 

@@ -1,8 +1,8 @@
 package io.fenceline.worker;
 
 import io.fenceline.protocol.gate.WorkerCapacity;
-import java.nio.file.Path;
 import io.fenceline.worker.memory.DiskCache;
+import java.nio.file.Path;
 
 /**
  * A worker's settings.
@@ -15,7 +15,12 @@ import io.fenceline.worker.memory.DiskCache;
  * @param hostCacheDirectory the directory of the cache that those workers share
  */
 public record WorkerOptions(
-    int slotCount, WorkerCapacity.Host host, long blockByteCount, long diskByteCount, int hostWorkerCount, Path hostCacheDirectory) {
+    int slotCount,
+    WorkerCapacity.Host host,
+    long blockByteCount,
+    long diskByteCount,
+    int hostWorkerCount,
+    Path hostCacheDirectory) {
   public static final long DEFAULT_DISK_BYTE_COUNT = 16L << 30;
 
   public long getHostCacheByteCount() {

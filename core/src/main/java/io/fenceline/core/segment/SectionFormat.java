@@ -72,9 +72,14 @@ public record SectionFormat(String magic, int version) {
     return offsets;
   }
 
+  public boolean hasMagic(MemorySegment memory) {
+    return memory.byteSize() >= HEADER_BYTES
+        && memory.asSlice(0, 4).mismatch(MemorySegment.ofArray(magic.getBytes(US_ASCII))) < 0;
+  }
+
   private void checkHeader(MemorySegment memory) {
     checkLength(memory, HEADER_BYTES);
-    if (memory.asSlice(0, 4).mismatch(MemorySegment.ofArray(magic.getBytes(US_ASCII))) >= 0) {
+    if (!hasMagic(memory)) {
       throw new FencelineException(
           ErrorCode.CORRUPT_DATA, "The data does not start with the magic '%s'".formatted(magic));
     }

@@ -2,10 +2,6 @@ package io.fenceline.node.config;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.fenceline.worker.memory.HostDirectory;
-import java.util.stream.Stream;
-import java.util.stream.Collectors;
-import java.io.UncheckedIOException;
 import io.fenceline.client.ClientConfig;
 import io.fenceline.core.Codec;
 import io.fenceline.core.DurableFiles;
@@ -19,11 +15,15 @@ import io.fenceline.store.tier.TierSettings;
 import io.fenceline.transport.ClusterSecret;
 import io.fenceline.transport.NodeCredentials;
 import io.fenceline.transport.TlsFiles;
+import io.fenceline.worker.memory.HostDirectory;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.DeserializationFeature;

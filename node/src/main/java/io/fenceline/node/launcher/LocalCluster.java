@@ -1,7 +1,5 @@
 package io.fenceline.node.launcher;
 
-import io.fenceline.worker.memory.HostDirectory;
-import java.nio.file.Path;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Futures;
@@ -15,8 +13,10 @@ import io.fenceline.node.config.Topology;
 import io.fenceline.protocol.cluster.NodeRole;
 import io.fenceline.store.tier.BucketCredentials;
 import io.fenceline.store.tier.TierSettings;
+import io.fenceline.worker.memory.HostDirectory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -3,7 +3,6 @@ package io.fenceline.testing.worker;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import io.fenceline.node.launcher.LocalCluster;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.cluster.CacheApi;
 import io.fenceline.client.http.Empty;
@@ -11,6 +10,7 @@ import io.fenceline.client.runs.Run;
 import io.fenceline.client.runs.RunRequest;
 import io.fenceline.cluster.catalog.CatalogClient;
 import io.fenceline.core.ErrorCode;
+import io.fenceline.node.launcher.LocalCluster;
 import io.fenceline.node.launcher.NodeProcess;
 import io.fenceline.protocol.catalog.CatalogCommand;
 import io.fenceline.protocol.cluster.NodeRole;
@@ -26,7 +26,10 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
-/** The workers' heaps are so small that each task loads its bars in several chunks. Each has another user's name, so they share no files, like workers on different hosts. */
+/**
+ * The workers' heaps are so small that each task loads its bars in several chunks. Each has another
+ * user's name, so they share no files, like workers on different hosts.
+ */
 @Timeout(300)
 class WorkerIT {
   private static final Instant START_TIME = Instant.parse("2024-01-02T00:00:00Z");
@@ -37,9 +40,14 @@ class WorkerIT {
 
   @BeforeAll
   static void startCluster() {
-    cluster = TestCluster.builder().coordinators(1).slots(2).workerHeapMegabytes(128)
-        .extraOptions(node -> new LocalCluster.ExtraOptions(List.of("-Duser.name=" + node.nodeId()), List.of()))
-        .start();
+    cluster =
+        TestCluster.builder()
+            .coordinators(1)
+            .slots(2)
+            .workerHeapMegabytes(128)
+            .extraOptions(node ->
+                new LocalCluster.ExtraOptions(List.of("-Duser.name=" + node.nodeId()), List.of()))
+            .start();
     client = cluster.getClient();
     cluster.runCli("import", "ticks", writeTicks(START_TIME, 120_000, 30)).requireOutput();
   }
@@ -78,6 +86,36 @@ class WorkerIT {
       cluster.listNodes(NodeRole.WORKER).forEach(NodeProcess::kill);
       cluster.startAllNodes();
     }
+  }
+
+  /** The lookback is split into buckets, whose owners hold half of the partitioned blocks. */
+  @Test
+  void bucketsReadTheirPartitionsOfLocalAndRemoteBlocks() {
+    int rowCount = 100_000;
+    var text = new StringBuilder("symbol,event_time,known_time,price\n");
+    for (int row = 1; row <= rowCount; row++) {
+      text.append(
+          "S%d,%2$s,%2$s,%3$d\n".formatted(row % 1_100, START_TIME.plusMillis(36L * row), row));
+    }
+    cluster
+        .runCli("import", "wide", cluster.writeFile("wide.csv", text.toString()))
+        .requireOutput();
+    long oldBlockCount = sumMetric("computed_bar_block_count");
+    long oldColumnCount = sumMetric("computed_column_block_count");
+
+    Run run =
+        runFlow(
+            RunRequest.builder(
+                    "input wide\nbar 1s\nwindow 1h\noutput x = cs_sum(ts_sum(sum(wide.price), 20000, min_count = 1))")
+                .setFrom(START_TIME)
+                .setTo(START_TIME.plusSeconds(3_600)));
+
+    String rows = cluster.runCli("results", "get", run.runId()).requireOutput();
+    assertThat(Double.parseDouble(rows.substring(rows.lastIndexOf(',') + 1)))
+        .isEqualTo(rowCount * (rowCount + 1.0) / 2);
+    assertThat(sumMetric("computed_column_block_count") - oldColumnCount)
+        .isGreaterThanOrEqualTo(16);
+    assertThat(sumMetric("computed_bar_block_count") - oldBlockCount).isLessThan(50);
   }
 
   @Test

@@ -247,7 +247,9 @@ class WorkerMemoryIT {
 
   private static long sumCacheBytes() {
     return cluster.listNodes(NodeRole.WORKER).stream()
-        .mapToLong(worker -> cluster.readMetric(worker, "disk_cache_bytes") + cluster.readMetric(worker, "host_cache_bytes"))
+        .mapToLong(worker ->
+            cluster.readMetric(worker, "disk_cache_bytes")
+                + cluster.readMetric(worker, "host_cache_bytes"))
         .sum();
   }
 }

@@ -27,6 +27,10 @@ record BarJob(FlowDescriptor flow, BarBlockGroup group, Map<BlockPriority, ScanP
         recipe.extent());
   }
 
+  BarJob withAllKeys() {
+    return new BarJob(flow, group.withAllKeys(), scanPools);
+  }
+
   @Override
   public List<ContentHash> listBlockIds() {
     return group.aggregates().stream().map(group::getBlockId).toList();

@@ -168,7 +168,8 @@ public final class BarLoader {
         Plan plan = service.getFragment(key).plan();
         keyCount = Math.max(keyCount, Long.highestOneBit(2L * loaded.source().getKeyCount()));
         evaluator.setSource(plan, loaded.source());
-        return new LoadedBars(plan, loaded.source(), loaded.lastWindow(), watchBlocks(task, fetcher));
+        return new LoadedBars(
+            plan, loaded.source(), loaded.lastWindow(), watchBlocks(task, fetcher));
       } catch (RuntimeException | Error e) {
         fetcher.closeAfterFailure();
         if (replanCount == MAX_REPLAN_COUNT || !isShortage(e)) {

@@ -2,9 +2,9 @@ package io.fenceline.worker.bars;
 
 import static java.util.Objects.requireNonNull;
 
-import io.fenceline.engine.bars.block.BarBlock;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.Futures;
+import io.fenceline.engine.bars.block.BarBlock;
 import io.fenceline.worker.bars.BlockMemory.Entry;
 import io.fenceline.worker.bars.BlockMemory.Pins;
 import io.fenceline.worker.memory.HostCache;
@@ -20,10 +20,7 @@ import java.util.concurrent.Executors;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 
-/**
- * A cache of blocks, in which concurrent misses share their work.
- * Thread-safe.
- */
+/** A cache of blocks, in which concurrent misses share their work. Thread-safe. */
 final class BlockCache {
   private static final Duration MAX_MEMORY_WAIT = Duration.ofSeconds(4);
 
@@ -98,7 +95,8 @@ final class BlockCache {
   List<Entry> addBlocks(BlockJob job, List<MemorySegment> contents, long costNanos, Pins pins) {
     List<ContentHash> blockIds = job.listBlockIds();
     return IntStream.range(0, blockIds.size())
-        .mapToObj(index -> memory.addBlock(blockIds.get(index), contents.get(index), costNanos, pins))
+        .mapToObj(
+            index -> memory.addBlock(blockIds.get(index), contents.get(index), costNanos, pins))
         .toList();
   }
 

@@ -82,14 +82,16 @@ final class BlockFetcher implements BlockProvider, AutoCloseable {
     Queue<PendingGroup> pendingGroups = new ArrayDeque<>();
     long byteCount = 0;
     long startNanos = System.nanoTime();
-    boolean isSliced = priority != BlockPriority.LOCAL && service.canSliceBuckets(groups);
+    boolean readsWholeBlocks =
+        priority != BlockPriority.LOCAL && service.canReadWholeBlocks(groups);
     while (true) {
       int nextIndex = blocks.size() + pendingGroups.size();
       if (nextIndex < groups.size()
           && pendingGroups.size() < MAX_PENDING_GROUP_COUNT
           && (groups.get(nextIndex).extent().firstBar() <= lastRequiredBar
               || (byteCount < maxByteCount && pins.allowsReadAhead(priority)))) {
-        PendingGroup pending = requestGroup(groups.get(nextIndex), lastRequiredBar, isSliced);
+        PendingGroup pending =
+            requestGroup(groups.get(nextIndex), lastRequiredBar, readsWholeBlocks);
         pendingGroups.add(pending);
         byteCount += pending.assumedByteCount;
       } else if (pendingGroups.isEmpty()
@@ -133,14 +135,15 @@ final class BlockFetcher implements BlockProvider, AutoCloseable {
                     + source.estimateStringBytes()));
       }
       core.acquireCore();
-      BarBlock block = ColumnComputer.computeBlock(
-          column,
-          range,
-          source,
-          () -> {
-            progressReporter.accept(1);
-            core.acquireCore();
-          });
+      BarBlock block =
+          ColumnComputer.computeBlock(
+              column,
+              range,
+              source,
+              () -> {
+                progressReporter.accept(1);
+                core.acquireCore();
+              });
       verifyBlocks();
       return block;
     }
@@ -163,12 +166,14 @@ final class BlockFetcher implements BlockProvider, AutoCloseable {
     pins.close();
   }
 
-  private PendingGroup requestGroup(BarBlockGroup group, long lastRequiredBar, boolean isSliced) {
+  private PendingGroup requestGroup(
+      BarBlockGroup group, long lastRequiredBar, boolean readsWholeBlocks) {
     boolean isRequired = group.extent().firstBar() <= lastRequiredBar;
     BlockPriority groupPriority =
         isRequired || priority != BlockPriority.URGENT ? priority : BlockPriority.BATCH;
     var pending =
-        new PendingGroup(service.getBarBlocks(key.flow(), group, isSliced, groupPriority, pins), 0);
+        new PendingGroup(
+            service.getBarBlocks(key.flow(), group, readsWholeBlocks, groupPriority, pins), 0);
     return isRequired || pending.isDone()
         ? pending
         : new PendingGroup(pending.entries, estimateByteCount(group));

@@ -1,15 +1,16 @@
 package io.fenceline.worker.bars;
 
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
-import io.fenceline.worker.memory.CacheKey;
-import io.fenceline.worker.memory.HostCache;
-import io.fenceline.worker.memory.HostFile;
+
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Futures;
 import io.fenceline.core.segment.MappedCopy;
 import io.fenceline.engine.bars.block.BarBlock;
+import io.fenceline.worker.memory.CacheKey;
+import io.fenceline.worker.memory.HostCache;
+import io.fenceline.worker.memory.HostFile;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.time.Duration;
@@ -294,7 +295,9 @@ final class BlockMemory {
       awaitChange(deadlineNanos);
     }
     deadlineNanos = System.nanoTime() + maxWait.toNanos();
-    for (evictEntries(weight); getUsedByteCount() + weight > shareByteCount * 3 / 2; evictEntries(weight)) {
+    for (evictEntries(weight);
+        getUsedByteCount() + weight > shareByteCount * 3 / 2;
+        evictEntries(weight)) {
       if (System.nanoTime() - deadlineNanos >= 0) {
         throw new FencelineException(
             ErrorCode.OVERLOADED,
@@ -308,7 +311,8 @@ final class BlockMemory {
 
   private synchronized void awaitChange(long deadlineNanos) {
     try {
-      TimeUnit.NANOSECONDS.timedWait(this, Math.min(MAX_POLL_NANOS, deadlineNanos - System.nanoTime()));
+      TimeUnit.NANOSECONDS.timedWait(
+          this, Math.min(MAX_POLL_NANOS, deadlineNanos - System.nanoTime()));
     } catch (InterruptedException e) {
       throw Futures.toCancellation(e);
     }

@@ -1,6 +1,5 @@
 package io.fenceline.worker.bars;
 
-import java.util.function.Predicate;
 import io.fenceline.cluster.NodeContext;
 import io.fenceline.cluster.Rendezvous;
 import io.fenceline.core.ContentHash;
@@ -20,6 +19,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -70,7 +70,10 @@ final class BlockOwners {
         .or(() -> requestComputation(owners, blockIds, bucket, definition));
   }
 
-  /** The owner on a restarted host has lost its blocks, but its substitute or another reader still has them. */
+  /**
+   * The owner on a restarted host has lost its blocks, but its substitute or another reader still
+   * has them.
+   */
   private Optional<List<Payload>> findCachedBlocks(
       List<NodeInfo> owners, List<ContentHash> blockIds, KeyBucket bucket, boolean isBackground) {
     int failedOwnerCount = 0;
@@ -121,6 +124,12 @@ final class BlockOwners {
       }
     }
     return Optional.empty();
+  }
+
+  boolean isOwnedOnHost(long placementKey) {
+    return listOwners(placementKey).stream()
+        .limit(1)
+        .allMatch(owner -> isLocal(owner) || isOnHost.test(owner));
   }
 
   int countWorkers() {

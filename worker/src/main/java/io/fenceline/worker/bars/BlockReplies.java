@@ -2,9 +2,11 @@ package io.fenceline.worker.bars;
 
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 
+import io.fenceline.engine.bars.block.KeyBucket;
 import io.fenceline.transport.Payload;
 import io.fenceline.worker.bars.BlockMemory.Entry;
 import io.fenceline.worker.bars.BlockMemory.Pins;
+import io.fenceline.worker.memory.HostFile;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.lang.foreign.MemorySegment;
@@ -21,26 +23,37 @@ final class BlockReplies {
 
   private BlockReplies() {}
 
-  /** Returns a reply of pinned blocks, and keeps each in memory until it has been sent. */
-  static GetBlocks.Reply createReply(List<Entry> entries, BlockMemory memory) {
+  /**
+   * Returns a reply with {@code bucket} of the pinned blocks, and keeps each in memory until it has
+   * been sent.
+   */
+  static GetBlocks.Reply createReply(List<Entry> entries, KeyBucket bucket, BlockMemory memory) {
     return new GetBlocks.Reply(
-        entries.stream().map(entry -> createPayload(entry, memory)).toList(),
-        entries.stream().map(Entry::checksum).toList(),
+        entries.stream()
+            .map(entry -> createPayload(entry, entry.block().getBucketMemory(bucket), memory))
+            .toList(),
+        entries.stream().map(entry -> computeChecksum(entry, bucket)).toList(),
         0,
         false);
   }
 
+  private static long computeChecksum(Entry entry, KeyBucket bucket) {
+    return bucket.count() == 1
+        ? entry.checksum()
+        : HostFile.computeChecksum(entry.block().getBucketMemory(bucket));
+  }
+
   @SuppressWarnings("FutureReturnValueIgnored") // Closing pins cannot fail.
-  private static Payload createPayload(Entry entry, BlockMemory memory) {
+  private static Payload createPayload(Entry entry, MemorySegment content, BlockMemory memory) {
     Pins pins = memory.openPins();
     pins.pinEntry(entry);
     var isSent = new CompletableFuture<Boolean>();
     isSent.completeOnTimeout(false, MAX_PIN_SECONDS, TimeUnit.SECONDS).thenRun(pins::close);
     return Payload.ofSource(
-        entry.block().getByteCount(),
+        (int) content.byteSize(),
         output -> {
           try {
-            writeMemory(entry.block().getMemory(), output);
+            writeMemory(content, output);
           } catch (IllegalStateException | InternalError e) {
             throw new IOException("A block was evicted or truncated while its reply waited", e);
           } finally {

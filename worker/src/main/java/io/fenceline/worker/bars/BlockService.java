@@ -1,6 +1,5 @@
 package io.fenceline.worker.bars;
 
-import io.fenceline.worker.WorkerOptions;
 import io.fenceline.cluster.NodeContext;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
@@ -14,6 +13,7 @@ import io.fenceline.protocol.cluster.NodeRole;
 import io.fenceline.protocol.gate.FlowDescriptor;
 import io.fenceline.protocol.worker.WorkerProtocol.DropBarCache;
 import io.fenceline.transport.Ack;
+import io.fenceline.worker.WorkerOptions;
 import io.fenceline.worker.bars.BlockMemory.Entry;
 import io.fenceline.worker.bars.BlockMemory.Pins;
 import io.fenceline.worker.bars.GetBlocks.Reply;
@@ -103,7 +103,7 @@ public final class BlockService implements AutoCloseable {
               priority.getHistogram(context.getMetrics(), "bar")));
     }
     fetchedBlockCount = context.getMetrics().getCounter("fetched_bar_block_count");
-    locator = new BlockLocator(cache, owners, cores, slotCount, fetchedBlockCount);
+    locator = new BlockLocator(cache, owners, fetchedBlockCount);
     columns = new ColumnPool(this, inputs.manifests(), slotCount, context.getMetrics());
     context.getMetrics().registerGauge("bar_cache_bytes", cache.getMemory()::getPrivateByteCount);
     context.getMetrics().registerGauge("pinned_block_bytes", cache.getMemory()::getPinnedByteCount);
@@ -113,27 +113,28 @@ public final class BlockService implements AutoCloseable {
 
   /**
    * Returns a future for each of the group's blocks, whose aggregates {@code flow} has. Never
-   * blocks. {@code isSliced} is what {@link #canSliceBuckets} returned.
+   * blocks. {@code readsWholeBlocks} is what {@link #canReadWholeBlocks} returned.
    */
   List<CompletableFuture<Entry>> getBarBlocks(
       FlowDescriptor flow,
       BarBlockGroup group,
-      boolean isSliced,
+      boolean readsWholeBlocks,
       BlockPriority priority,
       Pins pins) {
     var job = new BarJob(flow, group, scanPools);
-    return isSliced
-        ? locator.getSlicedBlocks(job, priority, pins)
+    return readsWholeBlocks
+        ? locator.getBucketBlocks(job, priority, pins)
         : locator.getBlocks(job, priority, pins);
   }
 
   /**
-   * Tells whether the buckets of {@code groups} should be cut from blocks of all keys, which flows
-   * with any buckets then share. Those must stay cached until the last bucket has been cut.
+   * Tells whether the buckets of {@code groups} should be read from blocks of all keys, which flows
+   * with any buckets then share. Those must stay cached until the last bucket has been read.
    */
-  boolean canSliceBuckets(List<BarBlockGroup> groups) {
+  boolean canReadWholeBlocks(List<BarBlockGroup> groups) {
     return !groups.isEmpty()
         && groups.getFirst().extent().bucket().count() > 1
+        && groups.stream().anyMatch(BarBlockGroup::hasPartitions)
         && groups.stream().mapToLong(BarBlockPlanner::estimateWholeByteCount).sum()
             < blockByteLimit * owners.countWorkers() / 2;
   }
@@ -193,13 +194,10 @@ public final class BlockService implements AutoCloseable {
           && entries.stream().allMatch(BlockMemory.SharedEntry.class::isInstance)) {
         return Reply.SHARED;
       }
-      if (!entries.isEmpty() && request.bucket().count() > 1) {
-        var reply = new Reply(locator.sliceBlocks(entries, request.bucket()), 0);
+      if (!entries.isEmpty() || definition == null) {
+        Reply reply = BlockReplies.createReply(entries, request.bucket(), cache.getMemory());
         pins.verifyBlocks();
         return reply;
-      }
-      if (!entries.isEmpty() || definition == null) {
-        return BlockReplies.createReply(entries, cache.getMemory());
       }
     }
     return new Reply(

@@ -2,7 +2,6 @@ package io.fenceline.worker.input;
 
 import static java.util.Objects.requireNonNull;
 
-import io.fenceline.worker.memory.HostCache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.fenceline.core.BlobRef;
 import io.fenceline.core.ByteRange;
@@ -16,6 +15,7 @@ import io.fenceline.core.segment.StringTable;
 import io.fenceline.engine.bars.block.SegmentUsage;
 import io.fenceline.worker.input.SegmentFiles.Content;
 import io.fenceline.worker.memory.DiskCache;
+import io.fenceline.worker.memory.HostCache;
 import java.lang.foreign.MemorySegment;
 import java.util.Collection;
 import java.util.HashMap;

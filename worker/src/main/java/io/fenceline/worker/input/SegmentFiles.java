@@ -1,17 +1,17 @@
 package io.fenceline.worker.input;
 
-import io.fenceline.worker.memory.CacheKey;
-import io.fenceline.worker.memory.HostCache;
-import io.fenceline.worker.memory.HostFile;
-import io.fenceline.core.ErrorCode;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.fenceline.core.BlobRef;
 import io.fenceline.core.ContentHash;
+import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.segment.MappedCopy;
 import io.fenceline.core.segment.SegmentIndex;
+import io.fenceline.worker.memory.CacheKey;
 import io.fenceline.worker.memory.CachedFile;
 import io.fenceline.worker.memory.DiskCache;
+import io.fenceline.worker.memory.HostCache;
+import io.fenceline.worker.memory.HostFile;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.time.Duration;
@@ -22,8 +22,9 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Maps large segments, or their parts, from the host's cache or else from the disk's, and
- * downloads those that both lack. The garbage collector unmaps a file once neither a cache nor a task refers to it. Thread-safe.
+ * Maps large segments, or their parts, from the host's cache or else from the disk's, and downloads
+ * those that both lack. The garbage collector unmaps a file once neither a cache nor a task refers
+ * to it. Thread-safe.
  */
 final class SegmentFiles {
   private static final int MAX_DOWNLOAD_BYTE_COUNT =

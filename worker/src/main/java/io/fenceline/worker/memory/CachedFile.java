@@ -43,9 +43,7 @@ public final class CachedFile {
     this.key = key;
     this.byteCount = byteCount;
     this.checksum = checksum;
-    path =
-        directory.resolve(
-            scope + "-" + key.getFileName() + "-" + byteCount + "-" + checksum);
+    path = directory.resolve(scope + "-" + key.getFileName() + "-" + byteCount + "-" + checksum);
   }
 
   /** Returns empty unless {@code path} is the name of a complete file of {@code scope}. */

@@ -189,7 +189,9 @@ public final class HostCache implements AutoCloseable {
     refreshIndex(0);
   }
 
-  /** Publishes this worker's uses, evicts, and frees deleted files. Call it every second or less. */
+  /**
+   * Publishes this worker's uses, evicts, and frees deleted files. Call it every second or less.
+   */
   public void maintainFiles() {
     refreshIndex(0);
     // Only a garbage collection unmaps a file, and the heap may not need one for long.
@@ -270,7 +272,8 @@ public final class HostCache implements AutoCloseable {
       }
     } catch (IOException e) {
       if (!hasReportedFailure) {
-        LOGGER.warn("Cannot share blocks with other workers in {}: {}", settings.path, e.toString());
+        LOGGER.warn(
+            "Cannot share blocks with other workers in {}: {}", settings.path, e.toString());
       }
       hasReportedFailure = true;
     } finally {

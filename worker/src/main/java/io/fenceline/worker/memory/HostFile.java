@@ -202,21 +202,29 @@ public final class HostFile {
     }
   }
 
-  /** Copies first, because the CRC instruction would end the process past a truncated end. */
-  private boolean matchesChecksum() {
+  /**
+   * Returns the CRC-32C of mapped bytes. It copies them first, because the CRC instruction would
+   * end the process past the end of a truncated file, where a copy throws {@link InternalError}.
+   */
+  public static long computeChecksum(MemorySegment bytes) {
     var crc = new CRC32C();
-    byte[] chunk = new byte[(int) Math.min(CHECKSUM_CHUNK_BYTE_COUNT, memory.byteSize())];
+    byte[] chunk = new byte[(int) Math.min(CHECKSUM_CHUNK_BYTE_COUNT, bytes.byteSize())];
+    for (long offset = 0; offset < bytes.byteSize(); offset += chunk.length) {
+      int length = (int) Math.min(chunk.length, bytes.byteSize() - offset);
+      MemorySegment.copy(bytes, JAVA_BYTE, offset, chunk, 0, length);
+      crc.update(chunk, 0, length);
+    }
+    return crc.getValue();
+  }
+
+  private boolean matchesChecksum() {
     try {
-      for (long offset = 0; offset < memory.byteSize(); offset += chunk.length) {
-        int length = (int) Math.min(chunk.length, memory.byteSize() - offset);
-        MemorySegment.copy(memory, JAVA_BYTE, offset, chunk, 0, length);
-        crc.update(chunk, 0, length);
-      }
+      boolean isEqual = computeChecksum(memory) == checksum;
       // The JVM reports a fault of a copy only when the thread next leaves Java code.
       var _ = directory.findAttributes(name);
+      return isEqual;
     } catch (InternalError _) {
       return false;
     }
-    return crc.getValue() == checksum;
   }
 }

@@ -3,22 +3,17 @@ package io.fenceline.worker.bars;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.fenceline.worker.memory.TestHostCaches;
-import io.fenceline.worker.memory.HostCache;
-import org.junit.jupiter.api.condition.EnabledOnOs;
-import org.junit.jupiter.api.condition.OS;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
-import io.fenceline.core.Futures;
 import io.fenceline.core.Times;
-import io.fenceline.core.segment.DiskSpace;
 import io.fenceline.engine.bars.block.BarBlock;
 import io.fenceline.engine.bars.block.ColumnBuilder;
 import io.fenceline.worker.bars.BlockMemory.Entry;
 import io.fenceline.worker.bars.BlockMemory.Pins;
+import io.fenceline.worker.memory.HostCache;
+import io.fenceline.worker.memory.TestHostCaches;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -30,6 +25,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(60)

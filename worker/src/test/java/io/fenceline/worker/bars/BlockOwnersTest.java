@@ -96,7 +96,8 @@ class BlockOwnersTest {
     List<Payload> damaged = List.of(Payload.of(new byte[] {1}));
     Reply intact = new Reply(BLOCKS, 0);
     BlockOwners owners =
-        createOwners(4, rank -> rank == 0 ? new Reply(damaged, intact.checksums(), 0, false) : intact);
+        createOwners(
+            4, rank -> rank == 0 ? new Reply(damaged, intact.checksums(), 0, false) : intact);
 
     assertThat(fetchBlocks(owners)).contains(BLOCKS);
     assertThat(askedRanks).containsExactly(0, 1);
@@ -189,7 +190,8 @@ class BlockOwnersTest {
                     Map.of(
                         "uptime_seconds", uptimeSeconds.applyAsLong(RANKED_WORKERS.indexOf(node)))))
             .toList();
-    return new BlockOwners(RANKED_WORKERS.get(localRank).nodeId(), transport, () -> workers, _ -> isOnHost);
+    return new BlockOwners(
+        RANKED_WORKERS.get(localRank).nodeId(), transport, () -> workers, _ -> isOnHost);
   }
 
   private static NodeInfo createWorker(int index) {

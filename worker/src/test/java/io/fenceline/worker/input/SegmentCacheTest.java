@@ -3,10 +3,6 @@ package io.fenceline.worker.input;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.fenceline.worker.memory.TestHostCaches;
-import io.fenceline.worker.memory.HostCache;
-import org.junit.jupiter.api.condition.EnabledOnOs;
-import org.junit.jupiter.api.condition.OS;
 import io.fenceline.core.BlobId;
 import io.fenceline.core.BlobRef;
 import io.fenceline.core.ContentHash;
@@ -20,6 +16,8 @@ import io.fenceline.core.segment.Segment;
 import io.fenceline.core.segment.SegmentRef;
 import io.fenceline.core.segment.SegmentWriter;
 import io.fenceline.worker.memory.DiskCache;
+import io.fenceline.worker.memory.HostCache;
+import io.fenceline.worker.memory.TestHostCaches;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
@@ -30,6 +28,8 @@ import java.nio.file.attribute.FileTime;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 class SegmentCacheTest {
@@ -161,7 +161,8 @@ class SegmentCacheTest {
 
   private SegmentCache createCache(Path diskDirectory) {
     var disk =
-        new DiskCache(diskDirectory, ContentHash.ZERO, new DiskCache.Limit(64 << 20, 3), () -> space);
+        new DiskCache(
+            diskDirectory, ContentHash.ZERO, new DiskCache.Limit(64 << 20, 3), () -> space);
     return new SegmentCache(
         _ -> ENCODED.bytes().clone(),
         (_, _, _) -> {

@@ -3,7 +3,6 @@ package io.fenceline.worker.input;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.fenceline.worker.memory.TestHostCaches;
 import io.fenceline.core.BlobId;
 import io.fenceline.core.BlobRef;
 import io.fenceline.core.ByteRange;
@@ -27,6 +26,7 @@ import io.fenceline.flow.FlowCompiler;
 import io.fenceline.flow.FlowSource;
 import io.fenceline.flow.plan.Plan;
 import io.fenceline.worker.memory.DiskCache;
+import io.fenceline.worker.memory.TestHostCaches;
 import java.io.ByteArrayOutputStream;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -68,7 +68,9 @@ class SegmentPartsTest {
             ContentHash.ZERO,
             new DiskCache.Limit(1L << 30, 3),
             () -> new DiskSpace(1L << 40, 1L << 39));
-    cache = new SegmentCache(blobs::get, this::readRanges, TestHostCaches.openUnavailableCache(), disk, 1 << 20);
+    cache =
+        new SegmentCache(
+            blobs::get, this::readRanges, TestHostCaches.openUnavailableCache(), disk, 1 << 20);
   }
 
   @Test

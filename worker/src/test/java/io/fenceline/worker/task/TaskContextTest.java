@@ -87,7 +87,10 @@ class TaskContextTest {
   void discardsWindowsWhoseInputsHaveChanged() {
     var failure = new FencelineException(ErrorCode.BLOB_UNAVAILABLE, "injected");
     appendWindows(1);
-    task.getOutput().setInputVerifier(() -> { throw failure; });
+    task.getOutput()
+        .setInputVerifier(() -> {
+          throw failure;
+        });
 
     task.getOutput().setInputVerifier(() -> {});
 

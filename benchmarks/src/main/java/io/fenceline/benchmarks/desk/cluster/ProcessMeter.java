@@ -1,9 +1,9 @@
 package io.fenceline.benchmarks.desk.cluster;
 
-import java.io.File;
 import io.fenceline.node.launcher.LocalCluster;
 import io.fenceline.node.launcher.NodeProcess;
 import io.fenceline.protocol.cluster.NodeRole;
+import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -73,7 +73,8 @@ public final class ProcessMeter {
 
   /**
    * Describes the host's steal time, and the workers' greatest anonymous memory plus their present
-   * share of mapped files and their host cache. Reading that share walks their page tables, so call it afterwards.
+   * share of mapped files and their host cache. Reading that share walks their page tables, so call
+   * it afterwards.
    */
   public String formatHostUsage() {
     long mappedKibibytes =

@@ -6,6 +6,10 @@ import io.fenceline.engine.bars.fold.BarRange;
 import io.fenceline.engine.bars.fold.CellSink;
 import io.fenceline.flow.operator.ValueType;
 import io.fenceline.flow.plan.Node;
+import java.lang.foreign.MemorySegment;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,12 +17,14 @@ import org.jspecify.annotations.Nullable;
  */
 final class BarBlockBuilder implements CellSink {
   private final BarRange range;
-  private final BlockKeys keys;
+  private final KeyPartitions partitions;
   private final boolean isCumulative;
   private final @Nullable StringDictionary sourceStrings;
   private final StringDictionary usedStrings = new StringDictionary();
   private final RowEncoder rows;
-  private final RevisionEncoder revisions = new RevisionEncoder(0, BarBlock.MAX_BAR_COUNT);
+
+  /** By partition. */
+  private final List<RevisionEncoder> revisions;
 
   /** In a cumulative block, the last cell that was added. */
   private int lastSlot = -1;
@@ -28,13 +34,20 @@ final class BarBlockBuilder implements CellSink {
 
   /** Creates a builder. A value of a string aggregate is a code of {@code strings}. */
   BarBlockBuilder(
-      Node.Aggregate aggregate, BarRange range, BlockKeys keys, StringDictionary strings) {
+      Node.Aggregate aggregate,
+      BarRange range,
+      KeyPartitions partitions,
+      StringDictionary strings) {
     this.range = range;
-    this.keys = keys;
+    this.partitions = partitions;
+    revisions =
+        Stream.generate(() -> new RevisionEncoder(0, BarBlock.MAX_BAR_COUNT))
+            .limit(partitions.getCount())
+            .toList();
     // An aggregate with a max_age keeps its value over bars without records.
     isCumulative = aggregate.maxAge() > 0;
     sourceStrings = aggregate.getResultType() == ValueType.STRING ? strings : null;
-    rows = new RowEncoder(keys.table().size(), range.getBarCount(), !isCumulative);
+    rows = new RowEncoder(partitions, range.getBarCount(), !isCumulative);
   }
 
   @Override
@@ -67,21 +80,34 @@ final class BarBlockBuilder implements CellSink {
 
   @Override
   public void addRevision(int slot, int bar, int step, double value) {
-    revisions.addRevision(slot, bar, step, encodeValue(value));
+    int index = partitions.partitionIndexes[slot];
+    int keyIndex = partitions.positions[slot] - partitions.starts[index];
+    revisions.get(index).addRevision(keyIndex, bar, step, encodeValue(value));
   }
 
   BarBlock build() {
     storeNullAfterLastCell();
-    int[] rowStarts = rows.computeRowStarts();
-    return new BlockContent(
-            range.getFirstBar(),
-            isCumulative,
-            keys,
-            StringTable.encode(usedStrings.toArray()),
-            rowStarts,
-            revisions,
-            new long[0])
-        .encodeBlock(section -> rows.writeRows(rowStarts, section));
+    int[][] rowStarts = rows.computeRowStarts();
+    StringTable strings = StringTable.encode(usedStrings.toArray());
+    List<BlockContent.Encoding> encodings =
+        IntStream.range(0, partitions.getCount())
+            .mapToObj(index ->
+                new BlockContent(
+                        range.getFirstBar(),
+                        isCumulative,
+                        partitions.getKeys(index),
+                        strings,
+                        rowStarts[index],
+                        revisions.get(index),
+                        new long[0])
+                    .startEncoding())
+            .toList();
+    rows.writeRows(rowStarts, encodings.stream().map(BlockContent.Encoding::rows).toList());
+    List<MemorySegment> contents = encodings.stream().map(BlockContent.Encoding::memory).toList();
+    return BarBlock.fromMemory(
+        contents.size() == 1
+            ? contents.getFirst()
+            : MemorySegment.ofArray(BarBlock.PARTITIONED_FORMAT.joinSections(contents)));
   }
 
   private void addCumulativeCells(int slot, int fromBar, int toBar, double value) {

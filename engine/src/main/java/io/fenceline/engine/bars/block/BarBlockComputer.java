@@ -10,6 +10,7 @@ import io.fenceline.core.segment.StringTable;
 import io.fenceline.engine.bars.fold.BarRange;
 import io.fenceline.engine.bars.fold.InputUsage;
 import io.fenceline.engine.bars.fold.KeyAggregator;
+import io.fenceline.flow.operator.ValueType;
 import io.fenceline.flow.plan.Input;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -17,6 +18,7 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
 
 /** Computes blocks from segments. It is a pure function, and uses only the calling thread. */
@@ -34,12 +36,26 @@ public final class BarBlockComputer {
     return computeBlocks(group, loader, Map.of(), reserver);
   }
 
+  /** As {@link #computeBlocks}, but it partitions the blocks of any number of keys and any bar. */
+  public static List<BarBlock> computePartitionedBlocks(BarBlockGroup group, SegmentLoader loader) {
+    return computeBlocks(group, loader, Map.of(), _ -> {}, _ -> true);
+  }
+
   /** {@code cutoffs} has the datasets whose segments lack some rows before the first bar. */
   static List<BarBlock> computeBlocks(
       BarBlockGroup group,
       SegmentLoader loader,
       Map<String, KeyCutoffs> cutoffs,
       LongConsumer reserver) {
+    return computeBlocks(group, loader, cutoffs, reserver, group::isPartitioned);
+  }
+
+  private static List<BarBlock> computeBlocks(
+      BarBlockGroup group,
+      SegmentLoader loader,
+      Map<String, KeyCutoffs> cutoffs,
+      LongConsumer reserver,
+      IntPredicate partitionsKeyCount) {
     BarRange range = group.createRange();
 
     Map<String, List<Segment>> segments = loadSegments(group, range, loader);
@@ -54,10 +70,21 @@ public final class BarBlockComputer {
     Map<String, List<SegmentCursor>> cursors =
         createCursors(segments, union.slots().iterator(), indexedRange);
     var strings = new StringDictionary();
-    BlockKeys keys = BlockKeys.of(union.keys());
+    boolean isPartitioned = partitionsKeyCount.test(union.keys().size());
+    Map<Integer, KeyPartitions> partitionsByCount = new HashMap<>();
     List<BarBlockBuilder> builders =
         group.aggregates().stream()
-            .map(aggregate -> new BarBlockBuilder(aggregate, range, keys, strings))
+            .map(aggregate -> {
+              // Each partition would repeat the strings.
+              int count =
+                  isPartitioned && aggregate.getResultType() != ValueType.STRING
+                      ? BarBlock.PARTITION_COUNT
+                      : 1;
+              KeyPartitions partitions =
+                  partitionsByCount.computeIfAbsent(
+                      count, _ -> new KeyPartitions(union.keys(), count));
+              return new BarBlockBuilder(aggregate, range, partitions, strings);
+            })
             .toList();
     var aggregator =
         new KeyAggregator(

@@ -1,6 +1,7 @@
 package io.fenceline.engine.bars.block;
 
 import io.fenceline.core.ContentHash;
+import io.fenceline.core.Times;
 import io.fenceline.core.schedule.Schedule;
 import io.fenceline.core.segment.SegmentRef;
 import io.fenceline.engine.bars.fold.BarRange;
@@ -17,6 +18,8 @@ import java.util.TreeMap;
  * @param aggregates aggregates of one input
  */
 public record BarBlockGroup(List<Node.Aggregate> aggregates, Schedule schedule, Extent extent) {
+  /** Fewer keys would leave partitions whose rows are too short to read quickly. */
+  private static final int MIN_PARTITIONED_KEY_COUNT = 1024;
 
   /**
    * The part of a group that a plan does not determine. It can be sent to another worker.
@@ -82,6 +85,19 @@ public record BarBlockGroup(List<Node.Aggregate> aggregates, Schedule schedule, 
         schedule,
         new Extent(
             extent.firstBar, extent.barCount, extent.horizon, KeyBucket.ALL, extent.segments));
+  }
+
+  /** Tells whether the blocks of all keys are expected to have a partition for each bucket. */
+  public boolean hasPartitions() {
+    return withAllKeys()
+        .isPartitioned(BarBlockPlanner.findMaxKeyCount(extent.segments, aggregates));
+  }
+
+  /** Few lookbacks over daily bars need buckets, and reading all partitions is slower. */
+  boolean isPartitioned(int keyCount) {
+    return extent.bucket.count() == 1
+        && schedule.getBarDuration() < Times.DAY
+        && keyCount >= MIN_PARTITIONED_KEY_COUNT;
   }
 
   BarRange createRange() {

@@ -226,7 +226,7 @@ public final class BarBlockPlanner {
         .sum();
   }
 
-  private static int findMaxKeyCount(
+  static int findMaxKeyCount(
       Map<String, List<SegmentRef>> segments, List<Node.Aggregate> aggregates) {
     return segments.getOrDefault(aggregates.getFirst().input().name(), List.of()).stream()
         .mapToInt(segment -> segment.statistics().keyCount())

@@ -56,7 +56,7 @@ public final class BlockBarSource implements BarSource {
       for (Node.Aggregate aggregate : blocks.groups().get(groupIndex).aggregates()) {
         BarBlock block = groupBlocks.next();
         requireNonNull(aggregateSeries.get(aggregate.contentId()))
-            .addBlock(block, sourceKeys.getSlotMap(block), strings);
+            .addBlock(block.selectPartitions(bucket), sourceKeys::getSlotMap, strings);
       }
     }
     Iterator<FragmentBlocks.ColumnBlocks> columns = blocks.columns().iterator();
@@ -74,7 +74,10 @@ public final class BlockBarSource implements BarSource {
       List<BarBlock> blocks, boolean isGlobal, SourceKeys sourceKeys) {
     var series = new BlockSeries(isGlobal ? 1 : keys.length);
     blocks.forEach(block ->
-        series.addBlock(block, isGlobal ? SlotMap.GLOBAL : sourceKeys.getSlotMap(block), strings));
+        series.addBlock(
+            block.selectPartitions(KeyBucket.ALL),
+            isGlobal ? _ -> SlotMap.GLOBAL : sourceKeys::getSlotMap,
+            strings));
     return series;
   }
 

@@ -3,10 +3,9 @@ package io.fenceline.engine.bars.block;
 import io.fenceline.core.segment.StringTable;
 import java.lang.foreign.MemorySegment;
 import java.util.List;
-import java.util.function.Consumer;
 
 /**
- * The parts of a {@link BarBlock} before they are encoded.
+ * The parts of a {@link BlockPartition} before they are encoded.
  *
  * @param rowStarts each bar's first word, and then the word count
  * @param keyUsage the words of {@link KeyUsage}; empty for an aggregate
@@ -19,8 +18,10 @@ record BlockContent(
     int[] rowStarts,
     RevisionEncoder revisions,
     long[] keyUsage) {
-  /** {@code rowWriter} fills the section of the rows, which starts as zeros. */
-  BarBlock encodeBlock(Consumer<BlockSection> rowWriter) {
+  /** An encoding that is complete once its section of {@code rows} has been filled. */
+  record Encoding(MemorySegment memory, BlockSection rows) {}
+
+  Encoding startEncoding() {
     int[] steps = revisions.listSteps();
     long[] header = {
       firstBar, isCumulative ? 1 : 0, revisions.getEarlierBarCount(), revisions.getBarBits()
@@ -46,8 +47,7 @@ record BlockContent(
             .skip(smallSections.size())
             .map(BlockSection::new)
             .toList();
-    rowWriter.accept(largeSections.get(0));
     revisions.writeRevisions(largeSections.get(1), largeSections.get(2));
-    return BarBlock.fromMemory(MemorySegment.ofArray(bytes));
+    return new Encoding(MemorySegment.ofArray(bytes), largeSections.getFirst());
   }
 }

@@ -51,14 +51,25 @@ final class BlockSection {
   }
 
   void writeDoubles(int index, double[] source, int count) {
+    writeDoubles(index, source, 0, count);
+  }
+
+  void writeDoubles(int index, double[] source, int sourceIndex, int count) {
     MemorySegment.copy(
-        source, 0, memory, JAVA_DOUBLE_UNALIGNED, (long) Double.BYTES * index, count);
+        source, sourceIndex, memory, JAVA_DOUBLE_UNALIGNED, (long) Double.BYTES * index, count);
   }
 
   /** Copies the element {@code index + sourceIndexes[i]} to {@code target[targetIndexes[i]]}. */
   void gatherDoubles(int index, int[] sourceIndexes, double[] target, int[] targetIndexes) {
     for (int each = 0; each < sourceIndexes.length; each++) {
       target[targetIndexes[each]] = getDouble(index + sourceIndexes[each]);
+    }
+  }
+
+  /** Copies the element {@code index + i} to {@code target[targetIndexes[i]]}. */
+  void scatterDoubles(int index, double[] target, int[] targetIndexes) {
+    for (int each = 0; each < targetIndexes.length; each++) {
+      target[targetIndexes[each]] = getDouble(index + each);
     }
   }
 

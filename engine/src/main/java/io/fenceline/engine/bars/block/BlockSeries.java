@@ -4,25 +4,26 @@ import io.fenceline.core.record.StringDictionary;
 import io.fenceline.core.segment.BinarySearch;
 import io.fenceline.engine.bars.BarSource.RevisionSink;
 import io.fenceline.engine.bars.fold.StringCodes;
+import io.fenceline.flow.kernel.Rows;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads consecutive blocks of one aggregate, or of one bucket of a column. Not thread-safe. */
 final class BlockSeries {
-  private static final class MappedBlock {
-    private final BarBlock block;
+  private static final class MappedPartition {
+    private final BlockPartition block;
     private final SlotMap map;
     private final StringCodes codes;
 
-    // Most reads continue the last one, and find no revision in most blocks.
-    private long unreadStep = Long.MIN_VALUE;
     private int nextStepIndex;
     private long nextRevisionStep;
 
-    MappedBlock(BarBlock block, SlotMap map, StringCodes codes) {
+    MappedPartition(BlockPartition block, SlotMap map, StringCodes codes) {
       this.block = block;
       this.map = map;
       this.codes = codes;
@@ -32,18 +33,69 @@ final class BlockSeries {
       block.readCells(bar, map, codes, row);
     }
 
-    void readRevisions(long firstStep, long lastStep, long minBar, RevisionSink sink) {
-      if (firstStep != unreadStep) {
-        nextStepIndex = block.findStepIndex(firstStep);
-        nextRevisionStep = block.getRevisionStep(nextStepIndex);
-      }
-      unreadStep = Math.max(firstStep, lastStep + 1);
+    void moveToStep(long step) {
+      nextStepIndex = block.findStepIndex(step);
+      nextRevisionStep = block.getRevisionStep(nextStepIndex);
+    }
+
+    /** Reports the unread revisions up to {@code lastStep}. */
+    void readRevisions(long lastStep, long minBar, RevisionSink sink) {
       if (nextRevisionStep <= lastStep) {
         int fromIndex = nextStepIndex;
         while (nextRevisionStep <= lastStep) {
           nextRevisionStep = block.getRevisionStep(++nextStepIndex);
         }
         block.readRevisions(fromIndex, nextStepIndex, minBar, map, codes, sink);
+      }
+    }
+  }
+
+  /** The partitions of a block that the source reads. */
+  private static final class MappedBlock {
+    /** One of the partitions, which all have the same bars. */
+    private final BlockPartition block;
+
+    private final MappedPartition[] partitions;
+    private final int mappedKeyCount;
+
+    // Most reads continue the last one, and find no revision in most blocks.
+    private long unreadStep = Long.MIN_VALUE;
+    private long nextRevisionStep;
+
+    MappedBlock(MappedPartition[] partitions) {
+      this.partitions = partitions;
+      block = partitions[0].block;
+      mappedKeyCount = Stream.of(partitions).mapToInt(each -> each.map.slots.length).sum();
+    }
+
+    boolean isDense(long bar) {
+      for (MappedPartition partition : partitions) {
+        if (!partition.block.isDense(bar)) {
+          return false;
+        }
+      }
+      return true;
+    }
+
+    void readCells(long bar, double[] row) {
+      for (MappedPartition partition : partitions) {
+        partition.readCells(bar, row);
+      }
+    }
+
+    void readRevisions(long firstStep, long lastStep, long minBar, RevisionSink sink) {
+      boolean isContinued = firstStep == unreadStep;
+      unreadStep = Math.max(firstStep, lastStep + 1);
+      if (isContinued && nextRevisionStep > lastStep) {
+        return;
+      }
+      nextRevisionStep = Long.MAX_VALUE;
+      for (MappedPartition partition : partitions) {
+        if (!isContinued) {
+          partition.moveToStep(firstStep);
+        }
+        partition.readRevisions(lastStep, minBar, sink);
+        nextRevisionStep = Math.min(nextRevisionStep, partition.nextRevisionStep);
       }
     }
   }
@@ -60,10 +112,21 @@ final class BlockSeries {
     this.slotCount = slotCount;
   }
 
-  /** Adds a block whose bars follow those of the others. */
-  void addBlock(BarBlock block, SlotMap map, StringDictionary strings) {
-    blocks.add(new MappedBlock(block, map, new StringCodes(block.getStrings(), strings::intern)));
-    if (block.isCumulative() && currentRow.length < slotCount) {
+  /** Adds the partitions of a block whose bars follow those of the others. */
+  void addBlock(
+      List<BlockPartition> partitions,
+      Function<BlockPartition, SlotMap> slotMaps,
+      StringDictionary strings) {
+    blocks.add(
+        new MappedBlock(
+            partitions.stream()
+                .map(each ->
+                    new MappedPartition(
+                        each,
+                        slotMaps.apply(each),
+                        new StringCodes(each.getStrings(), strings::intern)))
+                .toArray(MappedPartition[]::new)));
+    if (partitions.getFirst().isCumulative() && currentRow.length < slotCount) {
       currentRow = new double[slotCount];
     }
   }
@@ -88,8 +151,8 @@ final class BlockSeries {
       System.arraycopy(currentRow, 0, row, 0, slotCount);
       return;
     }
-    if (mapped == null || !mapped.block.isDense(bar) || mapped.map.slots.length < slotCount) {
-      Arrays.fill(row, 0, slotCount, Double.NaN);
+    if (mapped == null || mapped.mappedKeyCount < slotCount || !mapped.isDense(bar)) {
+      Rows.fillValues(row, 0, slotCount, Double.NaN);
     }
     addCells(bar, row);
   }

@@ -24,6 +24,11 @@ public record KeyBucket(int index, int count) {
 
   /** Tells whether it holds the keys with a {@link StringTable#hashString} of {@code hash}. */
   boolean containsHash(int hash) {
-    return (HashCommon.murmurHash3(hash) & (count - 1)) == index;
+    return findIndex(hash, count) == index;
+  }
+
+  /** Returns the one of {@code count} buckets that holds the keys with {@code hash}. */
+  static int findIndex(int hash, int count) {
+    return HashCommon.murmurHash3(hash) & (count - 1);
   }
 }

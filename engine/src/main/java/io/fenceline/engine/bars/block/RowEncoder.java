@@ -1,7 +1,9 @@
 package io.fenceline.engine.bars.block;
 
+import io.fenceline.flow.kernel.Rows;
 import it.unimi.dsi.fastutil.doubles.DoubleArrays;
 import java.util.Arrays;
+import java.util.List;
 
 /**
  * Transposes cells from the order of key and bar into the rows of a {@link BarBlock}. It does so in
@@ -11,11 +13,10 @@ final class RowEncoder {
   /** Keeps the rows of {@link #openValues} out of each other's cache sets. */
   private static final int ROW_PADDING = 8;
 
-  private final int keyCount;
+  private final KeyPartitions partitions;
   private final int barCount;
   private final boolean allowsDenseRows;
   private final int bitmapLength;
-  private final int[] cellCountByBar;
 
   /** Each bar's bitmap of keys. A tile has one word of each. */
   private final long[] bitmaps;
@@ -31,12 +32,12 @@ final class RowEncoder {
 
   private final int openStride;
 
-  RowEncoder(int keyCount, int barCount, boolean allowsDenseRows) {
-    this.keyCount = keyCount;
+  RowEncoder(KeyPartitions partitions, int barCount, boolean allowsDenseRows) {
+    this.partitions = partitions;
+    int keyCount = partitions.positions.length;
     this.barCount = barCount;
     this.allowsDenseRows = allowsDenseRows;
     bitmapLength = Math.ceilDiv(keyCount, Long.SIZE);
-    cellCountByBar = new int[barCount];
     bitmaps = new long[bitmapLength * barCount];
     tiles = new double[bitmapLength][];
     Arrays.fill(tiles, DoubleArrays.EMPTY_ARRAY);
@@ -86,29 +87,47 @@ final class RowEncoder {
     openWords[bar] = word | (1L << slot);
   }
 
-  /** Ends the cells. Returns each bar's first word, and then the word count. */
-  int[] computeRowStarts() {
+  /** Ends the cells. Returns for each partition each bar's first word, and then the word count. */
+  int[][] computeRowStarts() {
     closeTile();
-    int[] starts = new int[barCount + 1];
-    for (int bar = 0; bar < barCount; bar++) {
-      starts[bar + 1] = Math.addExact(starts[bar], isDense(bar) ? keyCount : getSparseLength(bar));
+    int[][] starts = new int[partitions.getCount()][barCount + 1];
+    for (int index = 0; index < starts.length; index++) {
+      int keyCount = partitions.getKeys(index).table().size();
+      for (int bar = 0; bar < barCount; bar++) {
+        int cellCount = countCells(bar, partitions.keyWords[index]);
+        int length = cellCount == 0 ? 0 : Math.ceilDiv(keyCount, Long.SIZE) + cellCount;
+        boolean isDense = allowsDenseRows && prefersDenseRow(length, keyCount);
+        starts[index][bar + 1] = Math.addExact(starts[index][bar], isDense ? keyCount : length);
+      }
     }
     return starts;
   }
 
-  void writeRows(int[] rowStarts, BlockSection rows) {
+  /** Fills the section of rows of each partition. */
+  void writeRows(int[][] rowStarts, List<BlockSection> sections) {
     int[] tileOffsets = new int[bitmapLength];
-    double[] row = new double[bitmapLength * Long.SIZE];
+    double[] row = new double[partitions.starts[partitions.getCount()]];
+    long[] bitmap = new long[row.length / Long.SIZE];
     for (int bar = 0; bar < barCount; bar++) {
-      if (isDense(bar)) {
-        gatherDenseRow(bar, tileOffsets, row);
-        rows.writeDoubles(rowStarts[bar], row, keyCount);
-      } else if (cellCountByBar[bar] > 0) {
-        for (int tile = 0; tile < bitmapLength; tile++) {
-          rows.setLong(rowStarts[bar] + tile, bitmaps[bar * bitmapLength + tile]);
+      int denseCount = 0;
+      for (int index = 0; index < rowStarts.length; index++) {
+        denseCount += isDense(index, rowStarts[index], bar) ? 1 : 0;
+      }
+      if (denseCount > 0) {
+        Rows.fillValues(row, Double.NaN);
+      }
+      if (denseCount < rowStarts.length) {
+        arrangeBitmap(bar, bitmap);
+      }
+      arrangeValues(bar, tileOffsets, row);
+      for (int index = 0; index < rowStarts.length; index++) {
+        int start = rowStarts[index][bar];
+        int length = rowStarts[index][bar + 1] - start;
+        if (isDense(index, rowStarts[index], bar)) {
+          sections.get(index).writeDoubles(start, row, partitions.starts[index], length);
+        } else if (length > 0) {
+          writeSparseRow(index, bitmap, row, sections.get(index), start);
         }
-        gatherSparseRow(bar, tileOffsets, row);
-        rows.writeDoubles(rowStarts[bar] + bitmapLength, row, cellCountByBar[bar]);
       }
     }
   }
@@ -118,12 +137,17 @@ final class RowEncoder {
     return sparseLength >= keyCount - keyCount / 8;
   }
 
-  private boolean isDense(int bar) {
-    return allowsDenseRows && prefersDenseRow(getSparseLength(bar), keyCount);
+  private boolean isDense(int partitionIndex, int[] rowStarts, int bar) {
+    return allowsDenseRows
+        && rowStarts[bar + 1] - rowStarts[bar] == partitions.getKeys(partitionIndex).table().size();
   }
 
-  private int getSparseLength(int bar) {
-    return cellCountByBar[bar] == 0 ? 0 : bitmapLength + cellCountByBar[bar];
+  private int countCells(int bar, long[] keyWords) {
+    int count = 0;
+    for (int tile = 0; tile < bitmapLength; tile++) {
+      count += Long.bitCount(bitmaps[bar * bitmapLength + tile] & keyWords[tile]);
+    }
+    return count;
   }
 
   private void closeTile() {
@@ -140,40 +164,60 @@ final class RowEncoder {
       int count = Long.bitCount(openWords[bar]);
       System.arraycopy(openValues, bar * openStride, values, offset, count);
       offset += count;
-      cellCountByBar[bar] += count;
       bitmaps[bar * bitmapLength + openTile] = openWords[bar];
       openWords[bar] = 0;
     }
     tiles[openTile] = values;
   }
 
-  /** Concatenates the bar's values, and advances {@code tileOffsets} past them. */
-  private void gatherSparseRow(int bar, int[] tileOffsets, double[] row) {
-    int offset = 0;
+  /** Sets the bit of each of the bar's cells at its key's position. */
+  private void arrangeBitmap(int bar, long[] bitmap) {
+    if (partitions.getCount() == 1) {
+      System.arraycopy(bitmaps, bar * bitmapLength, bitmap, 0, bitmapLength);
+      return;
+    }
+    Arrays.fill(bitmap, 0);
     for (int tile = 0; tile < bitmapLength; tile++) {
-      int count = Long.bitCount(bitmaps[bar * bitmapLength + tile]);
-      System.arraycopy(tiles[tile], tileOffsets[tile], row, offset, count);
-      tileOffsets[tile] += count;
-      offset += count;
+      for (long word = bitmaps[bar * bitmapLength + tile]; word != 0; word &= word - 1) {
+        int position = partitions.positions[tile * Long.SIZE + Long.numberOfTrailingZeros(word)];
+        bitmap[position >>> 6] |= 1L << position;
+      }
     }
   }
 
-  /** Writes each key's value or NaN, and advances {@code tileOffsets} past the values. */
-  private void gatherDenseRow(int bar, int[] tileOffsets, double[] row) {
+  /** Writes each of the bar's values at its key's position, and advances {@code tileOffsets}. */
+  private void arrangeValues(int bar, int[] tileOffsets, double[] row) {
+    int[] positions = partitions.positions;
     for (int tile = 0; tile < bitmapLength; tile++) {
       long word = bitmaps[bar * bitmapLength + tile];
       double[] values = tiles[tile];
       int offset = tileOffsets[tile];
       int firstKey = tile * Long.SIZE;
       tileOffsets[tile] += Long.bitCount(word);
-      if (word == -1) {
+      if (word == -1 && partitions.getCount() == 1) {
         System.arraycopy(values, offset, row, firstKey, Long.SIZE);
         continue;
       }
-      Arrays.fill(row, firstKey, firstKey + Long.SIZE, Double.NaN);
       for (; word != 0; word &= word - 1) {
-        row[firstKey + Long.numberOfTrailingZeros(word)] = values[offset++];
+        row[positions[firstKey + Long.numberOfTrailingZeros(word)]] = values[offset++];
       }
     }
+  }
+
+  /** Moves the partition's values to the start of its part of {@code row}, and writes them. */
+  private void writeSparseRow(
+      int partitionIndex, long[] bitmap, double[] row, BlockSection section, int start) {
+    int firstPosition = partitions.starts[partitionIndex];
+    int end = firstPosition;
+    int wordIndex = start;
+    for (int position = firstPosition;
+        position < partitions.starts[partitionIndex + 1];
+        position += Long.SIZE) {
+      section.setLong(wordIndex++, bitmap[position >>> 6]);
+      for (long word = bitmap[position >>> 6]; word != 0; word &= word - 1) {
+        row[end++] = row[position + Long.numberOfTrailingZeros(word)];
+      }
+    }
+    section.writeDoubles(wordIndex, row, firstPosition, end - firstPosition);
   }
 }

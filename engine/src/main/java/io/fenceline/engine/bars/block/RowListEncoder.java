@@ -59,13 +59,16 @@ final class RowListEncoder {
       StringTable strings,
       RevisionEncoder revisions,
       long[] keyUsage) {
-    return new BlockContent(
-            firstBar, isCumulative, keys, strings, rowStarts.toIntArray(), revisions, keyUsage)
-        .encodeBlock(section -> {
-          for (int index = 0; index < rows.size(); index++) {
-            section.writeDoubles(rowStarts.getInt(index), rows.get(index), rows.get(index).length);
-          }
-        });
+    BlockContent.Encoding encoding =
+        new BlockContent(
+                firstBar, isCumulative, keys, strings, rowStarts.toIntArray(), revisions, keyUsage)
+            .startEncoding();
+    for (int index = 0; index < rows.size(); index++) {
+      encoding
+          .rows()
+          .writeDoubles(rowStarts.getInt(index), rows.get(index), rows.get(index).length);
+    }
+    return BarBlock.fromMemory(encoding.memory());
   }
 
   private int listValues(double[] row) {

@@ -13,19 +13,22 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /** The keys of a fragment's blocks on which its outputs depend, in key order. Not thread-safe. */
 final class SourceKeys implements KeyDemand.Leaves {
   private final Map<Integer, FragmentBlocks.ColumnBlocks> blocksByColumnId = new HashMap<>();
   private final Map<ContentHash, Integer> tableIndexes = new HashMap<>();
   private final Map<ContentHash, SlotMap> slotMaps = new HashMap<>();
+  private final KeyBucket bucket;
   private final KeyUnion union;
   private final int[] slotsByUnionIndex;
   private final String[] keys;
 
   SourceKeys(Plan plan, FragmentBlocks blocks, KeyBucket bucket) {
+    this.bucket = bucket;
     List<StringTable> tables = new ArrayList<>();
-    blocks.barBlocks().forEach(group -> addTables(group, tables));
+    addTables(blocks.barBlocks().stream().flatMap(List::stream).toList(), tables);
     Iterator<FragmentBlocks.ColumnBlocks> columns = blocks.columns().iterator();
     for (int id : plan.listColumnIds()) {
       FragmentBlocks.ColumnBlocks columnBlocks = columns.next();
@@ -55,7 +58,7 @@ final class SourceKeys implements KeyDemand.Leaves {
     return keys.length == union.keys().size();
   }
 
-  SlotMap getSlotMap(BarBlock block) {
+  SlotMap getSlotMap(BlockPartition block) {
     return slotMaps.computeIfAbsent(
         block.getKeys().hash(),
         _ -> {
@@ -70,7 +73,8 @@ final class SourceKeys implements KeyDemand.Leaves {
   public BitSet findColumnKeys(int nodeId, boolean isTrue) {
     var found = new BitSet();
     FragmentBlocks.ColumnBlocks column = requireNonNull(blocksByColumnId.get(nodeId));
-    for (BarBlock block : column.buckets().stream().flatMap(List::stream).toList()) {
+    for (BlockPartition block :
+        listPartitions(column.buckets().stream().flatMap(List::stream).toList())) {
       int[] unionIndexes = getUnionIndexes(block);
       BitSet blockKeys = block.findKeys(column.firstRow(), column.lastRow(), isTrue);
       for (int key = blockKeys.nextSetBit(0); key >= 0; key = blockKeys.nextSetBit(key + 1)) {
@@ -85,12 +89,23 @@ final class SourceKeys implements KeyDemand.Leaves {
     return union.keys().findIndexes(names);
   }
 
-  private int[] getUnionIndexes(BarBlock block) {
+  private int[] getUnionIndexes(BlockPartition block) {
     return union.slots().get(requireNonNull(tableIndexes.get(block.getKeys().hash())));
   }
 
+  /** Lists equal partitions of different blocks together, because their keys merge fastest. */
+  private List<BlockPartition> listPartitions(List<BarBlock> blocks) {
+    List<List<BlockPartition>> byBlock =
+        blocks.stream().map(block -> block.selectPartitions(bucket)).toList();
+    return IntStream.range(0, BarBlock.PARTITION_COUNT)
+        .boxed()
+        .flatMap(index ->
+            byBlock.stream().filter(each -> index < each.size()).map(each -> each.get(index)))
+        .toList();
+  }
+
   private void addTables(List<BarBlock> blocks, List<StringTable> tables) {
-    for (BarBlock block : blocks) {
+    for (BlockPartition block : listPartitions(blocks)) {
       if (tableIndexes.putIfAbsent(block.getKeys().hash(), tables.size()) == null) {
         tables.add(block.getKeys().table());
       }
