@@ -95,7 +95,8 @@ class ObjectStoreIT {
                   backup,
                   "--dir",
                   restored.getDirectory().path(),
-                  "--move-after=1s"));
+                  "--move-after=1s",
+                  "--delete-after=1s"));
       arguments.addAll(BUCKET.listCliOptions("shared"));
       restored.runCli(arguments.toArray()).requireOutput();
       NodeProcess store = restored.getNode("store-1");
@@ -104,8 +105,13 @@ class ObjectStoreIT {
           .until(() -> restored.readMetric(store, "blob_count") == 0);
 
       history.verifyAndExtend(restored);
-      assertThat(BUCKET.listObjects("shared/"))
-          .containsKeys(originalObjects.keySet().toArray(String[]::new));
+      // A wrong deletion would follow two listings and the deletion delay.
+      await()
+          .during(Duration.ofSeconds(5))
+          .atMost(TieredCluster.TIMEOUT)
+          .untilAsserted(() ->
+              assertThat(BUCKET.listObjects("shared/"))
+                  .containsKeys(originalObjects.keySet().toArray(String[]::new)));
     }
   }
 
