@@ -2,6 +2,7 @@ package io.fenceline.ingest;
 
 import static java.util.Objects.requireNonNull;
 
+import io.fenceline.core.Urgency;
 import io.fenceline.cluster.blob.BlobWriter;
 import io.fenceline.cluster.lease.LeaseKeeper;
 import io.fenceline.core.BlobRef;
@@ -47,7 +48,7 @@ public final class StagingSession implements AutoCloseable {
   public StagingSession(IngestContext context, Lease lease, SpacePriority priority) {
     this.context = context;
     this.lease = lease;
-    writer = BlobWriter.forLease(context.blobs(), lease, priority);
+    writer = BlobWriter.forLease(context.blobs(), lease, priority, Urgency.BACKGROUND);
     // A lost lease needs no action here: the next stage or commit is rejected.
     registration = context.leaseKeeper().keepLease(lease, () -> {});
   }

@@ -1,5 +1,6 @@
 package io.fenceline.store;
 
+import io.fenceline.core.Urgency;
 import io.fenceline.core.BlobId;
 import io.fenceline.core.GroupId;
 import io.fenceline.core.TimeSource;
@@ -66,9 +67,9 @@ final class Inventory {
     disk.getBlobIds().forEach(blobId -> markStaged(blobId, disk.getByteCount(blobId)));
   }
 
-  CompletableFuture<Ack> addBlob(BlobId blobId, byte[] content, BlobDisk.WriteKind kind) {
+  CompletableFuture<Ack> addBlob(BlobId blobId, byte[] content, Urgency urgency) {
     int byteCount = content.length;
-    return disk.writeBlob(blobId, content, kind)
+    return disk.writeBlob(blobId, content, urgency)
         .thenApply(ack -> {
           markStaged(blobId, byteCount);
           return ack;

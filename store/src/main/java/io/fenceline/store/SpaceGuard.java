@@ -1,5 +1,6 @@
 package io.fenceline.store;
 
+import io.fenceline.core.Urgency;
 import io.fenceline.core.BlobId;
 import io.fenceline.core.ByteSizes;
 import io.fenceline.core.ErrorCode;
@@ -26,7 +27,7 @@ final class SpaceGuard {
 
   /** Starts a write, or throws {@code DISK_FULL}. A repeat of a stored blob needs no space. */
   CompletableFuture<Ack> addBlob(
-      BlobId blobId, byte[] content, BlobDisk.WriteKind kind, SpacePriority priority) {
+      BlobId blobId, byte[] content, Urgency urgency, SpacePriority priority) {
     long earlierByteCount = pendingByteCount.getAndAdd(content.length);
     try {
       if (!disk.getBlobIds().contains(blobId)) {
@@ -34,7 +35,7 @@ final class SpaceGuard {
         checkSpace(content.length, earlierByteCount, priority);
       }
       return inventory
-          .addBlob(blobId, content, kind)
+          .addBlob(blobId, content, urgency)
           .whenComplete((_, _) -> pendingByteCount.addAndGet(-content.length));
     } catch (RuntimeException e) {
       pendingByteCount.addAndGet(-content.length);

@@ -11,7 +11,7 @@ import io.fenceline.protocol.blob.StagedBlob;
 import io.fenceline.protocol.blob.StoreProtocol.StageBlobs;
 import io.fenceline.protocol.blob.StoreProtocol.StagingReply;
 import io.fenceline.protocol.cluster.NodeInfo;
-import io.fenceline.store.disk.BlobDisk;
+
 import io.fenceline.transport.Payload;
 import java.util.Arrays;
 import java.util.List;
@@ -63,7 +63,7 @@ final class StagingService {
             space.addBlob(
                 blobIds.get(index),
                 contents.get(index),
-                BlobDisk.WriteKind.STAGING,
+                request.urgency(),
                 request.priority()));
     CompletableFuture<Long> diskNanos =
         CompletableFuture.allOf(writes).thenApply(_ -> System.nanoTime() - startNanos);

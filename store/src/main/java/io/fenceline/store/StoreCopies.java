@@ -1,5 +1,6 @@
 package io.fenceline.store;
 
+import io.fenceline.core.Urgency;
 import io.fenceline.cluster.GroupClient;
 import io.fenceline.core.BlobId;
 import io.fenceline.core.Futures;
@@ -44,6 +45,6 @@ record StoreCopies(
   @Override
   public void addCopy(BlobId blobId, byte[] content) {
     Futures.await(
-        space.addBlob(blobId, content, BlobDisk.WriteKind.REPAIR, SpacePriority.CONTINUOUS));
+        space.addBlob(blobId, content, Urgency.BACKGROUND, SpacePriority.CONTINUOUS));
   }
 }

@@ -2,6 +2,7 @@ package io.fenceline.store;
 
 import static java.util.Objects.requireNonNull;
 
+import io.fenceline.core.Urgency;
 import io.fenceline.cluster.NodeContext;
 import io.fenceline.cluster.NodeMetrics;
 import io.fenceline.cluster.PeriodicTask;
@@ -141,7 +142,7 @@ public final class StoreNode implements AutoCloseable {
             space.addBlob(
                 request.blobId(),
                 request.content().getBytes(),
-                BlobDisk.WriteKind.REPAIR,
+                Urgency.BACKGROUND,
                 SpacePriority.CONTINUOUS));
     router.registerAsync(ReadBlob.class, (request, _) -> reads.readRanges(request));
     router.registerAsync(ReadBlobs.class, (request, _) -> reads.readContents(request));
@@ -255,7 +256,7 @@ public final class StoreNode implements AutoCloseable {
     PackRewriter rewriter = disk.getRewriter();
     startTask("quick-reclaim", TASK_INTERVAL, () -> rewriter.reclaimSpace(false));
     startTask("full-reclaim", FULL_RECLAIM_INTERVAL, () -> rewriter.reclaimSpace(true));
-    startTask("archive", TASK_INTERVAL, () -> rewriter.archivePacks(inventory::isCommitted));
+    
     startTask("repair", TASK_INTERVAL, replicator::repairBlobs);
     startTask("scrub", TASK_INTERVAL, scrubber::scrubNextBlobs);
     if (tier != null) {

@@ -4,6 +4,7 @@ import static io.fenceline.store.StoreNodeTest.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.fenceline.core.Urgency;
 import io.fenceline.cluster.NodeContext;
 import io.fenceline.cluster.blob.BlobClient;
 import io.fenceline.cluster.blob.BlobPlacement;
@@ -195,7 +196,7 @@ class CopySafetyTest {
             .send(
                 fixture.getContext("c").getNodeInfo().address(),
                 new StageBlobs(
-                    List.of(BLOB_IDS.getLast()), List.of(Payload.of(CONTENT)), SpacePriority.FEED));
+                    List.of(BLOB_IDS.getLast()), List.of(Payload.of(CONTENT)), SpacePriority.FEED, Urgency.LIVE));
 
     StagedBlob blob = new BlobClient(fixture.coordinator).stage(BLOB_IDS.getFirst(), CONTENT);
 
@@ -328,7 +329,7 @@ class CopySafetyTest {
     fixture.startStore("b", "b");
     fixture.startStore("c", "c");
     var client = new BlobClient(fixture.coordinator);
-    BlobWriter writer = BlobWriter.forLease(client, StoreNodeTest.LEASE, SpacePriority.BULK);
+    BlobWriter writer = BlobWriter.forLease(client, StoreNodeTest.LEASE, SpacePriority.BULK, Urgency.SHORT);
     StagedBlob blob = writer.stageBlob(CONTENT);
     for (String name : List.of("b", "c")) {
       fixture.removeStore(name);

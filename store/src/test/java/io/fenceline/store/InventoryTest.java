@@ -2,6 +2,7 @@ package io.fenceline.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fenceline.core.Urgency;
 import io.fenceline.core.BlobId;
 import io.fenceline.core.Futures;
 import io.fenceline.core.GroupId;
@@ -26,7 +27,7 @@ class InventoryTest {
     try (BlobDisk disk = BlobDisk.open(directory, Long.MAX_VALUE, Runnable::run, clock)) {
       var inventory = new Inventory(disk, clock, _ -> {});
       for (BlobId blobId : List.of(retiredId, orphanId)) {
-        Futures.await(inventory.addBlob(blobId, new byte[1], BlobDisk.WriteKind.STAGING));
+        Futures.await(inventory.addBlob(blobId, new byte[1], Urgency.SHORT));
       }
       inventory.applyVerdict(retiredId, Verdict.COMMITTED);
       clock.nowNanos().addAndGet(10 * Times.SECOND);
@@ -77,7 +78,7 @@ class InventoryTest {
   private static Inventory createInventoryWithRetiredBlob(BlobDisk disk, ManualTimeSource clock) {
     var blobId = new BlobId(GroupId.CATALOG, "import", 1, 0);
     var inventory = new Inventory(disk, clock, _ -> {});
-    Futures.await(inventory.addBlob(blobId, new byte[1], BlobDisk.WriteKind.STAGING));
+    Futures.await(inventory.addBlob(blobId, new byte[1], Urgency.SHORT));
     inventory.applyVerdict(blobId, Verdict.COMMITTED);
     inventory.applyVerdict(blobId, Verdict.DEAD);
     return inventory;

@@ -3,6 +3,7 @@ package io.fenceline.store;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.fenceline.core.Urgency;
 import io.fenceline.core.BlobId;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.GroupId;
@@ -60,7 +61,7 @@ class SpaceGuardTest {
   }
 
   private static void addBlob(SpaceGuard guard, int part, SpacePriority priority) {
-    guard.addBlob(createId(part), new byte[1], BlobDisk.WriteKind.REPAIR, priority).join();
+    guard.addBlob(createId(part), new byte[1], Urgency.BACKGROUND, priority).join();
   }
 
   private static BlobId createId(int part) {

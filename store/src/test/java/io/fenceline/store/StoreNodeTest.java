@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import io.fenceline.core.Urgency;
 import io.fenceline.cluster.NodeContext;
 import io.fenceline.cluster.blob.BlobClient;
 import io.fenceline.cluster.blob.BlobWriter;
@@ -279,7 +280,7 @@ class StoreNodeTest {
   @Test
   void commitsTheSameBlobsWithNewReceiptsAfterAStoreRestarts() throws IOException {
     fixture.stopStore("b");
-    BlobWriter writer = BlobWriter.forLease(client, LEASE, SpacePriority.BULK);
+    BlobWriter writer = BlobWriter.forLease(client, LEASE, SpacePriority.BULK, Urgency.SHORT);
     List<StagedBlob> blobs = List.of(writer.stageBlob(CONTENT), writer.stageBlob(new byte[3]));
     long voidEpoch = getEpochOfStoreC(blobs.getFirst());
     fixture.stopStore("c");
@@ -342,7 +343,7 @@ class StoreNodeTest {
     return BlobWriter.forLease(
         client,
         new Lease(GroupId.CATALOG, "task-" + taskId, LEASE.holder(), fenceToken),
-        SpacePriority.BULK);
+        SpacePriority.BULK, Urgency.SHORT);
   }
 
   @Test

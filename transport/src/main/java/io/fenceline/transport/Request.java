@@ -25,7 +25,7 @@ public interface Request<R> {
     return false;
   }
 
-  /** Returns whether its reply is large, and should yield the network to all other traffic. */
+  /** Returns whether it or its reply is large, and must not delay more urgent traffic. */
   default boolean isBackground() {
     return false;
   }

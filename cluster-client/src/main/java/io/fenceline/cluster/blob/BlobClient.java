@@ -1,5 +1,6 @@
 package io.fenceline.cluster.blob;
 
+import io.fenceline.core.Urgency;
 import io.fenceline.cluster.NodeContext;
 import io.fenceline.cluster.NodeDirectory;
 import io.fenceline.core.BlobId;
@@ -44,7 +45,7 @@ public final class BlobClient {
 
   /** Stages {@code content} as bulk data. It must not change afterwards. */
   public StagedBlob stage(BlobId blobId, byte[] content) {
-    return stage(blobId, Payload.of(content), SpacePriority.BULK);
+    return stage(blobId, Payload.of(content), SpacePriority.BULK, Urgency.LONG);
   }
 
   /**
@@ -55,14 +56,14 @@ public final class BlobClient {
    *
    * @throws FencelineException {@code STALE_FENCE_TOKEN}, {@code DISK_FULL} or {@code UNAVAILABLE}
    */
-  public StagedBlob stage(BlobId blobId, Payload content, SpacePriority priority) {
+  public StagedBlob stage(BlobId blobId, Payload content, SpacePriority priority, Urgency urgency) {
     if (content.getByteCount() > BlobRef.MAX_BYTE_COUNT) {
       throw new FencelineException(
           ErrorCode.LIMIT_EXCEEDED,
           "Blob %s has %d bytes; the limit is %d"
               .formatted(blobId, content.getByteCount(), BlobRef.MAX_BYTE_COUNT));
     }
-    return stageAll(new StoreProtocol.StageBlobs(List.of(blobId), List.of(content), priority))
+    return stageAll(new StoreProtocol.StageBlobs(List.of(blobId), List.of(content), priority, urgency))
         .getFirst();
   }
 

@@ -1,5 +1,6 @@
 package io.fenceline.cluster.blob;
 
+import io.fenceline.core.Urgency;
 import io.fenceline.core.BlobId;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
@@ -27,19 +28,21 @@ public final class BlobWriter {
 
   private final BlobClient blobs;
   private final SpacePriority priority;
+ private final Urgency urgency;
   private final Function<byte[], BlobId> idAllocator;
 
   private BlobWriter(
-      BlobClient blobs, SpacePriority priority, Function<byte[], BlobId> idAllocator) {
+      BlobClient blobs, SpacePriority priority, Urgency urgency, Function<byte[], BlobId> idAllocator) {
     this.priority = priority;
+ this.urgency = urgency;
     this.blobs = blobs;
     this.idAllocator = idAllocator;
   }
 
   /** Returns the only writer of {@code lease}, which numbers its blobs from 0. */
-  public static BlobWriter forLease(BlobClient blobs, Lease lease, SpacePriority priority) {
+  public static BlobWriter forLease(BlobClient blobs, Lease lease, SpacePriority priority, Urgency urgency) {
     var nextPart = new AtomicLong();
-    return new BlobWriter(blobs, priority, _ -> lease.getBlobId(nextPart.getAndIncrement()));
+    return new BlobWriter(blobs, priority, urgency, _ -> lease.getBlobId(nextPart.getAndIncrement()));
   }
 
   /**
@@ -48,12 +51,12 @@ public final class BlobWriter {
    */
   public static BlobWriter forSharedPart(BlobClient blobs, Lease lease, long part) {
     return new BlobWriter(
-        blobs, SpacePriority.FEED, content -> lease.getBlobId(part, ContentHash.of(content)));
+        blobs, SpacePriority.FEED, Urgency.LIVE, content -> lease.getBlobId(part, ContentHash.of(content)));
   }
 
   /** Blocks until {@code content} is durable, and fails as {@link BlobClient#stage} does. */
   public StagedBlob stageBlob(byte[] content) {
-    return blobs.stage(idAllocator.apply(content), Payload.of(content), priority);
+    return blobs.stage(idAllocator.apply(content), Payload.of(content), priority, urgency);
   }
 
   /**
@@ -81,7 +84,7 @@ public final class BlobWriter {
 
   /** Reads the content back, because an import's blobs need not fit in memory. */
   private StagedBlob stageAgain(StagedBlob blob) {
-    return blobs.stage(blob.blobId(), Payload.of(blobs.read(blob.toBlobRef())), priority);
+    return blobs.stage(blob.blobId(), Payload.of(blobs.read(blob.toBlobRef())), priority, urgency);
   }
 
   private StagedBlob renewReceipts(StagedBlob blob) {

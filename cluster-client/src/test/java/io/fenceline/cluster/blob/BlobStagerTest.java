@@ -2,6 +2,7 @@ package io.fenceline.cluster.blob;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fenceline.core.Urgency;
 import io.fenceline.core.BlobId;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.GroupId;
@@ -76,7 +77,7 @@ class BlobStagerTest {
             new StallDetector(transport),
             new StagingPolicy(3, 2, false),
             SECRET,
-            new StageBlobs(List.of(BLOB_ID), List.of(Payload.of(CONTENT)), SpacePriority.BULK));
+            new StageBlobs(List.of(BLOB_ID), List.of(Payload.of(CONTENT)), SpacePriority.BULK, Urgency.SHORT));
     return stager
         .stageBlobs(
             STORES.stream().map(store -> new NodeStatus(store, true, false, 0, Map.of())).toList())

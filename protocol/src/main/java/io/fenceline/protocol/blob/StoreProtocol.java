@@ -1,5 +1,6 @@
 package io.fenceline.protocol.blob;
 
+import io.fenceline.core.Urgency;
 import io.fenceline.core.BlobId;
 import io.fenceline.core.ByteRange;
 import io.fenceline.core.NodeId;
@@ -41,8 +42,12 @@ public final class StoreProtocol {
    * Stores blobs of one group durably, and returns a receipt for each. Fails with {@code
    * STALE_FENCE_TOKEN} unless every blob's token is current.
    */
-  public record StageBlobs(List<BlobId> blobIds, List<Payload> contents, SpacePriority priority)
-      implements Transfer<StagingReply> {
+  public record StageBlobs(List<BlobId> blobIds, List<Payload> contents, SpacePriority priority, Urgency urgency) implements Transfer<StagingReply> {
+    @Override
+    public boolean isBackground() {
+      return isBulk() && urgency.compareTo(Urgency.LONG) >= 0;
+    }
+
     @Override
     public int byteCount() {
       return contents.stream().mapToInt(Payload::getByteCount).sum();

@@ -2,6 +2,12 @@ package io.fenceline.store.disk;
 
 import static java.util.Objects.requireNonNull;
 
+
+
+
+import io.fenceline.core.disk.PacedDisk.Caching;
+import io.fenceline.core.disk.PacedDisk;
+import io.fenceline.core.Urgency;
 import io.fenceline.core.BlobId;
 import io.fenceline.core.DurableFiles;
 import io.fenceline.core.ErrorCode;
@@ -35,22 +41,28 @@ import java.util.concurrent.Executors;
 /**
  * The blobs in one directory of pack files.
  *
- * <p>Deletions are not logged: a blob whose pack still exists reappears after a restart, and its
- * group declares it dead again. A large blob gets its own pack, so that deleting it copies nothing.
- * Small blobs share a pack and its fsyncs. Thread-safe.
+ * <p>Deletions are not logged: a blob whose bytes still exist reappears after a restart, and its
+ * group declares it dead again. Small blobs share their fsyncs. A large blob is written in paced
+ * pieces, and its deletion leaves a hole in its pack and copies nothing. Thread-safe.
  */
 public final class BlobDisk implements Closeable {
   static final long SHARED_PACK_BYTE_COUNT = 32 << 20;
-  private static final int MIN_DEDICATED_BYTE_COUNT = 1 << 20;
+  static final long LARGE_PACK_BYTE_COUNT = 1 << 30;
+
+  /** The large blobs of one urgency that are written at once. */
+  private static final int MAX_LARGE_WRITE_COUNT = 8;
+
+  /** Recent blobs take at most this share of the heap's size, outside the heap. */
+  private static final int HEAP_BYTES_PER_RECENT_BYTE = 6;
 
   /** Left free for rewriting packs, and for other nodes' logs on the same file system. */
   private static final long RESERVED_BYTE_COUNT = 256 << 20;
 
-  /** Each kind of write has its own queue and packs, so that a repair delays no commit. */
-  public enum WriteKind {
-    STAGING,
-    REPAIR
-  }
+  private interface Write {
+ void appendBlobs() throws IOException;
+}
+
+ private record LargeWrites(LargeBlobWriter writer, ExecutorService executor) {}
 
   private final PackDirectory directory;
   private final long capacityByteCount;
@@ -62,37 +74,58 @@ public final class BlobDisk implements Closeable {
   private final PackRewriter rewriter;
   private final ExecutorService queueExecutor =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("store-write-", 0).daemon().factory());
-  private final Map<WriteKind, WriteQueue> queues = new EnumMap<>(WriteKind.class);
+  private final WriteQueue foregroundQueue;
+
+  /** Has its own packs and fsyncs, so that a repair delays no commit. */
+  private final WriteQueue backgroundQueue;
+
+  private final Map<Urgency, LargeWrites> largeWrites = new EnumMap<>(Urgency.class);
+  private final RecentBlobs recentBlobs =
+      new RecentBlobs(Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_RECENT_BYTE);
   private final Map<BlobId, CompletableFuture<Ack>> activeWrites = new ConcurrentHashMap<>();
 
-  private BlobDisk(Path path, long capacityByteCount, Executor bulkExecutor, TimeSource timeSource)
+  private BlobDisk(PacedDisk disk, long capacityByteCount, Executor bulkExecutor, TimeSource timeSource)
       throws IOException {
     this.capacityByteCount = capacityByteCount;
     this.bulkExecutor = bulkExecutor;
-    fileStore = Files.getFileStore(path);
-    index = new BlobIndex(timeSource);
+    fileStore = Files.getFileStore(disk.getDirectory());
+    boolean canPunchHoles = FileHoles.isSupported(disk.getDirectory());
+    index = new BlobIndex(timeSource, canPunchHoles);
     stallTimer = new StallTimer(timeSource);
-    directory = new PackDirectory(path, index, new SyncScheduler(stallTimer), new PackDeleter());
-    List<PackAppender> appenders = new ArrayList<>();
-    for (WriteKind kind : WriteKind.values()) {
-      var appender = new PackAppender(directory, SHARED_PACK_BYTE_COUNT, kind == WriteKind.STAGING);
-      appenders.add(appender);
-      queues.put(kind, new WriteQueue(queueExecutor, entries -> appendBlobs(appender, entries)));
+    directory = new PackDirectory(disk, index, stallTimer, new PackDeleter());
+    List<OpenPacks> writers = new ArrayList<>();
+    foregroundQueue = createQueue(Urgency.LIVE, writers);
+    backgroundQueue = createQueue(Urgency.BACKGROUND, writers);
+    for (Urgency urgency : Urgency.values()) {
+      // Without holes, only a pack of its own lets a blob be deleted without copying others.
+      var writer = new LargeBlobWriter(directory, canPunchHoles ? LARGE_PACK_BYTE_COUNT : 0, urgency);
+      writers.add(writer);
+      largeWrites.put(
+          urgency,
+          new LargeWrites(
+              writer,
+              Executors.newFixedThreadPool(
+                  MAX_LARGE_WRITE_COUNT, Thread.ofPlatform().name("store-large-", 0).daemon().factory())));
     }
-    reader = new PackReader(directory);
-    rewriter = new PackRewriter(directory, appenders, capacityByteCount, this::getFreeByteCount);
+    reader = new PackReader(directory, recentBlobs);
+    rewriter = new PackRewriter(directory, writers, this::getFreeByteCount);
   }
 
   /**
    * Opens or creates {@code directory}, and indexes the blobs in it.
    *
-   * @param bulkExecutor writes large blobs, and compares a repeated blob with its stored copy
+   * @param bulkExecutor compares a repeated blob with its stored copy
    */
   public static BlobDisk open(
       Path directory, long capacityByteCount, Executor bulkExecutor, TimeSource timeSource)
       throws IOException {
     DurableFiles.createDirectories(directory);
-    var disk = new BlobDisk(directory, capacityByteCount, bulkExecutor, timeSource);
+    return open(new PacedDisk(directory), capacityByteCount, bulkExecutor, timeSource);
+  }
+
+  static BlobDisk open(PacedDisk pacedDisk, long capacityByteCount, Executor bulkExecutor, TimeSource timeSource) throws IOException {
+    Path directory = pacedDisk.getDirectory();
+    var disk = new BlobDisk(pacedDisk, capacityByteCount, bulkExecutor, timeSource);
     for (PackFile pack : PackFile.listPacks(directory)) {
       disk.indexPack(pack);
     }
@@ -104,7 +137,7 @@ public final class BlobDisk implements Closeable {
    * Completes once {@code content} is durable. Writing the same blob again changes nothing. Never
    * blocks, and neither may the future's callbacks.
    */
-  public CompletableFuture<Ack> writeBlob(BlobId blobId, byte[] content, WriteKind kind) {
+  public CompletableFuture<Ack> writeBlob(BlobId blobId, byte[] content, Urgency urgency) {
     var ownWrite = new CompletableFuture<Ack>();
     CompletableFuture<Ack> previousWrite = activeWrites.put(blobId, ownWrite);
     return Objects.requireNonNullElseGet(
@@ -113,7 +146,7 @@ public final class BlobDisk implements Closeable {
         .thenCompose(isStored ->
             isStored
                 ? CompletableFuture.completedFuture(Ack.INSTANCE)
-                : startWrite(blobId, content, kind))
+                : startWrite(blobId, content, urgency))
         .whenComplete((_, _) -> {
           activeWrites.remove(blobId, ownWrite);
           ownWrite.complete(Ack.INSTANCE);
@@ -196,6 +229,7 @@ public final class BlobDisk implements Closeable {
   @Override
   public void close() throws IOException {
     queueExecutor.close();
+ largeWrites.values().forEach(writes -> writes.executor().close());
     rewriter.close();
   }
 
@@ -205,7 +239,7 @@ public final class BlobDisk implements Closeable {
     PackFile.Scan scan = pack.scanRecords();
     for (PackRecord record : scan.records()) {
       PackRecord duplicate = index.findRecord(record.header().blobId());
-      if (duplicate == null || record.isIntact()) {
+      if (duplicate == null || record.isIntact(directory.disk())) {
         index.putRecord(record, null);
       } else {
         index.addGarbage(record);
@@ -217,30 +251,44 @@ public final class BlobDisk implements Closeable {
     }
   }
 
-  private CompletableFuture<Ack> startWrite(BlobId blobId, byte[] content, WriteKind kind) {
+  private CompletableFuture<Ack> startWrite(BlobId blobId, byte[] content, Urgency urgency) {
     RecordHeader.checkBlobId(blobId);
-    if (content.length < MIN_DEDICATED_BYTE_COUNT) {
-      return requireNonNull(queues.get(kind)).submitEntry(PackAppender.Entry.of(blobId, content));
+    if (content.length < RecordHeader.MIN_LARGE_BYTE_COUNT) {
+      WriteQueue queue = urgency == Urgency.BACKGROUND ? backgroundQueue : foregroundQueue;
+      return queue.submitEntry(PackAppender.Entry.of(blobId, content));
     }
+    LargeWrites writes = requireNonNull(largeWrites.get(urgency));
     return CompletableFuture.supplyAsync(
         () -> {
-          appendBlobs(
-              new PackAppender(directory, 0, false),
-              List.of(PackAppender.Entry.of(blobId, content)));
+          var entry = PackAppender.Entry.of(blobId, content);
+          if (urgency != Urgency.BACKGROUND && entry.header().selectCaching() == Caching.DIRECT) {
+            recentBlobs.addBlob(entry.header(), content);
+          }
+          runWrite(content.length, () -> writes.writer().appendBlob(entry));
           return Ack.INSTANCE;
         },
-        bulkExecutor);
+        writes.executor());
   }
 
-  private void appendBlobs(PackAppender appender, List<PackAppender.Entry> entries) {
-    long byteCount = entries.stream().mapToLong(entry -> entry.header().byteCount()).sum();
+  private WriteQueue createQueue(Urgency urgency, List<OpenPacks> writers) {
+    var appender = new PackAppender(directory, SHARED_PACK_BYTE_COUNT, Caching.PAGE_CACHE, urgency);
+    writers.add(appender);
+    return new WriteQueue(
+        queueExecutor,
+        entries ->
+            runWrite(
+                entries.stream().mapToLong(entry -> entry.header().byteCount()).sum(),
+                () -> appender.appendBlobs(entries)));
+  }
+
+  private void runWrite(long byteCount, Write write) {
     checkFreeSpace(byteCount);
     try (var _ = stallTimer.startOperation(0)) {
-      appender.appendBlobs(entries);
+      write.appendBlobs();
     } catch (IOException e) {
       checkFreeSpace(byteCount);
       throw new FencelineException(
-          ErrorCode.UNAVAILABLE, "Cannot write to %s: %s".formatted(directory.path(), e), e);
+          ErrorCode.UNAVAILABLE, "Cannot write to %s: %s".formatted(directory.getPath(), e), e);
     }
   }
 

@@ -1,5 +1,7 @@
 package io.fenceline.store.disk;
 
+import java.util.HashSet;
+import java.util.LinkedHashSet;
 import io.fenceline.core.BlobId;
 import io.fenceline.core.TimeSource;
 import java.util.ArrayList;
@@ -18,12 +20,22 @@ import org.jspecify.annotations.Nullable;
  * Thread-safe.
  */
 final class BlobIndex {
+  /** A large record that has been deleted, and still takes its space. */
+  record DeletedRecord(PackRecord record, boolean isOrphan, long deletionNanos) {
+    int getByteCount() {
+      return record.header().byteCount();
+    }
+  }
+
   private static final class PackState {
     /** In file order, including those that have been deleted or moved. */
     final List<PackRecord> records = new ArrayList<>();
 
-    int liveBlobCount;
-    long liveByteCount;
+    final Set<DeletedRecord> punchableRecords = new LinkedHashSet<>();
+
+ int liveBlobCount;
+ long liveByteCount;
+ long punchableByteCount;
     long deadByteCount;
     long orphanByteCount;
     long changeNanos;
@@ -31,11 +43,13 @@ final class BlobIndex {
   }
 
   private final TimeSource timeSource;
+ private final boolean canPunchHoles;
   private final Map<BlobId, PackRecord> records = new ConcurrentHashMap<>();
   private final Map<PackFile, PackState> packs = new HashMap<>();
   private long storedByteCount;
 
-  BlobIndex(TimeSource timeSource) {
+  BlobIndex(TimeSource timeSource, boolean canPunchHoles) {
+ this.canPunchHoles = canPunchHoles;
     this.timeSource = timeSource;
   }
 
@@ -84,9 +98,44 @@ final class BlobIndex {
     if (record != null) {
       countAsGarbage(record);
       PackState state = getState(record.pack());
-      state.orphanByteCount += isOrphan ? record.header().byteCount() : 0;
       state.changeNanos = timeSource.getMonotonicNanos();
+      int byteCount = record.header().byteCount();
+      if (canPunchHoles && record.header().isLarge()) {
+        state.punchableRecords.add(new DeletedRecord(record, isOrphan, state.changeNanos));
+        state.punchableByteCount += byteCount;
+        state.deadByteCount -= byteCount;
+      } else if (isOrphan) {
+        state.orphanByteCount += byteCount;
+      }
     }
+  }
+
+  /** Returns the punchable records of {@code pack}, in the order of their deletion. */
+  synchronized List<DeletedRecord> listPunchableRecords(PackFile pack) {
+    return List.copyOf(getState(pack).punchableRecords);
+  }
+
+  /** Forgets punchable records, or counts them as other garbage unless they {@code areFreed}. */
+  synchronized void removePunchableRecords(PackFile pack, List<DeletedRecord> deleted, boolean areFreed) {
+    PackState state = getState(pack);
+    Set<PackRecord> removedRecords = new HashSet<>();
+    for (DeletedRecord record : deleted) {
+      state.punchableRecords.remove(record);
+      state.punchableByteCount -= record.getByteCount();
+      removedRecords.add(record.record());
+      if (areFreed) {
+        storedByteCount -= record.getByteCount();
+      } else {
+        state.deadByteCount += record.getByteCount();
+        state.orphanByteCount += record.isOrphan() ? record.getByteCount() : 0;
+      }
+    }
+    state.records.removeAll(removedRecords);
+  }
+
+  /** Returns the time since the oldest punchable record of a pack was deleted. */
+  private static long getPunchableNanos(PackState state, long nowNanos) {
+    return state.punchableRecords.isEmpty() ? 0 : nowNanos - state.punchableRecords.iterator().next().deletionNanos();
   }
 
   /** Declares that all records of {@code pack} have been indexed. */
@@ -107,10 +156,7 @@ final class BlobIndex {
                 pack,
                 state.liveBlobCount,
                 state.liveByteCount,
-                state.deadByteCount,
-                state.orphanByteCount,
-                nowNanos - state.changeNanos,
-                state.isSealed)));
+                state.deadByteCount, state.punchableByteCount, state.orphanByteCount, nowNanos - state.changeNanos, getPunchableNanos(state, nowNanos))));
     return usages;
   }
 
@@ -126,7 +172,7 @@ final class BlobIndex {
 
   /** Forgets a pack whose file has been deleted. */
   synchronized void removePack(PackFile pack) {
-    storedByteCount -= getState(pack).deadByteCount;
+    storedByteCount -= getState(pack).deadByteCount + getState(pack).punchableByteCount;
     packs.remove(pack);
   }
 

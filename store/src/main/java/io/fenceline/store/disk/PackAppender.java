@@ -1,8 +1,10 @@
 package io.fenceline.store.disk;
 
+import io.fenceline.core.disk.PacedDisk.Caching;
+import io.fenceline.core.Urgency;
 import io.fenceline.core.BlobId;
 import io.fenceline.transport.Payload;
-import java.io.Closeable;
+
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -13,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * Writes batches of blobs to a series of packs, with one fsync each, and then indexes them.
  * Thread-safe.
  */
-final class PackAppender implements Closeable {
+final class PackAppender implements OpenPacks {
   /**
    * A blob to write.
    *
@@ -31,18 +33,16 @@ final class PackAppender implements Closeable {
 
   private final PackDirectory directory;
   private final long packByteCount;
-  private final boolean isUrgent;
+  private final Caching caching;
+  private final Urgency urgency;
   private volatile @Nullable PackWriter openWriter;
 
-  /**
-   * Creates an appender that seals a pack once it has {@code packByteCount} bytes.
-   *
-   * @param isUrgent whether its fsyncs take priority over those of bulk writes
-   */
-  PackAppender(PackDirectory directory, long packByteCount, boolean isUrgent) {
+  /** Creates an appender that seals a pack once it has {@code packByteCount} bytes. */
+  PackAppender(PackDirectory directory, long packByteCount, Caching caching, Urgency urgency) {
     this.directory = directory;
     this.packByteCount = packByteCount;
-    this.isUrgent = isUrgent;
+    this.caching = caching;
+    this.urgency = urgency;
   }
 
   synchronized void appendBlobs(List<Entry> entries) throws IOException {
@@ -65,15 +65,15 @@ final class PackAppender implements Closeable {
     }
   }
 
-  /** Ends the appends to {@code pack}, if it is the open one. */
-  void sealPack(PackFile pack) throws IOException {
+  @Override
+  public void sealPack(PackFile pack) throws IOException {
     PackWriter writer = openWriter;
     if (writer != null && writer.getPack().equals(pack)) {
       close();
     }
   }
 
-  /** Seals the open pack. A later append starts another. */
+  
   @Override
   public synchronized void close() throws IOException {
     PackWriter writer = openWriter;
@@ -87,7 +87,7 @@ final class PackAppender implements Closeable {
   private PackWriter getWriter() throws IOException {
     PackWriter writer = openWriter;
     if (writer == null) {
-      writer = new PackWriter(directory, isUrgent);
+      writer = new PackWriter(directory, caching, urgency);
       openWriter = writer;
     }
     return writer;

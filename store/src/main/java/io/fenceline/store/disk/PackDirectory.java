@@ -1,7 +1,11 @@
 package io.fenceline.store.disk;
 
+import io.fenceline.core.disk.PacedDisk;
 import java.nio.file.Path;
 
 /** What the readers and writers of one directory of packs share. */
-record PackDirectory(
-    Path path, BlobIndex index, SyncScheduler syncScheduler, PackDeleter deleter) {}
+record PackDirectory(PacedDisk disk, BlobIndex index, StallTimer stallTimer, PackDeleter deleter) {
+  Path getPath() {
+    return disk.getDirectory();
+  }
+}

@@ -59,7 +59,7 @@ record PackFile(Path path, long packId) {
     return FileChannel.open(path, StandardOpenOption.READ);
   }
 
-  /** Returns the complete records with intact headers, skipping damaged and unreadable bytes. */
+  /** Returns the complete records with intact headers, skipping gaps, padding and damage. */
   Scan scanRecords() throws IOException {
     try (FileChannel channel = openForReading()) {
       return scanRecords(channel::read, channel.size());
@@ -88,6 +88,8 @@ record PackFile(Path path, long packId) {
         if (offset <= fileSize) {
           records.add(new PackRecord(header, this, contentOffset));
         }
+      } else if (GapHeader.decode(buffer, packId) > 0) {
+        offset += GapHeader.decode(buffer, packId);
       } else if (isReadable) {
         offset += findNextMarker(buffer);
       } else {
@@ -99,7 +101,7 @@ record PackFile(Path path, long packId) {
 
   private int findNextMarker(ByteBuffer buffer) {
     int index = 1;
-    while (index + Long.BYTES <= buffer.limit() && buffer.getLong(index) != packId) {
+    while (index + Long.BYTES <= buffer.limit() && buffer.getLong(index) != packId && buffer.getLong(index) != ~packId) {
       index++;
     }
     return index;

@@ -1,5 +1,6 @@
 package io.fenceline.store.disk;
 
+import io.fenceline.core.disk.PacedDisk;
 import io.fenceline.core.BlobId;
 import io.fenceline.core.BlobRef;
 import io.fenceline.core.ByteRange;
@@ -28,11 +29,15 @@ public final class PackReader {
 
   private final BlobIndex index;
   private final PackDeleter deleter;
+  private final PacedDisk disk;
+  private final RecentBlobs recentBlobs;
 
   /** They stay indexed until they are replaced, because an I/O error can be temporary. */
   private final Set<PackRecord> unreadableRecords = ConcurrentHashMap.newKeySet();
 
-  PackReader(PackDirectory directory) {
+  PackReader(PackDirectory directory, RecentBlobs recentBlobs) {
+ this.recentBlobs = recentBlobs;
+ disk = directory.disk();
     index = directory.index();
     deleter = directory.deleter();
   }
@@ -81,8 +86,8 @@ public final class PackReader {
     if (record == null) {
       return Optional.empty();
     }
-    try (var _ = deleter.pinPack(record.pack())) {
-      byte[] content = record.readContent();
+    try (var _ = deleter.pinRecord(record)) {
+      byte[] content = record.readContent(disk);
       unreadableRecords.remove(record);
       return RecordHeader.computeChecksum(ByteBuffer.wrap(content)) == record.header().checksum()
           ? Optional.of(content)
@@ -102,8 +107,8 @@ public final class PackReader {
     if (record == null) {
       return false;
     }
-    try {
-      boolean isIntact = record.isIntact();
+    try (var _ = deleter.pinRecord(record)) {
+ boolean isIntact = record.isIntact(disk);
       unreadableRecords.remove(record);
       return !isIntact && index.removeRecord(record);
     } catch (IOException e) {
@@ -139,12 +144,22 @@ public final class PackReader {
     return Payload.ofSource(byteCount, output -> copyRanges(record, ranges, output));
   }
 
+  private int readPiece(PackRecord record, FileChannel channel, ByteBuffer buffer, long position) throws IOException {
+    int byteCount = buffer.remaining();
+    int offset = (int) (position - record.contentOffset());
+    if (record.header().isLarge() && recentBlobs.readContent(record.header(), offset, buffer.slice())) {
+      buffer.position(buffer.limit());
+      return byteCount;
+    }
+    return channel.read(buffer, position);
+  }
+
   /** Follows a blob that has moved. A deleted one reads as zeros, which fail the reader's hash. */
   private void copyRanges(PackRecord record, List<ByteRange> ranges, OutputStream output)
       throws IOException {
-    try (var _ = deleter.pinPack(record.pack());
+    try (var _ = deleter.pinRecord(record);
         FileChannel channel = record.pack().openForReading()) {
-      record.copyRanges(channel, ranges, output);
+      record.copyRanges((buffer, position) -> readPiece(record, channel, buffer, position), ranges, output);
     } catch (NoSuchFileException _) {
       PackRecord current = index.findRecord(record.header().blobId());
       if (current == null || current.equals(record) || !current.header().equals(record.header())) {

@@ -1,5 +1,7 @@
 package io.fenceline.store.disk;
 
+import it.unimi.dsi.fastutil.io.FastByteArrayOutputStream;
+import io.fenceline.core.disk.PacedDisk;
 import io.fenceline.core.ByteRange;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -14,15 +16,23 @@ import java.util.zip.CheckedOutputStream;
 record PackRecord(RecordHeader header, PackFile pack, long contentOffset) {
   private static final int CHUNK_BYTE_COUNT = 256 << 10;
 
-  /** Streams the content from {@code channel}, which is open on the pack. */
-  void copyContent(FileChannel channel, OutputStream output) throws IOException {
-    copyRanges(channel, List.of(new ByteRange(0, header.byteCount())), output);
+  long getHeaderOffset() {
+    return contentOffset - header.encode(pack.packId()).length;
+  }
+
+  long getEndOffset() {
+    return contentOffset + header.byteCount();
+  }
+
+  /** Streams the content from {@code reader}, which reads the pack. */
+  void copyContent(PackFile.PositionalReader reader, OutputStream output) throws IOException {
+    copyRanges(reader, List.of(new ByteRange(0, header.byteCount())), output);
   }
 
   /**
    * Streams concatenated ranges of the content. Bytes that the record or the file lacks are zeros.
    */
-  void copyRanges(FileChannel channel, List<ByteRange> ranges, OutputStream output)
+  void copyRanges(PackFile.PositionalReader reader, List<ByteRange> ranges, OutputStream output)
       throws IOException {
     int byteCount = ranges.stream().mapToInt(ByteRange::byteCount).sum();
     byte[] chunk = new byte[Math.min(CHUNK_BYTE_COUNT, byteCount)];
@@ -36,7 +46,7 @@ record PackRecord(RecordHeader header, PackFile pack, long contentOffset) {
         length = Math.min(chunk.length - filledByteCount, range.getEnd() - offset);
         int storedLength = Math.clamp(header.byteCount() - offset, 0, length);
         ByteBuffer buffer = ByteBuffer.wrap(chunk).slice(filledByteCount, storedLength);
-        PackFile.fillBuffer(channel::read, buffer, contentOffset + offset);
+        PackFile.fillBuffer(reader, buffer, contentOffset + offset);
         Arrays.fill(chunk, filledByteCount + buffer.limit(), filledByteCount + length, (byte) 0);
         filledByteCount += length;
       }
@@ -44,19 +54,27 @@ record PackRecord(RecordHeader header, PackFile pack, long contentOffset) {
     output.write(chunk, 0, filledByteCount);
   }
 
-  byte[] readContent() throws IOException {
-    byte[] content = new byte[header.byteCount()];
-    try (FileChannel channel = pack.openForReading()) {
-      PackFile.fillBuffer(channel::read, ByteBuffer.wrap(content), contentOffset);
-    }
-    return content;
+  /** Reads for background work. Bytes that the file lacks are zeros. */
+  byte[] readContent(PacedDisk disk) throws IOException {
+    var output = new FastByteArrayOutputStream(header.byteCount());
+    copyInBackground(disk, output);
+    return output.array;
   }
 
-  boolean isIntact() throws IOException {
+  boolean isIntact(PacedDisk disk) throws IOException {
     var output = new CheckedOutputStream(OutputStream.nullOutputStream(), new CRC32C());
-    try (FileChannel channel = pack.openForReading()) {
-      copyContent(channel, output);
-    }
+    copyInBackground(disk, output);
     return (int) output.getChecksum().getValue() == header.checksum();
+  }
+
+  private void copyInBackground(PacedDisk disk, OutputStream output) throws IOException {
+    if (header.isLarge()) {
+      disk.copyRange(
+          pack.path(), contentOffset, header.byteCount(), header.selectCaching(), output);
+    } else {
+      try (FileChannel channel = pack.openForReading()) {
+        copyContent(channel::read, output);
+      }
+    }
   }
 }

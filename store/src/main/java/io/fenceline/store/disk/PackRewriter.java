@@ -1,7 +1,11 @@
 package io.fenceline.store.disk;
 
+import io.fenceline.store.disk.BlobIndex.DeletedRecord;
+import java.util.Comparator;
+import io.fenceline.core.disk.PacedDisk.Caching;
+import io.fenceline.core.Urgency;
 import io.fenceline.cluster.blob.BlobBatches;
-import io.fenceline.core.BlobId;
+
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -10,79 +14,69 @@ import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongSupplier;
-import java.util.function.Predicate;
+
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Empties packs by moving their live blobs, to reclaim garbage and to bound the number of files.
- * Each call does a bounded amount of paced work, and a later one continues it.
+ * Reclaims garbage: it punches holes for large blobs, and empties other packs by moving their live
+ * blobs. Each call does a bounded amount of paced work, and a later one continues it.
  *
  * <p>Invariant: a pack is deleted only once it is sealed and holds no indexed record. Thread-safe.
  */
 public final class PackRewriter implements Closeable {
   private static final Logger LOGGER = LoggerFactory.getLogger(PackRewriter.class);
   private static final long RECLAIM_STEP_BYTE_COUNT = 256 << 20;
-  private static final long ARCHIVE_STEP_BYTE_COUNT = 16 << 20;
+  
   private static final long DELETION_STEP_SECONDS = 8;
   private static final long COPY_BYTES_PER_SECOND = 64 << 20;
 
   private final BlobIndex index;
   private final PackDeleter deleter;
   private final FileStore fileStore;
-  private final long capacityByteCount;
+  
   private final LongSupplier freeByteCount;
   private final PackAppender survivorAppender;
-  private final PackAppender archiveAppender;
-  private final List<PackAppender> appenders = new ArrayList<>();
+  private final PackAppender largePackAppender;
+  private final List<OpenPacks> appenders = new ArrayList<>();
   private final RateLimiter copyLimiter = new RateLimiter(COPY_BYTES_PER_SECOND);
   private RateLimiter deletionLimiter =
       new RateLimiter(PackSelection.MIN_DELETION_BYTES_PER_SECOND);
 
   PackRewriter(
       PackDirectory directory,
-      List<PackAppender> writers,
-      long capacityByteCount,
+      List<OpenPacks> writers,
+      
       LongSupplier freeByteCount)
       throws IOException {
-    this.capacityByteCount = capacityByteCount;
+    
     this.freeByteCount = freeByteCount;
     index = directory.index();
     deleter = directory.deleter();
-    fileStore = Files.getFileStore(directory.path());
-    survivorAppender = new PackAppender(directory, BlobDisk.SHARED_PACK_BYTE_COUNT, false);
-    archiveAppender = new PackAppender(directory, PackSelection.ARCHIVE_BYTE_COUNT, false);
+    fileStore = Files.getFileStore(directory.getPath());
+    survivorAppender = new PackAppender(directory, BlobDisk.SHARED_PACK_BYTE_COUNT, Caching.PAGE_CACHE, Urgency.BACKGROUND);
+    largePackAppender = new PackAppender(directory, BlobDisk.LARGE_PACK_BYTE_COUNT, Caching.DIRECT, Urgency.BACKGROUND);
     appenders.addAll(writers);
-    appenders.addAll(List.of(survivorAppender, archiveAppender));
+    appenders.addAll(List.of(survivorAppender, largePackAppender));
   }
 
-  /** Deletes the packs that {@link PackSelection#selectGarbage} returns. */
+  /** Deletes the packs that {@link PackSelection#selectGarbage} returns, and punches holes. */
   public synchronized void reclaimSpace(boolean isThorough) {
     List<PackUsage> allPacks = index.listPacks();
     long freeBytes = freeByteCount.getAsLong();
     boolean isShortOfSpace = PackSelection.countGarbageBytes(allPacks) > freeBytes;
     List<PackUsage> packs = PackSelection.selectGarbage(allPacks, isThorough || isShortOfSpace);
-    long deletionRate = PackSelection.computeDeletionRate(packs, freeBytes);
+    long deletionRate = PackSelection.computeDeletionRate(packs, allPacks, freeBytes);
     deletionLimiter = new RateLimiter(deletionRate);
+    long stepByteCount = DELETION_STEP_SECONDS * deletionRate;
+    punchHoles(allPacks, stepByteCount);
     long copyBudget = RECLAIM_STEP_BYTE_COUNT;
-    long deletionBudget = DELETION_STEP_SECONDS * deletionRate;
+    long deletionBudget = stepByteCount;
     for (PackUsage usage : packs) {
       if (copyBudget > 0 && deletionBudget > 0) {
-        PackAppender target = PackSelection.isArchive(usage) ? archiveAppender : survivorAppender;
-        copyBudget -= emptyPack(usage, target, copyBudget);
-        deletionBudget -= usage.getByteCount();
-      }
-    }
-  }
-
-  /** Merges old packs whose blobs are all committed into archives, which are large packs. */
-  public synchronized void archivePacks(Predicate<BlobId> isCommitted) {
-    long remainingByteCount = ARCHIVE_STEP_BYTE_COUNT;
-    for (PackUsage usage : PackSelection.selectForArchiving(index.listPacks(), capacityByteCount)) {
-      if (remainingByteCount > 0
-          && index.listRecords(usage.pack()).stream()
-              .allMatch(record -> isCommitted.test(record.header().blobId()))) {
-        remainingByteCount -= emptyPack(usage, archiveAppender, usage.getByteCount());
+        boolean isLarge = usage.getByteCount() > 2L * BlobDisk.SHARED_PACK_BYTE_COUNT;
+        copyBudget -= emptyPack(usage, isLarge ? largePackAppender : survivorAppender, copyBudget);
+        deletionBudget -= usage.getByteCount() + usage.punchableByteCount();
       }
     }
   }
@@ -90,8 +84,39 @@ public final class PackRewriter implements Closeable {
   /** Seals every open pack. */
   @Override
   public synchronized void close() throws IOException {
-    for (PackAppender appender : appenders) {
+    for (OpenPacks appender : appenders) {
       appender.close();
+    }
+  }
+
+  /** Frees the oldest punchable records, except in packs that are deleted whole. */
+  private void punchHoles(List<PackUsage> packs, long maxByteCount) {
+    long remainingByteCount = maxByteCount;
+    for (PackUsage usage :
+        packs.stream()
+            .filter(pack -> pack.punchableByteCount() > 0 && pack.liveBlobCount() > 0)
+            .sorted(Comparator.comparingLong(PackUsage::punchableNanos).reversed())
+            .toList()) {
+      List<DeletedRecord> records =
+          index.listPunchableRecords(usage.pack()).stream()
+              .filter(deleted -> !deleter.isPinned(deleted.record()))
+              .toList();
+      for (List<DeletedRecord> batch : BlobBatches.splitBlobs(records, DeletedRecord::getByteCount)) {
+        if (remainingByteCount <= 0) {
+          return;
+        }
+        index.removePunchableRecords(usage.pack(), batch, freeRecords(usage.pack(), batch));
+        remainingByteCount -= batch.stream().mapToLong(DeletedRecord::getByteCount).sum();
+      }
+    }
+  }
+
+  private boolean freeRecords(PackFile pack, List<DeletedRecord> records) {
+    try {
+      return deleter.freeRecords(pack, records.stream().map(DeletedRecord::record).toList(), deletionLimiter);
+    } catch (IOException e) {
+      LOGGER.warn("Cannot punch holes in pack {}: {}", pack.path(), e.toString());
+      return false;
     }
   }
 
@@ -99,7 +124,7 @@ public final class PackRewriter implements Closeable {
   private long emptyPack(PackUsage usage, PackAppender target, long maxByteCount) {
     PackFile pack = usage.pack();
     try {
-      for (PackAppender appender : appenders) {
+      for (OpenPacks appender : appenders) {
         appender.sealPack(pack);
       }
       if (!index.isSealed(pack) || 2 * usage.liveByteCount() > fileStore.getUsableSpace()) {
@@ -113,7 +138,7 @@ public final class PackRewriter implements Closeable {
         }
         movedByteCount += moveSurvivors(pack, batch, target);
       }
-      deleter.deletePack(pack, deletionLimiter);
+      deleter.deletePack(pack, usage.getByteCount() + usage.punchableByteCount(), deletionLimiter);
       index.removePack(pack);
       return movedByteCount;
     } catch (IOException e) {
@@ -132,7 +157,7 @@ public final class PackRewriter implements Closeable {
           records.stream()
               .map(record ->
                   new PackAppender.Entry(
-                      record.header(), output -> record.copyContent(channel, output), record))
+                      record.header(), output -> record.copyContent(channel::read, output), record))
               .toList());
     }
     return byteCount;

@@ -1,13 +1,13 @@
 package io.fenceline.store.disk;
 
-import io.fenceline.core.BlobRef;
+
 import io.fenceline.core.Times;
 import java.util.Comparator;
 import java.util.List;
 
 /** Chooses the packs to rewrite. */
 final class PackSelection {
-  static final long ARCHIVE_BYTE_COUNT = 2L << 30;
+  
   static final long MIN_DELETION_BYTES_PER_SECOND = 64 << 20;
 
   /** Leaves 25 of the 60 seconds in which an orphan's space must be free for its verdict. */
@@ -15,15 +15,6 @@ final class PackSelection {
 
   /** More blobs of a pack that has just lost some are about to die, and need no copy. */
   private static final long MIN_QUICK_IDLE_NANOS = 2 * Times.SECOND;
-
-  private static final long MIN_ARCHIVING_IDLE_NANOS = 90 * Times.SECOND;
-  private static final long MAX_UNARCHIVED_BYTE_COUNT = 2L * BlobRef.MAX_BYTE_COUNT;
-
-  /** A store that holds little copies nothing. */
-  private static final int UNARCHIVED_PACK_COUNT = 16;
-
-  /** A smaller store has few files anyway, and no room for the garbage of an archive. */
-  private static final long MIN_ARCHIVING_CAPACITY = 8 * ARCHIVE_BYTE_COUNT;
 
   private PackSelection() {}
 
@@ -42,39 +33,31 @@ final class PackSelection {
   }
 
   /**
-   * Returns the bytes a second at which each of {@code packs} is deleted just in time. Garbage
-   * beyond the free space goes at once, because writes would otherwise fail for lack of its room.
+   * Returns the bytes a second at which the {@code selected} packs and the punchable records of
+   * {@code allPacks} are freed just in time. Garbage beyond the free space goes at once, because
+   * writes would otherwise fail for lack of its room.
    */
-  static long computeDeletionRate(List<PackUsage> packs, long freeByteCount) {
-    long rate = Math.max(0, countGarbageBytes(packs) - freeByteCount);
-    for (PackUsage pack : packs) {
-      rate +=
-          pack.deadByteCount()
-              / Math.max(1, (DELETION_TIMEOUT_NANOS - pack.idleNanos()) / Times.SECOND);
+  static long computeDeletionRate(List<PackUsage> selected, List<PackUsage> allPacks, long freeByteCount) {
+    long rate = Math.max(0, countGarbageBytes(selected) + countPunchableBytes(allPacks) - freeByteCount);
+    for (PackUsage pack : selected) {
+      rate += computeRate(pack.deadByteCount(), pack.idleNanos());
+    }
+    for (PackUsage pack : allPacks) {
+      rate += computeRate(pack.punchableByteCount(), pack.punchableNanos());
     }
     return Math.max(rate, MIN_DELETION_BYTES_PER_SECOND);
-  }
-
-  /** Returns the packs to merge into an archive, oldest first. */
-  static List<PackUsage> selectForArchiving(List<PackUsage> packs, long capacityByteCount) {
-    if (capacityByteCount < MIN_ARCHIVING_CAPACITY) {
-      return List.of();
-    }
-    return packs.stream()
-        .filter(pack -> pack.isSealed() && !isArchive(pack))
-        .filter(pack -> pack.idleNanos() >= MIN_ARCHIVING_IDLE_NANOS)
-        .sorted(Comparator.comparingLong(PackUsage::idleNanos))
-        .skip(UNARCHIVED_PACK_COUNT)
-        .toList()
-        .reversed();
   }
 
   static long countGarbageBytes(List<PackUsage> packs) {
     return packs.stream().mapToLong(PackUsage::deadByteCount).sum();
   }
 
-  static boolean isArchive(PackUsage pack) {
-    return pack.getByteCount() > MAX_UNARCHIVED_BYTE_COUNT;
+  static long countPunchableBytes(List<PackUsage> packs) {
+    return packs.stream().mapToLong(PackUsage::punchableByteCount).sum();
+  }
+
+  private static long computeRate(long byteCount, long ageNanos) {
+    return byteCount / Math.max(1, (DELETION_TIMEOUT_NANOS - ageNanos) / Times.SECOND);
   }
 
   private static boolean isWorthReclaiming(PackUsage pack, boolean isThorough) {

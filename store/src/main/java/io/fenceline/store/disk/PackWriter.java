@@ -1,62 +1,49 @@
 package io.fenceline.store.disk;
 
-import io.fenceline.core.DurableFiles;
+import io.fenceline.core.Urgency;
+import io.fenceline.core.disk.PacedDisk;
+import io.fenceline.core.disk.PacedFile;
 import io.fenceline.transport.Payload;
-import java.io.BufferedOutputStream;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
-import java.nio.file.StandardOpenOption;
+import java.lang.foreign.MemorySegment;
 
-/**
- * Appends to a new pack file. It must be discarded after an I/O error, because the kernel may have
- * dropped the dirty pages. Not thread-safe.
- */
+/** Appends to a new pack file. It must be discarded after an I/O error. Not thread-safe. */
 final class PackWriter implements Closeable {
-  /** Bounds the JDK's per-thread direct buffer, and keeps the copy into it within the CPU cache. */
-  private static final int CHUNK_BYTE_COUNT = 256 << 10;
-
   private final PackFile pack;
   private final PackDirectory directory;
-  private final boolean isUrgent;
-  private final FileChannel channel;
-  private final OutputStream output =
-      new BufferedOutputStream(new FileOutput(), CHUNK_BYTE_COUNT / 2);
-  private long byteCount;
-  private long unsyncedByteCount;
-  private boolean isDirectorySynced;
+  private final PacedFile file;
+  private final OutputStream output = new FileOutput();
+  private long syncedByteCount;
 
-  PackWriter(PackDirectory directory, boolean isUrgent) throws IOException {
+  PackWriter(PackDirectory directory, PacedDisk.Caching caching, Urgency urgency)
+      throws IOException {
     this.directory = directory;
-    this.isUrgent = isUrgent;
-    pack = PackFile.generateName(directory.path());
-    channel =
-        FileChannel.open(pack.path(), StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE);
+    pack = PackFile.generateName(directory.getPath());
+    file = directory.disk().createFile(pack.path(), caching, urgency);
   }
 
   /** Writes a record, which is durable after the next {@link #syncRecords}. */
   PackRecord appendRecord(RecordHeader header, Payload.Source content) throws IOException {
-    byte[] headerBytes = header.encode(pack.packId());
-    output.write(headerBytes);
+    output.write(header.encode(pack.packId()));
+    var record = new PackRecord(header, pack, file.getByteCount());
     content.writeTo(output);
-    long contentOffset = byteCount + headerBytes.length;
-    byteCount = contentOffset + header.byteCount();
-    return new PackRecord(header, pack, contentOffset);
+    return record;
   }
 
   void syncRecords() throws IOException {
-    output.flush();
-    syncFile();
-    if (!isDirectorySynced) {
-      DurableFiles.syncPath(directory.path());
-      isDirectorySynced = true;
+    try (var _ = directory.stallTimer().startOperation(file.getByteCount() - syncedByteCount)) {
+      file.syncContent();
+      if (syncedByteCount == 0) {
+        directory.disk().syncDirectory();
+      }
     }
+    syncedByteCount = file.getByteCount();
   }
 
   long getByteCount() {
-    return byteCount;
+    return file.getByteCount();
   }
 
   PackFile getPack() {
@@ -65,30 +52,18 @@ final class PackWriter implements Closeable {
 
   @Override
   public void close() throws IOException {
-    channel.close();
+    file.close();
   }
 
-  private void writeFully(byte[] bytes, int offset, int length) throws IOException {
-    int endIndex = offset + length;
-    for (int index = offset; index < endIndex; ) {
-      if (!isUrgent && unsyncedByteCount >= directory.syncScheduler().getMaxUnsyncedByteCount()) {
-        syncFile();
+  private void writeFully(MemorySegment bytes) throws IOException {
+    for (long offset = 0; offset < bytes.byteSize(); offset += PacedDisk.PIECE_BYTE_COUNT) {
+      if (offset > 0) {
+        // A large blob that waits for its turns is no stall.
+        directory.stallTimer().startOperation(0).close();
       }
-      int writtenByteCount =
-          channel.write(
-              ByteBuffer.wrap(bytes, index, Math.min(CHUNK_BYTE_COUNT, endIndex - index)));
-      index += writtenByteCount;
-      unsyncedByteCount += writtenByteCount;
+      file.appendBytes(
+          bytes.asSlice(offset, Math.min(PacedDisk.PIECE_BYTE_COUNT, bytes.byteSize() - offset)));
     }
-  }
-
-  private void syncFile() throws IOException {
-    if (isUrgent) {
-      directory.syncScheduler().syncUrgentWrite(channel, unsyncedByteCount);
-    } else {
-      directory.syncScheduler().syncBulkWrite(channel, unsyncedByteCount);
-    }
-    unsyncedByteCount = 0;
   }
 
   private final class FileOutput extends OutputStream {
@@ -99,7 +74,7 @@ final class PackWriter implements Closeable {
 
     @Override
     public void write(byte[] bytes, int offset, int length) throws IOException {
-      writeFully(bytes, offset, length);
+      writeFully(MemorySegment.ofArray(bytes).asSlice(offset, length));
     }
   }
 }

@@ -1,5 +1,6 @@
 package io.fenceline.store.disk;
 
+import io.fenceline.core.disk.PacedDisk.Caching;
 import io.fenceline.core.BlobId;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
@@ -17,6 +18,18 @@ import org.jspecify.annotations.Nullable;
 record RecordHeader(BlobId blobId, int byteCount, int checksum) {
   static final int MAX_BYTE_COUNT = 1_024;
   private static final int FIXED_BYTE_COUNT = 42;
+
+  /** A smaller blob shares its fsync with others, and would waste too much in padding. */
+  static final int MIN_LARGE_BYTE_COUNT = 256 << 10;
+
+  boolean isLarge() {
+    return byteCount >= MIN_LARGE_BYTE_COUNT;
+  }
+
+  /** Every worker reads a new segment, whereas two of a result's three copies are seldom read. */
+  Caching selectCaching() {
+    return isLarge() && !blobId.groupId().equals(GroupId.CATALOG) ? Caching.DIRECT : Caching.PAGE_CACHE;
+  }
 
   /** Refuses an id that does not fit in a header. */
   static void checkBlobId(BlobId blobId) {

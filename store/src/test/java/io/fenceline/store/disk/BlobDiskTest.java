@@ -3,12 +3,18 @@ package io.fenceline.store.disk;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.function.IntFunction;
+import java.util.List;
+import java.util.Arrays;
+import io.fenceline.core.Urgency;
 import io.fenceline.core.BlobId;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.Futures;
 import io.fenceline.core.GroupId;
 import io.fenceline.core.TimeSource;
-import io.fenceline.core.Times;
+
 import io.fenceline.store.ManualTimeSource;
 import io.fenceline.transport.Payload;
 import java.io.ByteArrayOutputStream;
@@ -24,6 +30,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class BlobDiskTest {
+  private static final int LARGE_BYTE_COUNT = 1_500_001;
+
   @TempDir Path directory;
   private final AtomicLong nowNanos = new AtomicLong();
   private final TimeSource clock = new ManualTimeSource(nowNanos);
@@ -141,50 +149,71 @@ class BlobDiskTest {
     }
   }
 
-  @Test
-  void archivesOldPacksOfCommittedBlobs() throws IOException {
-    int byteCount = 1 << 20;
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void freesLargeBlobsInASharedPackWithoutCopyingTheOthers(int groupIndex) throws IOException {
+    IntFunction<BlobId> ids = part -> new BlobId(new GroupId(groupIndex), "task", 1, part);
     try (BlobDisk disk = openDisk()) {
-      for (int index = 0; index < 24; index++) {
-        writeBlob(disk, createId(index), createContent(index, byteCount));
-        nowNanos.addAndGet(Times.SECOND);
+      for (int index = 0; index < 6; index++) {
+        writeBlob(disk, ids.apply(index), createContent(index, LARGE_BYTE_COUNT));
       }
-      disk.getRewriter().archivePacks(_ -> true);
-      assertThat(disk.getFileCount()).isEqualTo(24);
+      List<PackFile> packs = PackFile.listPacks(directory);
+      IntStream.of(0, 2, 3, 5).forEach(index -> disk.deleteBlob(ids.apply(index), true));
+      disk.getRewriter().reclaimSpace(true);
+      writeBlob(disk, ids.apply(6), createContent(6, LARGE_BYTE_COUNT));
 
-      nowNanos.addAndGet(Times.HOUR);
-      disk.getRewriter().archivePacks(blobId -> blobId.part() != 0);
+      assertThat(PackFile.listPacks(directory)).hasSize(1).isEqualTo(packs);
+      assertThat(disk.getStoredByteCount()).isEqualTo(3 * LARGE_BYTE_COUNT);
+      assertThat(Arrays.copyOfRange(Files.readAllBytes(packs.getFirst().path()), 4_096, 1 << 20))
+          .isEqualTo(new byte[(1 << 20) - 4_096]);
     }
 
-    // The 16 newest packs, that of the uncommitted blob, and the archive.
-    assertThat(PackFile.listPacks(directory)).hasSize(18);
     try (BlobDisk disk = openDisk()) {
-      for (int index = 0; index < 24; index++) {
-        assertThat(disk.getReader().readVerifiedContent(createId(index)))
-            .contains(createContent(index, byteCount));
+      assertThat(disk.getBlobIds()).containsOnly(ids.apply(1), ids.apply(4), ids.apply(6));
+      for (int index : new int[] {1, 4, 6}) {
+        assertThat(disk.getReader().readVerifiedContent(ids.apply(index)))
+            .contains(createContent(index, LARGE_BYTE_COUNT));
       }
     }
   }
 
   @Test
-  void finishesAReadThatStartedBeforeItsPackWasDeleted() throws IOException {
-    byte[] content = createContent(0, 3 << 20);
+  void rewritesAPackWithAnotherHardLinkInsteadOfPunchingHoles() throws IOException {
     try (BlobDisk disk = openDisk()) {
-      writeBlob(disk, createId(0), content);
-      var output =
-          new ByteArrayOutputStream() {
-            @Override
-            public synchronized void write(byte[] bytes, int offset, int length) {
-              disk.deleteBlob(createId(0), true);
-              disk.getRewriter().reclaimSpace(true);
-              super.write(bytes, offset, length);
-            }
-          };
+      writeBlob(disk, createId(0), createContent(0, LARGE_BYTE_COUNT));
+      writeBlob(disk, createId(1), createContent(1, LARGE_BYTE_COUNT));
+      Path link =
+          Files.createLink(directory.resolve("link"), PackFile.listPacks(directory).getFirst().path());
+      byte[] expected = Files.readAllBytes(link);
 
-      disk.getReader().findContent(createId(0)).orElseThrow().writeTo(output);
+      disk.deleteBlob(createId(0), true);
+      disk.getRewriter().reclaimSpace(true);
+      disk.getRewriter().reclaimSpace(true);
+
+      assertThat(link).hasBinaryContent(expected);
+      assertThat(disk.getStoredByteCount()).isEqualTo(LARGE_BYTE_COUNT);
+      assertThat(disk.getReader().readVerifiedContent(createId(1)))
+          .contains(createContent(1, LARGE_BYTE_COUNT));
+    }
+  }
+
+  @Test
+  void finishesAReadThatStartedBeforeItsBlobWasDeletedFromASharedPack() throws IOException {
+    try (BlobDisk disk = openDisk()) {
+      writeBlob(disk, createId(1), createContent(1, LARGE_BYTE_COUNT));
+      assertReadSurvivesDeletion(disk);
+
+      disk.getRewriter().reclaimSpace(true);
+      assertThat(disk.getStoredByteCount()).isEqualTo(LARGE_BYTE_COUNT);
+    }
+  }
+
+  @Test
+  void finishesAReadThatStartedBeforeItsPackWasDeleted() throws IOException {
+    try (BlobDisk disk = openDisk()) {
+      assertReadSurvivesDeletion(disk);
 
       assertThat(PackFile.listPacks(directory)).isEmpty();
-      assertThat(output.toByteArray()).isEqualTo(content);
     }
   }
 
@@ -233,6 +262,24 @@ class BlobDiskTest {
     }
   }
 
+  private static void assertReadSurvivesDeletion(BlobDisk disk) throws IOException {
+    byte[] content = createContent(0, 3 << 20);
+    writeBlob(disk, createId(0), content);
+    var output =
+        new ByteArrayOutputStream() {
+          @Override
+          public synchronized void write(byte[] bytes, int offset, int length) {
+            disk.deleteBlob(createId(0), true);
+            disk.getRewriter().reclaimSpace(true);
+            super.write(bytes, offset, length);
+          }
+        };
+
+    disk.getReader().findContent(createId(0)).orElseThrow().writeTo(output);
+
+    assertThat(output.toByteArray()).isEqualTo(content);
+  }
+
   private BlobDisk openDisk() throws IOException {
     return BlobDisk.open(directory, Long.MAX_VALUE, Runnable::run, clock);
   }
@@ -245,7 +292,7 @@ class BlobDiskTest {
   }
 
   private static void writeBlob(BlobDisk disk, BlobId blobId, byte[] content) {
-    Futures.await(disk.writeBlob(blobId, content, BlobDisk.WriteKind.STAGING));
+    Futures.await(disk.writeBlob(blobId, content, Urgency.SHORT));
   }
 
   private static void assertContents(BlobDisk disk, IntStream indexes) {

@@ -1,5 +1,6 @@
 package io.fenceline.store.disk;
 
+import io.fenceline.core.disk.PacedDisk;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
@@ -20,9 +21,10 @@ public final class PackDamage {
 
   /** Flips one bit at {@code offset} from the start of each copy of {@code content}. */
   public static void flipBit(Path directory, byte[] content, int offset) throws IOException {
+ var disk = new PacedDisk(directory);
     for (PackFile pack : PackFile.listPacks(directory)) {
       for (PackRecord record : pack.scanRecords().records()) {
-        if (Arrays.equals(record.readContent(), content)) {
+        if (Arrays.equals(record.readContent(disk), content)) {
           try (var file = new RandomAccessFile(pack.path().toFile(), "rw")) {
             file.seek(record.contentOffset() + offset);
             int value = file.read();

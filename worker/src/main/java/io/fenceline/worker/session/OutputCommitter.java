@@ -1,5 +1,6 @@
 package io.fenceline.worker.session;
 
+import io.fenceline.core.Urgency;
 import io.fenceline.cluster.blob.BlobWriter;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.Futures;
@@ -62,7 +63,14 @@ final class OutputCommitter {
             assignment.lease(),
             assignment.run().mode() == RunMode.LIVE
                 ? SpacePriority.CONTINUOUS
-                : SpacePriority.BULK);
+                : SpacePriority.BULK, selectUrgency(assignment));
+  }
+
+  private static Urgency selectUrgency(Assignment assignment) {
+    if (assignment.run().mode() == RunMode.LIVE) {
+      return Urgency.LIVE;
+    }
+    return assignment.isLong() ? Urgency.LONG : Urgency.SHORT;
   }
 
   void addInputTime(long nanos) {

@@ -2,6 +2,7 @@ package io.fenceline.worker.session;
 
 import static java.util.Objects.requireNonNull;
 
+import io.fenceline.core.Urgency;
 import io.fenceline.cluster.blob.BlobWriter;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.result.ResultIndex;
@@ -39,7 +40,7 @@ final class RollUpAttempt implements Runnable {
     this.lease = lease;
     this.services = services;
     writer =
-        BlobWriter.forLease(services.blobClient(), assignment.lease(), SpacePriority.CONTINUOUS);
+        BlobWriter.forLease(services.blobClient(), assignment.lease(), SpacePriority.CONTINUOUS, Urgency.BACKGROUND);
     flowId = assignment.run().flow().flowId();
   }
 
