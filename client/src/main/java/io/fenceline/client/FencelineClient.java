@@ -2,6 +2,8 @@ package io.fenceline.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
 import io.fenceline.client.cluster.ClusterApi;
 import io.fenceline.client.cluster.ClusterStatus;
 import io.fenceline.client.datasets.Dataset;
@@ -67,7 +69,12 @@ public final class FencelineClient {
   /** A gateway computes a whole preview before it sends the first byte of a download. */
   private static final Duration PREVIEW_TIMEOUT = Duration.ofHours(1);
 
+  private static final int MAX_AWAITED_RUN_COUNT = 256;
+
   private final GatewayConnection connection;
+
+  /** The last awaited runs that are no previews, whose downloads then need no lookup. */
+  private final SequencedSet<String> awaitedRunIds = new LinkedHashSet<>();
 
   public FencelineClient(ClientConfig config) {
     this(config, GatewayConnection.DEFAULT_RETRY_TIMEOUT);
@@ -248,6 +255,7 @@ public final class FencelineClient {
     while (true) {
       Run run = pollRun(runId, waitMillis);
       if (run.state() != Run.State.RUNNING) {
+        recordAwaitedRun(run);
         return run;
       }
       progressListener.accept(run);
@@ -263,6 +271,23 @@ public final class FencelineClient {
     return connection.call(
         RunApi.GET_RUN.withReadTimeout(POLL_TIMEOUT.plusMillis(waitMillis)),
         new RunApi.GetRunRequest(runId, waitMillis));
+  }
+
+  private void recordAwaitedRun(Run run) {
+    synchronized (awaitedRunIds) {
+      if (!run.preview() && awaitedRunIds.add(run.runId()) && awaitedRunIds.size() > MAX_AWAITED_RUN_COUNT) {
+        awaitedRunIds.removeFirst();
+      }
+    }
+  }
+
+  private boolean isPreview(String source) {
+    synchronized (awaitedRunIds) {
+      if (awaitedRunIds.contains(source)) {
+        return false;
+      }
+    }
+    return ResultApi.isRunId(source) && getRun(source).preview();
   }
 
   public Run cancelRun(String runId) {
@@ -319,9 +344,8 @@ public final class FencelineClient {
 
   <Q extends Record> ResponseStream openDownload(
       Endpoint<Q, ByteStream> endpoint, String source, Q request) {
-    boolean isPreview = ResultApi.isRunId(source) && getRun(source).preview();
     return connection.openStream(
-        isPreview ? endpoint.withReadTimeout(PREVIEW_TIMEOUT) : endpoint, request);
+ isPreview(source) ? endpoint.withReadTimeout(PREVIEW_TIMEOUT) : endpoint, request);
   }
 
   /** Returns the content hash of each window published so far, by its end. */

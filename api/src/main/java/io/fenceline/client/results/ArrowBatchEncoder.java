@@ -47,23 +47,27 @@ public final class ArrowBatchEncoder {
   }
 
   public void addWindow(WindowResult window) {
-    int windowRowCount = window.getRowCount();
+    addRows(window.windowEnd(), window.asOfTime(), window.keys(), window.columns());
+  }
+
+  /** The columns may be longer than {@code keys}. */
+  void addRows(long windowEnd, long asOfTime, ResultKeys keys, double[][] columns) {
+    int windowRowCount = keys.getCount();
     if (windowRowCount == 0) {
       return;
     }
     if (timeScratch.length < windowRowCount) {
-      timeScratch = new long[windowRowCount];
-      offsetScratch = new int[windowRowCount];
+      timeScratch = new long[windowRowCount + windowRowCount / 4];
+ offsetScratch = new int[timeScratch.length];
     }
-    addTimes(WINDOW_ENDS, window.windowEnd(), windowRowCount);
-    addTimes(AS_OF_TIMES, window.asOfTime(), windowRowCount);
-    addKeys(window.keys());
-    for (int output = 0; output < window.columns().length; output++) {
-      double[] values = window.columns()[output];
-      markNulls(output, values);
-      appendRegion(FIRST_OUTPUT_BUFFER + 2 * output + 1, values.length * Double.BYTES)
+    addTimes(WINDOW_ENDS, windowEnd, windowRowCount);
+    addTimes(AS_OF_TIMES, asOfTime, windowRowCount);
+    addKeys(keys);
+    for (int output = 0; output < columns.length; output++) {
+      markNulls(output, columns[output], windowRowCount);
+      appendRegion(FIRST_OUTPUT_BUFFER + 2 * output + 1, windowRowCount * Double.BYTES)
           .asDoubleBuffer()
-          .put(values);
+          .put(columns[output], 0, windowRowCount);
     }
     rowCount += windowRowCount;
   }
@@ -109,15 +113,26 @@ public final class ArrowBatchEncoder {
     appendRegion(KEY_BYTES, bytes.remaining()).put(bytes);
   }
 
-  private void markNulls(int output, double[] values) {
-    for (int index = 0; index < values.length; index++) {
-      if (Double.isNaN(values[index])) {
-        ByteBuffer validity = extendValidity(output, rowCount + values.length);
+  private void markNulls(int output, double[] values, int count) {
+    int index = findNull(values, 0, count);
+    if (index < count) {
+      ByteBuffer validity = extendValidity(output, rowCount + count);
+      for (; index < count; index = findNull(values, index + 1, count)) {
         int row = rowCount + index;
         validity.put(row >>> 3, (byte) (validity.get(row >>> 3) & ~(1 << (row & 7))));
         nullCounts[FIXED_COLUMN_COUNT + output]++;
       }
     }
+  }
+
+  /** Returns {@code end} if there is none. */
+  private static int findNull(double[] values, int start, int end) {
+    for (int index = start; index < end; index++) {
+      if (Double.isNaN(values[index])) {
+        return index;
+      }
+    }
+    return end;
   }
 
   /** Marks those of the first {@code count} rows as valid that the output's bitmap still lacks. */

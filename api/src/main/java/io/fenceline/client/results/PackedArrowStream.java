@@ -2,7 +2,7 @@ package io.fenceline.client.results;
 
 import io.fenceline.core.result.KeyTable;
 import io.fenceline.core.result.ResultKeys;
-import io.fenceline.core.result.WindowResult;
+
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -65,7 +65,7 @@ public final class PackedArrowStream extends InputStream {
   private void decodeBatch() throws IOException {
     while (!encoder.isFull() && !hasEnded) {
       if (frame.hasRemaining()) {
-        encoder.addWindow(decodeWindow());
+        decodeWindow();
       } else {
         readFrame();
       }
@@ -79,7 +79,7 @@ public final class PackedArrowStream extends InputStream {
   }
 
   /** Overwrites the arrays of the previous window, which the encoder has copied. */
-  private WindowResult decodeWindow() {
+  private void decodeWindow() {
     long windowEnd = frame.getLong();
     long asOfTime = frame.getLong();
     int keyCount = frame.getInt();
@@ -90,14 +90,14 @@ public final class PackedArrowStream extends InputStream {
     if (codeCount != PackedWindowWriter.UNCHANGED) {
       keys = new ResultKeys(keys.getTable(), decodeCodes(codeCount));
     }
-    if (columns.length == 0 || columns[0].length != keys.getCount()) {
-      columns = new double[outputNames.size()][keys.getCount()];
+    if (columns.length == 0 || columns[0].length < keys.getCount()) {
+      columns = new double[outputNames.size()][keys.getCount() + keys.getCount() / 4];
     }
     for (double[] column : columns) {
-      frame.asDoubleBuffer().get(column);
+      frame.asDoubleBuffer().get(column, 0, keys.getCount());
       frame.position(frame.position() + keys.getCount() * Double.BYTES);
     }
-    return new WindowResult(0, windowEnd, asOfTime, outputNames, keys, columns);
+    encoder.addRows(windowEnd, asOfTime, keys, columns);
   }
 
   private int[] decodeCodes(int count) {

@@ -1,5 +1,6 @@
 package io.fenceline.core.result;
 
+import java.util.Comparator;
 import io.fenceline.core.record.KeyOrder;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -63,15 +64,24 @@ final class KeyListEncoder {
     int keyCount = lists.stream().mapToInt(keys -> keys.getTable().getKeyCount()).max().orElse(0);
     int[] newCodes = new int[keyCount];
     boolean[] isFound = new boolean[keyCount];
-    for (ResultKeys keys : lists) {
-      for (int code : keys.getCodes()) {
-        if (!isFound[code]) {
-          isFound[code] = true;
-          occurrences.add(new Occurrence(keys.getTable().getKey(code), newCodes, code));
-        }
-      }
-    }
+    lists.forEach(keys -> markCodes(keys.getCodes(), isFound));
+    KeyTable table =
+        Collections.max(lists, Comparator.comparingInt(keys -> keys.getTable().getKeyCount()))
+            .getTable();
+    IntStream.concat(Arrays.stream(lists.getFirst().getCodes()), IntStream.range(0, keyCount))
+        .forEach(code -> {
+          if (isFound[code]) {
+            isFound[code] = false;
+            occurrences.add(new Occurrence(table.getKey(code), newCodes, code));
+          }
+        });
     return newCodes;
+  }
+
+  private static void markCodes(int[] codes, boolean[] isFound) {
+    for (int code : codes) {
+      isFound[code] = true;
+    }
   }
 
   /** Has no branch, because a universe's runs are short and irregular. */

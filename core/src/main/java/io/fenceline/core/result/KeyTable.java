@@ -40,6 +40,9 @@ public final class KeyTable {
   /** Decoded on demand. A race only decodes a key twice. */
   private final @Nullable String[] keys;
 
+  /** See {@link #getFirstWords}. A race only computes it twice. */
+  private volatile long @Nullable [] firstWords;
+
   /** Adds keys to successive tables, in which a key keeps its code. Not thread-safe. */
   public static final class Builder {
     private byte[] texts = {};
@@ -149,10 +152,14 @@ public final class KeyTable {
 
   /** Hashes the concatenated texts of {@code codes} from a copy that stays in the cache. */
   void hashTexts(int[] codes, MessageDigest digest) {
-    int[] endOffsets = new int[Math.min(codes.length, TILE_KEY_COUNT)];
+    int[] tile = new int[Math.min(codes.length, TILE_KEY_COUNT)];
+    int[] endOffsets = new int[tile.length];
     byte[] bytes = {};
     for (int start = 0; start < codes.length; start += TILE_KEY_COUNT) {
-      int[] tile = Arrays.copyOfRange(codes, start, Math.min(codes.length, start + TILE_KEY_COUNT));
+      if (codes.length - start < tile.length) {
+        tile = new int[codes.length - start];
+      }
+      System.arraycopy(codes, start, tile, 0, tile.length);
       bytes = ByteArrays.grow(bytes, computeCapacity(tile), 0);
       digest.update(bytes, 0, gatherBytes(tile, 0, bytes, endOffsets));
     }
@@ -175,6 +182,9 @@ public final class KeyTable {
    * skippedByteCount} bytes. Stores each one's end in {@code endOffsets}, and returns the last.
    */
   int gatherBytes(int[] codes, int skippedByteCount, byte[] bytes, int[] endOffsets) {
+    if (maxTextByteCount <= SHORT_BYTE_COUNT && (firstWords != null || codes.length >= TILE_KEY_COUNT)) {
+      return gatherWords(getFirstWords(), codes, skippedByteCount, bytes, endOffsets);
+    }
     byte[] source = texts;
     int[] starts = offsets;
     int offset = 0;
@@ -190,6 +200,34 @@ public final class KeyTable {
         System.arraycopy(source, start, bytes, offset, length);
       }
       offset += length;
+      endOffsets[row] = offset;
+    }
+    return offset;
+  }
+
+  /** Returns the first two words of each text, whose first byte is the key's byte count. */
+  private long[] getFirstWords() {
+    long[] words = firstWords;
+    if (words == null) {
+      words = new long[2 * keyCount];
+      for (int code = 0; code < keyCount; code++) {
+        words[2 * code] = (long) WORDS.get(texts, offsets[code]);
+ words[2 * code + 1] = (long) WORDS.get(texts, offsets[code] + Long.BYTES);
+      }
+      firstWords = words;
+    }
+    return words;
+  }
+
+  /** As {@link #gatherBytes} for short texts, with half the bounds checks. */
+ private static int gatherWords(
+      long[] words, int[] codes, int skippedByteCount, byte[] bytes, int[] endOffsets) {
+    int offset = 0;
+    for (int row = 0; row < codes.length; row++) {
+      long word = words[2 * codes[row]];
+      WORDS.set(bytes, offset, word >>> (Byte.SIZE * skippedByteCount));
+      WORDS.set(bytes, offset + Long.BYTES - skippedByteCount, words[2 * codes[row] + 1]);
+      offset += (byte) word + Character.BYTES - skippedByteCount;
       endOffsets[row] = offset;
     }
     return offset;

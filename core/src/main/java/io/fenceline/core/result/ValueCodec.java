@@ -1,5 +1,8 @@
 package io.fenceline.core.result;
 
+import java.nio.ByteOrder;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -16,6 +19,8 @@ final class ValueCodec {
   static final int MAX_OVERHEAD_BYTE_COUNT = 1 + CHUNK_ROW_COUNT / Byte.SIZE;
 
   private static final long NULL_BITS = Double.doubleToRawLongBits(Double.NaN);
+  private static final VarHandle WORDS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
   private static final int RAW = 0;
   private static final int FRACTIONS = 1;
   private static final int DICTIONARY = 2;
@@ -96,17 +101,29 @@ final class ValueCodec {
       System.arraycopy(column, firstRow, values, 0, rowCount);
       return rowCount;
     }
-    Arrays.fill(bitmap, (byte) 0);
     int count = 0;
+    for (int start = 0; start < rowCount; start += Long.SIZE) {
+      long bits = compactValues(column, firstRow + start, Math.min(Long.SIZE, rowCount - start), count);
+      WORDS.set(bitmap, start / Byte.SIZE, bits);
+      count += Long.bitCount(bits);
+    }
+    return count;
+  }
+
+  /** Copies up to 64 rows without their nulls to {@code values}, and returns their bitmap. */
+  private long compactValues(double[] column, int firstRow, int rowCount, int firstIndex) {
+    double[] target = values;
+    long bits = 0;
+    int index = firstIndex;
     for (int row = 0; row < rowCount; row++) {
       double value = column[firstRow + row];
       long difference = Double.doubleToRawLongBits(value) ^ NULL_BITS;
-      int isValue = (int) ((difference | -difference) >>> (Long.SIZE - 1));
-      bitmap[row / Byte.SIZE] |= (byte) (isValue << (row % Byte.SIZE));
-      values[count] = value;
-      count += isValue;
+      long isValue = (difference | -difference) >>> (Long.SIZE - 1);
+      bits |= isValue << row;
+      target[index] = value;
+      index += (int) isValue;
     }
-    return count;
+    return bits;
   }
 
   private boolean writeDictionary(int count, ByteBuffer buffer) {
