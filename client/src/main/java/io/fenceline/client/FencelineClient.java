@@ -2,8 +2,6 @@ package io.fenceline.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.util.LinkedHashSet;
-import java.util.SequencedSet;
 import io.fenceline.client.cluster.ClusterApi;
 import io.fenceline.client.cluster.ClusterStatus;
 import io.fenceline.client.datasets.Dataset;
@@ -45,8 +43,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -275,7 +275,9 @@ public final class FencelineClient {
 
   private void recordAwaitedRun(Run run) {
     synchronized (awaitedRunIds) {
-      if (!run.preview() && awaitedRunIds.add(run.runId()) && awaitedRunIds.size() > MAX_AWAITED_RUN_COUNT) {
+      if (!run.preview()
+          && awaitedRunIds.add(run.runId())
+          && awaitedRunIds.size() > MAX_AWAITED_RUN_COUNT) {
         awaitedRunIds.removeFirst();
       }
     }
@@ -345,7 +347,7 @@ public final class FencelineClient {
   <Q extends Record> ResponseStream openDownload(
       Endpoint<Q, ByteStream> endpoint, String source, Q request) {
     return connection.openStream(
- isPreview(source) ? endpoint.withReadTimeout(PREVIEW_TIMEOUT) : endpoint, request);
+        isPreview(source) ? endpoint.withReadTimeout(PREVIEW_TIMEOUT) : endpoint, request);
   }
 
   /** Returns the content hash of each window published so far, by its end. */

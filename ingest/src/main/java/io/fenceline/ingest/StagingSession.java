@@ -2,12 +2,12 @@ package io.fenceline.ingest;
 
 import static java.util.Objects.requireNonNull;
 
-import io.fenceline.core.Urgency;
 import io.fenceline.cluster.blob.BlobWriter;
 import io.fenceline.cluster.lease.LeaseKeeper;
 import io.fenceline.core.BlobRef;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.FencelineException;
+import io.fenceline.core.Urgency;
 import io.fenceline.core.record.RecordBatch;
 import io.fenceline.core.record.RecordBatchBuilder;
 import io.fenceline.core.segment.EncodedSegment;

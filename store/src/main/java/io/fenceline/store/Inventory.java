@@ -1,10 +1,10 @@
 package io.fenceline.store;
 
-import io.fenceline.core.Urgency;
 import io.fenceline.core.BlobId;
 import io.fenceline.core.GroupId;
 import io.fenceline.core.TimeSource;
 import io.fenceline.core.Times;
+import io.fenceline.core.Urgency;
 import io.fenceline.protocol.blob.FencingProtocol.GroupStatus;
 import io.fenceline.protocol.blob.FencingProtocol.Verdict;
 import io.fenceline.store.disk.BlobDisk;

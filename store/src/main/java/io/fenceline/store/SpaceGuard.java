@@ -1,10 +1,10 @@
 package io.fenceline.store;
 
-import io.fenceline.core.Urgency;
 import io.fenceline.core.BlobId;
 import io.fenceline.core.ByteSizes;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
+import io.fenceline.core.Urgency;
 import io.fenceline.protocol.blob.SpacePriority;
 import io.fenceline.store.disk.BlobDisk;
 import io.fenceline.transport.Ack;

@@ -11,7 +11,6 @@ import io.fenceline.protocol.blob.StagedBlob;
 import io.fenceline.protocol.blob.StoreProtocol.StageBlobs;
 import io.fenceline.protocol.blob.StoreProtocol.StagingReply;
 import io.fenceline.protocol.cluster.NodeInfo;
-
 import io.fenceline.transport.Payload;
 import java.util.Arrays;
 import java.util.List;
@@ -61,10 +60,7 @@ final class StagingService {
         writes,
         index ->
             space.addBlob(
-                blobIds.get(index),
-                contents.get(index),
-                request.urgency(),
-                request.priority()));
+                blobIds.get(index), contents.get(index), request.urgency(), request.priority()));
     CompletableFuture<Long> diskNanos =
         CompletableFuture.allOf(writes).thenApply(_ -> System.nanoTime() - startNanos);
     CompletableFuture<Long> epoch = tokenChecker.confirmTokens(blobIds);

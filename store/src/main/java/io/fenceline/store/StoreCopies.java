@@ -1,14 +1,13 @@
 package io.fenceline.store;
 
-import io.fenceline.core.Urgency;
 import io.fenceline.cluster.GroupClient;
 import io.fenceline.core.BlobId;
 import io.fenceline.core.Futures;
 import io.fenceline.core.GroupId;
+import io.fenceline.core.Urgency;
 import io.fenceline.protocol.blob.FencingProtocol;
 import io.fenceline.protocol.blob.FencingProtocol.Verdict;
 import io.fenceline.protocol.blob.SpacePriority;
-import io.fenceline.store.disk.BlobDisk;
 import io.fenceline.store.tier.LocalCopies;
 import java.util.List;
 
@@ -44,7 +43,6 @@ record StoreCopies(
 
   @Override
   public void addCopy(BlobId blobId, byte[] content) {
-    Futures.await(
-        space.addBlob(blobId, content, Urgency.BACKGROUND, SpacePriority.CONTINUOUS));
+    Futures.await(space.addBlob(blobId, content, Urgency.BACKGROUND, SpacePriority.CONTINUOUS));
   }
 }

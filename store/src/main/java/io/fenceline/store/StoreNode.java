@@ -2,7 +2,6 @@ package io.fenceline.store;
 
 import static java.util.Objects.requireNonNull;
 
-import io.fenceline.core.Urgency;
 import io.fenceline.cluster.NodeContext;
 import io.fenceline.cluster.NodeMetrics;
 import io.fenceline.cluster.PeriodicTask;
@@ -11,6 +10,7 @@ import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.GroupId;
 import io.fenceline.core.Times;
+import io.fenceline.core.Urgency;
 import io.fenceline.protocol.blob.FencingProtocol.GetGroupStatus;
 import io.fenceline.protocol.blob.FencingProtocol.GroupStatus;
 import io.fenceline.protocol.blob.FencingProtocol.ReportMissingBranch;
@@ -256,7 +256,7 @@ public final class StoreNode implements AutoCloseable {
     PackRewriter rewriter = disk.getRewriter();
     startTask("quick-reclaim", TASK_INTERVAL, () -> rewriter.reclaimSpace(false));
     startTask("full-reclaim", FULL_RECLAIM_INTERVAL, () -> rewriter.reclaimSpace(true));
-    
+
     startTask("repair", TASK_INTERVAL, replicator::repairBlobs);
     startTask("scrub", TASK_INTERVAL, scrubber::scrubNextBlobs);
     if (tier != null) {

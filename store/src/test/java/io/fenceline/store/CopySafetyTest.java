@@ -4,7 +4,6 @@ import static io.fenceline.store.StoreNodeTest.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import io.fenceline.core.Urgency;
 import io.fenceline.cluster.NodeContext;
 import io.fenceline.cluster.blob.BlobClient;
 import io.fenceline.cluster.blob.BlobPlacement;
@@ -14,6 +13,7 @@ import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.GroupId;
 import io.fenceline.core.NodeId;
+import io.fenceline.core.Urgency;
 import io.fenceline.protocol.blob.FencingProtocol.StoreEpoch;
 import io.fenceline.protocol.blob.FencingProtocol.Verdict;
 import io.fenceline.protocol.blob.Receipt;
@@ -196,7 +196,10 @@ class CopySafetyTest {
             .send(
                 fixture.getContext("c").getNodeInfo().address(),
                 new StageBlobs(
-                    List.of(BLOB_IDS.getLast()), List.of(Payload.of(CONTENT)), SpacePriority.FEED, Urgency.LIVE));
+                    List.of(BLOB_IDS.getLast()),
+                    List.of(Payload.of(CONTENT)),
+                    SpacePriority.FEED,
+                    Urgency.LIVE));
 
     StagedBlob blob = new BlobClient(fixture.coordinator).stage(BLOB_IDS.getFirst(), CONTENT);
 
@@ -329,7 +332,8 @@ class CopySafetyTest {
     fixture.startStore("b", "b");
     fixture.startStore("c", "c");
     var client = new BlobClient(fixture.coordinator);
-    BlobWriter writer = BlobWriter.forLease(client, StoreNodeTest.LEASE, SpacePriority.BULK, Urgency.SHORT);
+    BlobWriter writer =
+        BlobWriter.forLease(client, StoreNodeTest.LEASE, SpacePriority.BULK, Urgency.SHORT);
     StagedBlob blob = writer.stageBlob(CONTENT);
     for (String name : List.of("b", "c")) {
       fixture.removeStore(name);

@@ -2,11 +2,11 @@ package io.fenceline.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.fenceline.core.Urgency;
 import io.fenceline.core.BlobId;
 import io.fenceline.core.Futures;
 import io.fenceline.core.GroupId;
 import io.fenceline.core.Times;
+import io.fenceline.core.Urgency;
 import io.fenceline.protocol.blob.FencingProtocol.GroupStatus;
 import io.fenceline.protocol.blob.FencingProtocol.Verdict;
 import io.fenceline.protocol.blob.GroupHistory;

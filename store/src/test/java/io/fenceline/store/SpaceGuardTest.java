@@ -3,11 +3,11 @@ package io.fenceline.store;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.fenceline.core.Urgency;
 import io.fenceline.core.BlobId;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.GroupId;
 import io.fenceline.core.TimeSource;
+import io.fenceline.core.Urgency;
 import io.fenceline.protocol.blob.FencingProtocol.Verdict;
 import io.fenceline.protocol.blob.SpacePriority;
 import io.fenceline.store.disk.BlobDisk;

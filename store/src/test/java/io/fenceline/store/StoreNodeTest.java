@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
-import io.fenceline.core.Urgency;
 import io.fenceline.cluster.NodeContext;
 import io.fenceline.cluster.blob.BlobClient;
 import io.fenceline.cluster.blob.BlobWriter;
@@ -16,6 +15,7 @@ import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.GroupId;
 import io.fenceline.core.NodeId;
+import io.fenceline.core.Urgency;
 import io.fenceline.protocol.blob.FencingProtocol.Verdict;
 import io.fenceline.protocol.blob.Receipt;
 import io.fenceline.protocol.blob.SpacePriority;
@@ -343,7 +343,8 @@ class StoreNodeTest {
     return BlobWriter.forLease(
         client,
         new Lease(GroupId.CATALOG, "task-" + taskId, LEASE.holder(), fenceToken),
-        SpacePriority.BULK, Urgency.SHORT);
+        SpacePriority.BULK,
+        Urgency.SHORT);
   }
 
   @Test

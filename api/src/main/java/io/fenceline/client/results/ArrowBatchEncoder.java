@@ -58,7 +58,7 @@ public final class ArrowBatchEncoder {
     }
     if (timeScratch.length < windowRowCount) {
       timeScratch = new long[windowRowCount + windowRowCount / 4];
- offsetScratch = new int[timeScratch.length];
+      offsetScratch = new int[timeScratch.length];
     }
     addTimes(WINDOW_ENDS, windowEnd, windowRowCount);
     addTimes(AS_OF_TIMES, asOfTime, windowRowCount);

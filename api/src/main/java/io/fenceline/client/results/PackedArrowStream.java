@@ -2,7 +2,6 @@ package io.fenceline.client.results;
 
 import io.fenceline.core.result.KeyTable;
 import io.fenceline.core.result.ResultKeys;
-
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;

@@ -1,6 +1,5 @@
 package io.fenceline.cluster.blob;
 
-import io.fenceline.core.Urgency;
 import io.fenceline.cluster.NodeContext;
 import io.fenceline.cluster.NodeDirectory;
 import io.fenceline.core.BlobId;
@@ -9,6 +8,7 @@ import io.fenceline.core.ByteRange;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Futures;
+import io.fenceline.core.Urgency;
 import io.fenceline.protocol.blob.SpacePriority;
 import io.fenceline.protocol.blob.StagedBlob;
 import io.fenceline.protocol.blob.StoreProtocol;
@@ -63,7 +63,8 @@ public final class BlobClient {
           "Blob %s has %d bytes; the limit is %d"
               .formatted(blobId, content.getByteCount(), BlobRef.MAX_BYTE_COUNT));
     }
-    return stageAll(new StoreProtocol.StageBlobs(List.of(blobId), List.of(content), priority, urgency))
+    return stageAll(
+            new StoreProtocol.StageBlobs(List.of(blobId), List.of(content), priority, urgency))
         .getFirst();
   }
 

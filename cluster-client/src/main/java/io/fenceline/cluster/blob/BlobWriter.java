@@ -1,10 +1,10 @@
 package io.fenceline.cluster.blob;
 
-import io.fenceline.core.Urgency;
 import io.fenceline.core.BlobId;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
+import io.fenceline.core.Urgency;
 import io.fenceline.core.trace.Phase;
 import io.fenceline.core.trace.Trace;
 import io.fenceline.protocol.blob.SpacePriority;
@@ -28,21 +28,26 @@ public final class BlobWriter {
 
   private final BlobClient blobs;
   private final SpacePriority priority;
- private final Urgency urgency;
+  private final Urgency urgency;
   private final Function<byte[], BlobId> idAllocator;
 
   private BlobWriter(
-      BlobClient blobs, SpacePriority priority, Urgency urgency, Function<byte[], BlobId> idAllocator) {
+      BlobClient blobs,
+      SpacePriority priority,
+      Urgency urgency,
+      Function<byte[], BlobId> idAllocator) {
     this.priority = priority;
- this.urgency = urgency;
+    this.urgency = urgency;
     this.blobs = blobs;
     this.idAllocator = idAllocator;
   }
 
   /** Returns the only writer of {@code lease}, which numbers its blobs from 0. */
-  public static BlobWriter forLease(BlobClient blobs, Lease lease, SpacePriority priority, Urgency urgency) {
+  public static BlobWriter forLease(
+      BlobClient blobs, Lease lease, SpacePriority priority, Urgency urgency) {
     var nextPart = new AtomicLong();
-    return new BlobWriter(blobs, priority, urgency, _ -> lease.getBlobId(nextPart.getAndIncrement()));
+    return new BlobWriter(
+        blobs, priority, urgency, _ -> lease.getBlobId(nextPart.getAndIncrement()));
   }
 
   /**
@@ -51,7 +56,10 @@ public final class BlobWriter {
    */
   public static BlobWriter forSharedPart(BlobClient blobs, Lease lease, long part) {
     return new BlobWriter(
-        blobs, SpacePriority.FEED, Urgency.LIVE, content -> lease.getBlobId(part, ContentHash.of(content)));
+        blobs,
+        SpacePriority.FEED,
+        Urgency.LIVE,
+        content -> lease.getBlobId(part, ContentHash.of(content)));
   }
 
   /** Blocks until {@code content} is durable, and fails as {@link BlobClient#stage} does. */

@@ -2,12 +2,12 @@ package io.fenceline.cluster.blob;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.fenceline.core.Urgency;
 import io.fenceline.core.BlobId;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.GroupId;
 import io.fenceline.core.NodeId;
 import io.fenceline.core.Times;
+import io.fenceline.core.Urgency;
 import io.fenceline.protocol.blob.Receipt;
 import io.fenceline.protocol.blob.SpacePriority;
 import io.fenceline.protocol.blob.StagedBlob;
@@ -77,7 +77,8 @@ class BlobStagerTest {
             new StallDetector(transport),
             new StagingPolicy(3, 2, false),
             SECRET,
-            new StageBlobs(List.of(BLOB_ID), List.of(Payload.of(CONTENT)), SpacePriority.BULK, Urgency.SHORT));
+            new StageBlobs(
+                List.of(BLOB_ID), List.of(Payload.of(CONTENT)), SpacePriority.BULK, Urgency.SHORT));
     return stager
         .stageBlobs(
             STORES.stream().map(store -> new NodeStatus(store, true, false, 0, Map.of())).toList())

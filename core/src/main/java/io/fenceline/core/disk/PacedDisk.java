@@ -1,13 +1,11 @@
 package io.fenceline.core.disk;
 
-import com.sun.nio.file.ExtendedOpenOption;
 import io.fenceline.core.Urgency;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
-
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -80,8 +78,7 @@ public final class PacedDisk {
   }
 
   /** Copies a range of a file at background urgency. Bytes past the file's end are omitted. */
-  public void copyRange(
-      Path path, long offset, int byteCount, Caching caching, OutputStream output)
+  public void copyRange(Path path, long offset, int byteCount, Caching caching, OutputStream output)
       throws IOException {
     ByteBuffer buffer = takeBuffer();
     byte[] bytes = new byte[Math.min(byteCount, COPY_BYTE_COUNT)];
@@ -141,9 +138,19 @@ public final class PacedDisk {
     return fileLayer.openChannel(
         path,
         isDirect
-            ? Stream.concat(Stream.of(options), Stream.of(ExtendedOpenOption.DIRECT))
+            ? Stream.concat(Stream.of(options), Stream.of(findDirectOption()))
                 .toArray(OpenOption[]::new)
             : options);
+  }
+
+  /** The JDK exports this option, but javac has a warning for it that cannot be suppressed. */
+  private static OpenOption findDirectOption() {
+    try {
+      return (OpenOption)
+          Class.forName("com.sun.nio.file.ExtendedOpenOption").getField("DIRECT").get(null);
+    } catch (ReflectiveOperationException e) {
+      throw new UnsupportedOperationException("This JDK has no direct I/O", e);
+    }
   }
 
   /** Some file systems refuse the option, and others a write with this alignment. */

@@ -1,11 +1,11 @@
 package io.fenceline.core.result;
 
-import java.util.Comparator;
 import io.fenceline.core.record.KeyOrder;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 

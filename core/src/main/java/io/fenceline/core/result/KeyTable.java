@@ -182,7 +182,8 @@ public final class KeyTable {
    * skippedByteCount} bytes. Stores each one's end in {@code endOffsets}, and returns the last.
    */
   int gatherBytes(int[] codes, int skippedByteCount, byte[] bytes, int[] endOffsets) {
-    if (maxTextByteCount <= SHORT_BYTE_COUNT && (firstWords != null || codes.length >= TILE_KEY_COUNT)) {
+    if (maxTextByteCount <= SHORT_BYTE_COUNT
+        && (firstWords != null || codes.length >= TILE_KEY_COUNT)) {
       return gatherWords(getFirstWords(), codes, skippedByteCount, bytes, endOffsets);
     }
     byte[] source = texts;
@@ -212,7 +213,7 @@ public final class KeyTable {
       words = new long[2 * keyCount];
       for (int code = 0; code < keyCount; code++) {
         words[2 * code] = (long) WORDS.get(texts, offsets[code]);
- words[2 * code + 1] = (long) WORDS.get(texts, offsets[code] + Long.BYTES);
+        words[2 * code + 1] = (long) WORDS.get(texts, offsets[code] + Long.BYTES);
       }
       firstWords = words;
     }
@@ -220,7 +221,7 @@ public final class KeyTable {
   }
 
   /** As {@link #gatherBytes} for short texts, with half the bounds checks. */
- private static int gatherWords(
+  private static int gatherWords(
       long[] words, int[] codes, int skippedByteCount, byte[] bytes, int[] endOffsets) {
     int offset = 0;
     for (int row = 0; row < codes.length; row++) {

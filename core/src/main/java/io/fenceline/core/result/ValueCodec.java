@@ -1,10 +1,10 @@
 package io.fenceline.core.result;
 
-import java.nio.ByteOrder;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
-import it.unimi.dsi.fastutil.HashCommon;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /**
@@ -103,7 +103,8 @@ final class ValueCodec {
     }
     int count = 0;
     for (int start = 0; start < rowCount; start += Long.SIZE) {
-      long bits = compactValues(column, firstRow + start, Math.min(Long.SIZE, rowCount - start), count);
+      long bits =
+          compactValues(column, firstRow + start, Math.min(Long.SIZE, rowCount - start), count);
       WORDS.set(bitmap, start / Byte.SIZE, bits);
       count += Long.bitCount(bits);
     }

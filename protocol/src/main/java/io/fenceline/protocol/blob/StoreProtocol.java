@@ -1,9 +1,9 @@
 package io.fenceline.protocol.blob;
 
-import io.fenceline.core.Urgency;
 import io.fenceline.core.BlobId;
 import io.fenceline.core.ByteRange;
 import io.fenceline.core.NodeId;
+import io.fenceline.core.Urgency;
 import io.fenceline.protocol.cluster.NodeInfo;
 import io.fenceline.transport.Ack;
 import io.fenceline.transport.Payload;
@@ -42,7 +42,9 @@ public final class StoreProtocol {
    * Stores blobs of one group durably, and returns a receipt for each. Fails with {@code
    * STALE_FENCE_TOKEN} unless every blob's token is current.
    */
-  public record StageBlobs(List<BlobId> blobIds, List<Payload> contents, SpacePriority priority, Urgency urgency) implements Transfer<StagingReply> {
+  public record StageBlobs(
+      List<BlobId> blobIds, List<Payload> contents, SpacePriority priority, Urgency urgency)
+      implements Transfer<StagingReply> {
     @Override
     public boolean isBackground() {
       return isBulk() && urgency.compareTo(Urgency.LONG) >= 0;

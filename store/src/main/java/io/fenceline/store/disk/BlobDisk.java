@@ -2,18 +2,15 @@ package io.fenceline.store.disk;
 
 import static java.util.Objects.requireNonNull;
 
-
-
-
-import io.fenceline.core.disk.PacedDisk.Caching;
-import io.fenceline.core.disk.PacedDisk;
-import io.fenceline.core.Urgency;
 import io.fenceline.core.BlobId;
 import io.fenceline.core.DurableFiles;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.TimeSource;
 import io.fenceline.core.Times;
+import io.fenceline.core.Urgency;
+import io.fenceline.core.disk.PacedDisk;
+import io.fenceline.core.disk.PacedDisk.Caching;
 import io.fenceline.protocol.blob.StoreProtocol.DiskStall;
 import io.fenceline.transport.Ack;
 import java.io.Closeable;
@@ -59,10 +56,10 @@ public final class BlobDisk implements Closeable {
   private static final long RESERVED_BYTE_COUNT = 256 << 20;
 
   private interface Write {
- void appendBlobs() throws IOException;
-}
+    void appendBlobs() throws IOException;
+  }
 
- private record LargeWrites(LargeBlobWriter writer, ExecutorService executor) {}
+  private record LargeWrites(LargeBlobWriter writer, ExecutorService executor) {}
 
   private final PackDirectory directory;
   private final long capacityByteCount;
@@ -84,7 +81,8 @@ public final class BlobDisk implements Closeable {
       new RecentBlobs(Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_RECENT_BYTE);
   private final Map<BlobId, CompletableFuture<Ack>> activeWrites = new ConcurrentHashMap<>();
 
-  private BlobDisk(PacedDisk disk, long capacityByteCount, Executor bulkExecutor, TimeSource timeSource)
+  private BlobDisk(
+      PacedDisk disk, long capacityByteCount, Executor bulkExecutor, TimeSource timeSource)
       throws IOException {
     this.capacityByteCount = capacityByteCount;
     this.bulkExecutor = bulkExecutor;
@@ -98,14 +96,16 @@ public final class BlobDisk implements Closeable {
     backgroundQueue = createQueue(Urgency.BACKGROUND, writers);
     for (Urgency urgency : Urgency.values()) {
       // Without holes, only a pack of its own lets a blob be deleted without copying others.
-      var writer = new LargeBlobWriter(directory, canPunchHoles ? LARGE_PACK_BYTE_COUNT : 0, urgency);
+      var writer =
+          new LargeBlobWriter(directory, canPunchHoles ? LARGE_PACK_BYTE_COUNT : 0, urgency);
       writers.add(writer);
       largeWrites.put(
           urgency,
           new LargeWrites(
               writer,
               Executors.newFixedThreadPool(
-                  MAX_LARGE_WRITE_COUNT, Thread.ofPlatform().name("store-large-", 0).daemon().factory())));
+                  MAX_LARGE_WRITE_COUNT,
+                  Thread.ofPlatform().name("store-large-", 0).daemon().factory())));
     }
     reader = new PackReader(directory, recentBlobs);
     rewriter = new PackRewriter(directory, writers, this::getFreeByteCount);
@@ -123,7 +123,9 @@ public final class BlobDisk implements Closeable {
     return open(new PacedDisk(directory), capacityByteCount, bulkExecutor, timeSource);
   }
 
-  static BlobDisk open(PacedDisk pacedDisk, long capacityByteCount, Executor bulkExecutor, TimeSource timeSource) throws IOException {
+  static BlobDisk open(
+      PacedDisk pacedDisk, long capacityByteCount, Executor bulkExecutor, TimeSource timeSource)
+      throws IOException {
     Path directory = pacedDisk.getDirectory();
     var disk = new BlobDisk(pacedDisk, capacityByteCount, bulkExecutor, timeSource);
     for (PackFile pack : PackFile.listPacks(directory)) {
@@ -229,7 +231,7 @@ public final class BlobDisk implements Closeable {
   @Override
   public void close() throws IOException {
     queueExecutor.close();
- largeWrites.values().forEach(writes -> writes.executor().close());
+    largeWrites.values().forEach(writes -> writes.executor().close());
     rewriter.close();
   }
 

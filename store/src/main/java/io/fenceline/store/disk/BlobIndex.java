@@ -1,12 +1,12 @@
 package io.fenceline.store.disk;
 
-import java.util.HashSet;
-import java.util.LinkedHashSet;
 import io.fenceline.core.BlobId;
 import io.fenceline.core.TimeSource;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -33,9 +33,9 @@ final class BlobIndex {
 
     final Set<DeletedRecord> punchableRecords = new LinkedHashSet<>();
 
- int liveBlobCount;
- long liveByteCount;
- long punchableByteCount;
+    int liveBlobCount;
+    long liveByteCount;
+    long punchableByteCount;
     long deadByteCount;
     long orphanByteCount;
     long changeNanos;
@@ -43,13 +43,13 @@ final class BlobIndex {
   }
 
   private final TimeSource timeSource;
- private final boolean canPunchHoles;
+  private final boolean canPunchHoles;
   private final Map<BlobId, PackRecord> records = new ConcurrentHashMap<>();
   private final Map<PackFile, PackState> packs = new HashMap<>();
   private long storedByteCount;
 
   BlobIndex(TimeSource timeSource, boolean canPunchHoles) {
- this.canPunchHoles = canPunchHoles;
+    this.canPunchHoles = canPunchHoles;
     this.timeSource = timeSource;
   }
 
@@ -116,7 +116,8 @@ final class BlobIndex {
   }
 
   /** Forgets punchable records, or counts them as other garbage unless they {@code areFreed}. */
-  synchronized void removePunchableRecords(PackFile pack, List<DeletedRecord> deleted, boolean areFreed) {
+  synchronized void removePunchableRecords(
+      PackFile pack, List<DeletedRecord> deleted, boolean areFreed) {
     PackState state = getState(pack);
     Set<PackRecord> removedRecords = new HashSet<>();
     for (DeletedRecord record : deleted) {
@@ -135,7 +136,9 @@ final class BlobIndex {
 
   /** Returns the time since the oldest punchable record of a pack was deleted. */
   private static long getPunchableNanos(PackState state, long nowNanos) {
-    return state.punchableRecords.isEmpty() ? 0 : nowNanos - state.punchableRecords.iterator().next().deletionNanos();
+    return state.punchableRecords.isEmpty()
+        ? 0
+        : nowNanos - state.punchableRecords.iterator().next().deletionNanos();
   }
 
   /** Declares that all records of {@code pack} have been indexed. */
@@ -156,7 +159,11 @@ final class BlobIndex {
                 pack,
                 state.liveBlobCount,
                 state.liveByteCount,
-                state.deadByteCount, state.punchableByteCount, state.orphanByteCount, nowNanos - state.changeNanos, getPunchableNanos(state, nowNanos))));
+                state.deadByteCount,
+                state.punchableByteCount,
+                state.orphanByteCount,
+                nowNanos - state.changeNanos,
+                getPunchableNanos(state, nowNanos))));
     return usages;
   }
 

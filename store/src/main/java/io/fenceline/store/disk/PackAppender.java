@@ -1,10 +1,9 @@
 package io.fenceline.store.disk;
 
-import io.fenceline.core.disk.PacedDisk.Caching;
-import io.fenceline.core.Urgency;
 import io.fenceline.core.BlobId;
+import io.fenceline.core.Urgency;
+import io.fenceline.core.disk.PacedDisk.Caching;
 import io.fenceline.transport.Payload;
-
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -73,7 +72,6 @@ final class PackAppender implements OpenPacks {
     }
   }
 
-  
   @Override
   public synchronized void close() throws IOException {
     PackWriter writer = openWriter;

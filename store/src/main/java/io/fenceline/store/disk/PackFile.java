@@ -101,7 +101,9 @@ record PackFile(Path path, long packId) {
 
   private int findNextMarker(ByteBuffer buffer) {
     int index = 1;
-    while (index + Long.BYTES <= buffer.limit() && buffer.getLong(index) != packId && buffer.getLong(index) != ~packId) {
+    while (index + Long.BYTES <= buffer.limit()
+        && buffer.getLong(index) != packId
+        && buffer.getLong(index) != ~packId) {
       index++;
     }
     return index;

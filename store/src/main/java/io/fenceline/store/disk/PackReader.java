@@ -1,12 +1,12 @@
 package io.fenceline.store.disk;
 
-import io.fenceline.core.disk.PacedDisk;
 import io.fenceline.core.BlobId;
 import io.fenceline.core.BlobRef;
 import io.fenceline.core.ByteRange;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
+import io.fenceline.core.disk.PacedDisk;
 import io.fenceline.protocol.blob.StoreProtocol.FindBlobs;
 import io.fenceline.transport.Payload;
 import java.io.ByteArrayOutputStream;
@@ -36,8 +36,8 @@ public final class PackReader {
   private final Set<PackRecord> unreadableRecords = ConcurrentHashMap.newKeySet();
 
   PackReader(PackDirectory directory, RecentBlobs recentBlobs) {
- this.recentBlobs = recentBlobs;
- disk = directory.disk();
+    this.recentBlobs = recentBlobs;
+    disk = directory.disk();
     index = directory.index();
     deleter = directory.deleter();
   }
@@ -108,7 +108,7 @@ public final class PackReader {
       return false;
     }
     try (var _ = deleter.pinRecord(record)) {
- boolean isIntact = record.isIntact(disk);
+      boolean isIntact = record.isIntact(disk);
       unreadableRecords.remove(record);
       return !isIntact && index.removeRecord(record);
     } catch (IOException e) {
@@ -144,10 +144,12 @@ public final class PackReader {
     return Payload.ofSource(byteCount, output -> copyRanges(record, ranges, output));
   }
 
-  private int readPiece(PackRecord record, FileChannel channel, ByteBuffer buffer, long position) throws IOException {
+  private int readPiece(PackRecord record, FileChannel channel, ByteBuffer buffer, long position)
+      throws IOException {
     int byteCount = buffer.remaining();
     int offset = (int) (position - record.contentOffset());
-    if (record.header().isLarge() && recentBlobs.readContent(record.header(), offset, buffer.slice())) {
+    if (record.header().isLarge()
+        && recentBlobs.readContent(record.header(), offset, buffer.slice())) {
       buffer.position(buffer.limit());
       return byteCount;
     }
@@ -159,7 +161,8 @@ public final class PackReader {
       throws IOException {
     try (var _ = deleter.pinRecord(record);
         FileChannel channel = record.pack().openForReading()) {
-      record.copyRanges((buffer, position) -> readPiece(record, channel, buffer, position), ranges, output);
+      record.copyRanges(
+          (buffer, position) -> readPiece(record, channel, buffer, position), ranges, output);
     } catch (NoSuchFileException _) {
       PackRecord current = index.findRecord(record.header().blobId());
       if (current == null || current.equals(record) || !current.header().equals(record.header())) {

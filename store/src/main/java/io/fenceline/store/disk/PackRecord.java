@@ -1,8 +1,8 @@
 package io.fenceline.store.disk;
 
-import it.unimi.dsi.fastutil.io.FastByteArrayOutputStream;
-import io.fenceline.core.disk.PacedDisk;
 import io.fenceline.core.ByteRange;
+import io.fenceline.core.disk.PacedDisk;
+import it.unimi.dsi.fastutil.io.FastByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;

@@ -1,20 +1,18 @@
 package io.fenceline.store.disk;
 
-import io.fenceline.store.disk.BlobIndex.DeletedRecord;
-import java.util.Comparator;
-import io.fenceline.core.disk.PacedDisk.Caching;
-import io.fenceline.core.Urgency;
 import io.fenceline.cluster.blob.BlobBatches;
-
+import io.fenceline.core.Urgency;
+import io.fenceline.core.disk.PacedDisk.Caching;
+import io.fenceline.store.disk.BlobIndex.DeletedRecord;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.LongSupplier;
-
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,14 +25,14 @@ import org.slf4j.LoggerFactory;
 public final class PackRewriter implements Closeable {
   private static final Logger LOGGER = LoggerFactory.getLogger(PackRewriter.class);
   private static final long RECLAIM_STEP_BYTE_COUNT = 256 << 20;
-  
+
   private static final long DELETION_STEP_SECONDS = 8;
   private static final long COPY_BYTES_PER_SECOND = 64 << 20;
 
   private final BlobIndex index;
   private final PackDeleter deleter;
   private final FileStore fileStore;
-  
+
   private final LongSupplier freeByteCount;
   private final PackAppender survivorAppender;
   private final PackAppender largePackAppender;
@@ -43,19 +41,19 @@ public final class PackRewriter implements Closeable {
   private RateLimiter deletionLimiter =
       new RateLimiter(PackSelection.MIN_DELETION_BYTES_PER_SECOND);
 
-  PackRewriter(
-      PackDirectory directory,
-      List<OpenPacks> writers,
-      
-      LongSupplier freeByteCount)
+  PackRewriter(PackDirectory directory, List<OpenPacks> writers, LongSupplier freeByteCount)
       throws IOException {
-    
+
     this.freeByteCount = freeByteCount;
     index = directory.index();
     deleter = directory.deleter();
     fileStore = Files.getFileStore(directory.getPath());
-    survivorAppender = new PackAppender(directory, BlobDisk.SHARED_PACK_BYTE_COUNT, Caching.PAGE_CACHE, Urgency.BACKGROUND);
-    largePackAppender = new PackAppender(directory, BlobDisk.LARGE_PACK_BYTE_COUNT, Caching.DIRECT, Urgency.BACKGROUND);
+    survivorAppender =
+        new PackAppender(
+            directory, BlobDisk.SHARED_PACK_BYTE_COUNT, Caching.PAGE_CACHE, Urgency.BACKGROUND);
+    largePackAppender =
+        new PackAppender(
+            directory, BlobDisk.LARGE_PACK_BYTE_COUNT, Caching.DIRECT, Urgency.BACKGROUND);
     appenders.addAll(writers);
     appenders.addAll(List.of(survivorAppender, largePackAppender));
   }
@@ -101,7 +99,8 @@ public final class PackRewriter implements Closeable {
           index.listPunchableRecords(usage.pack()).stream()
               .filter(deleted -> !deleter.isPinned(deleted.record()))
               .toList();
-      for (List<DeletedRecord> batch : BlobBatches.splitBlobs(records, DeletedRecord::getByteCount)) {
+      for (List<DeletedRecord> batch :
+          BlobBatches.splitBlobs(records, DeletedRecord::getByteCount)) {
         if (remainingByteCount <= 0) {
           return;
         }
@@ -113,7 +112,8 @@ public final class PackRewriter implements Closeable {
 
   private boolean freeRecords(PackFile pack, List<DeletedRecord> records) {
     try {
-      return deleter.freeRecords(pack, records.stream().map(DeletedRecord::record).toList(), deletionLimiter);
+      return deleter.freeRecords(
+          pack, records.stream().map(DeletedRecord::record).toList(), deletionLimiter);
     } catch (IOException e) {
       LOGGER.warn("Cannot punch holes in pack {}: {}", pack.path(), e.toString());
       return false;

@@ -1,13 +1,12 @@
 package io.fenceline.store.disk;
 
-
 import io.fenceline.core.Times;
 import java.util.Comparator;
 import java.util.List;
 
 /** Chooses the packs to rewrite. */
 final class PackSelection {
-  
+
   static final long MIN_DELETION_BYTES_PER_SECOND = 64 << 20;
 
   /** Leaves 25 of the 60 seconds in which an orphan's space must be free for its verdict. */
@@ -37,8 +36,10 @@ final class PackSelection {
    * {@code allPacks} are freed just in time. Garbage beyond the free space goes at once, because
    * writes would otherwise fail for lack of its room.
    */
-  static long computeDeletionRate(List<PackUsage> selected, List<PackUsage> allPacks, long freeByteCount) {
-    long rate = Math.max(0, countGarbageBytes(selected) + countPunchableBytes(allPacks) - freeByteCount);
+  static long computeDeletionRate(
+      List<PackUsage> selected, List<PackUsage> allPacks, long freeByteCount) {
+    long rate =
+        Math.max(0, countGarbageBytes(selected) + countPunchableBytes(allPacks) - freeByteCount);
     for (PackUsage pack : selected) {
       rate += computeRate(pack.deadByteCount(), pack.idleNanos());
     }

@@ -14,12 +14,12 @@ record PackUsage(
     int liveBlobCount,
     long liveByteCount,
     long deadByteCount,
- long punchableByteCount,
+    long punchableByteCount,
     long orphanByteCount,
     long idleNanos,
     long punchableNanos) {
   /** Excludes the punchable bytes, which never justify a rewrite. */
- long getByteCount() {
+  long getByteCount() {
     return liveByteCount + deadByteCount;
   }
 }

@@ -1,10 +1,10 @@
 package io.fenceline.store.disk;
 
-import io.fenceline.core.disk.PacedDisk.Caching;
 import io.fenceline.core.BlobId;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.GroupId;
+import io.fenceline.core.disk.PacedDisk.Caching;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.zip.CRC32C;
@@ -28,7 +28,9 @@ record RecordHeader(BlobId blobId, int byteCount, int checksum) {
 
   /** Every worker reads a new segment, whereas two of a result's three copies are seldom read. */
   Caching selectCaching() {
-    return isLarge() && !blobId.groupId().equals(GroupId.CATALOG) ? Caching.DIRECT : Caching.PAGE_CACHE;
+    return isLarge() && !blobId.groupId().equals(GroupId.CATALOG)
+        ? Caching.DIRECT
+        : Caching.PAGE_CACHE;
   }
 
   /** Refuses an id that does not fit in a header. */

@@ -3,18 +3,12 @@ package io.fenceline.store.disk;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.function.IntFunction;
-import java.util.List;
-import java.util.Arrays;
-import io.fenceline.core.Urgency;
 import io.fenceline.core.BlobId;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.Futures;
 import io.fenceline.core.GroupId;
 import io.fenceline.core.TimeSource;
-
+import io.fenceline.core.Urgency;
 import io.fenceline.store.ManualTimeSource;
 import io.fenceline.transport.Payload;
 import java.io.ByteArrayOutputStream;
@@ -23,11 +17,16 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BlobDiskTest {
   private static final int LARGE_BYTE_COUNT = 1_500_001;
@@ -183,7 +182,8 @@ class BlobDiskTest {
       writeBlob(disk, createId(0), createContent(0, LARGE_BYTE_COUNT));
       writeBlob(disk, createId(1), createContent(1, LARGE_BYTE_COUNT));
       Path link =
-          Files.createLink(directory.resolve("link"), PackFile.listPacks(directory).getFirst().path());
+          Files.createLink(
+              directory.resolve("link"), PackFile.listPacks(directory).getFirst().path());
       byte[] expected = Files.readAllBytes(link);
 
       disk.deleteBlob(createId(0), true);

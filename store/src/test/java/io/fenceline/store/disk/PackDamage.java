@@ -21,7 +21,7 @@ public final class PackDamage {
 
   /** Flips one bit at {@code offset} from the start of each copy of {@code content}. */
   public static void flipBit(Path directory, byte[] content, int offset) throws IOException {
- var disk = new PacedDisk(directory);
+    var disk = new PacedDisk(directory);
     for (PackFile pack : PackFile.listPacks(directory)) {
       for (PackRecord record : pack.scanRecords().records()) {
         if (Arrays.equals(record.readContent(disk), content)) {

@@ -15,7 +15,7 @@ class PackDeleterTest {
     Files.writeString(pack.path(), "records");
     Path link = Files.createLink(directory.resolve("link"), pack.path());
 
-    new PackDeleter().deletePack(pack, 7,  new RateLimiter(Long.MAX_VALUE));
+    new PackDeleter().deletePack(pack, 7, new RateLimiter(Long.MAX_VALUE));
 
     assertThat(pack.path()).doesNotExist();
     assertThat(link).hasContent("records");

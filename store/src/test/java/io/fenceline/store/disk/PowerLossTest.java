@@ -25,7 +25,14 @@ class PowerLossTest {
   private final Map<BlobId, byte[]> expected = new HashMap<>();
 
   @ParameterizedTest
-  @CsvSource({"true, LIVE", "true, SHORT", "true, LONG", "true, BACKGROUND", "false, LIVE", "false, LONG"})
+  @CsvSource({
+    "true, LIVE",
+    "true, SHORT",
+    "true, LONG",
+    "true, BACKGROUND",
+    "false, LIVE",
+    "false, LONG"
+  })
   void keepsEachCompletedWrite(boolean hasDirectIo, Urgency urgency) throws IOException {
     var layer = new VolatileFileLayer(hasDirectIo);
     try (BlobDisk disk = openDisk(layer)) {

@@ -1,6 +1,5 @@
 package io.fenceline.store.disk;
 
-import com.sun.nio.file.ExtendedOpenOption;
 import io.fenceline.core.disk.PacedDisk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -33,7 +32,7 @@ final class VolatileFileLayer implements PacedDisk.FileLayer {
 
   @Override
   public FileChannel openChannel(Path path, OpenOption... options) throws IOException {
-    if (!hasDirectIo && List.of(options).contains(ExtendedOpenOption.DIRECT)) {
+    if (!hasDirectIo && Arrays.stream(options).map(Object::toString).anyMatch("DIRECT"::equals)) {
       throw new IOException("Invalid argument");
     }
     return new VolatileChannel(path, FileChannel.open(path, options));

@@ -1,9 +1,9 @@
 package io.fenceline.worker.session;
 
-import io.fenceline.core.Urgency;
 import io.fenceline.cluster.blob.BlobWriter;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.Futures;
+import io.fenceline.core.Urgency;
 import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.core.trace.Phase;
 import io.fenceline.core.trace.PhaseTimes;
@@ -61,9 +61,8 @@ final class OutputCommitter {
         BlobWriter.forLease(
             services.blobClient(),
             assignment.lease(),
-            assignment.run().mode() == RunMode.LIVE
-                ? SpacePriority.CONTINUOUS
-                : SpacePriority.BULK, selectUrgency(assignment));
+            assignment.run().mode() == RunMode.LIVE ? SpacePriority.CONTINUOUS : SpacePriority.BULK,
+            selectUrgency(assignment));
   }
 
   private static Urgency selectUrgency(Assignment assignment) {

@@ -2,9 +2,9 @@ package io.fenceline.worker.session;
 
 import static java.util.Objects.requireNonNull;
 
-import io.fenceline.core.Urgency;
 import io.fenceline.cluster.blob.BlobWriter;
 import io.fenceline.core.ContentHash;
+import io.fenceline.core.Urgency;
 import io.fenceline.core.result.ResultIndex;
 import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.protocol.blob.SpacePriority;
@@ -40,7 +40,11 @@ final class RollUpAttempt implements Runnable {
     this.lease = lease;
     this.services = services;
     writer =
-        BlobWriter.forLease(services.blobClient(), assignment.lease(), SpacePriority.CONTINUOUS, Urgency.BACKGROUND);
+        BlobWriter.forLease(
+            services.blobClient(),
+            assignment.lease(),
+            SpacePriority.CONTINUOUS,
+            Urgency.BACKGROUND);
     flowId = assignment.run().flow().flowId();
   }
 
