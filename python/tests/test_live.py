@@ -2,6 +2,7 @@ from datetime import UTC, datetime, timedelta
 from itertools import pairwise
 
 import pytest
+from local_cluster import wait_until
 
 import fenceline
 
@@ -45,6 +46,32 @@ def test_producer_and_subscription_survive_the_loss_of_each_gateway(cluster, cli
     }
     assert [window.content_hash for window in windows] == list(stream.get_hashes().values())
     assert client.read_history("feed", "A").to_arrow().num_rows == 21
+
+
+def test_latest_view_skips_an_old_backtest_and_survives_the_loss_of_each_gateway(cluster, client):
+    flow = "flow viewed\ninput viewed\nbar 1s\nlet n = ts_sum(count(viewed.price), 3600, min_count = 1)\noutput twice = 2 * n\noutput n = n"
+    old_time = datetime(2024, 1, 2, tzinfo=UTC)
+    old_rows = create_rows(1) | {"event_time": [old_time], "known_time": [old_time]}
+    client.import_frame("viewed", old_rows)
+    client.run_flow(flow, snapshot=client.seal_snapshot("viewed"))
+    results = client.get_results("viewed@1")
+    assert results.select_rows(columns=["n"], latest_window_count=1).to_arrow().to_pylist() == [
+        {"window_end": old_time, "as_of": old_time, "key": "A", "n": 1}
+    ]
+
+    with client.open_producer("viewed", "test") as producer:
+        stream = client.start_live(flow)
+        with results.open_latest_view(columns=["n"]) as view:
+            for expected_count, node_id in [(10, "gateway-1"), (20, "gateway-2")]:
+                with cluster.kill_node(node_id):
+                    producer.append_frame(create_rows(10))
+                    expected = {"n": [expected_count]}
+                    wait_until(lambda e=expected: (w := view.read_latest()) and w.values == e)
+            assert timedelta(0) < view.read_latest().age < timedelta(minutes=5)
+    stream.stop()
+
+    with pytest.raises(fenceline.ConflictError, match="closed"):
+        view.read_latest()
 
 
 def test_producer_splits_large_frames_and_continues_after_a_refused_one(client):

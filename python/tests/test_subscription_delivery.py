@@ -46,3 +46,25 @@ def test_window_arrives_before_the_end_of_its_http_chunk():
             window_received.set()
 
     assert window.window_end.isoformat() == "2024-01-02T00:00:00+00:00"
+
+
+def test_reconnects_if_the_connection_breaks_before_the_start_event():
+    bodies = iter(["", "".join(json.dumps(event) + "\n" for event in [*EVENTS, {"end": {}}])])
+
+    class Handler(BaseHTTPRequestHandler):
+        def do_GET(self):
+            body = next(bodies).encode()
+            self.send_response(200)
+            self.send_header("Content-Length", str(len(body)))
+            self.end_headers()
+            self.wfile.write(body)
+
+    with ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        config = ClientConfig([f"http://127.0.0.1:{server.server_port}"], "token", None)
+        try:
+            windows = list(open_subscription(Transport(config, retry_timeout_seconds=0), "run", {}))
+        finally:
+            server.shutdown()
+
+    assert len(windows) == 1

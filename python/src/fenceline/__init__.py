@@ -12,6 +12,7 @@ from fenceline.errors import (
     UnavailableError,
 )
 from fenceline.frames import Rows
+from fenceline.latest_view import LatestWindowView
 from fenceline.producer import Producer
 from fenceline.report import SignalReport
 from fenceline.results import Results
@@ -26,6 +27,7 @@ __all__ = [
     "CriticalPath",
     "FencelineError",
     "InvalidRequestError",
+    "LatestWindowView",
     "NotFoundError",
     "Producer",
     "Results",

@@ -131,12 +131,13 @@ class Client(CatalogClient):
         source: str | Run,
         *,
         keys: Sequence[str] | None = None,
+        columns: Sequence[str] | None = None,
         after: Time | None = None,
         end: Time | None = None,
     ) -> Iterator[Window]:
         """See `Results.subscribe_results`."""
         results = Results(self._transport, source) if isinstance(source, str) else source
-        return results.subscribe_results(keys=keys, after=after, end=end)
+        return results.subscribe_results(keys=keys, columns=columns, after=after, end=end)
 
     def get_cluster_status(self) -> Json:
         return self._transport.fetch_json(Request(build_path("cluster")))

@@ -8,6 +8,7 @@ import pyarrow as pa
 from fenceline.encoding import Json, Time, build_path, list_names
 from fenceline.errors import InvalidRequestError
 from fenceline.frames import Rows, convert_to_polars
+from fenceline.latest_view import LatestWindowView
 from fenceline.report import SignalReport, create_report
 from fenceline.subscription import Window, open_subscription
 from fenceline.transport import Request, Transport
@@ -56,11 +57,17 @@ class Results(Rows):
         self,
         *,
         keys: Sequence[str] | None = None,
+        columns: Sequence[str] | None = None,
         start: Time | None = None,
         end: Time | None = None,
+        latest_window_count: int | None = None,
     ) -> Rows:
-        """Select the rows of `keys` in the windows that end in (start, end]."""
-        query = {"key": list_keys(keys), "from": start, "to": end}
+        """Select the rows of `keys` and the outputs `columns` in the windows in (start, end].
+
+        `latest_window_count` keeps only so many windows, up to the newest published one.
+        """
+        query = _select_cells(keys, columns)
+        query |= {"from": start, "to": end, "latest_window_count": latest_window_count}
         path = build_path("results", self._source)
         return Download(self._transport, path, query, self._timeout_seconds)
 
@@ -68,12 +75,19 @@ class Results(Rows):
         self,
         *,
         keys: Sequence[str] | None = None,
+        columns: Sequence[str] | None = None,
         after: Time | None = None,
         end: Time | None = None,
     ) -> Iterator[Window]:
         """Yield each window that ends in (after, end] once and in order, until the run ends."""
-        query = {"key": list_keys(keys), "after": after, "to": end}
+        query = _select_cells(keys, columns) | {"after": after, "to": end}
         return open_subscription(self._transport, self._source, query)
+
+    def open_latest_view(
+        self, *, keys: Sequence[str] | None = None, columns: Sequence[str] | None = None
+    ) -> LatestWindowView:
+        """Keep the newest published window in this process, until the view is closed."""
+        return LatestWindowView(self._transport, self._source, _select_cells(keys, columns))
 
     def get_hashes(self) -> dict[str, str]:
         """Return each window's content hash by its end."""
@@ -124,12 +138,20 @@ class Results(Rows):
         return self._transport.fetch_json(Request(path, query, None, _COMPUTE_TIMEOUT_SECONDS))
 
 
-def list_keys(keys: Sequence[str] | None) -> list[str]:
-    """Refuse an empty selection, which the HTTP API would read as all keys."""
+def _select_cells(keys: Sequence[str] | None, columns: Sequence[str] | None) -> Json:
+    return {"key": list_keys(keys), "column": list_keys(columns, "columns")}
+
+
+def list_keys(keys: Sequence[str] | None, parameter: str = "keys") -> list[str]:
+    """Refuse an empty selection, which the HTTP API would read as all keys or columns."""
     if keys is None:
         return []
     if not (names := list_names(keys)):
-        raise InvalidRequestError("INVALID_ARGUMENT", "keys is empty; pass None for all keys")
+        raise InvalidRequestError(
+            "INVALID_ARGUMENT", f"{parameter} is empty; pass None for all {parameter}"
+        )
     if any(name is None for name in names):
-        raise InvalidRequestError("INVALID_ARGUMENT", "keys contains None; expected strings")
+        raise InvalidRequestError(
+            "INVALID_ARGUMENT", f"{parameter} contains None; expected strings"
+        )
     return names

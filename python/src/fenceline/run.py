@@ -94,12 +94,20 @@ class Run(Results):
         self,
         *,
         keys: Sequence[str] | None = None,
+        columns: Sequence[str] | None = None,
         start: Time | None = None,
         end: Time | None = None,
+        latest_window_count: int | None = None,
     ) -> Rows:
         """See `Results.select_rows`. Warn if the run has not published all its windows."""
         self._warn_if_incomplete()
-        return super().select_rows(keys=keys, start=start, end=end)
+        return super().select_rows(
+            keys=keys,
+            columns=columns,
+            start=start,
+            end=end,
+            latest_window_count=latest_window_count,
+        )
 
     def get_hashes(self) -> dict[str, str]:
         """See `Results.get_hashes`. Warn if the run has not published all its windows."""

@@ -8,9 +8,9 @@ import os
 import struct
 import time
 import warnings
-from collections.abc import Generator, Iterator
+from collections.abc import Callable, Generator, Iterator
 from dataclasses import dataclass, field
-from datetime import datetime
+from datetime import UTC, datetime, timedelta
 from functools import cached_property
 
 import pyarrow as pa
@@ -27,6 +27,7 @@ _RESUME_TIMEOUT_SECONDS = 300
 _RESUME_BACKOFF_SECONDS = 0.1
 _FIRST_OUTPUT_INDEX = 3
 _MAX_READ_BYTE_COUNT = 1 << 20
+_CONNECTED: Json = {}
 
 
 @dataclass(frozen=True)
@@ -42,6 +43,11 @@ class Window(Rows):
     source: str | None
     _table: pa.Table = field(repr=False)
 
+    @property
+    def age(self) -> timedelta:
+        """The time since `as_of`, by this machine's clock."""
+        return datetime.now(UTC) - self.as_of
+
     @cached_property
     def keys(self) -> list[str]:
         return list(self._table["key"].to_pylist())
@@ -56,9 +62,14 @@ class Window(Rows):
         return self._table
 
 
-def open_subscription(transport: Transport, source: str, query: Json) -> Iterator[Window]:
-    """Connect now, so that errors and the starting point do not wait for the first iteration."""
-    events = _receive_with_resume(transport, source, query | {"row_format": "arrow"})
+def open_subscription(
+    transport: Transport, source: str, query: Json, is_closed: Callable[[], bool] = lambda: False
+) -> Iterator[Window]:
+    """Connect now, so that errors and the starting point do not wait for the first iteration.
+
+    The iterator ends at the first event or heartbeat after `is_closed` has become true.
+    """
+    events = _receive_with_resume(transport, source, query | {"row_format": "arrow"}, is_closed)
     schema = pa.ipc.open_stream(base64.b64decode(next(events)["data"])).schema
     return _warn_of_moves(source, (_parse_window(event, schema) for event in events))
 
@@ -74,23 +85,29 @@ def _warn_of_moves(alias: str, windows: Iterator[Window]) -> Iterator[Window]:
 
 
 def _receive_with_resume(
-    transport: Transport, source: str, query: Json
+    transport: Transport, source: str, query: Json, is_closed: Callable[[], bool]
 ) -> Generator[Json, None, None]:
     """Yield the first start event and then each window event once."""
     resume_deadline: float | None = None
-    while True:
+    has_started = False
+    while not is_closed():
         try:
             for event in _receive_events(transport, source, query):
+                if event is _CONNECTED:
+                    # The transport has its own failover, which ends at a response's headers.
+                    resume_deadline = resume_deadline or time.monotonic() + _RESUME_TIMEOUT_SECONDS
+                    continue
                 if "error" in event:
                     raise create_error(event["error"])
-                if "end" in event:
+                if "end" in event or is_closed():
                     return
                 if "window" in event:
                     query = query | {"after": event["window"]["window_end"]}
                     yield event
                 elif "start" in event:
-                    if resume_deadline is not None:
+                    if has_started:
                         continue
+                    has_started = True
                     source = event["start"]["source"]
                     query = query | {"after": event["start"]["after"]}
                     yield event
@@ -103,11 +120,12 @@ def _receive_with_resume(
 
 
 def _receive_events(transport: Transport, source: str, query: Json) -> Iterator[Json]:
-    """Yield one connection's events, and raise when it ends."""
+    """Yield `_CONNECTED` and one connection's events, and raise when it ends."""
     path = build_path("results", source, "subscription")
     reason = "it ended early"
     process_id = os.getpid()  # A forked process must resume on a connection of its own.
     with transport.open_stream(Request(path, query, None, _SILENCE_TIMEOUT_SECONDS)) as response:
+        yield _CONNECTED
         line = bytearray()
         try:
             # `stream` waits for the end of an HTTP chunk, which arrives only with the next one.

@@ -16,14 +16,30 @@ import org.jspecify.annotations.Nullable;
 public final class ResultApi {
   public static final String CBOR_MEDIA_TYPE = "application/cbor-seq";
 
-  /** {@code latestWindowCount} keeps only so many of a run's selected windows, the last ones. */
+  /**
+   * Asks for published rows.
+   *
+   * @param latestWindowCount keeps only so many of the selected windows, up to the newest published one
+   * @param column the outputs to send, in this order, or empty for all
+   */
   public record DownloadRequest(
       String source,
       @Nullable TableFormat format,
       @Nullable Instant from,
       @Nullable Instant to,
       List<String> key,
-      @Nullable Integer latestWindowCount) {
+      @Nullable Integer latestWindowCount,
+      List<String> column) {
+    public DownloadRequest(
+        String source,
+        @Nullable TableFormat format,
+        @Nullable Instant from,
+        @Nullable Instant to,
+        List<String> key,
+        @Nullable Integer latestWindowCount) {
+      this(source, format, from, to, key, latestWindowCount, List.of());
+    }
+
     public DownloadRequest(
         String source,
         @Nullable TableFormat format,
@@ -35,6 +51,14 @@ public final class ResultApi {
 
     public static DownloadRequest of(String source, TableFormat format) {
       return new DownloadRequest(source, format, null, null, List.of());
+    }
+
+    public DownloadRequest withColumns(List<String> names) {
+      return new DownloadRequest(source, format, from, to, key, latestWindowCount, names);
+    }
+
+    public DownloadRequest withLatestWindowCount(@Nullable Integer windowCount) {
+      return new DownloadRequest(source, format, from, to, key, windowCount, column);
     }
   }
 
@@ -53,6 +77,8 @@ public final class ResultApi {
    *
    * @param stopAtCursor whether to end after the windows published so far, instead of with the run
    * @param rowFormat sends rows as bytes in this format, instead of as keys and values
+   * @param column the outputs to send, in this order, or empty for all
+   * @param startAtLatest whether to begin with the newest published window, unless {@code after} is given
    */
   public record SubscribeRequest(
       String source,
@@ -61,7 +87,30 @@ public final class ResultApi {
       List<String> key,
       boolean stopAtCursor,
       @Nullable TableFormat rowFormat,
-      @Nullable EventEncoding encoding) {}
+      @Nullable EventEncoding encoding,
+      List<String> column,
+      boolean startAtLatest) {
+    public SubscribeRequest(
+        String source,
+        @Nullable Instant after,
+        @Nullable Instant to,
+        List<String> key,
+        boolean stopAtCursor,
+        @Nullable TableFormat rowFormat,
+        @Nullable EventEncoding encoding) {
+      this(source, after, to, key, stopAtCursor, rowFormat, encoding, List.of(), false);
+    }
+
+    public SubscribeRequest withColumns(List<String> names) {
+      return new SubscribeRequest(
+          source, after, to, key, stopAtCursor, rowFormat, encoding, names, startAtLatest);
+    }
+
+    public SubscribeRequest withStart(String newSource, @Nullable Instant newAfter) {
+      return new SubscribeRequest(
+          newSource, newAfter, to, key, stopAtCursor, rowFormat, encoding, column, startAtLatest);
+    }
+  }
 
   /** A summary flow's row has no {@code key}. {@code limit} bounds each list of versions. */
   public record ExplainRequest(

@@ -27,6 +27,12 @@ public final class GetResultsCommand extends ResultCommand {
   @Option(names = "--key", paramLabel = "KEY", description = "Only this key. Repeatable.")
   private List<String> keys = new ArrayList<>();
 
+  @Option(names = "--column", paramLabel = "NAME", split = ",", description = "Only these outputs, in this order. Repeatable.")
+  private List<String> columns = new ArrayList<>();
+
+  @Option(names = "--latest", description = "Only the newest published window. With --follow and no --from, begin with it.")
+  private boolean latest;
+
   @Option(
       names = "--follow",
       description = "Keep writing windows as they are published, until the run ends.")
@@ -47,7 +53,7 @@ public final class GetResultsCommand extends ResultCommand {
 
   private void downloadWindows(String reference, @Nullable Instant from, @Nullable Instant to)
       throws IOException {
-    var request = new ResultApi.DownloadRequest(reference, output.getFormat(), from, to, keys);
+    var request = new ResultApi.DownloadRequest(reference, output.getFormat(), from, to, keys, latest && !follow ? 1 : null, columns);
     output.saveDownload(
         createClient().downloadResults(request, note -> printStatus("warning: " + note)),
         getTerminal());
@@ -57,15 +63,13 @@ public final class GetResultsCommand extends ResultCommand {
   private void downloadFollowedWindows() throws IOException {
     FencelineClient client = createClient();
     if (isRunId()
+        && !latest
         && (windows.getTo() == null || client.getRun(source).state() == Run.State.SUCCEEDED)) {
       client.awaitRun(source).checkNotFailed();
       downloadWindows(source, windows.getFrom(), windows.getTo());
       return;
     }
-    var request =
-        new ResultApi.SubscribeRequest(
-            source, windows.getFrom(), windows.getTo(), keys, false, null, null);
-    try (var subscription = new Subscription(client.getConnection(), request)) {
+    try (var subscription = new Subscription(client.getConnection(), createSubscription(null))) {
       Instant firstEnd = subscription.hasNext() ? subscription.next().windowEnd() : NO_WINDOW_END;
       Instant lastEnd = firstEnd;
       while (subscription.hasNext()) {
@@ -75,13 +79,15 @@ public final class GetResultsCommand extends ResultCommand {
     }
   }
 
+  private ResultApi.SubscribeRequest createSubscription(@Nullable TableFormat rowFormat) {
+    return new ResultApi.SubscribeRequest(
+        source, windows.getFrom(), windows.getTo(), keys, false, rowFormat, null, columns, latest);
+  }
+
   private void followWindows() throws IOException {
-    var request =
-        new ResultApi.SubscribeRequest(
-            source, windows.getFrom(), windows.getTo(), keys, false, output.getFormat(), null);
     WindowFollower.writeWindows(
         createClient(),
-        request,
+        createSubscription(output.getFormat()),
         body -> output.writeIncrementally(getTerminal(), body),
         this::printStatus);
   }

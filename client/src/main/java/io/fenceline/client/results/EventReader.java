@@ -33,6 +33,7 @@ public final class EventReader implements AutoCloseable {
   private ResultApi.SubscribeRequest request;
   private @Nullable ResponseStream body;
   private @Nullable MappingIterator<SubscriptionEvent> events;
+  private boolean hasConnected;
   private boolean hasStarted;
   private List<String> columnNames = List.of();
   private ResultKeys lastKeys = PackedRows.INITIAL_KEYS;
@@ -86,8 +87,10 @@ public final class EventReader implements AutoCloseable {
         if (body != null && e.getErrorCode().isRetryable()) {
           body.reportFailure();
         }
+        // The connection has its own failover, which ends at a response's headers.
+        hasConnected |= body != null;
         disconnect();
-        if (!hasStarted
+        if (!hasConnected
             || !e.getErrorCode().isRetryable()
             || System.nanoTime() - lastContactNanos > RESUME_TIMEOUT.toNanos()) {
           throw e;
@@ -159,7 +162,7 @@ public final class EventReader implements AutoCloseable {
             request.rowFormat(),
             request.encoding() == ResultApi.EventEncoding.CBOR
                 ? ResultApi.EventEncoding.CBOR
-                : ResultApi.EventEncoding.PACKED);
+                : ResultApi.EventEncoding.PACKED, request.column(), request.startAtLatest());
   }
 
   private void disconnect() {

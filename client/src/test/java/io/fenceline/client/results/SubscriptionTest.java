@@ -47,6 +47,33 @@ class SubscriptionTest {
   }
 
   @Test
+  void reconnectsIfTheConnectionBreaksBeforeTheStartEvent() throws IOException {
+    HttpServer server =
+        HttpServer.create(
+            new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0),
+            0,
+            "/",
+            exchange -> {
+              if (requests.isEmpty()) {
+                requests.add(exchange.getRequestURI());
+                exchange.sendResponseHeaders(200, 0);
+                exchange.close();
+              } else {
+                sendEvents(exchange);
+              }
+            });
+    server.start();
+    String url = "http://127.0.0.1:" + server.getAddress().getPort();
+    var client = new FencelineClient(ClientConfig.of(List.of(url), "token", null));
+
+    try (Subscription subscription = client.subscribeResults("flow@1", null)) {
+      assertThat(subscription).toIterable().hasSize(1);
+    } finally {
+      server.stop(0);
+    }
+  }
+
+  @Test
   void leavesAGatewayThatAnswersButCannotReachTheStores() throws IOException {
     HttpServer server =
         HttpServer.create(

@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 final class ChunkedResultBlob implements ResultBlob {
   private static final int CHUNK_ROW_COUNT = ValueCodec.CHUNK_ROW_COUNT;
 
+  /** The target of a column that is not selected. Every chunk has at least one row. */
+  private static final double[] SKIPPED = {};
+
   private record CachedKeys(KeyRuns runs, ResultKeys keys) {}
 
   private final ResultIndex index;
@@ -85,10 +88,11 @@ final class ChunkedResultBlob implements ResultBlob {
   }
 
   @Override
-  public WindowResult readWindow(long window) {
+  public WindowResult readWindow(long window, List<String> columnNames) {
+    List<String> names = columnNames.isEmpty() ? index.columnNames : columnNames;
     ResultIndex.Window indexed = index.getWindow(window);
     if (selectedCodes != null) {
-      return readSelectedRows(window, indexed, selectedCodes);
+      return readSelectedRows(window, indexed, selectedCodes, names);
     }
     int rowCount = indexed.entry().rowCount();
     CachedKeys cached = lastKeys;
@@ -99,34 +103,50 @@ final class ChunkedResultBlob implements ResultBlob {
       lastKeys = cached;
     }
     var codec = new ValueCodec(rowCount);
-    double[][] columns = new double[index.columnNames.size()][rowCount];
+    double[][] columns = new double[names.size()][rowCount];
+    double[][] targets = orderAsStored(names, columns);
     for (int row = 0; row < rowCount; row += CHUNK_ROW_COUNT) {
-      decodeChunk(codec, indexed, row, columns, row);
+      decodeChunk(codec, indexed, row, targets, row);
     }
-    return createResult(window, cached.keys(), columns);
+    return createResult(window, names, cached.keys(), columns);
   }
 
-  private WindowResult readSelectedRows(long window, ResultIndex.Window indexed, int[] codes) {
+  private WindowResult readSelectedRows(long window, ResultIndex.Window indexed, int[] codes, List<String> names) {
     int[] rows = indexed.keys().findRows(codes);
     int[] positions =
         IntStream.range(0, rows.length).filter(position -> rows[position] >= 0).toArray();
     int[] presentCodes = new int[positions.length];
     var codec = new ValueCodec(indexed.entry().rowCount());
-    double[][] chunk = new double[index.columnNames.size()][CHUNK_ROW_COUNT];
+    double[][] chunk = new double[names.size()][CHUNK_ROW_COUNT];
+    double[][] targets = orderAsStored(names, chunk);
     double[][] columns = new double[chunk.length][positions.length];
     int chunkRow = -CHUNK_ROW_COUNT;
     for (int target = 0; target < positions.length; target++) {
       int row = rows[positions[target]];
       if (row >= chunkRow + CHUNK_ROW_COUNT) {
         chunkRow = row - row % CHUNK_ROW_COUNT;
-        decodeChunk(codec, indexed, chunkRow, chunk, 0);
+        decodeChunk(codec, indexed, chunkRow, targets, 0);
       }
       presentCodes[target] = codes[positions[target]];
       for (int column = 0; column < columns.length; column++) {
         columns[column][target] = chunk[column][row - chunkRow];
       }
     }
-    return createResult(window, new ResultKeys(index.keyTable, presentCodes), columns);
+    return createResult(window, names, new ResultKeys(index.keyTable, presentCodes), columns);
+  }
+
+  /** Returns the target of each stored column up to the last of {@code names}. */
+  private double[][] orderAsStored(List<String> names, double[][] columns) {
+    if (names.equals(index.columnNames)) {
+      return columns;
+    }
+    int[] storedIndexes = names.stream().mapToInt(index.columnNames::indexOf).toArray();
+    double[][] targets = new double[Arrays.stream(storedIndexes).max().orElseThrow() + 1][];
+    Arrays.fill(targets, SKIPPED);
+    for (int column = 0; column < columns.length; column++) {
+      targets[storedIndexes[column]] = columns[column];
+    }
+    return targets;
   }
 
   /** Decodes the chunk that starts at {@code firstRow} of a window. */
@@ -140,14 +160,18 @@ final class ChunkedResultBlob implements ResultBlob {
     ByteBuffer buffer = ResultIndex.wrapBytes(bytes).position(offset);
     int rowCount = Math.min(CHUNK_ROW_COUNT, window.entry().rowCount() - firstRow);
     for (double[] column : columns) {
-      codec.decodeColumn(buffer, column, targetRow, rowCount);
+      if (column.length == 0) {
+        codec.skipColumn(buffer, rowCount);
+      } else {
+        codec.decodeColumn(buffer, column, targetRow, rowCount);
+      }
     }
   }
 
-  private WindowResult createResult(long window, ResultKeys keys, double[][] columns) {
+  private WindowResult createResult(long window, List<String> names, ResultKeys keys, double[][] columns) {
     Entry entry = getEntry(window);
     return new WindowResult(
-        window, entry.windowEnd(), entry.asOfTime(), index.columnNames, keys, columns);
+        window, entry.windowEnd(), entry.asOfTime(), names, keys, columns);
   }
 
   private boolean isIntact(byte[] copy, int chunk) {

@@ -1,5 +1,6 @@
 package io.fenceline.core.result;
 
+import java.util.List;
 import io.fenceline.core.ContentHash;
 
 /** Reads the consecutive windows in a blob, by their indexes in the schedule. Thread-safe. */
@@ -20,5 +21,10 @@ public sealed interface ResultBlob permits ChunkedResultBlob, Version1ResultBlob
 
   Entry getEntry(long window);
 
-  WindowResult readWindow(long window);
+  default WindowResult readWindow(long window) {
+    return readWindow(window, List.of());
+  }
+
+  /** Decodes only {@code columnNames}, in that order, or all columns if the list is empty. */
+  WindowResult readWindow(long window, List<String> columnNames);
 }

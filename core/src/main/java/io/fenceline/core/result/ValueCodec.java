@@ -75,12 +75,7 @@ final class ValueCodec {
       return;
     }
     int bitmapByteCount = Math.ceilDiv(rowCount, Byte.SIZE);
-    buffer.get(bitmap, 0, bitmapByteCount);
-    int count = 0;
-    for (int index = 0; index < bitmapByteCount; index++) {
-      count += Integer.bitCount(bitmap[index] & 0xFF);
-    }
-    readValues(tag & ~HAS_NULLS, buffer, values, 0, count);
+    readValues(tag & ~HAS_NULLS, buffer, values, 0, readBitmap(buffer, rowCount));
     Arrays.fill(column, firstRow, firstRow + rowCount, Double.NaN);
     int position = 0;
     for (int index = 0; index < bitmapByteCount; index++) {
@@ -89,6 +84,31 @@ final class ValueCodec {
             values[position++];
       }
     }
+  }
+
+  /** Advances {@code buffer} past a column, without decoding its values. */
+  void skipColumn(ByteBuffer buffer, int rowCount) {
+    int tag = buffer.get();
+    int count = (tag & HAS_NULLS) == 0 ? rowCount : readBitmap(buffer, rowCount);
+    int encoding = tag & ~HAS_NULLS;
+    if (encoding == RAW) {
+      buffer.position(buffer.position() + count * Double.BYTES);
+      return;
+    }
+    int headerByteCount = encoding == FRACTIONS ? 2 * Integer.BYTES : buffer.get() * Long.BYTES;
+    int width = buffer.position(buffer.position() + headerByteCount).get();
+    buffer.position(buffer.position() + Math.ceilDiv(count * width, Integer.SIZE) * Integer.BYTES);
+  }
+
+  /** Fills {@code bitmap}, and returns the count of the values that are not null. */
+  private int readBitmap(ByteBuffer buffer, int rowCount) {
+    int bitmapByteCount = Math.ceilDiv(rowCount, Byte.SIZE);
+    buffer.get(bitmap, 0, bitmapByteCount);
+    int count = 0;
+    for (int index = 0; index < bitmapByteCount; index++) {
+      count += Integer.bitCount(bitmap[index] & 0xFF);
+    }
+    return count;
   }
 
   /** Fills {@code values}, and also {@code bitmap} if there is a null. Returns the value count. */

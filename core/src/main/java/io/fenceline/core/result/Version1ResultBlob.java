@@ -48,7 +48,7 @@ final class Version1ResultBlob implements ResultBlob {
   }
 
   @Override
-  public WindowResult readWindow(long window) {
+  public WindowResult readWindow(long window, List<String> selectedNames) {
     ByteBuffer fields = wrapEntry(window);
     Entry entry = ResultIndex.readEntry(fields);
     int keysOffset = fields.getInt();
@@ -61,12 +61,14 @@ final class Version1ResultBlob implements ResultBlob {
       lastKeys = cached;
     }
     DoubleBuffer values = wrapBytes(fields.getInt()).asDoubleBuffer();
-    double[][] columns = new double[columnNames.size()][entry.rowCount()];
-    for (double[] column : columns) {
-      values.get(column);
+    List<String> names = selectedNames.isEmpty() ? columnNames : selectedNames;
+    double[][] columns = new double[names.size()][entry.rowCount()];
+    for (int index = 0; index < columns.length; index++) {
+      int column = Objects.checkIndex(columnNames.indexOf(names.get(index)), columnNames.size());
+      values.get(column * entry.rowCount(), columns[index]);
     }
     return new WindowResult(
-        window, entry.windowEnd(), entry.asOfTime(), columnNames, cached.keys(), columns);
+        window, entry.windowEnd(), entry.asOfTime(), names, cached.keys(), columns);
   }
 
   private ResultKeys readKeys(int keysOffset, int rangeCount, int rowCount) {

@@ -1,5 +1,6 @@
 package io.fenceline.core.result;
 
+import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -47,6 +48,41 @@ class ResultBlobTest {
     }
   }
 
+  /** The columns have each encoding, with and without nulls. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 5, 256, 30_001})
+  void decodesOnlyTheSelectedColumns(int rowCount) {
+    var random = new SplittableRandom(1);
+    List<String> keys = IntStream.range(0, rowCount).mapToObj("K%05d"::formatted).toList();
+    List<String> names = IntStream.range(0, 10).mapToObj("c%d"::formatted).toList();
+    double[][] columns = new double[names.size()][rowCount];
+    for (int index = 0; index < columns.length; index++) {
+      for (int row = 0; row < rowCount; row++) {
+        double[] values = {
+          random.nextDouble(), random.nextInt(9_999) / 100.0, row % 3 * Math.PI, 7, Double.NaN
+        };
+        columns[index][row] = index % 2 == 1 && row % 7 == 0 ? Double.NaN : values[index / 2];
+      }
+    }
+    byte[] bytes =
+        encodeWindows(List.of(new WindowResult(0, 0, 1, names, ResultKeys.of(keys), columns)));
+    ResultIndex.Reference reference = ResultIndex.createReference(bytes);
+
+    for (int index = 1; index < names.size(); index++) {
+      List<String> selected = List.of(names.get(index), "c0");
+      WindowResult window = ResultBlob.open(bytes).readWindow(0, selected);
+      assertThat(window.columnNames()).isEqualTo(selected);
+      assertThat(Arrays.deepEquals(window.columns(), new double[][] {columns[index], columns[0]})).isTrue();
+      if (rowCount > 256) {
+        ResultBlob partial =
+            ResultIndex.fetchRows(
+                reference, createReader(bytes, new ByteArrayOutputStream()), 0, 1, List.of("K00300"));
+        assertThat(Arrays.toString(partial.readWindow(0, selected).columns()[0]))
+            .isEqualTo("[%s]", columns[index][300]);
+      }
+    }
+  }
+
   @Test
   void similarKeyListsShareTheirBytes() {
     List<WindowResult> windows = createWindows(0.002);
@@ -82,6 +118,7 @@ class ResultBlobTest {
             createResult(8, keys, 1, Double.NaN, 1.5, 1.75),
             createResult(9, keys.subList(0, 3), 2, Double.NaN, 2.5),
             createResult(10, List.of()))) {
+      assertThat(expected.findDifference(blob.readWindow(expected.window(), List.of("x")))).isEmpty();
       assertThat(expected.findDifference(blob.readWindow(expected.window()))).isEmpty();
       assertThat(blob.getEntry(expected.window()).contentHash()).isEqualTo(expected.computeHash());
     }

@@ -1,5 +1,6 @@
 package io.fenceline.gateway.results;
 
+import java.util.OptionalLong;
 import io.fenceline.cluster.gate.FlowClient;
 import io.fenceline.cluster.gate.GateClient;
 import io.fenceline.core.schedule.WindowRange;
@@ -76,6 +77,15 @@ final class PublishedRanges {
                           source.getWindowEnd(unfinished.windows().end() - 1))));
     }
     return ranges.stream().reduce(WindowRange::span).map(selected::intersect).orElse(EMPTY);
+  }
+
+  /** Returns the span from the first published window in {@code selected} to the last. */
+  WindowRange findSpan(WindowRange selected) {
+    return ranges.stream()
+        .map(selected::intersect)
+        .filter(range -> !range.isEmpty())
+        .reduce(WindowRange::span)
+        .orElse(EMPTY);
   }
 
   /** Returns a bounded run of the owner that has unpublished windows in {@code selected}. */

@@ -1,5 +1,9 @@
 package io.fenceline.gateway.results;
 
+import io.fenceline.gateway.http.Arguments;
+import io.fenceline.gateway.runs.WindowResolver;
+import io.fenceline.protocol.gate.RunMode;
+import java.util.OptionalLong;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.fenceline.client.TableFormat;
@@ -52,6 +56,7 @@ public final class ResultRoutes implements RouteGroup {
   private final FlowClient flows;
   private final Previews previews;
   private final SourceResolver sources;
+  private final LatestWindows latestWindows;
   private final WindowReader reader;
   private final StreamPoller poller;
   private final ValueExplainer explainer;
@@ -69,6 +74,7 @@ public final class ResultRoutes implements RouteGroup {
     gate = cluster.gate();
     flows = new FlowClient(cluster.node());
     sources = new SourceResolver(gate, calendars, flowRegistry, guard);
+    latestWindows = new LatestWindows(gate, flows, sources);
     reader = new WindowReader(cluster);
     poller = new StreamPoller(gate, reader.getFetcher(), cluster.node());
     explainer = new ValueExplainer(cluster, reader, scanner, flowRegistry);
@@ -96,8 +102,10 @@ public final class ResultRoutes implements RouteGroup {
     return driftMeter.measureDrift(newest.withScope(WindowRange.ALL).requirePublished(), request);
   }
 
-  private void serveSubscriber(HttpCall call, ResultApi.SubscribeRequest request)
+  private void serveSubscriber(HttpCall call, ResultApi.SubscribeRequest received)
       throws IOException {
+    ResultApi.SubscribeRequest request =
+        latestWindows.resolveSubscription(call, received);
     WindowReader subscriptionReader = reader.limitToSubscriptionShare(call.getPrincipal().name());
     FlowReference alias = SourceResolver.findAlias(call, request.source()).orElse(null);
     if (alias == null) {
@@ -164,12 +172,7 @@ public final class ResultRoutes implements RouteGroup {
 
   private List<ResultSource> resolvePublishedVersions(
       HttpCall call, String reference, @Nullable Instant from, @Nullable Instant to) {
-    Predicate<ResultSource> isRead = selectOverlapping(from, to);
-    return SourceResolver.findAlias(call, reference)
-        .map(alias ->
-            new AliasFollower(flows, sources.createAliasReader(call, alias, isRead))
-                .readPublishedVersions())
-        .orElseGet(() -> sources.resolveVersions(call, reference, isRead));
+    return sources.resolvePublishedVersions(call, flows, reference, selectOverlapping(from, to));
   }
 
   private WindowReader getReader(HttpCall call) {
@@ -203,22 +206,23 @@ public final class ResultRoutes implements RouteGroup {
     };
   }
 
-  private void sendRows(HttpCall call, ResultApi.DownloadRequest request) throws IOException {
+  private void sendRows(HttpCall call, ResultApi.DownloadRequest received) throws IOException {
+    ResultApi.DownloadRequest request = latestWindows.resolveDownload(call, received);
     List<ResultSource> versions =
         resolvePublishedVersions(call, request.source(), request.from(), request.to());
-    Function<ResultSource, WindowRange> requested =
-        version ->
-            version.selectLatestWindows(request.from(), request.to(), request.latestWindowCount());
+    List<String> columns = versions.getFirst().selectColumns(request.column());
     WindowRange published =
         versions.getFirst().isFlowVersion()
             ? new PublishedRanges(gate, flows, versions)
                 .selectRange(request.from(), request.to(), call::setResponseNote)
             : WindowRange.ALL;
+    Function<ResultSource, WindowRange> windowSelector =
+        version -> version.selectReadableWindows(request.from(), request.to()).intersect(published);
     try (var _ = cluster.node().getMetrics().getHistogram("download").startRecording();
-        WindowScan scan = openScan(call, versions, requested.andThen(published::intersect))) {
+        WindowScan scan = openScan(call, versions, windowSelector)) {
       // Apart from its spans, the thread blocks only on the client's connection.
       try (var _ = Trace.enterPhase(Phase.DOWNLOAD)) {
-        writeRows(call, request, scan, versions.getFirst());
+        writeRows(call, request, scan, versions.getFirst(), columns);
       }
     }
     RunStatus run = versions.getFirst().run();
@@ -230,9 +234,8 @@ public final class ResultRoutes implements RouteGroup {
   }
 
   private static void writeRows(
-      HttpCall call, ResultApi.DownloadRequest request, WindowScan scan, ResultSource source)
+      HttpCall call, ResultApi.DownloadRequest request, WindowScan scan, ResultSource source, List<String> outputNames)
       throws IOException {
-    List<String> outputNames = source.columns();
     RequestMemory memory = call.getMemory();
     memory.reserveBytes(
         TableWriter.getBufferByteCount(request.format()), MemoryBudget.Priority.DOWNLOAD);
@@ -243,20 +246,20 @@ public final class ResultRoutes implements RouteGroup {
       var writer =
           new PackedWindowWriter(
               outputNames, call.openResponseBody(TableFormat.ARROW.getMediaType()));
-      scan.readWindows(selection, selectKeys(request.key(), memory, writer::addWindow));
+      scan.readWindows(selection, selectCells(request.key(), outputNames, memory, writer::addWindow));
       writer.finishTable();
     } else if (request.format() == TableFormat.ARROW) {
       try (var writer =
           new ArrowWindowWriter(
               outputNames, call.openResponseBody(TableFormat.ARROW.getMediaType()))) {
-        scan.readWindows(selection, selectKeys(request.key(), memory, writer::addWindow));
+        scan.readWindows(selection, selectCells(request.key(), outputNames, memory, writer::addWindow));
         writer.finishTable();
       }
     } else {
       try (TableWriter writer =
           TableWriter.openResponse(call, request.format(), ResultTable.listColumns(outputNames))) {
         var table = new ResultTable(writer);
-        scan.readWindows(selection, selectKeys(request.key(), memory, table::addWindow));
+        scan.readWindows(selection, selectCells(request.key(), outputNames, memory, table::addWindow));
         table.flushWindows();
         writer.finishTable();
       }
@@ -276,11 +279,11 @@ public final class ResultRoutes implements RouteGroup {
     void addWindow(WindowResult window) throws IOException;
   }
 
-  private static WindowReader.WindowConsumer selectKeys(
-      List<String> keys, RequestMemory memory, WindowSink sink) {
+  private static WindowReader.WindowConsumer selectCells(
+      List<String> keys, List<String> columns, RequestMemory memory, WindowSink sink) {
     var selector = new KeySelector(keys);
     return (blob, window) -> {
-      WindowResult rows = selector.selectRows(blob.readWindow(window));
+      WindowResult rows = selector.selectRows(blob.readWindow(window, columns));
       memory.reserveAtLeast((long) BYTES_PER_CELL * rows.getRowCount() * rows.columns().length);
       sink.addWindow(rows);
     };

@@ -1,5 +1,7 @@
 package io.fenceline.gateway.results;
 
+import io.fenceline.flow.syntax.Suggestions;
+import java.util.Objects;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
@@ -54,17 +56,30 @@ record ResultSource(
         : requested.intersect(new WindowRange(run.windows().start(), run.cursor()));
   }
 
-  /** Returns the last {@code latestWindowCount} readable windows, or all if it is null. */
-  WindowRange selectLatestWindows(
-      @Nullable Instant from, @Nullable Instant to, @Nullable Integer latestWindowCount) {
-    WindowRange windows = selectReadableWindows(from, to);
-    if (latestWindowCount == null) {
-      return windows;
+  /** Returns the distinct {@code names}, or all outputs if there are none. */
+  List<String> selectColumns(List<String> names) {
+    List<String> unknownNames = names.stream().filter(name -> !columns.contains(name)).toList();
+    if (!unknownNames.isEmpty()) {
+      throw new FencelineException(
+          ErrorCode.INVALID_ARGUMENT,
+          "%s has no output '%s'. %s"
+              .formatted(
+                  reference,
+                  unknownNames.getFirst(),
+                  Suggestions.suggestOneOf(unknownNames.getFirst(), columns, "outputs")));
     }
-    Arguments.checkRange("latest_window_count", latestWindowCount, 1, Integer.MAX_VALUE);
-    Arguments.checkArgument(
-        !isFlowVersion, "latest_window_count needs a run id, because a flow version can have gaps");
-    return windows.intersect(WindowRange.startingAt(windows.end() - latestWindowCount));
+    return names.isEmpty() ? columns : names.stream().distinct().toList();
+  }
+
+  /** Returns a time after which {@code window} is the first to end, or null before the schedule. */
+  @Nullable Instant findTimeBefore(long window) {
+    Instant end = WindowResolver.findWindowEnd(schedule, window);
+    // The previous window's end is preferred, because an early close can move this one's.
+    return end == null
+        ? null
+        : Objects.requireNonNullElseGet(
+            WindowResolver.findWindowEnd(schedule, window - 1),
+            () -> end.minusNanos(schedule.getWindowDuration()));
   }
 
   FencelineException createGapError(long firstWindow, long lastWindow) {

@@ -1,5 +1,6 @@
 package io.fenceline.gateway.results;
 
+import io.fenceline.cluster.gate.FlowClient;
 import io.fenceline.client.flows.FlowApi;
 import io.fenceline.client.results.ResultApi;
 import io.fenceline.cluster.gate.GateClient;
@@ -127,6 +128,15 @@ final class SourceResolver {
         flowRegistry.listRunningStreams(flow, source.getFlowId()).stream()
             .filter(run -> run.windows().contains(window))
             .max(Comparator.comparingLong(RunStatus::cursor));
+  }
+
+  /** As {@link #resolveVersions}, without an alias's windows that a default move can reassign. */
+  List<ResultSource> resolvePublishedVersions(
+      HttpCall call, FlowClient flows, String reference, Predicate<ResultSource> isRead) {
+    return findAlias(call, reference)
+        .map(alias ->
+            new AliasFollower(flows, createAliasReader(call, alias, isRead)).readPublishedVersions())
+        .orElseGet(() -> resolveVersions(call, reference, isRead));
   }
 
   /** Returns the alias that {@code reference} names, if it names one. */

@@ -59,6 +59,7 @@ final class SubscriptionSession {
   private final ResultApi.SubscribeRequest request;
   private final RowSelection selection;
   private final KeySelector keySelector;
+  private final List<String> columns;
   private final SourceResolver sources;
   private final Runnable calendarCheck;
   private final LongFunction<Optional<RunStatus>> streamFinder;
@@ -99,6 +100,7 @@ final class SubscriptionSession {
     endWindow = requested.end();
     selection = RowSelection.ofKeys(request.key());
     keySelector = new KeySelector(request.key());
+    columns = source.selectColumns(request.column());
   }
 
   private long findFirstWindow() {
@@ -155,10 +157,10 @@ final class SubscriptionSession {
       // Each window would otherwise cost a system call. A live one is flushed alone anyway.
       body = new BufferedOutputStream(body, BUFFER_BYTE_COUNT);
     }
-    try (var events = new EventWriter(body, request, source.columns(), TimeSource.SYSTEM)) {
+    try (var events = new EventWriter(body, request, columns, TimeSource.SYSTEM)) {
       events.writeStart(
           new SubscriptionEvent.Start(
-              reference, findResumeTime(), source.getFlowId(), source.columns()));
+              reference, findResumeTime(), source.getFlowId(), columns));
       events.flushEvents();
       try {
         sender.sendWindows(events);
@@ -197,20 +199,9 @@ final class SubscriptionSession {
 
   /** Pins the default start of a flow's subscription, which a newer live run would move. */
   private @Nullable Instant findResumeTime() {
-    Instant firstWindowEnd = WindowResolver.findWindowEnd(source.schedule(), nextWindow);
-    return request.after() != null
-            || request.stopAtCursor()
-            || firstWindowEnd == null
-            || nextWindow >= endWindow
+    return request.after() != null || request.stopAtCursor() || nextWindow >= endWindow
         ? request.after()
-        : findTimeBefore(firstWindowEnd);
-  }
-
-  /** Returns the previous window's end, because an early close can move {@code firstWindowEnd}. */
-  private Instant findTimeBefore(Instant firstWindowEnd) {
-    return Objects.requireNonNullElseGet(
-        WindowResolver.findWindowEnd(source.schedule(), nextWindow - 1),
-        () -> firstWindowEnd.minusNanos(source.schedule().getWindowDuration()));
+        : source.findTimeBefore(nextWindow);
   }
 
   /** Bridges from a subscriber's last window to the start of the flow's current stream. */
@@ -426,7 +417,7 @@ final class SubscriptionSession {
     try {
       SubscriptionEvent event =
           events.createEvent(
-              keySelector.selectRows(blob.readWindow(window)),
+              keySelector.selectRows(blob.readWindow(window, columns)),
               entry.contentHash(),
               alias == null ? null : version.reference());
       // The write can block for long, and needs only the encoded rows.

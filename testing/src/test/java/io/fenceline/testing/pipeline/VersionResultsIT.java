@@ -1,5 +1,13 @@
 package io.fenceline.testing.pipeline;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.stream.Stream;
+import java.time.Duration;
+import io.fenceline.client.results.LatestWindowView;
+import io.fenceline.client.TableFormat;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -129,6 +137,8 @@ class VersionResultsIT {
     for (String command :
         List.of(
             "get --from=2024-01-02",
+            "get --latest",
+            "get --latest --follow --to=2024-01-04",
             "hashes --from=2024-01-02",
             "get --follow --to=2024-01-04",
             "get --follow --from=2024-01-02 --to=2024-01-04",
@@ -139,6 +149,8 @@ class VersionResultsIT {
     for (String command :
         List.of(
             "get",
+            "get --latest --to=2024-01-02",
+            "get --latest --follow --to=2024-01-02",
             "hashes --from=2024-01-01",
             "get --follow --from=2024-01-01 --to=2024-01-04",
             "explain --key=A --window=2024-01-02")) {
@@ -150,6 +162,77 @@ class VersionResultsIT {
     var connection = new FencelineClient(ClientConfig.read(user)).getConnection();
     assertThatThrownBy(() -> new Subscription(connection, request).close())
         .hasFieldOrPropertyWithValue("errorCode", ErrorCode.PERMISSION_DENIED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"--format=csv", "--follow"})
+  void selectsColumnsInTheRequestedOrder(String option) {
+    String runId =
+        pipelines.runFlow(FLOW.formatted("wide", "prices", 10) + "\noutput y = x + 1\noutput z = x + 2").runId();
+
+    assertThat(
+            cluster.runCli("results", "get", runId, "--column=z,x", "--column=z", "--key=A", "--latest", option).requireOutput().lines())
+        .containsExactly("window_end,as_of,key,z,x", "%1$s,%1$s,A,42.0,40.0".formatted(getDay(4)));
+    assertThat(cluster.runCli("results", "get", runId, "--column=Z", option).stderr())
+        .contains("has no output 'Z'");
+  }
+
+  @Test
+  void readsTheLatestWindowsOfAVersionWithAGap() {
+    client.runFlow(createRequest("gapped", 7).setTo(getDay(1)).build());
+    client.runFlow(createRequest("gapped", 7).setFrom(getDay(2)).build());
+    var request = ResultApi.DownloadRequest.of("gapped@latest", TableFormat.CSV);
+
+    assertThat(readLatest("gapped@1")).endsWith(",A,28.0").hasLineCount(2);
+    assertThat(readLatest("gapped@1", "--follow")).endsWith(",A,28.0").hasLineCount(2);
+    assertThat(readLatest("gapped@1", "--to", getDay(2))).endsWith(",A,7.0").hasLineCount(2);
+    assertThat(readLatest("gapped@1", "--from", getDay(4))).hasLineCount(1);
+    assertThat(client.downloadResults(request.withLatestWindowCount(2))).asString(UTF_8).hasLineCount(3);
+    assertThatThrownBy(() -> client.downloadResults(request.withLatestWindowCount(3)))
+        .hasMessageContaining("No run has published");
+  }
+
+  @Test
+  void viewFollowsAnAliasAcrossAMove() {
+    client.runFlow(createRequest("viewed", 11).setTo(getDay(2)).build());
+    client.runFlow(createRequest("viewed", 12).setTo(getDay(1)).build());
+    client.setAlias("viewed@1", "production", getDay(1));
+
+    var view = LatestWindowView.open(client.getConnection(), "viewed@production", List.of("A"), List.of("x"));
+    try (view) {
+      Pipelines.waitUntil(() -> view.readLatest().isPresent());
+      assertThat(view.readLatest().orElseThrow().window().values().get("x")).containsExactly(22);
+      client.setAlias("viewed@2", "production", null);
+      assertThat(readLatest("viewed@production")).endsWith(",A,22.0").hasLineCount(2);
+
+      client.runFlow(createRequest("viewed", 12).build());
+
+      Pipelines.waitUntil(() -> view.readLatest().orElseThrow().window().asOf().equals(getDay(4)));
+      LatestWindowView.Reading reading = view.readLatest().orElseThrow();
+      assertThat(reading.window().values().get("x")).containsExactly(48);
+      assertThat(reading.age()).isCloseTo(Duration.between(getDay(4), Instant.now()), Duration.ofMinutes(1));
+      assertThat(readLatest("viewed@production")).endsWith(",A,48.0").hasLineCount(2);
+    }
+    assertThatThrownBy(view::readLatest).hasMessageContaining("closed");
+  }
+
+  @Test
+  void viewOfACancelledRunFails() {
+    String runId =
+        client.submitRun(createRequest("ended", 13).setMode(Run.Mode.REPLAY).setSpeed(1.0).build()).runId();
+
+    try (var view = LatestWindowView.open(client.getConnection(), runId, List.of(), List.of())) {
+      client.cancelRun(runId);
+
+      Pipelines.waitUntil(() -> catchThrowable(view::readLatest) != null);
+      assertThatThrownBy(view::readLatest).hasFieldOrPropertyWithValue("errorCode", ErrorCode.CANCELLED);
+    }
+  }
+
+  private static String readLatest(Object... arguments) {
+    return cluster
+        .runCli(Stream.concat(Stream.of("results", "get", "--latest"), Stream.of(arguments)).toArray())
+        .requireOutput();
   }
 
   private static CliResult readSignal(Path user, String command) {

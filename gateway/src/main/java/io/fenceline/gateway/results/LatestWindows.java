@@ -1,0 +1,91 @@
+package io.fenceline.gateway.results;
+
+import io.fenceline.client.results.ResultApi.DownloadRequest;
+import io.fenceline.client.results.ResultApi.SubscribeRequest;
+import io.fenceline.cluster.gate.FlowClient;
+import io.fenceline.cluster.gate.GateClient;
+import io.fenceline.core.schedule.WindowRange;
+import io.fenceline.gateway.http.Arguments;
+import io.fenceline.gateway.http.HttpCall;
+import io.fenceline.gateway.runs.WindowResolver;
+import io.fenceline.protocol.gate.RunMode;
+import java.time.Instant;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Rewrites a request for the newest published windows to one with explicit times. The rules for
+ * access and gaps then apply to exactly those windows. Thread-safe.
+ */
+record LatestWindows(GateClient gate, FlowClient flows, SourceResolver sources) {
+  private static final Instant NO_WINDOW_END = Instant.EPOCH.plusNanos(1);
+
+  /**
+   * The published windows of a source.
+   *
+   * @param reference the alias, or else the run or exact version
+   * @param span from the first published window to the last, within the requested times
+   */
+  private record Published(String reference, List<ResultSource> versions, WindowRange span) {}
+
+  DownloadRequest resolveDownload(HttpCall call, DownloadRequest request) {
+    Integer windowCount = request.latestWindowCount();
+    if (windowCount == null) {
+      return request;
+    }
+    Arguments.checkRange("latest_window_count", windowCount, 1, Integer.MAX_VALUE);
+    Published published = findPublished(call, request.source(), request.from(), request.to());
+    ResultSource source = published.versions().getFirst();
+    WindowRange span = published.span();
+    long firstWindow = Math.max(span.start(), span.end() - windowCount);
+    return new DownloadRequest(
+        published.reference(),
+        request.format(),
+        span.isEmpty() ? NO_WINDOW_END.minusNanos(1) : source.findTimeBefore(firstWindow),
+        span.isEmpty() ? NO_WINDOW_END : source.getWindowEnd(span.end() - 1),
+        request.key(),
+        null,
+        request.column());
+  }
+
+  /**
+   * Starts at the newest published window, or at the first of a stream that begins after a gap, as
+   * beside an old backtest. If none is published, the default start applies.
+   */
+  SubscribeRequest resolveSubscription(HttpCall call, SubscribeRequest request) {
+    if (!request.startAtLatest() || request.after() != null) {
+      return request;
+    }
+    Published published = findPublished(call, request.source(), null, request.to());
+    if (published.span().isEmpty()) {
+      return request;
+    }
+    long nextWindow = published.span().end();
+    ResultSource next =
+        published.versions().reversed().stream()
+            .filter(version -> version.scope().start() <= nextWindow)
+            .findFirst()
+            .orElseThrow();
+    long streamStart = next.run().windows().start();
+    boolean hasGap =
+        request.to() == null
+            && next.run().mode() == RunMode.LIVE
+            && streamStart > nextWindow
+            && sources.createStreamFinder(next).apply(nextWindow).isEmpty();
+    return request.withStart(
+        published.reference(), next.findTimeBefore(hasGap ? streamStart : nextWindow - 1));
+  }
+
+  private Published findPublished(
+      HttpCall call, String reference, @Nullable Instant from, @Nullable Instant to) {
+    List<ResultSource> versions = sources.resolvePublishedVersions(call, flows, reference, _ -> false);
+    ResultSource source = versions.getFirst();
+    return new Published(
+        SourceResolver.findAlias(call, reference).isPresent() ? reference : source.reference(),
+        versions,
+        source.isFlowVersion()
+            ? new PublishedRanges(gate, flows, versions)
+                .findSpan(WindowResolver.selectWindows(source.schedule(), from, to))
+            : source.selectReadableWindows(from, to));
+  }
+}
