@@ -1,5 +1,10 @@
 package io.fenceline.testing.cluster;
 
+import io.fenceline.client.FencelineClient;
+import io.fenceline.client.ClientConfig;
+import io.fenceline.client.http.Empty;
+import io.fenceline.client.cluster.ClusterApi;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fenceline.node.config.NodeSpec;
@@ -56,6 +61,11 @@ class LauncherIT {
                   .findValues("certificate_remaining_seconds"))
           .hasSameSizeAs(cluster.listNodes())
           .allMatch(seconds -> Duration.ofSeconds(seconds.asLong()).toDays() == 817);
+      // StorageLimitsIT checks the other metrics of the alert rules.
+      var client = new FencelineClient(ClientConfig.read(cluster.getDirectory().getClientConfigFile()));
+      assertThat(client.getConnection().openStream(ClusterApi.GET_METRICS, new Empty()))
+          .asString(UTF_8)
+          .contains("fenceline_node_" + TlsFiles.EXPIRY_METRIC + "{");
       cluster.runCli("snapshot", "seal").requireOutput();
       String runId = cluster.runCli("run", flow, "--json").requireJson().get("run_id").asString();
       assertThat(cluster.runCli("results", "get", runId).requireOutput()).endsWith(",A,3.5");
