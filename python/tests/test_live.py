@@ -49,7 +49,14 @@ def test_producer_and_subscription_survive_the_loss_of_each_gateway(cluster, cli
 
 
 def test_latest_view_skips_an_old_backtest_and_survives_the_loss_of_each_gateway(cluster, client):
-    flow = "flow viewed\ninput viewed\nbar 1s\nlet n = ts_sum(count(viewed.price), 3600, min_count = 1)\noutput twice = 2 * n\noutput n = n"
+    flow = """
+        flow viewed
+        input viewed
+        bar 1s
+        let n = ts_sum(count(viewed.price), 3600, min_count = 1)
+        output twice = 2 * n
+        output n = n
+    """
     old_time = datetime(2024, 1, 2, tzinfo=UTC)
     old_rows = create_rows(1) | {"event_time": [old_time], "known_time": [old_time]}
     client.import_frame("viewed", old_rows)

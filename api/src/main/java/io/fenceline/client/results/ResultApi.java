@@ -19,7 +19,8 @@ public final class ResultApi {
   /**
    * Asks for published rows.
    *
-   * @param latestWindowCount keeps only so many of the selected windows, up to the newest published one
+   * @param latestWindowCount keeps only so many of the selected windows, up to the newest published
+   *     one
    * @param column the outputs to send, in this order, or empty for all
    */
   public record DownloadRequest(
@@ -78,7 +79,8 @@ public final class ResultApi {
    * @param stopAtCursor whether to end after the windows published so far, instead of with the run
    * @param rowFormat sends rows as bytes in this format, instead of as keys and values
    * @param column the outputs to send, in this order, or empty for all
-   * @param startAtLatest whether to begin with the newest published window, unless {@code after} is given
+   * @param startAtLatest whether to begin with the newest published window, unless {@code after} is
+   *     given
    */
   public record SubscribeRequest(
       String source,

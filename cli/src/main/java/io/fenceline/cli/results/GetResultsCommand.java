@@ -27,10 +27,16 @@ public final class GetResultsCommand extends ResultCommand {
   @Option(names = "--key", paramLabel = "KEY", description = "Only this key. Repeatable.")
   private List<String> keys = new ArrayList<>();
 
-  @Option(names = "--column", paramLabel = "NAME", split = ",", description = "Only these outputs, in this order. Repeatable.")
+  @Option(
+      names = "--column",
+      paramLabel = "NAME",
+      split = ",",
+      description = "Only these outputs, in this order. Repeatable.")
   private List<String> columns = new ArrayList<>();
 
-  @Option(names = "--latest", description = "Only the newest published window. With --follow and no --from, begin with it.")
+  @Option(
+      names = "--latest",
+      description = "Only the newest published window. With --follow and no --from, begin with it.")
   private boolean latest;
 
   @Option(
@@ -53,7 +59,9 @@ public final class GetResultsCommand extends ResultCommand {
 
   private void downloadWindows(String reference, @Nullable Instant from, @Nullable Instant to)
       throws IOException {
-    var request = new ResultApi.DownloadRequest(reference, output.getFormat(), from, to, keys, latest && !follow ? 1 : null, columns);
+    var request =
+        new ResultApi.DownloadRequest(
+            reference, output.getFormat(), from, to, keys, latest && !follow ? 1 : null, columns);
     output.saveDownload(
         createClient().downloadResults(request, note -> printStatus("warning: " + note)),
         getTerminal());

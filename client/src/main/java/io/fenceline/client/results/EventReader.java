@@ -162,7 +162,9 @@ public final class EventReader implements AutoCloseable {
             request.rowFormat(),
             request.encoding() == ResultApi.EventEncoding.CBOR
                 ? ResultApi.EventEncoding.CBOR
-                : ResultApi.EventEncoding.PACKED, request.column(), request.startAtLatest());
+                : ResultApi.EventEncoding.PACKED,
+            request.column(),
+            request.startAtLatest());
   }
 
   private void disconnect() {

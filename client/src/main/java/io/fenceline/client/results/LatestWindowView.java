@@ -62,7 +62,8 @@ public final class LatestWindowView implements AutoCloseable {
     } catch (FencelineException e) {
       failure = e;
     } catch (RuntimeException | Error e) {
-      failure = new FencelineException(ErrorCode.INTERNAL, "The view's subscription failed: " + e, e);
+      failure =
+          new FencelineException(ErrorCode.INTERNAL, "The view's subscription failed: " + e, e);
     }
   }
 }

@@ -111,7 +111,8 @@ final class ChunkedResultBlob implements ResultBlob {
     return createResult(window, names, cached.keys(), columns);
   }
 
-  private WindowResult readSelectedRows(long window, ResultIndex.Window indexed, int[] codes, List<String> names) {
+  private WindowResult readSelectedRows(
+      long window, ResultIndex.Window indexed, int[] codes, List<String> names) {
     int[] rows = indexed.keys().findRows(codes);
     int[] positions =
         IntStream.range(0, rows.length).filter(position -> rows[position] >= 0).toArray();
@@ -168,10 +169,10 @@ final class ChunkedResultBlob implements ResultBlob {
     }
   }
 
-  private WindowResult createResult(long window, List<String> names, ResultKeys keys, double[][] columns) {
+  private WindowResult createResult(
+      long window, List<String> names, ResultKeys keys, double[][] columns) {
     Entry entry = getEntry(window);
-    return new WindowResult(
-        window, entry.windowEnd(), entry.asOfTime(), names, keys, columns);
+    return new WindowResult(window, entry.windowEnd(), entry.asOfTime(), names, keys, columns);
   }
 
   private boolean isIntact(byte[] copy, int chunk) {

@@ -1,7 +1,7 @@
 package io.fenceline.core.result;
 
-import java.util.List;
 import io.fenceline.core.ContentHash;
+import java.util.List;
 
 /** Reads the consecutive windows in a blob, by their indexes in the schedule. Thread-safe. */
 public sealed interface ResultBlob permits ChunkedResultBlob, Version1ResultBlob {

@@ -1,10 +1,10 @@
 package io.fenceline.core.result;
 
-import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.ByteArrayOutputStream;
+import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -72,11 +72,16 @@ class ResultBlobTest {
       List<String> selected = List.of(names.get(index), "c0");
       WindowResult window = ResultBlob.open(bytes).readWindow(0, selected);
       assertThat(window.columnNames()).isEqualTo(selected);
-      assertThat(Arrays.deepEquals(window.columns(), new double[][] {columns[index], columns[0]})).isTrue();
+      assertThat(Arrays.deepEquals(window.columns(), new double[][] {columns[index], columns[0]}))
+          .isTrue();
       if (rowCount > 256) {
         ResultBlob partial =
             ResultIndex.fetchRows(
-                reference, createReader(bytes, new ByteArrayOutputStream()), 0, 1, List.of("K00300"));
+                reference,
+                createReader(bytes, new ByteArrayOutputStream()),
+                0,
+                1,
+                List.of("K00300"));
         assertThat(Arrays.toString(partial.readWindow(0, selected).columns()[0]))
             .isEqualTo("[%s]", columns[index][300]);
       }
@@ -118,7 +123,8 @@ class ResultBlobTest {
             createResult(8, keys, 1, Double.NaN, 1.5, 1.75),
             createResult(9, keys.subList(0, 3), 2, Double.NaN, 2.5),
             createResult(10, List.of()))) {
-      assertThat(expected.findDifference(blob.readWindow(expected.window(), List.of("x")))).isEmpty();
+      assertThat(expected.findDifference(blob.readWindow(expected.window(), List.of("x"))))
+          .isEmpty();
       assertThat(expected.findDifference(blob.readWindow(expected.window()))).isEmpty();
       assertThat(blob.getEntry(expected.window()).contentHash()).isEqualTo(expected.computeHash());
     }

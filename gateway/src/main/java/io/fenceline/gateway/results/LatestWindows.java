@@ -78,7 +78,8 @@ record LatestWindows(GateClient gate, FlowClient flows, SourceResolver sources) 
 
   private Published findPublished(
       HttpCall call, String reference, @Nullable Instant from, @Nullable Instant to) {
-    List<ResultSource> versions = sources.resolvePublishedVersions(call, flows, reference, _ -> false);
+    List<ResultSource> versions =
+        sources.resolvePublishedVersions(call, flows, reference, _ -> false);
     ResultSource source = versions.getFirst();
     return new Published(
         SourceResolver.findAlias(call, reference).isPresent() ? reference : source.reference(),

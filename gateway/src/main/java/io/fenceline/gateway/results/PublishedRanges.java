@@ -1,6 +1,5 @@
 package io.fenceline.gateway.results;
 
-import java.util.OptionalLong;
 import io.fenceline.cluster.gate.FlowClient;
 import io.fenceline.cluster.gate.GateClient;
 import io.fenceline.core.schedule.WindowRange;

@@ -1,9 +1,5 @@
 package io.fenceline.gateway.results;
 
-import io.fenceline.gateway.http.Arguments;
-import io.fenceline.gateway.runs.WindowResolver;
-import io.fenceline.protocol.gate.RunMode;
-import java.util.OptionalLong;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.fenceline.client.TableFormat;
@@ -104,8 +100,7 @@ public final class ResultRoutes implements RouteGroup {
 
   private void serveSubscriber(HttpCall call, ResultApi.SubscribeRequest received)
       throws IOException {
-    ResultApi.SubscribeRequest request =
-        latestWindows.resolveSubscription(call, received);
+    ResultApi.SubscribeRequest request = latestWindows.resolveSubscription(call, received);
     WindowReader subscriptionReader = reader.limitToSubscriptionShare(call.getPrincipal().name());
     FlowReference alias = SourceResolver.findAlias(call, request.source()).orElse(null);
     if (alias == null) {
@@ -234,7 +229,11 @@ public final class ResultRoutes implements RouteGroup {
   }
 
   private static void writeRows(
-      HttpCall call, ResultApi.DownloadRequest request, WindowScan scan, ResultSource source, List<String> outputNames)
+      HttpCall call,
+      ResultApi.DownloadRequest request,
+      WindowScan scan,
+      ResultSource source,
+      List<String> outputNames)
       throws IOException {
     RequestMemory memory = call.getMemory();
     memory.reserveBytes(
@@ -246,20 +245,23 @@ public final class ResultRoutes implements RouteGroup {
       var writer =
           new PackedWindowWriter(
               outputNames, call.openResponseBody(TableFormat.ARROW.getMediaType()));
-      scan.readWindows(selection, selectCells(request.key(), outputNames, memory, writer::addWindow));
+      scan.readWindows(
+          selection, selectCells(request.key(), outputNames, memory, writer::addWindow));
       writer.finishTable();
     } else if (request.format() == TableFormat.ARROW) {
       try (var writer =
           new ArrowWindowWriter(
               outputNames, call.openResponseBody(TableFormat.ARROW.getMediaType()))) {
-        scan.readWindows(selection, selectCells(request.key(), outputNames, memory, writer::addWindow));
+        scan.readWindows(
+            selection, selectCells(request.key(), outputNames, memory, writer::addWindow));
         writer.finishTable();
       }
     } else {
       try (TableWriter writer =
           TableWriter.openResponse(call, request.format(), ResultTable.listColumns(outputNames))) {
         var table = new ResultTable(writer);
-        scan.readWindows(selection, selectCells(request.key(), outputNames, memory, table::addWindow));
+        scan.readWindows(
+            selection, selectCells(request.key(), outputNames, memory, table::addWindow));
         table.flushWindows();
         writer.finishTable();
       }

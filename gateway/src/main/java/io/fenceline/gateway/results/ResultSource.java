@@ -1,20 +1,19 @@
 package io.fenceline.gateway.results;
 
-import io.fenceline.flow.syntax.Suggestions;
-import java.util.Objects;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Times;
 import io.fenceline.core.schedule.Schedule;
 import io.fenceline.core.schedule.WindowRange;
-import io.fenceline.gateway.http.Arguments;
+import io.fenceline.flow.syntax.Suggestions;
 import io.fenceline.gateway.runs.Previews;
 import io.fenceline.gateway.runs.RunMetadata;
 import io.fenceline.gateway.runs.WindowResolver;
 import io.fenceline.protocol.gate.RunStatus;
 import java.time.Instant;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,8 +1,8 @@
 package io.fenceline.gateway.results;
 
-import io.fenceline.cluster.gate.FlowClient;
 import io.fenceline.client.flows.FlowApi;
 import io.fenceline.client.results.ResultApi;
+import io.fenceline.cluster.gate.FlowClient;
 import io.fenceline.cluster.gate.GateClient;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
@@ -135,7 +135,8 @@ final class SourceResolver {
       HttpCall call, FlowClient flows, String reference, Predicate<ResultSource> isRead) {
     return findAlias(call, reference)
         .map(alias ->
-            new AliasFollower(flows, createAliasReader(call, alias, isRead)).readPublishedVersions())
+            new AliasFollower(flows, createAliasReader(call, alias, isRead))
+                .readPublishedVersions())
         .orElseGet(() -> resolveVersions(call, reference, isRead));
   }
 

@@ -29,7 +29,6 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.function.LongFunction;
 import java.util.stream.Stream;
@@ -159,8 +158,7 @@ final class SubscriptionSession {
     }
     try (var events = new EventWriter(body, request, columns, TimeSource.SYSTEM)) {
       events.writeStart(
-          new SubscriptionEvent.Start(
-              reference, findResumeTime(), source.getFlowId(), columns));
+          new SubscriptionEvent.Start(reference, findResumeTime(), source.getFlowId(), columns));
       events.flushEvents();
       try {
         sender.sendWindows(events);

@@ -1,12 +1,12 @@
 package io.fenceline.testing.cluster;
 
-import io.fenceline.client.FencelineClient;
-import io.fenceline.client.ClientConfig;
-import io.fenceline.client.http.Empty;
-import io.fenceline.client.cluster.ClusterApi;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fenceline.client.ClientConfig;
+import io.fenceline.client.FencelineClient;
+import io.fenceline.client.cluster.ClusterApi;
+import io.fenceline.client.http.Empty;
 import io.fenceline.node.config.NodeSpec;
 import io.fenceline.node.launcher.NodeProcess;
 import io.fenceline.protocol.cluster.NodeRole;
@@ -62,7 +62,8 @@ class LauncherIT {
           .hasSameSizeAs(cluster.listNodes())
           .allMatch(seconds -> Duration.ofSeconds(seconds.asLong()).toDays() == 817);
       // StorageLimitsIT checks the other metrics of the alert rules.
-      var client = new FencelineClient(ClientConfig.read(cluster.getDirectory().getClientConfigFile()));
+      var client =
+          new FencelineClient(ClientConfig.read(cluster.getDirectory().getClientConfigFile()));
       assertThat(client.getConnection().openStream(ClusterApi.GET_METRICS, new Empty()))
           .asString(UTF_8)
           .contains("fenceline_node_" + TlsFiles.EXPIRY_METRIC + "{");

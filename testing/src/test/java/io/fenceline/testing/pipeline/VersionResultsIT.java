@@ -1,18 +1,14 @@
 package io.fenceline.testing.pipeline;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.stream.Stream;
-import java.time.Duration;
-import io.fenceline.client.results.LatestWindowView;
-import io.fenceline.client.TableFormat;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.fenceline.client.ClientConfig;
 import io.fenceline.client.FencelineClient;
+import io.fenceline.client.TableFormat;
+import io.fenceline.client.results.LatestWindowView;
 import io.fenceline.client.results.ResultApi;
 import io.fenceline.client.results.Subscription;
 import io.fenceline.client.runs.Run;
@@ -22,14 +18,18 @@ import io.fenceline.testing.cluster.CliResult;
 import io.fenceline.testing.cluster.TestCluster;
 import java.io.InputStream;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which windows a request for a version or an alias selects. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -168,10 +168,23 @@ class VersionResultsIT {
   @ValueSource(strings = {"--format=csv", "--follow"})
   void selectsColumnsInTheRequestedOrder(String option) {
     String runId =
-        pipelines.runFlow(FLOW.formatted("wide", "prices", 10) + "\noutput y = x + 1\noutput z = x + 2").runId();
+        pipelines
+            .runFlow(FLOW.formatted("wide", "prices", 10) + "\noutput y = x + 1\noutput z = x + 2")
+            .runId();
 
     assertThat(
-            cluster.runCli("results", "get", runId, "--column=z,x", "--column=z", "--key=A", "--latest", option).requireOutput().lines())
+            cluster
+                .runCli(
+                    "results",
+                    "get",
+                    runId,
+                    "--column=z,x",
+                    "--column=z",
+                    "--key=A",
+                    "--latest",
+                    option)
+                .requireOutput()
+                .lines())
         .containsExactly("window_end,as_of,key,z,x", "%1$s,%1$s,A,42.0,40.0".formatted(getDay(4)));
     assertThat(cluster.runCli("results", "get", runId, "--column=Z", option).stderr())
         .contains("has no output 'Z'");
@@ -187,7 +200,9 @@ class VersionResultsIT {
     assertThat(readLatest("gapped@1", "--follow")).endsWith(",A,28.0").hasLineCount(2);
     assertThat(readLatest("gapped@1", "--to", getDay(2))).endsWith(",A,7.0").hasLineCount(2);
     assertThat(readLatest("gapped@1", "--from", getDay(4))).hasLineCount(1);
-    assertThat(client.downloadResults(request.withLatestWindowCount(2))).asString(UTF_8).hasLineCount(3);
+    assertThat(client.downloadResults(request.withLatestWindowCount(2)))
+        .asString(UTF_8)
+        .hasLineCount(3);
     assertThatThrownBy(() -> client.downloadResults(request.withLatestWindowCount(3)))
         .hasMessageContaining("No run has published");
   }
@@ -198,7 +213,9 @@ class VersionResultsIT {
     client.runFlow(createRequest("viewed", 12).setTo(getDay(1)).build());
     client.setAlias("viewed@1", "production", getDay(1));
 
-    var view = LatestWindowView.open(client.getConnection(), "viewed@production", List.of("A"), List.of("x"));
+    var view =
+        LatestWindowView.open(
+            client.getConnection(), "viewed@production", List.of("A"), List.of("x"));
     try (view) {
       Pipelines.waitUntil(() -> view.readLatest().isPresent());
       assertThat(view.readLatest().orElseThrow().window().values().get("x")).containsExactly(22);
@@ -210,7 +227,8 @@ class VersionResultsIT {
       Pipelines.waitUntil(() -> view.readLatest().orElseThrow().window().asOf().equals(getDay(4)));
       LatestWindowView.Reading reading = view.readLatest().orElseThrow();
       assertThat(reading.window().values().get("x")).containsExactly(48);
-      assertThat(reading.age()).isCloseTo(Duration.between(getDay(4), Instant.now()), Duration.ofMinutes(1));
+      assertThat(reading.age())
+          .isCloseTo(Duration.between(getDay(4), Instant.now()), Duration.ofMinutes(1));
       assertThat(readLatest("viewed@production")).endsWith(",A,48.0").hasLineCount(2);
     }
     assertThatThrownBy(view::readLatest).hasMessageContaining("closed");
@@ -219,19 +237,23 @@ class VersionResultsIT {
   @Test
   void viewOfACancelledRunFails() {
     String runId =
-        client.submitRun(createRequest("ended", 13).setMode(Run.Mode.REPLAY).setSpeed(1.0).build()).runId();
+        client
+            .submitRun(createRequest("ended", 13).setMode(Run.Mode.REPLAY).setSpeed(1.0).build())
+            .runId();
 
     try (var view = LatestWindowView.open(client.getConnection(), runId, List.of(), List.of())) {
       client.cancelRun(runId);
 
       Pipelines.waitUntil(() -> catchThrowable(view::readLatest) != null);
-      assertThatThrownBy(view::readLatest).hasFieldOrPropertyWithValue("errorCode", ErrorCode.CANCELLED);
+      assertThatThrownBy(view::readLatest)
+          .hasFieldOrPropertyWithValue("errorCode", ErrorCode.CANCELLED);
     }
   }
 
   private static String readLatest(Object... arguments) {
     return cluster
-        .runCli(Stream.concat(Stream.of("results", "get", "--latest"), Stream.of(arguments)).toArray())
+        .runCli(
+            Stream.concat(Stream.of("results", "get", "--latest"), Stream.of(arguments)).toArray())
         .requireOutput();
   }
 
