@@ -155,7 +155,7 @@ final class FeatureLoad {
         dataset,
         new FlowSpec(dataset.name(), 1_000, 0, 70, 3).withCalendar(calendar.getName()),
         from);
-    clients.startLoop(
+    clients.startLoopThroughFinalReads(
         Duration.ofSeconds(5),
         () -> calendar.extendUntil(dataset.history().getTime() + CALENDAR_LEAD_NANOS));
   }

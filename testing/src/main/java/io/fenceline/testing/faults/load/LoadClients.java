@@ -17,6 +17,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 
 /** The concurrent clients of one recording, and the reads that they repeat after the last fault. */
 final class LoadClients {
@@ -26,9 +27,11 @@ final class LoadClients {
   private final HistoryWriter history;
   private final AtomicLong lastRecordId = new AtomicLong();
   private final List<Thread> loops = new ArrayList<>();
+  private final List<Thread> loopsThroughFinalReads = new ArrayList<>();
   private final Queue<Runnable> finalReads = new LinkedBlockingQueue<>();
   private final List<RunClient> streams = new ArrayList<>();
   private volatile boolean isStopping;
+  private volatile boolean hasFinishedReads;
 
   LoadClients(HttpApi api, HistoryWriter history) {
     this.api = api;
@@ -104,17 +107,27 @@ final class LoadClients {
     try (ExecutorService readers = Executors.newFixedThreadPool(FINAL_READER_COUNT)) {
       finalReads.forEach(read -> readers.execute(() -> runRecordingFailure(read)));
     }
+    hasFinishedReads = true;
+    loopsThroughFinalReads.forEach(LoadClients::joinThread);
     runRecordingFailure(lastRead);
   }
 
   void startLoop(Duration interval, Runnable step) {
-    loops.add(
-        startThread(() -> {
-          while (!isStopping) {
-            runRecordingFailure(step);
-            Futures.sleep(interval);
-          }
-        }));
+    loops.add(startLoopThread(interval, step, () -> isStopping));
+  }
+
+  /** For a step that a stream depends on, because only its final read stops a stream. */
+  void startLoopThroughFinalReads(Duration interval, Runnable step) {
+    loopsThroughFinalReads.add(startLoopThread(interval, step, () -> hasFinishedReads));
+  }
+
+  private Thread startLoopThread(Duration interval, Runnable step, BooleanSupplier isDone) {
+    return startThread(() -> {
+      while (!isDone.getAsBoolean()) {
+        runRecordingFailure(step);
+        Futures.sleep(interval);
+      }
+    });
   }
 
   private Thread startThread(Runnable action) {
