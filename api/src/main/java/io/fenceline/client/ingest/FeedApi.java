@@ -89,12 +89,23 @@ public final class FeedApi {
       @Nullable Repeats repeats,
       @Nullable Integer batchIntervalMillis) {}
 
+  /** With {@code pipelined}, the commit waits for up to a second for the earlier sequences. */
   public record AppendRequest(
       String dataset,
       String producerId,
       long fenceToken,
       long sequence,
-      @Nullable ReadOptions options) {}
+      @Nullable ReadOptions options,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean pipelined) {
+    public AppendRequest(
+        String dataset,
+        String producerId,
+        long fenceToken,
+        long sequence,
+        @Nullable ReadOptions options) {
+      this(dataset, producerId, fenceToken, sequence, options, false);
+    }
+  }
 
   /** {@code notes} are those of an import, such as that a column is stored under another name. */
   public record AppendResult(

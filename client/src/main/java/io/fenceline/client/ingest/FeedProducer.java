@@ -8,7 +8,9 @@ import io.fenceline.core.TimeSource;
 import io.fenceline.core.Times;
 import io.fenceline.core.record.RecordBatch;
 import io.fenceline.core.record.RecordBatchBuilder;
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -18,20 +20,28 @@ import org.jspecify.annotations.Nullable;
  * Appends records to a live dataset exactly once and in order, through any gateway that answers.
  *
  * <p>Rows that arrive while a batch is in flight form the next batch, so batches grow with the
- * load. While rows keep arriving, a {@link BatchPacer} can delay a batch further. After a failure
- * that retries could not overcome, every call throws it. Thread-safe.
+ * load. While rows keep arriving, a {@link BatchPacer} can delay a batch further. A backlog is sent
+ * as several batches at once. After a failure that retries could not overcome, every call throws
+ * it. Thread-safe.
  */
 public final class FeedProducer implements AutoCloseable {
   private static final int MAX_UNACKNOWLEDGED_ROW_COUNT = 1 << 20;
 
-  /** A larger batch must take under a second at the previous batch's rate. */
-  private static final int MIN_BATCH_ROW_LIMIT = 1 << 16;
+  private static final int FULL_BATCH_ROW_COUNT = 1 << 16;
+
+  /** The batches in flight behind the first. See journal/feed-bursts.md. */
+  private static final int MAX_EARLY_BATCH_COUNT = 3;
 
   /** A caller that has appended nothing for this long may be waiting for an acknowledgement. */
   private static final long MAX_APPEND_GAP_NANOS = 12 * Times.MILLISECOND;
 
+  private record EarlySlices(List<Slice> slices, ProducerSession.EarlyBatch batch) {}
+
   private final ProducerSession session;
   private final BatchPacer pacer = new BatchPacer();
+
+  /** In order of their sequences. Confined to the sender's thread. */
+  private final Queue<EarlySlices> earlyBatches = new ArrayDeque<>();
 
   private final RowQueue unacknowledgedRows = new RowQueue();
   private final CallbackDispatcher callbacks = new CallbackDispatcher();
@@ -123,9 +133,10 @@ public final class FeedProducer implements AutoCloseable {
 
   private void runSender() {
     try {
-      long rowLimit = MIN_BATCH_ROW_LIMIT;
+      long rowsPerSecond = 0;
       while (true) {
-        List<Slice> slices = awaitSlices(rowLimit);
+        EarlySlices early = earlyBatches.poll();
+        List<Slice> slices = early == null ? awaitSlices() : early.slices();
         if (slices == null) {
           break;
         }
@@ -134,10 +145,18 @@ public final class FeedProducer implements AutoCloseable {
           continue;
         }
         long startNanos = System.nanoTime();
-        int rowCount = sendSlices(slices);
+        startEarlyBatches(slices, rowsPerSecond);
+        if (early == null) {
+          sendSlices(slices);
+        } else {
+          session.finishEarlyBatch(early.batch());
+          acknowledgeSlices(slices);
+        }
         long elapsedNanos = Math.max(1, System.nanoTime() - startNanos);
-        rowLimit = Math.max(MIN_BATCH_ROW_LIMIT, rowCount * Times.SECOND / elapsedNanos);
-        Thread.sleep(FeedApi.MIN_BATCH_INTERVAL.minusNanos(elapsedNanos));
+        rowsPerSecond = RowQueue.countRows(slices) * Times.SECOND / elapsedNanos;
+        if (earlyBatches.isEmpty()) {
+          Thread.sleep(FeedApi.MIN_BATCH_INTERVAL.minusNanos(elapsedNanos));
+        }
       }
       session.releaseLease();
     } catch (InterruptedException | RuntimeException | Error e) {
@@ -146,8 +165,7 @@ public final class FeedProducer implements AutoCloseable {
   }
 
   /** Returns the next batch's slices, none if the lease needs a renewal, or null when closed. */
-  private synchronized @Nullable List<Slice> awaitSlices(long rowLimit)
-      throws InterruptedException {
+  private synchronized @Nullable List<Slice> awaitSlices() throws InterruptedException {
     if (!unacknowledgedRows.isEmpty()) {
       awaitFurtherRows();
     }
@@ -157,7 +175,7 @@ public final class FeedProducer implements AutoCloseable {
     }
     return unacknowledgedRows.isEmpty() && isClosed
         ? null
-        : unacknowledgedRows.peekSlices(rowLimit);
+        : unacknowledgedRows.peekSlices(FULL_BATCH_ROW_COUNT);
   }
 
   /** Waits for the pacer's time, but only while the caller keeps appending. */
@@ -179,42 +197,71 @@ public final class FeedProducer implements AutoCloseable {
   private synchronized boolean isBatchDue() {
     return isClosed
         || flushedRowCount > acknowledgedRowCount
-        || appendedRowCount - acknowledgedRowCount >= MIN_BATCH_ROW_LIMIT
+        || appendedRowCount - acknowledgedRowCount >= FULL_BATCH_ROW_COUNT
         || unacknowledgedRows.isFull();
   }
 
   /**
-   * Sends {@code slices}, in halves if long strings make them too large, and returns their row
-   * count.
+   * Starts the batches of a backlog behind {@code slices}. All that are in flight must take under a
+   * second at {@code rowsPerSecond}, because they share the connection's bandwidth.
    */
-  private int sendSlices(List<Slice> slices) {
-    int rowCount = slices.stream().mapToInt(Slice::getRowCount).sum();
-    if (!trySendBatch(slices, rowCount)) {
-      int sentRowCount = sendSlices(peekSlices(rowCount / 2));
-      return sentRowCount + sendSlices(peekSlices(rowCount - sentRowCount));
+  private void startEarlyBatches(List<Slice> slices, long rowsPerSecond) {
+    int firstRowCount = RowQueue.countRows(slices);
+    long rowCount =
+        firstRowCount
+            + earlyBatches.stream().mapToLong(each -> RowQueue.countRows(each.slices())).sum();
+    int minRowCount =
+        Math.min(
+                FULL_BATCH_ROW_COUNT,
+                FeedApi.getMaxBatchRowCount(slices.getFirst().batch().schema()))
+            / 2;
+    while (earlyBatches.size() < MAX_EARLY_BATCH_COUNT) {
+      List<Slice> next = peekSlices(rowCount, FULL_BATCH_ROW_COUNT);
+      int nextRowCount = RowQueue.countRows(next);
+      rowCount += nextRowCount;
+      // A batch that is sent in halves would take the next one's sequence.
+      if (nextRowCount <= minRowCount
+          || rowCount > rowsPerSecond
+          || !RowQueue.fitsOneAppend(slices)
+          || !RowQueue.fitsOneAppend(next)) {
+        return;
+      }
+      earlyBatches.add(
+          new EarlySlices(
+              next, session.startEarlyBatch(earlyBatches.size() + 1, () -> encodeSlices(next))));
     }
-    long totalRowCount = recordAcknowledgement(slices, rowCount);
+  }
+
+  /** Sends {@code slices}, in halves if long strings make them too large. */
+  private void sendSlices(List<Slice> slices) {
+    long startTime = TimeSource.SYSTEM.getWallNanos();
+    int rowCount = RowQueue.countRows(slices);
+    byte[] bytes = encodeSlices(slices);
+    if (bytes.length > FeedApi.MAX_BATCH_BYTE_COUNT && rowCount > 1) {
+      sendSlices(peekSlices(0, rowCount / 2));
+      sendSlices(peekSlices(0, rowCount - rowCount / 2));
+    } else {
+      pacer.recordBatch(startTime, Times.toNanos(session.appendBatch(bytes).knownTime()));
+      acknowledgeSlices(slices);
+    }
+  }
+
+  private static byte[] encodeSlices(List<Slice> slices) {
+    var builder =
+        new RecordBatchBuilder(slices.getFirst().batch().schema(), RowQueue.countRows(slices));
+    slices.forEach(slice -> builder.addRows(slice.batch(), slice.fromRow(), slice.toRow()));
+    return NativeBatch.encode(builder.build());
+  }
+
+  private void acknowledgeSlices(List<Slice> slices) {
+    long totalRowCount = recordAcknowledgement(slices, RowQueue.countRows(slices));
     slices.stream()
         .filter(Slice::endsBatch)
         .forEach(slice -> slice.acknowledgement().complete(totalRowCount));
-    return rowCount;
   }
 
-  /** Returns false, and sends nothing, if several rows exceed the byte limit of a batch. */
-  private boolean trySendBatch(List<Slice> slices, int rowCount) {
-    long startTime = TimeSource.SYSTEM.getWallNanos();
-    var builder = new RecordBatchBuilder(slices.getFirst().batch().schema(), rowCount);
-    slices.forEach(slice -> builder.addRows(slice.batch(), slice.fromRow(), slice.toRow()));
-    byte[] bytes = NativeBatch.encode(builder.build());
-    if (bytes.length > FeedApi.MAX_BATCH_BYTE_COUNT && rowCount > 1) {
-      return false;
-    }
-    pacer.recordBatch(startTime, Times.toNanos(session.appendBatch(bytes).knownTime()));
-    return true;
-  }
-
-  private synchronized List<Slice> peekSlices(int rowLimit) {
-    return unacknowledgedRows.peekSlices(rowLimit);
+  private synchronized List<Slice> peekSlices(long skippedRowCount, int rowLimit) {
+    return unacknowledgedRows.peekSlices(skippedRowCount, rowLimit);
   }
 
   private synchronized long recordAcknowledgement(List<Slice> slices, int rowCount) {

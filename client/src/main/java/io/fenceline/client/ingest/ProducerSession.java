@@ -18,9 +18,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 
 /**
- * The exactly-once protocol of one producer, with one batch in flight. Not thread-safe.
+ * The exactly-once protocol of one producer. A batch can have one early attempt, while those before
+ * it are in flight. Not thread-safe.
  *
  * <p>Invariant: a batch keeps its sequence number until the catalog is known to have committed it.
  */
@@ -47,6 +49,38 @@ final class ProducerSession {
     this.dataset = dataset;
     this.producerId = producerId;
     nextSequence = openProducer(false).nextSequence();
+  }
+
+  /** The encoding and the early attempt of a batch. */
+  record EarlyBatch(
+      CompletableFuture<byte[]> bytes, CompletableFuture<FeedApi.AppendResult> result) {}
+
+  /** Starts to encode and send the batch that is {@code distance} sequences after the next one. */
+  EarlyBatch startEarlyBatch(int distance, Supplier<byte[]> encoder) {
+    var request =
+        new AppendRequest(
+            dataset,
+            producerId,
+            fenceToken.get(),
+            nextSequence + distance,
+            NativeBatch.READ_OPTIONS,
+            true);
+    CompletableFuture<byte[]> bytes =
+        CompletableFuture.supplyAsync(encoder, Thread::startVirtualThread);
+    return new EarlyBatch(
+        bytes,
+        bytes.thenApplyAsync(
+            body -> connection.upload(FeedApi.APPEND, request, body), Thread::startVirtualThread));
+  }
+
+  /** Awaits the next sequence's early attempt, and after a failure appends the same bytes again. */
+  void finishEarlyBatch(EarlyBatch batch) {
+    try {
+      Futures.await(batch.result()).notes().forEach(this::logNote);
+      nextSequence++;
+    } catch (FencelineException _) {
+      appendBatch(Futures.await(batch.bytes()));
+    }
   }
 
   /** Renews the lease meanwhile, because an upload over a slow link can outlast it. */

@@ -6,6 +6,7 @@ import io.fenceline.core.record.Schema;
 import io.fenceline.core.record.ValueColumn;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -16,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 final class RowQueue {
   private static final long MAX_BYTE_COUNT = 128 << 20;
   private static final int FIXED_FIELD_COUNT = 5;
+  private static final int MAX_COLUMN_HEADER_BYTE_COUNT = 1_024;
   private static final int STRING_OVERHEAD_BYTE_COUNT = 48;
 
   /** Rows of a caller's batch, whose {@code acknowledgement} is due after its last row. */
@@ -58,6 +60,14 @@ final class RowQueue {
    * Returns the first rows that fit one batch, up to {@code rowLimit} and the limit of one append.
    */
   List<Slice> peekSlices(long rowLimit) {
+    return peekSlices(0, rowLimit);
+  }
+
+  /**
+   * As {@link #peekSlices(long)}, for the rows after {@code skippedRowCount} that could share a
+   * batch with those.
+   */
+  List<Slice> peekSlices(long skippedRowCount, long rowLimit) {
     if (slices.isEmpty()) {
       return List.of();
     }
@@ -70,8 +80,12 @@ final class RowQueue {
           || slice.hasRecordIds() != slices.getFirst().hasRecordIds()) {
         break;
       }
-      int rowCount = Math.min(freeRowCount, slice.getRowCount());
-      selected.add(slice.withRows(slice.fromRow, slice.fromRow + rowCount));
+      int fromRow = slice.fromRow + (int) Math.min(skippedRowCount, slice.getRowCount());
+      skippedRowCount -= fromRow - slice.fromRow;
+      int rowCount = Math.min(freeRowCount, slice.toRow - fromRow);
+      if (rowCount > 0) {
+        selected.add(slice.withRows(fromRow, fromRow + rowCount));
+      }
       freeRowCount -= rowCount;
     }
     return selected;
@@ -87,6 +101,26 @@ final class RowQueue {
         slices.addFirst(slice.withRows(slice.toRow, slice.batch.rowCount()));
       }
     }
+  }
+
+  static int countRows(List<Slice> selected) {
+    return selected.stream().mapToInt(Slice::getRowCount).sum();
+  }
+
+  /** Tells whether the encoding of {@code selected} is certain to fit one append. */
+  static boolean fitsOneAppend(List<Slice> selected) {
+    long byteCount = (Long.BYTES + 2L) * FeedApi.MAX_BATCH_CELL_COUNT;
+    for (Slice slice : selected) {
+      byteCount += boundEncodedByteCount(slice.batch.keys());
+      for (ValueColumn column : slice.batch.columns()) {
+        byteCount += MAX_COLUMN_HEADER_BYTE_COUNT + boundEncodedByteCount(column.dictionary());
+      }
+    }
+    return byteCount < FeedApi.MAX_BATCH_BYTE_COUNT;
+  }
+
+  private static long boundEncodedByteCount(String[] strings) {
+    return Arrays.stream(strings).mapToLong(text -> 3L * text.length() + Long.BYTES).sum();
   }
 
   void failAcknowledgements(FencelineException cause) {

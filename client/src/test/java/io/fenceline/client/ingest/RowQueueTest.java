@@ -35,6 +35,19 @@ class RowQueueTest {
   }
 
   @Test
+  void skipsTheRowsInFlightButNoChangeOfSchema() {
+    addRows(SCHEMA, 0, 5);
+    addRows(SCHEMA, 5, 10);
+    addRows(Schema.of(), 10, 12);
+
+    assertThat(queue.peekSlices(3, 4))
+        .map(slice -> List.of(slice.fromRow(), slice.toRow()))
+        .containsExactly(List.of(3, 5), List.of(0, 2));
+    assertThat(RowQueue.countRows(queue.peekSlices(7, 4))).isEqualTo(3);
+    assertThat(queue.peekSlices(10, 4)).isEmpty();
+  }
+
+  @Test
   void endsABatchWhereTheSchemaChanges() {
     addRows(SCHEMA, 0, 1);
     addRows(Schema.of(), 1, 2);

@@ -136,6 +136,7 @@ final class FeedRoutes implements RouteGroup {
             producer,
             request.sequence(),
             hashRequest(options, body),
+            request.pipelined(),
             () -> decodeBatch(request, options, body, notes::add));
     return new AppendResult(
         Times.toInstant(result.knownTime()), result.rowCount(), List.copyOf(notes));

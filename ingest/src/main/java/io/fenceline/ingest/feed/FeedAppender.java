@@ -7,6 +7,7 @@ import io.fenceline.cluster.catalog.CatalogClient;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
+import io.fenceline.core.Futures;
 import io.fenceline.core.record.RecordBatch;
 import io.fenceline.core.record.Schema;
 import io.fenceline.core.segment.EncodedSegment;
@@ -23,6 +24,7 @@ import io.fenceline.protocol.catalog.CatalogQuery;
 import io.fenceline.protocol.catalog.CatalogQuery.GetAppendResult;
 import io.fenceline.protocol.catalog.StagedSegment;
 import io.fenceline.protocol.lease.Lease;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
@@ -52,6 +54,9 @@ public final class FeedAppender {
     }
   }
 
+  private static final Duration SEQUENCE_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration SEQUENCE_POLL_INTERVAL = Duration.ofMillis(3);
+
   private final IngestContext context;
 
   /** The leases that the catalog has confirmed, and under which no batch has failed since. */
@@ -70,7 +75,7 @@ public final class FeedAppender {
    */
   public AppendResult appendBatch(
       ProducerLease producer, long sequence, DecodedBatch batch, @Nullable String checkpoint) {
-    return appendSegment(producer, sequence, batch, checkpoint, null);
+    return appendSegment(producer, sequence, batch, checkpoint, null, false);
   }
 
   /**
@@ -78,11 +83,15 @@ public final class FeedAppender {
    * schema. Another producer can change that schema, so a repeat is recognized by {@code
    * requestHash}, even if it now decodes to other bytes or not at all. A change before the commit
    * makes it decode again.
+   *
+   * @param isPipelined whether earlier sequences may still be in flight. They are then checked as
+   *     the concurrent batches of another writer are
    */
   public AppendResult appendRequest(
       ProducerLease producer,
       long sequence,
       ContentHash requestHash,
+      boolean isPipelined,
       Supplier<DecodedBatch> decoder) {
     while (true) {
       DecodedBatch decoded;
@@ -94,7 +103,7 @@ public final class FeedAppender {
             .orElseThrow(() -> e);
       }
       try {
-        return appendSegment(producer, sequence, decoded, null, requestHash);
+        return appendSegment(producer, sequence, decoded, null, requestHash, isPipelined);
       } catch (FencelineException e) {
         if (e.getErrorCode() != ErrorCode.SEQUENCE_CONFLICT
             || context.getSchema(producer.dataset()).equals(decoded.readSchema())) {
@@ -109,7 +118,8 @@ public final class FeedAppender {
       long sequence,
       DecodedBatch decoded,
       @Nullable String checkpoint,
-      @Nullable ContentHash requestHash) {
+      @Nullable ContentHash requestHash,
+      boolean isPipelined) {
     RecordBatch batch = decoded.batch();
     Schema schema = SourceMetadata.getValueSchema(batch.schema());
     EncodedSegment segment =
@@ -163,7 +173,11 @@ public final class FeedAppender {
                     checkedRows -> append.apply(blobs, checkedRows));
     try {
       checkLeaseWasIssued(producer);
-      AppendResult result = writer.commitBlobs(List.of(writer.stageBlob(segment.bytes())), commit);
+      StagedBlob blob = writer.stageBlob(segment.bytes());
+      if (isPipelined) {
+        awaitSequence(producer, sequence);
+      }
+      AppendResult result = writer.commitBlobs(List.of(blob), commit);
       context.addToCounter("feed_row_count", batch.rowCount());
       return result;
     } catch (FencelineException e) {
@@ -173,6 +187,16 @@ public final class FeedAppender {
           .orElseThrow(() -> e)
           .requireSameBatch(
               producer.producerId(), sequence, ContentHash.of(segment.bytes()), requestHash);
+    }
+  }
+
+  /** Returns once {@code sequence} is not ahead of the producer's next one, or at a timeout. */
+  private void awaitSequence(ProducerLease producer, long sequence) {
+    long startNanos = System.nanoTime();
+    var query = new CatalogQuery.GetProducer(producer.dataset(), producer.producerId());
+    while (context.catalog().call(query).nextSequence() < sequence
+        && System.nanoTime() - startNanos < SEQUENCE_TIMEOUT.toNanos()) {
+      Futures.sleep(SEQUENCE_POLL_INTERVAL.plusNanos((System.nanoTime() - startNanos) / 8));
     }
   }
 

@@ -44,6 +44,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.zip.GZIPOutputStream;
@@ -89,6 +90,53 @@ class FeedIT {
     assertThat(Recordings.exportColumn(cluster, "protocol", "price"))
         .map(Double::valueOf)
         .containsExactly(1.0, 2.0, 3.0);
+  }
+
+  @Test
+  void commitsPipelinedBatchesInOrderOfTheirSequences() {
+    var connection = cluster.getClient().getConnection();
+    long token =
+        connection
+            .call(
+                FeedApi.OPEN,
+                new OpenProducerRequest("pipelined", "p", "s", false, Repeats.REVISIONS, false))
+            .fenceToken();
+    IntFunction<AppendResult> append =
+        sequence ->
+            connection.upload(
+                FeedApi.APPEND,
+                new AppendRequest("pipelined", "p", token, sequence, null, true),
+                (BATCH + sequence).getBytes(UTF_8));
+    assertThat(append.apply(0).rowCount()).isOne();
+
+    assertThatThrownBy(() -> append.apply(2))
+        .hasFieldOrPropertyWithValue("errorCode", ErrorCode.OUT_OF_ORDER);
+    assertThat(cluster.getClient().getDataset("pipelined").rowCount()).isOne();
+    CompletableFuture<AppendResult> early = CompletableFuture.supplyAsync(() -> append.apply(2));
+    AppendResult second = append.apply(1);
+
+    // On a slow machine the early attempt can time out, and its repeat then commits it.
+    assertThat(early.exceptionally(_ -> append.apply(2)).join().knownTime())
+        .isAfter(second.knownTime());
+    assertThat(Recordings.exportColumn(cluster, "pipelined", "price"))
+        .map(Double::valueOf)
+        .containsExactly(0.0, 1.0, 2.0);
+  }
+
+  @Test
+  void recordsABacklogOnceAndInOrder() {
+    int rowCount = 900_000;
+    var rows = new RecordBatchBuilder(Schema.of(), rowCount);
+    IntStream.range(0, rowCount).forEach(row -> rows.addRow("K" + row % 7, row, row, 0, false));
+
+    try (FeedProducer producer = cluster.getClient().openProducer("backlog", "p")) {
+      assertThat(Futures.await(producer.appendBatch(rows.build()))).isEqualTo(rowCount);
+    }
+
+    assertThat(
+            Recordings.exportColumn(cluster, "backlog", "record_id")
+                .equals(IntStream.range(0, rowCount).mapToObj(Integer::toString).toList()))
+        .isTrue();
   }
 
   @Test
@@ -223,6 +271,7 @@ class FeedIT {
               lease,
               0,
               ContentHash.ZERO,
+              false,
               () -> {
                 Schema schema = context.getSchema("raced");
                 if (schema.columns().isEmpty()) {
