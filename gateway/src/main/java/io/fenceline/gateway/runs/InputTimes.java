@@ -65,19 +65,22 @@ public final class InputTimes {
   /** The row count and duration since {@code startTime} are rounded down to powers of two. */
   private record RecentKey(ContentHash datasetId, long startTime, long rowCount, long duration) {}
 
-  /** Identifies the last bars of {@code windows}. */
+  /** Identifies the last bars of {@code windows}, and their as-of times. */
   private record BarsKey(
-      ContentHash calendarVersion, long barStep, long windowStep, WindowRange windows) {
+      ContentHash calendarVersion, long barStep, long windowStep, long delay, WindowRange windows) {
     static BarsKey of(Schedule schedule, WindowRange windows) {
       return new BarsKey(
-          schedule.getCalendarVersion(), schedule.getBarStep(), schedule.getWindowStep(), windows);
+          schedule.getCalendarVersion(),
+          schedule.getBarStep(),
+          schedule.getWindowStep(),
+          schedule.getDelay(),
+          windows);
     }
   }
 
   private record SegmentBarsKey(SegmentRef segment, @Nullable List<String> keys, BarsKey bars) {}
 
-  private record LateBarsKey(
-      ContentKey content, @Nullable List<String> keys, BarsKey bars, long delay) {}
+  private record LateBarsKey(ContentKey content, @Nullable List<String> keys, BarsKey bars) {}
 
   private final ManifestReader manifests;
   private final SegmentLoader loader;
@@ -198,8 +201,7 @@ public final class InputTimes {
       DatasetInfo dataset, @Nullable List<String> keys, Schedule schedule, WindowRange windows) {
     return getOrLoad(
         lateBars,
-        new LateBarsKey(
-            ContentKey.of(dataset), keys, BarsKey.of(schedule, windows), schedule.getDelay()),
+        new LateBarsKey(ContentKey.of(dataset), keys, BarsKey.of(schedule, windows)),
         () -> {
           // The summary of a live dataset can lack half of its rows.
           NavigableMap<Long, Long> firstKnownTimes =

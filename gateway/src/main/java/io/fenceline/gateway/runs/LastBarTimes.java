@@ -3,11 +3,16 @@ package io.fenceline.gateway.runs;
 import io.fenceline.core.schedule.Schedule;
 import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.core.segment.Segment;
+import io.fenceline.core.segment.SegmentStatistics;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** The least known time of the records in each window's last bar. Not thread-safe. */
+/**
+ * The least known time of the records in each window's last bar. For a bar with a record that is on
+ * time, it can be that of any such record. Not thread-safe.
+ */
 final class LastBarTimes {
   static final long NO_RECORD = Long.MAX_VALUE;
   private static final int BUFFER_ROW_COUNT = 2_048;
@@ -43,14 +48,28 @@ final class LastBarTimes {
     }
   }
 
-  /** Adds the records of {@code keys}, or all if that is null. */
+  /**
+   * Adds the records of {@code keys}, or all if that is null. It stops once each last bar that the
+   * segment overlaps has a record that is on time, which in dense data takes a few keys.
+   */
   void addSegment(Segment segment, @Nullable List<String> keys) {
-    if (keys == null) {
-      addRows(segment, 0, segment.getStatistics().rowCount());
-    } else {
-      segment.getKeys().findIndexes(keys).stream()
-          .forEach(key -> addRows(segment, segment.getKeyStart(key), segment.getKeyStart(key + 1)));
+    IntStream keyIndexes =
+        keys == null
+            ? IntStream.range(0, segment.getKeys().size())
+            : segment.getKeys().findIndexes(keys).stream();
+    long window = windows.start();
+    for (var iterator = keyIndexes.iterator(); iterator.hasNext() && window < windows.end(); ) {
+      int key = iterator.nextInt();
+      addRows(segment, segment.getKeyStart(key), segment.getKeyStart(key + 1));
+      while (window < windows.end() && !needsRecords(window, segment.getStatistics())) {
+        window++;
+      }
     }
+  }
+
+  private boolean needsRecords(long window, SegmentStatistics segment) {
+    return getKnownTime(window) > schedule.getAsOfTime(window)
+        && segment.maxEventTime() > schedule.getBarStart(schedule.getLastBarOfWindow(window));
   }
 
   private void addRows(Segment segment, int startRow, int endRow) {

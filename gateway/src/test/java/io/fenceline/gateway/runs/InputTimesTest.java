@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.IntToLongFunction;
+import java.util.function.LongFunction;
 import org.junit.jupiter.api.Test;
 
 class InputTimesTest {
@@ -99,6 +100,25 @@ class InputTimesTest {
     assertThat(all.isUnchecked()).isTrue();
     assertThat(part.isUnchecked()).isFalse();
     assertThat(part.getLateBarCount()).isEqualTo(10);
+  }
+
+  @Test
+  void scanThatEndsEarlyForOneDelayDoesNotAnswerForAnother() {
+    // The first key's record is known 1,000 s into the second hour, and K999's after 1 s.
+    DatasetInfo ticks = createDataset(row -> (ROW_COUNT - row) * Times.SECOND);
+    LongFunction<LateBars> findLateBars =
+        delay ->
+            inputTimes.findLateBars(
+                ticks,
+                null,
+                new Schedule(null, Times.HOUR, Times.HOUR, delay),
+                new WindowRange(0, 48));
+
+    assertThat(findLateBars.apply(Times.HOUR).getBarCount()).isEqualTo(2);
+    assertThat(findLateBars.apply(Times.HOUR).getLateBarCount()).isZero();
+    assertThat(findLateBars.apply(Times.SECOND).getLateBarCount()).isZero();
+    assertThat(findLateBars.apply(0).getLateBarCount()).isEqualTo(2);
+    assertThat(findLateBars.apply(0).getRequiredDelay()).isEqualTo(Times.SECOND);
   }
 
   @Test
