@@ -26,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 public final class NodeContext implements AutoCloseable {
   public static final String UPTIME_METRIC = "uptime_seconds";
 
+  /** 1 for a worker that gets no tasks, because others cover its host's cores. */
+  public static final String SPARE_METRIC = "is_spare";
+
   private final ClusterConfig config;
   private final NodeInfo nodeInfo;
   private final NodeCredentials credentials;

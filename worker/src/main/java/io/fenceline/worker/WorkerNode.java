@@ -104,6 +104,7 @@ public final class WorkerNode implements AutoCloseable {
             () ->
                 inputs.segments().getDownloadedByteCount()
                     + feedInputs.segments().getDownloadedByteCount());
+    context.getMetrics().registerGauge(NodeContext.SPARE_METRIC, () -> session.isSpare() ? 1 : 0);
     context.getMetrics().registerGauge("attempt_count", session::getAttemptCount);
     context
         .getMetrics()

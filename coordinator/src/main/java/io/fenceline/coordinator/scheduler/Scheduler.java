@@ -110,6 +110,12 @@ public final class Scheduler {
   public void detectFailures() {
     long nowNanos = clock.getAsLong();
     workers.updateHealth(nowNanos);
+    for (WorkerState worker : workers.listWorkers()) {
+      if (worker.directives.isSpare != worker.isSpare()) {
+        worker.directives.isSpare = worker.isSpare();
+        notifyWorker(worker);
+      }
+    }
     revoker.revokeLeases(nowNanos);
     Hedges.listSilentAttempts(workers, nowNanos)
         .forEach(attempt -> placeHedge(attempt, true, nowNanos));

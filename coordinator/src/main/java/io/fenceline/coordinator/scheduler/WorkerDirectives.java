@@ -16,6 +16,11 @@ final class WorkerDirectives {
   /** Repeated until a poll acknowledges them. */
   final Map<Lease, Placement> undeliveredAttempts = new LinkedHashMap<>();
 
+  /** Whether the worker is a spare, and whether its latest poll said so. */
+  boolean isSpare;
+
+  boolean reportsSpare;
+
   private final WorkerStandbys standbys;
   private final List<Lease> endedLeases = new ArrayList<>();
   private List<Assignment> warmUpTasks = List.of();
@@ -40,6 +45,7 @@ final class WorkerDirectives {
     if (undeliveredAttempts.isEmpty()
         && endedLeases.isEmpty()
         && warmUpTasks.isEmpty()
+        && isSpare == reportsSpare
         && !standbys.differsFromPlan()) {
       return null;
     }
@@ -55,7 +61,8 @@ final class WorkerDirectives {
             List.copyOf(endedLeases),
             standbys.streamMissingStandbys().limit(MAX_ASSIGNMENTS_PER_REPLY).toList(),
             standbys.listSurplusRunIds(),
-            warmUpTasks);
+            warmUpTasks,
+            isSpare == reportsSpare ? null : isSpare);
     endedLeases.clear();
     warmUpTasks = List.of();
     return directives.equals(Directives.NONE) ? null : directives;

@@ -196,12 +196,21 @@ final class WorkerPool {
       }
     }
     double maxCost = minCost + MAX_AFFINITY_LOAD;
-    return candidates.stream()
-        .filter(candidate -> candidate.cost() < maxCost)
-        .sorted(
-            Comparator.comparingLong(
-                candidate -> Rendezvous.computeScore(affinityKey, candidate.worker().workerId)))
-        .limit(PREFERRED_WORKER_COUNT)
+    List<Candidate> ranked =
+        candidates.stream()
+            .filter(candidate -> candidate.cost() < maxCost)
+            .sorted(
+                Comparator.comparingLong(
+                    candidate -> Rendezvous.computeScore(affinityKey, candidate.worker().workerId)))
+            .toList();
+    // A host's workers share their blocks.
+    List<String> preferredHosts =
+        ranked.stream()
+            .limit(PREFERRED_WORKER_COUNT)
+            .map(candidate -> candidate.worker().getHostName())
+            .toList();
+    return ranked.stream()
+        .filter(candidate -> preferredHosts.contains(candidate.worker().getHostName()))
         .min(Comparator.comparingDouble(Candidate::cost))
         .map(Candidate::worker)
         .orElse(null);

@@ -86,6 +86,7 @@ final class WorkerState {
     memory.capacityBytes = capacity.memoryBytes();
     drainStartNanos = isDraining ? drainStartNanos : nowNanos;
     isDraining = poll.isDraining();
+    directives.reportsSpare = poll.isSpare();
     standbys.reportedRunIds = Set.copyOf(poll.standbyRunIds());
     poll.receivedLeases().forEach(directives.undeliveredAttempts::remove);
     onChange.accept(this);
@@ -228,6 +229,10 @@ final class WorkerState {
   /** Returns its slots of each class, with those that it has taken from unavailable peers. */
   int getSlotCount() {
     return Math.max(capacity.slotCount(), hostSlotCount);
+  }
+
+  String getHostName() {
+    return capacity.host() == null ? workerId.name() : capacity.host().name();
   }
 
   /** Returns whether other workers cover its host's cores. */

@@ -38,6 +38,9 @@ class HostSlotsTest {
     cluster.submitBatch("alice", 1_000_000);
 
     assertThat(listTaskCounts()).containsExactly(0, 4, 4, 0);
+    assertThat(cluster.workers)
+        .extracting(worker -> worker.isSpare)
+        .containsExactly(true, false, false, true);
   }
 
   @Test
@@ -77,6 +80,23 @@ class HostSlotsTest {
     cluster.submitRun("alice", RunMode.BATCH, new WindowRange(0, 5), "input", cost);
 
     assertThat(listTaskCounts()).containsExactly(0, 0, 1);
+  }
+
+  @Test
+  void tasksOfOneTimeRangeShareAllWorkersOfAtMostTwoHosts() {
+    List.of("a", "b", "c", "d").forEach(name -> addHost(name, 32, 4, 8));
+
+    for (int index = 0; index < 8; index++) {
+      cluster.submitBatch("user-" + index, 5);
+    }
+
+    assertThat(listTaskCounts()).allMatch(count -> count <= 2);
+    assertThat(
+            cluster.workers.stream()
+                .filter(worker -> !worker.assignments.isEmpty())
+                .map(worker -> worker.capacity.host())
+                .distinct())
+        .hasSizeBetween(1, 2);
   }
 
   private void addHost(String name, int coreCount, int workerCount, int slotCount) {

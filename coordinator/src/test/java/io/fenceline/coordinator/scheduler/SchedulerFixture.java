@@ -56,6 +56,7 @@ final class SchedulerFixture {
     boolean isPaused;
     boolean isPolling = true;
     boolean isDraining;
+    boolean isSpare;
     long workUnitsPerTick = 1_000;
     private final Map<Lease, Long> workUnitCounts = new HashMap<>();
 
@@ -66,6 +67,7 @@ final class SchedulerFixture {
 
     private void applyDirectives(Directives directives) {
       directives.assignments().forEach(this::startAttempt);
+      isSpare = directives.isSpare() == null ? isSpare : directives.isSpare();
       warmUpCount += directives.warmUpTasks().size();
       directives.stoppedStandbys().forEach(standbyRunIds::remove);
       directives.startedStandbys().forEach(primary -> standbyRunIds.add(primary.run().runId()));
@@ -276,7 +278,8 @@ final class SchedulerFixture {
                 worker.capacity,
                 worker.isDraining,
                 List.copyOf(worker.assignments.keySet()),
-                List.copyOf(worker.standbyRunIds)));
+                List.copyOf(worker.standbyRunIds),
+                worker.isSpare));
         scheduler.deliverDirectives(
             worker.workerId::equals, (_, directives) -> worker.applyDirectives(directives));
       }

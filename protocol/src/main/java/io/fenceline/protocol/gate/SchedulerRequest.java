@@ -1,5 +1,6 @@
 package io.fenceline.protocol.gate;
 
+import org.jspecify.annotations.Nullable;
 import io.fenceline.core.GroupId;
 import io.fenceline.core.NodeId;
 import io.fenceline.core.Times;
@@ -29,6 +30,7 @@ public sealed interface SchedulerRequest<R> extends GroupRequest<R> {
    * @param endedAttemptCount tells a new scheduler whether that process is warm
    * @param receivedLeases acknowledges the assignments in the previous reply
    * @param standbyRunIds the runs for which the worker has started a standby
+   * @param isSpare what the scheduler last told it
    */
   record PollDirectives(
       NodeId workerId,
@@ -37,7 +39,8 @@ public sealed interface SchedulerRequest<R> extends GroupRequest<R> {
       WorkerCapacity capacity,
       boolean isDraining,
       List<Lease> receivedLeases,
-      List<RunId> standbyRunIds)
+      List<RunId> standbyRunIds,
+      boolean isSpare)
       implements SchedulerRequest<Directives> {
     @Override
     public Duration getTimeout() {
@@ -58,15 +61,17 @@ public sealed interface SchedulerRequest<R> extends GroupRequest<R> {
    * @param startedStandbys other workers' live streams, which this one should compute too
    * @param warmUpTasks tasks that other workers have completed, which this one may compute to warm
    *     up
+   * @param isSpare whether other workers cover its host's cores, or null if its poll was right
    */
   record Directives(
       List<Assignment> assignments,
       List<Lease> endedLeases,
       List<Assignment> startedStandbys,
       List<RunId> stoppedStandbys,
-      List<Assignment> warmUpTasks) {
+      List<Assignment> warmUpTasks,
+      @Nullable Boolean isSpare) {
     public static final Directives NONE =
-        new Directives(List.of(), List.of(), List.of(), List.of(), List.of());
+        new Directives(List.of(), List.of(), List.of(), List.of(), List.of(), null);
   }
 
   /** Shows that a worker is alive, and lists its attempts and the standbys that have caught up. */

@@ -49,7 +49,8 @@ final class SimulatedWorker {
             CAPACITY,
             false,
             receivedLeases,
-            List.copyOf(standbyRunIds));
+            List.copyOf(standbyRunIds),
+            false);
     cluster.network.callGroup(
         process,
         poll,

@@ -153,7 +153,10 @@ final class BlockOwners {
 
   private List<NodeInfo> listOwners(long placementKey) {
     List<NodeStatus> available =
-        workers.get().stream().filter(worker -> worker.isUp() && !worker.isDraining()).toList();
+        workers.get().stream()
+            .filter(worker -> worker.isUp() && !worker.isDraining())
+            .filter(worker -> worker.metrics().getOrDefault(NodeContext.SPARE_METRIC, 0L) == 0)
+            .toList();
     boolean hasWarmWorker =
         available.stream().anyMatch(worker -> getUptimeSeconds(worker) >= 2 * WARM_UP_SECONDS);
     List<NodeInfo> candidates =

@@ -1,5 +1,6 @@
 package io.fenceline.worker.session;
 
+import static java.util.Objects.requireNonNullElse;
 import io.fenceline.cluster.NodeContext;
 import io.fenceline.cluster.PeriodicTask;
 import io.fenceline.cluster.RestoreBarrier;
@@ -56,6 +57,7 @@ public final class WorkerSession implements AutoCloseable {
   private final List<PeriodicTask> loops = new CopyOnWriteArrayList<>();
   private final Semaphore workSignal = new Semaphore(0);
   private volatile boolean isClosed;
+  private volatile boolean isSpare;
 
   // Confined to the polling thread.
   private final SequencedSet<Lease> startedLeases = new LinkedHashSet<>();
@@ -104,6 +106,11 @@ public final class WorkerSession implements AutoCloseable {
     return attempts.size();
   }
 
+  /** Returns whether the scheduler leaves its host's tasks to other workers. */
+  public boolean isSpare() {
+    return isSpare;
+  }
+
   /** Revokes all attempts locally. The scheduler reassigns them when the connection closes. */
   @Override
   public void close() {
@@ -129,6 +136,7 @@ public final class WorkerSession implements AutoCloseable {
       directives.startedStandbys().forEach(standbys::startStandby);
       standbys.removeFailedStandbys();
       directives.warmUpTasks().forEach(warmUps::offerTask);
+      isSpare = requireNonNullElse(directives.isSpare(), isSpare);
       workSignal.release();
       if (!directives.endedLeases().isEmpty()) {
         leaseKeeper.renewLeases(Set.copyOf(directives.endedLeases())::contains);
@@ -143,7 +151,8 @@ public final class WorkerSession implements AutoCloseable {
               capacity.get(),
               context.isDraining(),
               receivedLeases,
-              standbys.listRunIds());
+              standbys.listRunIds(),
+              isSpare);
       directives = context.getGroupClient().call(poll);
     }
   }

@@ -40,6 +40,7 @@ class BlockOwnersTest {
 
   private boolean isOnHost;
   private int cachingRank = -1;
+  private int spareRank = -1;
   private IntToLongFunction uptimeSeconds = _ -> 0;
   private Duration lookupLatency = Duration.ZERO;
 
@@ -79,6 +80,15 @@ class BlockOwnersTest {
 
     assertThat(fetchBlocks(createOwners(4, _ -> Reply.SHARED))).contains(List.of());
     assertThat(askedRanks).containsExactly(0);
+  }
+
+  @Test
+  void spareOwnsNothing() {
+    spareRank = 0;
+
+    fetchBlocks(createOwners(4, _ -> new Reply(BLOCKS, 0)));
+
+    assertThat(askedRanks).containsExactly(1);
   }
 
   @Test
@@ -188,6 +198,7 @@ class BlockOwnersTest {
                     false,
                     0,
                     Map.of(
+                        "is_spare", RANKED_WORKERS.indexOf(node) == spareRank ? 1L : 0L,
                         "uptime_seconds", uptimeSeconds.applyAsLong(RANKED_WORKERS.indexOf(node)))))
             .toList();
     return new BlockOwners(
