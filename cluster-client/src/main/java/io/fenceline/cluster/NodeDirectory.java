@@ -23,7 +23,8 @@ public final class NodeDirectory {
   private static final long RELOAD_INTERVAL_NANOS_PER_NODE = 50 * Times.MILLISECOND;
 
   /** Every worker lists all workers, and their other metrics would be most of that reply. */
-  private static final Set<String> WORKER_METRIC_NAMES = Set.of(NodeContext.UPTIME_METRIC, NodeContext.SPARE_METRIC);
+  private static final Set<String> WORKER_METRIC_NAMES =
+      Set.of(NodeContext.UPTIME_METRIC, NodeContext.SPARE_METRIC);
 
   private record Listing(List<NodeStatus> nodes, long loadNanos) {}
 

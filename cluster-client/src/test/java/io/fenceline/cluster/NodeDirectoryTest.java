@@ -43,7 +43,9 @@ class NodeDirectoryTest {
     }
 
     assertThat(requests)
-        .containsExactly(new ListNodes(NodeRole.WORKER, Set.of(NodeContext.UPTIME_METRIC, NodeContext.SPARE_METRIC)));
+        .containsExactly(
+            new ListNodes(
+                NodeRole.WORKER, Set.of(NodeContext.UPTIME_METRIC, NodeContext.SPARE_METRIC)));
   }
 
   private final class FakeTransport implements Transport {

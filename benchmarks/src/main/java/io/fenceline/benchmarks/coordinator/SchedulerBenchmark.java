@@ -121,7 +121,8 @@ public final class SchedulerBenchmark implements Runnable {
   }
 
   private void sendPoll(NodeId workerId, List<Lease> receivedLeases) {
-    var poll = new PollDirectives(workerId, 0, 1_000, CAPACITY, false, receivedLeases, List.of(), false);
+    var poll =
+        new PollDirectives(workerId, 0, 1_000, CAPACITY, false, receivedLeases, List.of(), false);
     messages.add(() -> scheduler.recordPoll(poll));
   }
 

@@ -11,8 +11,6 @@ enum SlotClass {
   MEDIUM,
   LONG;
 
-  private static final double MAX_MEDIUM_NANOS = 3 * RunSpec.MAX_SHORT_RUN_NANOS;
-
   /**
    * Returns a worker's further slots, for retries and hedges. Short tasks often hold their slots
    * without computing, so these also give each new short run its share at once.
@@ -25,6 +23,6 @@ enum SlotClass {
     if (workNanos <= RunSpec.MAX_SHORT_RUN_NANOS) {
       return SHORT;
     }
-    return workNanos <= MAX_MEDIUM_NANOS ? MEDIUM : LONG;
+    return workNanos <= RunSpec.MAX_MEDIUM_RUN_NANOS ? MEDIUM : LONG;
   }
 }

@@ -40,6 +40,9 @@ public record RunSpec(
   /** About the most work for which a user waits at the keyboard. */
   public static final double MAX_SHORT_RUN_NANOS = 3e9;
 
+  /** A larger run or sweep gets the cores that those up to this work leave. */
+  public static final double MAX_MEDIUM_RUN_NANOS = 3 * MAX_SHORT_RUN_NANOS;
+
   /** Creates a run that publishes. */
   public RunSpec(
       RunId runId,

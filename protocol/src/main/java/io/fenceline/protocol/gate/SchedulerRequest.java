@@ -1,6 +1,5 @@
 package io.fenceline.protocol.gate;
 
-import org.jspecify.annotations.Nullable;
 import io.fenceline.core.GroupId;
 import io.fenceline.core.NodeId;
 import io.fenceline.core.Times;
@@ -9,6 +8,7 @@ import io.fenceline.protocol.lease.Lease;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** A request to the scheduler, which runs beside the leader of {@link #HOST_GROUP}. */
 public sealed interface SchedulerRequest<R> extends GroupRequest<R> {

@@ -220,7 +220,8 @@ public final class BarLoader {
       return BlockPriority.LOCAL;
     }
     if (task.isLong()) {
-      return task.isRecovering() ? BlockPriority.LONG_RETRY : BlockPriority.LONG;
+      BlockPriority priority = task.isMedium() ? BlockPriority.MEDIUM : BlockPriority.LONG;
+      return task.isRecovering() ? BlockPriority.LONG_RETRY : priority;
     }
     return task.isRecovering() ? BlockPriority.URGENT : BlockPriority.BATCH;
   }

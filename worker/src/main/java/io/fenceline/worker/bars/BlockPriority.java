@@ -9,8 +9,10 @@ import java.util.concurrent.ThreadFactory;
 
 /** How soon a requester needs a block. Each priority has its own queues. */
 enum BlockPriority {
-  /** For a run that takes seconds. */
+  /** For a sweep or a run of many CPU-seconds. */
   LONG,
+  /** For a run of a few CPU-seconds. */
+  MEDIUM,
   /** For a long run's interrupted task, which must not queue behind the rest of its run. */
   LONG_RETRY,
   BATCH,
@@ -20,7 +22,7 @@ enum BlockPriority {
   LOCAL;
 
   boolean isLong() {
-    return this == LONG || this == LONG_RETRY;
+    return this == LONG || this == MEDIUM || this == LONG_RETRY;
   }
 
   WaitHistogram getHistogram(NodeMetrics metrics, String blockKind) {
@@ -30,6 +32,7 @@ enum BlockPriority {
   CorePool.Use getCoreUse() {
     return switch (this) {
       case LONG -> CorePool.Use.LONG;
+      case MEDIUM -> CorePool.Use.MEDIUM;
       case LONG_RETRY -> CorePool.Use.LONG_RETRY;
       case BATCH, URGENT, LOCAL -> CorePool.Use.SHORT;
     };
@@ -38,7 +41,7 @@ enum BlockPriority {
   /** Creates the threads that compute blocks of this priority. */
   ThreadFactory createThreadFactory(String purpose) {
     return switch (this) {
-      case LONG -> BatchThreads.createLongRunFactory("long-" + purpose + "-");
+      case LONG, MEDIUM -> BatchThreads.createLongRunFactory("long-" + purpose + "-");
       case BATCH -> BatchThreads.createFactory(purpose + "-");
       case LONG_RETRY, URGENT, LOCAL -> BatchThreads.createRetryFactory("urgent-" + purpose + "-");
     };
@@ -51,7 +54,7 @@ enum BlockPriority {
 
   MemoryPool.Use selectMemoryUse(MemoryPool.Use batchUse) {
     return switch (this) {
-      case LONG, LONG_RETRY -> MemoryPool.Use.LONG_BLOCK;
+      case LONG, MEDIUM, LONG_RETRY -> MemoryPool.Use.LONG_BLOCK;
       case BATCH -> batchUse;
       case URGENT, LOCAL -> MemoryPool.Use.URGENT;
     };

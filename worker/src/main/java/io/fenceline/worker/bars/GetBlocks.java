@@ -69,7 +69,7 @@ record GetBlocks(
   /** What the owner should compute. */
   record Definition(BlockRecipe recipe, BlockPriority priority) {
     boolean isBackground() {
-      return priority == BlockPriority.LONG;
+      return priority == BlockPriority.LONG || priority == BlockPriority.MEDIUM;
     }
 
     /** Returns the time that another worker would need to download the segments. */

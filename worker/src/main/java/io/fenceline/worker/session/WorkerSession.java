@@ -1,6 +1,7 @@
 package io.fenceline.worker.session;
 
 import static java.util.Objects.requireNonNullElse;
+
 import io.fenceline.cluster.NodeContext;
 import io.fenceline.cluster.PeriodicTask;
 import io.fenceline.cluster.RestoreBarrier;

@@ -48,8 +48,11 @@ public final class CorePool {
     /** A long run's interrupted task, which has a deadline and so goes before other long work. */
     public static final Use LONG_RETRY = new Use((long) RunSpec.MAX_SHORT_RUN_NANOS + 1);
 
-    /** A block that any number of long runs can wait for. */
-    public static final Use LONG = new Use(2 * LONG_RETRY.workNanos);
+    /** A block of a medium run, which goes before the tasks of most such runs. */
+    public static final Use MEDIUM = new Use((long) (0.5 * RunSpec.MAX_MEDIUM_RUN_NANOS));
+
+    /** A block of a larger run. */
+    public static final Use LONG = new Use((long) (1.5 * RunSpec.MAX_MEDIUM_RUN_NANOS));
 
     boolean isShort() {
       return workNanos <= (long) RunSpec.MAX_SHORT_RUN_NANOS;

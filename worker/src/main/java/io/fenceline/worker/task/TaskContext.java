@@ -63,6 +63,11 @@ public final class TaskContext {
     return attempt.getAssignment().isLong();
   }
 
+  /** Tells whether it is long, but of a run that needs only a few CPU-seconds. */
+  public boolean isMedium() {
+    return isLong() && attempt.getAssignment().workNanos() <= (long) RunSpec.MAX_MEDIUM_RUN_NANOS;
+  }
+
   /** Ranks it by its run's work, or by its own CPU time if the estimate was lower. */
   public CorePool.Use getCoreUse() {
     if (getRun().isStream()) {

@@ -198,8 +198,10 @@ class BlockOwnersTest {
                     false,
                     0,
                     Map.of(
-                        "is_spare", RANKED_WORKERS.indexOf(node) == spareRank ? 1L : 0L,
-                        "uptime_seconds", uptimeSeconds.applyAsLong(RANKED_WORKERS.indexOf(node)))))
+                        "is_spare",
+                        RANKED_WORKERS.indexOf(node) == spareRank ? 1L : 0L,
+                        "uptime_seconds",
+                        uptimeSeconds.applyAsLong(RANKED_WORKERS.indexOf(node)))))
             .toList();
     return new BlockOwners(
         RANKED_WORKERS.get(localRank).nodeId(), transport, () -> workers, _ -> isOnHost);
