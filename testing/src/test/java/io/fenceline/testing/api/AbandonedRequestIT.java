@@ -262,6 +262,23 @@ class AbandonedRequestIT {
   }
 
   @Test
+  void endsAWaitWhoseClientHasDisconnected() throws IOException {
+    importDay("awaited", 1);
+    var client = cluster.getClient();
+    client.openDataset("awaited");
+    String text = "input awaited\nbar 1s\noutput x = last(awaited.price)";
+    String runId =
+        client.submitRun(RunRequest.builder(text).setMode(Run.Mode.LIVE).build()).runId();
+
+    try (Socket socket = sendHeaders("GET", "/v1/runs/" + runId + "?wait_millis=30000", "")) {
+      socket.shutdownOutput();
+      assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8)).contains("UNAVAILABLE");
+    } finally {
+      client.stopStream(runId);
+    }
+  }
+
+  @Test
   void delayedDrainDoesNotUndoALaterAdd() throws IOException {
     assertOvertaken(
         NodeApi.DRAIN_NODE.path().replace("{node}", "worker-1"),
@@ -324,14 +341,18 @@ class AbandonedRequestIT {
   }
 
   private static Socket sendHeaders(String target, String body) throws IOException {
+    return sendHeaders("POST", target, body);
+  }
+
+  private static Socket sendHeaders(String method, String target, String body) throws IOException {
     var config = ApiCluster.readConfig(cluster);
     URI gateway = URI.create(config.gateways().getFirst());
     var socket = new Socket(gateway.getHost(), gateway.getPort());
     socket
         .getOutputStream()
         .write(
-            "POST %s HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n"
-                .formatted(target, config.token(), body.length())
+            "%s %s HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n"
+                .formatted(method, target, config.token(), body.length())
                 .getBytes(UTF_8));
     return socket;
   }
