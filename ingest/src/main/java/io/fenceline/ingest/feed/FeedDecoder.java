@@ -1,5 +1,6 @@
 package io.fenceline.ingest.feed;
 
+import io.fenceline.core.Times;
 import io.fenceline.client.ingest.FeedApi;
 import io.fenceline.client.ingest.InputFormat;
 import io.fenceline.client.ingest.ReadOptions;
@@ -136,7 +137,10 @@ public final class FeedDecoder {
         boolean hasNewValues =
             untypedIndexes.keySet().stream().anyMatch(name -> schema.indexOf(name) >= 0);
         SourceChunk rows = chunk;
-        if (options.format() != InputFormat.NATIVE) {
+        if (batch.rowCount() > 0 && batch.eventTimes()[0] % Times.SECOND != 0) {
+          // No date has a fraction of a second, so a batch of ticks is not parsed again.
+          hasOnlyMidnights = false;
+        } else if (options.format() != InputFormat.NATIVE) {
           checkOptions(() ->
               checkTimesOfDay(
                   file, mapping, rows, hasNewValues ? untypedIndexes.values() : List.of()));
