@@ -101,6 +101,7 @@ The manual in `docs/` describes the current design, and has the current figures.
 - [One declaration for each endpoint, and streams that cannot pass for complete](http-api.md)
 - [Result downloads and submission latency](result-downloads.md)
 - [One disk write before a run starts](submission-path.md)
+- [Selecting outputs and the newest window](result-selection.md)
 - [Exports, and the gaps between interfaces](exports-and-interfaces.md)
 - [Start-up time of a command](cli-startup.md)
 - [How the console refreshes](console-refresh.md)

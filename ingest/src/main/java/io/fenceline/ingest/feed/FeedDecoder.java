@@ -1,11 +1,11 @@
 package io.fenceline.ingest.feed;
 
-import io.fenceline.core.Times;
 import io.fenceline.client.ingest.FeedApi;
 import io.fenceline.client.ingest.InputFormat;
 import io.fenceline.client.ingest.ReadOptions;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
+import io.fenceline.core.Times;
 import io.fenceline.core.record.ColumnType;
 import io.fenceline.core.record.RecordBatch;
 import io.fenceline.core.record.RecordBatchBuilder;
