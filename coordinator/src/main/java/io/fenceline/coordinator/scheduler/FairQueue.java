@@ -114,6 +114,15 @@ final class FairQueue {
     return slotCount / index.countOwners() / index.countBursts(burst.owner);
   }
 
+  /** Estimates the CPU time of the windows that have no task yet. */
+  double estimateQueuedNanos() {
+    return competingOwners.stream()
+        .flatMap(owner -> owner.bursts.stream())
+        .flatMap(burst -> burst.runs.stream())
+        .mapToDouble(run -> run.countUnreservedWindows() * run.getWindowNanos())
+        .sum();
+  }
+
   Map<String, Integer> countRunsByOwner() {
     Map<String, Integer> counts = new TreeMap<>();
     owners.forEach((name, owner) -> counts.put(name, owner.runCount));

@@ -175,6 +175,11 @@ public final class Scheduler {
         queue.countRunsByOwner());
   }
 
+  /** Estimates the CPU time of the batch runs' and replays' windows that wait for a slot. */
+  public long estimateQueuedMillis() {
+    return Math.round(queue.estimateQueuedNanos() / Times.MILLISECOND);
+  }
+
   /** Returns why no worker computes each of those {@code runIds} that are running and wait. */
   public Map<RunId, String> listWaitReasons(List<RunId> runIds) {
     Map<RunId, String> reasons = new LinkedHashMap<>();

@@ -56,6 +56,7 @@ final class SchedulerLoop implements AutoCloseable {
   private final SequencedMap<NodeId, Poll> pollsByDeadline = new LinkedHashMap<>();
   private final Map<NodeId, Caller> connections = new HashMap<>();
   private volatile boolean isClosed;
+  private volatile long queuedMillis;
 
   /** Stands still while this process is paused, so that its pause is not taken for the workers'. */
   private long observedNanos;
@@ -88,6 +89,11 @@ final class SchedulerLoop implements AutoCloseable {
     return reply;
   }
 
+  /** Returns {@link Scheduler#estimateQueuedMillis}, as of at most a second ago. */
+  long getQueuedMillis() {
+    return queuedMillis;
+  }
+
   boolean isClosed() {
     return isClosed;
   }
@@ -103,6 +109,7 @@ final class SchedulerLoop implements AutoCloseable {
   private void runCycles() {
     long previousNanos = timeSource.getMonotonicNanos();
     long nextTickNanos = 0;
+    long nextEstimateNanos = 0;
     List<Runnable> batch = new ArrayList<>();
     try {
       while (!isClosed) {
@@ -121,6 +128,10 @@ final class SchedulerLoop implements AutoCloseable {
         }
         scheduler.deliverDirectives(pollsByDeadline::containsKey, this::answerPoll);
         scheduler.dispatchWork().forEach(this::sendDispatch);
+        if (observedNanos >= nextEstimateNanos) {
+          nextEstimateNanos = observedNanos + Times.SECOND;
+          queuedMillis = scheduler.estimateQueuedMillis();
+        }
       }
     } catch (InterruptedException | RuntimeException | Error e) {
       LOGGER.error("The scheduler failed, and will rebuild its state", e);

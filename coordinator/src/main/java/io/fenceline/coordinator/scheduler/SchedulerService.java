@@ -32,6 +32,7 @@ public final class SchedulerService implements AutoCloseable {
         .registerFamily(
             SchedulerRequest.class,
             (request, caller) -> service.requireLoop().handleRequest(request, caller));
+    context.getMetrics().registerGauge("queued_work_millis", service::getQueuedMillis);
     hostGroup.addListener(
         new GroupListener<>() {
           @Override
@@ -45,6 +46,10 @@ public final class SchedulerService implements AutoCloseable {
           }
         });
     return service;
+  }
+
+  private synchronized long getQueuedMillis() {
+    return loop == null ? 0 : loop.getQueuedMillis();
   }
 
   private synchronized void setLeader(boolean isLeader) {

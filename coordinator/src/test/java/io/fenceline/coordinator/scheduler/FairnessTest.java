@@ -76,6 +76,17 @@ class FairnessTest {
   }
 
   @Test
+  void queuedWorkExcludesTheWindowsThatHaveTasks() {
+    cluster.submitBatch("alice", 100_000);
+    cluster.submitBatch("bob", 5);
+    assertThat(cluster.scheduler.estimateQueuedMillis()).isEqualTo(100_005);
+
+    cluster.addWorkers(1, 2);
+
+    assertThat(cluster.scheduler.estimateQueuedMillis()).isEqualTo(99_000);
+  }
+
+  @Test
   void mediumRunGetsEverySlotWhileLongRunsHoldTheirs() {
     cluster.addWorkers(2, 4);
     cluster.submitBatch("heavy", 1_000_000);
