@@ -51,6 +51,15 @@ final class MemoryAccount {
     return getUsableBytes() + slotBytes;
   }
 
+  /** Returns the memory that a worker's pool grants short tasks even if longer ones hold the rest. */
+  long getShortPartBytes() {
+    return Math.min(getIdleBytes() / 2, capacityBytes / 4);
+  }
+
+  boolean fitsShortPart(FlowDescriptor flow) {
+    return slotBytes - mediumBytes - longBytes + flow.cost().memoryBytes() <= getShortPartBytes();
+  }
+
   /**
    * Returns whether a further task would leave a quarter of the tasks' memory to short tasks, and
    * another to medium ones while there are any. The first task of a class may take it all.

@@ -1,5 +1,6 @@
 package io.fenceline.coordinator.scheduler;
 
+import java.util.function.Predicate;
 import io.fenceline.cluster.Rendezvous;
 import io.fenceline.coordinator.gate.Task;
 import io.fenceline.coordinator.gate.WorkProtocol.Grant;
@@ -68,6 +69,9 @@ final class WorkerPool {
    * Gets no further task in this dispatch, so that it frees the memory that an earlier one needs.
    */
   private @Nullable WorkerState heldWorker;
+
+  /** Whether that task can do without the part of the memory that short tasks keep. */
+  private boolean holdExemptsShortPart;
 
   WorkerState getOrCreateWorker(NodeId workerId, long nowNanos) {
     return workers.computeIfAbsent(
@@ -141,7 +145,7 @@ final class WorkerPool {
     WorkerState worker =
         task.kind() == TaskKind.STREAM
             ? chooseStreamWorker(flow, task)
-            : chooseSlotWorker(tiers, run, task, usesReservedSlot, heldWorker);
+            : chooseSlotWorker(tiers, run, task, usesReservedSlot, candidate -> isHeld(candidate, run));
     boolean canStarve = task.taskId() != Grant.NEW_TASK || run.burst.slotCount == 0;
     if (worker == null && heldWorker == null && canStarve) {
       heldWorker =
@@ -152,15 +156,30 @@ final class WorkerPool {
               .filter(candidate -> candidate.canRunWhenIdle(flow))
               .findFirst()
               .orElse(null);
+      holdExemptsShortPart =
+          heldWorker != null
+              && run.burst.getSlotClass() != SlotClass.SHORT
+              && flow.cost().memoryBytes()
+                  <= heldWorker.memory.getIdleBytes() - heldWorker.memory.getShortPartBytes();
     }
     return worker;
+  }
+
+  private boolean isHeld(WorkerState worker, RunDemand run) {
+    return worker.equals(heldWorker) && !(holdExemptsShortPart && usesShortPart(worker, run));
+  }
+
+  private static boolean usesShortPart(WorkerState worker, RunDemand run) {
+    return run.burst.getSlotClass() == SlotClass.SHORT
+        && worker.canRunKernel(run.spec.flow())
+        && worker.memory.fitsShortPart(run.spec.flow());
   }
 
   /** Returns the best worker for {@code copy}, other than that of the hedged {@code attempt}. */
   @Nullable WorkerState chooseHedgeWorker(Placement attempt, Task copy, boolean usesReservedSlot) {
     FlowDescriptor flow = attempt.run.spec.flow();
     return chooseSlotWorker(
-        slowStart.selectTiers(flow, copy), attempt.run, copy, usesReservedSlot, attempt.worker);
+        slowStart.selectTiers(flow, copy), attempt.run, copy, usesReservedSlot, attempt.worker::equals);
   }
 
   private @Nullable WorkerState chooseSlotWorker(
@@ -168,7 +187,7 @@ final class WorkerPool {
       RunDemand run,
       Task task,
       boolean usesReservedSlot,
-      @Nullable WorkerState excludedWorker) {
+      Predicate<WorkerState> isExcluded) {
     FlowDescriptor flow = run.spec.flow();
     long affinityKey =
         flow.computePlacementKey(task.windows().start() + task.windows().getWindowCount() / 2);
@@ -183,7 +202,7 @@ final class WorkerPool {
           break;
         }
         WorkerState worker = entry.worker();
-        if (!worker.equals(excludedWorker) && hasMemoryFor(worker, run)) {
+        if (!isExcluded.test(worker) && (hasMemoryFor(worker, run) || usesShortPart(worker, run))) {
           boolean isAvoided = slowStart.isAvoided(worker, run.burst.getSlotClass());
           candidates.add(
               new Candidate(

@@ -176,6 +176,29 @@ class FairnessTest {
   }
 
   @Test
+  void shortRunKeepsItsMemoryWhenStreamsTakeWhatLongTasksLeft() {
+    cluster.addWorkers(1, 8);
+    submitRun(RunMode.BATCH, new WindowRange(0, 100_000), 600);
+    submitRun(RunMode.LIVE, WindowRange.startingAt(0), 350);
+
+    RunId shortRun = submitRun(RunMode.BATCH, new WindowRange(0, 800), 100);
+
+    assertThat(listTasks("carol")).filteredOn(task -> task.run().runId().equals(shortRun)).hasSize(2);
+  }
+
+  @Test
+  void longRetryThatWaitsForMemoryDoesNotHoldAWorkerAgainstShortRuns() {
+    cluster.addWorkers(2, 8);
+    submitRun(RunMode.BATCH, new WindowRange(0, 100_000), 600);
+    cluster.killWorker(cluster.workers.getFirst());
+    cluster.advanceMillis(500);
+
+    cluster.submitBatch("alice", 5);
+
+    assertThat(listTasks("alice")).hasSize(1);
+  }
+
+  @Test
   void surplusTasksReleaseTheirSlotsAtNextCommit() {
     cluster.addWorkers(2, 4);
     cluster.submitBatch("first", 1_000_000);
