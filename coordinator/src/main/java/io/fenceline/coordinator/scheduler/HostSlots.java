@@ -57,13 +57,17 @@ final class HostSlots {
     }
 
     List<WorkerState> active = peers.subList(0, activeCount);
-    long preferredCount =
-        active.stream().filter(worker -> worker.isAvailable() && !isAvoided.test(worker)).count();
-    int share = coreCount / (int) Math.max(1, preferredCount);
+    List<WorkerState> preferred =
+        active.stream().filter(worker -> worker.isAvailable() && !isAvoided.test(worker)).toList();
+    int share = coreCount / Math.max(1, preferred.size());
+    boolean isHostCovered =
+        !preferred.isEmpty()
+            && preferred.stream().allMatch(worker -> getHost(worker).maxSlotCount() >= share);
     for (WorkerState worker : active) {
       int extendedCount =
           isAvoided.test(worker) ? 0 : Math.min(share, getHost(worker).maxSlotCount());
       worker.setHostShare(false, extendedCount);
+      worker.isHostCovered = isHostCovered;
     }
     peers.subList(activeCount, peers.size()).forEach(worker -> worker.setHostShare(true, 0));
   }

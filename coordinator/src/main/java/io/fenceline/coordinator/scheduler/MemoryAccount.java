@@ -51,7 +51,9 @@ final class MemoryAccount {
     return getUsableBytes() + slotBytes;
   }
 
-  /** Returns the memory that a worker's pool grants short tasks even if longer ones hold the rest. */
+  /**
+   * Returns the memory that a worker's pool grants short tasks even if longer ones hold the rest.
+   */
   long getShortPartBytes() {
     return Math.min(getIdleBytes() / 2, capacityBytes / 4);
   }

@@ -80,6 +80,11 @@ final class SlowStart {
     return slotClass != SlotClass.LONG && startNanosByNewcomer.containsKey(worker);
   }
 
+  /** Returns whether it has recently joined warm workers, which have taken its host's cores. */
+  boolean isRedundant(WorkerState worker) {
+    return worker.isHostCovered && startNanosByNewcomer.containsKey(worker);
+  }
+
   boolean isAvoidedByShortTasks(WorkerState worker) {
     return isAvoided(worker, SlotClass.SHORT) || (!worker.isWarm() && excludesColdWorkers());
   }

@@ -1,6 +1,5 @@
 package io.fenceline.coordinator.scheduler;
 
-import java.util.function.Predicate;
 import io.fenceline.cluster.Rendezvous;
 import io.fenceline.coordinator.gate.Task;
 import io.fenceline.coordinator.gate.WorkProtocol.Grant;
@@ -18,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The known workers, and the choice of one for a task. */
@@ -142,10 +142,17 @@ final class WorkerPool {
   @Nullable WorkerState chooseWorker(RunDemand run, Task task, boolean usesReservedSlot) {
     FlowDescriptor flow = run.spec.flow();
     List<WorkerTier> tiers = slowStart.selectTiers(flow, task);
+    // A short task finishes sooner in a warm worker's reserved slot than on a new process.
+    boolean skipsNewcomers =
+        !usesReservedSlot
+            && task.taskId() == Grant.NEW_TASK
+            && run.burst.getSlotClass() == SlotClass.SHORT;
+    Predicate<WorkerState> isExcluded =
+        candidate -> isHeld(candidate, run) || (skipsNewcomers && slowStart.isRedundant(candidate));
     WorkerState worker =
         task.kind() == TaskKind.STREAM
             ? chooseStreamWorker(flow, task)
-            : chooseSlotWorker(tiers, run, task, usesReservedSlot, candidate -> isHeld(candidate, run));
+            : chooseSlotWorker(tiers, run, task, usesReservedSlot, isExcluded);
     boolean canStarve = task.taskId() != Grant.NEW_TASK || run.burst.slotCount == 0;
     if (worker == null && heldWorker == null && canStarve) {
       heldWorker =
@@ -153,7 +160,7 @@ final class WorkerPool {
               .flatMap(
                   tier -> tier.listCandidates(run.burst.getSlotClass(), usesReservedSlot).stream())
               .map(WorkerTier.Entry::worker)
-              .filter(candidate -> candidate.canRunWhenIdle(flow))
+              .filter(candidate -> candidate.canRunWhenIdle(flow) && !isExcluded.test(candidate))
               .findFirst()
               .orElse(null);
       holdExemptsShortPart =
@@ -179,7 +186,11 @@ final class WorkerPool {
   @Nullable WorkerState chooseHedgeWorker(Placement attempt, Task copy, boolean usesReservedSlot) {
     FlowDescriptor flow = attempt.run.spec.flow();
     return chooseSlotWorker(
-        slowStart.selectTiers(flow, copy), attempt.run, copy, usesReservedSlot, attempt.worker::equals);
+        slowStart.selectTiers(flow, copy),
+        attempt.run,
+        copy,
+        usesReservedSlot,
+        attempt.worker::equals);
   }
 
   private @Nullable WorkerState chooseSlotWorker(

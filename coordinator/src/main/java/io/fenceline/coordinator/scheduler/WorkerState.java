@@ -45,6 +45,9 @@ final class WorkerState {
   final StreamLoad streamLoad = new StreamLoad();
   long incarnation;
 
+  /** Whether the workers that short tasks prefer have slots for about all of its host's cores. */
+  boolean isHostCovered;
+
   private final Consumer<WorkerState> onChange;
   private final LongSupplier reportIntervalNanos;
   private WorkerCapacity capacity = NO_CAPACITY;

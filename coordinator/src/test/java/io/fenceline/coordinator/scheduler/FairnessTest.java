@@ -183,7 +183,9 @@ class FairnessTest {
 
     RunId shortRun = submitRun(RunMode.BATCH, new WindowRange(0, 800), 100);
 
-    assertThat(listTasks("carol")).filteredOn(task -> task.run().runId().equals(shortRun)).hasSize(2);
+    assertThat(listTasks("carol"))
+        .filteredOn(task -> task.run().runId().equals(shortRun))
+        .hasSize(2);
   }
 
   @Test

@@ -67,6 +67,9 @@ class HostSlotsTest {
     cluster.submitBatch("alice", 2_000);
 
     assertThat(listTaskCounts()).containsExactly(8, 8, 0);
+
+    cluster.submitBatch("bob", 2_000);
+    assertThat(listTaskCounts()).containsExactly(12, 12, 0);
   }
 
   @Test
