@@ -12,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocket;
+import org.jspecify.annotations.Nullable;
 
 /** One authenticated socket that carries frames. Its owner opens it and reads; any thread sends. */
 final class Connection {
@@ -25,7 +26,7 @@ final class Connection {
   private final CompletableFuture<String> closeReason = new CompletableFuture<>();
 
   /** The reading side of an authenticated connection. */
-  record Inbound(DataInputStream input, NodeId clientId) {}
+  record Inbound(DataInputStream input, NodeId clientId, boolean isLive) {}
 
   Connection(Socket socket, NodeCredentials credentials) {
     this.socket = socket;
@@ -38,11 +39,11 @@ final class Connection {
       socket.setReceiveBufferSize(lane.receiveBufferByteCount);
     }
     socket.connect(address.toSocketAddress(), CONNECT_TIMEOUT_MILLIS);
-    return open(true, _ -> {});
+    return open(lane, _ -> {});
   }
 
   Inbound openAsServer(Consumer<NodeId> successorListener) throws IOException {
-    return open(false, successorListener);
+    return open(null, successorListener);
   }
 
   /** Never blocks. Returns an action that withdraws {@code frame} if it is still queued. */
@@ -79,7 +80,10 @@ final class Connection {
     writer.discardQueuedFrames();
   }
 
-  private Inbound open(boolean isClient, Consumer<NodeId> successorListener) throws IOException {
+  /** {@code clientLane} is null on the server. */
+  private Inbound open(@Nullable Lane clientLane, Consumer<NodeId> successorListener)
+      throws IOException {
+    boolean isClient = clientLane != null;
     socket.setTcpNoDelay(true);
     socket.setKeepAlive(true);
     setReadTimeout(HANDSHAKE_TIMEOUT_MILLIS);
@@ -89,19 +93,24 @@ final class Connection {
     var output =
         new DataOutputStream(new BufferedOutputStream(stream.getOutputStream(), BUFFER_BYTE_COUNT));
     NodeId clientId = credentials.nodeId();
+    boolean isLive = clientLane == Lane.LIVE;
     if (isClient) {
       Handshake.authenticateAsClient(input, output, credentials);
+      output.writeBoolean(isLive);
+      output.flush();
     } else {
       clientId = Handshake.authenticateAsServer(input, output, credentials, successorListener);
+      isLive = input.readBoolean();
     }
     setReadTimeout(0);
     int sendBufferByteCount = socket.getSendBufferSize();
+    Thread.Builder builder = isLive ? Thread.ofPlatform().daemon() : Thread.ofVirtual();
     Thread writerThread =
-        Thread.ofVirtual()
+        builder
             .name("rpc-writer")
             .start(() -> writer.writeQueuedFrames(output, sendBufferByteCount));
     closeReason.thenRun(writerThread::interrupt);
-    return new Inbound(input, clientId);
+    return new Inbound(input, clientId, isLive);
   }
 
   private Socket applyTls(boolean isClient) throws IOException {

@@ -6,6 +6,12 @@ enum Lane {
   BULK(0),
 
   /**
+   * Has its own memory budget at the server, and writer threads that share no carrier with
+   * research.
+   */
+  LIVE(0),
+
+  /**
    * Many full TCP windows would queue in front of the host's other traffic. This one still allows
    * about 100 MB/s from each peer at a round trip of 1 ms.
    */
@@ -19,6 +25,9 @@ enum Lane {
   }
 
   static Lane selectLane(Request<?> request) {
+    if (request.isLive()) {
+      return LIVE;
+    }
     return request.isBackground() ? BACKGROUND : request.isBulk() ? BULK : CONTROL;
   }
 }

@@ -29,4 +29,12 @@ public interface Request<R> {
   default boolean isBackground() {
     return false;
   }
+
+  /**
+   * Returns whether a feed batch or a live window waits for it, so that it gets the live
+   * connection.
+   */
+  default boolean isLive() {
+    return false;
+  }
 }

@@ -17,7 +17,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A node's listener for internal requests. Large requests in progress take at most a third of the
- * heap; past that, the server stops reading and TCP pushes back on the senders.
+ * heap, and live ones the size of one frame besides; past that, the server stops reading and TCP
+ * pushes back on the senders.
  */
 public final class RpcServer implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(RpcServer.class);
@@ -33,6 +34,8 @@ public final class RpcServer implements AutoCloseable {
       new Semaphore(
           Math.clamp(Runtime.getRuntime().maxMemory() / 3, Frame.MAX_BYTE_COUNT, Integer.MAX_VALUE),
           true);
+
+  private final Semaphore liveMemoryBudget = new Semaphore(Frame.MAX_BYTE_COUNT, true);
 
   private RpcServer(ServerSocket listener, NodeCredentials credentials) {
     this.listener = listener;
@@ -98,6 +101,7 @@ public final class RpcServer implements AutoCloseable {
       connection.close("the server takes no more connections");
       return;
     }
-    new ServerConnection(connection, router, memoryBudget).startReader(successor::complete);
+    new ServerConnection(connection, router, memoryBudget, liveMemoryBudget)
+        .startReader(successor::complete);
   }
 }

@@ -15,10 +15,16 @@ final class ServerConnection {
 
   private final Connection connection;
   private final RequestRouter router;
-  private final Semaphore memoryBudget;
+  private final Semaphore liveMemoryBudget;
+  private Semaphore memoryBudget;
   private int reservedByteCount;
 
-  ServerConnection(Connection connection, RequestRouter router, Semaphore memoryBudget) {
+  ServerConnection(
+      Connection connection,
+      RequestRouter router,
+      Semaphore memoryBudget,
+      Semaphore liveMemoryBudget) {
+    this.liveMemoryBudget = liveMemoryBudget;
     this.connection = connection;
     this.router = router;
     this.memoryBudget = memoryBudget;
@@ -31,6 +37,9 @@ final class ServerConnection {
   private ReaderLoop.FrameSource openConnection(Consumer<NodeId> successorListener)
       throws IOException {
     Connection.Inbound inbound = connection.openAsServer(successorListener);
+    if (inbound.isLive()) {
+      memoryBudget = liveMemoryBudget;
+    }
     var caller = new Caller(inbound.clientId(), connection.getCloseReason());
     return () -> serveRequest(connection.readFrame(inbound.input(), this::reserveMemory), caller);
   }

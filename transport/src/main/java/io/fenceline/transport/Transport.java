@@ -7,8 +7,8 @@ import java.util.concurrent.CompletableFuture;
 /**
  * Sends requests to other nodes. Thread-safe.
  *
- * <p>Requests that one thread sends to one address arrive in order, bulk requests aside. A request
- * is sent at most once. It fails with the server's {@link FencelineException}, with {@code
+ * <p>Requests that one thread sends to one address arrive in order, bulk and live requests aside. A
+ * request is sent at most once. It fails with the server's {@link FencelineException}, with {@code
  * UNAVAILABLE} if it was never sent, or with {@code TIMEOUT} if its outcome is unknown.
  */
 public interface Transport {

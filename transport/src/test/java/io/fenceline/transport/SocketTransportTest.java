@@ -53,6 +53,13 @@ class SocketTransportTest {
     }
   }
 
+  record LiveEcho(Payload payload) implements Request<List<Payload>> {
+    @Override
+    public boolean isLive() {
+      return true;
+    }
+  }
+
   record Append(int value) implements Request<Integer> {}
 
   record Hang(Duration timeout) implements Request<Ack> {
@@ -145,6 +152,17 @@ class SocketTransportTest {
     arrivalSignal.join();
 
     assertThat(transport.call(address, new BulkEcho(Payload.of(new byte[1])))).hasSize(1);
+  }
+
+  @Test
+  void liveRequestWaitsBehindNoOtherRequest() {
+    Address address = startServerThatBlocksAtEcho(PLAIN);
+    server.getRouter().register(LiveEcho.class, request -> List.of(request.payload()));
+    Transport transport = connect(PLAIN, address);
+    transport.send(address, new Echo(List.of()));
+    transport.send(address, new BulkEcho(Payload.of(new byte[1 << 20])));
+
+    assertThat(transport.call(address, new LiveEcho(Payload.of(new byte[2 << 20])))).hasSize(1);
   }
 
   @Test

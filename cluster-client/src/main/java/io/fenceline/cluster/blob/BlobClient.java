@@ -103,8 +103,19 @@ public final class BlobClient {
 
   /** Returns what {@link #read} does for each blob, with one request for many small ones. */
   public List<byte[]> readAll(List<BlobRef> blobRefs) {
+    return readAll(blobRefs, false);
+  }
+
+  /**
+   * As {@link #readAll(List)}, for new feed batches or live windows, which wait for no other read.
+   */
+  public List<byte[]> readLiveBlobs(List<BlobRef> blobRefs) {
+    return readAll(blobRefs, true);
+  }
+
+  private List<byte[]> readAll(List<BlobRef> blobRefs, boolean isLive) {
     Map<BlobRef, byte[]> contents =
-        callStores(stores -> createReader(stores).readBatches(blobRefs));
+        callStores(stores -> createReader(stores).readBatches(blobRefs, isLive));
     return blobRefs.stream().map(blobRef -> contents.computeIfAbsent(blobRef, this::read)).toList();
   }
 

@@ -71,7 +71,7 @@ record BlobReader(Transport transport, GroupClient groupClient, List<NodeStatus>
   }
 
   /** Asks only the responsive stores that signed receipts, and returns the intact copies. */
-  Map<BlobRef, byte[]> readBatches(List<BlobRef> blobs) {
+  Map<BlobRef, byte[]> readBatches(List<BlobRef> blobs, boolean isLive) {
     Map<BlobRef, byte[]> contents = new HashMap<>();
     List<BlobRef> missing = new ArrayList<>(blobs);
     List<NodeStatus> shuffled = new ArrayList<>(stores);
@@ -80,14 +80,15 @@ record BlobReader(Transport transport, GroupClient groupClient, List<NodeStatus>
       NodeInfo store = status.node();
       List<BlobRef> held = missing.stream().filter(blob -> isHolder(store, blob)).toList();
       for (List<BlobRef> batch : BlobBatches.splitBlobs(held, BlobRef::byteCount)) {
-        readBatch(store, batch, contents);
+        readBatch(store, batch, isLive, contents);
       }
       missing.removeIf(contents::containsKey);
     }
     return contents;
   }
 
-  private void readBatch(NodeInfo store, List<BlobRef> batch, Map<BlobRef, byte[]> contents) {
+  private void readBatch(
+      NodeInfo store, List<BlobRef> batch, boolean isLive, Map<BlobRef, byte[]> contents) {
     Map<Integer, ByteRange> slices = new HashMap<>();
     for (int index = 0; index < batch.size(); index++) {
       BlobRef blob = batch.get(index);
@@ -99,7 +100,8 @@ record BlobReader(Transport transport, GroupClient groupClient, List<NodeStatus>
         new ReadBlobs(
             batch.stream().map(BlobRef::blobId).toList(),
             slices,
-            batch.stream().mapToInt(BlobRef::byteCount).sum());
+            batch.stream().mapToInt(BlobRef::byteCount).sum(),
+            isLive);
     try (var call = createCall(request, List.of(store))) {
       call.startAttempt(call::isResponsive);
       while (!call.listHealthyPendingStores().isEmpty()) {

@@ -74,7 +74,8 @@ final class ResultFetcher {
             .filter(blob -> recentBlobs.getIfPresent(blob) == null)
             .toList();
     for (List<BlobRef> batch : BlobBatches.splitBlobs(missing, BlobRef::byteCount)) {
-      Iterator<ResultBlob> blobs = readBlobs(batch).iterator();
+      Iterator<ResultBlob> blobs =
+          storage.readLiveBlobs(batch).stream().map(ResultBlob::open).iterator();
       batch.forEach(
           blob -> recentBlobs.put(blob, CompletableFuture.completedFuture(List.of(blobs.next()))));
     }

@@ -16,6 +16,11 @@ interface ResultStorage {
 
   List<byte[]> readBlobs(List<BlobRef> blobs);
 
+  /** Reads windows that live subscribers wait for. */
+  default List<byte[]> readLiveBlobs(List<BlobRef> blobs) {
+    return readBlobs(blobs);
+  }
+
   byte[] readRanges(BlobRef blob, List<ByteRange> ranges, Predicate<byte[]> verifier);
 
   /** The storage of a running cluster. */
@@ -30,6 +35,11 @@ interface ResultStorage {
       return blobs.size() == 1
           ? List.of(cluster.blobs().read(blobs.getFirst()))
           : cluster.blobs().readAll(blobs);
+    }
+
+    @Override
+    public List<byte[]> readLiveBlobs(List<BlobRef> blobs) {
+      return cluster.blobs().readLiveBlobs(blobs);
     }
 
     @Override

@@ -19,6 +19,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,6 +37,12 @@ final class StreamPoller {
 
   /** {@code page} becomes empty if the subscriber should ask the gate itself. */
   private record Waiter(ReadRun read, CompletableFuture<Optional<RunPage>> page) {}
+
+  /**
+   * Virtual threads are not preempted, so a window could wait for those of downloads and sweeps.
+   */
+  private final Executor threads =
+      Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("stream-poll").factory());
 
   private final GateClient gate;
   private final ResultFetcher fetcher;
@@ -53,7 +61,7 @@ final class StreamPoller {
     List<Waiter> batch =
         batcher.joinBatch(read.groupId(), waiter, waiters -> waiters.size() >= MAX_READ_COUNT);
     if (!batch.isEmpty()) {
-      Thread.startVirtualThread(() -> pollRuns(batch, read.waitMillis()));
+      threads.execute(() -> pollRuns(batch, read.waitMillis()));
     }
     return Futures.await(waiter.page());
   }
@@ -84,7 +92,7 @@ final class StreamPoller {
         }
         Map<Waiter, RunPage> answers = new LinkedHashMap<>();
         pages.forEach(ready -> answers.put(waiters.get(ready.index()), ready.page()));
-        Thread.startVirtualThread(() -> deliverPages(answers));
+        threads.execute(() -> deliverPages(answers));
         waiters.removeIf(answers::containsKey);
       }
     } catch (FencelineException e) {

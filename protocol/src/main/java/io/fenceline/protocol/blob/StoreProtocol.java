@@ -45,6 +45,12 @@ public final class StoreProtocol {
   public record StageBlobs(
       List<BlobId> blobIds, List<Payload> contents, SpacePriority priority, Urgency urgency)
       implements Transfer<StagingReply> {
+    /** The large parts of a stream that catches up would delay the other streams. */
+    @Override
+    public boolean isLive() {
+      return urgency == Urgency.LIVE && (priority == SpacePriority.FEED || !isBulk());
+    }
+
     @Override
     public boolean isBackground() {
       return isBulk() && urgency.compareTo(Urgency.LONG) >= 0;
@@ -88,7 +94,8 @@ public final class StoreProtocol {
    *
    * @param slices by index in {@code blobIds}, the range of each blob that is not read whole
    */
-  public record ReadBlobs(List<BlobId> blobIds, Map<Integer, ByteRange> slices, int byteCount)
+  public record ReadBlobs(
+      List<BlobId> blobIds, Map<Integer, ByteRange> slices, int byteCount, boolean isLive)
       implements Transfer<List<Payload>> {}
 
   /**

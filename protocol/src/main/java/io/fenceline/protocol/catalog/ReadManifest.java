@@ -25,4 +25,9 @@ public record ReadManifest(
   public Duration getTimeout() {
     return CatalogRequest.super.getTimeout().plusMillis(waitMillis);
   }
+
+  @Override
+  public boolean isLive() {
+    return wakesOnAppend;
+  }
 }

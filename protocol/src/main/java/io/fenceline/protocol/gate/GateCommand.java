@@ -110,6 +110,11 @@ public sealed interface GateCommand {
       return List.of(blob);
     }
 
+    @Override
+    public boolean isLive() {
+      return true;
+    }
+
     /** Returns the reference to each slice, in order. */
     public List<BlobRef> listSliceRefs() {
       List<NodeId> storeIds = blob.toBlobRef().storeIds();

@@ -80,7 +80,7 @@ record ChainTail(
       }
     }
     List<Segment> prefix = new ArrayList<>();
-    for (byte[] content : blobs.readAll(blobRefs)) {
+    for (byte[] content : blobs.readLiveBlobs(blobRefs)) {
       prefix.add(Segment.open(content, segments.get(prefix.size()).statistics()));
     }
     return prefix;

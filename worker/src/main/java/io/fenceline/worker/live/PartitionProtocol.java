@@ -55,7 +55,12 @@ final class PartitionProtocol {
       int keyCount) {}
 
   /** Waits briefly for the steps with an as-of time after {@code afterTime}. */
-  record PollSteps(Interest interest, long afterTime) implements Request<Reply> {}
+  record PollSteps(Interest interest, long afterTime) implements Request<Reply> {
+    @Override
+    public boolean isLive() {
+      return true;
+    }
+  }
 
   /**
    * The steps [firstStep, lastStep], as a stream reads them for the window that ends with {@code

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
 
 /** Hosts the partitions that other workers, or this one, ask this worker for. Thread-safe. */
 final class PartitionService implements AutoCloseable {
@@ -22,7 +23,11 @@ final class PartitionService implements AutoCloseable {
   PartitionService(RequestRouter router, HostServices services, PlanCache plans) {
     this.services = services;
     this.plans = plans;
-    router.register(PollSteps.class, this::pollSteps);
+    // Virtual threads are not preempted, so a poll could wait for those of research.
+    router.register(
+        PollSteps.class,
+        Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("live-serve").factory()),
+        this::pollSteps);
     router.register(FetchSteps.class, this::fetchSteps);
     router.register(
         GetKeyTails.class, request -> services.recordings().getTails(request.datasetId()));
