@@ -117,7 +117,7 @@ final class WindowReader {
     try (var queue = new FetchQueue(flowId, selection, consumer)) {
       while (pages.hasNext()) {
         for (List<Publication> batch :
-            BlobBatches.splitBlobs(pages.next(), publication -> publication.blob().byteCount())) {
+            BlobBatches.splitBlobs(pages.next(), WindowReader::weighBlob)) {
           queue.addFetch(batch);
         }
       }
@@ -214,6 +214,16 @@ final class WindowReader {
         consumer.acceptWindow(blob, window);
       }
     }
+  }
+
+  /**
+   * A blob with an index is fetched alone, so that several are transferred and hashed at once, and
+   * the consumer starts after the first.
+   */
+  private static int weighBlob(Publication publication) {
+    return publication.index() != null && publication.windows().getWindowCount() > 1
+        ? Integer.MAX_VALUE
+        : publication.blob().byteCount();
   }
 
   private static int countBytes(List<Publication> publications) {

@@ -1,5 +1,6 @@
 package io.fenceline.protocol.blob;
 
+import io.fenceline.core.GroupId;
 import io.fenceline.core.BlobId;
 import io.fenceline.core.ByteRange;
 import io.fenceline.core.NodeId;
@@ -78,6 +79,13 @@ public final class StoreProtocol {
    * BLOB_NOT_FOUND}. Bytes past the end of the store's copy are zeros.
    */
   public record ReadBlob(BlobId blobId, List<ByteRange> ranges) implements Transfer<Payload> {
+    /** A download reads several results at once, which must not delay a feed's receipts. */
+    @Override
+    public boolean isBulk() {
+      return Transfer.super.isBulk()
+          || (byteCount() >= MIN_BULK_BYTE_COUNT / 4 && !blobId.groupId().equals(GroupId.CATALOG));
+    }
+
     /** Asks for a whole blob. */
     public ReadBlob(BlobId blobId, int byteCount) {
       this(blobId, List.of(new ByteRange(0, byteCount)));
