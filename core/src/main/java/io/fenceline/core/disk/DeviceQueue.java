@@ -27,8 +27,8 @@ final class DeviceQueue {
     static Limit of(Urgency urgency) {
       return switch (urgency) {
         case LIVE -> new Limit(Integer.MAX_VALUE, 0);
-        case SHORT -> new Limit(12, 5 * Times.MILLISECOND);
-        case LONG -> new Limit(4, 20 * Times.MILLISECOND);
+        case SHORT -> new Limit(8, 5 * Times.MILLISECOND);
+        case LONG -> new Limit(3, 20 * Times.MILLISECOND);
         case BACKGROUND -> new Limit(2, 40 * Times.MILLISECOND);
       };
     }

@@ -115,14 +115,15 @@ public final class PacedDisk {
     return Math.ceilDiv(offset, BLOCK_BYTE_COUNT) * BLOCK_BYTE_COUNT;
   }
 
-  /** Returns an empty, aligned native buffer for one piece. */
+  /** Returns an empty buffer for one piece. In small pages, a piece would take two requests. */
   ByteBuffer takeBuffer() {
     ByteBuffer buffer = freeBuffers.pollFirst();
-    return buffer != null
-        ? buffer.clear()
-        : ByteBuffer.allocateDirect(PIECE_BYTE_COUNT + BLOCK_BYTE_COUNT)
-            .alignedSlice(BLOCK_BYTE_COUNT)
-            .slice(0, PIECE_BYTE_COUNT);
+    if (buffer != null) {
+      return buffer.clear();
+    }
+    ByteBuffer page = LinuxCalls.allocateHugePage().asByteBuffer();
+    releaseBuffer(page.slice(PIECE_BYTE_COUNT, PIECE_BYTE_COUNT));
+    return page.slice(0, PIECE_BYTE_COUNT);
   }
 
   void releaseBuffer(ByteBuffer buffer) {

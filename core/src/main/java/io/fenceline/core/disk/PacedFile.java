@@ -13,16 +13,12 @@ import org.jspecify.annotations.Nullable;
  * the kernel may have dropped the unsynced bytes. Not thread-safe.
  */
 public final class PacedFile implements Closeable {
-  /** Direct writes still gather in the device's cache, which any fsync must then flush. */
-  private static final int MAX_UNSYNCED_DIRECT_BYTE_COUNT = 8 << 20;
-
   private final PacedDisk disk;
   private final FileChannel channel;
   private final boolean isDirect;
   private final Urgency urgency;
   private @Nullable ByteBuffer piece;
   private long writtenByteCount;
-  private long syncedByteCount;
 
   PacedFile(PacedDisk disk, FileChannel channel, boolean isDirect, Urgency urgency) {
     this.disk = disk;
@@ -37,11 +33,8 @@ public final class PacedFile implements Closeable {
       if (piece == null) {
         piece = disk.takeBuffer();
       } else if (!piece.hasRemaining()) {
-        long unsyncedByteCount = getByteCount() - syncedByteCount;
-        writePiece(
-            piece,
-            urgency != Urgency.LIVE
-                && (!isDirect || unsyncedByteCount >= MAX_UNSYNCED_DIRECT_BYTE_COUNT));
+        // Even direct writes gather in the device's cache, which the next fsync must flush.
+        writePiece(piece, urgency.compareTo(Urgency.LONG) >= 0);
       }
       length = Math.min(piece.remaining(), bytes.byteSize() - offset);
       MemorySegment.copy(bytes, offset, MemorySegment.ofBuffer(piece), 0, length);
@@ -79,7 +72,6 @@ public final class PacedFile implements Closeable {
       }
       if (mustSync) {
         channel.force(false);
-        syncedByteCount = writtenByteCount;
       }
     }
     buffer.clear();

@@ -1,8 +1,8 @@
 package io.fenceline.protocol.blob;
 
-import io.fenceline.core.GroupId;
 import io.fenceline.core.BlobId;
 import io.fenceline.core.ByteRange;
+import io.fenceline.core.GroupId;
 import io.fenceline.core.NodeId;
 import io.fenceline.core.Urgency;
 import io.fenceline.protocol.cluster.NodeInfo;

@@ -9,6 +9,7 @@ import io.fenceline.core.FencelineException;
 import io.fenceline.core.TimeSource;
 import io.fenceline.core.Times;
 import io.fenceline.core.Urgency;
+import io.fenceline.core.disk.LinuxCalls;
 import io.fenceline.core.disk.PacedDisk;
 import io.fenceline.core.disk.PacedDisk.Caching;
 import io.fenceline.protocol.blob.StoreProtocol.DiskStall;
@@ -87,7 +88,7 @@ public final class BlobDisk implements Closeable {
     this.capacityByteCount = capacityByteCount;
     this.bulkExecutor = bulkExecutor;
     fileStore = Files.getFileStore(disk.getDirectory());
-    boolean canPunchHoles = FileHoles.isSupported(disk.getDirectory());
+    boolean canPunchHoles = LinuxCalls.canPunchHoles(disk.getDirectory());
     index = new BlobIndex(timeSource, canPunchHoles);
     stallTimer = new StallTimer(timeSource);
     directory = new PackDirectory(disk, index, stallTimer, new PackDeleter());

@@ -1,5 +1,6 @@
 package io.fenceline.store.disk;
 
+import io.fenceline.core.disk.LinuxCalls;
 import io.fenceline.core.disk.PacedDisk;
 import java.io.Closeable;
 import java.io.IOException;
@@ -70,7 +71,7 @@ final class PackDeleter {
           offset += PIECE_BYTE_COUNT) {
         long byteCount = Math.min(PIECE_BYTE_COUNT, end - offset);
         byteLimiter.acquirePermits(byteCount);
-        FileHoles.punchHole(pack.path(), offset, byteCount);
+        LinuxCalls.punchHole(pack.path(), offset, byteCount);
       }
     }
     return true;

@@ -1,30 +1,38 @@
-package io.fenceline.store.disk;
+package io.fenceline.core.disk;
 
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
-import io.fenceline.core.disk.PacedDisk;
 import java.io.Closeable;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
+import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.nio.file.Files;
 import java.nio.file.Path;
 
-/** Frees blocks inside a file with Linux's fallocate(2), which Java lacks. Thread-safe. */
-final class FileHoles {
+/** The system calls for disks that Java lacks. Other operating systems do without. Thread-safe. */
+public final class LinuxCalls {
+  static final int HUGE_PAGE_BYTE_COUNT = 2 << 20;
+
+  private static final boolean IS_LINUX = System.getProperty("os.name").equals("Linux");
   private static final int O_WRONLY = 1;
+  private static final int MADV_DONTNEED = 4;
+  private static final int MADV_HUGEPAGE = 14;
 
   /** {@code FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE}. */
   private static final int PUNCH_MODE = 3;
 
-  private FileHoles() {}
+  private LinuxCalls() {}
 
-  /** Returns whether the file system of {@code directory} can punch holes. */
-  static boolean isSupported(Path directory) {
+  /** Returns whether the file system of {@code directory} supports {@link #punchHole}. */
+  public static boolean canPunchHoles(Path directory) {
+    if (!IS_LINUX) {
+      return false;
+    }
     Path probe = directory.resolve(".probe");
     try (Closeable _ = () -> Files.deleteIfExists(probe)) {
       punchHole(Files.write(probe, new byte[0]), 0, PacedDisk.BLOCK_BYTE_COUNT);
@@ -34,8 +42,8 @@ final class FileHoles {
     }
   }
 
-  /** Frees a range, which then reads as zeros. */
-  static void punchHole(Path path, long offset, long byteCount) throws IOException {
+  /** Frees a range of a file, which then reads as zeros. */
+  public static void punchHole(Path path, long offset, long byteCount) throws IOException {
     int status;
     try (Arena arena = Arena.ofConfined()) {
       int file = (int) Functions.OPEN.invokeExact(arena.allocateFrom(path.toString()), O_WRONLY);
@@ -50,7 +58,21 @@ final class FileHoles {
     }
   }
 
-  /** Its initialization fails on other operating systems. */
+  /** Returns aligned memory, which is physically contiguous if the kernel grants a huge page. */
+  static MemorySegment allocateHugePage() {
+    MemorySegment page = Arena.ofAuto().allocate(HUGE_PAGE_BYTE_COUNT, HUGE_PAGE_BYTE_COUNT);
+    try {
+      if (IS_LINUX
+          && (int) Functions.MADVISE.invokeExact(page, page.byteSize(), MADV_HUGEPAGE) == 0) {
+        // The arena's zeroing has mapped small pages.
+        int _ = (int) Functions.MADVISE.invokeExact(page, page.byteSize(), MADV_DONTNEED);
+      }
+      return page;
+    } catch (Throwable e) {
+      throw new IllegalStateException("Cannot call madvise", e);
+    }
+  }
+
   private static final class Functions {
     static final MethodHandle OPEN =
         findFunction(
@@ -62,6 +84,8 @@ final class FileHoles {
             "fallocate", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG));
     static final MethodHandle CLOSE =
         findFunction("close", FunctionDescriptor.of(JAVA_INT, JAVA_INT));
+    static final MethodHandle MADVISE =
+        findFunction("madvise", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_LONG, JAVA_INT));
 
     @SuppressWarnings("restricted")
     private static MethodHandle findFunction(
