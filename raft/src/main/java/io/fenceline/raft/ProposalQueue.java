@@ -34,7 +34,7 @@ final class ProposalQueue {
   private final Consumer<Task> appender;
   private final Queue<Command> waitingCommands = new ArrayDeque<>();
   private int replicatingEntryCount;
-  private int openBatchCount;
+  
 
   /** {@code appender} must not block, and must commit or fail each task's {@link Proposal}. */
   ProposalQueue(GroupId groupId, Consumer<Task> appender) {
@@ -61,27 +61,8 @@ final class ProposalQueue {
     }
     var command = new Command(bytes, term, new CompletableFuture<>());
     waitingCommands.add(command);
-    if (openBatchCount == 0) {
-      appendEntries();
-    }
+    appendEntries();
     return command.reply();
-  }
-
-  /**
-   * Lets the commands that {@code adder} adds share an entry, by appending them after it returns.
-   */
-  <R> R addTogether(Supplier<R> adder) {
-    synchronized (this) {
-      openBatchCount++;
-    }
-    try {
-      return adder.get();
-    } finally {
-      synchronized (this) {
-        openBatchCount--;
-        appendEntries();
-      }
-    }
   }
 
   private synchronized void finishReplication() {

@@ -65,11 +65,6 @@ public final class RaftGroup<C, M extends StateMachine<C>> implements Replicated
         : CompletableFuture.failedFuture(createNotLeaderError());
   }
 
-  @Override
-  public List<CompletableFuture<Object>> proposeAll(List<C> commands) {
-    return proposals.addTogether(() -> ReplicatedGroup.super.proposeAll(commands));
-  }
-
   /**
    * Needs no commit index: only leaders reply, each after applying, and this one applied the
    * entries of earlier terms before it started leading.

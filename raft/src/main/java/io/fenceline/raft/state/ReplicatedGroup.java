@@ -26,11 +26,6 @@ public interface ReplicatedGroup<C, M extends StateMachine<C>> {
    */
   CompletableFuture<Object> propose(C command);
 
-  /** Proposes each of {@code commands}, in as few log entries as possible. */
-  default List<CompletableFuture<Object>> proposeAll(List<C> commands) {
-    return commands.stream().map(this::propose).toList();
-  }
-
   /** Runs a linearizable read on the leader, or fails with {@code NOT_LEADER}. */
   <R> CompletableFuture<R> read(Query<M, R> query);
 
