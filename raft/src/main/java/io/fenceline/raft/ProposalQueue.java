@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 
 /**
  * Packs one group's commands into log entries, in order. A command gets its own entry at once while
@@ -34,7 +33,6 @@ final class ProposalQueue {
   private final Consumer<Task> appender;
   private final Queue<Command> waitingCommands = new ArrayDeque<>();
   private int replicatingEntryCount;
-  
 
   /** {@code appender} must not block, and must commit or fail each task's {@link Proposal}. */
   ProposalQueue(GroupId groupId, Consumer<Task> appender) {

@@ -54,6 +54,11 @@ public final class FeedSendCommand extends ClientCommand {
   private Path file;
 
   @Option(
+      names = "--disable-pacing",
+      description = "Send a batch every 20 ms, even if no running stream needs that.")
+  private boolean disablesPacing;
+
+  @Option(
       names = "--rate",
       paramLabel = "N",
       description = "Rows a second. Default: as fast as the cluster takes them.")
@@ -160,7 +165,9 @@ public final class FeedSendCommand extends ClientCommand {
         }
         producer =
             client.openProducer(
-                dataset, producerId, new ProducerOptions(repeats.getValue(), privacy.isSet()));
+                dataset,
+                producerId,
+                new ProducerOptions(repeats.getValue(), privacy.isSet(), disablesPacing));
       }
       producer.appendBatch(batch);
     }

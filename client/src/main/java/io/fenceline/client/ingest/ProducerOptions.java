@@ -8,7 +8,16 @@ import org.jspecify.annotations.Nullable;
  *
  * @param repeats for the rows with {@code RecordBatch.NO_RECORD_ID}; null for the dataset's
  * @param isPrivate whether it makes the dataset private
+ * @param disablesPacing whether it sends a batch every 20 ms even if no stream needs that. Known
+ *     times are then about 40 ms earlier, and the cluster needs about half a core more at 150,000
+ *     rows a second (journal/feed-path.md). Set it for bars under 100 ms whose stream does not run
+ *     yet
  */
-public record ProducerOptions(@Nullable Repeats repeats, boolean isPrivate) {
+public record ProducerOptions(
+    @Nullable Repeats repeats, boolean isPrivate, boolean disablesPacing) {
   public static final ProducerOptions DEFAULT = new ProducerOptions(null, false);
+
+  public ProducerOptions(@Nullable Repeats repeats, boolean isPrivate) {
+    this(repeats, isPrivate, false);
+  }
 }

@@ -96,7 +96,7 @@ final class ProducerSession {
 
   /** Returns the dataset's last known batch interval, and refreshes it in the background. */
   long getBatchIntervalNanos() {
-    if (intervalQuery.isDone()) {
+    if (!options.disablesPacing() && intervalQuery.isDone()) {
       intervalQuery =
           CompletableFuture.runAsync(this::queryBatchInterval, Thread::startVirtualThread);
     }

@@ -1,7 +1,6 @@
 package io.fenceline.raft.state;
 
 import io.fenceline.core.GroupId;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**

@@ -12,6 +12,7 @@ import io.fenceline.client.ingest.FeedProducer;
 import io.fenceline.client.ingest.ImportApi.Repeats;
 import io.fenceline.client.ingest.ProducerOptions;
 import io.fenceline.client.ingest.ReadOptions;
+import io.fenceline.cluster.catalog.CatalogClient;
 import io.fenceline.core.Codec;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
@@ -45,6 +46,7 @@ import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntFunction;
+import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.zip.GZIPOutputStream;
@@ -121,6 +123,28 @@ class FeedIT {
     assertThat(Recordings.exportColumn(cluster, "pipelined", "price"))
         .map(Double::valueOf)
         .containsExactly(0.0, 1.0, 2.0);
+  }
+
+  @Test
+  void advisesFrequentBatchesOnlyWhileAnUnalignedTimeIsAwaited() {
+    try (FeedProducer producer = cluster.getClient().openProducer("paced", "p")) {
+      producer.appendBatch(createRow(1));
+    }
+    ContentHash datasetId = cluster.getClient().getDataset("paced").datasetId();
+    LongFunction<Integer> awaitTime =
+        time -> {
+          var _ =
+              new CatalogClient(cluster.getContext())
+                  .tailManifest(datasetId, 0, time, true, Duration.ofMillis(1));
+          return cluster
+              .getClient()
+              .getConnection()
+              .call(FeedApi.GET_SCHEMA, new FeedApi.SchemaRequest("paced"))
+              .batchIntervalMillis();
+        };
+
+    assertThat(awaitTime.apply(1_300_000_000)).isEqualTo(100);
+    assertThat(awaitTime.apply(1_350_000_000)).isZero();
   }
 
   @Test
