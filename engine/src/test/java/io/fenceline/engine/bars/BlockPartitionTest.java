@@ -3,6 +3,10 @@ package io.fenceline.engine.bars;
 import static io.fenceline.core.Times.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Map;
+import java.util.HashMap;
+import java.util.stream.Collectors;
+import io.fenceline.engine.bars.block.BlockBarSource;
 import io.fenceline.core.record.RecordBatchBuilder;
 import io.fenceline.core.segment.SegmentWriter;
 import io.fenceline.engine.bars.block.BarBlock;
@@ -54,5 +58,26 @@ class BlockPartitionTest {
           .as("bucket %d", index)
           .isEqualTo(-1);
     }
+    assertPartitionsJoinToRows(plan, segments, blocks);
+  }
+
+  /** {@code blocks} has the block of all keys, and then that of each bucket. */
+  private static void assertPartitionsJoinToRows(Plan plan, TestSegments segments, List<BarBlock> blocks) {
+    var groups = BarBlockPlanner.planGroups(plan, segments.getManifests(), 9, 40);
+    List<BlockBarSource> sources =
+        blocks.stream().map(block -> new BlockBarSource(plan, groups, List.of(List.of(block)))).toList();
+    for (int bar = 1; bar <= BAR_COUNT; bar++) {
+      Map<String, Double> expected = new HashMap<>();
+      for (BlockBarSource source : sources.subList(1, sources.size())) {
+        expected.putAll(readCells(source, bar));
+      }
+      assertThat(readCells(sources.getFirst(), bar)).isEqualTo(expected);
+    }
+  }
+
+  private static Map<String, Double> readCells(BlockBarSource source, long bar) {
+    double[] row = new double[source.getKeyCount()];
+    source.readBar(0, bar, row);
+    return IntStream.range(0, row.length).boxed().collect(Collectors.toMap(source::getKey, slot -> row[slot]));
   }
 }

@@ -5,6 +5,12 @@ package io.fenceline.flow.kernel;
  * member count, and that integer is its code. Not thread-safe.
  */
 public final class RankCodes {
+  /**
+   * A sum with it has the nearest integer in its low 32 bits, which are 0 in a null. A cast of a
+   * null to an integer is much slower.
+   */
+  private static final double ROUNDING_ADDEND = 0x1.8p52;
+
   // Null is 0. The high bits are empty if no code has any.
   private char[] lowBits = {};
   private char[] highBits = {};
@@ -22,7 +28,7 @@ public final class RankCodes {
     char[] bits = oldBits.length == length ? oldBits : new char[length];
     double factor = divisor;
     for (int slot = 0; slot < length; slot++) {
-      bits[slot] = (char) ((int) (ranks[slot] * factor + 0.5) >>> shift);
+      bits[slot] = (char) ((int) Double.doubleToRawLongBits(ranks[slot] * factor + ROUNDING_ADDEND) >>> shift);
     }
     return bits;
   }

@@ -2,6 +2,7 @@ package io.fenceline.engine.bars.block;
 
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 
+import io.fenceline.flow.kernel.Rows;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.segment.BinarySearch;
 import io.fenceline.core.segment.StringTable;
@@ -126,8 +127,6 @@ final class BlockPartition {
         rows.readDoubles(
             start + map.keys[first], row, map.slots[first], map.runStarts[run + 1] - first);
       }
-    } else if (map.keys.length == keyCount) {
-      rows.scatterDoubles(start, row, map.slots);
     } else {
       rows.gatherDoubles(start, map.keys, row, map.slots);
     }
@@ -136,6 +135,27 @@ final class BlockPartition {
         index++) {
       row[map.slots[index]] = codes.translate(row[map.slots[index]]);
     }
+  }
+
+  /**
+   * Writes each key's stored cell or null to {@code target} from {@code offset} on, and returns the
+   * number of keys.
+   */
+  int copyRow(long bar, double[] target, int offset) {
+    int start = rowStarts.getInt((int) (bar - firstBar));
+    if (isDense(bar)) {
+      rows.readDoubles(start, target, offset, keyCount);
+      return keyCount;
+    }
+    Rows.fillValues(target, offset, offset + keyCount, Double.NaN);
+    int wordCount = getRowLength(bar) == 0 ? 0 : Math.ceilDiv(keyCount, Long.SIZE);
+    for (int wordIndex = 0, valueIndex = start + wordCount; wordIndex < wordCount; wordIndex++) {
+      for (long word = rows.getLong(start + wordIndex); word != 0; word &= word - 1) {
+        int key = wordIndex * Long.SIZE + Long.numberOfTrailingZeros(word);
+        target[offset + key] = rows.getDouble(valueIndex++);
+      }
+    }
+    return keyCount;
   }
 
   /** Returns one of the steps that have revisions, or {@link Long#MAX_VALUE} after the last. */
@@ -166,7 +186,8 @@ final class BlockPartition {
     }
   }
 
-  private int getRowLength(long bar) {
+  /** Returns the words of a row, which are about as many as its cells. */
+  int getRowLength(long bar) {
     int index = (int) (bar - firstBar);
     return rowStarts.getInt(index + 1) - rowStarts.getInt(index);
   }

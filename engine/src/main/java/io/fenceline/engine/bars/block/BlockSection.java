@@ -66,13 +66,6 @@ final class BlockSection {
     }
   }
 
-  /** Copies the element {@code index + i} to {@code target[targetIndexes[i]]}. */
-  void scatterDoubles(int index, double[] target, int[] targetIndexes) {
-    for (int each = 0; each < targetIndexes.length; each++) {
-      target[targetIndexes[each]] = getDouble(index + each);
-    }
-  }
-
   void readDoubles(int index, double[] target, int targetIndex, int count) {
     MemorySegment.copy(
         memory, JAVA_DOUBLE_UNALIGNED, (long) Double.BYTES * index, target, targetIndex, count);

@@ -68,6 +68,13 @@ final class BlockSeries {
       mappedKeyCount = Stream.of(partitions).mapToInt(each -> each.map.slots.length).sum();
     }
 
+    /** Tells whether it has several partitions, most keys have slots, and {@code bar} has many cells. */
+    boolean benefitsFromJoin(long bar) {
+      return partitions.length > 1
+          && 2 * mappedKeyCount > partitions.length * partitions[0].map.slotsByKey.length
+          && 4L * partitions.length * block.getRowLength(bar) > mappedKeyCount;
+    }
+
     boolean isDense(long bar) {
       for (MappedPartition partition : partitions) {
         if (!partition.block.isDense(bar)) {
@@ -107,6 +114,9 @@ final class BlockSeries {
   private double[] currentRow = {};
 
   private long currentBar = Long.MIN_VALUE;
+
+  private @Nullable PartitionJoiner joiner;
+  private @Nullable MappedBlock joinedBlock;
 
   BlockSeries(int slotCount) {
     this.slotCount = slotCount;
@@ -151,6 +161,10 @@ final class BlockSeries {
       System.arraycopy(currentRow, 0, row, 0, slotCount);
       return;
     }
+    if (mapped != null && mapped.benefitsFromJoin(bar)) {
+      joinPartitions(mapped).readBar(bar, row);
+      return;
+    }
     if (mapped == null || mapped.mappedKeyCount < slotCount || !mapped.isDense(bar)) {
       Rows.fillValues(row, 0, slotCount, Double.NaN);
     }
@@ -175,6 +189,19 @@ final class BlockSeries {
         index++) {
       blocks.get(index).readRevisions(firstStep, lastStep, minBar, sink);
     }
+  }
+
+  private PartitionJoiner joinPartitions(MappedBlock mapped) {
+    if (joiner == null) {
+      joiner = new PartitionJoiner(slotCount);
+    }
+    if (!mapped.equals(joinedBlock)) {
+      joinedBlock = mapped;
+      joiner.setBlock(
+          Stream.of(mapped.partitions).map(each -> each.block).toList(),
+          Stream.of(mapped.partitions).map(each -> each.map).toList());
+    }
+    return joiner;
   }
 
   private void moveCurrentRow(MappedBlock mapped, long bar) {
