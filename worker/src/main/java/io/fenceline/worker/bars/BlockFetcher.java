@@ -45,6 +45,7 @@ final class BlockFetcher implements BlockProvider, AutoCloseable {
   private final Consumer<CompletableFuture<?>> waiter;
   private final LongConsumer progressReporter;
   private final BlockMemory.Pins pins;
+  private Runnable waitListener = () -> {};
 
   /** The blocks of a group, and the bytes of read-ahead that they are expected to take. */
   private record PendingGroup(List<CompletableFuture<Entry>> entries, long assumedByteCount) {
@@ -76,6 +77,11 @@ final class BlockFetcher implements BlockProvider, AutoCloseable {
     pins = service.openPins();
   }
 
+  /** Calls {@code listener} before it waits for a block, until it scans a bucket's own bars. */
+  void setWaitListener(Runnable listener) {
+    waitListener = listener;
+  }
+
   @Override
   public List<List<BarBlock>> loadBarBlocks(List<BarBlockGroup> groups, long lastRequiredBar) {
     List<List<BarBlock>> blocks = new ArrayList<>();
@@ -84,6 +90,9 @@ final class BlockFetcher implements BlockProvider, AutoCloseable {
     long startNanos = System.nanoTime();
     boolean readsWholeBlocks =
         priority != BlockPriority.LOCAL && service.canReadWholeBlocks(groups);
+    if (!readsWholeBlocks && groups.stream().anyMatch(group -> group.extent().bucket().count() > 1)) {
+      waitListener = () -> {};
+    }
     while (true) {
       int nextIndex = blocks.size() + pendingGroups.size();
       if (nextIndex < groups.size()
@@ -180,6 +189,9 @@ final class BlockFetcher implements BlockProvider, AutoCloseable {
   }
 
   private BarBlock awaitBlock(CompletableFuture<Entry> entry) {
+    if (!entry.isDone()) {
+      waitListener.run();
+    }
     // A task can read thousands of cached blocks, which need no span.
     try (var _ = entry.isDone() ? null : Trace.enterPhase(Phase.INPUTS)) {
       waiter.accept(entry);

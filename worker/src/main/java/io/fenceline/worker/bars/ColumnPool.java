@@ -25,14 +25,49 @@ import java.util.stream.Stream;
 /**
  * Computes blocks of columns, a bounded number at a time.
  *
- * <p>A computation keeps its permit while it waits for its inputs. Each height of column has its
- * own permits, and waits only for lower ones, so no two workers can wait for each other.
- * Thread-safe.
+ * <p>A computation gives up its permit while it waits for its inputs, unless it scans a bucket's own
+ * bars, whose memory the permits bound. Each height of column has its own permits, and waits only
+ * for lower ones, so no two workers can wait for each other. Thread-safe.
  */
 final class ColumnPool implements AutoCloseable {
   private static final long HEAP_BYTES_PER_PERMIT = 256 << 20;
 
+  /** Bounds the threads and pinned blocks of the computations that wait for their inputs. */
+  private static final int STARTED_COUNT_PER_PERMIT = 4;
+
   private record QueueKey(int height, BlockPriority priority) {}
+
+  /** The computations that may have started, and those of them that may compute. */
+  private record Queues(ScanQueue started, ScanQueue running) {}
+
+  /** One computation's permit of a queue. Used by one thread at a time. */
+  private static final class Permit implements AutoCloseable {
+    private final ScanQueue queue;
+    private final BlockRecipe.ColumnBlock recipe;
+    private boolean isHeld;
+
+    Permit(ScanQueue queue, BlockRecipe.ColumnBlock recipe) {
+      this.queue = queue;
+      this.recipe = recipe;
+    }
+
+    void acquire() {
+      if (!isHeld) {
+        try (var _ = Trace.enterPhase(Phase.QUEUE)) {
+          queue.acquirePermit(recipe.key().flow().flowId(), recipe.range().firstWindow()).join();
+        }
+        isHeld = true;
+      }
+    }
+
+    @Override
+    public void close() {
+      if (isHeld) {
+        isHeld = false;
+        queue.releasePermit();
+      }
+    }
+  }
 
   private final BlockService service;
   private final ManifestCache manifests;
@@ -40,7 +75,7 @@ final class ColumnPool implements AutoCloseable {
   private final NodeMetrics metrics;
   private final LongAdder computedBlockCount;
   private final LongAdder progressCount = new LongAdder();
-  private final Map<QueueKey, ScanQueue> queues = new ConcurrentHashMap<>();
+  private final Map<QueueKey, Queues> queues = new ConcurrentHashMap<>();
   private final Map<BlockPriority, ExecutorService> threads =
       Stream.of(BlockPriority.values())
           .collect(
@@ -66,23 +101,26 @@ final class ColumnPool implements AutoCloseable {
 
   private BlockJob.Result computeInTurn(
       Column column, BlockRecipe.ColumnBlock recipe, BlockPriority priority) {
-    ScanQueue queue =
+    int permitCount = countPermits(priority);
+    Queues own =
         queues.computeIfAbsent(
             new QueueKey(column.fragment().height(), priority),
-            _ -> new ScanQueue(countPermits(priority)));
-    try (var _ = Trace.enterPhase(Phase.QUEUE)) {
-      queue.acquirePermit(recipe.key().flow().flowId(), recipe.range().firstWindow()).join();
-    }
-    try {
+            _ ->
+                new Queues(
+                    new ScanQueue(STARTED_COUNT_PER_PERMIT * permitCount), new ScanQueue(permitCount)));
+    try (var started = new Permit(own.started, recipe)) {
+      started.acquire();
       return BlockJob.Result.compute(
           Objects.requireNonNull(threads.get(priority)),
-          () -> List.of(evaluateBlock(column, recipe, priority)));
+          () -> {
+            try (var running = new Permit(own.running, recipe)) {
+              return List.of(evaluateBlock(column, recipe, priority, running));
+            }
+          });
     } catch (FencelineException e) {
       // Compaction may have retired a segment.
       manifests.invalidateManifests(column.fragment().plan());
       throw e;
-    } finally {
-      queue.releasePermit();
     }
   }
 
@@ -97,7 +135,8 @@ final class ColumnPool implements AutoCloseable {
   }
 
   private BarBlock evaluateBlock(
-      Column column, BlockRecipe.ColumnBlock recipe, BlockPriority priority) {
+      Column column, BlockRecipe.ColumnBlock recipe, BlockPriority priority, Permit permit) {
+    permit.acquire();
     Plan plan = column.fragment().plan();
     long asOfTime = plan.getSchedule().getAsOfTime(recipe.range().lastWindow());
     var fetcher =
@@ -109,6 +148,7 @@ final class ColumnPool implements AutoCloseable {
             Long.MAX_VALUE,
             Futures::await,
             progressCount::add);
+    fetcher.setWaitListener(permit::close);
     try {
       BarSource source =
           new FragmentLoader(
@@ -116,6 +156,7 @@ final class ColumnPool implements AutoCloseable {
                   manifests.getSegments(plan, asOfTime),
                   manifests.getFrontier(plan, asOfTime))
               .loadColumnSource(column, recipe.range(), recipe.bounds());
+      permit.acquire();
       BarBlock block = fetcher.computeColumnBlock(column, recipe.range(), source);
       computedBlockCount.increment();
       return block;
