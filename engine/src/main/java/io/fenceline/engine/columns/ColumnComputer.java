@@ -19,9 +19,9 @@ public final class ColumnComputer {
   /** A ring of the retained rows as a reader of the block has them. */
   private final double[][] reportedRows;
 
-  private ColumnComputer(Column column, ColumnRange range, BarSource source) {
+  private ColumnComputer(Column column, ColumnRange range, BarSource source, NodeGraph graph) {
     Plan plan = column.fragment().plan();
-    graph = new NodeGraph(plan, source);
+    this.graph = graph;
     nodeId = plan.getOutputs().getFirst().node();
     String[] keys = new String[plan.isSummary() ? 1 : source.getKeyCount()];
     Arrays.setAll(keys, slot -> plan.isSummary() ? "" : source.getKey(slot));
@@ -47,7 +47,26 @@ public final class ColumnComputer {
   public static BarBlock computeBlock(
       Column column, ColumnRange range, BarSource source, Runnable onWindow) {
     Plan plan = column.fragment().plan();
-    var computer = new ColumnComputer(column, range, source);
+    long firstStep = plan.getSchedule().getLastBarOfWindow(range.findFirstEvaluatedWindow(plan));
+    NodeGraph compact = NodeGraph.createCompact(plan, source, firstStep);
+    try {
+      BarBlock block = evaluateRange(column, range, source, compact, onWindow);
+      if (!compact.hasReadExpiredRow()) {
+        return block;
+      }
+    } catch (RuntimeException e) {
+      if (!compact.hasReadExpiredRow()) {
+        throw e;
+      }
+      compact.releaseRows();
+    }
+    return evaluateRange(column, range, source, new NodeGraph(plan, source), onWindow);
+  }
+
+  private static BarBlock evaluateRange(
+      Column column, ColumnRange range, BarSource source, NodeGraph graph, Runnable onWindow) {
+    Plan plan = column.fragment().plan();
+    var computer = new ColumnComputer(column, range, source, graph);
     if (range.findFirstEvaluatedWindow(plan) < range.firstWindow()) {
       computer.startAtStep(range.firstWindow() - 1);
     }

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param reach the greatest age at which it reads its arguments
  * @param barNumbers the numbers in their sessions of the bars at which it is needed, or null for
  *     all bars
+ * @param expiry null if revisions can have any age
  */
 record NodeSpec(
     GraphContext context,
@@ -23,10 +24,11 @@ record NodeSpec(
     int history,
     int retention,
     int reach,
-    @Nullable BitSet barNumbers) {
+    @Nullable BitSet barNumbers,
+    @Nullable RowExpiry expiry) {
   NodeSpec withRetention(int newRetention) {
     return new NodeSpec(
-        context, node, arguments, isGlobal, history, newRetention, reach, barNumbers);
+        context, node, arguments, isGlobal, history, newRetention, reach, barNumbers, expiry);
   }
 
   /** See {@link Options#getMaxFitAge}. */

@@ -19,6 +19,10 @@ final class UsedSlots {
     isTracking = true;
   }
 
+  boolean isTracking() {
+    return isTracking;
+  }
+
   void addFirstSlots(int slotCount) {
     slots.set(0, slotCount);
   }

@@ -151,6 +151,16 @@ public final class BlockBarSource implements BarSource {
   }
 
   @Override
+  public int findMaxRevisionAge(long firstStep) {
+    return seriesByIndex.stream()
+        .flatMap(List::stream)
+        .distinct()
+        .mapToInt(series -> series.findMaxRevisionAge(firstStep))
+        .max()
+        .orElse(0);
+  }
+
+  @Override
   public void readRestatedBars(int aggregateIndex, long firstBar, long step, double[][] rows) {
     for (int index = 0; index < rows.length; index++) {
       readBar(aggregateIndex, firstBar + index, rows[index]);
