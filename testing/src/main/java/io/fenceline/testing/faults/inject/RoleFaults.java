@@ -218,6 +218,10 @@ final class RoleFaults {
   /** The restart that follows verifies the whole disk, which otherwise takes up to an hour. */
   private void damageFiles(NodeProcess node, FileDamage damage) throws IOException {
     DiskDamage.damageFiles(node.getDataDirectory(), damage, random.split());
+    if (role == NodeRole.WORKER) {
+      Path hostCache = cluster.getCluster().getLauncher().resolveHostCacheDirectory();
+      DiskDamage.damageFiles(hostCache, damage, random.split());
+    }
     Futures.sleep(drawDuration());
   }
 
