@@ -96,7 +96,9 @@ final class AggregateState extends NodeState {
           aggregateIndex,
           firstBar,
           step,
-          LongStream.rangeClosed(firstBar, lastBar).mapToObj(this::getRow).toArray(double[][]::new));
+          LongStream.rangeClosed(firstBar, lastBar)
+              .mapToObj(this::getRow)
+              .toArray(double[][]::new));
     }
     for (long bar = firstBar; bar <= lastBar && selection == context.keySelection; bar++) {
       context.usedSlots.addRow(getRow(bar));

@@ -52,12 +52,16 @@ final class BlockCache {
     boolean isShortened = expiry != null && expiry.revisedAge() < retention;
     int revisedAge = expiry == null ? retention : Math.min(retention, expiry.revisedAge());
     firstRevisedBar =
-        expiry != null && isShortened ? expiry.firstRevisedBar() - lookback.barCount() : Long.MIN_VALUE;
+        expiry != null && isShortened
+            ? expiry.firstRevisedBar() - lookback.barCount()
+            : Long.MIN_VALUE;
     shortRingLengths = new int[blocksByLevel.length];
-    Arrays.setAll(shortRingLengths, level -> isShortened ? lookback.getCachedBlockCount(level, 1) : 0);
+    Arrays.setAll(
+        shortRingLengths, level -> isShortened ? lookback.getCachedBlockCount(level, 1) : 0);
     Arrays.setAll(
         blocksByLevel,
-        level -> new Block[lookback.getCachedBlockCount(level, revisedAge) + shortRingLengths[level]]);
+        level ->
+            new Block[lookback.getCachedBlockCount(level, revisedAge) + shortRingLengths[level]]);
   }
 
   /** Returns the block from {@code start}. All its slots are stale if it was not cached. */

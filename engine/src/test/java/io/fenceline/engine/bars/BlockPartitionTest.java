@@ -3,20 +3,20 @@ package io.fenceline.engine.bars;
 import static io.fenceline.core.Times.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.Map;
-import java.util.HashMap;
-import java.util.stream.Collectors;
-import io.fenceline.engine.bars.block.BlockBarSource;
 import io.fenceline.core.record.RecordBatchBuilder;
 import io.fenceline.core.segment.SegmentWriter;
 import io.fenceline.engine.bars.block.BarBlock;
 import io.fenceline.engine.bars.block.BarBlockComputer;
 import io.fenceline.engine.bars.block.BarBlockPlanner;
+import io.fenceline.engine.bars.block.BlockBarSource;
 import io.fenceline.engine.bars.block.KeyBucket;
 import io.fenceline.flow.plan.Plan;
 import io.fenceline.reference.generator.TestSegments;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -62,10 +62,13 @@ class BlockPartitionTest {
   }
 
   /** {@code blocks} has the block of all keys, and then that of each bucket. */
-  private static void assertPartitionsJoinToRows(Plan plan, TestSegments segments, List<BarBlock> blocks) {
+  private static void assertPartitionsJoinToRows(
+      Plan plan, TestSegments segments, List<BarBlock> blocks) {
     var groups = BarBlockPlanner.planGroups(plan, segments.getManifests(), 9, 40);
     List<BlockBarSource> sources =
-        blocks.stream().map(block -> new BlockBarSource(plan, groups, List.of(List.of(block)))).toList();
+        blocks.stream()
+            .map(block -> new BlockBarSource(plan, groups, List.of(List.of(block))))
+            .toList();
     for (int bar = 1; bar <= BAR_COUNT; bar++) {
       Map<String, Double> expected = new HashMap<>();
       for (BlockBarSource source : sources.subList(1, sources.size())) {
@@ -78,6 +81,8 @@ class BlockPartitionTest {
   private static Map<String, Double> readCells(BlockBarSource source, long bar) {
     double[] row = new double[source.getKeyCount()];
     source.readBar(0, bar, row);
-    return IntStream.range(0, row.length).boxed().collect(Collectors.toMap(source::getKey, slot -> row[slot]));
+    return IntStream.range(0, row.length)
+        .boxed()
+        .collect(Collectors.toMap(source::getKey, slot -> row[slot]));
   }
 }

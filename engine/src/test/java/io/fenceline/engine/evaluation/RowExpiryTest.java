@@ -60,8 +60,7 @@ class RowExpiryTest {
   private static final List<String> LONG_LOOKBACKS =
       List.of(
           "ts_mean(%s, 25, min_count = 1, scope = \"time_of_day\")",
-          "ts_sum(%s, 300, min_count = 1)",
-          "lag(restated(%s), 250)");
+          "ts_sum(%s, 300, min_count = 1)", "lag(restated(%s), 250)");
 
   private int repeatedCount;
 
@@ -103,7 +102,9 @@ class RowExpiryTest {
     var full = new NodeGraph(plan, source);
     var expected =
         new ColumnBuilder(
-            IntStream.range(0, source.getKeyCount()).mapToObj(source::getKey).toArray(String[]::new),
+            IntStream.range(0, source.getKeyCount())
+                .mapToObj(source::getKey)
+                .toArray(String[]::new),
             first,
             (int) (last - first + 1),
             0,

@@ -28,7 +28,9 @@ public final class RankCodes {
     char[] bits = oldBits.length == length ? oldBits : new char[length];
     double factor = divisor;
     for (int slot = 0; slot < length; slot++) {
-      bits[slot] = (char) ((int) Double.doubleToRawLongBits(ranks[slot] * factor + ROUNDING_ADDEND) >>> shift);
+      bits[slot] =
+          (char)
+              ((int) Double.doubleToRawLongBits(ranks[slot] * factor + ROUNDING_ADDEND) >>> shift);
     }
     return bits;
   }

@@ -90,7 +90,8 @@ final class BlockFetcher implements BlockProvider, AutoCloseable {
     long startNanos = System.nanoTime();
     boolean readsWholeBlocks =
         priority != BlockPriority.LOCAL && service.canReadWholeBlocks(groups);
-    if (!readsWholeBlocks && groups.stream().anyMatch(group -> group.extent().bucket().count() > 1)) {
+    if (!readsWholeBlocks
+        && groups.stream().anyMatch(group -> group.extent().bucket().count() > 1)) {
       waitListener = () -> {};
     }
     while (true) {

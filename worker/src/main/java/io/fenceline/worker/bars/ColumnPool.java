@@ -25,9 +25,9 @@ import java.util.stream.Stream;
 /**
  * Computes blocks of columns, a bounded number at a time.
  *
- * <p>A computation gives up its permit while it waits for its inputs, unless it scans a bucket's own
- * bars, whose memory the permits bound. Each height of column has its own permits, and waits only
- * for lower ones, so no two workers can wait for each other. Thread-safe.
+ * <p>A computation gives up its permit while it waits for its inputs, unless it scans a bucket's
+ * own bars, whose memory the permits bound. Each height of column has its own permits, and waits
+ * only for lower ones, so no two workers can wait for each other. Thread-safe.
  */
 final class ColumnPool implements AutoCloseable {
   private static final long HEAP_BYTES_PER_PERMIT = 256 << 20;
@@ -107,7 +107,8 @@ final class ColumnPool implements AutoCloseable {
             new QueueKey(column.fragment().height(), priority),
             _ ->
                 new Queues(
-                    new ScanQueue(STARTED_COUNT_PER_PERMIT * permitCount), new ScanQueue(permitCount)));
+                    new ScanQueue(STARTED_COUNT_PER_PERMIT * permitCount),
+                    new ScanQueue(permitCount)));
     try (var started = new Permit(own.started, recipe)) {
       started.acquire();
       return BlockJob.Result.compute(

@@ -77,6 +77,10 @@ public final class HostFile {
       directory.setTimes(
           partialName, FileTime.fromMillis(1_000L * weight), FileTime.fromMillis(nowMillis));
       HostFile file = mapChannel(directory, key, channel, directory.findAttributes(partialName));
+      // Setting the times would hide a change during the write.
+      if (!file.matchesChecksum()) {
+        throw new IOException("It was changed while it was written");
+      }
       directory.renameFile(partialName, key.getFileName());
       return file;
     } catch (IOException | RuntimeException e) {

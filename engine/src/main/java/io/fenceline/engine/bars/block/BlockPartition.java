@@ -2,12 +2,12 @@ package io.fenceline.engine.bars.block;
 
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 
-import io.fenceline.flow.kernel.Rows;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.segment.BinarySearch;
 import io.fenceline.core.segment.StringTable;
 import io.fenceline.engine.bars.BarSource.RevisionSink;
 import io.fenceline.engine.bars.fold.StringCodes;
+import io.fenceline.flow.kernel.Rows;
 import java.lang.foreign.MemorySegment;
 import java.util.BitSet;
 import java.util.Iterator;
@@ -176,7 +176,8 @@ final class BlockPartition {
       long firstBarAge = getRevisionStep(stepIndex) - firstRevisedBar;
       int end = stepStarts.getInt(stepIndex + 1);
       for (int index = stepStarts.getInt(stepIndex); index < end && firstBarAge > maxAge; index++) {
-        maxAge = Math.max(maxAge, firstBarAge - (revisedPositions.getInt(index) & ((1 << barBits) - 1)));
+        maxAge =
+            Math.max(maxAge, firstBarAge - (revisedPositions.getInt(index) & ((1 << barBits) - 1)));
       }
     }
     return Math.clamp(maxAge, 0, Integer.MAX_VALUE);

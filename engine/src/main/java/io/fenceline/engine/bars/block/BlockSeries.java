@@ -68,7 +68,10 @@ final class BlockSeries {
       mappedKeyCount = Stream.of(partitions).mapToInt(each -> each.map.slots.length).sum();
     }
 
-    /** Tells whether it has several partitions, most keys have slots, and {@code bar} has many cells. */
+    /**
+     * Tells whether it has several partitions, most keys have slots, and {@code bar} has many
+     * cells.
+     */
     boolean benefitsFromJoin(long bar) {
       return partitions.length > 1
           && 2 * mappedKeyCount > partitions.length * partitions[0].map.slotsByKey.length
