@@ -37,4 +37,4 @@ A takeover restarts the delay of every dead object. Otherwise an image that was 
 - **Test:** `BucketTakeoverIT` runs the whole story with the default delay, and advances only the `Date` header. The mutation `deletion-delay` makes it fail. `TierLedgerTest` covers the commands.
 - **Cost:** The bucket holds a week of dead objects, also at its quota. A page with dead objects costs one more query and listing. A store that dies between a deletion and its `CompleteDeletions` leaves one small record for each object.
 - **What remains:** An original that stays stopped for the whole delay still loses the objects, and no alert tells of it.
-- **Independent trial:** Another model ran a cluster and its copy at once on one MinIO bucket, with a delay of 60 s. Both took feeds and compactions while the bucket changed its owner seven times, and both exported all their rows after each round. The last owner deleted the dead objects between 57 and 66 s after its takeover, and kept its own rows. The superseded copy still accepts writes, and warns.
+- **Independent trial:** Another model ran a cluster and its copy at once on one MinIO bucket, with a delay of 60 s. Both took feeds and compactions while the bucket was reclaimed six times, and both exported all their rows after each round. The last owner deleted the dead objects between 57 and 66 s after its takeover, and kept its own rows. The superseded copy still accepts writes, and warns.
