@@ -132,10 +132,9 @@ class Model:
         stored.remove(match)
         if match[3] != version[3]:
             self.counts["restamped versions"] += 1
-            if (
-                not max(version[3], event["start_time"] - CLOCK_TOLERANCE)
-                <= match[3]
-                <= event["time"] + 10 * SECOND
+            is_timely = match[3] >= event["start_time"] - CLOCK_TOLERANCE
+            if not version[3] <= match[3] <= event["time"] + 10 * SECOND or not (
+                is_timely or self.follows_stopped_frontier(event, match[3])
             ):
                 self.problems.append(
                     (
@@ -145,6 +144,21 @@ class Model:
                     )
                 )
         return [match]
+
+    def follows_stopped_frontier(self, event: JsonObject, known_time: int) -> bool:
+        """Returns whether `known_time` directly follows the last frontier that a seal showed before
+        the import. Once no stream runs, rows are deferred to there, a nanosecond apart.
+        """
+        frontier = max(
+            (
+                snapshot["datasets"][event["dataset"]]["frontier"]
+                for snapshot in self.events["snapshot"]
+                if event["dataset"] in snapshot["datasets"]
+                and snapshot["time"] < event["start_time"]
+            ),
+            default=0,
+        )
+        return 0 < known_time - frontier <= len(event["versions"])
 
     def is_only_in_later_generation(
         self, explanation: JsonObject, usage: JsonObject, version: JsonObject
