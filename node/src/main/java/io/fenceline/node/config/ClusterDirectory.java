@@ -135,15 +135,14 @@ public record ClusterDirectory(Path path) {
   }
 
   /**
-   * Returns where the workers of {@code host} share their cache. Another release, or a copy or
-   * restore of this directory, can give the same ids to other content, and so gets another path.
+   * Returns where the workers of {@code host} share their cache. A copy or restore of this
+   * directory, can give the same ids to other content, and so gets another path.
    */
   public Path resolveHostCacheDirectory(String host) {
     try {
       String scope =
           Stream.of(
                   "host cache",
-                  HostDirectory.class.getPackage().getImplementationVersion(),
                   host,
                   path.toRealPath(),
                   Files.getLastModifiedTime(getSecretFile()),

@@ -54,6 +54,8 @@ class WorkerIT {
 
   @AfterAll
   static void stopCluster() {
+    // Only the workers know their cache directories, which they delete when they stop.
+    cluster.getLauncher().stop();
     cluster.close();
   }
 

@@ -13,4 +13,9 @@ public record CacheKey(Kind kind, ContentHash id) {
   String getFileName() {
     return kind + "-" + id;
   }
+
+  /** Another release on the same host can give the same id to other content. */
+  String getHostFileName() {
+    return getFileName() + "-" + CacheKey.class.getPackage().getImplementationVersion();
+  }
 }

@@ -100,20 +100,20 @@ public final class HostCache implements AutoCloseable {
     if (file != null || current == null) {
       return file;
     }
-    BasicFileAttributes attributes = current.findAttributes(key.getFileName());
+    BasicFileAttributes attributes = current.findAttributes(key.getHostFileName());
     try {
       return attributes == null ? null : addMapping(HostFile.openFile(current, key, attributes));
     } catch (NoSuchFileException | ClosedChannelException _) {
       return null;
     } catch (IOException e) {
       LOGGER.warn("Discarded the shared {}: {}", key, e.toString());
-      current.deleteFile(key.getFileName());
+      current.deleteFile(key.getHostFileName());
       return null;
     }
   }
 
   public boolean containsFile(CacheKey key) {
-    return containsName(key.getFileName());
+    return containsName(key.getHostFileName());
   }
 
   /** Tells whether the worker {@code incarnation} uses this cache too. */

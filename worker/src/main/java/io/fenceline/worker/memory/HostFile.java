@@ -57,7 +57,7 @@ public final class HostFile {
     this.directory = directory;
     this.key = key;
     this.inode = inode;
-    name = key.getFileName();
+    name = key.getHostFileName();
     memory = mapping.asSlice(0, mapping.byteSize() - TRAILER_BYTE_COUNT);
     checksum = mapping.get(JAVA_LONG_UNALIGNED, memory.byteSize()) ^ key.id().toLong();
   }
@@ -81,7 +81,7 @@ public final class HostFile {
       if (!file.matchesChecksum()) {
         throw new IOException("It was changed while it was written");
       }
-      directory.renameFile(partialName, key.getFileName());
+      directory.renameFile(partialName, key.getHostFileName());
       return file;
     } catch (IOException | RuntimeException e) {
       directory.deleteFile(partialName);
@@ -92,7 +92,7 @@ public final class HostFile {
   /** Maps and verifies a file that had {@code attributes} just before. */
   static HostFile openFile(HostDirectory directory, CacheKey key, BasicFileAttributes attributes)
       throws IOException {
-    try (FileChannel channel = directory.openFile(key.getFileName(), READ)) {
+    try (FileChannel channel = directory.openFile(key.getHostFileName(), READ)) {
       HostFile file = mapChannel(directory, key, channel, attributes);
       if (!file.matchesChecksum()) {
         throw new IOException("It differs from its checksum");

@@ -117,7 +117,12 @@ class BlockCacheTest {
     pins.verifyBlocks();
     assertThat(computationCount).hasValue(1);
 
-    Path file = directory.resolve("cache/BLOCK-" + createId(7));
+    Path file =
+        directory
+            .resolve("cache")
+            .toFile()
+            .listFiles((_, name) -> name.startsWith("BLOCK"))[0]
+            .toPath();
     byte[] bytes = Files.readAllBytes(file);
     bytes[bytes.length / 2] ^= 1;
     Files.write(file, bytes);

@@ -243,7 +243,7 @@ class HostCacheTest {
   }
 
   private Path getPath(int index) {
-    return directory.resolve(createKey(index).getFileName());
+    return directory.resolve(createKey(index).getHostFileName());
   }
 
   private void flipBit(int index) throws IOException {
