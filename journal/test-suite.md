@@ -39,8 +39,23 @@ A new node loads 6,000 to 12,500 classes. Each row is one start of 3 coordinator
 
 The archive costs a cluster's start and 13 CPU seconds for each run of the suite. It cannot hold classes from directories, so the test nodes run the launcher's jars. A single test that Maven starts uses neither. The thresholds were left as in production, because they gain little.
 
+## The result
+
+`.ci/run` ran once from a fresh clone of 3b6141d7 on 32 cores, which other work also used. The load average was 90 to 170. `bin/test` took 563 s, after 14 s of installation from a local package cache.
+
+| stage | seconds |
+|---|---|
+| build, and then the archive | 33 and 15 |
+| unit tests | 515 |
+| 642 integration tests | 496 |
+| Java linters | 357 |
+| Python tests, and the console's | 347 and 173 |
+| other linters | 14 |
+
+We expected the integration tests to end last. The unit tests did, probably because Maven tests a module only after those that it depends on. Four cases of `HostCacheIT` failed, so the scripts of the known bugs did not run. That test assumed that the nodes have its own implementation version, which only classes in jars have.
+
 ## What was not done
 
 - **Sharing clusters between API classes.** We expected this to be the largest gain. But each such class already has one cluster for all its methods. The setup and teardown of those 12 classes, with their imports, took 104 of the 5,850 s. Sharing would save under 2%, and would make tests that list all users, datasets or runs depend on their order.
-- **Splitting the longest classes.** The longest took 453 s, and each of 10 JVMs has 585 s of work. A split gains nothing until there are more than 12 JVMs.
+- **Splitting the longest classes.** The longest took 419 s of its stage's 496 s, so no class decides the total yet. With more JVMs, `DisasterRecoveryIT`, `ObjectStoreIT` and `GatewayHeapIT` would.
 - **Fewer seeds in a module's run.** The slowest module, `engine`, took 109 s in 4 JVMs with all its seeds, including compilation.
