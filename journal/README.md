@@ -9,7 +9,7 @@ The manual in `docs/` describes the current design, and has the current figures.
 - [One fit for all slopes of a regression](shared-slopes.md)
 - [Fragments and shared columns](shared-columns.md)
 - [Where an interactive run's time goes](interactive-runs.md)
-- [Keeping long runs from short ones](long-runs.md)
+- [Keeping long runs from short ones](long-runs.md). *Its pool of cores is superseded by [host-budget](host-budget.md).*
 - [Bar blocks for buckets of keys](bucket-blocks.md)
 - [Pooled forecasts and dense revisions](panels-and-dense-revisions.md)
 - [Kernels and revisions on a real desk](vector-kernels.md)
@@ -76,6 +76,7 @@ The manual in `docs/` describes the current design, and has the current figures.
 - [A growing cluster gets a new identity](cluster-identity.md)
 - [Logging the policy with each command](logged-policy.md)
 - [Commit throughput of the gate](gate-throughput.md)
+- [One budget for a host's cores](host-budget.md)
 - [One scheduler for eight shards](scheduler.md). *Partly superseded by [hedging-and-fair-shares](hedging-and-fair-shares.md).*
 - [Hedging instead of revoking, and shares by recent use](hedging-and-fair-shares.md). *Partly superseded by [special-cases](special-cases.md).*
 - [Revoking a failed worker's leases, and no healthy one's](failure-detection.md). *Partly superseded by [hedging-and-fair-shares](hedging-and-fair-shares.md).*
