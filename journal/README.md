@@ -42,6 +42,7 @@ The manual in `docs/` describes the current design, and has the current figures.
 - [Publishing a step's windows together](joint-commits.md)
 - [The feed path and compaction](feed-path.md)
 - [Recovery from a burst](feed-bursts.md)
+- [The cost and the stalls of the live path](live-path-cost.md)
 - [Continuity of a Kafka source](kafka-continuity.md)
 - [The live aggregator](live-aggregator.md). *Partly superseded by [live-partitions](live-partitions.md).*
 - [Joining and taking over a live stream](live-streams.md). *Partly superseded by [live-partitions](live-partitions.md).*

@@ -10,7 +10,7 @@ The first client skipped a batch if, after resuming, `next_sequence` had passed 
 
 | Option | Outcome |
 |---|---|
-| Several batches in flight | Not built. The catalog takes only the next sequence, so gateways would have to reorder. With one in flight, batches grow with the load, and two producers carried 1.5M events/s |
+| Several batches in flight | Built [later](live-path-cost.md#several-batches-in-flight). The catalog takes only the next sequence, so gateways would have to reorder. With one in flight, batches grow with the load, and two producers carried 1.5M events/s |
 | The client writes segments | Not built. Segment bytes are trusted by readers, so the gateway would decode and encode them again |
 | Arrow in the Java client | Not built. It needs `--add-opens` in the user's JVM. The native batch is plain CBOR, and its decoding was 5% of the gateway's samples |
 | At least 10 ms between batches (5f2bb9b) | Event to acknowledgement p50 36.1 ms |

@@ -10,7 +10,7 @@ Each live window had its own request to three stores, three token checks, a log 
 
 | option | outcome |
 |---|---|
-| one blob for all windows of a worker and shard | not built. It would also save the stores' index entries and verdicts, but a blob would have many leases and need a reference count, in the code that fences writes |
+| one blob for all windows of a worker and shard | built [later](live-path-cost.md#shared-blobs). It would also save the stores' index entries and verdicts, but a blob would have many leases and need a reference count, in the code that fences writes |
 | batching beneath the stager, in the transport | not built. Each stream's thread would still wake for each of three receipts |
 | **a blob for each window, and shared requests** | chosen. No stored format changes, and each commit is checked as before |
 

@@ -7,8 +7,8 @@ import java.util.List;
 
 /**
  * Times a busy producer's batches so that each commits just before a time at which a stream can
- * read it. A batch costs the cluster about as much as 3,000 rows: journal/feed-path.md. Times are
- * of the producer's wall clock, which need not agree with the cluster's. Not thread-safe.
+ * read it. A batch costs the cluster about as much as 3,000 rows: journal/live-path-cost.md. Times
+ * are of the producer's wall clock, which need not agree with the cluster's. Not thread-safe.
  */
 final class BatchPacer {
   private static final int SAMPLE_COUNT = 16;

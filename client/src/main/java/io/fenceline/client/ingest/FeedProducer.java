@@ -29,7 +29,7 @@ public final class FeedProducer implements AutoCloseable {
 
   private static final int FULL_BATCH_ROW_COUNT = 1 << 16;
 
-  /** The batches in flight behind the first. See journal/feed-bursts.md. */
+  /** The batches in flight behind the first. See journal/live-path-cost.md. */
   private static final int MAX_EARLY_BATCH_COUNT = 3;
 
   /** A caller that has appended nothing for this long may be waiting for an acknowledgement. */

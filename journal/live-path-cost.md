@@ -1,0 +1,105 @@
+# The cost and the stalls of the live path
+
+## Problem
+
+The desk's 500 streams and its feed took over 4 vCPUs alone. Beside research, lag p99 was 2 to 8 s and the slowest feed
+acknowledgement 3 to 16 s. The targets were 2 vCPUs, 0.25 s and 1 s.
+
+All figures are from **one trial each** of `DeskBenchmark` on 16 reserved vCPUs, with 4 workers, 4 stores and 2 gateways. Builds
+on the other 16 shared the disk and the memory. CPU time is the nodes' over 10 to 20 s, starting 30 to 35 s after the
+first stream, so it still includes 0.55 to 0.75 cores of JIT compilation. The trials had 3 to 8 recorded minutes.
+
+`perf` gave this division, in ms of CPU time a second:
+
+| work | ms |
+|---|---|
+| hosts, both copies: revisions 480, new bars 150, applying rows 125, key tails 57 | 1,030 |
+| JIT compilers | 550 |
+| coordinators, mostly messages and log writes | 550 |
+| gateways: feed batches 224, compaction 96, subscriptions 42 | 620 |
+| streams and their messages | 425 |
+| stores | 340 |
+
+**Wrong guess:** that each window's own blob was a large part. Its receipts, index entries and verdicts were a few tens of ms.
+
+## Steps
+
+| step | cores | lag p50; p99, ms | other gain |
+|---|---|---|---|
+| before: two trials, seconds 30 to 45; the first at 45 to 65 | 4.48, 4.74; 4.07 | 73, 81; 127, 129 | |
+| paced batches (ec0484ee) and deferred compaction (b875d904), measured together | 3.66 | 92; 145 | 100 batches a second became 20. Compaction's thread fell from 0.09 to 0.05 cores |
+| one search of the archive, and rarer key tails (8460efd1) | 3.43 | 96; 141 | the folding threads fell from 0.98 to 0.70 cores |
+| shared blobs (5b251653), seconds 35 to 45 | 3.45 | 88; 154, with faults | a step's 500 blobs are about 50 |
+
+The target of 2 vCPUs is missed. Shared blobs gained nothing measurable: the coordinators fell from 0.73 to 0.62 cores, which is
+within the noise. They are kept because stores and the gate's ledger now hold a tenth of the entries for recent windows.
+
+## Paced batches
+
+A batch costs about 15 round trips and six syncs, and streams read the feed only at their as-of times. So a busy producer commits
+just before each multiple of 100 ms. It learns its clock's offset and the latency from the known times of its last 16 batches.
+
+| option | outcome |
+|---|---|
+| Delay the answer in the gateway | Not built. It would also slow a caller that waits for each answer |
+| Always 100 ms | Not built. A stream with `delay 50ms` would lose its last events. The catalog sees the hosts' polls, so it tells producers when an as-of time lies between the multiples |
+| That advice in the answer to an append | Two tests failed, because a repeat must get exactly the first answer. It is now part of the schema's answer |
+
+The price is 15 ms of median lag, because the last batch before an as-of time is five times larger, and known times that are later by
+about 40 ms on average (computed, not measured). `disablesPacing` is for bars under 100 ms whose first stream has yet to start.
+Kafka sources and the Python producer are not paced.
+
+## Compaction
+
+Each pass merged the last two seconds, and a later pass merged those results. A fast feed's batches now wait until they fill a segment.
+`CompactionPolicyTest` shows one rewrite for each row, and thus two writes. The stores' written bytes were not measured for this step.
+
+## Shared blobs
+
+| whose lease the blob is staged under | outcome |
+|---|---|
+| a new lease for each worker and shard | Not built. It needs its own grant, renewal and expiry |
+| **the first stream's** | If that lease has ended, the blob may be dead already, so no slice is published. Each stream then publishes alone, which costs a round trip |
+
+Only the command that commits the blob can publish a slice, so a delayed duplicate cannot publish one that was rejected. The ledger lists
+the referenced offsets instead of counting them. That list also recognizes a repeat after the slice's lease has ended.
+
+## Several batches in flight
+
+A row took about 1.1 µs in sequence: 0.35 in the producer, 0.7 in the gateway and the rest on the stores. The burst allows 0.74.
+A producer with a backlog now makes one early attempt for up to three further batches, whose commits wait for their predecessors. If such an attempt
+fails, the batch is sent again in its turn, so the exactly-once protocol is unchanged. Fixed-width columns instead of CBOR integers would save
+about 0.4 µs. They were not built, because they need another public format and would not use more cores.
+
+## The first window
+
+A longer lookback of one series folded all series of its scan again, and both hosts often folded the same range. Now only missing series are folded, by one host.
+
+**Wrong guess:** that workers agree if each takes the first host that is current. The hosts become current a second apart, so both folded
+everything, and the last fold ended 22 s after the first stream. With a choice by hash (1d560115) it ended after 12 s, with 5 instead of 8
+recorded minutes. The median first window stayed at 7 s when 500 streams start in 12 s on new processes: the 16 cores are full then, a quarter of
+them with compilation.
+
+## Beside research
+
+Live requests shared connections with research, whose small reads stream from disk in the connection's writer. Large feed batches also waited for the
+servers' request memory, and polls ran on virtual threads, which are not preempted. They now have their own connection, memory and platform
+threads (c74354a0). That was found by reading, and not measured alone.
+
+Half of the desk with faults, seed 2. The second trial also has the changes to the scheduler, the disks and the caches, and had 4% of CPU steal:
+
+| | before | d37e26b6 |
+|---|---|---|
+| lag p99 outside the burst | 2.44 s | 0.49 s |
+| slowest feed acknowledgement | 3.15 s | 0.34 s |
+| first window, p50 | 9.1 s | 5.4 s |
+| recovery after the burst | 14.2 s | 12.3 s |
+
+The late windows now follow moves of streams. Twice a running worker sent no report for about 370 ms, probably in a garbage collection, and lost all its
+streams. The second time came 6 s after the burst, while one worker was paused and another had just restarted. Lag then reached 3.6 s, which is the
+slow recovery.
+
+## Rejected
+
+The second host of a partition could skip its folds until the first fails, which would save about 0.3 cores. Each failure or pause would then delay
+all streams by a detection and a cold fold.
