@@ -11,6 +11,8 @@ The manual in `docs/` describes the current design, and has the current figures.
 - [Where an interactive run's time goes](interactive-runs.md)
 - [Keeping long runs from short ones](long-runs.md). *Its pool of cores is superseded by [host-budget](host-budget.md).*
 - [Bar blocks for buckets of keys](bucket-blocks.md)
+- [Keeping long runs from short ones](long-runs.md)
+- [Bar blocks for buckets of keys](bucket-blocks.md). *Partly superseded by [host-cache](host-cache.md).*
 - [Pooled forecasts and dense revisions](panels-and-dense-revisions.md)
 - [Kernels and revisions on a real desk](vector-kernels.md)
 - [Version 2 of `panel_forecast`](panel-sums.md). *Its buckets are superseded by [panels-and-dense-revisions](panels-and-dense-revisions.md).*
@@ -29,7 +31,8 @@ The manual in `docs/` describes the current design, and has the current figures.
 - [Scans of short cells, and narrow vectors](short-cells.md)
 - [Sharing stage 1 between tasks and workers](shared-bar-blocks.md)
 - [Late rows in compacted segments](late-rows.md)
-- [A worker's memory](worker-memory.md)
+- [A worker's memory](worker-memory.md). *Partly superseded by [host-cache](host-cache.md).*
+- [One cache for a host's workers](host-cache.md)
 - [The heap of stage 1](scan-memory.md). *Partly superseded by [worker-memory](worker-memory.md).*
 - [Trusting mapped files](mapped-files.md). *Partly superseded by [worker-memory](worker-memory.md).*
 - [Garbage collection under load](garbage-collection.md)
