@@ -90,7 +90,8 @@ The manual in `docs/` describes the current design, and has the current figures.
 
 ## Storage
 
-- [Store layout and repair](store-layout.md)
+- [Store layout and repair](store-layout.md). *Partly superseded by [disk-path](disk-path.md).*
+- [The disk path](disk-path.md)
 - [One writer for all blobs](blob-writer.md)
 - [Stalled disks](stalled-disks.md)
 - [The object-store tier](object-store.md)
