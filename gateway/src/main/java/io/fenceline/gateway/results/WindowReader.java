@@ -1,7 +1,7 @@
 package io.fenceline.gateway.results;
 
 import io.fenceline.cluster.blob.BlobBatches;
-import io.fenceline.core.BlobId;
+import io.fenceline.core.BlobRef;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.Futures;
 import io.fenceline.core.result.ResultBlob;
@@ -133,7 +133,7 @@ final class WindowReader {
     private final Deque<Fetch> fetches = new ArrayDeque<>();
 
     /** One roll-up replaces many blobs, and is read only once. */
-    private Map.@Nullable Entry<BlobId, ResultBlob> lastReplacement;
+    private Map.@Nullable Entry<BlobRef, ResultBlob> lastReplacement;
 
     FetchQueue(ContentHash flowId, RowSelection selection, WindowConsumer consumer) {
       this.flowId = flowId;
@@ -200,10 +200,9 @@ final class WindowReader {
     /** Lists {@code windows} again, because a roll-up may have retired their blob. */
     private void consumeCurrentBlobs(WindowRange windows) throws IOException {
       for (Publication current : storage.streamPublications(flowId, windows).toList()) {
-        BlobId blobId = current.blob().blobId();
-        if (lastReplacement == null || !lastReplacement.getKey().equals(blobId)) {
-          lastReplacement =
-              Map.entry(blobId, fetcher.readBlobs(List.of(current.blob())).getFirst());
+        BlobRef blob = current.blob();
+        if (lastReplacement == null || !lastReplacement.getKey().equals(blob)) {
+          lastReplacement = Map.entry(blob, fetcher.readBlobs(List.of(blob)).getFirst());
         }
         consumeWindows(lastReplacement.getValue(), current.windows());
       }

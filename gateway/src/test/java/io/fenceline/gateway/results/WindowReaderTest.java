@@ -69,6 +69,20 @@ class WindowReaderTest {
       return blob;
     }
 
+    /** Turns the blobs of the single windows in [start, end) into slices of one shared blob. */
+    synchronized void shareBlob(long start, long end) {
+      var blobId = new BlobId(GroupId.ofGateShard(0), "shared", start, end);
+      int offset = 0;
+      for (long window = start; window < end; window++) {
+        BlobRef whole = publications.get(window).blob();
+        var slice = new BlobRef(blobId, whole.contentHash(), whole.byteCount(), List.of(), offset);
+        offset += whole.byteCount();
+        contents.put(slice, contents.remove(whole));
+        publications.put(
+            window, new Publication(new WindowRange(window, window + 1), slice, null, null, null));
+      }
+    }
+
     synchronized void deleteBlobs(long start, long end) {
       publications.subMap(start, end).values().forEach(each -> contents.remove(each.blob()));
     }
@@ -130,6 +144,20 @@ class WindowReaderTest {
 
     assertThat(values).isEqualTo(LongStream.range(0, WINDOW_COUNT).boxed().toList());
     assertThat(storage.servedBlobs).containsOnlyOnce(rollUps.getFirst());
+  }
+
+  @Test
+  void distinguishesSlicesOfOneBlobAfterARollUp() throws IOException {
+    storage.shareBlob(900, 902);
+
+    List<Long> values =
+        downloadValues(window -> {
+          if (window == 10) {
+            storage.publishWindows(0, 900);
+          }
+        });
+
+    assertThat(values).isEqualTo(LongStream.range(0, WINDOW_COUNT).boxed().toList());
   }
 
   @Test
