@@ -30,6 +30,7 @@ first stream, so it still includes 0.55 to 0.75 cores of JIT compilation. The tr
 | paced batches (ec0484ee) and deferred compaction (b875d904), measured together | 3.66 | 92; 145 | 100 batches a second became 20. Compaction's thread fell from 0.09 to 0.05 cores |
 | one search of the archive, and rarer key tails (8460efd1) | 3.43 | 96; 141 | the folding threads fell from 0.98 to 0.70 cores |
 | shared blobs (5b251653), seconds 35 to 45 | 3.45 | 88; 154, with faults | a step's 500 blobs are about 50 |
+| d37e26b6: early batches and live connections, with other changes to the disks, caches and coordinators | 3.02 | 80; 135, with faults | the slowest acknowledgement, in the burst, fell from 1.36 to 0.37 s |
 
 The target of 2 vCPUs is missed. Shared blobs gained nothing measurable: the coordinators fell from 0.73 to 0.62 cores, which is
 within the noise. They are kept because stores and the gate's ledger now hold a tenth of the entries for recent windows.
@@ -70,6 +71,9 @@ A row took about 1.1 µs in sequence: 0.35 in the producer, 0.7 in the gateway a
 A producer with a backlog now makes one early attempt for up to three further batches, whose commits wait for their predecessors. If such an attempt
 fails, the batch is sent again in its turn, so the exactly-once protocol is unchanged. Fixed-width columns instead of CBOR integers would save
 about 0.4 µs. They were not built, because they need another public format and would not use more cores.
+
+With the live load alone, windows did not gain. Their median lag in the ten seconds with most of the burst and a pause rose from 0.25 to 0.41 s, and the recovery went from 0 to 8.3 s, because
+the worst window after the burst took 253 instead of 204 ms. The hosts' folds, which take over 3 cores then, are probably the next limit.
 
 ## The first window
 
