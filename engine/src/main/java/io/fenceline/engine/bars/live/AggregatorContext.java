@@ -1,5 +1,6 @@
 package io.fenceline.engine.bars.live;
 
+import io.fenceline.core.FencelineException;
 import io.fenceline.core.Futures;
 import io.fenceline.core.Times;
 import io.fenceline.core.segment.SegmentLoader;
@@ -64,7 +65,16 @@ public record AggregatorContext(
         boolean isFirst = futures.size() == tasks.size() - 1;
         futures.add(CompletableFuture.runAsync(task, isFirst ? Runnable::run : executor));
       }
-      Futures.await(CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new)));
+      var completion = CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new));
+      try {
+        Futures.await(completion);
+      } catch (FencelineException e) {
+        // The caller catches a loader's exceptions by their types.
+        throw completion.isCompletedExceptionally()
+                && completion.exceptionNow() instanceof RuntimeException cause
+            ? cause
+            : e;
+      }
     };
   }
 }
