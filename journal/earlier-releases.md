@@ -258,3 +258,44 @@ A value costs 0.2 µs in a cross-sectional plug-in, 1.7-1.8 µs in a plug-in ove
 | REVISED (20%) | 100M | VWAP | 3.9 | 3.2–4.4 | 5.3 | 23.8 |
 | END_OF_DAY | 10M | RANGE | 2.0 | 0.78–1.5 | 5.7 | 19.9 |
 | SPARSE | 20M | VWAP | 1.9 | 1.2–2.8 | 6.9 | 18.7 |
+
+## Release 0.5.0 beside 0.4.0
+
+Release 0.4.0 and commit b354999b, which has most fixes of 0.5.0 but not the hashes of feed batches, alternated three times on an idle machine of 32 vCPUs. The commands were `benchmarks/main_job.py --rounds 3 --warm-ups 4` and `LiveBenchmark --phases steady --warm-up 15 --seconds 20`. Only the ranges of the append do not overlap.
+
+| Measure | 0.4.0 | b354999b |
+|---|---|---|
+| `intraday` without cached bars | 0.49 to 0.55 s | 0.38 to 0.58 s |
+| `daily` without cached bars | 0.20 to 0.24 s | 0.23 to 0.27 s |
+| Import of 100 million rows | 12.9 to 18.8 s | 15.2 to 21.5 s |
+| One stream's lag: p50; the worst of 20 windows | 27 to 32; 36 to 49 ms | 29 to 33; 43 to 59 ms |
+| A feed's append, p50 | 21.5 to 23.6 ms | 24.1 to 25.7 ms |
+
+`ApiBenchmark 100 10 7` compared 0.4.0 with the later commit 4123c8af in the same way. These are the ranges of its three medians, for 1,000 rows.
+
+| Operation, through Java; Python | 0.4.0 | 4123c8af |
+|---|---|---|
+| Submit a run and wait for it | 56 to 69; 28 to 31 ms | 70 to 72; 36 to 40 ms |
+| Import | 34 to 40; 56 to 66 ms | 38 to 48; 70 to 77 ms |
+| Feed | 47 to 48; 38 to 45 ms | 51 to 55; 43 to 67 ms |
+
+## The whole desk in release 0.4.0
+
+**One machine of 32 vCPUs misses every latency target under the whole load.** It is saturated, so the long classes fall behind.
+
+A trial of the default length needs 120 GB of disk, and this machine had 65 GB, with 125 GB of memory. So the three trials used `--warm-up 60 --seconds 50 --drain 20 --no-check` with the seeds 1 to 3, each on a new cluster with 4 workers, 4 stores and 2 gateways. All faults and the burst then fall within 50 s. A run is unread if it had not been read 20 s after the end. The first trial gave no report within 245 s, while other virtual machines took about a fifth of the host's CPU time.
+
+| Measure | Target | Second trial | Third trial |
+|---|---|---|---|
+| Interactive p50; p99 | 0.15; 0.75 s | **1.8; 17 s** | **1.3; 7.8 s** |
+| Its p50 over 1 year; 5 years | | 1.1; 2.2 s | 1.1; 1.8 s |
+| Sweep | 8 s | **unread** | **52 s** |
+| Minute p50; slowest | p99 1.5 s | 7.1 s; **unread** | 3.7; **15 s** |
+| Slowest risk run | 4 s | **unread** | **41 s** |
+| Unread, of 150 interactive, 10 risk, 25 minute and 3 large runs | 0 | **0, 6, 8, 3** | **0, 0, 0, 2** |
+| Live lag before the burst: p50; p99 | p99 0.25 s | 0.96; **5.6 s** | 0.40; **2.6 s** |
+| From the burst's end until the lag is under 0.25 s | 5 s | **16 s** | **14 s** |
+| Failed streams | 0 | 0 | 0 |
+| The workers' memory, which follows the machine's | 64 GB in all | **77 GB** | **83 GB** |
+
+Release 0.3.0 left 151 of 180 interactive runs unread in a trial of 60 s.

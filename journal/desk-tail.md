@@ -1,0 +1,45 @@
+# The desk's tail on 32 vCPUs
+
+## Problem
+
+Under the whole desk, release 0.5.0 has an interactive p99 of 10 to 22 s against a target of 0.75 s. The
+[traces](wait-traces.md) showed that most of it is waiting: for a slot, a core, shared blocks and the submission's writes.
+
+Five changes were built at the same time, and each has its own entry: the [host's budget](host-budget.md), the
+[disk path](disk-path.md), the [host cache](host-cache.md), the [live path](live-path-cost.md) and the
+[submission path](submission-path.md). This entry has the trials of the whole load. They cannot say what each change gained.
+
+## Trials
+
+`DeskBenchmark --warm-up 60 --seconds 50 --drain 20 --no-check` ran on an otherwise idle virtual machine with 32 vCPUs and
+128 GiB. Times are seconds. The two commits ran on separate machines, and did not alternate. 6bdab718 has the traces
+and no optimization. 3b6141d7 has the first versions of all five changes.
+
+| commit | seed | steal | interactive p50; p99 | sweep | slowest risk; minute; large | lag p99 | slowest acknowledgement | failed or unread, of 414 |
+|---|---|---|---|---|---|---|---|---|
+| 6bdab718 | 101 | 8.6% | 17.2; unread | unread | all unread | 7.8 | 16.7 | 130 |
+| | 102 | 1.5% | 1.9; 19.3 | unread | all unread | 5.3 | 15.9 | 41 |
+| | 103 | 0% | 2.3; 12.5 | unread | all unread | 3.2 | 15.8 | 16 |
+| 3b6141d7 | 101 | 5.5% | 1.6; 11.9 | 49 | unread; 22; unread | 2.6 | 4.6 | 10 |
+| | 102 | 0.7% | 0.26; 2.2 | 7.3 | 14; 14; 24 | 1.1 | 2.9 | 0 |
+| | 103 | 0.3% | 0.32; 2.5 | 10.7 | 20; 13; 28 | 1.9 | 2.2 | 0 |
+
+Seed 101 was the first trial on each machine, had the most steal, and was by far the worst both times. Whether the seed, the
+steal or the machine's first use of its memory and disk causes that is not known.
+
+At 3b6141d7 the workers' collections paused them for 15 s in all in each of the two better trials, and for up to 0.4 s at a time. The
+worst trial had 13 full collections.
+
+## What is left, largest first
+
+1. **CPU time.** A minute run still costs 5.4 core-seconds and a large one 48, so long runs keep the host saturated. About one
+   interactive run in 75 needs 5 CPU-seconds, which alone decides the p99. Both need the staged executor, which takes a few
+   keys through a whole task. A large run also repeats its warm-up in each of its six tasks.
+2. **Collections.** A pause of over about 320 ms moves a healthy worker's streams to their standbys. The heaps are nearly
+   full, probably because `RowPool` may take half of the unreserved memory. One memory account for each process is not built.
+3. **Seconds 40 to 50 of a trial** have the slowest runs. A worker restarts, the killed store's repair begins, and a large
+   run starts. These have not been separated.
+4. **Compilation** is 30% of the gateways' CPU time and 37% of the coordinators' in the first 75 s. The ahead-of-time cache
+   was not tried again; [two earlier trials](cold-start.md) gained little.
+5. **Memory.** Nothing in the host cache expires below its limit, which is 51 GB on this machine.
+6. **The result path** still copies each byte several times in a store.
