@@ -245,9 +245,12 @@ final class RunSubmissionService {
   private RunStatus submitSpec(Batch batch, RunSpec spec) {
     long requestTime =
         cluster.getWallNanos() - (System.nanoTime() - batch.call().getArrivalNanos());
-    return canUndoStop(spec)
-        ? batch.fence().createCopy().runAction(() -> submitter.submitRun(spec, requestTime))
-        : submitter.submitRun(spec, requestTime);
+    if (!canUndoStop(spec)) {
+      return submitter.submitRun(spec, requestTime);
+    }
+    // Admission and holds can outlast the client, whose repeat may have been stopped since.
+    batch.call().checkConnection();
+    return batch.fence().createCopy().runAction(() -> submitter.submitRun(spec, requestTime));
   }
 
   /**
