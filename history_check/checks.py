@@ -149,16 +149,17 @@ class Model:
         """Returns whether `known_time` directly follows the last frontier that a seal showed before
         the import. Once no stream runs, rows are deferred to there, a nanosecond apart.
         """
-        frontier = max(
+        frontier, seal_time = max(
             (
-                snapshot["datasets"][event["dataset"]]["frontier"]
+                (snapshot["datasets"][event["dataset"]]["frontier"], snapshot["start_time"])
                 for snapshot in self.events["snapshot"]
                 if event["dataset"] in snapshot["datasets"]
                 and snapshot["time"] < event["start_time"]
             ),
-            default=0,
+            default=(0, 0),
         )
-        return 0 < known_time - frontier <= len(event["versions"])
+        is_stopped = frontier < seal_time - CLOCK_TOLERANCE
+        return is_stopped and 0 < known_time - frontier <= len(event["versions"])
 
     def is_only_in_later_generation(
         self, explanation: JsonObject, usage: JsonObject, version: JsonObject

@@ -261,7 +261,17 @@ class PlacementTest {
   }
 
   @Test
-  void shortRunOvertakesOwnersLongRun() {
+  void shortRunStartsAtOnceBesideOwnersLongRun() {
+    cluster.addWorkers(1, 1);
+    cluster.submitBatch("alice", 100_000);
+
+    RunId shortRun = cluster.submitBatch("alice", 5);
+
+    assertThat(cluster.listAssignments()).extracting(task -> task.run().runId()).contains(shortRun);
+  }
+
+  @Test
+  void shorterRunOvertakesOwnersLongRun() {
     cluster.addWorkers(1, 1);
     cluster.submitBatch("alice", 100_000);
     RunId shortRun = cluster.submitBatch("alice", 30_000);

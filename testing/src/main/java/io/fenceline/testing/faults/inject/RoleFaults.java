@@ -11,6 +11,7 @@ import io.fenceline.testing.faults.agent.NodeConditions.Breakpoint;
 import io.fenceline.testing.faults.agent.NodeConditions.Disk;
 import io.fenceline.testing.faults.agent.Step;
 import io.fenceline.testing.faults.inject.ProxyNetwork.Link;
+import io.fenceline.worker.memory.HostDirectory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -100,7 +101,13 @@ final class RoleFaults {
         restoreOldDisk(node);
         restartRole(node);
       }
-      case EMPTY_DISK -> cluster.getCluster().wipeNode(node);
+      case EMPTY_DISK -> {
+        cluster.getCluster().wipeNode(node);
+        if (role == NodeRole.WORKER) {
+          HostDirectory.deleteDirectory(
+              cluster.getCluster().getLauncher().resolveHostCacheDirectory());
+        }
+      }
       case CRASH_AT_STEP, PAUSE_AT_STEP, ZOMBIE_COMMIT -> {
         return interruptStep(kind);
       }
