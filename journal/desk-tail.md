@@ -30,6 +30,19 @@ steal or the machine's first use of its memory and disk causes that is not known
 At 3b6141d7 the workers' collections paused them for 15 s in all in each of the two better trials, and for up to 0.4 s at a time. The
 worst trial had 13 full collections.
 
+## Faults
+
+A model that wrote none of the changes ran `FaultCampaign` five times. No run lost data or had a wrong value. Two violations
+are open, and each was seen once, with seed 61231 and the bucket:
+
+- At c505551b, a run with a split column published nothing for 4 minutes, at a load average of up to 185. `CorePool` leaves long
+  work one core on a saturated host, which may be the cause.
+- At 2c732671, a worker exited with `OutOfMemoryError` after its host cache was damaged. A flipped count in a mapped block
+  may size an allocation before the change is noticed.
+
+Seeds 61232, 61233 and 61234 had no violation. In a half-scale desk, 10 of 12 value checks passed, and those of the sweep and
+the large run timed out.
+
 ## What is left, largest first
 
 1. **CPU time.** A minute run still costs 5.4 core-seconds and a large one 48, so long runs keep the host saturated. About one
