@@ -30,6 +30,22 @@ steal or the machine's first use of its memory and disk causes that is not known
 At 3b6141d7 the workers' collections paused them for 15 s in all in each of the two better trials, and for up to 0.4 s at a time. The
 worst trial had 13 full collections.
 
+Release 0.5.0 then alternated with 2c732671 on one machine, with the same options. The steal of 2c732671 was at most 0.1%. The
+release's benchmark does not print it, but its vCPUs waited 11 to 68 s for the host in a trial, against 4 to 10 s.
+
+| commit | seed | interactive p50; p99 | sweep | slowest risk; minute; large | lag p99 | slowest acknowledgement | failed or unread, of 414 |
+|---|---|---|---|---|---|---|---|
+| 8a9f46a4 | 201 | 2.6; 56 | unread | all unread | 2.2 | 12.9 | 31 |
+| | 202 | 2.4; 9.2 | unread | unread; 56; unread | 2.8 | 15.0 | 17 |
+| | 203 | 1.3; 10.2 | unread | unread; 40; unread | 2.2 | 9.7 | 11 |
+| 2c732671 | 201 | 0.31; 1.8 | 12 | 9.6; 8.6; 21 | 0.62 | 2.4 | 0 |
+| | 202 | 0.31; 1.6 | 39 | 21; 9.3; 36 | 0.54 | 1.8 | 0 |
+| | 203 | 0.23; 1.7 | 22 | 12; 6.7; 27 | 0.96 | 1.4 | 0 |
+
+The slowest 5% of its interactive runs waited 270 to 420 ms for `fsync`, 240 to 340 in `queue`, 90 to 310 for `commit` and 120 to
+180 for `dispatch`, beside 210 to 230 of evaluation. So stalls of the disk and the control plane now outweigh the wait for cores.
+Sweeps were slower than at 3b6141d7, with other seeds; the cause was not traced.
+
 ## Faults
 
 A model that wrote none of the changes ran `FaultCampaign` five times. No run lost data or had a wrong value. Two violations
