@@ -22,6 +22,7 @@ final class GateKeys {
   static final Key FAILED_STREAMS = Key.of(75);
   static final Key CHECKPOINTS = Key.of(80);
   static final Key REVERTED_GENERATIONS = Key.of(100);
+  static final Key UNCHECKED_WINDOWS = Key.of(109);
 
   private GateKeys() {}
 }

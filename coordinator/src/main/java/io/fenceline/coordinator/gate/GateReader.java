@@ -41,11 +41,12 @@ final class GateReader {
       case GateQuery.ReadFlow read -> readFlow(state, read);
       case GateQuery.GetFlowState get ->
           new GateQuery.FlowState(
-              getPublishedWindows(state, get.flowId()).listGaps(get.windows()),
+              state.getPublishedWindows(get.flowId()).listGaps(get.windows()),
               describeRuns(
                   state.runs.findFlow(get.flowId()).stream()
                       .flatMap(flow -> flow.runs().stream())
-                      .filter(run -> !run.spec.isPreview())));
+                      .filter(run -> !run.spec.isPreview())),
+ state.uncheckedWindows.containsAny(get.flowId(), get.windows()));
       case GateQuery.ListSupervisedRuns _ -> describeRuns(state.runs.streamSupervisedRuns());
       case GateQuery.GetRevertVersion _ -> state.reverts.getVersion();
       case ListEvents list ->
@@ -106,15 +107,7 @@ final class GateReader {
     return read.windows()
         .intersect(
             new WindowRange(
-                start, getPublishedWindows(state, read.flowId()).findFirstAbsent(start)));
-  }
-
-  private static WindowSet getPublishedWindows(GateState state, ContentHash flowId) {
-    return state
-        .runs
-        .findFlow(flowId)
-        .map(ActiveFlow::publishedWindows)
-        .orElseGet(() -> state.publications.loadPublishedWindows(flowId));
+                start, state.getPublishedWindows(read.flowId()).findFirstAbsent(start)));
   }
 
   private static List<GateQuery.RunningRun> describeRuns(Stream<Run> runs) {

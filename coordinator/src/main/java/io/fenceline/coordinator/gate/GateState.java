@@ -3,6 +3,7 @@ package io.fenceline.coordinator.gate;
 import io.fenceline.coordinator.lease.BlobLedger;
 import io.fenceline.coordinator.lease.LeaseTable;
 import io.fenceline.coordinator.lease.ReceiptPolicy;
+import io.fenceline.core.ContentHash;
 import io.fenceline.core.GroupId;
 import io.fenceline.raft.state.KeyValueStore;
 import io.fenceline.raft.state.RecordStore;
@@ -18,6 +19,7 @@ final class GateState {
   final GateCounters counters;
   final AttemptHistory history;
   final RevertFence reverts;
+  final UncheckedWindows uncheckedWindows;
 
   GateObserver observer = GateObserver.NONE;
 
@@ -30,7 +32,14 @@ final class GateState {
     runs = new RunTable(records, publications);
     tasks = new TaskTable(records);
     reverts = new RevertFence(records);
+    uncheckedWindows = new UncheckedWindows(records, this::getPublishedWindows);
     history = new AttemptHistory(records, counters, leases);
+  }
+
+  WindowSet getPublishedWindows(ContentHash flowId) {
+    return runs.findFlow(flowId)
+        .map(ActiveFlow::publishedWindows)
+        .orElseGet(() -> publications.loadPublishedWindows(flowId));
   }
 
   /** Stores the tables that are on the heap. Nearly every commit changes them. */

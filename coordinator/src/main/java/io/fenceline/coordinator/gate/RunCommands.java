@@ -50,7 +50,7 @@ final class RunCommands {
           "Windows %s are outside %s".formatted(spec.windows(), WindowRange.ALL));
     }
     requireCapacity(spec, time.policy());
-    Run run = state.runs.insertRun(spec, time);
+    Run run = state.runs.insertRun(state.uncheckedWindows.admitRun(spec), time);
     run.requestTime = command.requestTime();
     return startRun(run, time);
   }
@@ -151,6 +151,9 @@ final class RunCommands {
           task, "the run's state became " + finalState.name().toLowerCase(Locale.ROOT), time);
     }
     state.runs.markEnded(run, finalState, failure, time);
+    if (finalState == RunState.SUCCEEDED) {
+      state.uncheckedWindows.removeVerified(run.spec, run.windows);
+    }
     state.observer.onRunEnded(run);
     if (!run.isHeld()) {
       state.observer.onWorkEvent(new RunEnded(run.spec.runId()));
@@ -198,10 +201,14 @@ final class RunCommands {
     return totalUsage <= limit || ownerUsage <= limit + limit / RESERVE_DIVISOR - totalUsage;
   }
 
-  /** The default start of a live run is the current time, which differs between repeats. */
+  /**
+   * The default start of a live run is the current time, which differs between repeats. {@link
+   * UncheckedWindows} can have set the first one's {@code recompute}.
+   */
   private static void requireSameSubmission(RunSpec first, RunSpec repeat) {
     if (first.mode() != repeat.mode()
-        || first.recompute() != repeat.recompute()
+        || (first.recompute() != repeat.recompute()
+ && (repeat.recompute() || !first.flow().checksIntegers()))
         || (first.mode() != RunMode.LIVE && !first.windows().equals(repeat.windows()))) {
       throw new FencelineException(
           ErrorCode.ALREADY_EXISTS,

@@ -62,13 +62,18 @@ class LargeIntegerTest {
     Plan plan = compileBody(body, 5);
     Plan stored = compileBody(body, 4);
 
-    assertThat(plan.getFlowId()).isEqualTo(stored.getFlowId());
+    Plan rounding = compileText(createText(body).replace("t.id", "float64(t.id)"), 5);
+
+    assertThat(plan.getFlowId()).isEqualTo(stored.getFlowId()).isNotEqualTo(rounding.getFlowId());
+    assertThat(stored.checksIntegers()).isTrue();
     for (int minute = 9; minute <= 15; minute++) {
       WindowRange window = getWindows(plan, minute, minute);
       Outcome outcome = WindowOutcomes.evaluateInAllModes(plan, CATALOG, window, random);
-      Outcome rounded = WindowOutcomes.evaluate(Driver.BATCH, stored, CATALOG, window, random);
+      Outcome rounded = WindowOutcomes.evaluate(Driver.BATCH, rounding, CATALOG, window, random);
 
       assertThat(rounded.failure()).isNull();
+      assertThat(WindowOutcomes.evaluate(Driver.BATCH, stored, CATALOG, window, random).summarize())
+          .isEqualTo(outcome.summarize());
       if (minute == lastFailedMinute) {
         assertThat(outcome.failure()).hasMessageContainingAll("'t.id'", "key 'B'", "float64(");
         assertThat(outcome.summarize()).isEqualTo(ErrorCode.LIMIT_EXCEEDED);
@@ -133,7 +138,14 @@ class LargeIntegerTest {
   }
 
   private static Plan compileBody(String body, int version) {
-    String text = "input t; bar 1m; let id = last(t.id); let price = last(t.price); " + body;
+    return compileText(createText(body), version);
+  }
+
+  private static String createText(String body) {
+    return "input t; bar 1m; let id = last(t.id); let price = last(t.price); " + body;
+  }
+
+  private static Plan compileText(String text, int version) {
     return FlowCompiler.compile(
         new FlowDefinition(
             version,

@@ -88,7 +88,7 @@ public final class FlowChecker {
     UpstreamDelays.findLateInput(plan).ifPresent(checker::refuseLateInput);
     return new CompiledFlow(
         definition,
-        FailureChecks.addChecks(plan, declarations::getSchema, version),
+        FailureChecks.addChecks(plan, declarations::getSchema),
         checker.restatedLags,
         SplitRules.listSplitDependent(checker.outputs));
   }

@@ -40,21 +40,20 @@ final class LookbackChecks {
   }
 
   private final Plan plan;
-  private final @Nullable IntegerUses integerUses;
+  private final IntegerUses integerUses;
   private final PlanBuilder builder;
   private final FlagTerms terms;
   private final List<Ages> nodes = new ArrayList<>();
   private final Map<Source, Integer> checkedAges = new LinkedHashMap<>();
 
-  private LookbackChecks(Plan plan, @Nullable IntegerUses integerUses) {
+  private LookbackChecks(Plan plan, IntegerUses integerUses) {
     this.plan = plan;
     this.integerUses = integerUses;
     builder = new PlanBuilder(plan.getSchedule());
     terms = new FlagTerms(builder);
   }
 
-  /** Without {@code integerUses}, it checks no int64. */
-  static Plan addChecks(Plan plan, @Nullable IntegerUses integerUses) {
+  static Plan addChecks(Plan plan, IntegerUses integerUses) {
     return new LookbackChecks(plan, integerUses).buildPlan();
   }
 
@@ -78,7 +77,7 @@ final class LookbackChecks {
   }
 
   private Ages deriveAges(Node node, int id) {
-    if (node instanceof Node.Aggregate aggregate && integerUses != null) {
+    if (node instanceof Node.Aggregate aggregate) {
       return deriveAggregateAges(aggregate, plan.getTerm(id), integerUses);
     }
     var ages = new Ages();

@@ -1,6 +1,7 @@
 package io.fenceline.flow.plan;
 
 import io.fenceline.core.ContentHash;
+import io.fenceline.core.ErrorCode;
 import io.fenceline.core.schedule.Calendar;
 import io.fenceline.core.schedule.Schedule;
 import io.fenceline.flow.operator.Typing;
@@ -321,6 +322,11 @@ public final class Plan {
   /** Returns the checks that a window must pass before it has a result. */
   public List<FailureCheck> getChecks() {
     return checks;
+  }
+
+  /** Tells whether a window fails at an int64 that a float64 cannot hold. */
+  public boolean checksIntegers() {
+    return checks.stream().anyMatch(check -> check.errorCode() == ErrorCode.LIMIT_EXCEEDED);
   }
 
   /** Tells whether only checks read the node, so that it is no expression of the flow. */

@@ -79,7 +79,8 @@ public record PlannedFlow(
         kernelVersion,
         computeInputKey(),
         estimateCost(catchUpWindowCount),
-        new ColumnChoice(flow.keyCount(), sharedNodeIds));
+        new ColumnChoice(flow.keyCount(), sharedNodeIds),
+ flow.plan().checksIntegers());
   }
 
   private CostEstimate estimateCost(long catchUpWindowCount) {

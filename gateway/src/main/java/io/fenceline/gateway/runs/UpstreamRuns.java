@@ -76,8 +76,9 @@ final class UpstreamRuns {
   /** Returns the batch run to wait for, or nothing once the link's windows are ready. */
   Optional<RunId> publishWindows(
       RunningRun reader, UpstreamLink link, @Nullable ContentHash snapshotId) {
-    if (!RunLinks.of(reader.status()).recomputesUpstreams()) {
-      FlowState state = flows.getFlowState(link.flowId(), link.windows());
+    FlowState state = flows.getFlowState(link.flowId(), link.windows());
+    if (!RunLinks.of(reader.status()).recomputesUpstreams()
+        && !(state.hasUncheckedWindows() && link.loadFlow(storedFlows).plan().checksIntegers())) {
       if (state.gaps().isEmpty()) {
         return Optional.empty();
       }

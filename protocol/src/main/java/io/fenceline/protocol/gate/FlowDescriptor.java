@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param inputKey equal for flows that share input work, such as a hash of their datasets and
  *     schedule; such flows are placed together
  * @param columns null evaluates the flow as one fragment
+ * @param checksIntegers whether the flow fails at a large int64, which releases before 0.6.0 rounded
  */
 public record FlowDescriptor(
     ContentHash flowId,
@@ -19,7 +20,8 @@ public record FlowDescriptor(
     int kernelVersion,
     ContentHash inputKey,
     CostEstimate cost,
-    @Nullable ColumnChoice columns) {
+    @Nullable ColumnChoice columns,
+    boolean checksIntegers) {
   /** Two blocks, so that many lookbacks lie in their task's stripe. */
   private static final int STRIPE_WINDOW_COUNT = 256;
 
@@ -29,11 +31,11 @@ public record FlowDescriptor(
       int kernelVersion,
       ContentHash inputKey,
       CostEstimate cost) {
-    this(flowId, definition, kernelVersion, inputKey, cost, null);
+    this(flowId, definition, kernelVersion, inputKey, cost, null, false);
   }
 
   public FlowDescriptor withDefinition(byte[] newDefinition) {
-    return new FlowDescriptor(flowId, newDefinition, kernelVersion, inputKey, cost, columns);
+    return new FlowDescriptor(flowId, newDefinition, kernelVersion, inputKey, cost, columns, checksIntegers);
   }
 
   /**

@@ -84,8 +84,13 @@ public sealed interface GateQuery {
   record GetFlowState(GroupId groupId, ContentHash flowId, WindowRange windows)
       implements GateQuery, GroupRequest<FlowState> {}
 
-  /** {@code gaps} ascend, and {@code runs} are the flow's running runs, other than previews. */
-  record FlowState(List<WindowRange> gaps, List<RunningRun> runs) {
+  /**
+   * {@code gaps} ascend, and {@code runs} are the flow's running runs, other than previews.
+   *
+   * @param hasUncheckedWindows whether any published one has not passed {@link
+   *     FlowDescriptor#checksIntegers}, which is also true if the flow has no such check
+   */
+  record FlowState(List<WindowRange> gaps, List<RunningRun> runs, boolean hasUncheckedWindows) {
     /** Returns whether {@code window} is in a gap, and no run is going to publish it. */
     public boolean isStalled(long window) {
       return gaps.stream().anyMatch(gap -> gap.contains(window))

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param snapshotId null for a live run
  * @param windows {@link WindowRange#startingAt} for a live run
- * @param recompute whether a batch run computes and verifies published windows too
+ * @param recompute whether the run computes and verifies published windows too
  * @param replaySpeed the multiple of real time at which a replay runs; 0 is flat out
  * @param metadata opaque to the gate, and returned with every status; at most {@link
  *     #MAX_OPAQUE_BYTE_COUNT} bytes together with the flow's definition
@@ -92,6 +92,14 @@ public record RunSpec(
   }
 
   public RunSpec withFlow(FlowDescriptor newFlow) {
+    return createCopy(newFlow, recompute);
+  }
+
+  public RunSpec withRecompute() {
+    return createCopy(flow, true);
+  }
+
+  private RunSpec createCopy(FlowDescriptor newFlow, boolean newRecompute) {
     return new RunSpec(
         runId,
         owner,
@@ -99,7 +107,7 @@ public record RunSpec(
         snapshotId,
         mode,
         windows,
-        recompute,
+        newRecompute,
         replaySpeed,
         metadata,
         group,

@@ -38,7 +38,8 @@ final class FragmentCache {
               flow.kernelVersion(),
               flow.inputKey(),
               flow.cost(),
-              new ColumnChoice(keyCount, getChoice().sharedNodeIds())),
+              new ColumnChoice(keyCount, getChoice().sharedNodeIds()),
+ flow.checksIntegers()),
           isolationKey);
     }
   }
