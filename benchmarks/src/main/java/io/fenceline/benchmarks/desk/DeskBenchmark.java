@@ -174,6 +174,7 @@ public final class DeskBenchmark implements Callable<Integer> {
     report.formatDetails().forEach(System.out::println);
     var paths = new PathReport(admin, clock, measured);
     paths.formatDetails().forEach(System.out::println);
+    TaskTailReport.formatTails(admin, measured).forEach(System.out::println);
     Futures.await(waits).formatDetails().forEach(System.out::println);
     TrialReport.formatErrors(errors.stream()).forEach(System.out::println);
     report.formatRuns().forEach(System.out::println);

@@ -62,6 +62,12 @@ final class PathReport {
             "Mean %s path, ms: %s".formatted(loadClass, formatMean(selectRuns(loadClass), 0)));
       }
     }
+    List<TracedRun> interactive = selectRuns(LoadClass.INTERACTIVE);
+    if (!interactive.isEmpty()) {
+      lines.add(
+          "Mean path of the slowest 1% of interactive runs, ms: "
+              + formatMean(interactive.subList(0, Math.ceilDiv(interactive.size(), 100)), 0));
+    }
     if (!sweepMemberPaths.isEmpty()) {
       lines.add("Mean path of a sweep's run, ms: " + formatMeanPath(sweepMemberPaths, 0));
     }

@@ -46,7 +46,7 @@ final class GateReader {
                   state.runs.findFlow(get.flowId()).stream()
                       .flatMap(flow -> flow.runs().stream())
                       .filter(run -> !run.spec.isPreview())),
- state.uncheckedWindows.containsAny(get.flowId(), get.windows()));
+              state.uncheckedWindows.containsAny(get.flowId(), get.windows()));
       case GateQuery.ListSupervisedRuns _ -> describeRuns(state.runs.streamSupervisedRuns());
       case GateQuery.GetRevertVersion _ -> state.reverts.getVersion();
       case ListEvents list ->

@@ -208,7 +208,7 @@ final class RunCommands {
   private static void requireSameSubmission(RunSpec first, RunSpec repeat) {
     if (first.mode() != repeat.mode()
         || (first.recompute() != repeat.recompute()
- && (repeat.recompute() || !first.flow().checksIntegers()))
+            && (repeat.recompute() || !first.flow().checksIntegers()))
         || (first.mode() != RunMode.LIVE && !first.windows().equals(repeat.windows()))) {
       throw new FencelineException(
           ErrorCode.ALREADY_EXISTS,

@@ -10,8 +10,8 @@ import java.util.Optional;
 import java.util.function.Function;
 
 /**
- * The windows that were published before a flow's first run with a check of large integers. They can
- * hold rounded values, so a run with that check computes them again instead of reusing them.
+ * The windows that were published before a flow's first run with a check of large integers. They
+ * can hold rounded values, so a run with that check computes them again instead of reusing them.
  */
 final class UncheckedWindows {
   private record Stored(List<WindowRange> ranges) {}
@@ -54,7 +54,9 @@ final class UncheckedWindows {
   }
 
   private Optional<WindowSet> findWindows(ContentHash flowId) {
-    return records.find(createKey(flowId), Stored.class).map(stored -> WindowSet.of(stored.ranges()));
+    return records
+        .find(createKey(flowId), Stored.class)
+        .map(stored -> WindowSet.of(stored.ranges()));
   }
 
   private void storeWindows(ContentHash flowId, WindowSet windows) {

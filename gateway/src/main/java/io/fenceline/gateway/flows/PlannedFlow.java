@@ -80,7 +80,7 @@ public record PlannedFlow(
         computeInputKey(),
         estimateCost(catchUpWindowCount),
         new ColumnChoice(flow.keyCount(), sharedNodeIds),
- flow.plan().checksIntegers());
+        flow.plan().checksIntegers());
   }
 
   private CostEstimate estimateCost(long catchUpWindowCount) {

@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param inputKey equal for flows that share input work, such as a hash of their datasets and
  *     schedule; such flows are placed together
  * @param columns null evaluates the flow as one fragment
- * @param checksIntegers whether the flow fails at a large int64, which releases before 0.6.0 rounded
+ * @param checksIntegers whether the flow fails at a large int64, which releases before 0.6.0
+ *     rounded
  */
 public record FlowDescriptor(
     ContentHash flowId,
@@ -35,7 +36,8 @@ public record FlowDescriptor(
   }
 
   public FlowDescriptor withDefinition(byte[] newDefinition) {
-    return new FlowDescriptor(flowId, newDefinition, kernelVersion, inputKey, cost, columns, checksIntegers);
+    return new FlowDescriptor(
+        flowId, newDefinition, kernelVersion, inputKey, cost, columns, checksIntegers);
   }
 
   /**

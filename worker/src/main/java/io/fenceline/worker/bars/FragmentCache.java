@@ -39,7 +39,7 @@ final class FragmentCache {
               flow.inputKey(),
               flow.cost(),
               new ColumnChoice(keyCount, getChoice().sharedNodeIds()),
- flow.checksIntegers()),
+              flow.checksIntegers()),
           isolationKey);
     }
   }

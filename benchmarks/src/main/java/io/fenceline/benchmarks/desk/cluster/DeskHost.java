@@ -51,6 +51,8 @@ public final class DeskHost implements Callable<Integer> {
       meter.takeSample();
     }
     Futures.await(CompletableFuture.allOf(faults.toArray(CompletableFuture[]::new)));
-    return meter.formatUsage(schedule.getDurationSeconds()) + "; " + meter.formatHostUsage();
+    return meter.formatUsage(schedule.getDurationSeconds())
+        + "; "
+        + meter.formatHostUsage(schedule.getDurationSeconds());
   }
 }

@@ -5,7 +5,6 @@ import io.fenceline.node.launcher.NodeProcess;
 import io.fenceline.protocol.cluster.NodeRole;
 import java.io.File;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -14,7 +13,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
@@ -22,12 +20,11 @@ import java.util.stream.Stream;
  */
 public final class ProcessMeter {
   private static final String LOAD_GENERATOR = "benchmark";
-  private static final int STEAL_INDEX = 7;
 
   private final List<NodeProcess> nodes;
   private final Path hostCacheDirectory;
-  private final long[] startTicks = readHostTicks();
-  private long[] lastTicks = startTicks;
+  private final HostCounters startCounters = HostCounters.readCounters();
+  private HostCounters lastCounters = startCounters;
   private final Map<Long, Duration> cpuTimesByPid = new HashMap<>();
   private final Map<String, Double> cpuSecondsByRole = new TreeMap<>();
   private final Map<String, Long> peakKibibytesByRole = new TreeMap<>();
@@ -47,7 +44,7 @@ public final class ProcessMeter {
       node.findProcess().ifPresent(process -> sampleProcess(role, process, kibibytesByRole));
     }
     sampleProcess(LOAD_GENERATOR, ProcessHandle.current(), kibibytesByRole);
-    lastTicks = readHostTicks();
+    lastCounters = HostCounters.readCounters();
     kibibytesByRole.forEach((role, size) -> peakKibibytesByRole.merge(role, size, Math::max));
   }
 
@@ -72,11 +69,11 @@ public final class ProcessMeter {
   }
 
   /**
-   * Describes the host's steal time, and the workers' greatest anonymous memory plus their present
-   * share of mapped files and their host cache. Reading that share walks their page tables, so call
-   * it afterwards.
+   * Describes the host's load, and the workers' greatest anonymous memory plus their present share
+   * of mapped files and their host cache. Reading that share walks their page tables, so call it
+   * afterwards.
    */
-  public String formatHostUsage() {
+  public String formatHostUsage(double seconds) {
     long mappedKibibytes =
         nodes.stream()
             .filter(node -> node.getSpec().role() == NodeRole.WORKER)
@@ -84,30 +81,16 @@ public final class ProcessMeter {
             .mapToLong(process -> readKibibytes(process, "smaps_rollup", "Pss_File:.*"))
             .sum();
     long anonymousKibibytes = peakKibibytesByRole.getOrDefault(NodeRole.WORKER.toString(), 0L);
-    return "workers with mappings %.1f GB; steal %.1f%%"
+    return "workers with mappings %.1f GB; %s"
         .formatted(
             ((anonymousKibibytes + mappedKibibytes) * 1024 + measureHostCache()) / 1e9,
-            100.0
-                * (lastTicks[STEAL_INDEX] - startTicks[STEAL_INDEX])
-                / (LongStream.of(lastTicks).sum() - LongStream.of(startTicks).sum()));
+            lastCounters.formatIncrease(startCounters, seconds));
   }
 
   /** Counts also the files that no worker maps. */
   private long measureHostCache() {
     File[] files = hostCacheDirectory.toFile().listFiles();
     return files == null ? 0 : Stream.of(files).mapToLong(File::length).sum();
-  }
-
-  private static long[] readHostTicks() {
-    try (Stream<String> lines = Files.lines(Path.of("/proc/stat"))) {
-      return Stream.of(lines.findFirst().orElseThrow().split(" +"))
-          .skip(1)
-          .limit(STEAL_INDEX + 1)
-          .mapToLong(Long::parseLong)
-          .toArray();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
   }
 
   private void sampleProcess(
