@@ -3,6 +3,7 @@ package io.fenceline.cluster;
 import io.fenceline.core.NodeId;
 import io.fenceline.core.TimeSource;
 import io.fenceline.core.Times;
+import io.fenceline.core.memory.HeapAccount;
 import io.fenceline.protocol.cluster.ClusterConfig;
 import io.fenceline.protocol.cluster.MembershipProtocol;
 import io.fenceline.protocol.cluster.MembershipProtocol.GetMetrics;
@@ -64,6 +65,8 @@ public final class NodeContext implements AutoCloseable {
     metrics.registerGauge(UPTIME_METRIC, () -> (System.nanoTime() - startNanos) / Times.SECOND);
     Runtime runtime = Runtime.getRuntime();
     metrics.registerGauge("heap_used_bytes", () -> runtime.totalMemory() - runtime.freeMemory());
+    metrics.registerGauge("heap_cache_limit_bytes", HeapAccount.PROCESS::getCacheLimit);
+    metrics.registerGauge("heap_reserved_bytes", HeapAccount.PROCESS::getReservedByteCount);
     server.getRouter().register(GetMetrics.class, _ -> metrics.readValues());
     server.getRouter().register(WaitSeries.ListWaitSeries.class, _ -> metrics.listWaitSeries());
   }

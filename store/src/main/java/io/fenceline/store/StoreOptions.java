@@ -1,5 +1,6 @@
 package io.fenceline.store;
 
+import io.fenceline.core.memory.MemoryUse;
 import io.fenceline.store.tier.TierSettings;
 import org.jspecify.annotations.Nullable;
 
@@ -11,12 +12,12 @@ import org.jspecify.annotations.Nullable;
  * @param maxBlobCount the most blobs that it accepts, because their index is on the heap
  */
 public record StoreOptions(long capacityByteCount, @Nullable TierSettings tier, long maxBlobCount) {
-  /** A blob takes about 450 bytes after a start. The rest is for moves, repair and transfers. */
-  private static final int HEAP_BYTES_PER_BLOB = 700;
+  /** As measured after a start. */
+  private static final int INDEX_BYTES_PER_BLOB = 455;
 
   public static final StoreOptions DEFAULT = new StoreOptions(Long.MAX_VALUE, null);
 
   public StoreOptions(long capacityByteCount, @Nullable TierSettings tier) {
-    this(capacityByteCount, tier, Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_BLOB);
+    this(capacityByteCount, tier, MemoryUse.BLOB_INDEX.getLimit() / INDEX_BYTES_PER_BLOB);
   }
 }

@@ -7,6 +7,7 @@ import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import io.fenceline.core.TimeSource;
+import io.fenceline.core.memory.HeapAccount;
 import java.time.Instant;
 import java.util.Arrays;
 import org.junit.jupiter.api.Test;
@@ -64,6 +65,17 @@ class ArchitectureTest {
         .should()
         .dependOnClassesThat()
         .resideInAPackage("software.amazon..")
+        .check(CLASSES);
+  }
+
+  /** A new share of the heap belongs in {@code MemoryUse}. */
+  @Test
+  void onlyTheHeapAccountReadsTheHeapSize() {
+    noClasses()
+        .that()
+        .doNotBelongToAnyOf(HeapAccount.class)
+        .should()
+        .callMethod(Runtime.class, "maxMemory")
         .check(CLASSES);
   }
 

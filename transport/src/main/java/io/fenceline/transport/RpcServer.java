@@ -4,6 +4,8 @@ import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Futures;
 import io.fenceline.core.NodeId;
+import io.fenceline.core.memory.HeapAccount;
+import io.fenceline.core.memory.MemoryUse;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.ServerSocket;
@@ -11,7 +13,6 @@ import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Semaphore;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,12 +31,10 @@ public final class RpcServer implements AutoCloseable {
   private final RequestRouter router = new RequestRouter();
   private final Set<Connection> connections = ConcurrentHashMap.newKeySet();
   private final CompletableFuture<NodeId> successor = new CompletableFuture<>();
-  private final Semaphore memoryBudget =
-      new Semaphore(
-          Math.clamp(Runtime.getRuntime().maxMemory() / 3, Frame.MAX_BYTE_COUNT, Integer.MAX_VALUE),
-          true);
-
-  private final Semaphore liveMemoryBudget = new Semaphore(Frame.MAX_BYTE_COUNT, true);
+  private final HeapAccount.Budget memoryBudget =
+      HeapAccount.PROCESS.openBudget(MemoryUse.RPC_REQUESTS, Long.MAX_VALUE);
+  private final HeapAccount.Budget liveMemoryBudget =
+      HeapAccount.PROCESS.openBudget(MemoryUse.RPC_REQUESTS, Frame.MAX_BYTE_COUNT);
 
   private RpcServer(ServerSocket listener, NodeCredentials credentials) {
     this.listener = listener;

@@ -1,9 +1,9 @@
 package io.fenceline.transport;
 
 import io.fenceline.core.NodeId;
+import io.fenceline.core.memory.HeapAccount;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 
 /** Serves the requests of one accepted socket. Confined to that socket's {@link ReaderLoop}. */
@@ -15,15 +15,15 @@ final class ServerConnection {
 
   private final Connection connection;
   private final RequestRouter router;
-  private final Semaphore liveMemoryBudget;
-  private Semaphore memoryBudget;
+  private final HeapAccount.Budget liveMemoryBudget;
+  private HeapAccount.Budget memoryBudget;
   private int reservedByteCount;
 
   ServerConnection(
       Connection connection,
       RequestRouter router,
-      Semaphore memoryBudget,
-      Semaphore liveMemoryBudget) {
+      HeapAccount.Budget memoryBudget,
+      HeapAccount.Budget liveMemoryBudget) {
     this.liveMemoryBudget = liveMemoryBudget;
     this.connection = connection;
     this.router = router;
@@ -45,7 +45,7 @@ final class ServerConnection {
   }
 
   private void handleReaderStop(String reason) {
-    memoryBudget.release(reservedByteCount);
+    memoryBudget.releaseBytes(reservedByteCount);
     connection.close(reason);
   }
 
@@ -55,14 +55,14 @@ final class ServerConnection {
     int byteCount = reservedByteCount;
     if (byteCount > 0) {
       reservedByteCount = 0;
-      reply.whenComplete((_, _) -> memoryBudget.release(byteCount));
+      reply.whenComplete((_, _) -> memoryBudget.releaseBytes(byteCount));
       connection.setReadTimeout(0);
     }
   }
 
   private void reserveMemory(int byteCount) throws IOException {
     if (byteCount >= MIN_BUDGETED_BYTE_COUNT) {
-      memoryBudget.acquireUninterruptibly(byteCount);
+      memoryBudget.acquireBytes(byteCount);
       reservedByteCount = byteCount;
       connection.setReadTimeout(STALLED_FRAME_TIMEOUT_MILLIS);
     }

@@ -7,6 +7,7 @@ import io.fenceline.cluster.catalog.CalendarClient;
 import io.fenceline.cluster.catalog.CatalogClient;
 import io.fenceline.cluster.gate.FlowClient;
 import io.fenceline.cluster.gate.GateClient;
+import io.fenceline.core.memory.MemoryUse;
 import io.fenceline.core.segment.ScratchMemory;
 import io.fenceline.flow.model.TreeScorers;
 import io.fenceline.flow.plan.Plan;
@@ -43,13 +44,6 @@ import java.util.function.Function;
  * its own. All its state is a cache, so losing it costs only time.
  */
 public final class WorkerNode implements AutoCloseable {
-
-  private static final long HEAP_BYTE_COUNT = Runtime.getRuntime().maxMemory();
-  private static final long SMALL_SEGMENT_BYTE_COUNT = HEAP_BYTE_COUNT * 8 / 100;
-
-  /** The most that live aggregators, and separately replays, keep outside the heap. */
-  private static final long VIEW_BYTE_COUNT = HEAP_BYTE_COUNT * 2;
-
   private final WorkerWarmUp warmUp;
   private final TaskThreads taskThreads = new TaskThreads();
   private final WorkerMemory memory;
@@ -68,15 +62,19 @@ public final class WorkerNode implements AutoCloseable {
 
     memory = new WorkerMemory(context, options);
     memory.getDiskCache().adjustLimit();
-    InputServices inputs = createInputServices(context, memory, SMALL_SEGMENT_BYTE_COUNT);
+    InputServices inputs = createInputServices(context, memory, MemoryUse.SMALL_SEGMENTS);
     // Downloads for the feed must not queue behind those of research. They share the caches.
-    InputServices feedInputs = createInputServices(context, memory, SMALL_SEGMENT_BYTE_COUNT / 4);
+    InputServices feedInputs = createInputServices(context, memory, MemoryUse.FEED_SEGMENTS);
     blockService = new BlockService(context, plans, inputs, memory, options);
     var barLoader =
         new BarLoader(blockService, inputs, memory.getBlockByteLimit() / 2 / options.slotCount());
     liveInputs =
         new LiveInputs(
-            context, feedInputs, plans, new ViewMemory(VIEW_BYTE_COUNT), memory.getPool());
+            context,
+            feedInputs,
+            plans,
+            new ViewMemory(MemoryUse.RECENT_RECORDS.getLimit()),
+            memory.getPool());
     var batchDriver = new BatchDriver(barLoader);
     runner =
         new TaskRunner(
@@ -137,7 +135,7 @@ public final class WorkerNode implements AutoCloseable {
   }
 
   private static InputServices createInputServices(
-      NodeContext context, WorkerMemory memory, long heapByteLimit) {
+      NodeContext context, WorkerMemory memory, MemoryUse heapUse) {
     var catalog = new CatalogClient(context);
     var blobs = new BlobClient(context);
     var flowSegments = new FlowSegments(new GateClient(context), blobs, context.getTransport());
@@ -150,7 +148,7 @@ public final class WorkerNode implements AutoCloseable {
             blobs::readRanges,
             memory.getHostCache(),
             memory.getDiskCache(),
-            heapByteLimit),
+            heapUse),
         flowSegments);
   }
 
@@ -159,7 +157,7 @@ public final class WorkerNode implements AutoCloseable {
     var replayDriver =
         new ReplayDriver(
             inputs,
-            new ViewMemory(VIEW_BYTE_COUNT),
+            new ViewMemory(MemoryUse.RECENT_RECORDS.getLimit()),
             ThreadPools.createPool(
                 BatchThreads.createFactory("replay-fold-"),
                 Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 2)));

@@ -1,5 +1,6 @@
 package io.fenceline.engine.columns;
 
+import io.fenceline.core.memory.MemoryUse;
 import io.fenceline.core.schedule.Schedule;
 import io.fenceline.core.segment.SegmentRef;
 import io.fenceline.engine.bars.BarSource;
@@ -25,7 +26,7 @@ public final class FragmentLoader {
   private static final int MAX_PREFIX_BAR_COUNT = 1 << 20;
 
   /** Bounds the versions of models in those blocks, which a source keeps on the heap. */
-  private static final long MAX_PREFIX_STRING_BYTE_COUNT = Runtime.getRuntime().maxMemory() / 16;
+  private static final long MAX_PREFIX_STRING_BYTE_COUNT = MemoryUse.MODEL_VERSIONS.getLimit();
 
   /** The steps for which a column that is not shared is computed: those that a run can read. */
   public record Bounds(long firstBar, long lastBar) {

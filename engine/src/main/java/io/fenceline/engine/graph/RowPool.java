@@ -1,5 +1,7 @@
 package io.fenceline.engine.graph;
 
+import io.fenceline.core.memory.HeapAccount;
+import io.fenceline.core.memory.MemoryUse;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -11,16 +13,16 @@ import java.util.SequencedMap;
  * is full, it drops rows of the least recently used width. Thread-safe.
  */
 public final class RowPool {
-  public static final RowPool SHARED = new RowPool(Runtime.getRuntime().maxMemory() / 8);
+  public static final RowPool SHARED =
+      HeapAccount.PROCESS.addCache(MemoryUse.REUSABLE_ROWS, new RowPool(0), RowPool::setLimit);
 
-  private final long maxByteCount;
   private final SequencedMap<Integer, List<double[]>> rowsByWidth =
       new LinkedHashMap<>(16, 0.75f, /* accessOrder= */ true);
-  private long spareByteCount;
+  private long limit;
   private long byteCount;
 
-  RowPool(long maxByteCount) {
-    this.maxByteCount = maxByteCount;
+  RowPool(long limit) {
+    this.limit = limit;
   }
 
   /**
@@ -62,9 +64,8 @@ public final class RowPool {
     return new Lease(width);
   }
 
-  /** Lets the pool exceed its limit by {@code byteCount} of heap that nothing else needs now. */
-  public synchronized void setSpareByteCount(long byteCount) {
-    spareByteCount = byteCount;
+  synchronized void setLimit(long newLimit) {
+    limit = newLimit;
     dropExcessRows();
   }
 
@@ -75,7 +76,6 @@ public final class RowPool {
   }
 
   private void dropExcessRows() {
-    long limit = maxByteCount + spareByteCount;
     while (byteCount > limit) {
       int oldestWidth = rowsByWidth.firstEntry().getKey();
       removeRows(oldestWidth, Math.ceilDiv(byteCount - limit, getByteCount(oldestWidth)));

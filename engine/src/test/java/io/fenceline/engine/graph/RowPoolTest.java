@@ -33,11 +33,11 @@ class RowPoolTest {
   @Test
   void keepsMoreRowsOnlyWhileMemoryIsSpare() {
     var pool = new RowPool(0);
-    pool.setSpareByteCount(1_000);
+    pool.setLimit(1_000);
     double[] row = useRow(pool, 100);
     assertThat(useRow(pool, 100)).isSameAs(row);
 
-    pool.setSpareByteCount(0);
+    pool.setLimit(0);
 
     assertThat(useRow(pool, 100)).isNotSameAs(row);
   }

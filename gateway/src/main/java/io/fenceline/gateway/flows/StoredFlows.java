@@ -3,7 +3,9 @@ package io.fenceline.gateway.flows;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.fenceline.client.flows.FlowApi;
+import io.fenceline.cluster.HeapCaches;
 import io.fenceline.core.ContentHash;
+import io.fenceline.core.memory.MemoryUse;
 import io.fenceline.core.schedule.Calendar;
 import io.fenceline.core.schedule.Schedule;
 import io.fenceline.flow.CompiledFlow;
@@ -32,7 +34,6 @@ import java.util.function.Supplier;
 
 /** Loads the flows that earlier runs define, and describes them as inputs. Thread-safe. */
 public final class StoredFlows {
-  private static final long CACHE_BYTE_COUNT = 64 << 20;
 
   /** The estimated heap of a plan for each of its nodes. */
   public static final int BYTES_PER_NODE = 1_000;
@@ -53,11 +54,12 @@ public final class StoredFlows {
   private final ClusterClients cluster;
   private final FlowRegistry registry;
   private final Cache<String, StoredFlow> flowsByRunId =
-      Caffeine.newBuilder()
-          .maximumWeight(CACHE_BYTE_COUNT)
-          .weigher((String _, StoredFlow flow) ->
-              flow.definition().encode().length + BYTES_PER_NODE * flow.plan().getNodes().size())
-          .build();
+      HeapCaches.buildCache(
+          MemoryUse.STORED_FLOWS,
+          Caffeine.newBuilder()
+              .weigher((String _, StoredFlow flow) ->
+                  flow.definition().encode().length
+                      + BYTES_PER_NODE * flow.plan().getNodes().size()));
 
   public StoredFlows(ClusterClients cluster, FlowRegistry registry) {
     this.cluster = cluster;

@@ -3,6 +3,8 @@ package io.fenceline.gateway.http;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Futures;
+import io.fenceline.core.memory.HeapAccount;
+import io.fenceline.core.memory.MemoryUse;
 import io.fenceline.core.trace.Phase;
 import io.fenceline.core.trace.Trace;
 import java.time.Duration;
@@ -50,6 +52,7 @@ public final class MemoryBudget {
   }
 
   private final long capacity;
+  private final MemoryUse use;
   private final Map<String, Long> downloadBytesByUser = new HashMap<>();
   private final Map<String, MemoryBudget> sharesByUser = new ConcurrentHashMap<>();
   private final Map<String, MemoryBudget> subscriptionSharesByUser = new ConcurrentHashMap<>();
@@ -61,11 +64,13 @@ public final class MemoryBudget {
   private long subscriptionByteCount;
 
   public MemoryBudget(long capacity) {
-    this(capacity, null, false);
+    this(capacity, MemoryUse.HTTP_BUFFERS, null, false);
   }
 
-  private MemoryBudget(long capacity, @Nullable MemoryBudget parent, boolean isSubscriptionShare) {
+  private MemoryBudget(
+      long capacity, MemoryUse use, @Nullable MemoryBudget parent, boolean isSubscriptionShare) {
     this.capacity = capacity;
+    this.use = use;
     this.parent = parent;
     this.isSubscriptionShare = isSubscriptionShare;
   }
@@ -73,7 +78,7 @@ public final class MemoryBudget {
   /** Returns the part of this budget that one user's readers of results may hold. */
   public MemoryBudget getShare(String user) {
     return sharesByUser.computeIfAbsent(
-        user, _ -> new MemoryBudget(capacity / 100 * USER_SHARE_PERCENT, this, false));
+        user, _ -> new MemoryBudget(capacity / 100 * USER_SHARE_PERCENT, use, this, false));
   }
 
   /** As {@link #getShare}, and at most half of the share of all users' subscriptions. */
@@ -82,17 +87,18 @@ public final class MemoryBudget {
         user,
         _ ->
             new MemoryBudget(
-                capacity / 100 * SUBSCRIPTION_SHARE_PERCENT / 2, getShare(user), true));
+                capacity / 100 * SUBSCRIPTION_SHARE_PERCENT / 2, use, getShare(user), true));
   }
 
   /** Leaves the rest of the heap to imports, drift reports and the collector. */
   public static MemoryBudget createForHeap() {
-    return new MemoryBudget(Runtime.getRuntime().maxMemory() / 5 * 2);
+    return new MemoryBudget(MemoryUse.HTTP_BUFFERS.getLimit());
   }
 
   /** Large windows of subscriptions have their own budget, so that they block no other request. */
   public static MemoryBudget createForLargeWindows() {
-    return new MemoryBudget(Runtime.getRuntime().maxMemory() / 5);
+    return new MemoryBudget(
+        MemoryUse.LARGE_WINDOWS.getLimit(), MemoryUse.LARGE_WINDOWS, null, false);
   }
 
   /** Waits briefly for memory, and then refuses with {@code OVERLOADED}. */
@@ -115,6 +121,9 @@ public final class MemoryBudget {
       }
       usedByteCount += byteCount;
       root.subscriptionByteCount += isSubscriptionShare ? byteCount : 0;
+      if (parent == null) {
+        HeapAccount.PROCESS.addBytes(use, byteCount);
+      }
       return true;
     }
   }
@@ -136,6 +145,7 @@ public final class MemoryBudget {
       usedByteCount -= byteCount;
       root.subscriptionByteCount -= isSubscriptionShare ? byteCount : 0;
       if (parent == null) {
+        HeapAccount.PROCESS.addBytes(use, -byteCount);
         root.notifyAll();
       } else {
         parent.releaseBytes(byteCount);

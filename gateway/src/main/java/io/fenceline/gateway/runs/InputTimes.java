@@ -2,8 +2,10 @@ package io.fenceline.gateway.runs;
 
 import com.github.benmanes.caffeine.cache.AsyncCache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import io.fenceline.cluster.HeapCaches;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.Futures;
+import io.fenceline.core.memory.MemoryUse;
 import io.fenceline.core.schedule.Schedule;
 import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.core.segment.Segment;
@@ -36,7 +38,6 @@ import org.jspecify.annotations.Nullable;
  * over new content reads segments. Thread-safe.
  */
 public final class InputTimes {
-  private static final long CACHE_BYTE_COUNT = 32 << 20;
   private static final int MAX_PREPARATION_SECONDS = 5;
   private static final int MAX_CONCURRENT_READ_COUNT = 4;
   private static final long CHUNK_WINDOW_COUNT = 1 << 19;
@@ -346,10 +347,10 @@ public final class InputTimes {
   }
 
   private static <K, V> AsyncCache<K, V> createCache(ToIntFunction<V> sizeEstimator) {
-    return Caffeine.newBuilder()
-        .executor(Thread::startVirtualThread)
-        .maximumWeight(CACHE_BYTE_COUNT)
-        .weigher((K _, V value) -> 256 + sizeEstimator.applyAsInt(value))
-        .buildAsync();
+    return HeapCaches.buildAsyncCache(
+        MemoryUse.INPUT_TIMES,
+        Caffeine.newBuilder()
+            .executor(Thread::startVirtualThread)
+            .weigher((K _, V value) -> 256 + sizeEstimator.applyAsInt(value)));
   }
 }

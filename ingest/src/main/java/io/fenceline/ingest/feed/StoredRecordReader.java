@@ -2,9 +2,11 @@ package io.fenceline.ingest.feed;
 
 import com.github.benmanes.caffeine.cache.AsyncCache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import io.fenceline.cluster.HeapCaches;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Futures;
+import io.fenceline.core.memory.MemoryUse;
 import io.fenceline.core.record.RecordBatch;
 import io.fenceline.core.segment.BinarySearch;
 import io.fenceline.core.segment.Segment;
@@ -26,7 +28,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds the stored rows with the keys and event times of a feed's rows. Thread-safe. */
 final class StoredRecordReader {
-  private static final int MAX_CACHED_BYTE_COUNT = 128 << 20;
   private static final int SEGMENT_OVERHEAD_BYTE_COUNT = 4 << 10;
   private static final int MAX_MANIFEST_COUNT = 10;
   private static final int PREFETCH_COUNT = 64;
@@ -42,12 +43,12 @@ final class StoredRecordReader {
 
   private final SegmentLoader loader;
   private final AsyncCache<SegmentRef, Segment> segments =
-      Caffeine.newBuilder()
-          .maximumWeight(MAX_CACHED_BYTE_COUNT)
-          .weigher((SegmentRef reference, Segment _) ->
-              SEGMENT_OVERHEAD_BYTE_COUNT + reference.blob().byteCount())
-          .executor(Thread::startVirtualThread)
-          .buildAsync();
+      HeapCaches.buildAsyncCache(
+          MemoryUse.STORED_RECORDS,
+          Caffeine.newBuilder()
+              .weigher((SegmentRef reference, Segment _) ->
+                  SEGMENT_OVERHEAD_BYTE_COUNT + reference.blob().byteCount())
+              .executor(Thread::startVirtualThread));
 
   StoredRecordReader(SegmentLoader loader) {
     this.loader = loader;

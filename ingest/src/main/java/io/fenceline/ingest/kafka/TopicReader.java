@@ -4,6 +4,7 @@ import static io.fenceline.ingest.kafka.KafkaCheckpoint.getPartitionName;
 
 import io.fenceline.client.ingest.KafkaApi.KafkaSource;
 import io.fenceline.core.Futures;
+import io.fenceline.core.memory.MemoryUse;
 import io.fenceline.ingest.kafka.KafkaCheckpoint.TopicIdentity;
 import io.fenceline.ingest.kafka.SourcePosition.Discontinuity;
 import io.fenceline.ingest.kafka.TopicConnection.TopicState;
@@ -36,9 +37,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class TopicReader implements AutoCloseable {
   static final long TARGET_POLL_BYTE_COUNT = 8 << 20;
-
-  /** The polls of all sources. Their fetches and decoded rows take several times as much. */
-  private static final long SHARED_POLL_BYTE_COUNT = Runtime.getRuntime().maxMemory() / 32;
 
   private static final int TARGET_POLL_RECORD_COUNT = 20_000;
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(500);
@@ -89,7 +87,8 @@ final class TopicReader implements AutoCloseable {
 
   private long getPollByteCount() {
     return Math.min(
-        TARGET_POLL_BYTE_COUNT, SHARED_POLL_BYTE_COUNT / Math.max(1, sourceCount.getAsInt()));
+        TARGET_POLL_BYTE_COUNT,
+        MemoryUse.KAFKA_POLLS.getLimit() / Math.max(1, sourceCount.getAsInt()));
   }
 
   /** Starts to read the partitions that are new to this reader. Fails unless one has a leader. */

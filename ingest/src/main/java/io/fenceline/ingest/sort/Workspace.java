@@ -1,12 +1,13 @@
 package io.fenceline.ingest.sort;
 
 import io.fenceline.core.Directories;
+import io.fenceline.core.memory.MemoryUse;
 import java.nio.file.Path;
 import java.util.concurrent.Semaphore;
 
 /** The temporary directory and the task permits that a gateway's jobs share. Thread-safe. */
 public final class Workspace {
-  private static final long HEAP_BYTES_PER_TASK = 240L << 20;
+  private static final long BYTES_PER_TASK = 120L << 20;
 
   private final Path root;
   private final Semaphore permits;
@@ -32,9 +33,10 @@ public final class Workspace {
   }
 
   private static int computeMaxTaskCount() {
-    Runtime runtime = Runtime.getRuntime();
     // More tasks than cores, because some wait for the stores.
     return Math.clamp(
-        runtime.maxMemory() / HEAP_BYTES_PER_TASK, 1, runtime.availableProcessors() + 2);
+        MemoryUse.IMPORT_TASKS.getLimit() / BYTES_PER_TASK,
+        1,
+        Runtime.getRuntime().availableProcessors() + 2);
   }
 }

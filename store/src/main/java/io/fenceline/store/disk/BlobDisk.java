@@ -12,6 +12,7 @@ import io.fenceline.core.Urgency;
 import io.fenceline.core.disk.LinuxCalls;
 import io.fenceline.core.disk.PacedDisk;
 import io.fenceline.core.disk.PacedDisk.Caching;
+import io.fenceline.core.memory.MemoryUse;
 import io.fenceline.protocol.blob.StoreProtocol.DiskStall;
 import io.fenceline.transport.Ack;
 import java.io.Closeable;
@@ -50,9 +51,6 @@ public final class BlobDisk implements Closeable {
   /** The large blobs of one urgency that are written at once. */
   private static final int MAX_LARGE_WRITE_COUNT = 8;
 
-  /** Recent blobs take at most this share of the heap's size, outside the heap. */
-  private static final int HEAP_BYTES_PER_RECENT_BYTE = 6;
-
   /** Left free for rewriting packs, and for other nodes' logs on the same file system. */
   private static final long RESERVED_BYTE_COUNT = 256 << 20;
 
@@ -78,8 +76,7 @@ public final class BlobDisk implements Closeable {
   private final WriteQueue backgroundQueue;
 
   private final Map<Urgency, LargeWrites> largeWrites = new EnumMap<>(Urgency.class);
-  private final RecentBlobs recentBlobs =
-      new RecentBlobs(Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_RECENT_BYTE);
+  private final RecentBlobs recentBlobs = new RecentBlobs(MemoryUse.RECENT_BLOBS.getLimit());
   private final Map<BlobId, CompletableFuture<Ack>> activeWrites = new ConcurrentHashMap<>();
 
   private BlobDisk(

@@ -4,6 +4,7 @@ import io.fenceline.cluster.NodeContext;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Futures;
+import io.fenceline.core.memory.MemoryUse;
 import io.fenceline.core.trace.Trace;
 import io.fenceline.engine.bars.block.BarBlockGroup;
 import io.fenceline.engine.bars.block.BarBlockPlanner;
@@ -40,7 +41,7 @@ import java.util.concurrent.atomic.LongAdder;
  */
 public final class BlockService implements AutoCloseable {
   /** A scan holds its blocks twice while it builds them. */
-  private static final long HEAP_BYTES_PER_SCAN_THREAD = 112 << 20;
+  private static final long BYTES_PER_SCAN_THREAD = 67 << 20;
 
   private final PlanCache plans;
   private final FragmentCache fragments;
@@ -85,7 +86,9 @@ public final class BlockService implements AutoCloseable {
     Runtime runtime = Runtime.getRuntime();
     int threadCount =
         Math.clamp(
-            runtime.maxMemory() / HEAP_BYTES_PER_SCAN_THREAD, 1, runtime.availableProcessors());
+            MemoryUse.COMPUTATIONS.getLimit() / BYTES_PER_SCAN_THREAD,
+            1,
+            runtime.availableProcessors());
     LongAdder computedBlockCount = context.getMetrics().getCounter("computed_bar_block_count");
     for (BlockPriority priority : EnumSet.complementOf(EnumSet.of(BlockPriority.LOCAL))) {
       scanPools.put(

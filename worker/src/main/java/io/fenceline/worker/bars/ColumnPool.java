@@ -3,6 +3,7 @@ package io.fenceline.worker.bars;
 import io.fenceline.cluster.NodeMetrics;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Futures;
+import io.fenceline.core.memory.MemoryUse;
 import io.fenceline.core.trace.Phase;
 import io.fenceline.core.trace.Trace;
 import io.fenceline.engine.bars.BarSource;
@@ -30,7 +31,7 @@ import java.util.stream.Stream;
  * only for lower ones, so no two workers can wait for each other. Thread-safe.
  */
 final class ColumnPool implements AutoCloseable {
-  private static final long HEAP_BYTES_PER_PERMIT = 256 << 20;
+  private static final long BYTES_PER_PERMIT = 153 << 20;
 
   /** Bounds the threads and pinned blocks of the computations that wait for their inputs. */
   private static final int STARTED_COUNT_PER_PERMIT = 4;
@@ -171,10 +172,9 @@ final class ColumnPool implements AutoCloseable {
 
   /** Long computations pin many blocks, so no more of them start than keep the cores busy. */
   private int countPermits(BlockPriority priority) {
-    Runtime runtime = Runtime.getRuntime();
     return Math.clamp(
-        runtime.maxMemory() / HEAP_BYTES_PER_PERMIT,
+        MemoryUse.COMPUTATIONS.getLimit() / BYTES_PER_PERMIT,
         1,
-        priority.isLong() ? slotCount : runtime.availableProcessors());
+        priority.isLong() ? slotCount : Runtime.getRuntime().availableProcessors());
   }
 }

@@ -5,6 +5,7 @@ import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Times;
+import io.fenceline.core.memory.MemoryUse;
 import io.fenceline.core.segment.SegmentLoader;
 import io.fenceline.core.segment.SegmentRef;
 import io.fenceline.core.trace.Phase;
@@ -33,9 +34,6 @@ import java.util.function.Supplier;
 final class ScanPool implements AutoCloseable {
   /** The buffers of a scan whose keys have ordinary numbers of rows. */
   private static final long BUFFER_BYTE_COUNT = 16 << 20;
-
-  /** The native memory of the worker's one trimmed scan at a time. */
-  private static final long MAX_TRIMMED_BYTE_COUNT = Runtime.getRuntime().maxMemory() / 2;
 
   private static final Object TRIMMED_SCAN_LOCK = new Object();
 
@@ -128,7 +126,7 @@ final class ScanPool implements AutoCloseable {
           return TrimmedScan.computeBlocks(
               group,
               segments.withLoad(segments::downloadSegment),
-              MAX_TRIMMED_BYTE_COUNT,
+              MemoryUse.TRIMMED_SCAN.getLimit(),
               reserver);
         }
       };

@@ -3,10 +3,12 @@ package io.fenceline.worker.input;
 import static java.util.Objects.requireNonNull;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
+import io.fenceline.cluster.HeapCaches;
 import io.fenceline.core.BlobRef;
 import io.fenceline.core.ByteRange;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.Futures;
+import io.fenceline.core.memory.MemoryUse;
 import io.fenceline.core.segment.Segment;
 import io.fenceline.core.segment.SegmentIndex;
 import io.fenceline.core.segment.SegmentLoader;
@@ -61,26 +63,26 @@ public final class SegmentCache implements SegmentLoader {
       RangeReader rangeReader,
       HostCache host,
       DiskCache disk,
-      long heapByteLimit) {
+      MemoryUse heapUse) {
     this.blobReader = blobReader;
     this.rangeReader = rangeReader;
     files = new SegmentFiles(host, disk, this::downloadContent);
     heapSegments =
         new SingleFlightCache<>(
-            Caffeine.newBuilder()
-                .executor(Runnable::run)
-                .maximumWeight(heapByteLimit)
-                .weigher((BlobRef blob, MemorySegment _) -> blob.byteCount() + 512)
-                .build(),
+            HeapCaches.buildCache(
+                heapUse,
+                Caffeine.newBuilder()
+                    .executor(Runnable::run)
+                    .weigher((BlobRef blob, MemorySegment _) -> blob.byteCount() + 512)),
             this::downloadToHeap);
     indexes =
         new SingleFlightCache<>(
-            Caffeine.newBuilder()
-                .executor(Runnable::run)
-                .maximumWeight(heapByteLimit / 8)
-                .weigher((SegmentRef segment, SegmentIndex _) ->
-                    4 * requireNonNull(segment.statistics().index()).byteCount() + 512)
-                .build(),
+            HeapCaches.buildCache(
+                MemoryUse.SEGMENT_INDEXES,
+                Caffeine.newBuilder()
+                    .executor(Runnable::run)
+                    .weigher((SegmentRef segment, SegmentIndex _) ->
+                        4 * requireNonNull(segment.statistics().index()).byteCount() + 512)),
             this::downloadIndex);
   }
 

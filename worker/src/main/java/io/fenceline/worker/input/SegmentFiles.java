@@ -5,6 +5,8 @@ import io.fenceline.core.BlobRef;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
+import io.fenceline.core.memory.HeapAccount;
+import io.fenceline.core.memory.MemoryUse;
 import io.fenceline.core.segment.MappedCopy;
 import io.fenceline.core.segment.SegmentIndex;
 import io.fenceline.worker.memory.CacheKey;
@@ -17,7 +19,6 @@ import java.lang.foreign.MemorySegment;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -27,8 +28,8 @@ import org.jspecify.annotations.Nullable;
  * to it. Thread-safe.
  */
 final class SegmentFiles {
-  private static final int MAX_DOWNLOAD_BYTE_COUNT =
-      Math.clamp(Runtime.getRuntime().maxMemory() / 12, 1, 256 << 20);
+  private static final int MAX_DOWNLOAD_BYTE_COUNT = 256 << 20;
+  private static final int MAX_DOWNLOAD_COUNT = 32;
 
   /** What one file holds: a part of a segment, or all of it if {@code part} is null. */
   record Content(BlobRef blob, SegmentIndex.@Nullable Part part) {
@@ -44,14 +45,14 @@ final class SegmentFiles {
   /** {@code verifier} throws if the bytes are damaged, and then the next load downloads them. */
   record Copy(MemorySegment memory, Runnable verifier) {}
 
-  /** Leaves half of the JVM's limit on direct memory, which is the heap size, to connections. */
   private final NativeCopies nativeCopies =
-      new NativeCopies(Runtime.getRuntime().maxMemory() / 2, Duration.ofSeconds(5));
+      new NativeCopies(MemoryUse.SEGMENT_COPIES.getLimit(), Duration.ofSeconds(5));
 
   private final HostCache host;
   private final DiskCache disk;
   private final Function<Content, byte[]> downloader;
-  private final Semaphore downloadBudget = new Semaphore(MAX_DOWNLOAD_BYTE_COUNT, true);
+  private final HeapAccount.Budget downloadBudget =
+      HeapAccount.PROCESS.openBudget(MemoryUse.SEGMENT_DOWNLOADS, MAX_DOWNLOAD_BYTE_COUNT);
 
   /** Keeps nothing, so that a cache's eviction frees a mapping. */
   private final SingleFlightCache<Content, Copy> loads =
@@ -118,8 +119,8 @@ final class SegmentFiles {
 
   private Copy downloadFile(Content content) {
     int byteCount = content.part == null ? content.blob.byteCount() : content.part.getByteCount();
-    int permitCount = Math.clamp(byteCount, MAX_DOWNLOAD_BYTE_COUNT / 32, MAX_DOWNLOAD_BYTE_COUNT);
-    downloadBudget.acquireUninterruptibly(permitCount);
+    long reservedByteCount = Math.max(byteCount, downloadBudget.getLimit() / MAX_DOWNLOAD_COUNT);
+    downloadBudget.acquireBytes(reservedByteCount);
     try {
       // Another worker may have downloaded it during the wait.
       HostFile file = host.findFile(content.createKey());
@@ -127,7 +128,7 @@ final class SegmentFiles {
           ? saveBytes(content.createKey(), downloader.apply(content))
           : wrapHostFile(file);
     } finally {
-      downloadBudget.release(permitCount);
+      downloadBudget.releaseBytes(reservedByteCount);
     }
   }
 

@@ -4,6 +4,8 @@ import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Futures;
 import io.fenceline.core.Times;
+import io.fenceline.core.memory.HeapAccount;
+import io.fenceline.core.memory.MemoryUse;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumMap;
@@ -20,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * that release theirs while the pool {@link #isBlocked}. So there is no deadlock. A request that
  * needs the memory of any other holder fails at once. Thread-safe.
  */
-public final class MemoryPool {
+public final class MemoryPool implements AutoCloseable {
   private static final int EXCLUSIVE_PART_DIVISOR = 6;
 
   /**
@@ -65,7 +67,9 @@ public final class MemoryPool {
   private record Request(
       Reservation reservation, long byteCount, CompletableFuture<@Nullable Void> grant) {}
 
+  private final HeapAccount account;
   private final long capacity;
+  private final Runnable releaseListener = this::retryRequests;
   private final Map<Use, Long> byteCountsByUse = new EnumMap<>(Use.class);
   private final List<Request> requests = new ArrayList<>();
 
@@ -73,8 +77,15 @@ public final class MemoryPool {
   private long waitNanos;
   private long lastUpdateNanos;
 
-  public MemoryPool(long capacity) {
-    this.capacity = capacity;
+  public MemoryPool(HeapAccount account) {
+    this.account = account;
+    capacity = account.getLimit(MemoryUse.COMPUTATIONS);
+    account.addReleaseListener(releaseListener);
+  }
+
+  @Override
+  public void close() {
+    account.removeReleaseListener(releaseListener);
   }
 
   /** Returns the most that live work, or research, can reserve. */
@@ -84,11 +95,6 @@ public final class MemoryPool {
 
   public synchronized long getByteCount(Use use) {
     return byteCountsByUse.getOrDefault(use, 0L);
-  }
-
-  /** Returns the most that research could still reserve. */
-  public synchronized long getFreeByteCount() {
-    return Math.max(0, computeFreeBytes(false, false));
   }
 
   /** Returns the time during which any request has waited. */
@@ -164,9 +170,15 @@ public final class MemoryPool {
     }
 
     private void resize(long newByteCount) {
+      account.addBytes(MemoryUse.COMPUTATIONS, newByteCount - byteCount);
       byteCountsByUse.merge(use, newByteCount - byteCount, Long::sum);
       byteCount = newByteCount;
     }
+  }
+
+  private synchronized void retryRequests() {
+    updateWaitTime();
+    serveRequests();
   }
 
   private void updateWaitTime() {
@@ -197,7 +209,8 @@ public final class MemoryPool {
       } else if (!exceedsLongShare(reservation.use, growth, maxGrowth)) {
         if ((isLive || !isBlocked)
             && growth
-                <= computeFreeBytes(isLive, false) + computeOverdraft(reservation.use, maxGrowth)) {
+                <= computeFreeBytes(isLive, false) + computeOverdraft(reservation.use, maxGrowth)
+            && fitsAccount(reservation.use, growth)) {
           requests.remove(request);
           reservation.resize(Math.max(request.byteCount, reservation.byteCount));
           request.grant.complete(null);
@@ -206,6 +219,16 @@ public final class MemoryPool {
         }
       }
     }
+  }
+
+  /**
+   * A request also waits for the account's large buffers, unless its holder can have one of them.
+   */
+  private boolean fitsAccount(Use use, long growth) {
+    long allowance = account.getAllowance(MemoryUse.COMPUTATIONS);
+    return use.isLasting()
+        || allowance == capacity
+        || account.getByteCount(MemoryUse.COMPUTATIONS) + growth <= allowance;
   }
 
   /**

@@ -4,8 +4,8 @@ import io.fenceline.cluster.NodeContext;
 import io.fenceline.cluster.NodeMetrics;
 import io.fenceline.cluster.PeriodicTask;
 import io.fenceline.core.ContentHash;
+import io.fenceline.core.memory.HeapAccount;
 import io.fenceline.core.segment.DiskSpace;
-import io.fenceline.engine.graph.RowPool;
 import io.fenceline.worker.WorkerOptions;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -13,20 +13,14 @@ import java.util.Locale;
 
 /** A worker's budgets of heap, native memory and disk. Thread-safe. */
 public final class WorkerMemory implements AutoCloseable {
-  /** The rest is for small segments, transfers, staged parts, reusable rows and the collector. */
-  private static final int POOL_HEAP_PERCENT = 60;
-
   private static final Duration CACHE_CHECK_INTERVAL = Duration.ofMillis(500);
-  private static final Duration ROW_CHECK_INTERVAL = Duration.ofMillis(200);
 
-  private final MemoryPool pool =
-      new MemoryPool(Runtime.getRuntime().maxMemory() * POOL_HEAP_PERCENT / 100);
+  private final MemoryPool pool = new MemoryPool(HeapAccount.PROCESS);
   private final long blockByteLimit;
   private final HostCache hostCache;
   private final PeriodicTask hostChecks;
   private final DiskCache diskCache;
   private final PeriodicTask diskChecks;
-  private final PeriodicTask rowChecks;
 
   public WorkerMemory(NodeContext context, WorkerOptions options) {
     blockByteLimit = options.blockByteCount();
@@ -58,11 +52,6 @@ public final class WorkerMemory implements AutoCloseable {
     diskChecks =
         PeriodicTask.startOnPlatformThread(
             "disk-cache", CACHE_CHECK_INTERVAL, diskCache::adjustLimit);
-    rowChecks =
-        PeriodicTask.startOnPlatformThread(
-            "row-pool",
-            ROW_CHECK_INTERVAL,
-            () -> RowPool.SHARED.setSpareByteCount(pool.getFreeByteCount() / 2));
     NodeMetrics metrics = context.getMetrics();
     metrics.registerGauge("host_cache_bytes", hostCache::getByteCount);
     metrics.registerGauge("disk_cache_bytes", diskCache::getByteCount);
@@ -96,6 +85,6 @@ public final class WorkerMemory implements AutoCloseable {
     hostChecks.close();
     hostCache.close();
     diskChecks.close();
-    rowChecks.close();
+    pool.close();
   }
 }

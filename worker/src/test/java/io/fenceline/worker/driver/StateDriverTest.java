@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.fenceline.cluster.catalog.CalendarClient;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.TimeSource;
+import io.fenceline.core.memory.HeapAccount;
 import io.fenceline.core.record.ColumnType;
 import io.fenceline.core.record.Schema;
 import io.fenceline.engine.state.Checkpoint;
@@ -47,7 +48,7 @@ class StateDriverTest {
                 new PlanCache(TreeScorers.WITHOUT_STORE),
                 new CalendarClient(null),
                 TimeSource.SYSTEM),
-            new MemoryPool(1).openReservation(MemoryPool.Use.TASK, "The task"));
+            new MemoryPool(new HeapAccount(2)).openReservation(MemoryPool.Use.TASK, "The task"));
     task.getStates().moveTo(new Checkpoint(evaluatedWindow, List.of(), List.of(List.of())));
 
     new StateDriver(null, null, _ -> {}).computeWindows(task);

@@ -7,6 +7,7 @@ import io.fenceline.core.BlobId;
 import io.fenceline.core.BlobRef;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.GroupId;
+import io.fenceline.core.memory.MemoryUse;
 import io.fenceline.core.record.ColumnType;
 import io.fenceline.core.record.RecordBatchBuilder;
 import io.fenceline.core.record.Schema;
@@ -170,7 +171,7 @@ class SegmentCacheTest {
         },
         host,
         disk,
-        1 << 20);
+        MemoryUse.SMALL_SEGMENTS);
   }
 
   private static EncodedSegment encodeSegment() {

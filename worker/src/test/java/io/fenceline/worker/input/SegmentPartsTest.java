@@ -8,6 +8,7 @@ import io.fenceline.core.BlobRef;
 import io.fenceline.core.ByteRange;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.GroupId;
+import io.fenceline.core.memory.MemoryUse;
 import io.fenceline.core.record.ColumnType;
 import io.fenceline.core.record.RecordBatchBuilder;
 import io.fenceline.core.record.Schema;
@@ -70,7 +71,11 @@ class SegmentPartsTest {
             () -> new DiskSpace(1L << 40, 1L << 39));
     cache =
         new SegmentCache(
-            blobs::get, this::readRanges, TestHostCaches.openUnavailableCache(), disk, 1 << 20);
+            blobs::get,
+            this::readRanges,
+            TestHostCaches.openUnavailableCache(),
+            disk,
+            MemoryUse.SMALL_SEGMENTS);
   }
 
   @Test

@@ -4,13 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fenceline.core.ErrorCode;
+import io.fenceline.core.memory.HeapAccount;
+import io.fenceline.core.memory.MemoryUse;
 import io.fenceline.worker.memory.MemoryPool.Reservation;
 import io.fenceline.worker.memory.MemoryPool.Use;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class MemoryPoolTest {
-  private final MemoryPool pool = new MemoryPool(600);
+  private final HeapAccount account = new HeapAccount(1_000);
+  private final MemoryPool pool = new MemoryPool(account);
 
   @Test
   void smallTaskDoesNotOvertakeWaitingLargeOne() {
@@ -144,6 +147,19 @@ class MemoryPoolTest {
     revoked.close();
 
     assertThat(next).isCompleted();
+  }
+
+  @Test
+  void onlyALastingUseOvertakesTheAccountsLargeBuffers() {
+    HeapAccount.Budget buffers = account.openBudget(MemoryUse.FOLD_BUFFERS, Long.MAX_VALUE);
+    buffers.acquireBytes(500);
+
+    CompletableFuture<?> task = open(Use.TASK).requestGrowth(300);
+    assertThat(task).isNotDone();
+    assertThat(open(Use.LIVE).requestGrowth(250)).isCompleted();
+
+    buffers.releaseBytes(500);
+    assertThat(task).isCompleted();
   }
 
   private Reservation open(Use use) {

@@ -8,6 +8,7 @@ import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.TimeSource;
+import io.fenceline.core.memory.HeapAccount;
 import io.fenceline.core.record.ColumnType;
 import io.fenceline.core.record.Schema;
 import io.fenceline.core.result.ResultKeys;
@@ -49,7 +50,7 @@ class TaskContextTest {
               new PlanCache(TreeScorers.WITHOUT_STORE),
               new CalendarClient(null),
               TimeSource.SYSTEM),
-          new MemoryPool(1).openReservation(MemoryPool.Use.TASK, "The task"));
+          new MemoryPool(new HeapAccount(2)).openReservation(MemoryPool.Use.TASK, "The task"));
 
   @Test
   void commitsFromTheFirstWindowOfItsAssignment() {

@@ -2,10 +2,11 @@ package io.fenceline.engine.bars.fold;
 
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
+import io.fenceline.core.memory.HeapAccount;
+import io.fenceline.core.memory.MemoryUse;
 import io.fenceline.flow.plan.Input;
 import io.fenceline.flow.plan.Node;
 import java.util.List;
-import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
 import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
@@ -19,9 +20,8 @@ import java.util.stream.Stream;
 final class BufferBudget {
   static final long MAX_REUSED_BYTE_COUNT = 32 << 20;
 
-  private static final int SHARED_MIB_COUNT =
-      Math.clamp((Runtime.getRuntime().maxMemory() / 2) >> 20, 1, Integer.MAX_VALUE);
-  private static final Semaphore FREE_MIBS = new Semaphore(SHARED_MIB_COUNT);
+  private static final HeapAccount.Budget SHARED =
+      HeapAccount.PROCESS.openBudget(MemoryUse.FOLD_BUFFERS, Long.MAX_VALUE);
 
   /** A cell's result, and its state in a kernel. */
   private static final int BYTES_PER_CELL = 48;
@@ -48,7 +48,7 @@ final class BufferBudget {
   private final List<Input> inputs;
 
   private final long bytesPerRow;
-  private int reservedMibCount;
+  private long reservedByteCount;
 
   BufferBudget(List<Node.Aggregate> aggregates, List<RecordValues> expressions, InputUsage usage) {
     this.aggregates = aggregates;
@@ -70,7 +70,7 @@ final class BufferBudget {
 
   /** Tells whether the loaded tables are reserved, together with the buffers of any aggregate. */
   boolean hasReservedTables() {
-    return reservedMibCount > 0;
+    return reservedByteCount > 0;
   }
 
   /**
@@ -95,16 +95,16 @@ final class BufferBudget {
       long byteCount = countTemporaryBytes(index, readers, RecordReader::getAllowedRowCount);
       temporaryByteCount = Math.max(temporaryByteCount, byteCount);
     }
-    reservedMibCount =
-        acquireMibs(
+    reservedByteCount =
+        acquireBytes(
             aggregates.getFirst(),
             Stream.of(readers).mapToInt(RecordReader::getAllowedRowCount).max().orElseThrow(),
             tableByteCount + temporaryByteCount);
   }
 
   void releaseTables() {
-    FREE_MIBS.release(reservedMibCount);
-    reservedMibCount = 0;
+    SHARED.releaseBytes(reservedByteCount);
+    reservedByteCount = 0;
   }
 
   /** Calls {@code fold} once an aggregate's temporary buffers fit the shared budget. */
@@ -113,31 +113,34 @@ final class BufferBudget {
       return fold.getAsBoolean();
     }
     ToIntFunction<RecordReader> rowCounts = reader -> reader.getTable().rowCount;
-    int mibCount =
-        acquireMibs(
+    long byteCount =
+        acquireBytes(
             aggregates.get(aggregateIndex),
             Stream.of(readers).mapToInt(rowCounts).max().orElseThrow(),
             countTemporaryBytes(aggregateIndex, readers, rowCounts));
     try {
       return fold.getAsBoolean();
     } finally {
-      FREE_MIBS.release(mibCount);
+      SHARED.releaseBytes(byteCount);
     }
   }
 
-  private static int acquireMibs(Node.Aggregate aggregate, int rowCount, long byteCount) {
-    long mibCount = Math.ceilDiv(byteCount, 1 << 20);
-    if (mibCount > SHARED_MIB_COUNT) {
+  private static long acquireBytes(Node.Aggregate aggregate, int rowCount, long byteCount) {
+    if (byteCount > SHARED.getLimit()) {
       throw new FencelineException(
           ErrorCode.LIMIT_EXCEEDED,
           ("An aggregate of '%s' needs %d MiB for %d record versions of one key, above the limit of"
                   + " %d MiB; use a shorter bar or max_age, fewer columns or joins, or a larger worker heap")
-              .formatted(aggregate.input().name(), mibCount, rowCount, SHARED_MIB_COUNT));
+              .formatted(
+                  aggregate.input().name(),
+                  Math.ceilDiv(byteCount, 1 << 20),
+                  rowCount,
+                  SHARED.getLimit() >> 20));
     }
     double overheadFactor = HeapRegions.computeOverheadFactor((long) Long.BYTES * rowCount);
-    int acquiredMibCount = (int) Math.min(SHARED_MIB_COUNT, mibCount * overheadFactor);
-    FREE_MIBS.acquireUninterruptibly(acquiredMibCount);
-    return acquiredMibCount;
+    long acquiredByteCount = Math.min(SHARED.getLimit(), (long) (byteCount * overheadFactor));
+    SHARED.acquireBytes(acquiredByteCount);
+    return acquiredByteCount;
   }
 
   /** Returns the size of an aggregate's buffers for tables of {@code rowCounts} rows. */

@@ -2,6 +2,7 @@ package io.fenceline.engine.bars.live;
 
 import static java.util.Objects.requireNonNull;
 
+import io.fenceline.core.memory.MemoryUse;
 import io.fenceline.engine.bars.fold.CellSink;
 import io.fenceline.engine.bars.fold.KeyAggregator;
 import io.fenceline.engine.bars.fold.RecordAggregator;
@@ -16,7 +17,7 @@ import java.util.function.ToLongFunction;
 /** The datasets that some series read, as of one time. */
 record AggregatorViews(
     Map<String, LiveDataset> datasets, AggregatorContext context, AggregatorStrings strings) {
-  private static final long MAX_STRING_BYTE_COUNT = Runtime.getRuntime().maxMemory() / 4;
+  private static final long MAX_STRING_BYTE_COUNT = MemoryUse.AGGREGATOR_STRINGS.getLimit();
 
   /** Loads views in which each series can be folded from its first bar on. */
   static AggregatorViews loadViews(

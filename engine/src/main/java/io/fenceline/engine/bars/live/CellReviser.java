@@ -2,6 +2,7 @@ package io.fenceline.engine.bars.live;
 
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
+import io.fenceline.core.memory.MemoryUse;
 import io.fenceline.core.schedule.Schedule;
 import io.fenceline.engine.bars.fold.BarRange;
 import io.fenceline.engine.bars.fold.CellParts;
@@ -52,9 +53,9 @@ final class CellReviser {
   private long endBar;
   private long lookbackStart;
 
-  /** The {@code shardCount} revisers of a group share half of the heap. */
+  /** The {@code shardCount} revisers of a group share one limit. */
   CellReviser(List<Series> group, AggregatorViews views, int shardCount) {
-    maxRevisionCount = Runtime.getRuntime().maxMemory() / 2 / REVISION_BYTE_COUNT / shardCount;
+    maxRevisionCount = MemoryUse.REVISED_CELLS.getLimit() / REVISION_BYTE_COUNT / shardCount;
     schedule = group.getFirst().schedule();
     revisions = group.stream().map(_ -> new Long2DoubleOpenHashMap()).toList();
     aggregator = views.createAggregator(group, new BitSet());

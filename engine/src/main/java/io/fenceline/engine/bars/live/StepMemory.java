@@ -1,5 +1,6 @@
 package io.fenceline.engine.bars.live;
 
+import io.fenceline.core.memory.MemoryUse;
 import java.util.function.LongConsumer;
 
 /**
@@ -13,7 +14,7 @@ public record StepMemory(long maxByteCount, LongConsumer reserver) {
   private static final int FOLDED_CELL_BYTE_COUNT = 16;
 
   public static StepMemory createDefault(LongConsumer reserver) {
-    return new StepMemory(Runtime.getRuntime().maxMemory() / 128, reserver);
+    return new StepMemory(MemoryUse.REPLAY_STEPS.getLimit(), reserver);
   }
 
   /** Returns how many cells of each of {@code seriesCount} series are folded at once. */
