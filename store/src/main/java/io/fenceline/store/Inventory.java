@@ -9,6 +9,7 @@ import io.fenceline.protocol.blob.FencingProtocol.GroupStatus;
 import io.fenceline.protocol.blob.FencingProtocol.Verdict;
 import io.fenceline.store.disk.BlobDisk;
 import io.fenceline.transport.Ack;
+import io.fenceline.transport.Payload;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -67,8 +68,8 @@ final class Inventory {
     disk.getBlobIds().forEach(blobId -> markStaged(blobId, disk.getByteCount(blobId)));
   }
 
-  CompletableFuture<Ack> addBlob(BlobId blobId, byte[] content, Urgency urgency) {
-    int byteCount = content.length;
+  CompletableFuture<Ack> addBlob(BlobId blobId, Payload content, Urgency urgency) {
+    int byteCount = content.getByteCount();
     return disk.writeBlob(blobId, content, urgency)
         .thenApply(ack -> {
           markStaged(blobId, byteCount);

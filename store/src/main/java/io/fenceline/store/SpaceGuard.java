@@ -8,6 +8,7 @@ import io.fenceline.core.Urgency;
 import io.fenceline.protocol.blob.SpacePriority;
 import io.fenceline.store.disk.BlobDisk;
 import io.fenceline.transport.Ack;
+import io.fenceline.transport.Payload;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -27,18 +28,19 @@ final class SpaceGuard {
 
   /** Starts a write, or throws {@code DISK_FULL}. A repeat of a stored blob needs no space. */
   CompletableFuture<Ack> addBlob(
-      BlobId blobId, byte[] content, Urgency urgency, SpacePriority priority) {
-    long earlierByteCount = pendingByteCount.getAndAdd(content.length);
+      BlobId blobId, Payload content, Urgency urgency, SpacePriority priority) {
+    int byteCount = content.getByteCount();
+    long earlierByteCount = pendingByteCount.getAndAdd(byteCount);
     try {
       if (!disk.getBlobIds().contains(blobId)) {
         checkBlobCount(priority);
-        checkSpace(content.length, earlierByteCount, priority);
+        checkSpace(byteCount, earlierByteCount, priority);
       }
       return inventory
           .addBlob(blobId, content, urgency)
-          .whenComplete((_, _) -> pendingByteCount.addAndGet(-content.length));
+          .whenComplete((_, _) -> pendingByteCount.addAndGet(-byteCount));
     } catch (RuntimeException e) {
-      pendingByteCount.addAndGet(-content.length);
+      pendingByteCount.addAndGet(-byteCount);
       throw e;
     }
   }

@@ -2,10 +2,10 @@ package io.fenceline.store;
 
 import io.fenceline.cluster.NodeContext;
 import io.fenceline.core.BlobId;
-import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.GroupId;
+import io.fenceline.protocol.blob.ContentDigest;
 import io.fenceline.protocol.blob.Receipt;
 import io.fenceline.protocol.blob.StagedBlob;
 import io.fenceline.protocol.blob.StoreProtocol.StageBlobs;
@@ -17,7 +17,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.stream.IntStream;
 
 /**
  * Signs receipts once blobs are durable, hashed and confirmed by their group. The three steps run
@@ -53,7 +52,7 @@ final class StagingService {
     if (context.isDraining()) {
       throw new FencelineException(ErrorCode.UNAVAILABLE, "The store is draining");
     }
-    List<byte[]> contents = request.contents().stream().map(Payload::getBytes).toList();
+    List<Payload> contents = request.contents();
     // First, so that a full store reports that, and not the lease that expired during the retries.
     var writes = new CompletableFuture<?>[blobIds.size()];
     Arrays.setAll(
@@ -64,26 +63,18 @@ final class StagingService {
     CompletableFuture<Long> diskNanos =
         CompletableFuture.allOf(writes).thenApply(_ -> System.nanoTime() - startNanos);
     CompletableFuture<Long> epoch = tokenChecker.confirmTokens(blobIds);
-    CompletableFuture<List<StagedBlob>> hashed =
+    CompletableFuture<List<ContentDigest>> digests =
         CompletableFuture.supplyAsync(
-            () -> describeBlobs(blobIds, contents),
+            () -> contents.stream().map(ContentDigest::of).toList(),
             request.isBulk() ? diskExecutor : Runnable::run);
-    return CompletableFuture.allOf(epoch, diskNanos, hashed)
+    return CompletableFuture.allOf(epoch, diskNanos, digests)
         .thenApply(_ ->
             new StagingReply(
-                hashed.join().stream().map(blob -> signReceipt(blob, epoch.join())).toList(),
+                request.describeBlobs(digests.join()).stream()
+                    .map(blob -> signReceipt(blob, epoch.join()))
+                    .toList(),
+                digests.join(),
                 diskNanos.join()));
-  }
-
-  private static List<StagedBlob> describeBlobs(List<BlobId> blobIds, List<byte[]> contents) {
-    return IntStream.range(0, blobIds.size())
-        .mapToObj(index ->
-            new StagedBlob(
-                blobIds.get(index),
-                ContentHash.of(contents.get(index)),
-                contents.get(index).length,
-                List.of()))
-        .toList();
   }
 
   private Receipt signReceipt(StagedBlob blob, long epoch) {

@@ -9,6 +9,7 @@ import io.fenceline.protocol.blob.FencingProtocol;
 import io.fenceline.protocol.blob.FencingProtocol.Verdict;
 import io.fenceline.protocol.blob.SpacePriority;
 import io.fenceline.store.tier.LocalCopies;
+import io.fenceline.transport.Payload;
 import java.util.List;
 
 /** The tier's access to a store's copies. Thread-safe. */
@@ -43,6 +44,7 @@ record StoreCopies(
 
   @Override
   public void addCopy(BlobId blobId, byte[] content) {
-    Futures.await(space.addBlob(blobId, content, Urgency.BACKGROUND, SpacePriority.CONTINUOUS));
+    Futures.await(
+        space.addBlob(blobId, Payload.of(content), Urgency.BACKGROUND, SpacePriority.CONTINUOUS));
   }
 }

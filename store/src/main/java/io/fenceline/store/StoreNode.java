@@ -135,15 +135,14 @@ public final class StoreNode implements AutoCloseable {
   private void registerHandlers(RequestRouter router) {
     var reads = new ReadService(disk.getReader(), tier == null ? null : tier.getReader());
     var staging = new StagingService(context, space, tokenCheckers, diskExecutor);
+    router.registerPayloadReader(StageBlobs.class, disk.getPayloadReader());
+    router.registerPayloadReader(CopyBlob.class, disk.getPayloadReader());
     router.registerAsync(StageBlobs.class, (request, _) -> staging.stageBlobs(request));
     router.registerAsync(
         CopyBlob.class,
         (request, _) ->
             space.addBlob(
-                request.blobId(),
-                request.content().getBytes(),
-                Urgency.BACKGROUND,
-                SpacePriority.CONTINUOUS));
+                request.blobId(), request.content(), Urgency.BACKGROUND, SpacePriority.CONTINUOUS));
     router.registerAsync(ReadBlob.class, (request, _) -> reads.readRanges(request));
     router.registerAsync(ReadBlobs.class, (request, _) -> reads.readContents(request));
     router.registerAsync(

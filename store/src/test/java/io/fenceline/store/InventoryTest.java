@@ -11,6 +11,7 @@ import io.fenceline.protocol.blob.FencingProtocol.GroupStatus;
 import io.fenceline.protocol.blob.FencingProtocol.Verdict;
 import io.fenceline.protocol.blob.GroupHistory;
 import io.fenceline.store.disk.BlobDisk;
+import io.fenceline.transport.Payload;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -27,7 +28,7 @@ class InventoryTest {
     try (BlobDisk disk = BlobDisk.open(directory, Long.MAX_VALUE, Runnable::run, clock)) {
       var inventory = new Inventory(disk, clock, _ -> {});
       for (BlobId blobId : List.of(retiredId, orphanId)) {
-        Futures.await(inventory.addBlob(blobId, new byte[1], Urgency.SHORT));
+        Futures.await(inventory.addBlob(blobId, Payload.of(new byte[1]), Urgency.SHORT));
       }
       inventory.applyVerdict(retiredId, Verdict.COMMITTED);
       clock.nowNanos().addAndGet(10 * Times.SECOND);
@@ -78,7 +79,7 @@ class InventoryTest {
   private static Inventory createInventoryWithRetiredBlob(BlobDisk disk, ManualTimeSource clock) {
     var blobId = new BlobId(GroupId.CATALOG, "import", 1, 0);
     var inventory = new Inventory(disk, clock, _ -> {});
-    Futures.await(inventory.addBlob(blobId, new byte[1], Urgency.SHORT));
+    Futures.await(inventory.addBlob(blobId, Payload.of(new byte[1]), Urgency.SHORT));
     inventory.applyVerdict(blobId, Verdict.COMMITTED);
     inventory.applyVerdict(blobId, Verdict.DEAD);
     return inventory;

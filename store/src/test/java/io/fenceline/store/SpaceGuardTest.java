@@ -11,6 +11,7 @@ import io.fenceline.core.Urgency;
 import io.fenceline.protocol.blob.FencingProtocol.Verdict;
 import io.fenceline.protocol.blob.SpacePriority;
 import io.fenceline.store.disk.BlobDisk;
+import io.fenceline.transport.Payload;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
@@ -61,7 +62,7 @@ class SpaceGuardTest {
   }
 
   private static void addBlob(SpaceGuard guard, int part, SpacePriority priority) {
-    guard.addBlob(createId(part), new byte[1], Urgency.BACKGROUND, priority).join();
+    guard.addBlob(createId(part), Payload.of(new byte[1]), Urgency.BACKGROUND, priority).join();
   }
 
   private static BlobId createId(int part) {

@@ -10,6 +10,7 @@ import io.fenceline.core.BlobId;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.GroupId;
 import io.fenceline.core.Times;
+import io.fenceline.protocol.blob.ContentDigest;
 import io.fenceline.protocol.blob.Receipt;
 import io.fenceline.protocol.blob.StagedBlob;
 import io.fenceline.protocol.blob.StoreProtocol.DiskStall;
@@ -144,7 +145,11 @@ class StagingFailoverTest {
               StageBlobs.class,
               (request, _) -> {
                 writeCount.incrementAndGet();
-                return sync.thenApply(_ -> new StagingReply(List.of(signReceipt(request)), 0));
+                return sync.thenApply(_ ->
+                    new StagingReply(
+                        List.of(signReceipt(request)),
+                        List.of(ContentDigest.of(request.contents().getFirst())),
+                        0));
               });
       context.getRouter().register(GetDiskStall.class, _ -> stall);
     }

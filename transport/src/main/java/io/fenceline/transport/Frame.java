@@ -36,6 +36,10 @@ record Frame(long callId, String type, byte[] body, List<Payload> payloads) {
   /** Approves the memory for a frame before it is read. */
   interface Admission {
     void admitFrame(int byteCount) throws IOException;
+
+    default Payload.Reader getPayloadReader(String type) {
+      return Payload.Reader.INTO_ARRAY;
+    }
   }
 
   static Frame encode(long callId, String type, Object message, CompactCodec codec) {
@@ -74,10 +78,20 @@ record Frame(long callId, String type, byte[] body, List<Payload> payloads) {
     admission.admitFrame((int) byteCount);
     byte[] body = readBytes(input, lengths[0]);
     List<Payload> payloads = new ArrayList<>();
-    for (int index = 1; index < lengths.length; index++) {
-      payloads.add(Payload.of(readBytes(input, lengths[index])));
+    var frame = new Frame(callId, type, body, payloads);
+    try {
+      for (int index = 1; index < lengths.length; index++) {
+        payloads.add(admission.getPayloadReader(type).readPayload(input, lengths[index]));
+      }
+    } catch (IOException | RuntimeException e) {
+      frame.releasePayloads();
+      throw e;
     }
-    return new Frame(callId, type, body, payloads);
+    return frame;
+  }
+
+  void releasePayloads() {
+    payloads.forEach(payload -> payload.getSource().releaseMemory());
   }
 
   static byte[] readBytes(DataInputStream input, int length) throws IOException {

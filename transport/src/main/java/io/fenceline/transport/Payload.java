@@ -1,9 +1,13 @@
 package io.fenceline.transport;
 
 import io.fenceline.transport.codec.Attachment;
+import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.util.Objects;
+import java.util.zip.CRC32C;
+import java.util.zip.CheckedOutputStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +18,16 @@ public final class Payload implements Attachment {
   /** Produces a payload's bytes when the connection is ready for them. */
   public interface Source {
     void writeTo(OutputStream output) throws IOException;
+
+    /** Called once for a source that a {@link Reader} made, when its request has been answered. */
+    default void releaseMemory() {}
+  }
+
+  /** Receives the next {@code byteCount} bytes of a connection. */
+  public interface Reader {
+    Reader INTO_ARRAY = (input, byteCount) -> of(Frame.readBytes(input, byteCount));
+
+    Payload readPayload(DataInputStream input, int byteCount) throws IOException;
   }
 
   private final int byteCount;
@@ -31,7 +45,7 @@ public final class Payload implements Attachment {
     return new Payload(bytes.length, output -> output.write(bytes), bytes);
   }
 
-  /** Creates an outgoing payload whose {@code source} writes exactly {@code byteCount} bytes. */
+  /** Creates a payload whose {@code source} writes exactly {@code byteCount} bytes. */
   public static Payload ofSource(int byteCount, Source source) {
     return new Payload(byteCount, source, null);
   }
@@ -44,8 +58,23 @@ public final class Payload implements Attachment {
     return byteCount;
   }
 
+  public Source getSource() {
+    return source;
+  }
+
   public void writeTo(OutputStream output) throws IOException {
     source.writeTo(output);
+  }
+
+  /** Returns the CRC-32C of the bytes, which it also writes to {@code output}. */
+  public int computeChecksum(OutputStream output) {
+    var checkedOutput = new CheckedOutputStream(output, new CRC32C());
+    try {
+      writeTo(checkedOutput);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return (int) checkedOutput.getChecksum().getValue();
   }
 
   boolean isStreamed() {

@@ -25,6 +25,7 @@ public final class RequestRouter {
   private record Route(Class<?> requestType, AsyncHandler<Object, ?> handler) {}
 
   private final Map<String, Route> routes = new ConcurrentHashMap<>();
+  private final Map<String, Payload.Reader> payloadReaders = new ConcurrentHashMap<>();
 
   RequestRouter() {
     registerAsync(Ping.class, (_, _) -> CompletableFuture.completedFuture(Ack.INSTANCE));
@@ -52,6 +53,15 @@ public final class RequestRouter {
   public <Q> void registerFamily(Class<Q> familyType, AsyncHandler<Q, Object> handler) {
     addRoutes(
         familyType, (request, caller) -> handler.handleRequest(familyType.cast(request), caller));
+  }
+
+  /** Makes {@code reader} receive the payloads of {@code requestType}. */
+  public void registerPayloadReader(Class<?> requestType, Payload.Reader reader) {
+    payloadReaders.put(requestType.getSimpleName(), reader);
+  }
+
+  Payload.Reader getPayloadReader(String typeName) {
+    return payloadReaders.getOrDefault(typeName, Payload.Reader.INTO_ARRAY);
   }
 
   /** Returns the frame that answers {@code request}. The future never fails. */

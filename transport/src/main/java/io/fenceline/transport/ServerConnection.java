@@ -7,7 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /** Serves the requests of one accepted socket. Confined to that socket's {@link ReaderLoop}. */
-final class ServerConnection {
+final class ServerConnection implements Frame.Admission {
   private static final int MIN_BUDGETED_BYTE_COUNT = 1 << 20;
 
   /** Bounds how long a sender that is paused within a frame holds part of the memory budget. */
@@ -41,7 +41,7 @@ final class ServerConnection {
       memoryBudget = liveMemoryBudget;
     }
     var caller = new Caller(inbound.clientId(), connection.getCloseReason());
-    return () -> serveRequest(connection.readFrame(inbound.input(), this::reserveMemory), caller);
+    return () -> serveRequest(connection.readFrame(inbound.input(), this), caller);
   }
 
   private void handleReaderStop(String reason) {
@@ -52,6 +52,9 @@ final class ServerConnection {
   private void serveRequest(Frame request, Caller caller) throws IOException {
     CompletableFuture<Frame> reply = router.routeRequest(request, caller);
     reply.thenAccept(connection::sendFrame);
+    if (request.hasStreamedPayload()) {
+      reply.whenComplete((_, _) -> request.releasePayloads());
+    }
     int byteCount = reservedByteCount;
     if (byteCount > 0) {
       reservedByteCount = 0;
@@ -60,7 +63,13 @@ final class ServerConnection {
     }
   }
 
-  private void reserveMemory(int byteCount) throws IOException {
+  @Override
+  public Payload.Reader getPayloadReader(String type) {
+    return router.getPayloadReader(type);
+  }
+
+  @Override
+  public void admitFrame(int byteCount) throws IOException {
     if (byteCount >= MIN_BUDGETED_BYTE_COUNT) {
       memoryBudget.acquireBytes(byteCount);
       reservedByteCount = byteCount;

@@ -24,8 +24,8 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 
 /**
- * Stages and reads blobs, failing over between stores. Calls block, and hash the content on the
- * calling thread. Thread-safe.
+ * Stages and reads blobs, failing over between stores. Calls block, and reads hash the content on
+ * the calling thread. Thread-safe.
  */
 public final class BlobClient {
   private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(10);

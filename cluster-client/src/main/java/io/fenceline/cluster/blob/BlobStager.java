@@ -4,12 +4,12 @@ import io.fenceline.cluster.blob.StagingPolicy.Decision;
 import io.fenceline.cluster.blob.StagingPolicy.DeferredStores;
 import io.fenceline.cluster.blob.StagingPolicy.RequestState;
 import io.fenceline.cluster.blob.StagingPolicy.StoreState;
-import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.trace.Phase;
 import io.fenceline.core.trace.PhaseTimes;
 import io.fenceline.core.trace.Trace;
+import io.fenceline.protocol.blob.ContentDigest;
 import io.fenceline.protocol.blob.Receipt;
 import io.fenceline.protocol.blob.StagedBlob;
 import io.fenceline.protocol.blob.StoreProtocol.StageBlobs;
@@ -17,13 +17,8 @@ import io.fenceline.protocol.blob.StoreProtocol.StagingReply;
 import io.fenceline.protocol.cluster.MembershipProtocol.NodeStatus;
 import io.fenceline.protocol.cluster.NodeInfo;
 import io.fenceline.transport.ClusterSecret;
-import io.fenceline.transport.Payload;
 import io.fenceline.transport.Transport;
-import java.io.IOException;
 import java.io.OutputStream;
-import java.io.UncheckedIOException;
-import java.security.DigestOutputStream;
-import java.security.MessageDigest;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -35,8 +30,11 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One attempt to collect the receipts of colocated blobs from distinct failure domains. Confined to
- * one thread.
+ * One attempt to collect the receipts of colocated blobs from distinct failure domains.
+ *
+ * <p>Invariant: the returned hashes are those of the bytes that were sent. Either two or more
+ * stores computed them from their own transfers, which had the writer's checksums, or the writer
+ * computed them itself. Confined to one thread.
  */
 final class BlobStager {
   private static final Duration HEDGE_DELAY = Duration.ofSeconds(2);
@@ -50,6 +48,7 @@ final class BlobStager {
   private final StageBlobs request;
   private final Map<String, List<Receipt>> receiptsByDomain = new LinkedHashMap<>();
   private @Nullable FirstReceipt firstReceipt;
+  private List<ContentDigest> digests = List.of();
   private long lastDiskNanos;
 
   BlobStager(
@@ -73,10 +72,12 @@ final class BlobStager {
     try (var span = Trace.enterPhase(Phase.STAGING);
         var call = new HedgedCall<>(transport, request, candidates, HEDGE_DELAY)) {
       boolean expectsReceipt = startAttempts(call, upStores);
-      List<StagedBlob> expected =
-          IntStream.range(0, request.blobIds().size()).mapToObj(this::describeBlob).toList();
+      List<Integer> checksums =
+          request.contents().stream()
+              .map(content -> content.computeChecksum(OutputStream.nullOutputStream()))
+              .toList();
       while (expectsReceipt) {
-        call.pollReply().ifPresent(reply -> recordReceipts(call, reply, expected));
+        call.pollReply().ifPresent(reply -> recordReceipts(call, reply, checksums));
         probeLateStores(call);
         expectsReceipt = startAttempts(call, upStores);
       }
@@ -100,6 +101,10 @@ final class BlobStager {
                     candidates.size(),
                     call.describeFailures()));
       }
+      if (receiptsByDomain.size() == 1) {
+        checkDigests(request.contents().stream().map(ContentDigest::of).toList());
+      }
+      List<StagedBlob> expected = request.describeBlobs(digests);
       return IntStream.range(0, expected.size())
           .mapToObj(index ->
               expected
@@ -173,10 +178,15 @@ final class BlobStager {
   private void recordReceipts(
       HedgedCall<StagingReply> call,
       HedgedCall.Reply<StagingReply> reply,
-      List<StagedBlob> expected) {
+      List<Integer> checksums) {
     List<Receipt> receipts = reply.value().receipts();
-    if (IntStream.range(0, expected.size())
-        .allMatch(index -> receipts.get(index).isValidFor(expected.get(index), secret))) {
+    List<ContentDigest> storeDigests = reply.value().digests();
+    List<StagedBlob> blobs = request.describeBlobs(storeDigests);
+    if (IntStream.range(0, checksums.size())
+        .allMatch(index ->
+            storeDigests.get(index).checksum() == checksums.get(index)
+                && receipts.get(index).isValidFor(blobs.get(index), secret))) {
+      checkDigests(storeDigests);
       String domain = receipts.getFirst().failureDomain();
       receiptsByDomain.putIfAbsent(domain, receipts);
       lastDiskNanos = reply.value().diskNanos();
@@ -195,18 +205,14 @@ final class BlobStager {
     }
   }
 
-  private StagedBlob describeBlob(int index) {
-    Payload content = request.contents().get(index);
-    MessageDigest digest = ContentHash.createDigest();
-    try {
-      content.writeTo(new DigestOutputStream(OutputStream.nullOutputStream(), digest));
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+  /** Ends the attempt if hashes differ although their checksums are equal. */
+  private void checkDigests(List<ContentDigest> otherDigests) {
+    if (!digests.isEmpty() && !digests.equals(otherDigests)) {
+      throw new FencelineException(
+          ErrorCode.UNAVAILABLE,
+          "The copies of blob %s have different hashes: %s and %s"
+              .formatted(request.blobIds().getFirst(), digests, otherDigests));
     }
-    return new StagedBlob(
-        request.blobIds().get(index),
-        ContentHash.fromDigest(digest),
-        content.getByteCount(),
-        List.of());
+    digests = otherDigests;
   }
 }

@@ -1,6 +1,7 @@
 package io.fenceline.cluster.blob;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fenceline.core.BlobId;
 import io.fenceline.core.ContentHash;
@@ -8,6 +9,7 @@ import io.fenceline.core.GroupId;
 import io.fenceline.core.NodeId;
 import io.fenceline.core.Times;
 import io.fenceline.core.Urgency;
+import io.fenceline.protocol.blob.ContentDigest;
 import io.fenceline.protocol.blob.Receipt;
 import io.fenceline.protocol.blob.SpacePriority;
 import io.fenceline.protocol.blob.StagedBlob;
@@ -31,11 +33,14 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class BlobStagerTest {
   private static final BlobId BLOB_ID = new BlobId(GroupId.CATALOG, "import", 1, 0);
   private static final byte[] CONTENT = {1};
+  private static final ContentDigest DIGEST = ContentDigest.of(Payload.of(CONTENT));
+  private static final ContentDigest OTHER_DIGEST = ContentDigest.of(Payload.of(new byte[] {2}));
   private static final ClusterSecret SECRET = new ClusterSecret(ClusterSecret.generateText());
 
   /** In the order in which the blob prefers them. */
@@ -65,17 +70,43 @@ class BlobStagerTest {
         new SlowDisks(1, new DiskStall(0, Times.HOUR), new DiskStall(Times.HOUR, Times.HOUR)));
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void replacesAStoreThatReceivedOtherBytes(int storeIndex) {
+    StagedBlob blob = stageBlob(new DamagedTransfer(STORES.get(storeIndex), OTHER_DIGEST));
+
+    assertThat(blob.contentHash()).isEqualTo(ContentHash.of(CONTENT));
+    assertThat(blob.receipts())
+        .hasSize(3)
+        .allMatch(receipt -> receipt.isValidFor(blob, SECRET))
+        .noneMatch(receipt -> receipt.storeId().equals(STORES.get(storeIndex).nodeId()));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 0", "3, 0", "3, 2"})
+  void refusesAnotherHashWithTheSameChecksum(int copyCount, int storeIndex) {
+    var digest = new ContentDigest(OTHER_DIGEST.contentHash(), DIGEST.checksum());
+
+    assertThatThrownBy(
+            () -> stageBlob(new DamagedTransfer(STORES.get(storeIndex), digest), copyCount))
+        .hasMessageContaining("different hashes");
+  }
+
   private static void assertWaitsForThirdStore(SlowDisks transport) {
     assertThat(stageBlob(transport).receipts()).hasSize(3);
     assertThat(transport.writtenStores).containsExactlyElementsOf(STORES.subList(0, 3));
   }
 
   private static StagedBlob stageBlob(Transport transport) {
+    return stageBlob(transport, 3);
+  }
+
+  private static StagedBlob stageBlob(Transport transport, int copyCount) {
     var stager =
         new BlobStager(
             transport,
             new StallDetector(transport),
-            new StagingPolicy(3, 2, false),
+            new StagingPolicy(copyCount, Math.min(2, copyCount), false),
             SECRET,
             new StageBlobs(
                 List.of(BLOB_ID), List.of(Payload.of(CONTENT)), SpacePriority.BULK, Urgency.SHORT));
@@ -90,6 +121,10 @@ class BlobStagerTest {
   }
 
   private static StagingReply signReceipts(NodeInfo store) {
+    return signReceipts(store, DIGEST);
+  }
+
+  private static StagingReply signReceipts(NodeInfo store, ContentDigest digest) {
     return new StagingReply(
         List.of(
             Receipt.sign(
@@ -98,8 +133,9 @@ class BlobStagerTest {
                 store.failureDomain(),
                 1,
                 BLOB_ID,
-                ContentHash.of(CONTENT),
+                digest.contentHash(),
                 CONTENT.length)),
+        List.of(digest),
         0);
   }
 
@@ -110,6 +146,21 @@ class BlobStagerTest {
         new Address("localhost", 1 + index),
         "rack-" + index,
         Path.of("."));
+  }
+
+  /** Opens no socket. All stores sign at once, and {@code store} signs for {@code digest}. */
+  private record DamagedTransfer(NodeInfo store, ContentDigest digest) implements Transport {
+    @Override
+    @SuppressWarnings("unchecked")
+    public <R> CompletableFuture<R> send(Address address, Request<R> request) {
+      return CompletableFuture.completedFuture(
+          (R) signReceipts(findStore(address), address.equals(store.address()) ? digest : DIGEST));
+    }
+
+    @Override
+    public boolean isResponsive(Address address) {
+      return true;
+    }
   }
 
   /** Opens no socket. All stores sign at once, except {@code silentStore}, which never answers. */

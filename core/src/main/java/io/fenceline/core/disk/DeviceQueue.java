@@ -4,38 +4,61 @@ import io.fenceline.core.Times;
 import io.fenceline.core.Urgency;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps a device's queue short, because an fsync waits for all requests ahead of it. The less
- * urgent a request is, the shorter the queue must be before it starts.
+ * Keeps a device's queue short, because an fsync waits several times for all requests ahead of it.
+ * The less urgent a request is, the shorter the queue must be before it starts.
  *
  * <p>The length is the kernel's own count, so all processes of a host follow one order, and one
  * that is paused or killed holds nothing that others wait for. Where the kernel gives no count,
- * only this instance's requests are ordered. Thread-safe.
+ * only this instance's requests are ordered.
+ *
+ * <p>Invariant: however many threads wait and however slow the device is, a process has at most
+ * {@link #MAX_OVERDUE_REQUEST_COUNT} requests of one urgency that started beyond its limit.
+ * Thread-safe.
  */
 final class DeviceQueue {
-  private static final long POLL_INTERVAL_NANOS = Times.MILLISECOND / 3;
+  static final int MAX_OVERDUE_REQUEST_COUNT = 2;
+  private static final long POLL_INTERVAL_NANOS = Times.MILLISECOND / 2;
 
-  /** A request starts when fewer than {@code requestCount} are in flight, or at its timeout. */
-  private record Limit(int requestCount, long timeoutNanos) {
-    static Limit of(Urgency urgency) {
-      return switch (urgency) {
-        case LIVE -> new Limit(Integer.MAX_VALUE, 0);
-        case SHORT -> new Limit(8, 5 * Times.MILLISECOND);
-        case LONG -> new Limit(3, 20 * Times.MILLISECOND);
-        case BACKGROUND -> new Limit(2, 40 * Times.MILLISECOND);
-      };
+  /**
+   * The requests of one urgency. The first starts when fewer than {@code maxRequestCount} are in
+   * flight, or {@code timeoutNanos} after it became the first.
+   */
+  private static final class UrgencyQueue {
+    final int maxRequestCount;
+    final long timeoutNanos;
+    final ReentrantLock headLock = new ReentrantLock(true);
+    final AtomicInteger requestCount = new AtomicInteger();
+    volatile @Nullable Thread headThread;
+
+    UrgencyQueue(int maxRequestCount, long timeoutMillis) {
+      this.maxRequestCount = maxRequestCount;
+      timeoutNanos = timeoutMillis * Times.MILLISECOND;
     }
   }
 
+  /** A live request never waits. */
+  private final Map<Urgency, UrgencyQueue> queues =
+      new EnumMap<>(
+          Map.of(
+              Urgency.LIVE, new UrgencyQueue(Integer.MAX_VALUE, 0),
+              Urgency.SHORT, new UrgencyQueue(4, 10),
+              Urgency.LONG, new UrgencyQueue(3, 30),
+              Urgency.BACKGROUND, new UrgencyQueue(2, 60)));
+
   private final IntSupplier deviceRequestCount;
-  private final AtomicInteger ownRequestCount = new AtomicInteger();
 
   DeviceQueue(IntSupplier deviceRequestCount) {
     this.deviceRequestCount = deviceRequestCount;
@@ -47,30 +70,84 @@ final class DeviceQueue {
     long major = (device >> 8) & 0xfff;
     long minor = (device & 0xff) | ((device >> 12) & 0xfff00);
     Path counts = Path.of("/sys/dev/block/%d:%d/inflight".formatted(major, minor));
-    return new DeviceQueue(Files.isReadable(counts) ? () -> readRequestCount(counts) : () -> 0);
+    if (!Files.isReadable(counts)) {
+      return new DeviceQueue(() -> 0);
+    }
+    // The collector closes it. Unlike a channel, it survives the interrupt of a reader.
+    var file = new RandomAccessFile(counts.toFile(), "r");
+    return new DeviceQueue(() -> readRequestCount(file));
   }
 
   /** Waits for the turn of one request, which ends when the result is closed. */
   Closeable startRequest(Urgency urgency) {
-    Limit limit = Limit.of(urgency);
-    long startNanos = System.nanoTime();
-    while (System.nanoTime() - startNanos < limit.timeoutNanos()
-        && Math.max(ownRequestCount.get(), deviceRequestCount.getAsInt()) >= limit.requestCount()) {
-      LockSupport.parkNanos(POLL_INTERVAL_NANOS);
+    UrgencyQueue queue = Objects.requireNonNull(queues.get(urgency));
+    if (urgency == Urgency.LIVE) {
+      queue.requestCount.incrementAndGet();
+    } else {
+      awaitTurn(queue);
     }
-    ownRequestCount.incrementAndGet();
-    return ownRequestCount::decrementAndGet;
+    return () -> {
+      queue.requestCount.decrementAndGet();
+      LockSupport.unpark(findFirstThread());
+    };
+  }
+
+  private void awaitTurn(UrgencyQueue queue) {
+    queue.headLock.lock();
+    try {
+      queue.headThread = Thread.currentThread();
+      long startNanos = System.nanoTime();
+      while (!hasTurn(queue)
+          && (System.nanoTime() - startNanos < queue.timeoutNanos
+              || queue.requestCount.get() >= MAX_OVERDUE_REQUEST_COUNT)) {
+        LockSupport.parkNanos(POLL_INTERVAL_NANOS);
+      }
+      queue.requestCount.incrementAndGet();
+    } finally {
+      queue.headThread = null;
+      queue.headLock.unlock();
+    }
+  }
+
+  private boolean hasTurn(UrgencyQueue queue) {
+    int ownRequestCount = 0;
+    for (UrgencyQueue other : queues.values()) {
+      ownRequestCount += other.requestCount.get();
+    }
+    return Thread.currentThread().equals(findFirstThread())
+        && ownRequestCount < queue.maxRequestCount
+        && deviceRequestCount.getAsInt() < queue.maxRequestCount;
+  }
+
+  /** Returns the most urgent waiting thread. */
+  private @Nullable Thread findFirstThread() {
+    for (UrgencyQueue queue : queues.values()) {
+      Thread thread = queue.headThread;
+      if (thread != null) {
+        return thread;
+      }
+    }
+    return null;
   }
 
   /** The file has the numbers of reads and of writes. A failure only costs the ordering. */
-  private static int readRequestCount(Path counts) {
+  private static int readRequestCount(RandomAccessFile file) {
+    byte[] text = new byte[32];
+    int length;
     try {
-      return Arrays.stream(Files.readString(counts).split(" "))
-          .filter(field -> !field.isBlank())
-          .mapToInt(field -> Integer.parseInt(field.strip()))
-          .sum();
+      synchronized (file) {
+        file.seek(0);
+        length = file.read(text);
+      }
     } catch (IOException _) {
       return 0;
     }
+    int requestCount = 0;
+    for (int index = 0, number = 0; index < length; index++) {
+      boolean isDigit = Character.isDigit(text[index]);
+      requestCount += isDigit ? 0 : number;
+      number = isDigit ? 10 * number + text[index] - '0' : 0;
+    }
+    return requestCount;
   }
 }

@@ -16,7 +16,7 @@ import java.nio.file.Path;
 
 /** The system calls for disks that Java lacks. Other operating systems do without. Thread-safe. */
 public final class LinuxCalls {
-  static final int HUGE_PAGE_BYTE_COUNT = 2 << 20;
+  public static final int HUGE_PAGE_BYTE_COUNT = 2 << 20;
 
   private static final boolean IS_LINUX = System.getProperty("os.name").equals("Linux");
   private static final int O_WRONLY = 1;
@@ -59,7 +59,7 @@ public final class LinuxCalls {
   }
 
   /** Returns aligned memory, which is physically contiguous if the kernel grants a huge page. */
-  static MemorySegment allocateHugePage() {
+  public static MemorySegment allocateHugePage() {
     MemorySegment page = Arena.ofAuto().allocate(HUGE_PAGE_BYTE_COUNT, HUGE_PAGE_BYTE_COUNT);
     try {
       if (IS_LINUX

@@ -6,6 +6,8 @@ import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,12 +15,16 @@ import org.jspecify.annotations.Nullable;
  * the kernel may have dropped the unsynced bytes. Not thread-safe.
  */
 public final class PacedFile implements Closeable {
+  private static final MemorySegment ZEROS =
+      MemorySegment.ofArray(new byte[PacedDisk.BLOCK_BYTE_COUNT]);
+
   private final PacedDisk disk;
   private final FileChannel channel;
   private final boolean isDirect;
   private final Urgency urgency;
   private @Nullable ByteBuffer piece;
   private long writtenByteCount;
+  private long syncedByteCount;
 
   PacedFile(PacedDisk disk, FileChannel channel, boolean isDirect, Urgency urgency) {
     this.disk = disk;
@@ -30,11 +36,11 @@ public final class PacedFile implements Closeable {
   /** The bytes are durable after the next {@link #syncContent}. */
   public void appendBytes(MemorySegment bytes) throws IOException {
     for (long offset = 0, length; offset < bytes.byteSize(); offset += length) {
+      if (piece != null && !piece.hasRemaining()) {
+        writePiece(List.of(), isPaced());
+      }
       if (piece == null) {
         piece = disk.takeBuffer();
-      } else if (!piece.hasRemaining()) {
-        // Even direct writes gather in the device's cache, which the next fsync must flush.
-        writePiece(piece, urgency.compareTo(Urgency.LONG) >= 0);
       }
       length = Math.min(piece.remaining(), bytes.byteSize() - offset);
       MemorySegment.copy(bytes, offset, MemorySegment.ofBuffer(piece), 0, length);
@@ -42,14 +48,34 @@ public final class PacedFile implements Closeable {
     }
   }
 
+  /** With direct I/O, appends the zeros after which {@code byteCount} bytes complete a block. */
+  public void alignEnd(int byteCount) throws IOException {
+    if (isDirect) {
+      long endOffset = getByteCount() + byteCount;
+      appendBytes(ZEROS.asSlice(0, PacedDisk.alignUp(endOffset) - endOffset));
+    }
+  }
+
+  /**
+   * Writes the buffered bytes and then {@code pages} in one request, without copying them. The
+   * caller must have used {@link #alignEnd}.
+   *
+   * @param pages start at aligned native addresses. Each has zeros from its limit to the end of
+   *     that block, which direct I/O writes too
+   * @param isLast whether {@link #syncContent} follows, which then shares this request's turn
+   */
+  public void appendPages(List<ByteBuffer> pages, boolean isLast) throws IOException {
+    if (isDirect) {
+      pages.forEach(page -> page.limit((int) PacedDisk.alignUp(page.limit())));
+    }
+    writePiece(pages, isLast || isPaced());
+  }
+
   /** Makes all bytes durable. With direct I/O, it first pads them with zeros to a whole block. */
   public void syncContent() throws IOException {
-    if (piece != null) {
-      if (isDirect) {
-        piece.put(new byte[(int) (PacedDisk.alignUp(piece.position()) - piece.position())]);
-      }
-      writePiece(piece, true);
-      releasePiece();
+    if (syncedByteCount < getByteCount()) {
+      alignEnd(0);
+      writePiece(List.of(), true);
     }
   }
 
@@ -65,16 +91,26 @@ public final class PacedFile implements Closeable {
     channel.close();
   }
 
-  private void writePiece(ByteBuffer buffer, boolean mustSync) throws IOException {
+  /** Even direct writes gather in the device's cache, which the next fsync must flush. */
+  private boolean isPaced() {
+    return urgency.compareTo(Urgency.LONG) >= 0;
+  }
+
+  private void writePiece(List<ByteBuffer> pages, boolean mustSync) throws IOException {
+    List<ByteBuffer> buffers = new ArrayList<>(pages);
+    if (piece != null) {
+      buffers.addFirst(piece.flip());
+    }
     try (var _ = disk.startRequest(urgency)) {
-      for (buffer.flip(); buffer.hasRemaining(); ) {
-        writtenByteCount += channel.write(buffer, writtenByteCount);
+      while (!buffers.isEmpty() && buffers.getLast().hasRemaining()) {
+        writtenByteCount += channel.write(buffers.toArray(ByteBuffer[]::new));
       }
       if (mustSync) {
         channel.force(false);
+        syncedByteCount = writtenByteCount;
       }
     }
-    buffer.clear();
+    releasePiece();
   }
 
   private void releasePiece() {

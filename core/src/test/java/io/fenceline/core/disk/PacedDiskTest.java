@@ -5,12 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.fenceline.core.Urgency;
 import io.fenceline.core.disk.PacedDisk.Caching;
 import java.io.ByteArrayOutputStream;
+import java.io.Closeable;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -47,7 +51,7 @@ class PacedDiskTest {
     var queue =
         new DeviceQueue(() -> {
           readCount.incrementAndGet();
-          return 5;
+          return 3;
         });
 
     queue.startRequest(Urgency.LIVE).close();
@@ -59,5 +63,21 @@ class PacedDiskTest {
     long startNanos = System.nanoTime();
     queue.startRequest(Urgency.BACKGROUND).close();
     assertThat(System.nanoTime() - startNanos).isGreaterThanOrEqualTo(40_000_000);
+  }
+
+  @Test
+  void boundsTheRequestsThatTimeoutsStartOnABusyDevice() throws Exception {
+    var queue = new DeviceQueue(() -> 100);
+    List<Closeable> requests = new ArrayList<>();
+    for (int index = 0; index < DeviceQueue.MAX_OVERDUE_REQUEST_COUNT; index++) {
+      requests.add(queue.startRequest(Urgency.SHORT));
+    }
+    var next = CompletableFuture.supplyAsync(() -> queue.startRequest(Urgency.SHORT));
+
+    // A less urgent request does not starve, and its timeout outlasts that of the waiting one.
+    queue.startRequest(Urgency.BACKGROUND).close();
+    assertThat(next).isNotDone();
+    requests.getFirst().close();
+    next.get().close();
   }
 }

@@ -12,6 +12,7 @@ import io.fenceline.transport.Request;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /** The requests that a store serves. */
 public final class StoreProtocol {
@@ -61,10 +62,27 @@ public final class StoreProtocol {
     public int byteCount() {
       return contents.stream().mapToInt(Payload::getByteCount).sum();
     }
+
+    /** Returns the blobs without receipts, given a digest of each. */
+    public List<StagedBlob> describeBlobs(List<ContentDigest> digests) {
+      return IntStream.range(0, blobIds.size())
+          .mapToObj(index ->
+              new StagedBlob(
+                  blobIds.get(index),
+                  digests.get(index).contentHash(),
+                  contents.get(index).getByteCount(),
+                  List.of()))
+          .toList();
+    }
   }
 
-  /** {@code diskNanos} is the time from the request's arrival until its blobs were durable. */
-  public record StagingReply(List<Receipt> receipts, long diskNanos) {}
+  /**
+   * A store's receipt for each blob.
+   *
+   * @param digests of the bytes that the store received
+   * @param diskNanos the time from the request's arrival until its blobs were durable
+   */
+  public record StagingReply(List<Receipt> receipts, List<ContentDigest> digests, long diskNanos) {}
 
   /** Stores a copy of a committed blob durably, for repair and restore. It earns no receipt. */
   public record CopyBlob(BlobId blobId, Payload content) implements Transfer<Ack> {

@@ -15,6 +15,7 @@ import io.fenceline.core.disk.PacedDisk.Caching;
 import io.fenceline.core.memory.MemoryUse;
 import io.fenceline.protocol.blob.StoreProtocol.DiskStall;
 import io.fenceline.transport.Ack;
+import io.fenceline.transport.Payload;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -76,7 +77,7 @@ public final class BlobDisk implements Closeable {
   private final WriteQueue backgroundQueue;
 
   private final Map<Urgency, LargeWrites> largeWrites = new EnumMap<>(Urgency.class);
-  private final RecentBlobs recentBlobs = new RecentBlobs(MemoryUse.RECENT_BLOBS.getLimit());
+  private final PagePool pages = new PagePool(MemoryUse.RECENT_BLOBS.getLimit());
   private final Map<BlobId, CompletableFuture<Ack>> activeWrites = new ConcurrentHashMap<>();
 
   private BlobDisk(
@@ -105,7 +106,7 @@ public final class BlobDisk implements Closeable {
                   MAX_LARGE_WRITE_COUNT,
                   Thread.ofPlatform().name("store-large-", 0).daemon().factory())));
     }
-    reader = new PackReader(directory, recentBlobs);
+    reader = new PackReader(directory, pages);
     rewriter = new PackRewriter(directory, writers, this::getFreeByteCount);
   }
 
@@ -137,16 +138,36 @@ public final class BlobDisk implements Closeable {
    * Completes once {@code content} is durable. Writing the same blob again changes nothing. Never
    * blocks, and neither may the future's callbacks.
    */
-  public CompletableFuture<Ack> writeBlob(BlobId blobId, byte[] content, Urgency urgency) {
+  public CompletableFuture<Ack> writeBlob(BlobId blobId, Payload content, Urgency urgency) {
+    if (content.getByteCount() < RecordHeader.MIN_LARGE_BYTE_COUNT) {
+      return writeEntry(PackAppender.Entry.of(blobId, content.getBytes()), urgency);
+    }
+    PagedContent paged = pages.retainContent(content);
+    var header = new RecordHeader(blobId, paged.getByteCount(), paged.getChecksum());
+    return writeEntry(new PackAppender.Entry(header, paged, null), urgency)
+        .thenApply(ack -> {
+          if (urgency != Urgency.BACKGROUND && header.selectCaching() == Caching.DIRECT) {
+            pages.cacheBlob(header, paged);
+          }
+          return ack;
+        })
+        .whenComplete((_, _) -> paged.releaseMemory());
+  }
+
+  /** Receives payloads so that {@link #writeBlob} need not copy them. */
+  public Payload.Reader getPayloadReader() {
+    return pages;
+  }
+
+  private CompletableFuture<Ack> writeEntry(PackAppender.Entry entry, Urgency urgency) {
+    BlobId blobId = entry.header().blobId();
     var ownWrite = new CompletableFuture<Ack>();
     CompletableFuture<Ack> previousWrite = activeWrites.put(blobId, ownWrite);
     return Objects.requireNonNullElseGet(
             previousWrite, () -> CompletableFuture.completedFuture(Ack.INSTANCE))
-        .thenCompose(_ -> checkForEqualCopy(blobId, content))
+        .thenCompose(_ -> checkForEqualCopy(entry))
         .thenCompose(isStored ->
-            isStored
-                ? CompletableFuture.completedFuture(Ack.INSTANCE)
-                : startWrite(blobId, content, urgency))
+            isStored ? CompletableFuture.completedFuture(Ack.INSTANCE) : startWrite(entry, urgency))
         .whenComplete((_, _) -> {
           activeWrites.remove(blobId, ownWrite);
           ownWrite.complete(Ack.INSTANCE);
@@ -251,20 +272,15 @@ public final class BlobDisk implements Closeable {
     }
   }
 
-  private CompletableFuture<Ack> startWrite(BlobId blobId, byte[] content, Urgency urgency) {
-    RecordHeader.checkBlobId(blobId);
-    if (content.length < RecordHeader.MIN_LARGE_BYTE_COUNT) {
-      WriteQueue queue = urgency == Urgency.BACKGROUND ? backgroundQueue : foregroundQueue;
-      return queue.submitEntry(PackAppender.Entry.of(blobId, content));
+  private CompletableFuture<Ack> startWrite(PackAppender.Entry entry, Urgency urgency) {
+    RecordHeader.checkBlobId(entry.header().blobId());
+    if (!entry.header().isLarge()) {
+      return (urgency == Urgency.BACKGROUND ? backgroundQueue : foregroundQueue).submitEntry(entry);
     }
     LargeWrites writes = requireNonNull(largeWrites.get(urgency));
     return CompletableFuture.supplyAsync(
         () -> {
-          var entry = PackAppender.Entry.of(blobId, content);
-          if (urgency != Urgency.BACKGROUND && entry.header().selectCaching() == Caching.DIRECT) {
-            recentBlobs.addBlob(entry.header(), content);
-          }
-          runWrite(content.length, () -> writes.writer().appendBlob(entry));
+          runWrite(entry.header().byteCount(), () -> writes.writer().appendBlob(entry));
           return Ack.INSTANCE;
         },
         writes.executor());
@@ -292,15 +308,16 @@ public final class BlobDisk implements Closeable {
     }
   }
 
-  private CompletableFuture<Boolean> checkForEqualCopy(BlobId blobId, byte[] content) {
-    return index.findRecord(blobId) == null
+  private CompletableFuture<Boolean> checkForEqualCopy(PackAppender.Entry entry) {
+    return index.findRecord(entry.header().blobId()) == null
         ? CompletableFuture.completedFuture(false)
-        : CompletableFuture.supplyAsync(() -> hasEqualCopy(blobId, content), bulkExecutor);
+        : CompletableFuture.supplyAsync(() -> hasEqualCopy(entry), bulkExecutor);
   }
 
-  private boolean hasEqualCopy(BlobId blobId, byte[] content) {
+  private boolean hasEqualCopy(PackAppender.Entry entry) {
+    BlobId blobId = entry.header().blobId();
     Optional<byte[]> existing = reader.readVerifiedContent(blobId);
-    if (existing.isPresent() && !Arrays.equals(existing.get(), content)) {
+    if (existing.isPresent() && !Arrays.equals(existing.get(), entry.copyContent())) {
       throw new FencelineException(
           ErrorCode.INVALID_STATE, "Blob %s already exists with other content".formatted(blobId));
     }

@@ -4,7 +4,9 @@ import io.fenceline.core.BlobId;
 import io.fenceline.core.Urgency;
 import io.fenceline.core.disk.PacedDisk.Caching;
 import io.fenceline.transport.Payload;
+import it.unimi.dsi.fastutil.io.FastByteArrayOutputStream;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,6 +29,16 @@ final class PackAppender implements OpenPacks {
           new RecordHeader(blobId, content.length, checksum),
           output -> output.write(content),
           null);
+    }
+
+    byte[] copyContent() {
+      var output = new FastByteArrayOutputStream(header.byteCount());
+      try {
+        content.writeTo(output);
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+      return output.array;
     }
   }
 

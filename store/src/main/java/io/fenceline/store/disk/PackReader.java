@@ -10,6 +10,7 @@ import io.fenceline.core.disk.PacedDisk;
 import io.fenceline.protocol.blob.StoreProtocol.FindBlobs;
 import io.fenceline.transport.Payload;
 import java.io.ByteArrayOutputStream;
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
@@ -30,13 +31,13 @@ public final class PackReader {
   private final BlobIndex index;
   private final PackDeleter deleter;
   private final PacedDisk disk;
-  private final RecentBlobs recentBlobs;
+  private final PagePool pages;
 
   /** They stay indexed until they are replaced, because an I/O error can be temporary. */
   private final Set<PackRecord> unreadableRecords = ConcurrentHashMap.newKeySet();
 
-  PackReader(PackDirectory directory, RecentBlobs recentBlobs) {
-    this.recentBlobs = recentBlobs;
+  PackReader(PackDirectory directory, PagePool pages) {
+    this.pages = pages;
     disk = directory.disk();
     index = directory.index();
     deleter = directory.deleter();
@@ -144,25 +145,25 @@ public final class PackReader {
     return Payload.ofSource(byteCount, output -> copyRanges(record, ranges, output));
   }
 
-  private int readPiece(PackRecord record, FileChannel channel, ByteBuffer buffer, long position)
+  private void copyRanges(PackRecord record, List<ByteRange> ranges, OutputStream output)
       throws IOException {
-    int byteCount = buffer.remaining();
-    int offset = (int) (position - record.contentOffset());
-    if (record.header().isLarge()
-        && recentBlobs.readContent(record.header(), offset, buffer.slice())) {
-      buffer.position(buffer.limit());
-      return byteCount;
+    PagedContent content =
+        record.header().isLarge() ? pages.retainCachedBlob(record.header()) : null;
+    if (content == null) {
+      copyStoredRanges(record, ranges, output);
+      return;
     }
-    return channel.read(buffer, position);
+    try (Closeable _ = content::releaseMemory) {
+      PackRecord.copyRanges(content::read, content.getByteCount(), ranges, output);
+    }
   }
 
   /** Follows a blob that has moved. A deleted one reads as zeros, which fail the reader's hash. */
-  private void copyRanges(PackRecord record, List<ByteRange> ranges, OutputStream output)
+  private void copyStoredRanges(PackRecord record, List<ByteRange> ranges, OutputStream output)
       throws IOException {
     try (var _ = deleter.pinRecord(record);
         FileChannel channel = record.pack().openForReading()) {
-      record.copyRanges(
-          (buffer, position) -> readPiece(record, channel, buffer, position), ranges, output);
+      record.copyRanges(channel::read, ranges, output);
     } catch (NoSuchFileException _) {
       PackRecord current = index.findRecord(record.header().blobId());
       if (current == null || current.equals(record) || !current.header().equals(record.header())) {

@@ -14,8 +14,6 @@ import java.util.zip.CheckedOutputStream;
 
 /** One copy of a blob: its header, and the offset of its content in a pack file. */
 record PackRecord(RecordHeader header, PackFile pack, long contentOffset) {
-  private static final int CHUNK_BYTE_COUNT = 256 << 10;
-
   long getHeaderOffset() {
     return contentOffset - header.encode(pack.packId()).length;
   }
@@ -29,13 +27,28 @@ record PackRecord(RecordHeader header, PackFile pack, long contentOffset) {
     copyRanges(reader, List.of(new ByteRange(0, header.byteCount())), output);
   }
 
-  /**
-   * Streams concatenated ranges of the content. Bytes that the record or the file lacks are zeros.
-   */
+  /** As the static method, from {@code reader}, which reads the pack. */
   void copyRanges(PackFile.PositionalReader reader, List<ByteRange> ranges, OutputStream output)
       throws IOException {
+    copyRanges(
+        (buffer, offset) -> reader.read(buffer, contentOffset + offset),
+        header.byteCount(),
+        ranges,
+        output);
+  }
+
+  /**
+   * Streams concatenated ranges of the content that {@code reader} has from offset 0. Bytes that it
+   * lacks, and those from {@code contentByteCount} on, are zeros.
+   */
+  static void copyRanges(
+      PackFile.PositionalReader reader,
+      int contentByteCount,
+      List<ByteRange> ranges,
+      OutputStream output)
+      throws IOException {
     int byteCount = ranges.stream().mapToInt(ByteRange::byteCount).sum();
-    byte[] chunk = new byte[Math.min(CHUNK_BYTE_COUNT, byteCount)];
+    byte[] chunk = new byte[Math.min(PagedContent.TILE_BYTE_COUNT, byteCount)];
     int filledByteCount = 0;
     for (ByteRange range : ranges) {
       for (int offset = range.offset(), length; offset < range.getEnd(); offset += length) {
@@ -44,9 +57,9 @@ record PackRecord(RecordHeader header, PackFile pack, long contentOffset) {
           filledByteCount = 0;
         }
         length = Math.min(chunk.length - filledByteCount, range.getEnd() - offset);
-        int storedLength = Math.clamp(header.byteCount() - offset, 0, length);
+        int storedLength = Math.clamp(contentByteCount - offset, 0, length);
         ByteBuffer buffer = ByteBuffer.wrap(chunk).slice(filledByteCount, storedLength);
-        PackFile.fillBuffer(reader, buffer, contentOffset + offset);
+        PackFile.fillBuffer(reader, buffer, offset);
         Arrays.fill(chunk, filledByteCount + buffer.limit(), filledByteCount + length, (byte) 0);
         filledByteCount += length;
       }

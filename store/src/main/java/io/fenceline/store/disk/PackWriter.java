@@ -8,6 +8,8 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.util.List;
 
 /** Appends to a new pack file. It must be discarded after an I/O error. Not thread-safe. */
 final class PackWriter implements Closeable {
@@ -26,10 +28,30 @@ final class PackWriter implements Closeable {
 
   /** Writes a record, which is durable after the next {@link #syncRecords}. */
   PackRecord appendRecord(RecordHeader header, Payload.Source content) throws IOException {
-    output.write(header.encode(pack.packId()));
+    byte[] headerBytes = header.encode(pack.packId());
+    if (content instanceof PagedContent) {
+      file.alignEnd(headerBytes.length);
+    }
+    output.write(headerBytes);
     var record = new PackRecord(header, pack, file.getByteCount());
-    content.writeTo(output);
+    if (content instanceof PagedContent pagedContent) {
+      writePages(pagedContent.listPages());
+    } else {
+      content.writeTo(output);
+    }
     return record;
+  }
+
+  private void writePages(List<ByteBuffer> pages) throws IOException {
+    int piecePageCount = PacedDisk.PIECE_BYTE_COUNT / PagePool.PAGE_BYTE_COUNT;
+    for (int start = 0, end; start < pages.size(); start = end) {
+      // A last page, which may be almost empty, is not worth its own request.
+      end = start + piecePageCount + 1 >= pages.size() ? pages.size() : start + piecePageCount;
+      // A large blob that waits for its turns is no stall.
+      try (var _ = directory.stallTimer().startOperation((long) end * PagePool.PAGE_BYTE_COUNT)) {
+        file.appendPages(pages.subList(start, end), end == pages.size());
+      }
+    }
   }
 
   void syncRecords() throws IOException {

@@ -292,7 +292,7 @@ class BlobDiskTest {
   }
 
   private static void writeBlob(BlobDisk disk, BlobId blobId, byte[] content) {
-    Futures.await(disk.writeBlob(blobId, content, Urgency.SHORT));
+    Futures.await(disk.writeBlob(blobId, Payload.of(content), Urgency.SHORT));
   }
 
   private static void assertContents(BlobDisk disk, IntStream indexes) {

@@ -8,6 +8,7 @@ import io.fenceline.core.GroupId;
 import io.fenceline.core.TimeSource;
 import io.fenceline.core.Urgency;
 import io.fenceline.core.disk.PacedDisk;
+import io.fenceline.transport.Payload;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -37,8 +38,17 @@ class PowerLossTest {
     var layer = new VolatileFileLayer(hasDirectIo);
     try (BlobDisk disk = openDisk(layer)) {
       for (GroupId groupId : List.of(GroupId.CATALOG, new GroupId(1))) {
-        // The first large record, with its header, ends exactly at the end of a piece.
-        for (int byteCount : new int[] {0, 900, PacedDisk.PIECE_BYTE_COUNT - 46, 1_300_000}) {
+        // Large contents end at the end of a piece with their header, without it, and within a
+        // page.
+        for (int byteCount :
+            new int[] {
+              0,
+              900,
+              PacedDisk.PIECE_BYTE_COUNT - 46,
+              2 * PacedDisk.PIECE_BYTE_COUNT,
+              1_300_000,
+              1_400_000
+            }) {
           writeBlob(disk, groupId, byteCount, urgency);
           assertDurable(layer);
         }
@@ -72,7 +82,7 @@ class PowerLossTest {
     var blobId = new BlobId(groupId, "task", 1, expected.size());
     byte[] content = new byte[byteCount];
     new SplittableRandom(expected.size()).nextBytes(content);
-    Futures.await(disk.writeBlob(blobId, content, urgency));
+    Futures.await(disk.writeBlob(blobId, Payload.of(content), urgency));
     expected.put(blobId, content);
     return blobId;
   }

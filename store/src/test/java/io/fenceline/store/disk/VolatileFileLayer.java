@@ -89,8 +89,8 @@ final class VolatileFileLayer implements PacedDisk.FileLayer {
     }
 
     @Override
-    public long write(ByteBuffer[] sources, int offset, int length) {
-      throw new UnsupportedOperationException();
+    public long write(ByteBuffer[] sources, int offset, int length) throws IOException {
+      return channel.write(sources, offset, length);
     }
 
     @Override
