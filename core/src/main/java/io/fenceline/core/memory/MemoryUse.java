@@ -44,6 +44,9 @@ public enum MemoryUse {
   REPLAY_STEPS(0.8),
   /** The versions of models that one task has loaded. */
   MODEL_VERSIONS(6.25),
+  /** The ids of the keys of recently read blocks. */
+  KEY_IDS(0.8),
+
   /** The tasks of imports and compactions. */
   IMPORT_TASKS(50),
   /** The polls of all Kafka sources. Their fetches and decoded rows take several times as much. */

@@ -12,6 +12,7 @@ import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 
 /** An immutable array of strings, read in place: count + 1 offsets, then the UTF-8 bytes. */
 public record StringTable(MemorySegment memory) {
@@ -35,12 +36,16 @@ public record StringTable(MemorySegment memory) {
   }
 
   public int size() {
-    return getOffset(0) / Integer.BYTES - 1;
+    // No allocation may follow from an offset that is out of bounds, as in a damaged mapping.
+    return (int) Objects.checkIndex(getOffset(0), memory.byteSize() + 1) / Integer.BYTES - 1;
   }
 
   public String getString(int index) {
-    byte[] bytes = new byte[getOffset(index + 1) - getOffset(index)];
-    MemorySegment.copy(memory, JAVA_BYTE, getOffset(index), bytes, 0, bytes.length);
+    int start = getOffset(index);
+    int length = getOffset(index + 1) - start;
+    Objects.checkFromToIndex(start, start + length, memory.byteSize());
+    byte[] bytes = new byte[length];
+    MemorySegment.copy(memory, JAVA_BYTE, start, bytes, 0, length);
     return new String(bytes, UTF_8);
   }
 

@@ -3,7 +3,6 @@ package io.fenceline.engine.columns;
 import io.fenceline.core.memory.MemoryUse;
 import io.fenceline.core.schedule.Schedule;
 import io.fenceline.core.segment.SegmentRef;
-import io.fenceline.engine.bars.BarSource;
 import io.fenceline.engine.bars.block.BarBlock;
 import io.fenceline.engine.bars.block.BarBlockGroup;
 import io.fenceline.engine.bars.block.BarBlockPlanner;
@@ -34,7 +33,7 @@ public final class FragmentLoader {
   }
 
   /** The source of the windows up to {@code lastWindow}. */
-  public record LoadedSource(BarSource source, long lastWindow) {}
+  public record LoadedSource(BlockBarSource source, long lastWindow) {}
 
   private final BlockProvider provider;
   private final Map<String, List<SegmentRef>> segments;
@@ -63,7 +62,7 @@ public final class FragmentLoader {
   }
 
   /** Loads what a block of {@code column} is computed from. */
-  public BarSource loadColumnSource(Column column, ColumnRange range, Bounds bounds) {
+  public BlockBarSource loadColumnSource(Column column, ColumnRange range, Bounds bounds) {
     long firstWindow = range.findFirstEvaluatedWindow(column.fragment().plan());
     return loadSource(
             column.fragment(),

@@ -54,6 +54,16 @@ public final class BarBlock {
     return selected.size() == 1 ? selected.getFirst().getMemory() : memory;
   }
 
+  boolean isPartitioned() {
+    return partitions.size() > 1;
+  }
+
+  /** Tells whether it has any of the bars [firstBar, lastBar]. */
+  boolean overlapsBars(long firstBar, long lastBar) {
+    return partitions.getFirst().getFirstBar() <= lastBar
+        && partitions.getFirst().getLastBar() >= firstBar;
+  }
+
   /** Returns the partitions that can have keys of {@code bucket}. */
   List<BlockPartition> selectPartitions(KeyBucket bucket) {
     if (partitions.size() == 1 || bucket.count() == 1) {

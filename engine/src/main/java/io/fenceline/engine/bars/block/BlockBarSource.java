@@ -23,8 +23,10 @@ import java.util.Map;
  */
 public final class BlockBarSource implements BarSource {
   private final Schedule schedule;
-  private final String[] keys;
-  private final boolean hasAllKeys;
+  private final Plan plan;
+  private final FragmentBlocks blocks;
+  private final KeyBucket bucket;
+  private final SourceKeys keys;
   private final StringDictionary strings = new StringDictionary();
 
   /** For each aggregate and then each column, a series for each bucket. */
@@ -41,22 +43,23 @@ public final class BlockBarSource implements BarSource {
   /** Creates a source of the keys in {@code bucket}. */
   public BlockBarSource(Plan plan, FragmentBlocks blocks, KeyBucket bucket) {
     schedule = plan.getSchedule();
-    var sourceKeys = new SourceKeys(plan, blocks, bucket);
-    keys = sourceKeys.getKeys();
-    hasAllKeys = sourceKeys.hasAllKeys();
+    this.plan = plan;
+    this.blocks = blocks;
+    this.bucket = bucket;
+    keys = new SourceKeys(plan, blocks, bucket);
     Map<ContentHash, BlockSeries> aggregateSeries = new HashMap<>();
     for (Node.Aggregate aggregate : plan.getAggregates()) {
       seriesByIndex.add(
           List.of(
               aggregateSeries.computeIfAbsent(
-                  aggregate.contentId(), _ -> new BlockSeries(keys.length))));
+                  aggregate.contentId(), _ -> new BlockSeries(keys.getKeyCount()))));
     }
     for (int groupIndex = 0; groupIndex < blocks.groups().size(); groupIndex++) {
       Iterator<BarBlock> groupBlocks = blocks.barBlocks().get(groupIndex).iterator();
       for (Node.Aggregate aggregate : blocks.groups().get(groupIndex).aggregates()) {
         BarBlock block = groupBlocks.next();
         requireNonNull(aggregateSeries.get(aggregate.contentId()))
-            .addBlock(block.selectPartitions(bucket), sourceKeys::getSlotMap, strings);
+            .addBlock(block.selectPartitions(bucket), keys::getSlotMap, strings);
       }
     }
     Iterator<FragmentBlocks.ColumnBlocks> columns = blocks.columns().iterator();
@@ -65,18 +68,17 @@ public final class BlockBarSource implements BarSource {
       boolean isGlobal = plan.getTyping(id).global();
       seriesByIndex.add(
           columns.next().buckets().stream()
-              .map(bucketBlocks -> createColumnSeries(bucketBlocks, isGlobal, sourceKeys))
+              .map(bucketBlocks -> createColumnSeries(bucketBlocks, isGlobal))
               .toList());
     }
   }
 
-  private BlockSeries createColumnSeries(
-      List<BarBlock> blocks, boolean isGlobal, SourceKeys sourceKeys) {
-    var series = new BlockSeries(isGlobal ? 1 : keys.length);
+  private BlockSeries createColumnSeries(List<BarBlock> blocks, boolean isGlobal) {
+    var series = new BlockSeries(isGlobal ? 1 : keys.getKeyCount());
     blocks.forEach(block ->
         series.addBlock(
             block.selectPartitions(KeyBucket.ALL),
-            isGlobal ? _ -> SlotMap.GLOBAL : sourceKeys::getSlotMap,
+            isGlobal ? _ -> SlotMap.GLOBAL : keys::getSlotMap,
             strings));
     return series;
   }
@@ -95,19 +97,34 @@ public final class BlockBarSource implements BarSource {
     return new BlockBarSource(plan, groups, blocks);
   }
 
+  /**
+   * Returns an independent source of the windows [firstWindow, lastWindow], which this one must
+   * have, with only the keys that they need. Any thread may call it.
+   */
+  public BlockBarSource selectWindows(long firstWindow, long lastWindow) {
+    return new BlockBarSource(plan, blocks.selectWindows(plan, firstWindow, lastWindow), bucket);
+  }
+
+  /** Returns the ascending slots of each set of keys that its blocks store together. */
+  public List<int[]> listKeyPartitions() {
+    boolean isPartitioned =
+        blocks.barBlocks().stream().flatMap(List::stream).anyMatch(BarBlock::isPartitioned);
+    return keys.groupSlots(isPartitioned ? BarBlock.PARTITION_COUNT : 1);
+  }
+
   @Override
   public int getKeyCount() {
-    return keys.length;
+    return keys.getKeyCount();
   }
 
   @Override
   public String getKey(int slot) {
-    return keys[slot];
+    return keys.getKey(slot);
   }
 
   @Override
   public boolean hasAllKeys() {
-    return hasAllKeys;
+    return keys.hasAllKeys();
   }
 
   @Override

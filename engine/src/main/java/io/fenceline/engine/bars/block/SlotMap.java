@@ -1,7 +1,7 @@
 package io.fenceline.engine.bars.block;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
-import java.util.stream.IntStream;
 
 /** Maps the keys of a block to the slots of a source, which may omit some. Immutable. */
 final class SlotMap {
@@ -25,7 +25,7 @@ final class SlotMap {
 
   /**
    * The indexes in {@link #keys} that start a run of consecutive keys with consecutive slots, and
-   * then their count.
+   * then their count. It is complete only if the map {@link #hasLongRuns}.
    */
   final int[] runStarts;
 
@@ -35,20 +35,32 @@ final class SlotMap {
     int[] mappedKeys = new int[slotsByKey.length];
     int count = 0;
     for (int key = 0; key < slotsByKey.length; key++) {
-      if (slotsByKey[key] != NO_SLOT) {
-        keyWords[key >>> 6] |= 1L << key;
-        mappedKeys[count++] = key;
-      }
+      int bit = ~slotsByKey[key] >>> 31;
+      keyWords[key >>> 6] |= (long) bit << key;
+      mappedKeys[count] = key;
+      count += bit;
     }
     keys = Arrays.copyOf(mappedKeys, count);
     slots = new int[count];
-    Arrays.setAll(slots, index -> slotsByKey[keys[index]]);
-    runStarts = IntStream.rangeClosed(0, count).filter(this::startsRun).toArray();
+    for (int index = 0; index < count; index++) {
+      slots[index] = slotsByKey[keys[index]];
+    }
+    var starts = new IntArrayList();
+    for (int index = 0; index <= count && starts.size() <= getMaxRunCount() + 1; index++) {
+      if (startsRun(index)) {
+        starts.add(index);
+      }
+    }
+    runStarts = starts.toIntArray();
   }
 
   /** Tells whether copying each run is faster than gathering the cells. */
   boolean hasLongRuns() {
-    return (runStarts.length - 1L) * MIN_MEAN_RUN_LENGTH <= keys.length;
+    return runStarts.length - 1 <= getMaxRunCount();
+  }
+
+  private int getMaxRunCount() {
+    return keys.length / MIN_MEAN_RUN_LENGTH;
   }
 
   private boolean startsRun(int index) {
