@@ -37,6 +37,11 @@ public final class Times {
     return Instant.ofEpochSecond(0, nanos);
   }
 
+  /** Returns the seconds by which a flow reads a time. Whole seconds are exact. */
+  public static double toSeconds(long nanos) {
+    return Math.floorDiv(nanos, SECOND) + Math.floorMod(nanos, SECOND) / 1e9;
+  }
+
   /** Returns ISO-8601 with seconds and {@code Z}, and a fraction only where it is not zero. */
   public static String format(long nanos) {
     return toInstant(nanos).toString();

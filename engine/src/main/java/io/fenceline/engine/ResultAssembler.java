@@ -18,6 +18,7 @@ final class ResultAssembler {
   private final NodeGraph graph;
   private final BarSource source;
   private final ResultRows rows;
+  private final GroupRows groupRows;
   private final List<String> columnNames;
   private final int[] keyBoundNodes;
 
@@ -28,6 +29,7 @@ final class ResultAssembler {
     this.source = source;
     schedule = plan.getSchedule();
     rows = new ResultRows(source, isSummary);
+    groupRows = new GroupRows(plan, source);
     columnNames = plan.getOutputs().stream().map(Output::name).toList();
     keyBoundNodes =
         plan.getOutputs().stream()
@@ -62,12 +64,20 @@ final class ResultAssembler {
     double[][] columns = new double[columnNames.size()][];
     Arrays.setAll(
         columns, column -> rows.gatherColumn(graph.getRow(plan.getOutputs().get(column).node())));
-    return new WindowResult(
-        window,
-        schedule.getWindowEnd(window),
-        schedule.getAsOfTime(window),
-        columnNames,
-        rows.getKeys(),
-        columns);
+    var result =
+        new WindowResult(
+            window,
+            schedule.getWindowEnd(window),
+            schedule.getAsOfTime(window),
+            columnNames,
+            rows.getKeys(),
+            columns);
+    return plan.getRowKeyIds().isEmpty()
+        ? result
+        : groupRows.mergeRows(
+            result,
+            plan.getRowKeyIds().stream()
+                .map(id -> rows.gatherColumn(graph.getRow(id)))
+                .toArray(double[][]::new));
   }
 }

@@ -67,6 +67,21 @@ class CompileErrorTest {
           output x = cs_rank(coalesce(c, 0))              | needs a key-bound argument
           output x = cs_rank(c, by = is_null(c))          | by must be key-bound
           output x = at_key(is_null(c), "SPY")            | must be key-bound
+          output x = at_key(c, 700)                       | Expected a string
+          output x = at_key(c, key_part(2))               | needs a key-bound output
+          output x = c * first_release(key() == "A")      | depends on key() or key_part()
+          output x = c * (key_part(1, separator = "") == "A") | separator is empty
+          output x = c - parse_time("2024-02-30")         | is not a date or time
+          output x = cs_sum(c, by = key() == "A")         | must be key-bound
+          key = c                                         | takes no '='
+          key c;key c                                     | already has a key
+          key "A";output x = c                            | must be key-bound
+          key sign(c);output x = c                        | can differ between the keys
+          key sign(c);output x = cs_rank(c, by = sign(c)) | can differ between the keys
+          key sign(c);output x = lag(cs_sum(c, by = sign(c)), 1) | can differ between the keys
+          key sign(c);output x = cs_sum(c, by = sign(c));filter c | The filter can differ
+          key sign(c);output x = cs_sum(c)                | needs a statistic of its groups
+          key key_part(1);output x = at_key(c, key_part(1)) | needs a statistic of its groups
           output x = panel_forecast(1, [c], 5)            | y of 'panel_forecast' must be key-bound
           output x = is_null(c)                           | needs a key-bound output
           output x = cs_mean(c); filter c > 1             | takes no filter

@@ -53,6 +53,11 @@ final class ReferenceElementwise {
       case "abs" -> Math.abs(x);
       case "sign" -> Math.signum(x);
       case "floor" -> Math.floor(x);
+      case "round" -> Math.rint(x) + 0.0;
+      case "normal_cdf" ->
+          x < 0 ? computeNormalTail(Math.min(-x, 40)) : 1 - computeNormalTail(Math.min(x, 40));
+      case "normal_pdf" -> StrictMath.exp(-x * x / 2) / Math.sqrt(2 * Math.PI);
+      case "#if_present" -> x;
       case "sqrt" -> Math.sqrt(x);
       case "log" -> StrictMath.log(x);
       case "exp" -> StrictMath.exp(x);

@@ -7,17 +7,21 @@ import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.flow.operator.OperatorCatalog;
 import io.fenceline.flow.operator.Options;
 import io.fenceline.flow.operator.Scope;
+import io.fenceline.flow.operator.ValueType;
 import io.fenceline.flow.plan.FailureCheck;
 import io.fenceline.flow.plan.Node;
 import io.fenceline.flow.plan.Output;
 import io.fenceline.flow.plan.Plan;
+import java.math.BigDecimal;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.TreeMap;
 import java.util.function.IntFunction;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
@@ -31,6 +35,9 @@ import java.util.stream.Stream;
  * not support {@code predict} or plug-ins. Not thread-safe.
  */
 public final class ReferenceEvaluator {
+  private static final Comparator<String> KEY_ORDER =
+      Comparator.comparing(key -> key.getBytes(UTF_8), Arrays::compareUnsigned);
+
   private record Cell(int node, long bar) {}
 
   private final Plan plan;
@@ -51,7 +58,7 @@ public final class ReferenceEvaluator {
                     .flatMap(dataset -> dataset.versions().stream())
                     .map(RecordVersion::key))
             .distinct()
-            .sorted(Comparator.comparing(key -> key.getBytes(UTF_8), Arrays::compareUnsigned))
+            .sorted(KEY_ORDER)
             .toList();
   }
 
@@ -73,16 +80,45 @@ public final class ReferenceEvaluator {
       }
     }
     int[] outputs = plan.getOutputs().stream().mapToInt(Output::node).toArray();
-    SequencedMap<String, double[]> rows = new LinkedHashMap<>();
+    SequencedMap<String, double[]> rows = new TreeMap<>(KEY_ORDER);
     for (int index = 0; index < keys.size(); index++) {
       int keyIndex = index;
       IntToDoubleFunction values = node -> evaluation.getRow(node, lastBar)[keyIndex];
       if (plan.isSummary() ? keyIndex == 0 : hasRow(outputs, values)) {
-        rows.put(keys.get(keyIndex), Arrays.stream(outputs).mapToDouble(values).toArray());
+        double[] row = Arrays.stream(outputs).mapToDouble(values).toArray();
+        findRowKey(keys.get(keyIndex), values).ifPresent(key -> addRow(rows, key, row));
       }
     }
     return new WindowRows(
         schedule.getWindowEnd(window), schedule.getAsOfTime(window), plan.getOutputNames(), rows);
+  }
+
+  private Optional<String> findRowKey(String key, IntToDoubleFunction values) {
+    if (plan.getRowKeyIds().isEmpty()) {
+      return Optional.of(key);
+    }
+    List<String> parts = new ArrayList<>();
+    for (int id : plan.getRowKeyIds()) {
+      double value = values.applyAsDouble(id);
+      if (Double.isNaN(value)) {
+        return Optional.empty();
+      }
+      parts.add(
+          plan.getTyping(id).type() == ValueType.STRING
+              ? records.decodeString(value)
+              : new BigDecimal(Double.toString(value)).stripTrailingZeros().toPlainString());
+    }
+    return Optional.of(String.join(":", parts)).filter(name -> !name.isEmpty());
+  }
+
+  /** Also checks the compiler's proof that the keys of a group have equal outputs. */
+  private static void addRow(Map<String, double[]> rows, String key, double[] row) {
+    double[] earlier = rows.put(key, row);
+    if (earlier != null && !Arrays.equals(earlier, row)) {
+      throw new IllegalStateException(
+          "Group '%s' has the rows %s and %s"
+              .formatted(key, Arrays.toString(earlier), Arrays.toString(row)));
+    }
   }
 
   /** Computes the bars in order, which bounds the recursion through {@code prior}. */
@@ -169,6 +205,16 @@ public final class ReferenceEvaluator {
           int index = keys.indexOf(key);
           yield mapKeys(_ -> index < 0 ? Double.NaN : getRow(argument, bar)[index]);
         }
+        case Node.Key _ -> mapKeys(key -> records.encodeString(keys.get(key)));
+        case Node.StringCall call ->
+            mapKeys(
+                key -> ReferenceStrings.evaluateCall(call, getArguments(node, key, bar), records));
+        case Node.Lookup(int value, int name) ->
+            mapKeys(key -> {
+              double code = getRow(name, bar)[key];
+              int index = Double.isNaN(code) ? -1 : keys.indexOf(records.decodeString(code));
+              return index < 0 ? Double.NaN : getRow(value, bar)[index];
+            });
         case Node.FirstRelease(int argument) -> new Evaluation(bar).getRow(argument, bar);
         case Node.State state ->
             schedule.getBarEnd(bar) <= plan.getStartTime().orElseThrow()

@@ -1,5 +1,8 @@
 package io.fenceline.reference;
 
+import static java.util.Objects.requireNonNull;
+
+import io.fenceline.core.Times;
 import io.fenceline.core.schedule.Schedule;
 import io.fenceline.flow.plan.Input;
 import io.fenceline.flow.plan.Node;
@@ -26,6 +29,7 @@ final class ReferenceRecords {
   private final Map<Series, List<RecordVersion>> versions = new HashMap<>();
   private final Map<String, Schedule> flowSchedules = new HashMap<>();
   private final Map<String, Integer> stringCodes = new HashMap<>();
+  private final List<String> stringsByCode = new ArrayList<>();
 
   ReferenceRecords(List<TestDataset> datasets, Schedule schedule) {
     this.schedule = schedule;
@@ -47,7 +51,14 @@ final class ReferenceRecords {
 
   /** Returns a number that is equal exactly for equal strings. */
   double encodeString(String text) {
-    return stringCodes.computeIfAbsent(text, _ -> stringCodes.size());
+    if (stringCodes.putIfAbsent(text, stringsByCode.size()) == null) {
+      stringsByCode.add(text);
+    }
+    return requireNonNull(stringCodes.get(text));
+  }
+
+  String decodeString(double code) {
+    return stringsByCode.get((int) code);
   }
 
   /** The records of view(T). */
@@ -113,6 +124,16 @@ final class ReferenceRecords {
               case Object number -> ReferenceElementwise.toFiniteOrNull((Double) number);
             };
         case RecordExpression.InSession _ -> schedule.isInSession(record.eventTime()) ? 1 : 0;
+        case RecordExpression.Time.EVENT_SECONDS ->
+            ReferenceStrings.toSeconds(Times.toInstant(record.eventTime()));
+        case RecordExpression.Time.KNOWN_SECONDS ->
+            ReferenceStrings.toSeconds(Times.toInstant(record.knownTime()));
+        case RecordExpression.Time.EVENT_MICROS -> Math.floorDiv(record.eventTime(), 1_000);
+        case RecordExpression.Elementwise(var operator, var arguments)
+            when operator.getName().equals("parse_time") -> {
+          double code = evaluateExpression(arguments.getFirst(), input, record);
+          yield Double.isNaN(code) ? code : ReferenceStrings.parseTime(decodeString(code));
+        }
         case RecordExpression.Elementwise call ->
             ReferenceElementwise.evaluateCall(
                 call.operator().getName(),

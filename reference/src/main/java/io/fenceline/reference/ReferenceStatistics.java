@@ -18,6 +18,8 @@ final class ReferenceStatistics {
     double[] x = getColumn(rows, 0);
     return switch (name) {
       case "quantile" -> computeQuantile(x, options.getDouble("q"));
+      case "mean" ->
+          options.contains("weight") ? computeWeightedMean(x, getColumn(rows, 1)) : computeMean(x);
       case "cov" -> computeCovariance(x, getColumn(rows, 1));
       case "corr" ->
           Math.clamp(
@@ -63,6 +65,11 @@ final class ReferenceStatistics {
     double deviation = Math.sqrt(computeDotProduct(centered, centered) / x.length);
     return computeMean(
         Arrays.stream(centered).map(value -> StrictMath.pow(value / deviation, degree)).toArray());
+  }
+
+  private static double computeWeightedMean(double[] x, double[] weights) {
+    double[] positiveWeights = Arrays.stream(weights).map(weight -> Math.max(0, weight)).toArray();
+    return computeDotProduct(x, positiveWeights) / Arrays.stream(positiveWeights).sum();
   }
 
   static double computeMean(double[] x) {

@@ -18,7 +18,9 @@ public enum DateField {
   /** Needs a calendar, and is NaN if that ends before the month does. */
   SESSIONS_LEFT_IN_MONTH,
   /** The same in {@code XNYS-2000}, with the closures that had not been announced yet. */
-  SCHEDULED_SESSIONS_LEFT_IN_MONTH;
+  SCHEDULED_SESSIONS_LEFT_IN_MONTH,
+  /** The bar's end, in seconds since the Unix epoch. */
+  BAR_END;
 
   public double computeValue(Schedule schedule, long bar) {
     Calendar calendar = schedule.getCalendar();
@@ -27,6 +29,7 @@ public enum DateField {
             ? LocalDate.ofEpochDay(Math.floorDiv(schedule.getBarEnd(bar) - 1, Times.DAY))
             : calendar.getDate(schedule.getSession(bar));
     return switch (this) {
+      case BAR_END -> Times.toSeconds(schedule.getBarEnd(bar));
       case MONTH -> date.getMonthValue();
       case DAY_OF_WEEK -> date.getDayOfWeek().getValue();
       case SESSIONS_LEFT_IN_MONTH ->

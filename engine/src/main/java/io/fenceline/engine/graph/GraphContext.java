@@ -11,6 +11,7 @@ final class GraphContext {
   final Schedule schedule;
   final BarSource source;
   final KeySlots keys;
+  final KeyCodes keyCodes;
   final Members members;
   final Sessions sessions;
 
@@ -36,6 +37,7 @@ final class GraphContext {
     this.schedule = schedule;
     this.source = source;
     this.keys = new KeySlots(source);
+    keyCodes = new KeyCodes(source, keys);
     members = new Members(keys, memberSelection);
     sessions = new Sessions(schedule);
   }

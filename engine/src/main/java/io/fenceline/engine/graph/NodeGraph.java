@@ -8,6 +8,8 @@ import io.fenceline.flow.kernel.CrossSectionKernel;
 import io.fenceline.flow.kernel.ElementwiseKernel;
 import io.fenceline.flow.kernel.GroupPairKernel;
 import io.fenceline.flow.kernel.RankKernel;
+import io.fenceline.flow.kernel.StringCoder;
+import io.fenceline.flow.kernel.StringKernel;
 import io.fenceline.flow.kernel.TopKernel;
 import io.fenceline.flow.kernel.panel.PanelKernel;
 import io.fenceline.flow.kernel.series.ForwardFillKernel;
@@ -166,6 +168,17 @@ public final class NodeGraph {
       case Node.BarDate date ->
           new ScalarState(spec, bar -> date.field().computeValue(context.schedule, bar));
       case Node.AtKey atKey -> ScalarState.createAtKey(spec, atKey.key());
+      case Node.Key _ -> new KeyState(spec);
+      case Node.Lookup _ -> new LookupState(spec);
+      case Node.StringCall call ->
+          new ElementwiseState(
+              spec,
+              call.operator()
+                  .createKernel(call.options(), StringKernel.class)
+                  .bindStrings(
+                      new StringCoder(
+                          text -> (int) context.source.internString(text),
+                          context.source::getString)));
       case Node.Aggregate _, Node.Column _ -> new AggregateState(spec, sourceIndex);
       case Node.Elementwise call -> {
         ElementwiseKernel kernel =

@@ -60,6 +60,9 @@ class ColumnSharingTest {
           "inside(X - cs_mean(Y))",
           "inside(X - at_key(Y, \"K3\"))",
           "inside(ts_corr(X, cs_mean(Y), 6, min_count = 2))",
+          "inside(at_key(X, concat(key_part(1, separator = \"1\"), \"0\")))",
+          "inside(Y * at_key(inside(X), concat(key_part(1, separator = \"1\"), \"2\")))",
+          "inside(cs_sum(X, by = key_part(1, separator = \"1\")))",
           "coalesce(inside(X), Y)",
           "if(mask, null, X)",
           "inside(X) or Y > 1",
@@ -213,7 +216,7 @@ class ColumnSharingTest {
     return masked + (!isSummary && random.nextInt(5) == 0 ? "filter mask\n" : "");
   }
 
-  private void assertRunIsUnchanged(
+  void assertRunIsUnchanged(
       String description,
       Plan plan,
       TestSegments segments,

@@ -123,9 +123,11 @@ final class RandomBars {
   final class Source implements BarSource {
     private final int[] keysBySlot;
     private final int[] slotsByKey = new int[keyNames.length];
+    private final StringDictionary strings = new StringDictionary();
     private int keyCount;
 
     private Source(Comparator<Integer> keyOrder) {
+      STRINGS.forEach(strings::intern);
       keysBySlot =
           IntStream.range(0, keyNames.length)
               .boxed()
@@ -155,8 +157,6 @@ final class RandomBars {
 
     @Override
     public StringDictionary getStrings() {
-      var strings = new StringDictionary();
-      STRINGS.forEach(strings::intern);
       return strings;
     }
 

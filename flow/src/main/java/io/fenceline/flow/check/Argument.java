@@ -1,5 +1,6 @@
 package io.fenceline.flow.check;
 
+import io.fenceline.flow.operator.Typing;
 import io.fenceline.flow.operator.ValueType;
 import io.fenceline.flow.plan.RecordExpression;
 import io.fenceline.flow.plan.Term;
@@ -41,7 +42,16 @@ record Argument(Value value, Position position, String name) {
     if (requireOperand().getType() != ValueType.NUMBER) {
       throw position.createError(
           "Expected a number, but found a string",
-          "Strings can be used in ==, !=, is_null, first, last, count, latest, latest_age and by. Compare it, as in sector == \"tech\".");
+          "Strings can be used in ==, !=, is_null, first, last, count, latest, latest_age, at_key, concat, parse_time and by. Compare it, as in sector == \"tech\".");
+    }
+    return this;
+  }
+
+  Argument requireString() {
+    if (requireOperand().getType() != ValueType.STRING) {
+      throw position.createError(
+          "Expected a string, but found a number",
+          "Write a literal in double quotes, or import the column with --type COLUMN=string.");
     }
     return this;
   }
@@ -61,6 +71,14 @@ record Argument(Value value, Position position, String name) {
       throw createKeyBindingError(position, description + " must be key-bound", List.of(this));
     }
     return term;
+  }
+
+  /** A string that derives from the key can group keys too, although it is not key-bound. */
+  Term requireGroupTerm(String description) {
+    Typing typing = requireTerm().getTyping();
+    return typing.type() == ValueType.STRING && !typing.global()
+        ? requireTerm()
+        : requireKeyBoundTerm(description);
   }
 
   static CompileException createKeyBindingError(

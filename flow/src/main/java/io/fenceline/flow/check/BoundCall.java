@@ -35,6 +35,8 @@ final class BoundCall {
       String defaultValue = parameter.defaultValue();
       if (argument != null) {
         bindArgument(parameter, argument);
+      } else if (defaultValue != null && defaultValue.startsWith("\"")) {
+        options.put(parameter.name(), defaultValue.substring(1, defaultValue.length() - 1));
       } else if (defaultValue != null) {
         options.put(
             parameter.name(),
@@ -75,8 +77,9 @@ final class BoundCall {
         }
       }
       case ANY_VALUE -> bindAnyValue(argument);
+      case STRING -> operands.add(argument.requireString());
       case VALUE_LIST, VARIADIC -> bindList(argument);
-      case GROUP -> listGroups(argument).forEach(group -> group.requireKeyBoundTerm(name));
+      case GROUP -> listGroups(argument).forEach(group -> group.requireGroupTerm(name));
       case CONDITION -> argument.requireNumber();
       case INPUT ->
           argument.requireKind(
@@ -91,7 +94,7 @@ final class BoundCall {
                   Parameter.integer(name, (int) parameter.minimum(), operands.size() - 1),
                   argument));
       case DURATION -> options.put(name, readDuration(name, argument));
-      case TEXT -> options.put(name, argument.requireText(name));
+      case SEPARATOR -> options.put(name, readSeparator(argument));
       case SCOPE -> options.put(name, readScope(argument));
       case REFIT -> options.put(name, readRefit(argument));
     }
@@ -179,6 +182,16 @@ final class BoundCall {
           .createError(name + " is 0, which no record satisfies", "Write at least 1ms.");
     }
     return nanos;
+  }
+
+  private static String readSeparator(Argument argument) {
+    String text = argument.requireText("separator");
+    if (text.isEmpty()) {
+      throw argument
+          .position()
+          .createError("The separator is empty", "Write the --key-separator of the import.");
+    }
+    return text;
   }
 
   private static String readRefit(Argument argument) {

@@ -34,10 +34,12 @@ final class CallLowering {
 
   private final Declarations declarations;
   private final SplitAdjustments splitAdjustments;
+  private final StringLowering strings;
 
   CallLowering(PlanBuilder builder, Declarations declarations) {
     this.builder = builder;
     this.declarations = declarations;
+    strings = new StringLowering(builder);
     splitAdjustments = new SplitAdjustments(this, builder.getSchedule(), declarations.getVersion());
   }
 
@@ -108,10 +110,22 @@ final class CallLowering {
       case PANEL -> new Value.Bars(lowerPanel(call));
       case CROSS_SECTION -> new Value.Bars(lowerCrossSection(call));
       case SPECIAL ->
-          call.getOperator().getName().equals("split_invariant")
-              ? call.getOperands().getFirst().requireOperand()
-              : new Value.Bars(lowerSpecial(call));
+          switch (call.getOperator().getName()) {
+            case "split_invariant" -> call.getOperands().getFirst().requireOperand();
+            case "parse_time" -> lowerTimeParsing(call);
+            default -> new Value.Bars(lowerSpecial(call));
+          };
     };
+  }
+
+  private Value.Operand lowerTimeParsing(BoundCall call) {
+    Argument text = call.getOperands().getFirst();
+    if (text.findConstant() instanceof RecordExpression.Text(String literal)) {
+      return lowerNumber(StringLowering.parseLiteral(literal, text.position()));
+    }
+    return text.value() instanceof Value.Records
+        ? RecordLowering.lowerElementwise(call)
+        : new Value.Bars(strings.lowerCall(call, ValueType.NUMBER));
   }
 
   private Value.Operand lowerElementwise(BoundCall call) {
@@ -171,8 +185,9 @@ final class CallLowering {
               new Node.CrossSection(
                   call.getOperator(), ids, OptionalInt.empty(), call.getOptions()));
     }
+    boolean isTransform = call.getOperator().getTypingRule() == TypingRule.KEY_BOUND;
     return builder.createTerm(
-        Typing.KEY_BOUND,
+        Typing.ofNumber(isTransform || by.get().getTyping().keyBound(), false),
         Stream.concat(values.stream(), by.stream()).toList(),
         ids ->
             new Node.CrossSection(
@@ -188,7 +203,10 @@ final class CallLowering {
         .map(Argument::requireTerm)
         .reduce((left, right) ->
             builder.createTerm(
-                new Typing(ValueType.STRING, true, false),
+                new Typing(
+                    ValueType.STRING,
+                    left.getTyping().keyBound() || right.getTyping().keyBound(),
+                    false),
                 List.of(left, right),
                 ids -> new Node.Elementwise(OperatorCatalog.GROUP_PAIR, ids)))
         .orElseThrow();
@@ -196,12 +214,20 @@ final class CallLowering {
 
   private Term lowerSpecial(BoundCall call) {
     return switch (call.getOperator().getName()) {
-      case "at_key" -> {
-        call.getOperands().getFirst().requireKeyBoundTerm("x of 'at_key'");
-        yield createTerm(
-            call, ids -> new Node.AtKey(ids.getFirst(), call.getOptions().getText("key")));
+      case "at_key" -> strings.lowerLookup(call);
+      case "key" -> strings.lowerKey();
+      case "key_part" -> strings.lowerKeyPart(call);
+      case "concat" -> strings.lowerCall(call, ValueType.STRING);
+      case "first_release" -> {
+        if (call.getOperands().getFirst().requireTerm().needsKeyName()) {
+          throw Argument.createKeyBindingError(
+              call.getPosition(),
+              "An argument of 'first_release' that depends on key() or key_part() must be key-bound",
+              call.getOperands());
+        }
+        yield createTerm(call, ids -> new Node.FirstRelease(ids.getFirst()));
       }
-      case "first_release" -> createTerm(call, ids -> new Node.FirstRelease(ids.getFirst()));
+      case "bar_end" -> createTerm(call, _ -> new Node.BarDate(DateField.BAR_END));
       case "adjustment_factor" ->
           builder.createTerm(
               Typing.ofNumber(false, false),

@@ -44,6 +44,7 @@ public final class FlowChecker {
   private final Map<String, Double> parameters = new LinkedHashMap<>();
   private final SequencedMap<String, Argument> outputs = new LinkedHashMap<>();
   private @Nullable Token filterKeyword;
+  private @Nullable Token rowKeyKeyword;
 
   /** Those of the outputs, the filter and the states; an unused definition does not count. */
   private RestatedLags restatedLags = RestatedLags.NONE;
@@ -120,6 +121,7 @@ public final class FlowChecker {
       case Statement.Assignment assignment -> checkAssignment(assignment);
       case Statement.FunctionDeclaration function -> expressions.defineFunction(function);
       case Statement.Filter filter -> checkFilter(filter);
+      case Statement.RowKey rowKey -> checkRowKey(rowKey);
       case Statement.StateDeclaration state -> checkState(state);
       case Statement.Loop loop -> checkLoop(loop);
       case Statement.Namespace(Token name, List<Statement> definitions) -> {
@@ -241,6 +243,21 @@ public final class FlowChecker {
     checkSize(filter.keyword().position());
   }
 
+  private void checkRowKey(Statement.RowKey statement) {
+    refuseInNamespace(statement.keyword());
+    if (rowKeyKeyword != null) {
+      throw statement
+          .keyword()
+          .position()
+          .createError("The flow already has a key", "List the expressions, as in 'key [a, b]'.");
+    }
+    rowKeyKeyword = statement.keyword();
+    List<Argument> parts = BoundCall.listGroups(expressions.checkExpression(statement.groups()));
+    builder.setRowKey(parts.stream().map(part -> part.requireGroupTerm("key")).toList());
+    parts.forEach(part -> addRestatedLags(part.value()));
+    checkSize(statement.keyword().position());
+  }
+
   private void checkSize(Position position) {
     if (builder.getNodeCount() > MAX_NODE_COUNT || outputs.size() > MAX_OUTPUT_COUNT) {
       throw position.createError(
@@ -276,7 +293,7 @@ public final class FlowChecker {
                 "A flow whose outputs are all global has one row, and takes no filter",
                 "To narrow a cross-section, write cs_mean(if(condition, x, null)).");
       }
-    } else if (typings.stream().noneMatch(Typing::keyBound)) {
+    } else if (rowKeyKeyword == null && typings.stream().noneMatch(Typing::keyBound)) {
       throw Argument.createKeyBindingError(
           outputs.firstEntry().getValue().position(),
           "The flow needs a key-bound output",
@@ -290,12 +307,17 @@ public final class FlowChecker {
     if (inputs.isEmpty()) {
       throw flowStart.createError("The flow has no input", "Add a statement 'input DATASET'.");
     }
-    return builder.build(
-        declarations.getFlowName(),
-        inputs,
-        parameters,
-        declarations.getPluginIds(),
-        declarations.resolveStartTime(builder.getSchedule(), states.findFirstState().orElse(null)),
-        declarations.getVersion());
+    Plan plan =
+        builder.build(
+            declarations.getFlowName(),
+            inputs,
+            parameters,
+            declarations.getPluginIds(),
+            declarations.resolveStartTime(
+                builder.getSchedule(), states.findFirstState().orElse(null)),
+            declarations.getVersion());
+    return rowKeyKeyword == null
+        ? plan
+        : RowKeyChecker.checkPlan(plan, rowKeyKeyword, outputs, filterKeyword);
   }
 }

@@ -2,7 +2,9 @@ package io.fenceline.flow.check;
 
 import io.fenceline.core.record.ColumnType;
 import io.fenceline.core.record.Schema;
+import io.fenceline.flow.operator.FailureOperators;
 import io.fenceline.flow.operator.LanguageVersion;
+import io.fenceline.flow.operator.OperatorCatalog;
 import io.fenceline.flow.operator.OperatorDefinition;
 import io.fenceline.flow.operator.Options;
 import io.fenceline.flow.operator.ValueType;
@@ -13,6 +15,7 @@ import io.fenceline.flow.plan.Term;
 import io.fenceline.flow.syntax.Suggestions;
 import io.fenceline.flow.syntax.Token;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -23,6 +26,12 @@ final class RecordLowering {
   private static final int MAX_SIZE = 1_000;
   private static final int MAX_DEPTH = 64;
   private static final String IN_SESSION = "in_session";
+  private static final Map<String, RecordExpression> TIME_COLUMNS =
+      Map.of(
+          "event_time",
+          RecordExpression.Time.EVENT_SECONDS,
+          "known_time",
+          RecordExpression.Time.KNOWN_SECONDS);
 
   private RecordLowering() {}
 
@@ -42,6 +51,10 @@ final class RecordLowering {
                     .formatted(dataset.input().getLabel()),
                 "Write IN_SESSION to read the column. To use the calendar's sessions, give the column another name.");
       }
+    }
+    RecordExpression time = TIME_COLUMNS.get(column.text());
+    if (index < 0 && time != null) {
+      return new Value.Records(time, dataset.input(), 1, 1);
     }
     if (index < 0) {
       List<String> names =
@@ -74,12 +87,10 @@ final class RecordLowering {
   }
 
   static Value.Records lowerElementwise(BoundCall call) {
-    List<Value.Records> operands =
-        call.getOperands().stream().map(Argument::requireRecords).toList();
-    var expression =
-        new RecordExpression.Elementwise(
-            call.getOperator(), operands.stream().map(Value.Records::expression).toList());
-    return createValue(call, expression, findInput(call, operands), operands);
+    return createCall(
+        call,
+        call.getOperator(),
+        call.getOperands().stream().map(Argument::requireRecords).toArray(Value.Records[]::new));
   }
 
   static Value.Records lowerJoin(BoundCall call) {
@@ -87,11 +98,9 @@ final class RecordLowering {
     List<Value.Records> operands = List.of(operand);
     long maxAge = call.getOptions().getDuration("max_age");
     if (call.getOperator().getName().equals("previous")) {
-      return createValue(
-          call,
-          new RecordExpression.Previous(operand.expression(), maxAge),
-          operand.input(),
-          operands);
+      return call.getOptions().getInt("n") == 1
+          ? createPrevious(call, operand)
+          : lowerNthPrevious(call, operand, maxAge);
     }
     return createValue(
         call,
@@ -99,6 +108,52 @@ final class RecordLowering {
             requirePerKey(call, requireInput(call, operands)), operand.expression(), maxAge),
         null,
         operands);
+  }
+
+  /** Chains n joins for the value and n for its event time, which {@code maxAge} limits. */
+  private static Value.Records lowerNthPrevious(
+      BoundCall call, Value.Records operand, long maxAge) {
+    var ownTime = new Value.Records(RecordExpression.Time.EVENT_MICROS, operand.input(), 1, 1);
+    Value.Records value = createPrevious(call, operand);
+    Value.Records time =
+        createPrevious(call, createCall(call, FailureOperators.IF_PRESENT, ownTime, operand));
+    for (int step = 1; step < call.getOptions().getInt("n"); step++) {
+      value = createPrevious(call, createCall(call, FailureOperators.IF_PRESENT, value, operand));
+      time = createPrevious(call, createCall(call, FailureOperators.IF_PRESENT, time, operand));
+    }
+    Value.Records age = createCall(call, OperatorCatalog.getDefinition("-"), ownTime, time);
+    return createCall(
+        call,
+        OperatorCatalog.getDefinition("if"),
+        createCall(
+            call,
+            OperatorCatalog.getDefinition("<"),
+            age,
+            createConstant(RecordExpression.Time.EVENT_MICROS.convertNanos(maxAge))),
+        value,
+        createConstant(Double.NaN));
+  }
+
+  private static Value.Records createConstant(double value) {
+    return new Value.Records(new RecordExpression.Constant(value), null, 1, 1);
+  }
+
+  private static Value.Records createPrevious(BoundCall call, Value.Records operand) {
+    return createValue(
+        call,
+        new RecordExpression.Previous(
+            operand.expression(), call.getOptions().getDuration("max_age")),
+        operand.input(),
+        List.of(operand));
+  }
+
+  private static Value.Records createCall(
+      BoundCall call, OperatorDefinition operator, Value.Records... arguments) {
+    List<Value.Records> operands = List.of(arguments);
+    var expression =
+        new RecordExpression.Elementwise(
+            operator, operands.stream().map(Value.Records::expression).toList());
+    return createValue(call, expression, findInput(call, operands), operands);
   }
 
   static Term lowerAggregate(

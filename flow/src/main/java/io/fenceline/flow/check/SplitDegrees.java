@@ -29,6 +29,7 @@ final class SplitDegrees {
           "sign",
           "count",
           "latest_age",
+          "parse_time",
           "ts_count",
           "ts_rank",
           "ts_argmin",
@@ -86,7 +87,11 @@ final class SplitDegrees {
       case "ts_cov" -> x.takeDifference().multiplyBy(y.takeDifference());
       case "ts_beta" -> x.takeDifference().multiplyBy(y.takeDifference().raiseToPower(-1));
       case "ts_forecast" -> isForecastEquivariant(options, operands) ? x : UNKNOWN;
-      case "at_key" -> x.selectKey(options.getText("key"));
+      // Another string can name another key at each bar.
+      case "at_key" ->
+          call.getOperands().getLast().findConstant() instanceof RecordExpression.Text(String key)
+              ? x.selectKey(key)
+              : UNKNOWN;
       case "first",
           "last",
           "latest",

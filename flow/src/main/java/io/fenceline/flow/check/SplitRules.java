@@ -103,6 +103,7 @@ final class SplitRules {
     return switch (name) {
       case "and", "or", "count", "latest_age", "ts_count" -> true;
       case "if" -> operandIndex == 0;
+      case "at_key" -> operandIndex == 1;
       default -> false;
     };
   }

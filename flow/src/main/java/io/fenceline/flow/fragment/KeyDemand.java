@@ -132,6 +132,9 @@ public final class KeyDemand {
     if (node instanceof Node.AtKey atKey) {
       return leaves.findNamedKeys(List.of(atKey.key()));
     }
+    if (node instanceof Node.Lookup lookup) {
+      return supports.get(lookup.value());
+    }
     return node.readsOtherKeys() ? intersectSupports(node.arguments()) : new BitSet();
   }
 
@@ -153,6 +156,8 @@ public final class KeyDemand {
           intersectSupports(call.arguments());
       case Node.CrossSection call -> supports.get(call.by().orElseThrow());
       case Node.FirstRelease(int argument) -> supports.get(argument);
+      case Node.Lookup lookup -> supports.get(lookup.key());
+      case Node.StringCall call -> intersectSupports(call.arguments());
       default -> allKeys;
     };
   }

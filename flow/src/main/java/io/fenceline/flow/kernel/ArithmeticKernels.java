@@ -67,6 +67,13 @@ public final class ArithmeticKernels {
     }
   }
 
+  public static void roundValues(double[][] arguments, double[] result, int count) {
+    double[] x = arguments[0];
+    for (int index = 0; index < count; index++) {
+      result[index] = Math.rint(x[index]) + 0.0;
+    }
+  }
+
   public static void computeSquareRoot(double[][] arguments, double[] result, int count) {
     Rows.computeSquareRoots(arguments[0], result, count);
   }

@@ -24,12 +24,29 @@ public final class WeightedRegressions {
     };
   }
 
-  static Regression fitRegression(Regression.Model model, double[][] members, int count) {
-    double[] weights = members[members.length - 1];
-    double maxWeight = Math.max(0, weights[findMaxIndex(weights, count)]);
+  /** Sums the differences from the member of the greatest weight, so equal values are exact. */
+  public static CrossSectionKernel.Statistic createMean() {
+    return (members, count) -> {
+      double[] x = members[0];
+      double[] weights = members[1];
+      double pivot = x[normalizeWeights(weights, count)];
+      Rows.subtractValue(x, pivot, count);
+      return pivot + Rows.computeProductSum(x, weights, count) / Rows.computeSum(weights, count);
+    };
+  }
+
+  /** Scales the weights to [0, 1], or to null if none is positive. Returns the greatest's index. */
+  private static int normalizeWeights(double[] weights, int count) {
+    int maxIndex = findMaxIndex(weights, count);
+    double maxWeight = Math.max(0, weights[maxIndex]);
     for (int index = 0; index < count; index++) {
       weights[index] = Math.max(0, weights[index]) / maxWeight;
     }
+    return maxIndex;
+  }
+
+  static Regression fitRegression(Regression.Model model, double[][] members, int count) {
+    normalizeWeights(members[members.length - 1], count);
     return new Regression(
         model,
         new Moments(members.length - 1),

@@ -69,7 +69,10 @@ final class AggregateOperators {
               .anyValues("e")
               .parameters(Parameter.MAX_AGE)
               .kernel(_ -> Latest.AGE),
-          defineJoin("previous", "e of the last record before this one in the same dataset."),
+          defineJoin(
+                  "previous",
+                  "e of the last record before this one in the same dataset, or of the nth last.")
+              .parameters(Parameter.integer("n", 1, 20).withDefault("1")),
           defineJoin(
               "asof",
               "e of the last record of e's own dataset, at or before this record's event time."));

@@ -8,14 +8,25 @@ import io.fenceline.flow.kernel.SlopeKernel;
 import io.fenceline.flow.kernel.TopKernel;
 import io.fenceline.flow.kernel.WeightedRegressions;
 import java.util.List;
+import java.util.Map;
 
 /** Defines the operators that read all keys of one bar. */
 final class CrossSectionOperators {
   static final List<OperatorDefinition> DEFINITIONS =
       OperatorDefinition.buildAll(
           defineStatistic("cs_sum", "The sum.", "x").kernel(_ -> CrossSectionKernels.createSum()),
-          defineStatistic("cs_mean", "The mean.", "x")
-              .kernel(_ -> CrossSectionKernels.createMean()),
+          defineStatistic(
+                  "cs_mean",
+                  "The mean. With a weight, that of the members whose weight is positive.",
+                  "x")
+              .kernel(options ->
+                  options.contains("weight")
+                      ? WeightedRegressions.createMean()
+                      : CrossSectionKernels.createMean())
+              .parameters(Parameter.WEIGHT),
+          defineStatistic("cs_median", "The quantile 0.5.", "x")
+              .since(LanguageVersion.V5)
+              .kernel(_ -> CrossSectionKernels.createQuantile(new Options(Map.of("q", 0.5)))),
           defineStatistic("cs_min", "The minimum.", "x")
               .kernel(_ -> CrossSectionKernels.createExtreme(-1)),
           defineStatistic("cs_max", "The maximum.", "x")

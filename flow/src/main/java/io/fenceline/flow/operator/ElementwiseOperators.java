@@ -6,6 +6,7 @@ import io.fenceline.flow.kernel.ExponentialKernels;
 import io.fenceline.flow.kernel.InverseNormalKernel;
 import io.fenceline.flow.kernel.LogarithmKernel;
 import io.fenceline.flow.kernel.LogicKernels;
+import io.fenceline.flow.kernel.NormalKernels;
 import java.util.List;
 
 /** Defines the operators that combine the values of one record, or of one key and bar. */
@@ -51,6 +52,9 @@ final class ElementwiseOperators {
               .kernel(_ -> (ElementwiseKernel) ArithmeticKernels::computeSign),
           defineUnary("floor", "The greatest integer that is at most x.")
               .kernel(_ -> (ElementwiseKernel) ArithmeticKernels::computeFloor),
+          defineUnary("round", "The nearest integer; the even one on a tie.")
+              .since(LanguageVersion.V5)
+              .kernel(_ -> (ElementwiseKernel) ArithmeticKernels::roundValues),
           defineUnary(
                   "float64",
                   "x itself. It accepts the rounding of [an int64 beyond 2^53](language.md#large-integers).")
@@ -68,6 +72,12 @@ final class ElementwiseOperators {
                   "The quantile x of the standard normal distribution; null unless 0 < x < 1.")
               .since(LanguageVersion.V2)
               .kernel(_ -> new InverseNormalKernel()),
+          defineUnary("normal_cdf", "The probability that a standard normal variable is at most x.")
+              .since(LanguageVersion.V5)
+              .kernel(_ -> (ElementwiseKernel) NormalKernels::computeProbability),
+          defineUnary("normal_pdf", "The density of the standard normal distribution at x.")
+              .since(LanguageVersion.V5)
+              .kernel(_ -> (ElementwiseKernel) NormalKernels::computeDensity),
           defineBinary("pow", "x to the power y.")
               .kernel(_ -> (ElementwiseKernel) new ExponentialKernels()::computePower),
           defineBinary("least", "The smaller of x and y.")

@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param minimum the inclusive lower bound of an integer or number
  * @param maximum the inclusive upper bound of an integer or number
- * @param defaultValue a number, or the name of the earlier parameter whose value is the default
+ * @param defaultValue a number, a string in double quotes, or the name of the earlier parameter
+ *     whose value is the default
  */
 public record Parameter(
     String name,
@@ -50,6 +51,8 @@ public record Parameter(
     VALUE,
     /** A numeric or string expression. All such arguments of a call have the same type. */
     ANY_VALUE,
+    /** A string expression. */
+    STRING,
     /** A bracketed list of numeric expressions. */
     VALUE_LIST,
     /** All remaining positional arguments, as numeric expressions. */
@@ -65,8 +68,9 @@ public record Parameter(
     LIST_POSITION,
     NUMBER,
     DURATION,
-    TEXT,
     SCOPE,
+    /** A string literal that is not empty. */
+    SEPARATOR,
     /** The string "session". */
     REFIT
   }
@@ -92,7 +96,7 @@ public record Parameter(
   }
 
   /** Makes the parameter optional. With a null {@code value}, an omitted argument stays absent. */
-  private Parameter withDefault(@Nullable String value) {
+  Parameter withDefault(@Nullable String value) {
     return new Parameter(name, kind, false, minimum, maximum, value);
   }
 

@@ -1,5 +1,6 @@
 package io.fenceline.flow.operator;
 
+import io.fenceline.flow.kernel.StringKernels;
 import java.util.List;
 
 /** Defines the operators that have a plan node of their own. */
@@ -8,9 +9,30 @@ final class SpecialOperators {
       OperatorDefinition.buildAll(
           define(
                   "at_key",
-                  "The key-bound x of the named key, for every key: `at_key(ret, \"SPY\")`.")
-              .values("x")
-              .parameters(Parameter.of("key", Parameter.Kind.TEXT))
+                  "The key-bound number or string x of [another key](language.md#other-keys), which a string names: `at_key(ret, \"SPY\")` or `at_key(close, underlying)`.")
+              .anyValues("x")
+              .parameters(Parameter.of("key", Parameter.Kind.STRING)),
+          define("key", "The key, as a string.").since(LanguageVersion.V5),
+          define("key_part", "Part i, from 1, of a composite key; null if the key has fewer parts.")
+              .since(LanguageVersion.V5)
+              .parameters(
+                  Parameter.integer("i", 1, 64),
+                  Parameter.of("separator", Parameter.Kind.SEPARATOR).withDefault("\":\""))
+              .kernel(StringKernels::createPartSelector),
+          define("concat", "The string a followed by the string b.")
+              .since(LanguageVersion.V5)
+              .parameters(
+                  Parameter.of("a", Parameter.Kind.STRING),
+                  Parameter.of("b", Parameter.Kind.STRING))
+              .kernel(_ -> StringKernels.CONCATENATION),
+          define(
+                  "parse_time",
+                  "The [time](language.md#times) of an ISO 8601 date or timestamp, per bar or per record; null for any other string.")
+              .since(LanguageVersion.V5)
+              .parameters(Parameter.of("text", Parameter.Kind.STRING))
+              .kernel(_ -> StringKernels.TIME_PARSER),
+          define("bar_end", "The [time](language.md#times) at which the bar ends.")
+              .since(LanguageVersion.V5)
               .typing(TypingRule.GLOBAL),
           define(
                   "first_release",

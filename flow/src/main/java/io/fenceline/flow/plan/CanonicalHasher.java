@@ -83,6 +83,7 @@ final class CanonicalHasher {
       case RecordExpression.Column column ->
           addText("column").addText(column.name()).addText(column.type().name());
       case RecordExpression.InSession _ -> addText("in_session");
+      case RecordExpression.Time time -> addText("time").addText(time.name());
       case RecordExpression.Elementwise call ->
           addText(call.operator().getCanonicalName())
               .addAll(call.arguments(), (_, argument) -> addExpression(argument, inputIds));
@@ -111,6 +112,9 @@ final class CanonicalHasher {
       case Node.CrossSection call ->
           addCall(call.operator(), call.options()).addLong(call.values().size());
       case Node.AtKey atKey -> addText("at_key").addText(atKey.key());
+      case Node.Lookup _ -> addText("lookup");
+      case Node.Key _ -> addText("key");
+      case Node.StringCall call -> addCall(call.operator(), call.options());
       case Node.FirstRelease _ -> addText("first_release");
       case Node.State state -> addText("state").addLong(state.index());
       case Node.Prior prior -> addText("prior").addLong(prior.stateIndex());

@@ -106,13 +106,23 @@ final class FlagTerms {
     return maxAge == 0 ? flag : extend(release(flag), maxAge, Scope.ALL);
   }
 
+  /** Returns a term that is set if {@code flag} is for the key that {@code key} names. */
+  Term lookUp(Term flag, Term key) {
+    return isNone(flag)
+        ? none
+        : builder.createTerm(
+            Typing.ofNumber(key.getTyping().keyBound(), key.getTyping().global()),
+            List.of(flag, key),
+            ids -> new Node.Lookup(ids.getFirst(), ids.getLast()));
+  }
+
   /** Returns a term that is set if the key-bound {@code flag} is for any key of the group. */
   Term mergeKeys(Term flag, @Nullable Term group) {
     if (isNone(flag)) {
       return none;
     }
     return builder.createTerm(
-        group == null ? Typing.GLOBAL : Typing.KEY_BOUND,
+        group == null ? Typing.GLOBAL : Typing.ofNumber(group.getTyping().keyBound(), false),
         group == null ? List.of(flag) : List.of(flag, group),
         ids ->
             new Node.CrossSection(

@@ -31,7 +31,7 @@ final class IntegerUses {
 
   private static final Set<String> SELECTIONS =
       Set.of(
-          "first last min max median latest coalesce least greatest clip negate abs floor lag ffill ts_min ts_max ts_median ts_quantile cs_min cs_max cs_quantile"
+          "first last min max median latest coalesce least greatest clip negate abs floor round lag ffill ts_min ts_max ts_median ts_quantile cs_min cs_max cs_median cs_quantile"
               .split(" "));
   private static final Set<String> COMPARISONS = Set.of("<", "<=", ">", ">=", "==", "!=", "-");
   private static final Set<String> EXACT_OPERATORS =
@@ -62,7 +62,7 @@ final class IntegerUses {
           index == call.values().size()
               ? Use.EXACT
               : classifyOperand(call.operator(), index, false);
-      case Node.AtKey _, Node.FirstRelease _ -> Use.UNCHANGED;
+      case Node.AtKey _, Node.Lookup _, Node.FirstRelease _ -> Use.UNCHANGED;
       case Node.State _ -> Use.EXACT;
       default -> Use.APPROXIMATE;
     };
@@ -72,7 +72,9 @@ final class IntegerUses {
   private static Use classifyOperand(
       OperatorDefinition operator, int index, boolean hasSmallConstant) {
     String name = operator.getName();
-    if (isSelection(operator) || (name.equals("if") && index > 0)) {
+    if (isSelection(operator)
+        || (name.equals("if") && index > 0)
+        || (operator.equals(FailureOperators.IF_PRESENT) && index == 0)) {
       return Use.UNCHANGED;
     }
     // Nothing is known of what a plug-in does with its arguments.

@@ -12,6 +12,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,9 +60,11 @@ final class LookbackChecks {
 
   private Plan buildPlan() {
     plan.getNodes().forEach(node -> nodes.add(deriveAges(node, nodes.size())));
-    for (Output output : plan.getOutputs()) {
-      addAges(checkedAges, nodes.get(output.node()).unchanged, 0);
-      addAges(checkedAges, nodes.get(output.node()).exact, 0);
+    for (int id :
+        Stream.concat(plan.getOutputs().stream().map(Output::node), plan.getRowKeyIds().stream())
+            .toList()) {
+      addAges(checkedAges, nodes.get(id).unchanged, 0);
+      addAges(checkedAges, nodes.get(id).exact, 0);
     }
     plan.getFilter().ifPresent(id -> addAges(checkedAges, nodes.get(id).exact, 0));
     if (checkedAges.isEmpty()) {

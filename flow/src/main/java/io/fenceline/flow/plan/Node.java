@@ -21,7 +21,10 @@ public sealed interface Node {
 
   /** Returns whether a key's value can depend on other keys. */
   default boolean readsOtherKeys() {
-    return this instanceof CrossSection || this instanceof Panel || this instanceof AtKey;
+    return this instanceof CrossSection
+        || this instanceof Panel
+        || this instanceof AtKey
+        || this instanceof Lookup;
   }
 
   /** Returns whether ages count sessions, and not bars. */
@@ -34,6 +37,9 @@ public sealed interface Node {
 
   /** A string literal. */
   record Text(String value) implements Node {}
+
+  /** The key as a string, even if it has no records. */
+  record Key() implements Node {}
 
   /** The absolute index of the bar. */
   record BarIndex() implements Node {}
@@ -79,6 +85,10 @@ public sealed interface Node {
   /** An element-wise operator. */
   record Elementwise(OperatorDefinition operator, List<Integer> arguments) implements Node {}
 
+  /** An operator on strings, whose kernel is a {@code StringKernel}. */
+  record StringCall(OperatorDefinition operator, List<Integer> arguments, Options options)
+      implements Node {}
+
   /** An operator over one key's last bars. A regression's arguments are y, x1, x2 and so on. */
   record TimeSeries(OperatorDefinition operator, List<Integer> arguments, Options options)
       implements Node {}
@@ -114,6 +124,14 @@ public sealed interface Node {
 
   /** The value of {@code argument} for one key. */
   record AtKey(int argument, String key) implements Unary {}
+
+  /** The key-bound {@code value} of the key that the string {@code key} names at the same bar. */
+  record Lookup(int value, int key) implements Node {
+    @Override
+    public List<Integer> arguments() {
+      return List.of(value, key);
+    }
+  }
 
   /** At bar b, {@code argument} as a window that ends at b gives it. It is never restated. */
   sealed interface Release extends Unary {}

@@ -35,6 +35,8 @@ final class NodeText {
       case Node.Aggregate aggregate ->
           formatCall(aggregate.operator(), List.of(aggregate.input().name()));
       case Node.FirstRelease _ -> formatCall("first_release", arguments);
+      case Node.StringCall call -> formatCall(call.operator(), arguments);
+      case Node.Lookup _ -> formatCall("at_key", arguments);
       default -> "...";
     };
   }

@@ -13,6 +13,7 @@ import java.util.Objects;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -41,6 +42,7 @@ public final class Plan {
   private final List<Term> terms;
   private final List<Output> outputs;
   private final OptionalInt filter;
+  private final List<Integer> rowKeyIds;
   private final List<FailureCheck> checks;
   private final int outputRetention;
 
@@ -59,6 +61,7 @@ public final class Plan {
       List<Node> nodes,
       List<Output> outputs,
       OptionalInt filter,
+      List<Integer> rowKeyIds,
       List<FailureCheck> checks,
       int outputRetention) {
     this.outputRetention = outputRetention;
@@ -67,6 +70,7 @@ public final class Plan {
     this.terms = List.copyOf(terms);
     this.outputs = List.copyOf(outputs);
     this.filter = filter;
+    this.rowKeyIds = List.copyOf(rowKeyIds);
     this.checks = List.copyOf(checks);
     this.reaches = new int[nodes.size()];
     Arrays.setAll(
@@ -85,9 +89,12 @@ public final class Plan {
     stateIds = indexStates(nodes);
     valueNodeCount =
         1
-            + Stream.concat(
-                    Stream.concat(stateIds.stream(), filter.stream().boxed()),
+            + Stream.of(
+                    stateIds.stream(),
+                    filter.stream().boxed(),
+                    rowKeyIds.stream(),
                     outputs.stream().map(Output::node))
+                .flatMap(Function.identity())
                 .reduce(-1, Math::max);
     for (int id = 0; id < nodes.size(); id++) {
       if (nodes.get(id) instanceof Node.Prior(int stateIndex)) {
@@ -115,6 +122,7 @@ public final class Plan {
     this.terms = other.terms;
     this.outputs = other.outputs;
     this.filter = other.filter;
+    this.rowKeyIds = other.rowKeyIds;
     this.checks = other.checks;
     this.outputRetention = other.outputRetention;
     this.reaches = other.reaches;
@@ -319,6 +327,14 @@ public final class Plan {
     return filter;
   }
 
+  /**
+   * Returns the nodes of the {@code key} statement, or none. The keys that have a row and equal
+   * values of these nodes have equal outputs, and give one row.
+   */
+  public List<Integer> getRowKeyIds() {
+    return rowKeyIds;
+  }
+
   /** Returns the checks that a window must pass before it has a result. */
   public List<FailureCheck> getChecks() {
     return checks;
@@ -334,11 +350,13 @@ public final class Plan {
     return nodeId >= valueNodeCount;
   }
 
-  /** Streams the nodes that a window reads at its last bar: outputs, the filter and checks. */
+  /** Streams the nodes that a window reads at its last bar: outputs, filter, keys and checks. */
   public IntStream streamRootIds() {
     return IntStream.concat(
         IntStream.concat(outputs.stream().mapToInt(Output::node), filter.stream()),
-        checks.stream().mapToInt(FailureCheck::node));
+        IntStream.concat(
+            rowKeyIds.stream().mapToInt(Integer::intValue),
+            checks.stream().mapToInt(FailureCheck::node)));
   }
 
   /** Returns whether all outputs are global, so that a window has one row with an empty key. */

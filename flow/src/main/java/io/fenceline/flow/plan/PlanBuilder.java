@@ -41,6 +41,7 @@ public final class PlanBuilder {
   private final List<Node> nodes = new ArrayList<>();
   private final List<Output> outputs = new ArrayList<>();
   private OptionalInt filter = OptionalInt.empty();
+  private List<Integer> rowKeyIds = List.of();
   private final Set<FailureCheck> checks = new LinkedHashSet<>();
   private final List<Term> states = new ArrayList<>();
   private final Set<ContentHash> columnHashes;
@@ -122,15 +123,25 @@ public final class PlanBuilder {
     filter = OptionalInt.of(addNodes(term));
   }
 
+  public void setRowKey(List<Term> parts) {
+    rowKeyIds = parts.stream().map(this::addNodes).toList();
+  }
+
   void addCheck(Term flag, ErrorCode errorCode, String message) {
     checks.add(new FailureCheck(addNodes(flag), errorCode, message));
   }
 
-  /** Adds the states, outputs, filter and checks of {@code plan}, with {@code termsById}. */
+  /** Adds the states, outputs, filter, key and checks of {@code plan}, with {@code termsById}. */
   void copyRoots(Plan plan, IntFunction<Term> termsById) {
+    copyRoots(plan, termsById, termsById);
+  }
+
+  void copyRoots(Plan plan, IntFunction<Term> termsById, IntFunction<Term> outputTermsById) {
     plan.getStateIds().forEach(id -> addState(termsById.apply(id)));
-    plan.getOutputs().forEach(output -> addOutput(output.name(), termsById.apply(output.node())));
+    plan.getOutputs()
+        .forEach(output -> addOutput(output.name(), outputTermsById.apply(output.node())));
     plan.getFilter().ifPresent(id -> setFilter(termsById.apply(id)));
+    setRowKey(plan.getRowKeyIds().stream().map(termsById::apply).toList());
     plan.getChecks()
         .forEach(check -> checks.add(check.withNode(addNodes(termsById.apply(check.node())))));
   }
@@ -168,7 +179,8 @@ public final class PlanBuilder {
   }
 
   Plan buildFragment(Plan.Header header, int outputRetention) {
-    return new Plan(header, terms, nodes, outputs, filter, List.copyOf(checks), outputRetention);
+    return new Plan(
+        header, terms, nodes, outputs, filter, rowKeyIds, List.copyOf(checks), outputRetention);
   }
 
   /** Hashes all that determines the values of {@code term} at each window. */
@@ -212,6 +224,11 @@ public final class PlanBuilder {
             .addLong(time)
             .addAll(
                 states.stream().map(Term::getHash).sorted().toList(), CanonicalHasher::addHash));
+    if (!rowKeyIds.isEmpty()) {
+      flowHasher
+          .addText("key")
+          .addAll(rowKeyIds, (hasher, id) -> hasher.addHash(terms.get(id).getHash()));
+    }
     ContentHash flowId = flowHasher.finishHash();
     // Before version 4, states skipped bars in a `1d` window of over 24 hours.
     if (version.isAtLeast(LanguageVersion.V4)
@@ -233,6 +250,7 @@ public final class PlanBuilder {
         nodes,
         outputs,
         filter,
+        rowKeyIds,
         List.of(),
         0);
   }

@@ -95,7 +95,7 @@ final class PluginChecks {
       flag = terms.merge(terms.toMask(filter.flag), terms.select(filter.value, flag, terms.none));
     }
     return terms.keepIfPresent(
-        flag,
+        terms.merge(flag, mergeFlags(plan.getRowKeyIds().stream().map(nodes::get).toList())),
         terms.merge(
             outputs.stream()
                 .filter(output -> output.value.getTyping().keyBound())
@@ -116,6 +116,8 @@ final class PluginChecks {
             : keepIfAllPresent(terms.merge(fitFlag, mergeFlags(regressors)), regressors);
       }
       case Node.CrossSection call -> deriveCrossSectionFlag(call, arguments);
+      case Node.Lookup _ ->
+          terms.merge(arguments.getLast().flag, terms.lookUp(firstFlag, arguments.getLast().value));
       case Node.AtKey _, Node.FirstRelease _ -> value.applyTo(firstFlag, plan.getSchedule());
       default -> mergeFlags(arguments);
     };

@@ -1,5 +1,6 @@
 package io.fenceline.flow.plan;
 
+import io.fenceline.core.Times;
 import io.fenceline.flow.operator.OperatorDefinition;
 import io.fenceline.flow.operator.ValueType;
 import java.util.List;
@@ -41,6 +42,18 @@ public sealed interface RecordExpression {
 
   /** Whether the event time is inside a session of the flow's calendar. */
   record InSession() implements RecordExpression {}
+
+  /** A time of the record's version, since the Unix epoch. */
+  enum Time implements RecordExpression {
+    EVENT_SECONDS,
+    /** Rounded down, so that differences are exact. */
+    EVENT_MICROS,
+    KNOWN_SECONDS;
+
+    public double convertNanos(long nanos) {
+      return this == EVENT_MICROS ? (double) Math.floorDiv(nanos, 1_000) : Times.toSeconds(nanos);
+    }
+  }
 
   /** An element-wise operator. */
   record Elementwise(OperatorDefinition operator, List<RecordExpression> arguments)

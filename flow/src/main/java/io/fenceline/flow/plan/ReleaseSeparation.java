@@ -72,6 +72,7 @@ public record ReleaseSeparation(Plan plan, int[] originalIds, BitSet stepIds) {
             nodes,
             outputs,
             filter,
+            original.getRowKeyIds().stream().map(id -> newestCopyIds[id]).toList(),
             checks,
             original.getOutputRetention()),
         originalIds,

@@ -20,7 +20,8 @@ public enum Revisions {
       Set.of("<", "<=", ">", ">=", "==", "!=", "and", "or", "not", "is_null", "cs_top");
 
   static Revisions derive(Node node, Typing typing, List<Term> arguments) {
-    if (node instanceof Node.Aggregate) {
+    // A key that appears in a live run gets its name at the earlier bars too.
+    if (node instanceof Node.Aggregate || node instanceof Node.Key) {
       return SPARSE;
     }
     List<Term> revised =

@@ -26,6 +26,7 @@ public final class Term {
   private final long reach;
   private final Revisions revisions;
   private final long lookbackBars;
+  private final boolean needsKeyName;
 
   /** Whether its arguments are internal to its lowering, and not expressions of the flow. */
   private final boolean isOpaque;
@@ -58,6 +59,11 @@ public final class Term {
         };
     revisions = Revisions.derive(prototype, typing, arguments);
     lookbackBars = reach + arguments.stream().mapToLong(Term::getLookbackBars).max().orElse(0);
+    needsKeyName =
+        prototype instanceof Node.Key
+            || (!typing.keyBound()
+                && !typing.global()
+                && arguments.stream().anyMatch(Term::needsKeyName));
     isOpaque = false;
   }
 
@@ -68,6 +74,7 @@ public final class Term {
     reach = other.reach;
     revisions = other.revisions;
     lookbackBars = other.lookbackBars;
+    needsKeyName = other.needsKeyName;
     this.hash = hash;
     this.isOpaque = isOpaque;
   }
@@ -94,6 +101,14 @@ public final class Term {
 
   public Typing getTyping() {
     return typing;
+  }
+
+  /**
+   * Tells whether the value for a key without records depends on that key's name. A live run cannot
+   * compute it before the key's first record.
+   */
+  public boolean needsKeyName() {
+    return needsKeyName;
   }
 
   /** Returns the greatest age of a bar on which this expression depends. */

@@ -23,7 +23,8 @@ public final class Parser {
           "start",
           "state",
           "for",
-          "filter");
+          "filter",
+          "key");
 
   private static final int MAX_LOOP_DEPTH = 8;
 
@@ -85,6 +86,7 @@ public final class Parser {
                   Token.Kind.STRING, "Write a date or a time, as in 'start 2020-01-02'."));
       case "param", "let", "state", "output" -> parseAssignment(keyword);
       case "filter" -> new Statement.Filter(keyword, expressions.parseExpression());
+      case "key" -> parseRowKey(keyword);
       default ->
           throw keyword
               .position()
@@ -106,6 +108,16 @@ public final class Parser {
             tokens.requireKind(
                 Token.Kind.DURATION,
                 "Write an integer and one of the units ms, s, m, h and d, such as 5m.")));
+  }
+
+  private Statement parseRowKey(Token keyword) {
+    if (tokens.peek().isSymbol("=")) {
+      throw tokens
+          .peek()
+          .position()
+          .createError("The statement 'key' takes no '='", "Write 'key EXPRESSION'.");
+    }
+    return new Statement.RowKey(keyword, expressions.parseExpression());
   }
 
   private Statement parseInclude() {

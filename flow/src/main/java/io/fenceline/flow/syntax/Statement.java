@@ -57,4 +57,7 @@ public sealed interface Statement {
 
   /** {@code filter condition}. */
   record Filter(Token keyword, Expression condition) implements Statement {}
+
+  /** {@code key groups}, where {@code groups} is an expression or a list of them. */
+  record RowKey(Token keyword, Expression groups) implements Statement {}
 }

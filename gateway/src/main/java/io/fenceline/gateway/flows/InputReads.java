@@ -29,6 +29,7 @@ public final class InputReads {
     boolean[] isReleased = new boolean[isCurrent.length];
     plan.getOutputs().forEach(output -> isCurrent[output.node()] = true);
     plan.getFilter().ifPresent(node -> isCurrent[node] = true);
+    plan.getRowKeyIds().forEach(node -> isCurrent[node] = true);
     for (int id = isCurrent.length - 1; id >= 0; id--) {
       Node node = plan.getNodes().get(id);
       if (node instanceof Node.Release || (isCurrent[id] && !isLag(node))) {

@@ -30,7 +30,8 @@ public final class FlowGenerator {
               "trades.price",
               "trades.size",
               "trades.in_session",
-              "(trades.venue != \"a\")"),
+              "(trades.venue != \"a\")",
+              "least(floor((trades.known_time - trades.event_time) / 60), 8)"),
           "quotes",
           List.of("quotes.bid", "quotes.ask"),
           "listing",
@@ -196,7 +197,7 @@ public final class FlowGenerator {
   /** Generates a short expression of any typing. */
   private String generateOperand() {
     String name = chooseName();
-    return switch (random.nextInt(24)) {
+    return switch (random.nextInt(26)) {
       case 0 -> choose("0", "1", "2.5", "-1", "null");
       case 1 -> "coalesce(%s, 1)".formatted(name);
       case 2 -> "is_null(%s)".formatted(choose(name, generateString()));
@@ -216,8 +217,24 @@ public final class FlowGenerator {
           "(%s %s %s)"
               .formatted(
                   generateString(), choose("==", "!="), choose("\"a\"", "\"z\"", generateString()));
+      case 8 -> "(%s + at_key(%s, %s))".formatted(name, chooseName(), generateOtherKey());
+      case 9 ->
+          "(%s + ts_max(%s, 3, min_count = 1))"
+              .formatted(
+                  name,
+                  choose("at_key(%s, %s)", "cs_min(%s, by = %s)")
+                      .formatted(chooseName(), generateOtherKey()));
       default -> name;
     };
+  }
+
+  /** Names a key of {@link DataGenerator#KEYS}, or one that ends in digits, for some keys. */
+  private String generateOtherKey() {
+    return choose(
+        "key()",
+        "concat(%s, \"aa\")".formatted(generateString()),
+        "concat(key_part(1, separator = \"%s\"), \"%s\")"
+            .formatted(choose("1", "3", "A", "N"), choose("0", "0", "AAA", "SPY")));
   }
 
   private String generateString() {
@@ -240,8 +257,11 @@ public final class FlowGenerator {
           quantizeValue(
               generateCall(Family.ELEMENTWISE, () -> generateRecordExpression(dataset, depth - 1)));
       case 1 ->
-          "previous(%s, %s)"
-              .formatted(generateRecordExpression(dataset, depth - 1), chooseDuration());
+          "previous(%s, %s, n = %s)"
+              .formatted(
+                  generateRecordExpression(dataset, depth - 1),
+                  chooseDuration(),
+                  choose(1, 1, 1, depth + 1));
       case 2 ->
           "(%s - asof(%s, %s))"
               .formatted(
@@ -283,6 +303,7 @@ public final class FlowGenerator {
               generateString(),
               "[%s, sign(%s - 1)]".formatted(generateString(), chooseName()),
               "sign(%s - 1)".formatted(chooseName()),
+              "key_part(1, separator = \"A\")",
               "0 * " + chooseName());
       case INTEGER -> {
         int range = parameter.equals(Parameter.N) ? choose(4, 12, 45) : choose(2, 2, 7);
@@ -294,7 +315,8 @@ public final class FlowGenerator {
       case NUMBER -> Double.toString(choose(parameter.minimum() == 0 ? 0.0 : 5.0, 0.3, 0.5, 1.0));
       case DURATION -> chooseDuration();
       case SCOPE -> choose("\"session\"", "\"time_of_day\"");
-      case INPUT, TEXT -> throw new IllegalArgumentException("Cannot generate " + parameter);
+      case INPUT, STRING, SEPARATOR ->
+          throw new IllegalArgumentException("Cannot generate " + parameter);
     };
   }
 

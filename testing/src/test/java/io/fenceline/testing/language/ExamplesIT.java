@@ -2,6 +2,7 @@ package io.fenceline.testing.language;
 
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import io.fenceline.client.extensions.ExtensionApi;
 import io.fenceline.core.Times;
@@ -76,6 +77,7 @@ class ExamplesIT {
         "alpha",
         "alpha_performance",
         "risk_model",
+        "sector_returns",
         "trade_and_quote",
         "forecast",
         "factors"
@@ -95,6 +97,31 @@ class ExamplesIT {
     assertThat(windows.stream().flatMap(window -> window.rows().values().stream()))
         .filteredOn(row -> Arrays.stream(row).allMatch(Double::isFinite))
         .isNotEmpty();
+  }
+
+  @Test
+  void optionsReachTheirUnderlyingAndItsCurrency() {
+    for (String name : List.of("contracts", "prices")) {
+      cluster
+          .runCli(
+              "import", name, EXAMPLES.resolve("options/" + name + ".csv"), "--known-delay", "0s")
+          .requireOutput();
+    }
+    cluster
+        .runCli("snapshot", "seal", "contracts", "prices", "--frontier", "2024-01-04")
+        .requireOutput();
+
+    for (String mode : List.of("batch", "replay")) {
+      Map<String, double[]> rows =
+          runs.readResults(runs.runFlow(EXAMPLES.resolve("options/options.flow"), "--mode", mode))
+              .getLast()
+              .rows();
+
+      assertThat(rows).hasSize(3);
+      assertThat(rows.get("ACME:2025-01-03:100"))
+          .containsExactly(new double[] {0.539828, 0.019848, 7.965567}, within(1e-6));
+      assertThat(rows.get("WERK:2024-06-21:50")[2]).isCloseTo(5.692158, within(1e-6));
+    }
   }
 
   @Test

@@ -10,6 +10,7 @@ import io.fenceline.core.segment.StringTable;
 import io.fenceline.engine.bars.fold.BarRange;
 import io.fenceline.engine.bars.fold.InputUsage;
 import io.fenceline.engine.bars.fold.KeyAggregator;
+import io.fenceline.flow.kernel.StringCoder;
 import io.fenceline.flow.operator.ValueType;
 import io.fenceline.flow.plan.Input;
 import java.util.BitSet;
@@ -91,7 +92,7 @@ public final class BarBlockComputer {
             group.aggregates(),
             builders,
             group.schedule(),
-            strings::intern,
+            StringCoder.of(strings),
             input ->
                 new SegmentReader(
                     requireNonNull(cursors.get(input.name())),

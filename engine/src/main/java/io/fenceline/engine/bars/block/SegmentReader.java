@@ -1,5 +1,6 @@
 package io.fenceline.engine.bars.block;
 
+import io.fenceline.core.Times;
 import io.fenceline.core.record.StringDictionary;
 import io.fenceline.core.segment.StringTable;
 import io.fenceline.engine.bars.fold.BarRange;
@@ -154,8 +155,19 @@ final class SegmentReader extends RecordReader {
     }
   }
 
+  @Override
+  protected void readKnownSeconds(double[] values) {
+    for (Run run : runs) {
+      for (int row = run.fromRow(); row < run.toRow(); row++) {
+        values[run.offset() + row - run.fromRow()] =
+            Times.toSeconds(run.getSegment().getKnownTime(row));
+      }
+    }
+    merger.reorderValues(values);
+  }
+
   /**
-   * Replaces each pair of a cursor and a dictionary index by its code. The strings of superseded
+   * * Replaces each pair of a cursor and a dictionary index by its code. The strings of superseded
    * versions are not read, because each can be a whole model.
    */
   private void translateStrings(ColumnDecoder[] decoders, double[] values) {

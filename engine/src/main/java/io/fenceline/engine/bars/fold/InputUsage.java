@@ -105,7 +105,7 @@ public final class InputUsage {
         hasJoins = true;
         visitTerm(join.value(), join.input(), BarRange.addSaturating(reach, join.maxAge()));
       }
-      case RecordExpression.InSession _ -> readsEventTimes = true;
+      case RecordExpression.InSession _, RecordExpression.Time _ -> readsEventTimes = true;
       case RecordExpression.Constant _, RecordExpression.Text _ -> {}
     }
   }

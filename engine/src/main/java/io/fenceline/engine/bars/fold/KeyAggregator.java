@@ -3,6 +3,7 @@ package io.fenceline.engine.bars.fold;
 import static java.util.Objects.requireNonNull;
 
 import io.fenceline.core.schedule.Schedule;
+import io.fenceline.flow.kernel.StringCoder;
 import io.fenceline.flow.kernel.aggregate.AggregateKernel;
 import io.fenceline.flow.operator.Options;
 import io.fenceline.flow.plan.Input;
@@ -16,7 +17,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.function.ObjIntConsumer;
-import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,13 +54,13 @@ public final class KeyAggregator {
    * Compiles aggregates that have the same input.
    *
    * @param sinks one for each aggregate
-   * @param interner returns the code that the readers give to a string
+   * @param strings has the codes that the readers give to strings
    */
   public KeyAggregator(
       List<Node.Aggregate> aggregates,
       List<? extends CellSink> sinks,
       Schedule schedule,
-      ToIntFunction<String> interner,
+      StringCoder strings,
       Function<Input, RecordReader> readerFactory) {
     this.aggregates = aggregates;
     this.sinks = sinks;
@@ -75,7 +75,7 @@ public final class KeyAggregator {
             input -> readers[inputs.indexOf(input)],
             () -> requireNonNull(currentRange),
             schedule.getCalendar(),
-            interner,
+            strings,
             timelines);
     aggregators = new Aggregator[aggregates.size()];
     List<RecordValues> expressions = new ArrayList<>();

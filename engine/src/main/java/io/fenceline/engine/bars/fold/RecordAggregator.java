@@ -2,6 +2,7 @@ package io.fenceline.engine.bars.fold;
 
 import io.fenceline.core.result.WindowResult;
 import io.fenceline.core.schedule.Schedule;
+import io.fenceline.flow.kernel.StringCoder;
 import io.fenceline.flow.kernel.aggregate.AggregateKernel;
 import io.fenceline.flow.kernel.aggregate.MergeableFold;
 import io.fenceline.flow.operator.Options;
@@ -15,7 +16,6 @@ import java.util.OptionalDouble;
 import java.util.OptionalLong;
 import java.util.function.Function;
 import java.util.function.ObjIntConsumer;
-import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,12 +46,12 @@ public final class RecordAggregator {
   public RecordAggregator(
       List<Node.Aggregate> aggregates,
       Schedule schedule,
-      ToIntFunction<String> interner,
+      StringCoder strings,
       Function<Input, RecordReader> readerFactory,
       int minPartRowCount) {
     this.minPartRowCount = minPartRowCount;
     rows = aggregates.stream().map(_ -> new CellRow()).toList();
-    aggregator = new KeyAggregator(aggregates, rows, schedule, interner, readerFactory);
+    aggregator = new KeyAggregator(aggregates, rows, schedule, strings, readerFactory);
     kernels = aggregates.stream().map(RecordAggregator::createKernel).toList();
     isMergeable = aggregates.stream().allMatch(RecordAggregator::isMergeable);
     widths =

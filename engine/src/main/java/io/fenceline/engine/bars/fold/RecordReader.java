@@ -1,9 +1,11 @@
 package io.fenceline.engine.bars.fold;
 
 import io.fenceline.core.segment.SegmentColumn;
+import io.fenceline.flow.plan.RecordExpression;
 import it.unimi.dsi.fastutil.doubles.DoubleArrays;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 
@@ -14,7 +16,7 @@ public abstract class RecordReader {
 
   private final IntPredicate isIncludedSlot;
   private final RecordTable table = new RecordTable();
-  private final Map<String, ColumnBuffer> columns = new HashMap<>();
+  private final Map<Object, ColumnBuffer> columns = new HashMap<>();
   private long loadCount;
   private boolean needsEventTimes;
   private int allowedRowCount = MAX_UNRESERVED_ROW_COUNT;
@@ -47,6 +49,9 @@ public abstract class RecordReader {
 
   /** Decodes a column of the loaded rows. A string is its code, and null is NaN. */
   protected abstract void readColumn(String name, double[] values);
+
+  /** Decodes the known times of the loaded rows, with {@code Times.toSeconds}. */
+  protected abstract void readKnownSeconds(double[] values);
 
   /** Returns the size of its copy of a row, or 0 if it reads rows in place. */
   protected int getRowByteCount() {
@@ -163,16 +168,32 @@ public abstract class RecordReader {
 
   /** Returns an accessor that decodes a column at its first use after each load. */
   final Supplier<double[]> bindColumn(String name) {
-    return columns.computeIfAbsent(name, ColumnBuffer::new);
+    return columns.computeIfAbsent(name, _ -> new ColumnBuffer(values -> readColumn(name, values)));
+  }
+
+  /** As {@link #bindColumn}, for a time of each row. */
+  final Supplier<double[]> bindTime(RecordExpression.Time time) {
+    requireEventTimes();
+    return columns.computeIfAbsent(time, _ -> new ColumnBuffer(values -> readTimes(time, values)));
+  }
+
+  private void readTimes(RecordExpression.Time time, double[] values) {
+    if (time == RecordExpression.Time.KNOWN_SECONDS) {
+      readKnownSeconds(values);
+      return;
+    }
+    for (int row = 0; row < table.rowCount; row++) {
+      values[row] = time.convertNanos(table.eventTimes[row]);
+    }
   }
 
   private final class ColumnBuffer implements Supplier<double[]> {
-    private final String name;
+    private final Consumer<double[]> decoder;
     private double[] values = {};
     private long decodedLoadCount;
 
-    ColumnBuffer(String name) {
-      this.name = name;
+    ColumnBuffer(Consumer<double[]> decoder) {
+      this.decoder = decoder;
     }
 
     void releaseValues() {
@@ -185,7 +206,7 @@ public abstract class RecordReader {
       if (decodedLoadCount != loadCount && table.rowCount > 0) {
         decodedLoadCount = loadCount;
         values = DoubleArrays.grow(values, table.rowCount + SegmentColumn.MAX_OVERRUN, 0);
-        readColumn(name, values);
+        decoder.accept(values);
       }
       return values;
     }

@@ -2,6 +2,9 @@ package io.fenceline.engine.bars.fold;
 
 import io.fenceline.core.schedule.Calendar;
 import io.fenceline.flow.kernel.ElementwiseKernel;
+import io.fenceline.flow.kernel.StringCoder;
+import io.fenceline.flow.kernel.StringKernel;
+import io.fenceline.flow.operator.Kernel;
 import io.fenceline.flow.operator.Options;
 import io.fenceline.flow.plan.Input;
 import io.fenceline.flow.plan.RecordExpression;
@@ -23,7 +26,7 @@ final class RecordValues {
       Function<Input, RecordReader> readers,
       Supplier<BarRange> currentRange,
       @Nullable Calendar calendar,
-      ToIntFunction<String> interner,
+      StringCoder strings,
       List<LatestTimeline> timelines) {
     LatestTimeline addTimeline(RecordValues source, long maxAge) {
       timelines.add(new LatestTimeline(source, maxAge));
@@ -31,7 +34,7 @@ final class RecordValues {
     }
 
     Context withOwnTimelines() {
-      return new Context(readers, currentRange, calendar, interner, new ArrayList<>());
+      return new Context(readers, currentRange, calendar, strings, new ArrayList<>());
     }
   }
 
@@ -164,9 +167,10 @@ final class RecordValues {
     return switch (expression) {
       case RecordExpression.Constant(double value) -> compileConstant(value);
       case RecordExpression.Text(String text) ->
-          compileConstant(context.interner().applyAsInt(text));
+          compileConstant(context.strings().encoder().applyAsInt(text));
       case RecordExpression.Column column -> expandRows(reader.bindColumn(column.name()), 0);
       case RecordExpression.InSession _ -> compileInSession();
+      case RecordExpression.Time time -> expandRows(reader.bindTime(time), 0);
       case RecordExpression.Elementwise call -> compileCall(call);
       case RecordExpression.Previous join -> compileJoin(join, input, join.value(), join.maxAge());
       case RecordExpression.AsOf join ->
@@ -179,7 +183,11 @@ final class RecordValues {
   }
 
   private Term compileCall(RecordExpression.Elementwise call) {
-    var kernel = call.operator().createKernel(Options.NONE, ElementwiseKernel.class);
+    ElementwiseKernel kernel =
+        switch (call.operator().createKernel(Options.NONE, Kernel.class)) {
+          case StringKernel unbound -> unbound.bindStrings(context.strings());
+          case Kernel numeric -> (ElementwiseKernel) numeric;
+        };
     List<Term> arguments = call.arguments().stream().map(this::compile).toList();
     double[][] columns = new double[arguments.size()][];
     return new Buffer((result, fromRow, count) -> {

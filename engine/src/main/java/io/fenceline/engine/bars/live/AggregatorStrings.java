@@ -3,6 +3,7 @@ package io.fenceline.engine.bars.live;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.record.StringDictionary;
+import io.fenceline.flow.kernel.StringCoder;
 
 /**
  * Assigns an aggregator's codes to the values of string columns, and never frees one. Thread-safe.
@@ -34,6 +35,14 @@ final class AggregatorStrings {
               .formatted(strings.size(), maxByteCount >> 20));
     }
     return strings.intern(string);
+  }
+
+  StringCoder getCoder() {
+    return new StringCoder(this::internString, this::getString);
+  }
+
+  private synchronized String getString(int code) {
+    return strings.getString(code);
   }
 
   /** Returns the strings by code, in an array that is shared and must not be modified. */

@@ -55,7 +55,7 @@ record AggregatorViews(
         group.stream().map(Series::aggregate).toList(),
         sinks,
         group.getFirst().schedule(),
-        strings::internString,
+        strings.getCoder(),
         input -> createReader(input, batchSlots, true));
   }
 
@@ -64,7 +64,7 @@ record AggregatorViews(
     return new RecordAggregator(
         group.stream().map(Series::aggregate).toList(),
         group.getFirst().schedule(),
-        strings::internString,
+        strings.getCoder(),
         input -> createReader(input, batchSlots, false),
         context.partRowCount());
   }

@@ -51,7 +51,8 @@ final class SharedAggregates {
       case RecordExpression.Constant _,
           RecordExpression.Text _,
           RecordExpression.Column _,
-          RecordExpression.InSession _ ->
+          RecordExpression.InSession _,
+          RecordExpression.Time _ ->
           expression;
     };
   }

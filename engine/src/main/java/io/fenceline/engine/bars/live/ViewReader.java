@@ -7,6 +7,7 @@ import static io.fenceline.engine.bars.live.PagePool.NO_PAGE;
 import static io.fenceline.engine.bars.live.PagePool.ORDINAL_AND_FLAGS;
 import static io.fenceline.engine.bars.live.PagePool.SUPERSEDED;
 
+import io.fenceline.core.Times;
 import io.fenceline.engine.bars.fold.BarRange;
 import io.fenceline.engine.bars.fold.RecordReader;
 import io.fenceline.engine.bars.fold.RecordTable;
@@ -102,6 +103,13 @@ final class ViewReader extends RecordReader {
     int field = PagePool.FIRST_VALUE + view.getColumnNames().indexOf(name);
     for (int row = 0; row < rowCount; row++) {
       values[row] = Double.longBitsToDouble(getField(row, field));
+    }
+  }
+
+  @Override
+  protected void readKnownSeconds(double[] values) {
+    for (int row = 0; row < rowCount; row++) {
+      values[row] = Times.toSeconds(getField(row, KNOWN_TIME));
     }
   }
 

@@ -1,0 +1,54 @@
+package io.fenceline.flow.kernel;
+
+import io.fenceline.flow.operator.Options;
+import java.time.OffsetDateTime;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeFormatterBuilder;
+import java.time.format.DateTimeParseException;
+import java.time.format.ResolverStyle;
+import java.time.temporal.ChronoField;
+import java.util.Locale;
+import java.util.regex.Pattern;
+
+/** The operators on strings. */
+public final class StringKernels {
+  public static final StringKernel CONCATENATION =
+      (first, second, encoder) -> encoder.applyAsInt(first + second);
+  public static final StringKernel TIME_PARSER = (text, _, _) -> parseSeconds(text);
+
+  private static final DateTimeFormatter TIME_FORMAT =
+      new DateTimeFormatterBuilder()
+          .append(DateTimeFormatter.ISO_LOCAL_DATE)
+          .optionalStart()
+          .appendLiteral('T')
+          .append(DateTimeFormatter.ISO_LOCAL_TIME)
+          .optionalStart()
+          .appendOffset("+HH:mm", "Z")
+          .optionalEnd()
+          .optionalEnd()
+          .parseDefaulting(ChronoField.HOUR_OF_DAY, 0)
+          .parseDefaulting(ChronoField.OFFSET_SECONDS, 0)
+          .toFormatter(Locale.ROOT)
+          .withResolverStyle(ResolverStyle.STRICT);
+
+  private StringKernels() {}
+
+  public static StringKernel createPartSelector(Options options) {
+    Pattern separator = Pattern.compile(options.getText("separator"), Pattern.LITERAL);
+    int position = options.getInt("i");
+    return (text, _, encoder) -> {
+      String[] parts = separator.split(text, -1);
+      return position > parts.length ? Double.NaN : encoder.applyAsInt(parts[position - 1]);
+    };
+  }
+
+  /** Returns the seconds since the Unix epoch of an ISO 8601 date or time, or NaN. */
+  public static double parseSeconds(String text) {
+    try {
+      var time = OffsetDateTime.parse(text.replace(' ', 'T'), TIME_FORMAT);
+      return time.toEpochSecond() + time.getNano() / 1e9;
+    } catch (DateTimeParseException _) {
+      return Double.NaN;
+    }
+  }
+}
