@@ -3,11 +3,11 @@
 import os
 import uuid
 from collections.abc import Iterable, Sequence
-from datetime import datetime
+from datetime import datetime, timedelta
 from pathlib import Path
 from typing import Unpack
 
-from fenceline.encoding import Json, Time, build_path, list_names
+from fenceline.encoding import Json, Time, build_path, format_duration, list_names
 from fenceline.errors import InvalidRequestError
 from fenceline.frames import Frame, Rows, convert_to_table, encode_table
 from fenceline.imports import ImportOptions, ReadOptions, Repeats, encode_bundle, upload_history
@@ -168,6 +168,25 @@ class CatalogClient:
         query = {"as_of": as_of, "key": list_keys(keys), "from": start, "to": end}
         path = build_path("datasets", dataset, "records")
         return Download(self._transport, path, query, _SORT_TIMEOUT_SECONDS)
+
+    def create_dataset_url(
+        self,
+        dataset: str,
+        as_of: Time,
+        *,
+        keys: Sequence[str] | None = None,
+        start: Time | None = None,
+        end: Time | None = None,
+        valid_for: timedelta | None = None,
+    ) -> str:
+        """Return the URL of a Parquet file of the records that `read_dataset` selects.
+
+        Anyone who has the URL can read it for `valid_for`, by default a day.
+        """
+        query = {"as_of": as_of, "key": list_keys(keys), "from": start, "to": end}
+        query["valid_for"] = format_duration(valid_for)
+        path = build_path("datasets", dataset, "parquet-url")
+        return self._transport.fetch_file_url(Request(path, query, None, _SORT_TIMEOUT_SECONDS))
 
     def read_history(
         self, dataset: str, key: str, event_time: Time | None = None, record_id: int | None = None

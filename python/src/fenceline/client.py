@@ -6,6 +6,8 @@ import re
 import uuid
 import warnings
 from collections.abc import Iterable, Iterator, Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from datetime import timedelta
 from typing import Literal, TypedDict, Unpack
 
 from fenceline.catalog import CatalogClient
@@ -25,6 +27,7 @@ from fenceline.subscription import Window
 from fenceline.transport import Request, Transport
 
 _RUN_ID_PATTERN = re.compile("r[0-9]+-[0-9a-f]+")
+_URL_THREAD_COUNT = 8
 _RUN_FIELD_NAMES = {"snapshot": "snapshot_id", "start": "from", "end": "to"}
 
 
@@ -125,6 +128,25 @@ class Client(CatalogClient):
         if _RUN_ID_PATTERN.fullmatch(source):
             return self.get_run(source)
         return Results(self._transport, source)
+
+    def create_sweep_urls(
+        self,
+        runs: Iterable[str | Run],
+        *,
+        start: Time | None = None,
+        end: Time | None = None,
+        valid_for: timedelta | None = None,
+    ) -> list[str]:
+        """Return each run's `Results.create_parquet_url`, with its id and parameters as columns."""
+
+        def create_url(run: str | Run) -> str:
+            results = Results(self._transport, run) if isinstance(run, str) else run
+            return results.create_parquet_url(
+                start=start, end=end, include_params=True, valid_for=valid_for
+            )
+
+        with ThreadPoolExecutor(_URL_THREAD_COUNT) as executor:
+            return list(executor.map(create_url, runs))
 
     def subscribe_results(
         self,

@@ -2,7 +2,7 @@
 
 import json
 from collections.abc import Mapping, Sequence
-from datetime import date
+from datetime import date, timedelta
 from typing import Any, TypeAlias
 from urllib.parse import quote, urlencode
 
@@ -36,6 +36,10 @@ def encode_query(fields: Mapping[str, object]) -> str:
             if element is not None
         ]
     )
+
+
+def format_duration(duration: timedelta | None) -> str | None:
+    return None if duration is None else f"PT{duration.total_seconds():.0f}S"
 
 
 def list_names(names: str | Sequence[str]) -> list[str]:

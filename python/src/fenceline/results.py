@@ -1,11 +1,12 @@
 """Reads published windows and stored records."""
 
 from collections.abc import Iterator, Sequence
+from datetime import timedelta
 from typing import TYPE_CHECKING
 
 import pyarrow as pa
 
-from fenceline.encoding import Json, Time, build_path, list_names
+from fenceline.encoding import Json, Time, build_path, format_duration, list_names
 from fenceline.errors import InvalidRequestError
 from fenceline.frames import Rows, convert_to_polars
 from fenceline.latest_view import LatestWindowView
@@ -70,6 +71,29 @@ class Results(Rows):
         query |= {"from": start, "to": end, "latest_window_count": latest_window_count}
         path = build_path("results", self._source)
         return Download(self._transport, path, query, self._timeout_seconds)
+
+    def create_parquet_url(
+        self,
+        *,
+        start: Time | None = None,
+        end: Time | None = None,
+        include_params: bool = False,
+        valid_for: timedelta | None = None,
+    ) -> str:
+        """Return the URL of a Parquet file of the windows in (start, end] that are published now.
+
+        Polars and DuckDB fetch only the parts that a query needs. Anyone who has the URL can read
+        it for `valid_for`, by default a day. `include_params` adds the columns `run_id` and
+        `param_NAME` to a run's rows.
+        """
+        query = {
+            "from": start,
+            "to": end,
+            "include_params": include_params,
+            "valid_for": format_duration(valid_for),
+        }
+        path = build_path("results", self._source, "parquet-url")
+        return self._transport.fetch_file_url(Request(path, query, None, _COMPUTE_TIMEOUT_SECONDS))
 
     def subscribe_results(
         self,

@@ -97,6 +97,13 @@ class Transport:
         """Return a successful response whose body the caller reads and closes."""
         return self._call_with_failover(request, lambda response: response)
 
+    def fetch_file_url(self, request: Request) -> str:
+        """Return the URL of the file that `request` describes, on the current gateway."""
+        location = self.fetch_json(request)
+        if note := location.get("note"):
+            warnings.warn(f"{unquote(request.path)}: {note}", stacklevel=3)
+        return f"{self._gateways[self._gateway_index]}{location['path']}"
+
     def select_next_gateway(self) -> None:
         self._gateway_index = (self._gateway_index + 1) % len(self._gateways)
 

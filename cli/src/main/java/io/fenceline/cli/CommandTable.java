@@ -22,6 +22,7 @@ import io.fenceline.cli.results.DriftCommand;
 import io.fenceline.cli.results.ExplainCommand;
 import io.fenceline.cli.results.GetResultsCommand;
 import io.fenceline.cli.results.HashesCommand;
+import io.fenceline.cli.results.ResultUrlCommand;
 import io.fenceline.cli.results.VerifyCommand;
 import io.fenceline.cli.runs.LiveCommands;
 import io.fenceline.cli.runs.RunCommand;
@@ -118,6 +119,7 @@ final class CommandTable {
     COMMANDS.put("dataset open", DatasetCommands.Open.class);
     COMMANDS.put("dataset read", DatasetCommands.Read.class);
     COMMANDS.put("dataset show", DatasetCommands.Show.class);
+    COMMANDS.put("dataset url", DatasetCommands.PrintUrl.class);
     COMMANDS.put("snapshot list", SnapshotCommands.ListSnapshots.class);
     COMMANDS.put("snapshot seal", SnapshotCommands.Seal.class);
 
@@ -137,6 +139,7 @@ final class CommandTable {
     COMMANDS.put("results explain", ExplainCommand.class);
     COMMANDS.put("results get", GetResultsCommand.class);
     COMMANDS.put("results hashes", HashesCommand.class);
+    COMMANDS.put("results url", ResultUrlCommand.class);
     COMMANDS.put("results verify", VerifyCommand.class);
     COMMANDS.put("run", RunCommand.class);
     COMMANDS.put("runs attempts", RunCommands.ListAttempts.class);

@@ -22,6 +22,7 @@ import io.fenceline.client.ingest.FeedProducer;
 import io.fenceline.client.ingest.ImportApi;
 import io.fenceline.client.ingest.ImportClient;
 import io.fenceline.client.ingest.ProducerOptions;
+import io.fenceline.client.results.ParquetApi;
 import io.fenceline.client.results.ResultApi;
 import io.fenceline.client.results.ResultApi.SubscribeRequest;
 import io.fenceline.client.results.Subscription;
@@ -46,6 +47,7 @@ import java.time.Instant;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -324,11 +326,12 @@ public final class FencelineClient {
 
   /** Logs a warning if the results have a gap. */
   public InputStream downloadResults(ResultApi.DownloadRequest request) {
-    return downloadResults(
-        request,
-        note ->
-            System.getLogger(FencelineClient.class.getName())
-                .log(System.Logger.Level.WARNING, request.source() + ": " + note));
+    return downloadResults(request, note -> logNote(request.source(), note));
+  }
+
+  private static void logNote(String source, String note) {
+    System.getLogger(FencelineClient.class.getName())
+        .log(System.Logger.Level.WARNING, source + ": " + note);
   }
 
   /** Calls {@code noteListener} before it returns if the results have a gap. */
@@ -337,6 +340,25 @@ public final class FencelineClient {
     ResponseStream response = openDownload(ResultApi.DOWNLOAD_RESULTS, request.source(), request);
     response.getNote().ifPresent(noteListener);
     return response;
+  }
+
+  /** Returns the signed URL of a Parquet file of the rows published so far. Logs any gap. */
+  public String createParquetUrl(ParquetApi.ResultUrlRequest request) {
+    return createParquetUrl(request, note -> logNote(request.source(), note));
+  }
+
+  /** Calls {@code noteListener} before it returns if the results are incomplete. */
+  public String createParquetUrl(
+      ParquetApi.ResultUrlRequest request, Consumer<String> noteListener) {
+    ParquetApi.FileLocation file = connection.call(ParquetApi.CREATE_RESULT_URL, request);
+    Optional.ofNullable(file.note()).ifPresent(noteListener);
+    return connection.getCurrentGateway() + file.path();
+  }
+
+  /** Returns the signed URL of a Parquet file of a dataset's records as of a time. */
+  public String createParquetUrl(ParquetApi.DatasetUrlRequest request) {
+    String path = connection.call(ParquetApi.CREATE_DATASET_URL, request).path();
+    return connection.getCurrentGateway() + path;
   }
 
   /** Streams one line for each window, with its end and its content hash. */

@@ -13,6 +13,7 @@ import io.fenceline.gateway.cluster.CacheRoutes;
 import io.fenceline.gateway.console.ConsoleRoutes;
 import io.fenceline.gateway.datasets.DatasetRoutes;
 import io.fenceline.gateway.datasets.LiveStreams;
+import io.fenceline.gateway.datasets.RecordFileRoutes;
 import io.fenceline.gateway.datasets.RecordRoutes;
 import io.fenceline.gateway.datasets.RecordScanner;
 import io.fenceline.gateway.extensions.ModelFeatures;
@@ -29,6 +30,7 @@ import io.fenceline.gateway.http.RequestDispatcher;
 import io.fenceline.gateway.http.RouteGroup;
 import io.fenceline.gateway.http.Router;
 import io.fenceline.gateway.ingest.IngestRoutes;
+import io.fenceline.gateway.parquet.ParquetUrls;
 import io.fenceline.gateway.results.ResultRoutes;
 import io.fenceline.gateway.runs.InputTimes;
 import io.fenceline.gateway.runs.Previews;
@@ -66,7 +68,9 @@ public final class GatewayNode implements AutoCloseable {
     routeGroups.add(
         new DatasetRoutes(
             cluster.catalog(), guard, audit, users::checkUserExists, inputTimes::prepareSnapshot));
-    addAnalystRoutes(context, cluster, guard, inputTimes, usage);
+    var urls = new ParquetUrls(users.getUrlSigner(), context.getTimeSource());
+    routeGroups.add(new RecordFileRoutes(cluster, guard, urls));
+    addAnalystRoutes(context, cluster, guard, inputTimes, usage, urls);
 
     routeGroups.add(
         new IngestRoutes(
@@ -85,6 +89,7 @@ public final class GatewayNode implements AutoCloseable {
             router,
             new RequestDispatcher(
                 users.getAuthenticator(),
+                users.getUrlSigner(),
                 context.getMetrics(),
                 cluster.memory(),
                 context.getTimeSource()));
@@ -95,7 +100,8 @@ public final class GatewayNode implements AutoCloseable {
       ClusterClients cluster,
       DatasetGuard guard,
       InputTimes inputTimes,
-      StorageUsage usage) {
+      StorageUsage usage,
+      ParquetUrls urls) {
     var calendars = new CalendarRegistry(cluster.catalog(), cluster.calendars());
     var plugins = new PluginRegistry(cluster.catalog());
     var flowRegistry = new FlowRegistry(cluster);
@@ -117,7 +123,8 @@ public final class GatewayNode implements AutoCloseable {
     routeGroups.add(
         new RunRoutes(
             cluster, binder, calendars, flowRegistry, guard, inputTimes, usage, previews));
-    routeGroups.add(new ResultRoutes(cluster, calendars, flowRegistry, scanner, guard, previews));
+    routeGroups.add(
+        new ResultRoutes(cluster, calendars, flowRegistry, scanner, guard, previews, urls));
   }
 
   public static GatewayNode start(NodeContext context, GatewayOptions options) {

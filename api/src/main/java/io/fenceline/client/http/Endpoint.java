@@ -93,6 +93,11 @@ public record Endpoint<Q extends Record, R>(
         method, path, permission, summary, requestType, responseType, upload, mediaTypes, timeout);
   }
 
+  /** Returns whether the path has a credential for its {@code selection}, in place of a token. */
+  public boolean isSigned() {
+    return path.contains("{credential}");
+  }
+
   public boolean hasJsonBody() {
     return method.equals("POST") && !isUpload;
   }

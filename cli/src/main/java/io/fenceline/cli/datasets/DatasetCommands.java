@@ -4,8 +4,10 @@ import io.fenceline.cli.ClientCommand;
 import io.fenceline.cli.JsonOption;
 import io.fenceline.cli.OutputOptions;
 import io.fenceline.cli.TextTable;
+import io.fenceline.cli.ValidityOption;
 import io.fenceline.client.datasets.Dataset;
 import io.fenceline.client.datasets.DatasetApi;
+import io.fenceline.client.results.ParquetApi;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.record.Schema;
 import java.io.IOException;
@@ -108,21 +110,36 @@ public final class DatasetCommands {
         paramLabel = "TIME",
         description = "Only event times at or before this.")
     @Nullable Instant to;
-
-    @Mixin OutputOptions output;
   }
 
-  @Command(description = "Write the records as they were known at a time.")
-  public static final class Read extends RecordCommand {
+  /** Selects the records as they were known at a time. */
+  abstract static class ViewCommand extends RecordCommand {
     @Option(
         names = "--as-of",
         required = true,
         paramLabel = "TIME",
         description = "At or before the dataset's frontier.")
-    private Instant asOf;
+    Instant asOf;
 
     @Option(names = "--key", paramLabel = "KEY", description = "Only this key. Repeatable.")
-    private List<String> keys = new ArrayList<>();
+    List<String> keys = new ArrayList<>();
+  }
+
+  @Command(description = "Print the URL of a Parquet file of the records as known at a time.")
+  public static final class PrintUrl extends ViewCommand {
+    @Mixin private ValidityOption validity;
+
+    @Override
+    protected void execute() throws IOException {
+      var request =
+          new ParquetApi.DatasetUrlRequest(name, asOf, keys, from, to, validity.getValidity());
+      printLine(createClient().createParquetUrl(request));
+    }
+  }
+
+  @Command(description = "Write the records as they were known at a time.")
+  public static final class Read extends ViewCommand {
+    @Mixin private OutputOptions output;
 
     @Override
     protected void execute() throws IOException {
@@ -135,6 +152,8 @@ public final class DatasetCommands {
 
   @Command(description = "Write every version of a key's records, oldest first.")
   public static final class History extends RecordCommand {
+    @Mixin private OutputOptions output;
+
     @Option(names = "--key", required = true, paramLabel = "KEY", description = "The records' key.")
     private String key;
 

@@ -95,6 +95,11 @@ public final class GatewayConnection {
                 () -> avoidGateway(gateway)));
   }
 
+  /** Returns the base URL of the gateway that the next call tries first. */
+  public String getCurrentGateway() {
+    return gateways.get(gatewayIndex.get());
+  }
+
   /** Moves on to the next gateway, unless another thread has already left {@code gateway}. */
   private void avoidGateway(String gateway) {
     int index = gateways.indexOf(gateway);
@@ -129,7 +134,7 @@ public final class GatewayConnection {
   private <T> T runWithFailover(Endpoint<?, ?> endpoint, Attempt<T> attempt) {
     long outageStartNanos = System.nanoTime();
     for (int attemptCount = 1; ; attemptCount++) {
-      String gateway = gateways.get(gatewayIndex.get());
+      String gateway = getCurrentGateway();
       try {
         return runAttempt(attempt, gateway);
       } catch (FencelineException e) {

@@ -33,6 +33,9 @@ public enum MemoryUse {
   SEALED_SCHEMAS(2),
   STORED_FLOWS(2),
   INPUT_TIMES(1),
+  /** The footers of Parquet files of results, and separately those of datasets. */
+  PARQUET_FOOTERS(3),
+  PARQUET_ROW_GROUPS(8),
 
   // Limits that their owners enforce without charging the account.
 

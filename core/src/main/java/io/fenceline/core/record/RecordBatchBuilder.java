@@ -106,17 +106,28 @@ public final class RecordBatchBuilder {
     copySystemColumns(source, fromRow, count);
     int[] indexes = sourceIndexes.computeIfAbsent(source.schema(), this::matchColumns);
     for (int index = 0; index < values.length; index++) {
-      Arrays.fill(nulls[index], rowCount, rowCount + count, true);
-      int sourceIndex = indexes[index];
-      if (sourceIndex >= 0) {
-        ValueColumn column = source.columns().get(sourceIndex);
-        for (int row = 0; row < count; row++) {
-          copyValue(index, column, fromRow + row, rowCount + row);
-        }
+      if (indexes[index] >= 0) {
+        copyValues(index, source.columns().get(indexes[index]), fromRow, count);
+      } else {
+        Arrays.fill(nulls[index], rowCount, rowCount + count, true);
       }
     }
     rowCount += count;
     return this;
+  }
+
+  private void copyValues(int columnIndex, ValueColumn source, int fromRow, int count) {
+    boolean isSameEncoding =
+        source.type() == types[columnIndex] && source.type() != ColumnType.STRING;
+    if (isSameEncoding && source.nulls() == null) {
+      System.arraycopy(source.values(), fromRow, values[columnIndex], rowCount, count);
+      Arrays.fill(nulls[columnIndex], rowCount, rowCount + count, false);
+      return;
+    }
+    Arrays.fill(nulls[columnIndex], rowCount, rowCount + count, true);
+    for (int row = 0; row < count; row++) {
+      copyValue(columnIndex, source, fromRow + row, rowCount + row);
+    }
   }
 
   /**
@@ -149,8 +160,12 @@ public final class RecordBatchBuilder {
     if (count > keyCodes.length - rowCount) {
       resize(Math.addExact(rowCount, Math.max(rowCount, count)));
     }
+    int[] sourceCodes = source.keyCodes();
     for (int index = 0; index < count; index++) {
-      keyCodes[rowCount + index] = keys.intern(source.getKey(fromRow + index));
+      keyCodes[rowCount + index] =
+          index > 0 && sourceCodes[fromRow + index] == sourceCodes[fromRow + index - 1]
+              ? keyCodes[rowCount + index - 1]
+              : keys.intern(source.getKey(fromRow + index));
     }
     System.arraycopy(source.eventTimes(), fromRow, eventTimes, rowCount, count);
     System.arraycopy(source.recordIds(), fromRow, recordIds, rowCount, count);

@@ -55,4 +55,8 @@ public record Schema(List<Column> columns) {
   public int estimateByteCount() {
     return columns.stream().mapToInt(column -> 100 + 3 * column.name().length()).sum();
   }
+
+  public boolean hasStringColumn() {
+    return columns.stream().anyMatch(column -> column.type() == ColumnType.STRING);
+  }
 }

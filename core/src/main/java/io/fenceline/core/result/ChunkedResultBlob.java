@@ -88,6 +88,18 @@ final class ChunkedResultBlob implements ResultBlob {
   }
 
   @Override
+  public ResultKeys readKeys(long window) {
+    ResultIndex.Window indexed = index.getWindow(window);
+    CachedKeys cached = lastKeys;
+    if (cached == null || !cached.runs().equals(indexed.keys())) {
+      int[] codes = indexed.keys().listCodes(indexed.entry().rowCount());
+      cached = new CachedKeys(indexed.keys(), new ResultKeys(index.keyTable, codes));
+      lastKeys = cached;
+    }
+    return cached.keys();
+  }
+
+  @Override
   public WindowResult readWindow(long window, List<String> columnNames) {
     List<String> names = columnNames.isEmpty() ? index.columnNames : columnNames;
     ResultIndex.Window indexed = index.getWindow(window);
@@ -95,20 +107,13 @@ final class ChunkedResultBlob implements ResultBlob {
       return readSelectedRows(window, indexed, selectedCodes, names);
     }
     int rowCount = indexed.entry().rowCount();
-    CachedKeys cached = lastKeys;
-    if (cached == null || !cached.runs().equals(indexed.keys())) {
-      cached =
-          new CachedKeys(
-              indexed.keys(), new ResultKeys(index.keyTable, indexed.keys().listCodes(rowCount)));
-      lastKeys = cached;
-    }
     var codec = new ValueCodec(rowCount);
     double[][] columns = new double[names.size()][rowCount];
     double[][] targets = orderAsStored(names, columns);
     for (int row = 0; row < rowCount; row += CHUNK_ROW_COUNT) {
       decodeChunk(codec, indexed, row, targets, row);
     }
-    return createResult(window, names, cached.keys(), columns);
+    return createResult(window, names, readKeys(window), columns);
   }
 
   private WindowResult readSelectedRows(

@@ -21,6 +21,9 @@ public sealed interface ResultBlob permits ChunkedResultBlob, Version1ResultBlob
 
   Entry getEntry(long window);
 
+  /** Returns all keys of a window, for which no chunk has to be fetched. */
+  ResultKeys readKeys(long window);
+
   default WindowResult readWindow(long window) {
     return readWindow(window, List.of());
   }

@@ -48,6 +48,11 @@ final class Version1ResultBlob implements ResultBlob {
   }
 
   @Override
+  public ResultKeys readKeys(long window) {
+    return readWindow(window, columnNames.subList(0, 1)).keys();
+  }
+
+  @Override
   public WindowResult readWindow(long window, List<String> selectedNames) {
     ByteBuffer fields = wrapEntry(window);
     Entry entry = ResultIndex.readEntry(fields);

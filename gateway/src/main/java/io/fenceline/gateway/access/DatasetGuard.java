@@ -68,6 +68,15 @@ public final class DatasetGuard implements RouteFilter {
         .ifPresent(access -> access.checkWriter(createAuthor(call, false)));
   }
 
+  /** Refuses a user who may not read the dataset, now and while {@code call} lasts. */
+  public void checkReader(HttpCall call, String name) {
+    Principal user = call.getPrincipal();
+    if (!user.isAdmin()) {
+      recentAccess.loadAccess(name).ifPresent(access -> access.checkReader(user.name()));
+      call.addAccessCheck(() -> recheckReader(name, user.name()));
+    }
+  }
+
   /** Returns a check that throws for the name of a dataset that {@code user} may not read. */
   public Consumer<String> createReadCheck(Principal user) {
     Map<String, DatasetAccess> unreadable = findUnreadable(user);

@@ -10,7 +10,10 @@ import io.fenceline.gateway.http.Authenticator;
 import io.fenceline.gateway.http.Principal;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -46,15 +49,30 @@ final class TokenAuthenticator implements Authenticator {
     if (tokenHash.equals(admin.tokenHash())) {
       return admin.toPrincipal();
     }
+    return searchUsers(users -> Optional.ofNullable(users.get(tokenHash)))
+        .orElseThrow(
+            () -> new FencelineException(ErrorCode.UNAUTHENTICATED, "The token is not valid"));
+  }
+
+  /** Returns the user {@code name} if {@code isExpectedHash} accepts the hash of their token. */
+  Optional<Principal> findUser(String name, Predicate<ContentHash> isExpectedHash) {
+    if (name.equals(admin.name())) {
+      return Optional.of(admin.toPrincipal()).filter(_ -> isExpectedHash.test(admin.tokenHash()));
+    }
+    return searchUsers(users ->
+        users.entrySet().stream()
+            .filter(user -> user.getValue().name().equals(name))
+            .filter(user -> isExpectedHash.test(user.getKey()))
+            .map(Map.Entry::getValue)
+            .findAny());
+  }
+
+  private Optional<Principal> searchUsers(
+      Function<Map<ContentHash, Principal>, Optional<Principal>> search) {
     long requestNanos = timeSource.getMonotonicNanos();
-    Principal user = getUsers(requestNanos - MAX_AGE_NANOS).get(tokenHash);
-    if (user == null) {
-      user = getUsers(requestNanos).get(tokenHash);
-    }
-    if (user == null) {
-      throw new FencelineException(ErrorCode.UNAUTHENTICATED, "The token is not valid");
-    }
-    return user;
+    return search
+        .apply(getUsers(requestNanos - MAX_AGE_NANOS))
+        .or(() -> search.apply(getUsers(requestNanos)));
   }
 
   private Map<ContentHash, Principal> getUsers(long minStartNanos) {

@@ -21,6 +21,7 @@ import io.fenceline.gateway.http.Authenticator;
 import io.fenceline.gateway.http.HttpCall;
 import io.fenceline.gateway.http.RouteGroup;
 import io.fenceline.gateway.http.Router;
+import io.fenceline.gateway.http.UrlSigner;
 import io.fenceline.protocol.catalog.CatalogCommand;
 import io.fenceline.protocol.catalog.CatalogQuery;
 import io.fenceline.protocol.catalog.DatasetAccess;
@@ -53,7 +54,8 @@ public final class UserRoutes implements RouteGroup {
   private final ClusterSecret secret;
   private final @Nullable String identity;
   private final UserAccount admin;
-  private final Authenticator authenticator;
+  private final TokenAuthenticator authenticator;
+  private final UrlSigner urlSigner;
 
   public UserRoutes(ClusterClients cluster, String adminToken, Predicate<String> ownsPlugin) {
     this.ownsPlugin = ownsPlugin;
@@ -65,6 +67,11 @@ public final class UserRoutes implements RouteGroup {
         new UserAccount("admin", List.of(UserRole.ADMIN), Quota.UNSET, ContentHash.of(adminToken));
     authenticator =
         new TokenAuthenticator(admin, this::listValidAccounts, cluster.node().getTimeSource());
+    urlSigner = new UrlAuthenticator(authenticator, secret, cluster.node().getTimeSource());
+  }
+
+  public UrlSigner getUrlSigner() {
+    return urlSigner;
   }
 
   public Authenticator getAuthenticator() {

@@ -57,7 +57,7 @@ public final class RecordRoutes implements RouteGroup {
   private void readRecords(HttpCall call, DatasetApi.ReadRequest request) throws IOException {
     long asOfTime = Times.toNanos(request.asOf());
     RecordQuery query = createQuery(request.key(), request.from(), request.to(), asOfTime);
-    DatasetInfo dataset = getDatasetSealedThrough(request.dataset(), asOfTime);
+    DatasetInfo dataset = getDatasetSealedThrough(catalog, request.dataset(), asOfTime);
     sendDownload(call, request.format(), dataset, table -> scanner.readView(dataset, query, table));
   }
 
@@ -122,7 +122,7 @@ public final class RecordRoutes implements RouteGroup {
     }
   }
 
-  private static RecordQuery createQuery(
+  static RecordQuery createQuery(
       List<String> keys, @Nullable Instant from, @Nullable Instant to, long asOfTime) {
     Arguments.checkTimeOrder(from, to);
     return new RecordQuery(
@@ -146,7 +146,7 @@ public final class RecordRoutes implements RouteGroup {
   }
 
   /** Refuses a time beyond the frontier, whose view could still change. */
-  private DatasetInfo getDatasetSealedThrough(String name, long asOfTime) {
+  static DatasetInfo getDatasetSealedThrough(CatalogClient catalog, String name, long asOfTime) {
     DatasetInfo dataset = catalog.call(new CatalogQuery.GetDataset(name));
     if (dataset.isLive() && dataset.frontier() < asOfTime) {
       dataset =

@@ -2,7 +2,6 @@ package io.fenceline.gateway.datasets;
 
 import io.fenceline.core.BlobRef;
 import io.fenceline.core.FencelineException;
-import io.fenceline.core.record.ColumnType;
 import io.fenceline.core.record.RecordBatch;
 import io.fenceline.core.record.RecordBatchBuilder;
 import io.fenceline.core.segment.ScratchMemory;
@@ -41,9 +40,7 @@ public final class RecordScanner {
   public long estimateScanBytes(DatasetInfo dataset) {
     long fieldCount = (long) FIXED_FIELD_COUNT + dataset.schema().columns().size();
     long byteCount = 2 * Long.BYTES * fieldCount * dataset.statistics().rowCount();
-    if (byteCount < MAX_SCAN_BYTE_COUNT
-        && dataset.schema().columns().stream()
-            .anyMatch(column -> column.type() == ColumnType.STRING)) {
+    if (byteCount < MAX_SCAN_BYTE_COUNT && dataset.schema().hasStringColumn()) {
       byteCount +=
           STRING_EXPANSION
               * readSegments(

@@ -16,7 +16,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -47,10 +46,7 @@ public final class RecordTables {
   public static void writeTable(
       OutputStream output, TableFormat format, Schema schema, BatchSource source)
       throws IOException {
-    List<TableColumn> columns =
-        Stream.concat(FIXED_COLUMNS.stream(), schema.columns().stream().map(TableColumn::of))
-            .toList();
-    try (TableWriter writer = TableWriter.create(format, columns, output)) {
+    try (TableWriter writer = TableWriter.create(format, listColumns(schema), output)) {
       source.readBatches(batch -> {
         try {
           writer.writeBatch(toTableBatch(batch));
@@ -62,7 +58,12 @@ public final class RecordTables {
     }
   }
 
-  private static TableBatch toTableBatch(RecordBatch batch) {
+  static List<TableColumn> listColumns(Schema schema) {
+    return Stream.concat(FIXED_COLUMNS.stream(), schema.columns().stream().map(TableColumn::of))
+        .toList();
+  }
+
+  static TableBatch toTableBatch(RecordBatch batch) {
     var columns = new ArrayList<ValueColumn>();
     columns.add(
         new ValueColumn(
@@ -73,10 +74,8 @@ public final class RecordTables {
     for (long[] values : List.of(batch.eventTimes(), batch.knownTimes(), batch.recordIds())) {
       columns.add(new ValueColumn(ColumnType.INT64, values, null));
     }
-    long[] deleted =
-        IntStream.range(0, batch.rowCount())
-            .mapToLong(row -> batch.deleted()[row] ? 1 : 0)
-            .toArray();
+    long[] deleted = new long[batch.rowCount()];
+    Arrays.setAll(deleted, row -> batch.deleted()[row] ? 1 : 0);
     columns.add(new ValueColumn(ColumnType.BOOLEAN, deleted, null));
     // Releases before 0.5.0 stored NaN and infinities as values.
     batch.columns().forEach(column -> columns.add(column.withNonFiniteAsNull(batch.rowCount())));

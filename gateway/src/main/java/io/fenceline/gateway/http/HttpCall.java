@@ -17,11 +17,13 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.eclipse.jetty.ee10.servlet.HttpOutput;
 import org.eclipse.jetty.ee10.servlet.ServletContextRequest;
 import org.eclipse.jetty.io.EndPoint;
@@ -31,6 +33,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One HTTP request in progress. Confined to its handler's thread. */
 public final class HttpCall {
+  private static final String BEARER_PREFIX = "Bearer ";
   private static final int PROBE_BYTE_COUNT = 1 << 10;
   private static final long CONNECTION_CHECK_INTERVAL_NANOS = 2 * Times.SECOND;
   private static final long ACCESS_CHECK_INTERVAL_NANOS = 500 * Times.MILLISECOND;
@@ -150,6 +153,20 @@ public final class HttpCall {
     return principal;
   }
 
+  public String getBearerToken() {
+    return getBearerToken(context);
+  }
+
+  static String getBearerToken(Context context) {
+    String header = context.header("Authorization");
+    if (header == null
+        || !header.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())) {
+      throw new FencelineException(
+          ErrorCode.UNAUTHENTICATED, "The request lacks the header 'Authorization: Bearer TOKEN'");
+    }
+    return header.substring(BEARER_PREFIX.length()).strip();
+  }
+
   /** Returns the body of an upload. Reading throws if the client disconnects before its end. */
   public InputStream openRequestBody() throws IOException {
     return context.req().getInputStream();
@@ -196,6 +213,35 @@ public final class HttpCall {
     return new ResponseBody(startStream(mediaType), () -> {});
   }
 
+  /** Writes the bytes in [start, end) of a file. */
+  public interface RangeWriter {
+    void writeRange(long start, long end, OutputStream output) throws IOException;
+  }
+
+  /** Answers GET or HEAD with an immutable file, or with the range that the request names. */
+  public void sendRange(String mediaType, String entityTag, long byteCount, RangeWriter writer)
+      throws IOException {
+    Optional<RangeHeader> requested = RangeHeader.parse(context.header("Range"), byteCount);
+    RangeHeader range = requested.orElse(new RangeHeader(0, byteCount));
+    context.header("Accept-Ranges", "bytes").header("ETag", '"' + entityTag + '"');
+    if (range.start() >= range.end()) {
+      context.status(416).header("Content-Range", "bytes */" + byteCount);
+      return;
+    }
+    if (requested.isPresent()) {
+      context
+          .status(206)
+          .header(
+              "Content-Range",
+              "bytes %d-%d/%d".formatted(range.start(), range.end() - 1, byteCount));
+    }
+    context.contentType(mediaType).res().setContentLengthLong(range.end() - range.start());
+    if (context.req().getMethod().equals("GET")) {
+      writer.writeRange(
+          range.start(), range.end(), new ResponseBody(getOutput(), this::recheckAccessIfDue));
+    }
+  }
+
   private HttpOutput startStream(String mediaType) {
     if (context.protocol().equals("HTTP/1.0")) {
       throw new FencelineException(
@@ -205,6 +251,10 @@ public final class HttpCall {
     context.contentType(mediaType);
     // Without this header, "Connection: close" would delimit the body by the end of the connection.
     context.header("Transfer-Encoding", "chunked");
+    return getOutput();
+  }
+
+  private HttpOutput getOutput() {
     return ServletContextRequest.getServletContextRequest(context.req()).getHttpOutput();
   }
 
@@ -250,8 +300,8 @@ public final class HttpCall {
     }
     try {
       context.res().resetBuffer();
-      context.res().setHeader("Transfer-Encoding", null);
-      context.res().setHeader("Content-Encoding", null);
+      Stream.of("Transfer-Encoding", "Content-Encoding", "Content-Range", "ETag")
+          .forEach(name -> context.res().setHeader(name, null));
       context.status(getHttpStatus(failure.getErrorCode()));
       if (failure.getErrorCode() == ErrorCode.UNAUTHENTICATED) {
         context.header("WWW-Authenticate", "Bearer");

@@ -82,7 +82,7 @@ public final class HttpServer implements AutoCloseable {
       if (endpoint.method().equals("GET")) {
         config.routes.head(
             endpoint.path(),
-            endpoint.permission() == Permission.PUBLIC
+            endpoint.permission() == Permission.PUBLIC || endpoint.isSigned()
                 ? handler
                 : HttpServer::reportUnknownEndpoint);
       }

@@ -67,7 +67,7 @@ public final class OpenApiDocument {
 
   private void describeOperation(Endpoint<?, ?> endpoint, ObjectNode operation) {
     operation.put("summary", endpoint.summary()).put("x-permission", endpoint.permission().name());
-    if (endpoint.permission() == Permission.PUBLIC) {
+    if (endpoint.permission() == Permission.PUBLIC || endpoint.isSigned()) {
       operation.putArray("security");
     }
     describeRequest(endpoint, operation);

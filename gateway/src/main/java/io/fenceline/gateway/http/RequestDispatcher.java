@@ -31,9 +31,9 @@ import org.slf4j.LoggerFactory;
 public final class RequestDispatcher {
   private static final Logger LOGGER = LoggerFactory.getLogger(RequestDispatcher.class);
   private static final int MAX_JSON_BYTES = 4 << 20;
-  private static final String BEARER_PREFIX = "Bearer ";
 
   private final Authenticator authenticator;
+  private final UrlSigner urlSigner;
   private final NodeMetrics metrics;
 
   private final RequestLimiter limiter;
@@ -41,6 +41,7 @@ public final class RequestDispatcher {
 
   public RequestDispatcher(
       Authenticator authenticator,
+      UrlSigner urlSigner,
       NodeMetrics metrics,
       MemoryBudget memory,
       TimeSource timeSource) {
@@ -48,6 +49,7 @@ public final class RequestDispatcher {
     metrics.registerGauge("buffered_bytes", memory::getUsedByteCount);
     this.limiter = new RequestLimiter(timeSource);
     this.authenticator = authenticator;
+    this.urlSigner = urlSigner;
     this.metrics = metrics;
   }
 
@@ -96,18 +98,13 @@ public final class RequestDispatcher {
     return parameters;
   }
 
-  private static String getBearerToken(Context context) {
-    String header = context.header("Authorization");
-    if (header == null
-        || !header.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())) {
-      throw new FencelineException(
-          ErrorCode.UNAUTHENTICATED, "The request lacks the header 'Authorization: Bearer TOKEN'");
-    }
-    return header.substring(BEARER_PREFIX.length()).strip();
-  }
-
   private Principal authorizeCaller(Context context, Endpoint<?, ?> endpoint) {
-    Principal principal = authenticator.authenticate(getBearerToken(context));
+    Principal principal =
+        endpoint.isSigned()
+            ? urlSigner.authenticateUrl(
+                context.pathParam("credential"),
+                endpoint.path().replace("{selection}", context.pathParam("selection")))
+            : authenticator.authenticate(HttpCall.getBearerToken(context));
     Permission permission = endpoint.permission();
     if (permission != Permission.AUTHENTICATED && !principal.hasPermission(permission)) {
       throw new FencelineException(

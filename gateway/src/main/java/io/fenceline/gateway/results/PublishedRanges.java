@@ -80,11 +80,12 @@ final class PublishedRanges {
 
   /** Returns the span from the first published window in {@code selected} to the last. */
   WindowRange findSpan(WindowRange selected) {
-    return ranges.stream()
-        .map(selected::intersect)
-        .filter(range -> !range.isEmpty())
-        .reduce(WindowRange::span)
-        .orElse(EMPTY);
+    return listRanges(selected).stream().reduce(WindowRange::span).orElse(EMPTY);
+  }
+
+  /** Lists the published parts of {@code selected} in order. */
+  List<WindowRange> listRanges(WindowRange selected) {
+    return ranges.stream().map(selected::intersect).filter(range -> !range.isEmpty()).toList();
   }
 
   /** Returns a bounded run of the owner that has unpublished windows in {@code selected}. */
@@ -186,7 +187,9 @@ final class PublishedRanges {
 
   private List<WindowRange> listGaps(WindowRange windows) {
     return IntStream.range(1, ranges.size())
-        .mapToObj(index -> new WindowRange(ranges.get(index - 1).end(), ranges.get(index).start()))
+        .mapToObj(index ->
+            new WindowRange(
+                /* start= */ ranges.get(index - 1).end(), /* end= */ ranges.get(index).start()))
         .filter(gap -> !gap.intersect(windows).isEmpty())
         .toList();
   }

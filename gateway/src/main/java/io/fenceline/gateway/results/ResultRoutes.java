@@ -25,6 +25,7 @@ import io.fenceline.gateway.http.MemoryBudget;
 import io.fenceline.gateway.http.RequestMemory;
 import io.fenceline.gateway.http.RouteGroup;
 import io.fenceline.gateway.http.Router;
+import io.fenceline.gateway.parquet.ParquetUrls;
 import io.fenceline.gateway.runs.Previews;
 import io.fenceline.gateway.runs.RunMetadata;
 import io.fenceline.gateway.table.ArrowWindowWriter;
@@ -57,6 +58,7 @@ public final class ResultRoutes implements RouteGroup {
   private final StreamPoller poller;
   private final ValueExplainer explainer;
   private final DriftMeter driftMeter;
+  private final ResultFileRoutes fileRoutes;
 
   public ResultRoutes(
       ClusterClients cluster,
@@ -64,7 +66,8 @@ public final class ResultRoutes implements RouteGroup {
       FlowRegistry flowRegistry,
       RecordScanner scanner,
       DatasetGuard guard,
-      Previews previews) {
+      Previews previews,
+      ParquetUrls urls) {
     this.previews = previews;
     this.cluster = cluster;
     gate = cluster.gate();
@@ -75,6 +78,7 @@ public final class ResultRoutes implements RouteGroup {
     poller = new StreamPoller(gate, reader.getFetcher(), cluster.node());
     explainer = new ValueExplainer(cluster, reader, scanner, flowRegistry);
     driftMeter = new DriftMeter(cluster, reader);
+    fileRoutes = new ResultFileRoutes(gate, flows, sources, reader, urls);
   }
 
   @Override
@@ -84,6 +88,7 @@ public final class ResultRoutes implements RouteGroup {
     router.add(ResultApi.MEASURE_DRIFT, this::measureDrift);
     router.addStream(ResultApi.SUBSCRIBE, this::serveSubscriber);
     router.add(ResultApi.EXPLAIN_VALUE, this::explainValue);
+    fileRoutes.registerRoutes(router);
   }
 
   private DriftReport measureDrift(HttpCall call, ResultApi.DriftRequest request)

@@ -105,6 +105,10 @@ final class WindowReader {
     return storage.streamPublications(source.getFlowId(), source.selectReadableWindows(from, to));
   }
 
+  Stream<Publication> streamPublications(ContentHash flowId, WindowRange windows) {
+    return storage.streamPublications(flowId, windows);
+  }
+
   /** The blobs that {@code consumer} receives hold at least the rows of {@code selection}. */
   void readWindows(
       ContentHash flowId,

@@ -128,6 +128,7 @@ class HttpServerTest {
         router,
         new RequestDispatcher(
             HttpServerTest::authenticate,
+            /* urlSigner= */ null,
             new NodeMetrics(),
             MemoryBudget.createForHeap(),
             TimeSource.SYSTEM));

@@ -1,16 +1,13 @@
 package io.fenceline.core.segment.query;
 
-import io.fenceline.core.record.ColumnType;
 import io.fenceline.core.record.RecordBatch;
 import io.fenceline.core.record.RecordBatchBuilder;
 import io.fenceline.core.record.Schema;
-import io.fenceline.core.record.ValueColumn;
 import io.fenceline.core.segment.ScratchMemory;
 import io.fenceline.core.segment.Segment;
 import io.fenceline.core.segment.SegmentLoader;
 import io.fenceline.core.segment.SegmentRef;
 import io.fenceline.core.segment.SegmentStatistics;
-import io.fenceline.core.segment.query.VersionCursor.Version;
 import java.lang.foreign.Arena;
 import java.lang.foreign.ValueLayout;
 import java.util.ArrayDeque;
@@ -33,14 +30,13 @@ import java.util.stream.IntStream;
  * serves one request. Not thread-safe.
  */
 public final class DatasetReader implements AutoCloseable {
-  private static final int OUTPUT_ROW_COUNT = 8192;
-  private static final int PENDING_ROW_COUNT = 64;
+  static final int OUTPUT_ROW_COUNT = 8192;
   private static final int SORTED_FIELD_COUNT = 1 << 22;
   private static final int FIXED_FIELD_COUNT = 6;
   private static final long MAX_HEAP_BYTES = 32 << 20;
 
   /** Bounds the strings of the rows that are sorted, or passed on, together. */
-  private static final long MAX_STRING_BYTES = 4 << 20;
+  static final long MAX_STRING_BYTES = 4 << 20;
 
   private final Schema schema;
   private final List<SegmentRef> segments;
@@ -48,14 +44,7 @@ public final class DatasetReader implements AutoCloseable {
   private final ScratchMemory scratchMemory;
   private final List<Segment> cursorSegments = new ArrayList<>();
   private final IdentityHashMap<Segment, Arena> arenasBySegment = new IdentityHashMap<>();
-  private RecordBatchBuilder output;
   private long heapBytes;
-  private long outputStringBytes;
-
-  // The rows that are not copied to the output yet.
-  private final RecordBatch[] pendingBatches = new RecordBatch[PENDING_ROW_COUNT];
-  private final int[] pendingRows = new int[PENDING_ROW_COUNT];
-  private int pendingCount;
 
   /** Creates a reader that moves open segments to {@code scratchMemory} once they pass 32 MiB. */
   public DatasetReader(
@@ -64,33 +53,45 @@ public final class DatasetReader implements AutoCloseable {
     this.segments = segments;
     this.loader = loader;
     this.scratchMemory = scratchMemory;
-    output = new RecordBatchBuilder(schema);
   }
 
   /** Reads every selected version, by (key, event time, record id, known time, append order). */
   public void readVersions(RecordQuery query, Consumer<RecordBatch> consumer) {
-    PriorityQueue<Version> heads = openCursors(query);
-    while (!heads.isEmpty()) {
-      Version version = removeFirst(heads);
-      emitRow(version.batch(), version.row(), consumer);
-    }
-    cursorSegments.forEach(Segment::verifyReads);
-    flushOutput(consumer);
+    mergeSegments(query, false, consumer);
   }
 
   /** Reads the view at the query's as-of time, by (key, event time, record id). */
   public void readView(RecordQuery query, Consumer<RecordBatch> consumer) {
-    PriorityQueue<Version> heads = openCursors(query);
-    while (!heads.isEmpty()) {
-      Version version = removeFirst(heads);
-      boolean isNewest =
-          heads.isEmpty() || Version.RECORD_ORDER.compare(version, heads.element()) != 0;
-      if (isNewest && !version.batch().deleted()[version.row()]) {
-        emitRow(version.batch(), version.row(), consumer);
+    mergeSegments(query, true, consumer);
+  }
+
+  /** A cursor leaves the queue for as long as its rows precede those of all others. */
+  private void mergeSegments(RecordQuery query, boolean isView, Consumer<RecordBatch> consumer) {
+    var output = new RowCollector(schema, consumer);
+    PriorityQueue<VersionCursor> cursors = openCursors(query);
+    while (!cursors.isEmpty()) {
+      VersionCursor cursor = cursors.remove();
+      VersionCursor rival = cursors.peek();
+      boolean hasRow;
+      do {
+        RecordBatch chunk = cursor.getChunk();
+        int row = cursor.getRow();
+        hasRow = cursor.advanceRow();
+        boolean isHidden =
+            isView
+                && (chunk.deleted()[row]
+                    || (hasRow && cursor.isAtRecord(chunk, row))
+                    || (rival != null && rival.isAtRecord(chunk, row)));
+        if (!isHidden) {
+          output.addRow(chunk, row);
+        }
+      } while (hasRow && (rival == null || cursor.compareTo(rival) < 0));
+      if (hasRow) {
+        cursors.add(cursor);
       }
     }
     cursorSegments.forEach(Segment::verifyReads);
-    flushOutput(consumer);
+    output.flushRows();
   }
 
   /** Reads the versions before {@code endOrdinal} in append order. */
@@ -207,20 +208,23 @@ public final class DatasetReader implements AutoCloseable {
     }
   }
 
-  private PriorityQueue<Version> openCursors(RecordQuery query) {
-    var heads = new PriorityQueue<>(Version.VERSION_ORDER);
+  private PriorityQueue<VersionCursor> openCursors(RecordQuery query) {
+    var cursors = new PriorityQueue<VersionCursor>();
     for (SegmentRef segment : segments) {
       SegmentStatistics statistics = segment.statistics();
       if (statistics.overlapsEventTimes(query.afterEventTime(), query.throughEventTime())
           && statistics.minKnownTime() <= query.asOfTime()) {
         Segment loaded = loader.load(segment);
-        if (new VersionCursor(loaded, query).readNext() != null) {
+        if (new VersionCursor(loaded, query).advanceRow()) {
           cursorSegments.add(retainSegment(loaded));
-          addNext(heads, new VersionCursor(cursorSegments.getLast(), query));
+          var cursor = new VersionCursor(cursorSegments.getLast(), query);
+          if (cursor.advanceRow()) {
+            cursors.add(cursor);
+          }
         }
       }
     }
-    return heads;
+    return cursors;
   }
 
   @SuppressWarnings("MustBeClosedChecker") // close() closes all arenas.
@@ -244,49 +248,5 @@ public final class DatasetReader implements AutoCloseable {
   public void close() {
     arenasBySegment.values().forEach(Arena::close);
     arenasBySegment.clear();
-  }
-
-  private static Version removeFirst(PriorityQueue<Version> heads) {
-    Version first = heads.remove();
-    addNext(heads, first.cursor());
-    return first;
-  }
-
-  private static void addNext(PriorityQueue<Version> heads, VersionCursor cursor) {
-    Version next = cursor.readNext();
-    if (next != null) {
-      heads.add(next);
-    }
-  }
-
-  private void emitRow(RecordBatch batch, int row, Consumer<RecordBatch> consumer) {
-    pendingBatches[pendingCount] = batch;
-    pendingRows[pendingCount++] = row;
-    for (ValueColumn column : batch.columns()) {
-      if (column.type() == ColumnType.STRING && column.getValue(row) instanceof String text) {
-        outputStringBytes += text.length();
-      }
-    }
-    if (outputStringBytes >= MAX_STRING_BYTES
-        || (pendingCount == PENDING_ROW_COUNT && copyPendingRows() == OUTPUT_ROW_COUNT)) {
-      flushOutput(consumer);
-    }
-  }
-
-  /** Returns the output's row count. */
-  private int copyPendingRows() {
-    output.gatherRows(pendingBatches, pendingRows, pendingCount);
-    pendingCount = 0;
-    return output.getRowCount();
-  }
-
-  private void flushOutput(Consumer<RecordBatch> consumer) {
-    copyPendingRows();
-    outputStringBytes = 0;
-    RecordBatch batch = output.build();
-    output = new RecordBatchBuilder(schema, batch.rowCount());
-    if (batch.rowCount() > 0) {
-      consumer.accept(batch);
-    }
   }
 }

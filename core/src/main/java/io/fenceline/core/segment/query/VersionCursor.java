@@ -2,42 +2,36 @@ package io.fenceline.core.segment.query;
 
 import io.fenceline.core.record.KeyOrder;
 import io.fenceline.core.record.RecordBatch;
+import io.fenceline.core.record.RecordBatchBuilder;
+import io.fenceline.core.record.Schema;
 import io.fenceline.core.segment.Segment;
-import java.util.Comparator;
 import java.util.PrimitiveIterator;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /** Iterates over the versions of one segment that a query selects. Not thread-safe. */
-final class VersionCursor {
-  /** One row, with the cursor that gives the next. */
-  record Version(VersionCursor cursor, RecordBatch batch, int row) {
-    static final Comparator<Version> RECORD_ORDER =
-        Comparator.comparing((Version each) -> each.batch.getKey(each.row), KeyOrder::compare)
-            .thenComparingLong(each -> each.batch.eventTimes()[each.row])
-            .thenComparingLong(each -> each.batch.recordIds()[each.row]);
-    static final Comparator<Version> VERSION_ORDER =
-        RECORD_ORDER
-            .thenComparingLong(each -> each.batch.knownTimes()[each.row])
-            .thenComparingLong(each -> each.batch.ordinals()[each.row]);
-  }
-
+final class VersionCursor implements Comparable<VersionCursor> {
+  private static final RecordBatch NO_ROWS = new RecordBatchBuilder(Schema.of()).build();
   private static final int CHUNK_ROW_COUNT = 128;
   private static final int CHUNK_STRING_BYTES = 64 << 10;
 
   private final Segment segment;
   private final RecordQuery query;
+  private final boolean hasStrings;
   private final PrimitiveIterator.OfInt keyIndexes;
   private int nextSegmentRow;
   private int endSegmentRow;
   private int rangeStart;
   private int rangeEnd;
-  private @Nullable RecordBatch chunk;
-  private int nextChunkRow;
+  private RecordBatch chunk = NO_ROWS;
+  private int row;
+  private String comparedKey = "";
+  private String comparedOtherKey = "";
+  private int keyOrder;
 
   VersionCursor(Segment segment, RecordQuery query) {
     this.segment = segment;
     this.query = query;
+    hasStrings = segment.getSchema().hasStringColumn();
     IntStream indexes =
         query.keys() == null
             ? IntStream.range(0, segment.getKeys().size())
@@ -45,17 +39,64 @@ final class VersionCursor {
     keyIndexes = indexes.filter(index -> index >= 0).iterator();
   }
 
-  /** Returns the next version in segment order, or null at the end. */
-  @Nullable Version readNext() {
+  /** Moves to the next version in segment order, and returns false at the end. */
+  boolean advanceRow() {
     do {
-      while (chunk != null && nextChunkRow < chunk.rowCount()) {
-        int row = nextChunkRow++;
+      while (++row < chunk.rowCount()) {
         if (chunk.knownTimes()[row] <= query.asOfTime()) {
-          return new Version(this, chunk, row);
+          return true;
         }
       }
     } while (readChunk());
-    return null;
+    return false;
+  }
+
+  /** Returns the decoded rows that include the current one. */
+  RecordBatch getChunk() {
+    return chunk;
+  }
+
+  /** Returns the index of the current row in {@link #getChunk}. */
+  int getRow() {
+    return row;
+  }
+
+  /** Orders the current rows by key, event time, record id, known time and ordinal. */
+  @Override
+  public int compareTo(VersionCursor other) {
+    int order = compareRecord(other.chunk, other.row);
+    if (order == 0) {
+      order = Long.compare(chunk.knownTimes()[row], other.chunk.knownTimes()[other.row]);
+    }
+    return order != 0
+        ? order
+        : Long.compare(chunk.ordinals()[row], other.chunk.ordinals()[other.row]);
+  }
+
+  /** Tells whether the current row is a version of the record in {@code otherRow}. */
+  boolean isAtRecord(RecordBatch other, int otherRow) {
+    return chunk.eventTimes()[row] == other.eventTimes()[otherRow]
+        && compareRecord(other, otherRow) == 0;
+  }
+
+  private int compareRecord(RecordBatch other, int otherRow) {
+    int order = compareKey(other.getKey(otherRow));
+    if (order == 0) {
+      order = Long.compare(chunk.eventTimes()[row], other.eventTimes()[otherRow]);
+    }
+    return order != 0 ? order : Long.compare(chunk.recordIds()[row], other.recordIds()[otherRow]);
+  }
+
+  /** A run of rows compares the same two strings many times. */
+  @SuppressWarnings("ReferenceEquality")
+  private int compareKey(String otherKey) {
+    String key = chunk.getKey(row);
+    if (key != comparedKey || otherKey != comparedOtherKey) {
+      comparedKey = key;
+      comparedOtherKey = otherKey;
+      keyOrder = KeyOrder.compare(key, otherKey);
+    }
+    return keyOrder;
   }
 
   /** Makes [rangeStart, rangeEnd) the selected rows of the next key that has any. */
@@ -83,7 +124,8 @@ final class VersionCursor {
       return false;
     }
     int rowCount = Math.min(endSegmentRow - nextSegmentRow, CHUNK_ROW_COUNT);
-    while (rowCount > 1
+    while (hasStrings
+        && rowCount > 1
         && segment.countStringBytes(
                 IntStream.range(nextSegmentRow, nextSegmentRow + rowCount).toArray())
             > CHUNK_STRING_BYTES) {
@@ -91,7 +133,7 @@ final class VersionCursor {
     }
     chunk = segment.readBatch(nextSegmentRow, nextSegmentRow + rowCount);
     nextSegmentRow += chunk.rowCount();
-    nextChunkRow = 0;
+    row = -1;
     return true;
   }
 }

@@ -1,0 +1,33 @@
+package io.fenceline.cli;
+
+import io.fenceline.core.Times;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ITypeConverter;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.TypeConversionException;
+
+/** How long a signed URL works. */
+public final class ValidityOption {
+  @Option(
+      names = "--valid-for",
+      paramLabel = "DURATION",
+      converter = Converter.class,
+      description = "How long anyone who has the URL can read it, such as 30m or 7d. Default: 1d.")
+  private @Nullable Duration validity;
+
+  static final class Converter implements ITypeConverter<Duration> {
+    @Override
+    public Duration convert(String text) {
+      return Duration.ofNanos(
+          Times.parseDuration(text)
+              .orElseThrow(() ->
+                  new TypeConversionException(
+                      "'%s' is not a duration such as 30m or 7d".formatted(text))));
+    }
+  }
+
+  public @Nullable Duration getValidity() {
+    return validity;
+  }
+}
