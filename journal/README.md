@@ -117,6 +117,7 @@ The manual in `docs/` describes the current design, and has the current figures.
 ## Measurements
 
 - [The desk's tail on 32 vCPUs](desk-tail.md)
+- [Where the main job's time goes](where-the-time-goes.md)
 - [Baseline](baseline.md)
 - [The main job, from submission to publication](main-job-speed.md)
 - [The first run, and new expressions](cold-start.md)
