@@ -27,8 +27,8 @@ import org.jspecify.annotations.Nullable;
 public final class NodeContext implements AutoCloseable {
   public static final String UPTIME_METRIC = "uptime_seconds";
 
-  /** 1 for a worker that gets no tasks, because others cover its host's cores. */
-  public static final String SPARE_METRIC = "is_spare";
+  /** The cores that a worker shares with its host's other nodes. */
+  public static final String HOST_CORES_METRIC = "host_core_count";
 
   private final ClusterConfig config;
   private final NodeInfo nodeInfo;

@@ -1,19 +1,22 @@
 package io.fenceline.cluster;
 
 import io.fenceline.core.Futures;
+import io.fenceline.core.NodeId;
 import io.fenceline.core.Times;
 import io.fenceline.protocol.cluster.MembershipProtocol.ListNodes;
 import io.fenceline.protocol.cluster.MembershipProtocol.NodeStatus;
 import io.fenceline.protocol.cluster.NodeRole;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 
 /**
  * Caches the catalog's node registry by role. A stale list is served while it is reloaded, so that
- * blobs stay reachable without the catalog. Of the metrics of workers, it has only the uptime.
+ * blobs stay reachable without the catalog. It lists no spares, and few of the workers' metrics.
  * Thread-safe.
  */
 public final class NodeDirectory {
@@ -24,9 +27,9 @@ public final class NodeDirectory {
 
   /** Every worker lists all workers, and their other metrics would be most of that reply. */
   private static final Set<String> WORKER_METRIC_NAMES =
-      Set.of(NodeContext.UPTIME_METRIC, NodeContext.SPARE_METRIC);
+      Set.of(NodeContext.UPTIME_METRIC, NodeContext.HOST_CORES_METRIC);
 
-  private record Listing(List<NodeStatus> nodes, long loadNanos) {}
+  private record Listing(List<NodeStatus> nodes, long reloadNanos) {}
 
   private final GroupClient groupClient;
   private final Map<NodeRole, Listing> listings = new ConcurrentHashMap<>();
@@ -43,10 +46,7 @@ public final class NodeDirectory {
     if (listing == null) {
       return Futures.await(startSharedLoad(role));
     }
-    long intervalNanos =
-        Math.max(
-            MIN_RELOAD_INTERVAL_NANOS, listing.nodes().size() * RELOAD_INTERVAL_NANOS_PER_NODE);
-    if (System.nanoTime() - listing.loadNanos() > intervalNanos) {
+    if (System.nanoTime() - listing.reloadNanos() > 0) {
       var _ = startSharedLoad(role);
     }
     return listing.nodes();
@@ -54,10 +54,38 @@ public final class NodeDirectory {
 
   /** Asks the catalog now. */
   public List<NodeStatus> reloadNodes(NodeRole role) {
-    Set<String> metricNames = role == NodeRole.WORKER ? WORKER_METRIC_NAMES : null;
-    List<NodeStatus> nodes = List.copyOf(groupClient.call(new ListNodes(role, metricNames)));
-    listings.put(role, new Listing(nodes, System.nanoTime()));
+    List<NodeStatus> nodes =
+        role == NodeRole.WORKER
+            ? restoreMetrics(groupClient.call(new ListNodes(role, WORKER_METRIC_NAMES)))
+            : List.copyOf(groupClient.call(new ListNodes(role)));
+    long reportingCount = nodes.stream().filter(node -> !node.metrics().isEmpty()).count();
+    long intervalNanos =
+        Math.max(MIN_RELOAD_INTERVAL_NANOS, reportingCount * RELOAD_INTERVAL_NANOS_PER_NODE);
+    listings.put(role, new Listing(nodes, System.nanoTime() + intervalNanos));
     return nodes;
+  }
+
+  /**
+   * From an election until a worker's next heartbeat, the catalog has none of its metrics and so
+   * lists it even if it is a spare. The previous listing decides about such a worker.
+   */
+  private List<NodeStatus> restoreMetrics(List<NodeStatus> workers) {
+    Listing previous = listings.get(NodeRole.WORKER);
+    if (previous == null) {
+      return List.copyOf(workers);
+    }
+    Map<NodeId, Map<String, Long>> metricsById =
+        previous.nodes().stream()
+            .collect(Collectors.toMap(worker -> worker.node().nodeId(), NodeStatus::metrics));
+    List<NodeStatus> restored = new ArrayList<>();
+    for (NodeStatus worker : workers) {
+      Map<String, Long> metrics =
+          worker.metrics().isEmpty() ? metricsById.get(worker.node().nodeId()) : worker.metrics();
+      if (metrics != null) {
+        restored.add(worker.withMetrics(metrics));
+      }
+    }
+    return List.copyOf(restored);
   }
 
   /** A worker's first task asks for many blocks at once, and each needs the list. */

@@ -1,6 +1,7 @@
 package io.fenceline.cluster;
 
 import io.fenceline.core.NodeId;
+import io.fenceline.protocol.cluster.MembershipProtocol.NodeStatus;
 import io.fenceline.protocol.cluster.NodeInfo;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
@@ -21,9 +22,38 @@ public final class Rendezvous {
     return ranked;
   }
 
+  /**
+   * Returns {@code workers} in their order of preference for {@code keyHash}: by host, and then
+   * within it. A host's workers share their blocks, so replacing one of them moves no block.
+   */
+  public static List<NodeInfo> rankWorkers(long keyHash, Collection<NodeStatus> workers) {
+    record Rank(NodeInfo node, double hostScore, long score) {}
+    return workers.stream()
+        .map(worker ->
+            new Rank(
+                worker.node(),
+                computeHostScore(
+                    keyHash,
+                    worker.node().address().host(),
+                    worker.metrics().getOrDefault(NodeContext.HOST_CORES_METRIC, 1L)),
+                computeScore(keyHash, worker.node().nodeId())))
+        .sorted(Comparator.comparingDouble(Rank::hostScore).thenComparingLong(Rank::score))
+        .map(Rank::node)
+        .toList();
+  }
+
   /** The node with the least score is preferred. */
   public static long computeScore(long keyHash, NodeId nodeId) {
-    return HashCommon.murmurHash3(
-        keyHash + HashCommon.murmurHash3((long) nodeId.name().hashCode()));
+    return computeScore(keyHash, nodeId.name());
+  }
+
+  /** The least score is preferred. A host has it for a share of the keys that follows its cores. */
+  public static double computeHostScore(long keyHash, String hostName, long coreCount) {
+    double uniform = computeScore(keyHash, hostName) * 0x1p-64 + 0.5;
+    return -Math.log1p(-uniform) / coreCount;
+  }
+
+  private static long computeScore(long keyHash, String name) {
+    return HashCommon.murmurHash3(keyHash + HashCommon.murmurHash3((long) name.hashCode()));
   }
 }

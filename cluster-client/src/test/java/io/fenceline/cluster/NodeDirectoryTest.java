@@ -45,7 +45,7 @@ class NodeDirectoryTest {
     assertThat(requests)
         .containsExactly(
             new ListNodes(
-                NodeRole.WORKER, Set.of(NodeContext.UPTIME_METRIC, NodeContext.SPARE_METRIC)));
+                NodeRole.WORKER, Set.of(NodeContext.UPTIME_METRIC, NodeContext.HOST_CORES_METRIC)));
   }
 
   private final class FakeTransport implements Transport {

@@ -11,6 +11,7 @@ import io.fenceline.core.memory.MemoryUse;
 import io.fenceline.core.segment.ScratchMemory;
 import io.fenceline.flow.model.TreeScorers;
 import io.fenceline.flow.plan.Plan;
+import io.fenceline.protocol.cluster.MembershipProtocol.NodeStatus;
 import io.fenceline.protocol.gate.RunMode;
 import io.fenceline.protocol.gate.WorkerCapacity;
 import io.fenceline.worker.bars.BarLoader;
@@ -102,7 +103,12 @@ public final class WorkerNode implements AutoCloseable {
             () ->
                 inputs.segments().getDownloadedByteCount()
                     + feedInputs.segments().getDownloadedByteCount());
-    context.getMetrics().registerGauge(NodeContext.SPARE_METRIC, () -> session.isSpare() ? 1 : 0);
+    context
+        .getMetrics()
+        .registerGauge(
+            NodeStatus.SPARE_METRIC, () -> session.isSpare().orElse(options.hasSpares()) ? 1 : 0);
+    context.getMetrics().registerGauge(NodeContext.HOST_CORES_METRIC, options.host()::coreCount);
+    context.getMetrics().registerGauge("started_attempt_count", session::getStartedAttemptCount);
     context.getMetrics().registerGauge("attempt_count", session::getAttemptCount);
     context
         .getMetrics()
@@ -115,7 +121,12 @@ public final class WorkerNode implements AutoCloseable {
     var worker = new WorkerNode(context, options);
     // With fewer processors, the warm-up would delay the first task by more than it saves.
     if (Runtime.getRuntime().availableProcessors() > 2) {
-      BatchThreads.createFactory("warm-up-").newThread(worker.warmUp).start();
+      Thread thread = BatchThreads.createFactory("warm-up-").newThread(worker.warmUp);
+      if (options.hasSpares()) {
+        worker.session.getActivation().thenRun(thread::start);
+      } else {
+        thread.start();
+      }
     }
     return worker;
   }

@@ -11,7 +11,8 @@ import java.nio.file.Path;
  * @param host the cores that it shares with its host's other workers
  * @param blockByteCount its share of the host's memory for blocks and segments
  * @param diskByteCount the most disk space that its cached segments take
- * @param hostWorkerCount the workers on its host, this one included
+ * @param hostWorkerCount the workers on its host that are active at once
+ * @param hasSpares whether its host has further workers
  * @param hostCacheDirectory the directory of the cache that those workers share
  */
 public record WorkerOptions(
@@ -20,6 +21,7 @@ public record WorkerOptions(
     long blockByteCount,
     long diskByteCount,
     int hostWorkerCount,
+    boolean hasSpares,
     Path hostCacheDirectory) {
   public static final long DEFAULT_DISK_BYTE_COUNT = 16L << 30;
 

@@ -10,6 +10,7 @@ import io.fenceline.protocol.cluster.MembershipProtocol.Heartbeat;
 import io.fenceline.protocol.cluster.MembershipProtocol.ListNodes;
 import io.fenceline.protocol.cluster.MembershipProtocol.NodeStatus;
 import io.fenceline.protocol.cluster.NodeInfo;
+import io.fenceline.protocol.cluster.NodeRole;
 import io.fenceline.raft.state.GroupListener;
 import io.fenceline.raft.state.LogTime;
 import io.fenceline.raft.state.ReplicatedGroup;
@@ -36,6 +37,9 @@ final class NodeLiveness implements GroupListener<CatalogMachine> {
       MembershipProtocol.HEARTBEAT_INTERVAL.plusSeconds(1).toNanos();
   private static final Duration FIRST_HEARTBEAT_POLL_INTERVAL = Duration.ofMillis(20);
 
+  /** In a larger cluster, a handshake with every worker would stall a new leader. */
+  private static final int MAX_PROBED_NODE_COUNT = 100;
+
   /** The last evidence of a node. {@code failure} completes when its connection closes or fails. */
   private record Contact(
       PeerHealth health, boolean isPresumed, Future<?> failure, Map<String, Long> metrics) {
@@ -56,16 +60,19 @@ final class NodeLiveness implements GroupListener<CatalogMachine> {
   @Override
   public void onLeadershipAcquired(CatalogMachine machine, LogTime now) {
     contacts.clear();
-    for (NodeTable.Registration registration : machine.getNodeTable().listNodes()) {
+    List<NodeTable.Registration> registrations = machine.getNodeTable().listNodes();
+    for (NodeTable.Registration registration : registrations) {
+      NodeInfo node = registration.node();
       var failure = new CompletableFuture<Throwable>();
-      transport
-          .send(registration.node().address(), new GetMetrics())
-          .handle((_, cause) ->
-              cause != null
-                  && FencelineException.from(cause).getErrorCode() == ErrorCode.UNAVAILABLE
-                  && failure.complete(cause));
-      contacts.put(
-          registration.node().nodeId(), new Contact(expectHeartbeat(now), true, failure, Map.of()));
+      if (node.role() != NodeRole.WORKER || registrations.size() <= MAX_PROBED_NODE_COUNT) {
+        transport
+            .send(node.address(), new GetMetrics())
+            .handle((_, cause) ->
+                cause != null
+                    && FencelineException.from(cause).getErrorCode() == ErrorCode.UNAVAILABLE
+                    && failure.complete(cause));
+      }
+      contacts.put(node.nodeId(), new Contact(expectHeartbeat(now), true, failure, Map.of()));
     }
   }
 
@@ -110,15 +117,14 @@ final class NodeLiveness implements GroupListener<CatalogMachine> {
     Set<String> metricNames = request.metricNames();
     return metricNames == null
         ? nodes
-        : nodes.stream().map(node -> selectMetrics(node, metricNames)).toList();
+        : nodes.stream()
+            .filter(node -> !node.isSpare())
+            .map(node -> selectMetrics(node, metricNames))
+            .toList();
   }
 
   private static NodeStatus selectMetrics(NodeStatus status, Set<String> names) {
-    return new NodeStatus(
-        status.node(),
-        status.isUp(),
-        status.isDraining(),
-        status.silenceMillis(),
+    return status.withMetrics(
         names.stream()
             .filter(status.metrics()::containsKey)
             .collect(Collectors.toMap(name -> name, status.metrics()::get)));

@@ -22,6 +22,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
@@ -47,7 +48,7 @@ public final class Scheduler {
 
   private final LongSupplier clock;
   private final FairQueue queue = new FairQueue();
-  private final WorkerPool workers = new WorkerPool();
+  private final WorkerPool workers;
   private final GrantLatency grantLatency = new GrantLatency();
   private final HedgeBudget hedgeBudget = new HedgeBudget();
   private final Set<NodeId> notifiedWorkerIds = new LinkedHashSet<>();
@@ -58,6 +59,7 @@ public final class Scheduler {
   /** Creates a scheduler whose {@code clock} returns monotonic nanoseconds. */
   public Scheduler(int shardCount, LongSupplier clock) {
     this.clock = clock;
+    workers = new WorkerPool(clock.getAsLong());
     standbyPlanner = new StandbyPlanner(workers, clock.getAsLong());
     shards =
         IntStream.range(0, shardCount)
@@ -111,7 +113,7 @@ public final class Scheduler {
     long nowNanos = clock.getAsLong();
     workers.updateHealth(nowNanos);
     for (WorkerState worker : workers.listWorkers()) {
-      if (worker.directives.isSpare != worker.isSpare()) {
+      if (worker.isRegistered() && !Objects.equals(worker.directives.isSpare, worker.isSpare())) {
         worker.directives.isSpare = worker.isSpare();
         notifyWorker(worker);
       }

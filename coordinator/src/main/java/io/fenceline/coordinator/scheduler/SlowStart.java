@@ -66,7 +66,8 @@ final class SlowStart {
     }
   }
 
-  void recordNewProcess(WorkerState worker, long nowNanos) {
+  /** {@code worker} is a new process, or a spare that becomes active. */
+  void recordNewcomer(WorkerState worker, long nowNanos) {
     if (!worker.isWarm() && !warm.listWorkers().isEmpty()) {
       startNanosByNewcomer.put(worker, nowNanos);
     }

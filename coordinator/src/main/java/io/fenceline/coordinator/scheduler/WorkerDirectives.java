@@ -16,10 +16,10 @@ final class WorkerDirectives {
   /** Repeated until a poll acknowledges them. */
   final Map<Lease, Placement> undeliveredAttempts = new LinkedHashMap<>();
 
-  /** Whether the worker is a spare, and whether its latest poll said so. */
-  boolean isSpare;
+  /** Whether the worker is a spare, once that is decided, and what its latest poll said. */
+  @Nullable Boolean isSpare;
 
-  boolean reportsSpare;
+  @Nullable Boolean reportsSpare;
 
   private final WorkerStandbys standbys;
   private final List<Lease> endedLeases = new ArrayList<>();
@@ -45,7 +45,7 @@ final class WorkerDirectives {
     if (undeliveredAttempts.isEmpty()
         && endedLeases.isEmpty()
         && warmUpTasks.isEmpty()
-        && isSpare == reportsSpare
+        && !isSpareOutdated()
         && !standbys.differsFromPlan()) {
       return null;
     }
@@ -62,9 +62,13 @@ final class WorkerDirectives {
             standbys.streamMissingStandbys().limit(MAX_ASSIGNMENTS_PER_REPLY).toList(),
             standbys.listSurplusRunIds(),
             warmUpTasks,
-            isSpare == reportsSpare ? null : isSpare);
+            isSpareOutdated() ? isSpare : null);
     endedLeases.clear();
     warmUpTasks = List.of();
     return directives.equals(Directives.NONE) ? null : directives;
+  }
+
+  private boolean isSpareOutdated() {
+    return isSpare != null && !isSpare.equals(reportsSpare);
   }
 }

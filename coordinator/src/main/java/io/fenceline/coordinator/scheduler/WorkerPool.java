@@ -25,8 +25,8 @@ final class WorkerPool {
   /** In units of a worker's whole capacity, the excess load that a task's time range outweighs. */
   private static final double MAX_AFFINITY_LOAD = 0.4;
 
-  /** The second worker of a time range has its blocks when the first fails. */
-  private static final int PREFERRED_WORKER_COUNT = 2;
+  /** The second host of a time range has its blocks when the first fails. */
+  private static final int PREFERRED_HOST_COUNT = 2;
 
   /** Ranking each of 1,000 workers would limit the scheduler's rate of tasks. */
   private static final int MAX_RANKED_WORKER_COUNT = 32;
@@ -48,6 +48,7 @@ final class WorkerPool {
 
   private static final double NEWCOMER_PENALTY = 1e1;
   private static final double STANDBY_EVICTION_PENALTY = 1e2;
+  private static final double SPARE_PENALTY = 1e3;
   private static final double STANDBY_BONUS = 1e4;
   private static final double PREVIOUS_HOLDER_PENALTY = 1e6;
 
@@ -59,6 +60,7 @@ final class WorkerPool {
   private final Map<NodeId, WorkerState> workers = new LinkedHashMap<>();
 
   final SlowStart slowStart = new SlowStart();
+  private final HostSlots hostSlots;
   private long nextSequence;
   private long lastRegistrationNanos;
 
@@ -72,6 +74,10 @@ final class WorkerPool {
 
   /** Whether that task can do without the part of the memory that short tasks keep. */
   private boolean holdExemptsShortPart;
+
+  WorkerPool(long nowNanos) {
+    hostSlots = new HostSlots(slowStart, nowNanos);
+  }
 
   WorkerState getOrCreateWorker(NodeId workerId, long nowNanos) {
     return workers.computeIfAbsent(
@@ -91,7 +97,7 @@ final class WorkerPool {
     boolean isNewProcess = !worker.isRegistered() || worker.incarnation != poll.incarnation();
     worker.recordPoll(poll, nowNanos);
     if (isNewProcess) {
-      slowStart.recordNewProcess(worker, nowNanos);
+      slowStart.recordNewcomer(worker, nowNanos);
     }
   }
 
@@ -118,7 +124,7 @@ final class WorkerPool {
       availableCount += worker.isAvailable() ? 1 : 0;
     }
     isSlownessCredible = availableCount > 0 && slowCount <= Math.max(2, availableCount);
-    HostSlots.assignSlots(workers.values(), slowStart::isAvoidedByShortTasks, nowNanos);
+    hostSlots.assignSlots(workers.values(), nowNanos);
   }
 
   /** Returns false while most workers are slow, which means overload or a scheduler cut off. */
@@ -230,14 +236,17 @@ final class WorkerPool {
         candidates.stream()
             .filter(candidate -> candidate.cost() < maxCost)
             .sorted(
-                Comparator.comparingLong(
-                    candidate -> Rendezvous.computeScore(affinityKey, candidate.worker().workerId)))
+                Comparator.comparingDouble(
+                        (Candidate candidate) -> candidate.worker().computeHostScore(affinityKey))
+                    .thenComparingLong(candidate ->
+                        Rendezvous.computeScore(affinityKey, candidate.worker().workerId)))
             .toList();
     // A host's workers share their blocks.
     List<String> preferredHosts =
         ranked.stream()
-            .limit(PREFERRED_WORKER_COUNT)
             .map(candidate -> candidate.worker().getHostName())
+            .distinct()
+            .limit(PREFERRED_HOST_COUNT)
             .toList();
     return ranked.stream()
         .filter(candidate -> preferredHosts.contains(candidate.worker().getHostName()))
@@ -255,8 +264,15 @@ final class WorkerPool {
 
   private @Nullable WorkerState chooseStreamWorker(FlowDescriptor flow, Task task) {
     double sharingNanos = computeSharingNanos(flow);
+    boolean needsSpare =
+        workers.values().stream().noneMatch(worker -> worker.hasActiveStreamCapacity(flow));
     return workers.values().stream()
         .filter(worker -> worker.canRunStream(flow))
+        .filter(worker ->
+            needsSpare
+                || !worker.isSpare()
+                || worker.getStreamCount() > 0
+                || worker.standbys.reportedRunIds.contains(task.runId()))
         .min(
             Comparator.comparingDouble(worker ->
                 computeStreamCost(worker, flow, task.runId(), sharingNanos)
@@ -279,6 +295,7 @@ final class WorkerPool {
                     >= worker.getCapacity().memoryBytes() / 4)
         .filter(worker ->
             worker.acceptsStandbys(nowNanos)
+                && (!worker.isSpare() || worker.getStreamCount() > 0)
                 && worker.canRunKernel(flow)
                 && !worker.standbys.placedRunIds.containsKey(runId))
         .min(
@@ -301,6 +318,7 @@ final class WorkerPool {
         worker.streamLoad.getWindowNanos()
             + (worker.streamLoad.hasStreamOn(flow.inputKey()) ? 0 : sharingNanos);
     return loadNanos / StreamLoad.FULL_STREAM_NANOS
+        + (worker.isSpare() ? SPARE_PENALTY : 0)
         - (worker.standbys.reportedRunIds.contains(runId) ? STANDBY_BONUS : 0);
   }
 

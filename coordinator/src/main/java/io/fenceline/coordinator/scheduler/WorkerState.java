@@ -1,5 +1,6 @@
 package io.fenceline.coordinator.scheduler;
 
+import io.fenceline.cluster.Rendezvous;
 import io.fenceline.core.NodeId;
 import io.fenceline.core.Times;
 import io.fenceline.protocol.gate.Assignment;
@@ -48,6 +49,12 @@ final class WorkerState {
   /** Whether the workers that short tasks prefer have slots for about all of its host's cores. */
   boolean isHostCovered;
 
+  /** Whether its process has been active, and so has compiled code and a grown heap. */
+  boolean wasActive;
+
+  /** Whether an earlier scheduler had made it a spare. */
+  boolean wasSpareBefore;
+
   private final Consumer<WorkerState> onChange;
   private final LongSupplier reportIntervalNanos;
   private WorkerCapacity capacity = NO_CAPACITY;
@@ -56,6 +63,7 @@ final class WorkerState {
   private boolean isSlow;
   private boolean isDraining;
   private boolean isSpare;
+  private boolean isDormant;
   private int hostSlotCount;
   private long drainStartNanos;
   private final Map<Lease, Placement> attempts = new LinkedHashMap<>();
@@ -96,9 +104,13 @@ final class WorkerState {
   }
 
   private void recordNewProcess(PollDirectives poll, long nowNanos) {
+    // A new process displaces no worker that has begun to compile its code.
+    isSpare =
+        poll.capacity().host() != null && (isRegistered || !Boolean.FALSE.equals(poll.isSpare()));
+    wasSpareBefore = !isRegistered && Boolean.TRUE.equals(poll.isSpare());
     isRegistered = true;
-    // It displaces no worker that has begun to compile its code.
-    isSpare = poll.capacity().host() != null;
+    directives.isSpare = null;
+    wasActive = !isSpare;
     incarnation = poll.incarnation();
     completedTaskCount = poll.endedAttemptCount();
 
@@ -168,7 +180,7 @@ final class WorkerState {
   }
 
   boolean isAvailable() {
-    return isRegistered && !isSlow && !isDraining;
+    return isRegistered && !isSlow && !isDraining && !isDormant;
   }
 
   /**
@@ -189,6 +201,15 @@ final class WorkerState {
   /** Like {@link #canRun}, once the tasks in its slots have ended. */
   boolean canRunWhenIdle(FlowDescriptor flow) {
     return canRunWithin(flow, memory.getMaxTaskBytes());
+  }
+
+  /** Returns whether it could run {@code flow} as an active worker, once it is no longer slow. */
+  boolean hasActiveStreamCapacity(FlowDescriptor flow) {
+    return !isSpare
+        && !isDraining
+        && !health.isDisconnected()
+        && flow.cost().memoryBytes() <= memory.getUsableBytes()
+        && capacity.kernelVersions().contains(flow.kernelVersion());
   }
 
   boolean canRunKernel(FlowDescriptor flow) {
@@ -238,17 +259,39 @@ final class WorkerState {
     return capacity.host() == null ? workerId.name() : capacity.host().name();
   }
 
+  /** Returns the score by which its host is ranked among the owners of {@code placementKey}. */
+  double computeHostScore(long placementKey) {
+    return Rendezvous.computeHostScore(
+        placementKey, getHostName(), capacity.host() == null ? 1 : capacity.host().coreCount());
+  }
+
   /** Returns whether other workers cover its host's cores. */
   boolean isSpare() {
     return isSpare;
   }
 
   void setHostShare(boolean newIsSpare, int newHostSlotCount) {
+    wasActive |= !newIsSpare;
     if (isSpare != newIsSpare || hostSlotCount != newHostSlotCount) {
       isSpare = newIsSpare;
       hostSlotCount = newHostSlotCount;
       onChange.accept(this);
     }
+  }
+
+  /**
+   * A dormant worker gets no work: its host has no memory for it, or it has not confirmed its
+   * activation.
+   */
+  void setDormant(boolean newIsDormant) {
+    if (isDormant != newIsDormant) {
+      isDormant = newIsDormant;
+      onChange.accept(this);
+    }
+  }
+
+  boolean hasWork() {
+    return usedSlots.getTotal() + streamCount > 0 || memory.hasStandbys();
   }
 
   /** Returns the used slots of the busiest class. */

@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 
 class HostSlotsTest {
   private final SchedulerFixture cluster = new SchedulerFixture();
+  private int maxWorkerCount = Integer.MAX_VALUE;
 
   @Test
   void eachHostUsesOnlyTheWorkersThatCoverItsCores() {
@@ -21,8 +22,8 @@ class HostSlotsTest {
 
     cluster.submitBatch("alice", 1_000_000);
 
-    assertThat(listTaskCounts()).containsExactly(4, 4, 0, 0, 4, 4, 4, 0, 0);
-    assertThat(cluster.scheduler.getLoad().slotCount()).isEqualTo(20);
+    assertThat(listTaskCounts()).containsExactly(4, 0, 0, 0, 4, 4, 4, 0, 0);
+    assertThat(cluster.scheduler.getLoad().slotCount()).isEqualTo(16);
   }
 
   @Test
@@ -41,6 +42,69 @@ class HostSlotsTest {
     assertThat(cluster.workers)
         .extracting(worker -> worker.isSpare)
         .containsExactly(true, false, false, true);
+  }
+
+  @Test
+  void spareIsNeverToldThatItIsActive() {
+    addHost("host", 4, 5, 4);
+
+    assertThat(cluster.workers)
+        .extracting(worker -> worker.wasActive)
+        .containsExactly(true, true, false, false, false);
+  }
+
+  @Test
+  void briefPauseActivatesNoSpare() {
+    addHost("host", 4, 3, 4);
+    cluster.submitBatch("alice", 1_000_000);
+
+    cluster.workers.getFirst().isPaused = true;
+    cluster.advanceMillis(1_500);
+    assertThat(cluster.workers.getLast().wasActive).isFalse();
+
+    cluster.advanceMillis(1_000);
+    assertThat(cluster.workers.getLast().wasActive).isTrue();
+  }
+
+  @Test
+  void sparesOfASilentHostGetNoTasks() {
+    addHost("silent", 4, 4, 4);
+    addHost("healthy", 4, 1, 4);
+    cluster.submitBatch("alice", 1_000_000);
+
+    cluster.workers.subList(0, 4).forEach(worker -> worker.isPaused = true);
+    cluster.advanceMillis(2_500);
+
+    assertThat(cluster.scheduler.getLoad().slotCount()).isEqualTo(4);
+  }
+
+  @Test
+  void newSchedulerKeepsTheActiveWorkersThatRegisterLast() {
+    addHost("host", 4, 4, 4);
+    List<SchedulerFixture.Worker> active = cluster.workers.subList(0, 2);
+
+    active.forEach(worker -> worker.isPaused = true);
+    cluster.replaceScheduler();
+    cluster.advanceMillis(1_000);
+    active.forEach(worker -> worker.isPaused = false);
+    cluster.advanceMillis(5_000);
+
+    assertThat(cluster.workers)
+        .extracting(worker -> worker.wasActive)
+        .containsExactly(true, true, false, false);
+  }
+
+  @Test
+  void streamsUseOnlyTheSparesThatFitTheHostOnceActiveWorkersAreFull() {
+    maxWorkerCount = 3;
+    addHost("host", 4, 5, 4);
+
+    submitStreams(4);
+    assertThat(listTaskCounts()).containsExactly(2, 2, 0, 0, 0);
+    assertThat(cluster.workers.get(2).standbyRunIds).isEmpty();
+
+    submitStreams(4);
+    assertThat(listTaskCounts()).containsExactly(2, 2, 2, 0, 0);
   }
 
   @Test
@@ -76,7 +140,7 @@ class HostSlotsTest {
   void spareGetsATaskThatFitsNoOtherWorker() {
     addHost("host", 4, 2, 4);
     cluster.addWorker(
-        new WorkerCapacity(4, 9_000, Set.of(1), new WorkerCapacity.Host("host", 4, 4)));
+        new WorkerCapacity(4, 9_000, Set.of(1), new WorkerCapacity.Host("host", 4, 4, 3)));
     cluster.advanceMillis(100);
 
     var cost = new CostEstimate(0, Times.MILLISECOND, 5_000);
@@ -102,8 +166,16 @@ class HostSlotsTest {
         .hasSizeBetween(1, 2);
   }
 
+  private void submitStreams(int count) {
+    var cost = new CostEstimate(0, 1, SchedulerFixture.WORKER_MEMORY_BYTES / 2);
+    for (int index = 0; index < count; index++) {
+      cluster.submitRun("alice", RunMode.LIVE, WindowRange.startingAt(0), "ticks", cost);
+    }
+    cluster.advanceMillis(4_000);
+  }
+
   private void addHost(String name, int coreCount, int workerCount, int slotCount) {
-    var host = new WorkerCapacity.Host(name, coreCount, 2 * slotCount);
+    var host = new WorkerCapacity.Host(name, coreCount, 2 * slotCount, maxWorkerCount);
     for (int index = 0; index < workerCount; index++) {
       cluster.addWorker(
           new WorkerCapacity(slotCount, SchedulerFixture.WORKER_MEMORY_BYTES, Set.of(1), host));

@@ -56,7 +56,8 @@ final class SchedulerFixture {
     boolean isPaused;
     boolean isPolling = true;
     boolean isDraining;
-    boolean isSpare;
+    Boolean isSpare;
+    boolean wasActive;
     long workUnitsPerTick = 1_000;
     private final Map<Lease, Long> workUnitCounts = new HashMap<>();
 
@@ -68,6 +69,7 @@ final class SchedulerFixture {
     private void applyDirectives(Directives directives) {
       directives.assignments().forEach(this::startAttempt);
       isSpare = directives.isSpare() == null ? isSpare : directives.isSpare();
+      wasActive |= Boolean.FALSE.equals(isSpare);
       warmUpCount += directives.warmUpTasks().size();
       directives.stoppedStandbys().forEach(standbyRunIds::remove);
       directives.startedStandbys().forEach(primary -> standbyRunIds.add(primary.run().runId()));

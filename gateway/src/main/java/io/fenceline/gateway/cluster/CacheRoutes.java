@@ -7,6 +7,7 @@ import io.fenceline.core.Futures;
 import io.fenceline.gateway.flows.NodeUses;
 import io.fenceline.gateway.http.RouteGroup;
 import io.fenceline.gateway.http.Router;
+import io.fenceline.protocol.cluster.MembershipProtocol.ListNodes;
 import io.fenceline.protocol.cluster.MembershipProtocol.NodeStatus;
 import io.fenceline.protocol.cluster.NodeRole;
 import io.fenceline.protocol.worker.WorkerProtocol.DropBarCache;
@@ -20,7 +21,7 @@ public record CacheRoutes(NodeContext context, NodeUses nodeUses) implements Rou
 
   private Empty dropCaches() {
     nodeUses.clearCounts();
-    context.getNodeDirectory().reloadNodes(NodeRole.WORKER).stream()
+    context.getGroupClient().call(new ListNodes(NodeRole.WORKER)).stream()
         .filter(NodeStatus::isUp)
         .map(worker -> context.getTransport().send(worker.node().address(), new DropBarCache()))
         .toList()

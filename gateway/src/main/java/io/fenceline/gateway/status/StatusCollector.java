@@ -95,11 +95,17 @@ final class StatusCollector {
         live.orElse(null));
   }
 
-  /** Asks the nodes of the last report that are up, and omits those that do not answer. */
+  /**
+   * Asks the nodes of the last report that are up and not idle spares, and omits those that do not
+   * answer.
+   */
   Map<NodeInfo, List<WaitSeries>> collectWaitSeries() {
     var replies = new HashMap<NodeInfo, Future<Optional<List<WaitSeries>>>>();
     for (NodeStatus node : lastKnownNodes) {
-      replies.put(node.node(), askNode(node, node.node().role(), new WaitSeries.ListWaitSeries()));
+      if (!node.isSpare() || node.metrics().getOrDefault("attempt_count", 0L) > 0) {
+        replies.put(
+            node.node(), askNode(node, node.node().role(), new WaitSeries.ListWaitSeries()));
+      }
     }
     var seriesByNode = new HashMap<NodeInfo, List<WaitSeries>>();
     replies.forEach(

@@ -12,6 +12,7 @@ import io.fenceline.gateway.GatewayNode;
 import io.fenceline.gateway.GatewayOptions;
 import io.fenceline.node.NodeRunner;
 import io.fenceline.node.config.ClusterDirectory;
+import io.fenceline.node.config.HostWorkers;
 import io.fenceline.node.config.Limits;
 import io.fenceline.node.config.NodeSpec;
 import io.fenceline.node.config.Topology;
@@ -200,16 +201,19 @@ public final class NodeCommand implements Callable<Integer> {
     WorkerSize size =
         JvmOptions.computeWorkerSize(spec, topology, Runtime.getRuntime().availableProcessors());
     int workerSlotCount = requireNonNullElse(slotCount, size.slotCount());
+    HostWorkers host = JvmOptions.countHostWorkers(spec, topology);
     boolean hasFixedSlots = slotCount != null || topology.slotCount() != null;
     return new WorkerOptions(
         workerSlotCount,
         new WorkerCapacity.Host(
             spec.address().host(),
             JvmOptions.getHostCoreCount(),
-            hasFixedSlots ? workerSlotCount : Runtime.getRuntime().availableProcessors()),
+            hasFixedSlots ? workerSlotCount : Runtime.getRuntime().availableProcessors(),
+            host.maxCount()),
         (long) size.blockMegabytes() << 20,
         requireNonNullElse(capacityByteCount, WorkerOptions.DEFAULT_DISK_BYTE_COUNT),
-        topology.countHostPeers(spec),
+        host.activeCount(),
+        host.hasSpares(),
         directoryOption.getDirectory().resolveHostCacheDirectory(spec.address().host()));
   }
 }

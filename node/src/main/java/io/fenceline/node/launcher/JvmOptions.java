@@ -1,5 +1,6 @@
 package io.fenceline.node.launcher;
 
+import io.fenceline.node.config.HostWorkers;
 import io.fenceline.node.config.NodeSpec;
 import io.fenceline.node.config.Topology;
 import io.fenceline.node.config.WorkerSize;
@@ -48,14 +49,6 @@ public final class JvmOptions {
           "-XX:Tier3MinInvocationThreshold=5",
           "-XX:Tier3CompileThreshold=200");
 
-  /** Ten times the default thresholds keep the optimizing compiler out of a worker's start. */
-  private static final List<String> LATE_COMPILATION_OPTIONS =
-      List.of(
-          "-XX:Tier4InvocationThreshold=50000",
-          "-XX:Tier4MinInvocationThreshold=6000",
-          "-XX:Tier4CompileThreshold=150000",
-          "-XX:Tier4BackEdgeThreshold=400000");
-
   /**
    * Streams, feeds and lease renewals preempt the threads of short runs, and those preempt long
    * runs and imports. Each step is a third of the CPU weight; a starved thread would delay every
@@ -74,8 +67,6 @@ public final class JvmOptions {
   private static final String HOST_CORES_PROPERTY = "fenceline.hostCoreCount";
 
   private static final int MAX_SMALL_CLUSTER_CORE_COUNT = 8;
-
-  private static final int MAX_BUSY_WORKERS_PER_CORE = 4;
 
   private static final int MAX_COMPILER_THREAD_COUNT = 12;
 
@@ -103,8 +94,16 @@ public final class JvmOptions {
 
   /** Sizes a worker whose JVM has {@code processorCount}, which is twice its share of the host. */
   public static WorkerSize computeWorkerSize(NodeSpec node, Topology topology, int processorCount) {
-    return WorkerSize.compute(
-        topology, node, processorCount / Math.min(2, topology.countHostPeers(node)));
+    HostWorkers host = countHostWorkers(node, topology);
+    int coreCount =
+        host.hasSpares()
+            ? Math.ceilDiv(getHostCoreCount(), host.activeCount())
+            : processorCount / Math.min(2, host.count());
+    return WorkerSize.compute(topology, node, host, coreCount);
+  }
+
+  public static HostWorkers countHostWorkers(NodeSpec worker, Topology topology) {
+    return HostWorkers.of(topology, worker, getHostCoreCount());
   }
 
   /** Returns the cores that this node's launcher could use, under its affinity and its cgroup. */
@@ -138,8 +137,7 @@ public final class JvmOptions {
       options.addAll(QUICK_COMPILER_OPTIONS);
     } else {
       options.addAll(INLINING_OPTIONS);
-      options.addAll(
-          isMostlyIdle(node, topology) ? LATE_COMPILATION_OPTIONS : EARLY_COMPILATION_OPTIONS);
+      options.addAll(EARLY_COMPILATION_OPTIONS);
     }
     if (node.role() == NodeRole.WORKER || node.role() == NodeRole.GATEWAY) {
       options.addAll(THREAD_PRIORITY_OPTIONS);
@@ -161,13 +159,6 @@ public final class JvmOptions {
         && !topology.listNodes(NodeRole.WORKER).isEmpty()
         && topology.listHosts().size() == 1
         && Runtime.getRuntime().availableProcessors() <= MAX_SMALL_CLUSTER_CORE_COUNT;
-  }
-
-  /** Returns whether {@code node} is one of workers that far outnumber their host's cores. */
-  private static boolean isMostlyIdle(NodeSpec node, Topology topology) {
-    return node.role() == NodeRole.WORKER
-        && topology.countHostPeers(node)
-            > MAX_BUSY_WORKERS_PER_CORE * Runtime.getRuntime().availableProcessors();
   }
 
   /**
@@ -212,7 +203,10 @@ public final class JvmOptions {
   /** Thread pools get twice the node's share of the cores, because load is never even. */
   private static int computeProcessorCount(NodeSpec node, Topology topology) {
     int coreCount = Runtime.getRuntime().availableProcessors();
-    int peerCount = topology.countHostPeers(node);
+    int peerCount =
+        node.role() == NodeRole.WORKER
+            ? countHostWorkers(node, topology).activeCount()
+            : topology.countHostPeers(node);
     int limit = node.role() == NodeRole.STORE || node.role() == NodeRole.COORDINATOR ? 8 : 64;
     return Math.max(2, Math.min(Math.min(coreCount, limit), 2 * coreCount / peerCount));
   }

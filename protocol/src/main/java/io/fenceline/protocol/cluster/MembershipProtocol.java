@@ -51,7 +51,7 @@ public final class MembershipProtocol {
   /**
    * Lists the registered nodes of {@code role}, or of all roles if it is null.
    *
-   * @param metricNames the metrics to include; null for all
+   * @param metricNames the metrics to include; null for all. Unless it is null, spares are omitted
    */
   public record ListNodes(@Nullable NodeRole role, @Nullable Set<String> metricNames)
       implements GroupRequest<List<NodeStatus>> {
@@ -77,6 +77,9 @@ public final class MembershipProtocol {
       boolean isDraining,
       long silenceMillis,
       Map<String, Long> metrics) {
+    /** 1 for a worker that gets no tasks, because others cover its host's cores. */
+    public static final String SPARE_METRIC = "is_spare";
+
     /** Counts the failure domains of those {@code nodes} that are in service. */
     public static long countFailureDomains(List<NodeStatus> nodes) {
       return nodes.stream()
@@ -84,6 +87,14 @@ public final class MembershipProtocol {
           .map(status -> status.node().failureDomain())
           .distinct()
           .count();
+    }
+
+    public NodeStatus withMetrics(Map<String, Long> newMetrics) {
+      return new NodeStatus(node, isUp, isDraining, silenceMillis, newMetrics);
+    }
+
+    public boolean isSpare() {
+      return metrics.getOrDefault(SPARE_METRIC, 0L) == 1;
     }
 
     public boolean isInService() {

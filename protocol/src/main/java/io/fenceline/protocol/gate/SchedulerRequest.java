@@ -30,7 +30,7 @@ public sealed interface SchedulerRequest<R> extends GroupRequest<R> {
    * @param endedAttemptCount tells a new scheduler whether that process is warm
    * @param receivedLeases acknowledges the assignments in the previous reply
    * @param standbyRunIds the runs for which the worker has started a standby
-   * @param isSpare what the scheduler last told it
+   * @param isSpare what a scheduler last told it, or null
    */
   record PollDirectives(
       NodeId workerId,
@@ -40,7 +40,7 @@ public sealed interface SchedulerRequest<R> extends GroupRequest<R> {
       boolean isDraining,
       List<Lease> receivedLeases,
       List<RunId> standbyRunIds,
-      boolean isSpare)
+      @Nullable Boolean isSpare)
       implements SchedulerRequest<Directives> {
     @Override
     public Duration getTimeout() {

@@ -16,8 +16,14 @@ public record WorkerCapacity(
    * The cores that a worker shares with the others that report the same {@code name}.
    *
    * @param maxSlotCount the most slots that this worker takes while those others are unavailable
+   * @param maxWorkerCount the most workers whose heaps fit the host's memory
    */
-  public record Host(String name, int coreCount, int maxSlotCount) {}
+  public record Host(String name, int coreCount, int maxSlotCount, int maxWorkerCount) {
+    /** A hedge or a retry needs a second worker that has compiled its code, on any host. */
+    public static int getMinActiveWorkerCount(int hostCount) {
+      return hostCount > 1 ? 1 : 2;
+    }
+  }
 
   public WorkerCapacity(int slotCount, long memoryBytes, Set<Integer> kernelVersions) {
     this(slotCount, memoryBytes, kernelVersions, null);

@@ -153,18 +153,22 @@ final class BlockOwners {
 
   private List<NodeInfo> listOwners(long placementKey) {
     List<NodeStatus> available =
-        workers.get().stream()
-            .filter(worker -> worker.isUp() && !worker.isDraining())
-            .filter(worker -> worker.metrics().getOrDefault(NodeContext.SPARE_METRIC, 0L) == 0)
-            .toList();
+        workers.get().stream().filter(worker -> worker.isInService() && !worker.isSpare()).toList();
     boolean hasWarmWorker =
         available.stream().anyMatch(worker -> getUptimeSeconds(worker) >= 2 * WARM_UP_SECONDS);
-    List<NodeInfo> candidates =
+    List<NodeStatus> candidates =
         available.stream()
             .filter(worker -> !hasWarmWorker || getUptimeSeconds(worker) >= WARM_UP_SECONDS)
-            .map(NodeStatus::node)
             .toList();
-    return Rendezvous.rankNodes(placementKey, candidates).stream().limit(MAX_OWNER_COUNT).toList();
+    List<NodeInfo> ranked = Rendezvous.rankWorkers(placementKey, candidates);
+    List<NodeInfo> owners = new ArrayList<>(ranked.stream().limit(MAX_OWNER_COUNT).toList());
+    // The last owner is on another host, in case the first host fails as a whole.
+    ranked.stream()
+        .dropWhile(worker -> worker.address().host().equals(owners.getFirst().address().host()))
+        .findFirst()
+        .filter(worker -> !owners.contains(worker))
+        .ifPresent(worker -> owners.set(owners.size() - 1, worker));
+    return owners;
   }
 
   /**

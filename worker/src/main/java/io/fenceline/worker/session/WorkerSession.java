@@ -1,7 +1,5 @@
 package io.fenceline.worker.session;
 
-import static java.util.Objects.requireNonNullElse;
-
 import io.fenceline.cluster.NodeContext;
 import io.fenceline.cluster.PeriodicTask;
 import io.fenceline.cluster.RestoreBarrier;
@@ -24,13 +22,17 @@ import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A worker's connection to the scheduler: receives assignments, renews their leases, reports their
@@ -57,14 +59,15 @@ public final class WorkerSession implements AutoCloseable {
 
   private final List<PeriodicTask> loops = new CopyOnWriteArrayList<>();
   private final Semaphore workSignal = new Semaphore(0);
+  private final AtomicLong startedAttemptCount = new AtomicLong();
   private volatile boolean isClosed;
-  private volatile boolean isSpare;
+  private volatile @Nullable Boolean isSpare;
+  private final CompletableFuture<Boolean> activation = new CompletableFuture<>();
 
   // Confined to the polling thread.
   private final SequencedSet<Lease> startedLeases = new LinkedHashSet<>();
   private final RestoreBarrier restoreBarrier;
   private final RevertBarrier revertBarrier;
-  private long startedAttemptCount;
 
   private WorkerSession(
       NodeContext context, Supplier<WorkerCapacity> capacity, Consumer<TaskAttempt> executor) {
@@ -107,9 +110,21 @@ public final class WorkerSession implements AutoCloseable {
     return attempts.size();
   }
 
-  /** Returns whether the scheduler leaves its host's tasks to other workers. */
-  public boolean isSpare() {
-    return isSpare;
+  /**
+   * Returns whether the scheduler leaves its host's tasks to other workers, once it has decided.
+   */
+  public Optional<Boolean> isSpare() {
+    return Optional.ofNullable(isSpare);
+  }
+
+  /** Completes when the scheduler first makes this worker one of its host's active ones. */
+  public CompletableFuture<?> getActivation() {
+    return activation;
+  }
+
+  /** Returns the number of attempts that it has been assigned. */
+  public long getStartedAttemptCount() {
+    return startedAttemptCount.get();
   }
 
   /** Revokes all attempts locally. The scheduler reassigns them when the connection closes. */
@@ -137,7 +152,12 @@ public final class WorkerSession implements AutoCloseable {
       directives.startedStandbys().forEach(standbys::startStandby);
       standbys.removeFailedStandbys();
       directives.warmUpTasks().forEach(warmUps::offerTask);
-      isSpare = requireNonNullElse(directives.isSpare(), isSpare);
+      if (directives.isSpare() != null) {
+        isSpare = directives.isSpare();
+        if (!directives.isSpare()) {
+          activation.complete(true);
+        }
+      }
       workSignal.release();
       if (!directives.endedLeases().isEmpty()) {
         leaseKeeper.renewLeases(Set.copyOf(directives.endedLeases())::contains);
@@ -148,7 +168,7 @@ public final class WorkerSession implements AutoCloseable {
           new PollDirectives(
               node.nodeId(),
               node.incarnation(),
-              startedAttemptCount - attempts.size() + warmUps.getEndedTaskCount(),
+              startedAttemptCount.get() - attempts.size() + warmUps.getEndedTaskCount(),
               capacity.get(),
               context.isDraining(),
               receivedLeases,
@@ -165,7 +185,7 @@ public final class WorkerSession implements AutoCloseable {
       return;
     }
     var attemptLease = new AttemptLease(lease, context.getGroupClient());
-    startedAttemptCount++;
+    startedAttemptCount.incrementAndGet();
     attempts.put(lease, attemptLease);
     attemptLease.onEnded(leaseKeeper.keepLease(lease, attemptLease::markRevoked)::close);
     attemptLease.onEnded(() -> attempts.remove(lease));

@@ -4,6 +4,7 @@ import io.fenceline.client.FencelineClient;
 import io.fenceline.client.cluster.ClusterStatus;
 import io.fenceline.node.launcher.LocalCluster;
 import io.fenceline.node.launcher.NodeProcess;
+import io.fenceline.protocol.cluster.MembershipProtocol.NodeStatus;
 import io.fenceline.protocol.cluster.NodeRole;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -12,8 +13,11 @@ import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Injects a trial's faults into the nodes on this host. Each minute one worker is killed and
@@ -47,8 +51,9 @@ record FaultInjector(
               () ->
                   findNode(nodes, id)
                       .filter(NodeProcess::isRunning)
+                      .map(this::replaceSpare)
                       .ifPresent(node -> {
-                        awaitLease(id, second + 3);
+                        awaitLease(node.getNodeId().name(), second + 3);
                         fault.accept(node);
                       })));
     }
@@ -78,6 +83,20 @@ record FaultInjector(
         .filter(node -> node.ledGroups().contains("gate-0"))
         .findFirst()
         .flatMap(node -> findNode(nodes, node.id()));
+  }
+
+  /** A spare's fault would have no effect, so it strikes an active worker of the same host. */
+  private NodeProcess replaceSpare(NodeProcess worker) {
+    Set<String> activeIds =
+        client.getClusterStatus().nodes().stream()
+            .filter(node -> node.state() == ClusterStatus.State.UP)
+            .filter(node -> node.metrics().getOrDefault(NodeStatus.SPARE_METRIC, 0L) == 0)
+            .map(ClusterStatus.Node::id)
+            .collect(Collectors.toSet());
+    return Stream.concat(Stream.of(worker), nodes.listNodes(NodeRole.WORKER).stream())
+        .filter(node -> activeIds.contains(node.getNodeId().name()))
+        .findFirst()
+        .orElse(worker);
   }
 
   private void awaitLease(String workerId, double deadlineSecond) {
