@@ -38,7 +38,13 @@ public final class ReferenceEvaluator {
   private static final Comparator<String> KEY_ORDER =
       Comparator.comparing(key -> key.getBytes(UTF_8), Arrays::compareUnsigned);
 
-  private record Cell(int node, long bar) {}
+  private record Cell(int node, long bar) {
+    /** The default, 31 * node + bar, collides within a lookback. */
+    @Override
+    public int hashCode() {
+      return node * 1_000_003 + (int) bar;
+    }
+  }
 
   private final Plan plan;
   private final Schedule schedule;

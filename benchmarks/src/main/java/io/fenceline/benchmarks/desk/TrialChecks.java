@@ -22,8 +22,8 @@ import java.util.stream.Stream;
 
 /** Samples a trial's runs and streams, and checks them in parallel. */
 final class TrialChecks implements AutoCloseable {
-  private static final int THREAD_COUNT = 4;
-  private static final Duration TIMEOUT = Duration.ofMinutes(4);
+  private static final int THREAD_COUNT = 8;
+  private static final Duration TIMEOUT = Duration.ofMinutes(10);
   private static final int POOLED_KEY_COUNT = 30;
 
   /** {@code count} is the number of rows or windows that were compared. */
