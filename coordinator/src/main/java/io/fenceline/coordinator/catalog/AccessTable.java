@@ -4,7 +4,6 @@ import io.fenceline.protocol.catalog.Author;
 import io.fenceline.protocol.catalog.CatalogCommand.ChangeAccess;
 import io.fenceline.protocol.catalog.CatalogQuery;
 import io.fenceline.protocol.catalog.DatasetAccess;
-import io.fenceline.raft.state.FeatureLevel;
 import io.fenceline.raft.state.Key;
 import io.fenceline.raft.state.LogTime;
 import io.fenceline.raft.state.RecordStore;
@@ -98,7 +97,7 @@ final class AccessTable {
             List.copyOf(readers),
             Objects.requireNonNullElse(change.isPrivate(), current.isPrivate()));
     // The repeat of a transfer comes from a user who is no longer the owner.
-    boolean tracksOwners = time.policy().isAtLeast(FeatureLevel.RELEASE_0_5);
+    boolean tracksOwners = time.policy().tracksPreviousOwners();
     Key previousOwnerKey = CatalogKeys.PREVIOUS_OWNERS.add(current.name());
     boolean mayRepeat =
         !tracksOwners

@@ -2,7 +2,6 @@ package io.fenceline.coordinator.catalog;
 
 import io.fenceline.core.record.AssignedIds;
 import io.fenceline.core.segment.SegmentStatistics;
-import io.fenceline.raft.state.FeatureLevel;
 import io.fenceline.raft.state.LogTime;
 import io.fenceline.raft.state.RecordStore;
 
@@ -20,7 +19,7 @@ final class AssignedIdTable {
   /** Returns the offset for a feed batch of separate records, which are numbered from 0. */
   long selectOffset(Dataset dataset, SegmentStatistics batch, LogTime time) {
     boolean isAfterAllRows = batch.minEventTime() > dataset.content().statistics().maxEventTime();
-    if (!time.policy().isAtLeast(FeatureLevel.RELEASE_0_5)) {
+    if (!time.policy().reservesAssignedIds()) {
       return isAfterAllRows ? 0 : dataset.getRowCount();
     }
     long offset =

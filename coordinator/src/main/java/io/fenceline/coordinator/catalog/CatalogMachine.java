@@ -51,7 +51,6 @@ import io.fenceline.protocol.cluster.RequestToken;
 import io.fenceline.protocol.lease.Lease;
 import io.fenceline.protocol.lease.RenewLeases;
 import io.fenceline.protocol.tier.TierCommand;
-import io.fenceline.raft.state.FeatureLevel;
 import io.fenceline.raft.state.KeyValueStore;
 import io.fenceline.raft.state.LogTime;
 import io.fenceline.raft.state.RecordStore;
@@ -156,8 +155,7 @@ public final class CatalogMachine implements StateMachine<CatalogEntry> {
     blobs.getTier().startTokenEpoch(time);
     // The nodes that still exist register again with their next heartbeats.
     // A forced recovery keeps the stores, so that a lost one is reported and a drain continues.
-    boolean keepsStores =
-        time.policy().isAtLeast(FeatureLevel.RELEASE_0_5) && !leases.isRestorePending();
+    boolean keepsStores = time.policy().keepsStoresAtRecovery() && !leases.isRestorePending();
     nodes.listNodes().stream()
         .map(NodeTable.Registration::node)
         .filter(node -> !keepsStores || node.role() != NodeRole.STORE)

@@ -9,7 +9,6 @@ import io.fenceline.core.segment.KeySketch;
 import io.fenceline.core.segment.SegmentRef;
 import io.fenceline.protocol.catalog.DatasetStatistics;
 import io.fenceline.protocol.catalog.StagedSegment;
-import io.fenceline.raft.state.FeatureLevel;
 import io.fenceline.raft.state.LogTime;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -73,7 +72,7 @@ record DatasetContent(
    */
   DatasetContent checkReadSchema(@Nullable Schema readSchema, Schema addedSchema, LogTime time) {
     if (readSchema != null
-        && time.policy().isAtLeast(FeatureLevel.RELEASE_0_5)
+        && time.policy().checksReadSchema()
         && !readSchema.equals(schema)
         && !schema.hasColumns(addedSchema)) {
       throw new FencelineException(

@@ -4,7 +4,6 @@ import io.fenceline.core.ContentHash;
 import io.fenceline.protocol.catalog.CatalogCommand.CommitImport;
 import io.fenceline.protocol.catalog.CatalogQuery.FindImportedFiles;
 import io.fenceline.protocol.catalog.ImportedFile;
-import io.fenceline.raft.state.FeatureLevel;
 import io.fenceline.raft.state.Key;
 import io.fenceline.raft.state.LogTime;
 import io.fenceline.raft.state.RecordStore;
@@ -45,7 +44,7 @@ final class FileTable {
   /** Adds the files of an import whose rows follow those of {@code dataset}. */
   void addFiles(Dataset dataset, CommitImport commit, LogTime time) {
     for (ContentHash fileId : commit.fileHashes()) {
-      if (time.policy().isAtLeast(FeatureLevel.RELEASE_0_4)) {
+      if (time.policy().recordsImportDetails()) {
         var file = new ImportedFile(fileId, commit.details(), null);
         putEntry(dataset, new FileEntry(file, dataset.getRowCount()));
       } else {

@@ -6,7 +6,6 @@ import io.fenceline.core.FencelineException;
 import io.fenceline.protocol.catalog.Author;
 import io.fenceline.protocol.catalog.DatasetAccess;
 import io.fenceline.protocol.catalog.LiveHold;
-import io.fenceline.raft.state.FeatureLevel;
 import io.fenceline.raft.state.Key;
 import io.fenceline.raft.state.LogTime;
 import io.fenceline.raft.state.RecordStore;
@@ -145,7 +144,7 @@ final class LiveHoldTable {
 
   /** Passes on the {@code result} of a command that has made a dataset live for good. */
   <R> R endHold(String name, LogTime time, R result) {
-    if (time.policy().isAtLeast(FeatureLevel.RELEASE_0_5)) {
+    if (time.policy().endsHoldAtOpen()) {
       findHold(name)
           .ifPresent(hold ->
               records.put(

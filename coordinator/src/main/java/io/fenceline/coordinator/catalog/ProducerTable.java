@@ -18,7 +18,6 @@ import io.fenceline.protocol.catalog.ProducerInfo;
 import io.fenceline.protocol.catalog.StagedSegment;
 import io.fenceline.protocol.lease.Lease;
 import io.fenceline.protocol.lease.RenewLeases;
-import io.fenceline.raft.state.FeatureLevel;
 import io.fenceline.raft.state.Key;
 import io.fenceline.raft.state.LogPolicy;
 import io.fenceline.raft.state.LogTime;
@@ -112,7 +111,7 @@ final class ProducerTable {
   ProducerInfo openProducer(OpenProducer request, boolean isHeld, LogTime time) {
     CatalogKeys.checkName("producer id", request.producerId());
     if (request.isResume()
-        && time.policy().isAtLeast(FeatureLevel.RELEASE_0_5)
+        && time.policy().checksResumedSessions()
         && findProducer(request.datasetName(), request.producerId()).isEmpty()) {
       throw new FencelineException(
           ErrorCode.STALE_FENCE_TOKEN,
@@ -131,7 +130,7 @@ final class ProducerTable {
               .formatted(request.producerId(), previous.lease().fenceToken()));
     }
     if (request.isResume()
-        && time.policy().isAtLeast(FeatureLevel.RELEASE_0_5)
+        && time.policy().checksResumedSessions()
         && (isHeld || !dataset.isLive())) {
       throw new FencelineException(
           ErrorCode.STALE_FENCE_TOKEN,
@@ -233,7 +232,7 @@ final class ProducerTable {
     }
     blobs.commitBlobs(lease, List.of(staged.blob()), time);
     assignedIds.recordMaxId(dataset, maxRecordId, false);
-    if (batch.checkedRows() != null && time.policy().isAtLeast(FeatureLevel.RELEASE_0_5)) {
+    if (batch.checkedRows() != null && time.policy().checksFeedConflicts()) {
       recentBatches.addBatch(dataset, statistics, batch.checkedRows().hashes());
     }
     repeatRules.trackRecordIds(
@@ -249,7 +248,7 @@ final class ProducerTable {
     CheckedRows checked = batch.checkedRows();
     SegmentStatistics statistics = batch.segment().statistics();
     if (checked != null
-        && time.policy().isAtLeast(FeatureLevel.RELEASE_0_5)
+        && time.policy().checksFeedConflicts()
         && checked.rowCount() < dataset.getRowCount()
         && (checked.omitsColumns()
             || checked.columnCount() != dataset.content().schema().columns().size())

@@ -6,7 +6,6 @@ import io.fenceline.protocol.catalog.CatalogCommand.PutEntry;
 import io.fenceline.protocol.catalog.CatalogQuery.ListEntries;
 import io.fenceline.protocol.catalog.KeySetVersion;
 import io.fenceline.protocol.catalog.RegistryEntry;
-import io.fenceline.raft.state.FeatureLevel;
 import io.fenceline.raft.state.Key;
 import io.fenceline.raft.state.LogPolicy.CatalogLimits;
 import io.fenceline.raft.state.LogTime;
@@ -104,7 +103,7 @@ final class Registry {
   /** Runs {@code commit} if the dataset's key set has the {@code expected} version. */
   <R> R commitKeys(
       String datasetName, @Nullable KeySetVersion expected, LogTime time, Supplier<R> commit) {
-    if (expected == null || !time.policy().isAtLeast(FeatureLevel.RELEASE_0_5)) {
+    if (expected == null || !time.policy().checksKeySetVersion()) {
       return commit.get();
     }
     Key key = createKey(KeySetVersion.NAMESPACE, datasetName);

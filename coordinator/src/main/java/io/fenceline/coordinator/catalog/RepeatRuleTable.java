@@ -1,7 +1,6 @@
 package io.fenceline.coordinator.catalog;
 
 import io.fenceline.protocol.catalog.RepeatRule;
-import io.fenceline.raft.state.FeatureLevel;
 import io.fenceline.raft.state.Key;
 import io.fenceline.raft.state.LogTime;
 import io.fenceline.raft.state.RecordStore;
@@ -33,8 +32,7 @@ final class RepeatRuleTable {
 
   /** Gives a dataset {@code statedRule} unless it has a rule. It must precede making it live. */
   void rememberRule(Dataset dataset, @Nullable RepeatRule statedRule, LogTime time) {
-    if (time.policy().isAtLeast(FeatureLevel.RELEASE_0_4)
-        && getRule(dataset, null) == RepeatRule.UNSTATED) {
+    if (time.policy().storesRepeatRules() && getRule(dataset, null) == RepeatRule.UNSTATED) {
       records.put(
           createKey(dataset),
           new StoredRule(
@@ -74,7 +72,7 @@ final class RepeatRuleTable {
 
   /** Records, before rows are appended, whether one of them has a record id other than 0. */
   void trackRecordIds(Dataset dataset, boolean hasRecordIds, LogTime time) {
-    if (!time.policy().isAtLeast(FeatureLevel.RELEASE_0_5)) {
+    if (!time.policy().tracksRecordIds()) {
       return;
     }
     if (hasRecordIds) {

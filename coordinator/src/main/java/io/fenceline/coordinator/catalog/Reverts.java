@@ -12,7 +12,6 @@ import io.fenceline.protocol.catalog.CatalogCommand.SealSnapshot;
 import io.fenceline.protocol.catalog.DatasetInfo;
 import io.fenceline.protocol.catalog.RepeatRule;
 import io.fenceline.protocol.catalog.Snapshot;
-import io.fenceline.raft.state.FeatureLevel;
 import io.fenceline.raft.state.Key;
 import io.fenceline.raft.state.LogTime;
 import io.fenceline.raft.state.RecordStore;
@@ -139,7 +138,7 @@ final class Reverts {
     totals.checkOrdinals();
     blobs.commitBlobs(revert.lease(), revert.listBlobs(), time);
 
-    if (time.policy().isAtLeast(FeatureLevel.RELEASE_0_5)) {
+    if (time.policy().restoresSettingsAtRevert()) {
       restoreSettings(target);
     }
     Dataset replaced = datasets.getDataset(name);

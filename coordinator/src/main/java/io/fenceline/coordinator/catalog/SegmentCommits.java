@@ -14,7 +14,6 @@ import io.fenceline.protocol.catalog.DatasetInfo;
 import io.fenceline.protocol.catalog.DatasetStatistics;
 import io.fenceline.protocol.catalog.StagedSegment;
 import io.fenceline.protocol.lease.Lease;
-import io.fenceline.raft.state.FeatureLevel;
 import io.fenceline.raft.state.Key;
 import io.fenceline.raft.state.LogTime;
 import io.fenceline.raft.state.RecordStore;
@@ -129,7 +128,7 @@ final class SegmentCommits {
         .forEach(staged -> assignedIds.recordMaxId(dataset, staged.maxRecordId(), true));
     repeatRules.trackRecordIds(
         dataset, commit.segments().stream().anyMatch(StagedSegment::hasRecordIds), time);
-    if (time.policy().isAtLeast(FeatureLevel.RELEASE_0_5)) {
+    if (time.policy().recordsLastImport()) {
       records.put(
           CatalogKeys.LAST_IMPORT_ROW_COUNTS.add(target.datasetId()),
           rowCount + sumSegments(commit.segments()).statistics().rowCount());

@@ -8,7 +8,6 @@ import io.fenceline.protocol.catalog.CatalogCommand.SealSnapshot;
 import io.fenceline.protocol.catalog.DatasetInfo;
 import io.fenceline.protocol.catalog.DatasetSeal;
 import io.fenceline.protocol.catalog.Snapshot;
-import io.fenceline.raft.state.FeatureLevel;
 import io.fenceline.raft.state.Key;
 import io.fenceline.raft.state.LogTime;
 import io.fenceline.raft.state.RecordStore;
@@ -75,7 +74,7 @@ final class SnapshotTable {
       byteCount += dataset.content().schema().estimateByteCount();
       if (byteCount > MAX_SCHEMA_BYTE_COUNT
           && !selected.isEmpty()
-          && time.policy().isAtLeast(FeatureLevel.RELEASE_0_5)) {
+          && time.policy().limitsSnapshotSchemas()) {
         throw new FencelineException(
             ErrorCode.LIMIT_EXCEEDED,
             "A snapshot holds %d MiB of schemas, which is only the first %d of these %d datasets. Seal them in groups, with `snapshot seal DATASET...`"
@@ -187,7 +186,7 @@ final class SnapshotTable {
   private Dataset sealDataset(Dataset dataset, @Nullable Long requestedFrontier, LogTime time) {
     long now = datasets.getTime();
     long defaultFrontier = dataset.isLive() ? now : dataset.content().statistics().maxKnownTime();
-    if (time.policy().isAtLeast(FeatureLevel.RELEASE_0_4)) {
+    if (time.policy().capsDefaultFrontier()) {
       defaultFrontier = Math.min(defaultFrontier, now);
     }
     long frontier = Objects.requireNonNullElse(requestedFrontier, defaultFrontier);

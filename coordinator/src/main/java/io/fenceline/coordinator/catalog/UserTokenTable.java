@@ -1,7 +1,6 @@
 package io.fenceline.coordinator.catalog;
 
 import io.fenceline.protocol.catalog.UserTokenEpochs;
-import io.fenceline.raft.state.FeatureLevel;
 import io.fenceline.raft.state.LogTime;
 import io.fenceline.raft.state.RecordStore;
 import io.fenceline.transport.Ack;
@@ -21,7 +20,7 @@ final class UserTokenTable {
   }
 
   void startEpoch(LogTime time) {
-    if (time.policy().isAtLeast(FeatureLevel.RELEASE_0_5)) {
+    if (time.policy().tracksUserTokenEpochs()) {
       records.put(CatalogKeys.USER_TOKEN_EPOCHS, getEpochs().startEpoch());
     }
   }

@@ -37,7 +37,7 @@ record ActiveFlow(ContentHash flowId, WindowSet publishedWindows, NavigableSet<R
     List<PendingChanged> pending = new ArrayList<>();
     WindowSet sharedClaims = null;
     for (Run run : runs) {
-      if (run.spec.isStream() || run.isHeld()) {
+      if (run.spec.isStream() || run.isBlocked()) {
         continue;
       }
       WindowSet claims =

@@ -12,7 +12,6 @@ import io.fenceline.protocol.gate.GateCommand.FailAttempt;
 import io.fenceline.protocol.gate.RunFailure;
 import io.fenceline.protocol.gate.TaskKind;
 import io.fenceline.protocol.lease.Lease;
-import io.fenceline.raft.state.FeatureLevel;
 import io.fenceline.raft.state.LogTime;
 import io.fenceline.transport.Ack;
 import java.util.List;
@@ -40,7 +39,7 @@ final class AttemptCommands {
   /** Ignores a grant that is no longer valid, which makes it idempotent. */
   void grantTask(Grant grant, LogTime time) {
     Run run = state.runs.findRunningRun(grant.runId()).orElse(null);
-    if (run == null || run.isHeld()) {
+    if (run == null || run.isBlocked()) {
       return;
     }
     ActiveFlow flow = state.runs.getFlow(run);
@@ -138,9 +137,9 @@ final class AttemptCommands {
   /** A task with states can need any time to compute them up to its next window. */
   private boolean restartsAtDeadline(Task task, LogTime time) {
     return switch (task.kind()) {
-      case STREAM -> time.policy().isAtLeast(FeatureLevel.RELEASE_0_4);
+      case STREAM -> time.policy().restartsStreamsAtDeadline();
       case RANGE ->
-          time.policy().isAtLeast(FeatureLevel.RELEASE_0_5)
+          time.policy().restartsStatefulTasksAtDeadline()
               && state.runs.requireRun(task.runId()).spec.flow().cost().isSequential();
       case ROLL_UP -> false;
     };

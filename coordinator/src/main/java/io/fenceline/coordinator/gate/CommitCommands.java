@@ -27,7 +27,6 @@ import io.fenceline.protocol.gate.RunMode;
 import io.fenceline.protocol.gate.TaskKind;
 import io.fenceline.protocol.gate.TaskTimes;
 import io.fenceline.protocol.lease.Lease;
-import io.fenceline.raft.state.FeatureLevel;
 import io.fenceline.raft.state.LogTime;
 import io.fenceline.transport.Ack;
 import java.util.ArrayList;
@@ -290,7 +289,7 @@ final class CommitCommands {
       state.blobs.retireReference(part.blob());
     } else {
       rollUpCommands.addToBacklog(run, part.windows(), part.blob().byteCount());
-      if (time.policy().isAtLeast(FeatureLevel.RELEASE_0_4)) {
+      if (time.policy().countsResultBytes()) {
         state.counters.resultBytesByOwner.merge(
             run.spec.owner(), countNewBytes(part, gaps, time), Long::sum);
       }
@@ -305,7 +304,7 @@ final class CommitCommands {
 
   /** Returns the share of the part's bytes that its newly published {@code gaps} have. */
   private static long countNewBytes(Part part, List<WindowRange> gaps, LogTime time) {
-    if (!time.policy().isAtLeast(FeatureLevel.RELEASE_0_5)) {
+    if (!time.policy().countsOnlyNewResultBytes()) {
       return part.blob().byteCount();
     }
     double newWindowCount = gaps.stream().mapToLong(WindowRange::getWindowCount).sum();
@@ -327,7 +326,7 @@ final class CommitCommands {
   private static boolean countsPublications(Run run, Task task, LogTime time) {
     return run.spec.reusesPublications()
         && task.kind() == TaskKind.RANGE
-        && time.policy().isAtLeast(FeatureLevel.RELEASE_0_4);
+        && time.policy().countsWindowsAtPublication();
   }
 
   private void finishWindows(Run run, Task task, WindowRange windows, LogTime time) {

@@ -111,7 +111,8 @@ final class GateReader {
   }
 
   private static List<GateQuery.RunningRun> describeRuns(Stream<Run> runs) {
-    return runs.map(run -> new GateQuery.RunningRun(run.toStatus(), run.isHeld(), run.retryCount))
+    return runs.map(
+            run -> new GateQuery.RunningRun(run.toStatus(), run.isBlocked(), run.retryCount))
         .toList();
   }
 

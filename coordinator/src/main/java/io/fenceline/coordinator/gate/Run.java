@@ -101,7 +101,7 @@ final class Run {
   }
 
   /** Returns whether the run must get no task. The scheduler does not know of such a run. */
-  boolean isHeld() {
+  boolean isBlocked() {
     return spec.supervision() == Supervision.HELD && !isReleased;
   }
 

@@ -13,7 +13,6 @@ import io.fenceline.protocol.gate.RunSpec;
 import io.fenceline.protocol.gate.RunState;
 import io.fenceline.protocol.gate.RunStatus;
 import io.fenceline.protocol.gate.TaskKind;
-import io.fenceline.raft.state.FeatureLevel;
 import io.fenceline.raft.state.LogPolicy;
 import io.fenceline.raft.state.LogPolicy.GateLimits;
 import io.fenceline.raft.state.LogTime;
@@ -69,7 +68,9 @@ final class RunCommands {
 
   RunStatus releaseRun(GateCommand.ReleaseRun command, LogTime time) {
     Run run = state.runs.requireRun(command.runId());
-    if (run.state != RunState.RUNNING || !run.isHeld() || run.retryCount != command.retryCount()) {
+    if (run.state != RunState.RUNNING
+        || !run.isBlocked()
+        || run.retryCount != command.retryCount()) {
       return run.toStatus();
     }
     run.isReleased = true;
@@ -134,10 +135,10 @@ final class RunCommands {
   }
 
   private RunStatus startRun(Run run, LogTime time) {
-    if (!run.isHeld()) {
+    if (!run.isBlocked()) {
       state.observer.onWorkEvent(new RunStarted(run.spec));
     }
-    if (!run.isHeld() && run.spec.isStream() && run.getCursor() < run.windows.end()) {
+    if (!run.isBlocked() && run.spec.isStream() && run.getCursor() < run.windows.end()) {
       transitions.addWaitingTask(
           run, TaskKind.STREAM, new WindowRange(run.getCursor(), run.windows.end()));
     }
@@ -155,7 +156,7 @@ final class RunCommands {
       state.uncheckedWindows.removeVerified(run.spec, run.windows);
     }
     state.observer.onRunEnded(run);
-    if (!run.isHeld()) {
+    if (!run.isBlocked()) {
       state.observer.onWorkEvent(new RunEnded(run.spec.runId()));
     }
     state.observer.onFlowChanged(run.getFlowId());
@@ -167,7 +168,7 @@ final class RunCommands {
     boolean isFull =
         state.runs.getRunningCount() >= limits.maxRunningRunCount()
             || byteCount > limits.maxOpaqueByteCount();
-    if (isFull && !(policy.isAtLeast(FeatureLevel.RELEASE_0_5) && fitsReserve(spec, limits))) {
+    if (isFull && !(policy.reservesRunCapacity() && fitsReserve(spec, limits))) {
       throw new FencelineException(
           ErrorCode.QUOTA_EXCEEDED,
           "Shard %s would have %d running runs with %d bytes of definitions; the limits are %d and %d"

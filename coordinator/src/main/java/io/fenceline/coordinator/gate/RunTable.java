@@ -9,7 +9,6 @@ import io.fenceline.protocol.gate.RunMode;
 import io.fenceline.protocol.gate.RunSpec;
 import io.fenceline.protocol.gate.RunState;
 import io.fenceline.protocol.gate.RunStatus;
-import io.fenceline.raft.state.FeatureLevel;
 import io.fenceline.raft.state.Key;
 import io.fenceline.raft.state.LogTime;
 import io.fenceline.raft.state.RecordStore;
@@ -154,7 +153,7 @@ final class RunTable {
     records.delete(GateKeys.RUNNING_RUNS.add(runId.text()));
     records.put(GateKeys.ENDED_RUNS.add(runId.text()), run.toStored());
     listIndexKeys(run).forEach(key -> records.put(key, runId));
-    if (time.policy().isAtLeast(FeatureLevel.RELEASE_0_5)) {
+    if (time.policy().indexesFailedStreams()) {
       findFailureKey(run).ifPresent(key -> records.put(key, runId));
     }
   }

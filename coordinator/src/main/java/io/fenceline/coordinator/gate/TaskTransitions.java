@@ -10,7 +10,6 @@ import io.fenceline.protocol.gate.AttemptEvent;
 import io.fenceline.protocol.gate.RunFailure;
 import io.fenceline.protocol.gate.TaskKind;
 import io.fenceline.protocol.lease.Lease;
-import io.fenceline.raft.state.FeatureLevel;
 import io.fenceline.raft.state.LogTime;
 import java.util.Objects;
 
@@ -54,7 +53,7 @@ final class TaskTransitions {
     boolean isReported = type == AttemptEvent.Type.FAILED;
     boolean isDrain =
         cause.message().equals(WorkProtocol.Revocation.DRAIN_REASON)
-            && time.policy().isAtLeast(FeatureLevel.RELEASE_0_5);
+            && time.policy().exemptsDrainsFromLostLeases();
     var recovery =
         new Task.Recovery(
             previous.isOverdue() ? endNanos : previous.startNanos(),
@@ -85,7 +84,7 @@ final class TaskTransitions {
       }
       return;
     }
-    if (time.policy().isAtLeast(FeatureLevel.RELEASE_0_5)) {
+    if (time.policy().endsRecoveryOfCopies()) {
       endRecoveryOfCopies(task, start, time);
     }
     if (task.isReleasing()) {
@@ -101,7 +100,7 @@ final class TaskTransitions {
    * either, which would discard that deadline.
    */
   void recordCheckpoint(Task task, LogTime time) {
-    if (task.hasDeadline() && time.policy().isAtLeast(FeatureLevel.RELEASE_0_5)) {
+    if (task.hasDeadline() && time.policy().resetsFailuresAtCheckpoint()) {
       state.tasks.putTask(task.withRecovery(requireNonNull(task.recovery()).resetFailureCounts()));
     } else {
       advanceTask(task, task.windows().start(), time);

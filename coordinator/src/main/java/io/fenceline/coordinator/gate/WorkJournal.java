@@ -93,7 +93,7 @@ final class WorkJournal {
     List<WorkEvent> snapshot = new ArrayList<>();
     Map<ContentHash, ActiveFlow> flows = new LinkedHashMap<>();
     for (Run run : state.runs.listRunningRuns()) {
-      if (run.isHeld()) {
+      if (run.isBlocked()) {
         continue;
       }
       snapshot.add(new RunStarted(run.spec));

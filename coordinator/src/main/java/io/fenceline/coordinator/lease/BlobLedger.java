@@ -13,7 +13,6 @@ import io.fenceline.protocol.blob.FencingProtocol.Verdict;
 import io.fenceline.protocol.blob.GroupHistory;
 import io.fenceline.protocol.blob.StagedBlob;
 import io.fenceline.protocol.lease.Lease;
-import io.fenceline.raft.state.FeatureLevel;
 import io.fenceline.raft.state.Key;
 import io.fenceline.raft.state.KeyValueStore;
 import io.fenceline.raft.state.LogTime;
@@ -79,7 +78,7 @@ public final class BlobLedger {
    */
   public void commitBlobs(Lease lease, List<StagedBlob> blobs, LogTime time) {
     leases.requireCurrent(lease, time);
-    if (!time.policy().isAtLeast(FeatureLevel.RELEASE_0_4)) {
+    if (!time.policy().verifiesReceiptsBeforeLogging()) {
       blobs.forEach(policy::verifySignatures);
     }
     commitVerifiedBlobs(lease, blobs, time);
@@ -96,7 +95,7 @@ public final class BlobLedger {
     for (StagedBlob blob : sortedBlobs) {
       verifyBlobId(lease, blob.blobId(), nextPart);
       storeEpochs.verifyEpochs(blob);
-      if (!time.policy().isAtLeast(FeatureLevel.RELEASE_0_4)) {
+      if (!time.policy().verifiesReceiptsBeforeLogging()) {
         policy.verifyCopyCount(blob);
       }
       nextPart = blob.blobId().part() + 1;
@@ -187,7 +186,7 @@ public final class BlobLedger {
 
   private Verdict getVerdict(BlobId blobId) {
     long fenceToken = blobId.fenceToken();
-    if (leases.isHeld(fenceToken) && blobId.part() >= leases.getNextPart(fenceToken)) {
+    if (leases.isActive(fenceToken) && blobId.part() >= leases.getNextPart(fenceToken)) {
       return Verdict.PENDING;
     }
     Optional<BlobRef> blob = findBlob(blobId);

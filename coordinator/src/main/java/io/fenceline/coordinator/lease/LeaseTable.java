@@ -10,7 +10,6 @@ import io.fenceline.core.NodeId;
 import io.fenceline.protocol.blob.GroupHistory;
 import io.fenceline.protocol.lease.Lease;
 import io.fenceline.protocol.lease.RenewLeases;
-import io.fenceline.raft.state.FeatureLevel;
 import io.fenceline.raft.state.Key;
 import io.fenceline.raft.state.KeyValueStore;
 import io.fenceline.raft.state.Lineage;
@@ -239,7 +238,7 @@ public final class LeaseTable {
   /**
    * Returns whether no entry has ended the token's lease. Unlike expiry, this ignores all clocks.
    */
-  boolean isHeld(long fenceToken) {
+  boolean isActive(long fenceToken) {
     return entriesByToken.containsKey(fenceToken);
   }
 
@@ -271,13 +270,13 @@ public final class LeaseTable {
   }
 
   private void extendLease(Lease lease, LogTime time) {
-    long nextPart = isHeld(lease.fenceToken()) ? getNextPart(lease.fenceToken()) : 0;
+    long nextPart = isActive(lease.fenceToken()) ? getNextPart(lease.fenceToken()) : 0;
     indexEntry(
         new Entry(
             lease,
             time.elapsedNanos() + time.policy().leaseNanos(),
             nextPart,
-            time.policy().isAtLeast(FeatureLevel.RELEASE_0_4) ? time.wallNanos() : null));
+            time.policy().recordsRenewalTimes() ? time.wallNanos() : null));
   }
 
   private void indexEntry(Entry entry) {

@@ -21,7 +21,6 @@ import io.fenceline.protocol.tier.TierCommand.BeginMove;
 import io.fenceline.protocol.tier.TierCommand.CommitMove;
 import io.fenceline.protocol.tier.TierCommand.RenewMoves;
 import io.fenceline.protocol.tier.TierQuery;
-import io.fenceline.raft.state.FeatureLevel;
 import io.fenceline.raft.state.KeyValueStore;
 import io.fenceline.raft.state.LogTime;
 import io.fenceline.raft.state.RecordStore;
@@ -125,7 +124,7 @@ public final class TierLedger {
    * the commit of that move. A later token epoch therefore keeps the object.
    */
   private void expireMove(Lease lease, LogTime time) {
-    if (time.policy().isAtLeast(FeatureLevel.RELEASE_0_5)) {
+    if (time.policy().recordsInterruptedMoves()) {
       records.put(TierKeys.INTERRUPTED_MOVES.add(lease.fenceToken()), lease);
     }
     removeClaim(lease);
@@ -269,7 +268,7 @@ public final class TierLedger {
     if (!objects.hasNamespace() || !objectId.equals(objects.getObjectId(fenceToken))) {
       return Verdict.UNKNOWN;
     }
-    if (leases.isHeld(fenceToken)) {
+    if (leases.isActive(fenceToken)) {
       return Verdict.PENDING;
     }
     if (objects.hasObject(fenceToken)) {

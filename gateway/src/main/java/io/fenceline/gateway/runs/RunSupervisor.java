@@ -94,7 +94,7 @@ final class RunSupervisor implements AutoCloseable {
     }
     List<String> references =
         RunLinks.of(run).upstreams().stream().map(UpstreamLink::reference).toList();
-    return !references.isEmpty() && findRunningRun(run).filter(RunningRun::isHeld).isPresent()
+    return !references.isEmpty() && findRunningRun(run).filter(RunningRun::isBlocked).isPresent()
         ? "It needs windows of %s, which another run must compute first"
             .formatted(String.join(", ", references))
         : null;
@@ -229,7 +229,7 @@ final class RunSupervisor implements AutoCloseable {
         links.stream()
             .flatMap(link -> upstreams.publishWindows(run, link, status.snapshotId()).stream())
             .toList();
-    if (awaitedIds.isEmpty() && run.isHeld()) {
+    if (awaitedIds.isEmpty() && run.isBlocked()) {
       flows.releaseRun(run);
     }
     return awaitedIds;

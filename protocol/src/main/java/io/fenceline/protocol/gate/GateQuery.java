@@ -104,8 +104,8 @@ public sealed interface GateQuery {
   /** Returns the version of the shard's copy of the reverted generations. */
   record GetRevertVersion(GroupId groupId) implements GateQuery, GroupRequest<Long> {}
 
-  /** {@code isHeld} tells that the run gets no tasks yet. */
-  record RunningRun(RunStatus status, boolean isHeld, int retryCount) {}
+  /** {@code isBlocked} tells that the run gets no tasks yet. */
+  record RunningRun(RunStatus status, boolean isBlocked, int retryCount) {}
 
   /** Lists the retained events after {@code afterSequence}, oldest first, of one run or of all. */
   record ListEvents(GroupId groupId, @Nullable RunId runId, long afterSequence, int limit)

@@ -16,7 +16,8 @@ public record LogPolicy(
     Recovery recovery,
     RollUps rollUps,
     GateLimits gate,
-    CatalogLimits catalog) {
+    CatalogLimits catalog)
+    implements ReleasedRules {
   /**
    * What releases 0.1.0 to 0.3.0 applied without logging it. Part of the format: never change it.
    */
@@ -91,6 +92,7 @@ public record LogPolicy(
     return isAtLeast(FeatureLevel.RELEASE_0_6);
   }
 
+  @Override
   public boolean isAtLeast(int minFeatureLevel) {
     return featureLevel >= minFeatureLevel;
   }

@@ -89,7 +89,7 @@ public final class Replica<C, M extends StateMachine<C>> {
     LogTime time = appliedTime.advanceTo(entry.time());
     appliedTime = time;
     advanceElapsedTime(time.elapsedNanos());
-    if (lineage.historyIds().isEmpty() && time.policy().isAtLeast(FeatureLevel.RELEASE_0_5)) {
+    if (lineage.historyIds().isEmpty() && time.policy().assignsHistoryId()) {
       lineage =
           new Lineage(List.of(time.wallNanos()), false, null, List.of(), false).write(records);
     }
@@ -100,7 +100,7 @@ public final class Replica<C, M extends StateMachine<C>> {
     C command = entry.command();
     if (command == null) {
       machine.startTokenEpoch(time);
-      if (time.policy().isAtLeast(FeatureLevel.RELEASE_0_5)) {
+      if (time.policy().recordsLogCutoffs()) {
         LogCutoffs.addCutoff(records, previousWallNanos);
       }
       if (lineage.isTokenEpochPending()) {

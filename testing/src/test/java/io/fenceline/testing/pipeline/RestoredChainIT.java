@@ -78,7 +78,8 @@ class RestoredChainIT {
               .get("run_id")
               .asString();
       var flows = new FlowClient(cluster.getContext());
-      Pipelines.waitUntil(() -> flows.listSupervisedRuns().stream().noneMatch(run -> run.isHeld()));
+      Pipelines.waitUntil(
+          () -> flows.listSupervisedRuns().stream().noneMatch(run -> run.isBlocked()));
       cluster.getNode("worker-1").kill();
       cluster.runCli("cluster", "backup", backup, "--dir", directory).requireOutput();
     }

@@ -1,0 +1,2 @@
+/** The endpoints and records for a cluster's status, nodes and caches. */
+package io.fenceline.client.cluster;

@@ -1,0 +1,2 @@
+/** The endpoints and records for datasets and snapshots. */
+package io.fenceline.client.datasets;

@@ -1,0 +1,2 @@
+/** The endpoints and records for flows, aliases and calendars. */
+package io.fenceline.client.flows;

@@ -1,0 +1,2 @@
+/** The endpoints and records for runs and sweeps. */
+package io.fenceline.client.runs;

@@ -1,0 +1,2 @@
+/** The commands for datasets, their owners and snapshots. */
+package io.fenceline.cli.datasets;

@@ -1,0 +1,2 @@
+/** The commands for plug-ins and models. */
+package io.fenceline.cli.extensions;

@@ -1,0 +1,2 @@
+/** The commands for flows, aliases and calendars. */
+package io.fenceline.cli.flows;

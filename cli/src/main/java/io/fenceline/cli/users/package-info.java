@@ -1,0 +1,2 @@
+/** The commands for users and the audit log. */
+package io.fenceline.cli.users;

@@ -1,0 +1,2 @@
+/** A node's typed calls to the catalog. */
+package io.fenceline.cluster.catalog;

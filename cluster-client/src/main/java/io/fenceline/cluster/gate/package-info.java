@@ -1,0 +1,2 @@
+/** A node's typed calls to the gate shards. */
+package io.fenceline.cluster.gate;

@@ -1,0 +1,2 @@
+/** What every node needs to call others: leaders, membership, placement and request fences. */
+package io.fenceline.cluster;

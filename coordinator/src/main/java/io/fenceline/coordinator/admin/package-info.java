@@ -1,0 +1,2 @@
+/** Changes of membership, exports of state and the recovery of a quorum. */
+package io.fenceline.coordinator.admin;

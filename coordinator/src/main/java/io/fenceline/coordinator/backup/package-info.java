@@ -1,0 +1,2 @@
+/** Writes and restores a cluster's backups. */
+package io.fenceline.coordinator.backup;

@@ -1,0 +1,2 @@
+/** Assembles the coordinator role. */
+package io.fenceline.coordinator;

@@ -1,0 +1,2 @@
+/** Paced and direct writes to a disk. */
+package io.fenceline.core.disk;

@@ -1,0 +1,2 @@
+/** Ids, hashes, time, errors and small utilities, which depend on no other module. */
+package io.fenceline.core;

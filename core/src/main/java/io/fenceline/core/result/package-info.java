@@ -1,0 +1,2 @@
+/** The format of published windows. */
+package io.fenceline.core.result;

@@ -1,0 +1,2 @@
+/** Calendars, and the arithmetic of bars and windows. */
+package io.fenceline.core.schedule;

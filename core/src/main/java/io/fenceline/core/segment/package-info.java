@@ -1,0 +1,2 @@
+/** The format of stored records. */
+package io.fenceline.core.segment;

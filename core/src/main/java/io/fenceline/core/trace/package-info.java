@@ -1,0 +1,2 @@
+/** Divides a thread's elapsed time into phases. */
+package io.fenceline.core.trace;

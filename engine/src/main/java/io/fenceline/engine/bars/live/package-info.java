@@ -1,0 +1,2 @@
+/** Maintains bars step by step, for streams and replays. */
+package io.fenceline.engine.bars.live;

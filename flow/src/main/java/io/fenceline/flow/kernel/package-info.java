@@ -1,0 +1,2 @@
+/** The arithmetic of element-wise and cross-sectional operators. */
+package io.fenceline.flow.kernel;

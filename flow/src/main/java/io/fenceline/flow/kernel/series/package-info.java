@@ -1,0 +1,2 @@
+/** The arithmetic of time-series operators. */
+package io.fenceline.flow.kernel.series;

@@ -1,0 +1,2 @@
+/** Reads and scores users' models. */
+package io.fenceline.flow.model;

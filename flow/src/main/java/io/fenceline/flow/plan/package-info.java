@@ -1,0 +1,2 @@
+/** The graph of a compiled flow, with its id, retentions, checks and cost estimates. */
+package io.fenceline.flow.plan;

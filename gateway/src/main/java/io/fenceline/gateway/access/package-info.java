@@ -1,0 +1,2 @@
+/** Users, tokens, permissions on datasets and the audit log. */
+package io.fenceline.gateway.access;

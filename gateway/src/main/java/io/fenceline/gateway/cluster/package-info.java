@@ -1,0 +1,2 @@
+/** The routes that act on the workers' caches. */
+package io.fenceline.gateway.cluster;

@@ -1,0 +1,2 @@
+/** Serves the web console's files. */
+package io.fenceline.gateway.console;

@@ -1,0 +1,2 @@
+/** The routes that describe datasets and read their records. */
+package io.fenceline.gateway.datasets;

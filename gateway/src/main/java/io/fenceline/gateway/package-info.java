@@ -1,0 +1,2 @@
+/** Assembles the gateway role. */
+package io.fenceline.gateway;

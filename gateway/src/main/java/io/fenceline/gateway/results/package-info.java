@@ -1,0 +1,2 @@
+/** Downloads, subscriptions and explanations of published windows. */
+package io.fenceline.gateway.results;

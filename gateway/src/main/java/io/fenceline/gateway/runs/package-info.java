@@ -1,0 +1,2 @@
+/** Checks, plans, admits and supervises runs. */
+package io.fenceline.gateway.runs;

@@ -1,0 +1,2 @@
+/** The cluster's status, metrics and alerts. */
+package io.fenceline.gateway.status;

@@ -1,0 +1,2 @@
+/** Writes tables in each download format. */
+package io.fenceline.gateway.table;

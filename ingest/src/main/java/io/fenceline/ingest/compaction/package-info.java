@@ -1,0 +1,2 @@
+/** Merges a dataset's segments without changing any view. */
+package io.fenceline.ingest.compaction;

@@ -1,0 +1,2 @@
+/** Decodes, checks and appends the batches of a feed. */
+package io.fenceline.ingest.feed;

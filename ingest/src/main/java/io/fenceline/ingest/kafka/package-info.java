@@ -1,0 +1,2 @@
+/** Reads Kafka topics into feeds exactly once. */
+package io.fenceline.ingest.kafka;

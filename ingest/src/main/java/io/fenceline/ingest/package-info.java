@@ -1,0 +1,2 @@
+/** What imports, feeds and compaction share: their context and their staging. */
+package io.fenceline.ingest;

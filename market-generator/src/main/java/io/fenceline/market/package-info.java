@@ -1,0 +1,2 @@
+/** Synthetic market data for the demo and the benchmarks. */
+package io.fenceline.market;

@@ -1,0 +1,2 @@
+/** Starts and stops the nodes' processes, with their JVM options. */
+package io.fenceline.node.launcher;

@@ -1,0 +1,2 @@
+/** Verifies users' jars, and runs their operators in child processes. */
+package io.fenceline.plugin;

@@ -1,0 +1,2 @@
+/** The messages that administer the coordinators. */
+package io.fenceline.protocol.admin;

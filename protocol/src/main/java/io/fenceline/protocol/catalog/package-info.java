@@ -1,0 +1,2 @@
+/** The catalog's commands, queries and replies. */
+package io.fenceline.protocol.catalog;

@@ -1,0 +1,2 @@
+/** Leases and their renewal. */
+package io.fenceline.protocol.lease;

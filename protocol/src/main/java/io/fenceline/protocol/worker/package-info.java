@@ -1,0 +1,2 @@
+/** The requests that workers serve to other roles. */
+package io.fenceline.protocol.worker;

@@ -1,0 +1,2 @@
+/** Hosts replicated groups on SOFAJRaft, and keeps a stale disk from voting. */
+package io.fenceline.raft;

@@ -1,0 +1,2 @@
+/** The interface of a state machine, and the format and rules of its log entries. */
+package io.fenceline.raft.state;

@@ -1,0 +1,2 @@
+/** Reads and runs the conformance cases. */
+package io.fenceline.reference.conformance;

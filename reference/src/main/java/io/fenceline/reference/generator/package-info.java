@@ -1,0 +1,2 @@
+/** Random flows and data for tests. */
+package io.fenceline.reference.generator;

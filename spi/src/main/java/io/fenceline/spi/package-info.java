@@ -1,0 +1,2 @@
+/** The interfaces that a user's operator implements. */
+package io.fenceline.spi;

@@ -1,0 +1,2 @@
+/** The store role: staging, verdicts, verification and repair. */
+package io.fenceline.store;

@@ -1,0 +1,2 @@
+/** The compact encoding of records. */
+package io.fenceline.transport.codec;

@@ -1,0 +1,2 @@
+/** Drives a task through its windows, in each mode. */
+package io.fenceline.worker.driver;

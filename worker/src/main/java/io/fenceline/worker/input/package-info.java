@@ -1,0 +1,2 @@
+/** Caches manifests and segments, also those of input flows. */
+package io.fenceline.worker.input;

@@ -1,0 +1,2 @@
+/** Assembles the worker role. */
+package io.fenceline.worker;
