@@ -153,7 +153,7 @@ public final class WorkerNode implements AutoCloseable {
     return new InputServices(
         catalog,
         blobs,
-        new ManifestCache(catalog::getManifest),
+        new ManifestCache(catalog::call),
         new SegmentCache(
             flowSegments::readBlob,
             blobs::readRanges,

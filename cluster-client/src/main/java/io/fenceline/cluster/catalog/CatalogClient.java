@@ -1,5 +1,7 @@
 package io.fenceline.cluster.catalog;
 
+import io.fenceline.protocol.catalog.SegmentFilter;
+
 import io.fenceline.cluster.NodeContext;
 import io.fenceline.cluster.RequestFence;
 import io.fenceline.core.ContentHash;
@@ -36,7 +38,7 @@ import java.util.stream.Stream;
 
 /** The blocking client of the catalog. See each request's record for its rules. Thread-safe. */
 public final class CatalogClient {
-  private static final Duration FRONTIER_TIMEOUT = Duration.ofSeconds(5);
+  
 
   private final NodeContext context;
 
@@ -82,25 +84,17 @@ public final class CatalogClient {
     return acquireLease("compaction/" + datasetName);
   }
 
-  /** Returns all current segments of a generation. */
+  /** Returns all current segments of a generation. A long feed has millions. */
   public Manifest getManifest(ContentHash datasetId) {
-    return readPages(new ReadManifest(datasetId, 0, DatasetInfo.NO_FRONTIER, false, 0));
+    return getManifest(datasetId, SegmentFilter.ALL);
   }
 
-  /**
-   * Returns all segments of a generation, with a frontier of at least {@code minFrontier}.
-   *
-   * @throws FencelineException {@code BEYOND_FRONTIER}
-   */
-  public Manifest getManifest(ContentHash datasetId, long minFrontier) {
-    Manifest manifest = tailManifest(datasetId, 0, minFrontier, false, FRONTIER_TIMEOUT);
-    if (manifest.dataset().frontier() < minFrontier) {
-      throw new FencelineException(
-          ErrorCode.BEYOND_FRONTIER,
-          "Dataset '%s' is not sealed up to %s"
-              .formatted(manifest.dataset().name(), Times.format(minFrontier)));
-    }
-    return manifest;
+  public Manifest getManifest(ContentHash datasetId, SegmentFilter filter) {
+    return createManifestReader(datasetId, filter, Integer.MAX_VALUE).readManifest();
+  }
+
+  public ManifestReader createManifestReader(ContentHash datasetId, SegmentFilter filter, int maxSegmentCount) {
+    return new ManifestReader(this::call, datasetId, filter, maxSegmentCount);
   }
 
   /**
@@ -113,8 +107,7 @@ public final class CatalogClient {
       long minFrontier,
       boolean wakesOnAppend,
       Duration timeout) {
-    return readPages(
-        new ReadManifest(datasetId, fromOrdinal, minFrontier, wakesOnAppend, timeout.toMillis()));
+    return createManifestReader(datasetId, SegmentFilter.ALL.withOrdinals(fromOrdinal, Long.MAX_VALUE), Integer.MAX_VALUE).pollManifest(minFrontier, wakesOnAppend, timeout);
   }
 
   public Optional<RegistryEntry> findEntry(String namespace, String key) {
@@ -172,23 +165,5 @@ public final class CatalogClient {
     return ThreadLocalRandom.current().nextLong();
   }
 
-  /** Starts again if a compaction runs between two pages, because it moves versions across them. */
-  private Manifest readPages(ReadManifest request) {
-    Manifest page = call(request);
-    List<SegmentRef> segments = new ArrayList<>(page.segments());
-    while (page.segments().size() == ReadManifest.PAGE_SIZE) {
-      long compactionCount = page.compactionCount();
-      long nextOrdinal = segments.getLast().statistics().maxOrdinal() + 1;
-      page =
-          call(
-              new ReadManifest(
-                  request.datasetId(), nextOrdinal, DatasetInfo.NO_FRONTIER, false, 0));
-      if (page.compactionCount() != compactionCount) {
-        segments.clear();
-        page = call(request);
-      }
-      segments.addAll(page.segments());
-    }
-    return new Manifest(page.dataset(), page.compactionCount(), segments, page.silentProducerIds());
-  }
+  
 }

@@ -1,5 +1,7 @@
 package io.fenceline.coordinator.catalog;
 
+import io.fenceline.core.ContentHash;
+
 import io.fenceline.core.NodeId;
 import io.fenceline.core.Polymorphic;
 import io.fenceline.protocol.blob.FencingProtocol.RaiseStoreEpoch;
@@ -48,4 +50,8 @@ public sealed interface CatalogEntry {
   /** A step of a move to the bucket. */
   @TypeTag(60)
   record Tier(TierCommand command) implements CatalogEntry {}
+
+  /** Moves the first segments of a generation's tail into pages. No reader sees a change. */
+  @TypeTag(110)
+  record PackSegments(ContentHash datasetId, int pageCount, int pageSegmentCount) implements CatalogEntry {}
 }

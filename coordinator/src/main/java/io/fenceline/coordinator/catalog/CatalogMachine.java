@@ -136,6 +136,7 @@ public final class CatalogMachine implements StateMachine<CatalogEntry> {
       case CatalogEntry.StoreStart(RaiseStoreEpoch request) -> blobs.raiseStoreEpoch(request);
       case CatalogEntry.Tier(TierCommand command) -> blobs.getTier().applyCommand(command, time);
       case CatalogEntry.ClockTick _ -> Ack.INSTANCE;
+ case CatalogEntry.PackSegments command -> datasets.getSegmentTable().packSegments(command);
       case CatalogEntry.RegisterNode(NodeInfo node) -> nodes.registerNode(node, time);
       case CatalogEntry.SetDraining change ->
           nodes.setDraining(change.nodeId(), change.isDraining());
@@ -232,14 +233,20 @@ public final class CatalogMachine implements StateMachine<CatalogEntry> {
     };
   }
 
-  /** Returns the request's page as it is now, without waiting. */
+  /** Answers the request from the current state, without waiting. */
   public Manifest readManifest(ReadManifest request) {
     Dataset dataset = datasets.getGeneration(request.datasetId());
+    return datasets.readSegments(dataset, request, createEmptyManifest(dataset));
+  }
+
+  Manifest createEmptyManifest(Dataset dataset) {
     return new Manifest(
         dataset.toInfo(datasets.getTime()),
         dataset.compactionCount(),
-        datasets.listSegments(dataset, request.fromOrdinal(), ReadManifest.PAGE_SIZE),
-        dataset.isLive() ? producers.listSilentProducerIds(dataset.name()) : List.of());
+        List.of(),
+        dataset.isLive() ? producers.listSilentProducerIds(dataset.name()) : List.of(),
+        dataset.getRowCount(),
+        dataset.getRowCount());
   }
 
   ReadRequestFence.Reply readRequestFence(ReadRequestFence request, LogTime now) {

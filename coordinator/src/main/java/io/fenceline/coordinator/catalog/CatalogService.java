@@ -133,6 +133,10 @@ public final class CatalogService implements FencedGroup, AutoCloseable {
     if (group.isLeader() && group.readLocal(this::checkTimeouts)) {
       Futures.await(group.propose(new CatalogEntry.ClockTick()));
     }
+    if (group.isLeader()) {
+      group.readLocal((machine, _) -> machine.getDatasetTable().getPackPlanner().findCommand())
+          .ifPresent(command -> Futures.await(group.propose(command)));
+    }
   }
 
   /**

@@ -1,5 +1,8 @@
 package io.fenceline.coordinator.catalog;
 
+import io.fenceline.protocol.catalog.Manifest;
+import io.fenceline.protocol.catalog.ReadManifest;
+
 import com.github.benmanes.caffeine.cache.Cache;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
@@ -23,10 +26,7 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
- * All generations of all datasets, their segments, and the clock that is every live frontier.
- *
- * <p>Invariant: a generation's segments hold each ordinal below its row count exactly once, so a
- * segment's greatest ordinal identifies it. Confined to its state machine.
+ * All generations of all datasets, and the clock that is every live frontier. Confined to its state machine.
  */
 final class DatasetTable {
   private static final int MAX_COMPARED_SEGMENT_COUNT = 1_000;
@@ -34,11 +34,13 @@ final class DatasetTable {
   /** A page of a listing ends once it has this many datasets and columns. */
   static final int PAGE_ELEMENT_COUNT = 20_000;
 
-  /** {@code isInherited} means that an earlier generation references the blob too. */
-  record SegmentEntry(SegmentRef segment, boolean isInherited) {}
+  
 
   private final RecordStore records;
   private final FileTable files;
+  private final SegmentTable segments;
+  private final PackPlanner packs;
+  private final CompactionHistory compactions = new CompactionHistory();
   private final Map<ContentHash, String> namesByGenerationId = new HashMap<>();
 
   /** The current generations, without schemas. Earlier ones are read from the store. */
@@ -46,16 +48,25 @@ final class DatasetTable {
 
   private final Cache<String, Schema> schemas = SchemaCaches.createCache();
 
-  /** Derived from the segments at first use. */
-  private final Map<ContentHash, Long> ownByteCountsById = new HashMap<>();
+  
 
   private long now;
 
   DatasetTable(RecordStore records, FileTable files) {
     this.records = records;
     this.files = files;
+ segments = new SegmentTable(records);
+ packs = new PackPlanner(segments);
     now = records.find(CatalogKeys.CLOCK, Long.class).orElse(0L);
     records.scanPrefix(CatalogKeys.DATASETS, Dataset.class, this::indexDataset);
+  }
+
+  SegmentTable getSegmentTable() {
+    return segments;
+  }
+
+  PackPlanner getPackPlanner() {
+    return packs;
   }
 
   /** Returns the wall time of the last entry. */
@@ -155,14 +166,22 @@ final class DatasetTable {
     return dataset.toInfo(now);
   }
 
-  /** Saves {@code dataset} with stamped {@code segments} added to its chain. */
-  DatasetInfo appendSegments(Dataset dataset, List<SegmentRef> segments) {
+  /** Saves {@code dataset} with the stamped segments {@code added} to its chain. */
+  DatasetInfo appendSegments(Dataset dataset, List<SegmentRef> added) {
     DatasetContent content = dataset.content();
-    for (SegmentRef segment : segments) {
+    for (SegmentRef segment : added) {
       content = content.addSegment(segment);
-      putSegment(dataset, new SegmentEntry(segment, false));
     }
+    segments.addSegments(dataset.datasetId(), added);
     return saveDataset(dataset.withContent(content));
+  }
+
+  /** Applies a compaction, whose least ordinal is {@code minOrdinal}. */
+  void replaceSegments(Dataset dataset, List<SegmentEntry> removed, List<SegmentRef> added, long minOrdinal) {
+    segments.replaceEntries(dataset.datasetId(), removed, SegmentEntry.listOwnEntries(added));
+    compactions.addCompaction(dataset.datasetId(), minOrdinal);
+    packs.addSegments(dataset.datasetId(), added.size(), minOrdinal);
+    saveDataset(dataset.countCompaction());
   }
 
   /**
@@ -171,11 +190,11 @@ final class DatasetTable {
   Dataset startGeneration(String name, long creationTime) {
     Dataset previous = getDataset(name);
     Dataset next = previous.createNextGeneration(creationTime);
-    return replaceGeneration(next, previous, listSegments(previous, 0, Integer.MAX_VALUE));
+    return replaceGeneration(next, previous, segments.getPrefix(previous.datasetId(), Long.MAX_VALUE));
   }
 
   /** As {@link #startGeneration}, with the content and some segments of an earlier time. */
-  Dataset startRevertedGeneration(Dataset source, DatasetInfo target, List<SegmentRef> segments) {
+  Dataset startRevertedGeneration(Dataset source, DatasetInfo target, SegmentTable.Prefix shared) {
     Dataset previous = getDataset(source.name());
     var content =
         new DatasetContent(
@@ -191,7 +210,7 @@ final class DatasetTable {
             .withFrontier(target.frontier(), target.isLive());
     files.revertOldFiles(previous, next.getRowCount());
     records.put(CatalogKeys.LAST_REVERTS.add(next.name()), (long) next.generation());
-    return replaceGeneration(next, source, segments);
+    return replaceGeneration(next, source, shared);
   }
 
   /** Records that the streams of {@code replaced} end as stopped by {@code user}. */
@@ -214,39 +233,44 @@ final class DatasetTable {
     return records.find(CatalogKeys.LAST_REVERTS.add(name), Long.class).orElse(0L).intValue();
   }
 
-  private Dataset replaceGeneration(Dataset next, Dataset source, List<SegmentRef> segments) {
+  private Dataset replaceGeneration(Dataset next, Dataset source, SegmentTable.Prefix shared) {
     Dataset previous = getDataset(next.name());
     saveDataset(previous.withFrontier(previous.getFrontier(now), false));
     saveDataset(next);
-    segments.forEach(segment -> putSegment(next, new SegmentEntry(segment, true)));
+    segments.inheritSegments(next.datasetId(), shared);
     files.copyFiles(source, next);
     return next;
   }
 
-  List<SegmentRef> listSegments(Dataset dataset, long fromOrdinal, int maxCount) {
-    Key prefix = CatalogKeys.SEGMENTS.add(dataset.datasetId());
-    return records
-        .listRange(prefix.add(fromOrdinal), prefix.getPrefixEnd(), maxCount, SegmentEntry.class)
-        .stream()
-        .map(SegmentEntry::segment)
-        .toList();
+  /** Adds the segments that {@code request} asks for to {@code empty}, which has the rest. */
+  Manifest readSegments(Dataset dataset, ReadManifest request, Manifest empty) {
+    long changedOrdinal =
+        request.compactionCount() == null
+            ? Long.MAX_VALUE
+            : compactions.findFirstChangedOrdinal(dataset, request.compactionCount());
+    long start =
+        Math.min(
+            dataset.getRowCount(),
+            Math.max(request.filter().fromOrdinal(), Math.min(request.fromOrdinal(), changedOrdinal)));
+    if (start == dataset.getRowCount()) {
+      return empty;
+    }
+    SegmentTable.Scan scan =
+        segments.scanSegments(dataset.datasetId(), start, request.filter(), ReadManifest.MAX_SCANNED_SEGMENT_COUNT);
+    return empty.withSegments(scan.segments(), start, Math.min(scan.endOrdinal(), dataset.getRowCount()));
   }
 
   /**
    * Tells whether a row from {@code fromOrdinal} on can have an event time in [minTime, maxTime].
    */
   boolean mayOverlapEventTimes(Dataset dataset, long fromOrdinal, long minTime, long maxTime) {
-    List<SegmentRef> appended = listSegments(dataset, fromOrdinal, MAX_COMPARED_SEGMENT_COUNT);
+    List<SegmentRef> appended = segments.listSegments(dataset.datasetId(), fromOrdinal, MAX_COMPARED_SEGMENT_COUNT);
     return appended.size() == MAX_COMPARED_SEGMENT_COUNT
         || appended.stream()
             .anyMatch(segment -> segment.statistics().overlapsEventTimes(minTime - 1, maxTime));
   }
 
-  Optional<SegmentEntry> findSegment(Dataset dataset, SegmentRef segment) {
-    return records
-        .find(createKey(dataset, segment), SegmentEntry.class)
-        .filter(entry -> entry.segment().equals(segment));
-  }
+  
 
   /** Returns the bytes of all generations of each dataset, counting a shared segment once. */
   Map<String, Long> countBytesByName(Predicate<String> nameFilter) {
@@ -256,28 +280,15 @@ final class DatasetTable {
             Collectors.groupingBy(
                 Map.Entry::getValue,
                 Collectors.summingLong(each ->
-                    ownByteCountsById.computeIfAbsent(each.getKey(), this::countOwnBytes))));
+                    segments.countOwnBytes(each.getKey()))));
   }
 
-  private long countOwnBytes(ContentHash datasetId) {
-    return records.listPrefix(CatalogKeys.SEGMENTS.add(datasetId), SegmentEntry.class).stream()
-        .filter(entry -> !entry.isInherited())
-        .mapToLong(entry -> entry.segment().blob().byteCount())
-        .sum();
-  }
-
-  void putSegment(Dataset dataset, SegmentEntry entry) {
-    ownByteCountsById.remove(dataset.datasetId());
-    records.put(createKey(dataset, entry.segment()), entry);
-  }
-
-  void deleteSegment(Dataset dataset, SegmentRef segment) {
-    ownByteCountsById.remove(dataset.datasetId());
-    records.delete(createKey(dataset, segment));
-  }
+  
 
   private void indexDataset(Dataset dataset) {
-    namesByGenerationId.put(dataset.datasetId(), dataset.name());
+    if (namesByGenerationId.put(dataset.datasetId(), dataset.name()) == null) {
+ packs.addGeneration(dataset.datasetId());
+}
     Dataset known = datasetsByName.get(dataset.name());
     if (known == null || dataset.generation() >= known.generation()) {
       datasetsByName.put(dataset.name(), dataset.withSchema(Schema.of()));
@@ -285,7 +296,5 @@ final class DatasetTable {
     }
   }
 
-  private static Key createKey(Dataset dataset, SegmentRef segment) {
-    return CatalogKeys.SEGMENTS.add(dataset.datasetId()).add(segment.statistics().maxOrdinal());
-  }
+  
 }

@@ -38,11 +38,11 @@ final class ManifestPolls implements GroupListener<CatalogMachine> {
   private record Poll(
       ReadManifest request, CompletableFuture<Manifest> reply, long deadlineNanos) {}
 
-  private record PageKey(ContentHash datasetId, long fromOrdinal) {}
+  
 
   private final ReplicatedGroup<CatalogEntry, CatalogMachine> group;
   private final ScheduledExecutorService timer;
-  private final ManifestPages largePages = new ManifestPages();
+  private final ManifestReplies largeReplies = new ManifestReplies();
   private final List<Poll> polls = new ArrayList<>();
   private final Set<Long> scheduledFrontiers = new HashSet<>();
 
@@ -73,14 +73,14 @@ final class ManifestPolls implements GroupListener<CatalogMachine> {
           unalignedDatasets.put(datasets.getGeneration(request.datasetId()).name(), true);
         }
         if (isSatisfied(request, datasets)) {
-          return CompletableFuture.completedFuture(largePages.readManifest(machine, request));
+          return CompletableFuture.completedFuture(largeReplies.readManifest(machine, request));
         }
         if (datasets.getGeneration(request.datasetId()).isLive()) {
           return addPoll(request, now);
         }
       }
       return group
-          .read((current, _) -> largePages.readManifest(current, request))
+          .read((current, _) -> largeReplies.readManifest(current, request))
           .thenCompose(ManifestPolls::leaveRaftThread);
     });
   }
@@ -114,13 +114,12 @@ final class ManifestPolls implements GroupListener<CatalogMachine> {
                 || !datasets.getGeneration(poll.request().datasetId()).isLive();
     List<Poll> duePolls = polls.stream().filter(isDue).toList();
     polls.removeIf(isDue);
-    Map<PageKey, Manifest> pages = new HashMap<>();
+    Map<ReadManifest, Manifest> pages = new HashMap<>();
     for (Poll poll : duePolls) {
       ReadManifest request = poll.request();
       Manifest page =
           pages.computeIfAbsent(
-              new PageKey(request.datasetId(), request.fromOrdinal()),
-              _ -> machine.readManifest(request));
+              request.withoutWait(), machine::readManifest);
       // Encoding a thousand replies must not delay the next entry.
       poll.reply().completeAsync(() -> page, Thread::startVirtualThread);
     }
@@ -131,7 +130,7 @@ final class ManifestPolls implements GroupListener<CatalogMachine> {
    * page.
    */
   private static CompletableFuture<Manifest> leaveRaftThread(Manifest page) {
-    return page.segments().size() < ManifestPages.MIN_LARGE_SEGMENT_COUNT
+    return page.segments().size() < ManifestReplies.MIN_LARGE_SEGMENT_COUNT
         ? CompletableFuture.completedFuture(page)
         : CompletableFuture.supplyAsync(() -> page, Thread::startVirtualThread);
   }

@@ -116,19 +116,12 @@ final class Reverts {
     DatasetInfo target = checkTarget(name, revert.snapshotId());
     Dataset source = datasets.getGeneration(target.datasetId());
     long rowCount = target.statistics().rowCount();
-    List<SegmentRef> sharedSegments =
-        datasets.listSegments(source, 0, Integer.MAX_VALUE).stream()
-            .filter(segment -> segment.statistics().maxOrdinal() < rowCount)
-            .toList();
+    SegmentTable.Prefix sharedSegments = datasets.getSegmentTable().getPrefix(source.datasetId(), rowCount);
     List<SegmentRef> trimmedSegments =
         revert.segments().stream()
             .map(staged -> new SegmentRef(staged.blob().toBlobRef(), staged.statistics()))
             .toList();
-    SegmentTotals totals =
-        SegmentTotals.of(
-            Stream.concat(sharedSegments.stream(), trimmedSegments.stream())
-                .map(SegmentRef::statistics)
-                .toList());
+    SegmentTotals totals = sharedSegments.sumSegments(trimmedSegments);
     if (totals.statistics().rowCount() != rowCount
         || (rowCount > 0 && source.compactionCount() != revert.compactionCount())) {
       throw new FencelineException(
@@ -146,8 +139,7 @@ final class Reverts {
     Dataset next = datasets.startRevertedGeneration(source, target, sharedSegments);
     holds.updateHoldAfterRevert(replaced, time);
     targets.addRevert(next, target, time);
-    trimmedSegments.forEach(
-        segment -> datasets.putSegment(next, new DatasetTable.SegmentEntry(segment, false)));
+    datasets.getSegmentTable().addSegments(next.datasetId(), trimmedSegments);
     if (rowCount == 0) {
       snapshots.clearSparse(name);
     }

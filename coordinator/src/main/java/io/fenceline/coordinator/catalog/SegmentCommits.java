@@ -133,7 +133,8 @@ final class SegmentCommits {
           CatalogKeys.LAST_IMPORT_ROW_COUNTS.add(target.datasetId()),
           rowCount + sumSegments(commit.segments()).statistics().rowCount());
     }
-    return new ImportResult(datasets.appendSegments(target.withContent(content), segments), false);
+    datasets.getPackPlanner().addSegments(target.datasetId(), segments.size(), dataset.isLive() ? rowCount : Long.MAX_VALUE);
+ return new ImportResult(datasets.appendSegments(target.withContent(content), segments), false);
   }
 
   private boolean hasUncheckedRows(CommitImport commit, Dataset dataset) {
@@ -177,9 +178,9 @@ final class SegmentCommits {
 
   private Ack applyCompaction(CommitCompaction commit, LogTime time) {
     Dataset dataset = datasets.getGeneration(commit.datasetId());
-    List<DatasetTable.SegmentEntry> replacedEntries =
+    List<SegmentEntry> replacedEntries =
         commit.replacedSegments().stream()
-            .flatMap(segment -> datasets.findSegment(dataset, segment).stream())
+            .flatMap(segment -> datasets.getSegmentTable().findSegment(dataset.datasetId(), segment).stream())
             .toList();
     if (replacedEntries.size() != commit.replacedSegments().size()
         || datasets.getDataset(dataset.name()).generation() != dataset.generation()) {
@@ -198,17 +199,12 @@ final class SegmentCommits {
     }
     blobs.commitBlobs(commit.lease(), commit.listBlobs(), time);
 
-    for (DatasetTable.SegmentEntry entry : replacedEntries) {
-      datasets.deleteSegment(dataset, entry.segment());
+    for (SegmentEntry entry : replacedEntries) {
       if (!entry.isInherited()) {
         blobs.retireBlob(entry.segment().blob().blobId());
       }
     }
-    for (StagedSegment staged : commit.segments()) {
-      var segment = new SegmentRef(staged.blob().toBlobRef(), staged.statistics());
-      datasets.putSegment(dataset, new DatasetTable.SegmentEntry(segment, false));
-    }
-    datasets.saveDataset(dataset.countCompaction());
+    datasets.replaceSegments(dataset, replacedEntries, commit.segments().stream().map(staged -> new SegmentRef(staged.blob().toBlobRef(), staged.statistics())).toList(), before.minOrdinal());
     return Ack.INSTANCE;
   }
 

@@ -28,6 +28,10 @@ record SegmentTotals(DatasetStatistics statistics, long minOrdinal, long maxOrdi
     return totals;
   }
 
+  SegmentTotals addTotals(SegmentTotals other) {
+    return new SegmentTotals(statistics.addStatistics(other.statistics), Math.min(minOrdinal, other.minOrdinal), Math.max(maxOrdinal, other.maxOrdinal));
+  }
+
   /** Compares what does not depend on how the versions are divided among segments. */
   boolean hasSameVersions(SegmentTotals other) {
     return listInvariants().equals(other.listInvariants());

@@ -56,11 +56,11 @@ class LiveDatasetTest {
 
   @Test
   void reusesALargeManifestPageUntilTheNextAppend() {
-    int segmentCount = ManifestPages.MIN_LARGE_SEGMENT_COUNT;
+    int segmentCount = ManifestReplies.MIN_LARGE_SEGMENT_COUNT;
     for (int sequence = 0; sequence < segmentCount; sequence++) {
       catalog.appendBatch(producer, sequence, 1);
     }
-    var pages = new ManifestPages();
+    var pages = new ManifestReplies();
     var request =
         new ReadManifest(catalog.getDataset().datasetId(), 0, DatasetInfo.NO_FRONTIER, false, 0);
     Supplier<Manifest> reader =

@@ -1,6 +1,8 @@
 package io.fenceline.engine.columns;
 
 import io.fenceline.core.memory.MemoryUse;
+import io.fenceline.engine.bars.block.SegmentSource;
+
 import io.fenceline.core.schedule.Schedule;
 import io.fenceline.core.segment.SegmentRef;
 import io.fenceline.engine.bars.block.BarBlock;
@@ -36,14 +38,14 @@ public final class FragmentLoader {
   public record LoadedSource(BlockBarSource source, long lastWindow) {}
 
   private final BlockProvider provider;
-  private final Map<String, List<SegmentRef>> segments;
+  private final SegmentSource segments;
   private final long frontier;
 
   /**
-   * {@code segments} hold, by dataset name, all that the inputs have up to their {@code frontier}.
+   * {@code segments} hold all that the inputs have up to their {@code frontier}.
    */
   public FragmentLoader(
-      BlockProvider provider, Map<String, List<SegmentRef>> segments, long frontier) {
+      BlockProvider provider, SegmentSource segments, long frontier) {
     this.provider = provider;
     this.segments = segments;
     this.frontier = frontier;
@@ -88,8 +90,7 @@ public final class FragmentLoader {
               bounds));
     }
     List<BarBlockGroup> groups =
-        BarBlockPlanner.planGroups(
-            plan, segments, range.bucket(), range.firstWindow(), range.lastWindow());
+        segments.planGroups(plan, range.bucket(), range.firstWindow(), range.lastWindow());
     long lastRequiredBar = schedule.getLastBarOfWindow(minLastWindow);
     List<List<BarBlock>> barBlocks =
         provider.loadBarBlocks(limitStrings(groups, lastRequiredBar), lastRequiredBar);

@@ -1,5 +1,7 @@
 package io.fenceline.gateway.datasets;
 
+import io.fenceline.protocol.catalog.SegmentFilter;
+
 import io.fenceline.core.BlobRef;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.record.RecordBatch;
@@ -27,6 +29,9 @@ public final class RecordScanner {
 
   private static final int MAX_MANIFEST_COUNT = 10;
 
+  /** An export lists the segments of this many rows at a time. */
+  private static final long LISTED_ROW_COUNT = 1L << 31;
+
   /** A stored string is also decoded, quoted and encoded. */
   private static final int STRING_EXPANSION = 8;
 
@@ -43,8 +48,7 @@ public final class RecordScanner {
     if (byteCount < MAX_SCAN_BYTE_COUNT && dataset.schema().hasStringColumn()) {
       byteCount +=
           STRING_EXPANSION
-              * readSegments(
-                  dataset,
+              * readSegments(dataset, SegmentFilter.ALL,
                   segments ->
                       segments.stream().mapToLong(segment -> segment.blob().byteCount()).sum());
     }
@@ -53,16 +57,12 @@ public final class RecordScanner {
 
   /** Reads the selected versions, by key, event time, record id and known time. */
   public void readVersions(DatasetInfo dataset, RecordQuery query, Consumer<RecordBatch> consumer) {
-    scanSegments(
-        dataset,
-        segments -> runReader(dataset, segments, reader -> reader.readVersions(query, consumer)));
+    scanSegments(dataset, createFilter(query), segments -> runReader(dataset, segments, reader -> reader.readVersions(query, consumer)));
   }
 
   /** Reads the view at the query's as-of time, by key, event time and record id. */
   public void readView(DatasetInfo dataset, RecordQuery query, Consumer<RecordBatch> consumer) {
-    scanSegments(
-        dataset,
-        segments -> runReader(dataset, segments, reader -> reader.readView(query, consumer)));
+    scanSegments(dataset, createFilter(query), segments -> runReader(dataset, segments, reader -> reader.readView(query, consumer)));
   }
 
   /** Reads the versions that {@code dataset} counts, in append order. */
@@ -84,17 +84,21 @@ public final class RecordScanner {
             nextOrdinal.set(batch.ordinals()[toRow - 1] + 1);
           }
         };
-    Predicate<SegmentRef> isUnread =
-        segment ->
-            segment.statistics().maxOrdinal() >= nextOrdinal.get()
-                && segment.statistics().minOrdinal() < endOrdinal;
-    scanSegments(
-        dataset,
-        segments ->
-            runReader(
-                dataset,
-                segments.stream().filter(isUnread).toList(),
-                reader -> reader.readInAppendOrder(endOrdinal, resumingConsumer)));
+    for (long start = 0; start < endOrdinal; start += LISTED_ROW_COUNT) {
+      long end = Math.min(endOrdinal, start + LISTED_ROW_COUNT);
+      scanSegments(
+          dataset,
+          SegmentFilter.ALL.withOrdinals(start, end),
+          segments ->
+              runReader(
+                  dataset,
+                  segments.stream().filter(each -> each.statistics().maxOrdinal() >= nextOrdinal.get()).toList(),
+                  reader -> reader.readInAppendOrder(end, resumingConsumer)));
+    }
+  }
+
+  private static SegmentFilter createFilter(RecordQuery query) {
+    return SegmentFilter.ofEventTimes(query.afterEventTime(), query.throughEventTime());
   }
 
   private static int countRowsBelow(RecordBatch batch, long ordinal) {
@@ -103,10 +107,7 @@ public final class RecordScanner {
   }
 
   /** A scan in key order loads every segment before its first row, so a repeat repeats no row. */
-  private void scanSegments(DatasetInfo dataset, Consumer<List<SegmentRef>> scan) {
-
-    readSegments(
-        dataset,
+  private void scanSegments(DatasetInfo dataset, SegmentFilter filter, Consumer<List<SegmentRef>> scan) { readSegments(dataset, filter,
         segments -> {
           scan.accept(segments);
           return segments;
@@ -114,10 +115,15 @@ public final class RecordScanner {
   }
 
   /** Repeats {@code reader} on a new manifest if compaction has retired a segment. */
-  public <T> T readSegments(DatasetInfo dataset, Function<List<SegmentRef>, T> reader) {
+  public <T> T readSegments(DatasetInfo dataset, SegmentFilter filter, Function<List<SegmentRef>, T> reader) {
+    return readSegments(dataset, filter, Integer.MAX_VALUE, reader);
+  }
+
+  /** Lists at least {@code maxCount + 1} segments if {@code filter} selects that many. */
+  public <T> T readSegments(DatasetInfo dataset, SegmentFilter filter, int maxCount, Function<List<SegmentRef>, T> reader) {
     for (int manifestCount = 1; ; manifestCount++) {
       try {
-        return reader.apply(cluster.catalog().getManifest(dataset.datasetId()).segments());
+        return reader.apply(cluster.catalog().createManifestReader(dataset.datasetId(), filter, maxCount).readManifest().segments());
       } catch (FencelineException e) {
         if (!e.getErrorCode().isMissingBlob() || manifestCount == MAX_MANIFEST_COUNT) {
           throw e;

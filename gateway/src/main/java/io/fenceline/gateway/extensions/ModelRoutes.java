@@ -1,5 +1,8 @@
 package io.fenceline.gateway.extensions;
 
+import io.fenceline.protocol.catalog.SegmentFilter;
+import io.fenceline.core.schedule.Schedule;
+
 import static java.util.Objects.requireNonNullElse;
 
 import io.fenceline.client.extensions.ExtensionApi;
@@ -193,8 +196,7 @@ public final class ModelRoutes implements RouteGroup {
   /** Returns the text of the last appended version that has {@code knownTime}. */
   private @Nullable String findLastVersion(DatasetInfo dataset, long knownTime) {
     return scanner
-        .readSegments(
-            dataset,
+        .readSegments(dataset, SegmentFilter.ofKnownTimesAfter(Schedule.subtractSaturating(knownTime, 1)),
             segments -> {
               String text = null;
               long lastOrdinal = -1;

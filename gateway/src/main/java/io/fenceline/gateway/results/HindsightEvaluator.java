@@ -1,5 +1,13 @@
 package io.fenceline.gateway.results;
 
+import io.fenceline.protocol.catalog.SegmentFilter;
+import io.fenceline.engine.bars.block.KeyBucket;
+import io.fenceline.core.Times;
+import io.fenceline.cluster.catalog.CatalogClient;
+import io.fenceline.engine.bars.block.SegmentSource;
+import io.fenceline.engine.bars.fold.BarRange;
+import static java.util.Objects.requireNonNull;
+
 import io.fenceline.cluster.blob.BlobClient;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
@@ -44,7 +52,9 @@ final class HindsightEvaluator {
   private static final Set<ColumnType> NUMERIC_TYPES = Set.of(ColumnType.INT64, ColumnType.FLOAT64);
 
   private final Plan plan;
-  private final Map<String, List<SegmentRef>> manifests = new HashMap<>();
+  private final CatalogClient catalog;
+ private final Map<String, ContentHash> currentIds = new HashMap<>();
+ private final Map<String, SegmentSource.Listing> listings = new HashMap<>();
   private final ScratchMemory scratchMemory;
   private final BlobClient blobs;
   private Map<List<ContentHash>, List<BarBlock>> previousBlocks = new HashMap<>();
@@ -62,10 +72,10 @@ final class HindsightEvaluator {
     long newestKnownTime = publishedPlan.getSchedule().getAsOfTime(firstWindow);
     long oldestEventTime = publishedPlan.getSchedule().getWindowEnd(firstWindow);
     for (Input input : publishedPlan.getInputs()) {
-      Manifest manifest = getCurrentManifest(cluster, input);
-      manifests.put(input.name(), manifest.segments());
-      newestKnownTime = Math.max(newestKnownTime, manifest.dataset().statistics().maxKnownTime());
-      oldestEventTime = Math.min(oldestEventTime, manifest.dataset().statistics().minEventTime());
+      DatasetInfo dataset = getCurrentDataset(cluster, input);
+      currentIds.put(input.name(), dataset.datasetId());
+      newestKnownTime = Math.max(newestKnownTime, dataset.statistics().maxKnownTime());
+      oldestEventTime = Math.min(oldestEventTime, dataset.statistics().minEventTime());
     }
     Schedule schedule = publishedPlan.getSchedule();
     // A first release is evaluated at its own bar's end plus the delay.
@@ -78,17 +88,18 @@ final class HindsightEvaluator {
     plan = publishedPlan.withDelay(delay);
     scratchMemory = new ScratchMemory(cluster.node().getDataDirectory());
     blobs = cluster.blobs();
+ catalog = cluster.catalog();
   }
 
   /** After a backfill, revert or restore, only the current generation gets new versions. */
-  private static Manifest getCurrentManifest(ClusterClients cluster, Input input) {
-    Manifest original = cluster.catalog().getManifest(input.datasetId());
+  private static DatasetInfo getCurrentDataset(ClusterClients cluster, Input input) {
+    DatasetInfo original = cluster.catalog().getManifest(input.datasetId(), SegmentFilter.NONE).dataset();
     DatasetInfo current =
-        cluster.catalog().call(new CatalogQuery.GetDataset(original.dataset().name()));
+        cluster.catalog().call(new CatalogQuery.GetDataset(original.name()));
     if (current.datasetId().equals(input.datasetId())) {
       return original;
     }
-    for (Schema.Column column : original.dataset().schema().columns()) {
+    for (Schema.Column column : original.schema().columns()) {
       int index = current.schema().indexOf(column.name());
       ColumnType type = index < 0 ? column.type() : current.schema().columns().get(index).type();
       if (type != column.type() && !NUMERIC_TYPES.containsAll(List.of(type, column.type()))) {
@@ -98,12 +109,26 @@ final class HindsightEvaluator {
                 .formatted(column.name(), current.name(), column.type(), type));
       }
     }
-    return cluster.catalog().getManifest(current.datasetId());
+    return current;
+  }
+
+  /** Also lists the next windows' segments. */
+  private SegmentSource.Listing listSegments(Input input, long afterTime, long throughTime) {
+    SegmentSource.Listing listing = listings.get(input.name());
+    if (listing == null || !listing.covers(afterTime, throughTime)) {
+      long start = listing == null ? afterTime : Math.min(afterTime, listing.afterTime());
+      long end = BarRange.addSaturating(throughTime, (long) Math.max(Times.HOUR, (double) throughTime - start));
+      Manifest manifest = catalog.getManifest(requireNonNull(currentIds.get(input.name())), SegmentFilter.ofEventTimes(start, end));
+      listing = new SegmentSource.Listing(manifest.segments(), start, end);
+      listings.put(input.name(), listing);
+    }
+    return listing;
   }
 
   WindowResult evaluateWindow(long window) {
     checkTimeRange(window <= plan.getSchedule().getLastWindow());
-    List<BarBlockGroup> groups = BarBlockPlanner.planGroups(plan, manifests, window, window);
+    SegmentSource segments = this::listSegments;
+ List<BarBlockGroup> groups = segments.planGroups(plan, KeyBucket.ALL, window, window);
     List<List<ContentHash>> groupBlockIds =
         groups.stream()
             .map(group -> group.aggregates().stream().map(group::getBlockId).toList())

@@ -1,5 +1,7 @@
 package io.fenceline.gateway.results;
 
+import io.fenceline.protocol.catalog.SegmentFilter;
+
 import io.fenceline.client.results.Explanation;
 import io.fenceline.client.results.ResultApi;
 import io.fenceline.client.runs.RunApi;
@@ -179,7 +181,7 @@ final class ValueExplainer {
       String rowKey,
       int limit,
       ChainState chain) {
-    DatasetInfo dataset = cluster.catalog().getManifest(input.datasetId()).dataset();
+    DatasetInfo dataset = cluster.catalog().getManifest(input.datasetId(), SegmentFilter.NONE).dataset();
     String key = dataset.schema().equals(ModelDataset.SCHEMA) ? ModelDataset.KEY : rowKey;
     long from = plan.getEarliestEventTime(input, window);
     long to = plan.getSchedule().getWindowEnd(window);

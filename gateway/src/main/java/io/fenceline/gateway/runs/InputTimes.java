@@ -1,5 +1,7 @@
 package io.fenceline.gateway.runs;
 
+import io.fenceline.protocol.catalog.SegmentFilter;
+
 import com.github.benmanes.caffeine.cache.AsyncCache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.fenceline.cluster.HeapCaches;
@@ -42,10 +44,15 @@ public final class InputTimes {
   private static final int MAX_CONCURRENT_READ_COUNT = 4;
   private static final long CHUNK_WINDOW_COUNT = 1 << 19;
 
-  /** Applies {@code reader} to a dataset's current segments. */
+  /** Of a longer manifest, a summary reads only a sample. */
+  private static final int SAMPLED_SEGMENT_COUNT = DatasetTimes.MAX_SCANNED_SEGMENT_COUNT;
+
+  /** A sample can hold revisions without their records, so a larger one confirms late records. */
+  private static final int CONFIRMING_SEGMENT_COUNT = 1 << 16;
+
+  /** See {@link RecordScanner#readSegments}. */
   interface ManifestReader {
-    <T> T readSegments(DatasetInfo dataset, Function<List<SegmentRef>, T> reader);
-  }
+    <T> T readSegments(DatasetInfo dataset, SegmentFilter filter, int maxCount, Function<List<SegmentRef>, T> reader); }
 
   private record ContentKey(ContentHash datasetId, long rowCount) {
     static ContentKey of(DatasetInfo dataset) {
@@ -124,7 +131,14 @@ public final class InputTimes {
     return getOrLoad(
         datasetTimes,
         ContentKey.ofSummary(dataset),
-        () -> readSegments(dataset, all -> DatasetTimes.summarizeDataset(all, this::summarize)));
+        () ->
+            readSegments(
+                dataset,
+                SegmentFilter.ALL.withSampleSize(SAMPLED_SEGMENT_COUNT),
+                segments ->
+                    hasAllRows(dataset, segments)
+                        ? DatasetTimes.summarizeDataset(segments, this::summarize)
+                        : DatasetTimes.sampleSegments(segments, this::summarize)));
   }
 
   /** See {@link DatasetDelays#findUsualLateness}. */
@@ -136,9 +150,23 @@ public final class InputTimes {
             schedule.getCalendarVersion(),
             schedule.getBarStep(),
             schedule.getDelay()),
-        () ->
-            readSegments(dataset, all -> new DatasetDelays(dataset, all, this::summarize))
-                .findUsualLateness(schedule));
+        () -> findUsualLateness(dataset, schedule, SAMPLED_SEGMENT_COUNT));
+  }
+
+  private OptionalLong findUsualLateness(DatasetInfo dataset, Schedule schedule, int sampleSize) {
+    return readSegments(
+        dataset,
+        SegmentFilter.ALL.withSampleSize(sampleSize),
+        segments -> {
+          OptionalLong lateness = new DatasetDelays(dataset, segments, this::summarize).findUsualLateness(schedule);
+          return lateness.isEmpty() || sampleSize == CONFIRMING_SEGMENT_COUNT || hasAllRows(dataset, segments)
+              ? lateness
+              : findUsualLateness(dataset, schedule, CONFIRMING_SEGMENT_COUNT);
+        });
+  }
+
+  private static boolean hasAllRows(DatasetInfo dataset, List<SegmentRef> segments) {
+    return segments.stream().mapToLong(each -> each.statistics().rowCount()).sum() >= dataset.statistics().rowCount();
   }
 
   /** Returns a sample of the rows that became known after {@code startTime}. */
@@ -150,11 +178,8 @@ public final class InputTimes {
     DatasetTimes times =
         readSegments(
             dataset,
-            segments -> {
-              List<SegmentRef> recent =
-                  segments.stream()
-                      .filter(each -> each.statistics().maxKnownTime() > startTime)
-                      .toList();
+ SegmentFilter.ofKnownTimesAfter(startTime).withSampleSize(SAMPLED_SEGMENT_COUNT),
+ recent -> {
               long rowCount = recent.stream().mapToLong(each -> each.statistics().rowCount()).sum();
               // The duration renews the sample even if a compaction has added many earlier rows.
               var key =
@@ -175,7 +200,7 @@ public final class InputTimes {
     return getOrLoad(
         earliestEventTimes,
         ContentKey.of(dataset),
-        () -> readSegments(dataset, this::readEarliestEventTimes));
+        () -> readSegments(dataset, SegmentFilter.ofEventTimes(Long.MIN_VALUE, getEarliestEventTimeBound(dataset)), this::readEarliestEventTimes));
   }
 
   /** Returns an upper bound of the last of {@link #getEarliestEventTimes}, reading no segment. */
@@ -183,12 +208,7 @@ public final class InputTimes {
     return getOrLoad(
         earliestEventTimeBounds,
         ContentKey.of(dataset),
-        () ->
-            readSegments(
-                dataset,
-                segments ->
-                    segments.stream()
-                        .map(SegmentRef::statistics)
+        () -> readSegments( dataset, SegmentFilter.ALL.withSampleSize(SAMPLED_SEGMENT_COUNT), segments -> segments.stream() .map(SegmentRef::statistics)
                         .filter(each -> each.rowCount() >= SegmentTimes.EARLIEST_ROW_COUNT)
                         .mapToLong(SegmentStatistics::maxEventTime)
                         .reduce(dataset.statistics().maxEventTime(), Math::min)));
@@ -208,10 +228,17 @@ public final class InputTimes {
           NavigableMap<Long, Long> firstKnownTimes =
               dataset.isLive() || keys != null ? null : getTimes(dataset).firstKnownTimes();
           return firstKnownTimes == null
-              ? readSegments(dataset, segments -> scanLateBars(segments, keys, schedule, windows))
+              ? readSegments(dataset, createFilter(schedule, windows), DatasetTimes.MAX_SCANNED_SEGMENT_COUNT, segments -> scanLateBars(segments, keys, schedule, windows))
               : countLateBars(
                   schedule, windows, (_, times) -> firstKnownTimes.forEach(times::addRecord));
         });
+  }
+
+  /** Selects the segments that {@link #selectSegments} does. */
+  private static SegmentFilter createFilter(Schedule schedule, WindowRange windows) {
+    return SegmentFilter.ofEventTimes(
+        windows.start() <= schedule.getFirstWindow() ? Long.MIN_VALUE : schedule.getWindowEnd(windows.start() - 1),
+        windows.end() > schedule.getLastWindow() ? Long.MAX_VALUE : schedule.getWindowEnd(windows.end() - 1));
   }
 
   private LateBars scanLateBars(
@@ -224,7 +251,7 @@ public final class InputTimes {
             .flatMap(chunk -> selectSegments(segments, schedule, chunk.intersect(windows)))
             .mapToLong(segment -> segment.blob().byteCount())
             .summaryStatistics();
-    if (reads.getSum() > DatasetTimes.MAX_SCANNED_BYTE_COUNT
+    if (segments.size() > DatasetTimes.MAX_SCANNED_SEGMENT_COUNT || reads.getSum() > DatasetTimes.MAX_SCANNED_BYTE_COUNT
         || reads.getCount() > DatasetTimes.MAX_SCANNED_SEGMENT_COUNT) {
       return LateBars.createUnchecked();
     }
@@ -310,16 +337,13 @@ public final class InputTimes {
     return List.copyOf(times.subList(0, Math.min(count, times.size())));
   }
 
+  private <T> T readSegments(DatasetInfo dataset, SegmentFilter filter, Function<List<SegmentRef>, T> reader) {
+    return readSegments(dataset, filter, Integer.MAX_VALUE, reader);
+  }
+
   /** Leaves out the segments that were appended after the moment of {@code dataset}. */
-  private <T> T readSegments(DatasetInfo dataset, Function<List<SegmentRef>, T> reader) {
-    long endOrdinal = dataset.statistics().rowCount();
-    return manifests.readSegments(
-        dataset,
-        segments ->
-            reader.apply(
-                segments.stream()
-                    .filter(segment -> segment.statistics().minOrdinal() < endOrdinal)
-                    .toList()));
+  private <T> T readSegments(DatasetInfo dataset, SegmentFilter filter, int maxCount, Function<List<SegmentRef>, T> reader) {
+    return manifests.readSegments(dataset, filter.withOrdinals(0, dataset.statistics().rowCount()), maxCount, reader);
   }
 
   private List<SegmentTimes> summarize(List<SegmentRef> segments) {

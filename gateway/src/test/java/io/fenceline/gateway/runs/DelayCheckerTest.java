@@ -1,5 +1,7 @@
 package io.fenceline.gateway.runs;
 
+import io.fenceline.protocol.catalog.SegmentFilter;
+
 import static io.fenceline.core.Times.HOUR;
 import static io.fenceline.core.Times.MILLISECOND;
 import static io.fenceline.core.Times.SECOND;
@@ -101,8 +103,8 @@ class DelayCheckerTest {
     var manifests =
         new InputTimes.ManifestReader() {
           @Override
-          public <T> T readSegments(DatasetInfo info, Function<List<SegmentRef>, T> reader) {
-            return reader.apply(List.copyOf(segments.keySet()));
+          public <T> T readSegments(DatasetInfo info, SegmentFilter filter, int maxCount, Function<List<SegmentRef>, T> reader) {
+            return reader.apply(List.copyOf(segments.keySet()).stream().filter(each -> filter.includesSegment(each.statistics())).toList());
           }
         };
     return new DelayChecker(flow, new InputReads(flow), new InputTimes(manifests, segments::get))

@@ -1,5 +1,7 @@
 package io.fenceline.gateway.runs;
 
+import io.fenceline.protocol.catalog.SegmentFilter;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fenceline.core.BlobRef;
@@ -35,8 +37,8 @@ class InputTimesTest {
       new InputTimes(
           new InputTimes.ManifestReader() {
             @Override
-            public <T> T readSegments(DatasetInfo dataset, Function<List<SegmentRef>, T> reader) {
-              return reader.apply(List.copyOf(segments.keySet()));
+            public <T> T readSegments(DatasetInfo dataset, SegmentFilter filter, int maxCount, Function<List<SegmentRef>, T> reader) {
+              return reader.apply(List.copyOf(segments.keySet()).stream().filter(each -> filter.includesSegment(each.statistics())).toList());
             }
           },
           segment -> {

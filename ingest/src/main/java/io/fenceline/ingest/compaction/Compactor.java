@@ -1,5 +1,7 @@
 package io.fenceline.ingest.compaction;
 
+import io.fenceline.protocol.catalog.SegmentFilter;
+
 import io.fenceline.cluster.PeriodicTask;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
@@ -62,7 +64,15 @@ public final class Compactor implements AutoCloseable {
   public int compactDataset(String name) {
     DatasetInfo dataset = context.catalog().call(new CatalogQuery.GetDataset(name));
     compactRows(dataset, dataset.statistics().rowCount(), true, 0);
-    return context.catalog().getManifest(dataset.datasetId()).segments().size();
+    int segmentCount = 0;
+    for (long ordinal = 0; ; ) {
+      Manifest part = context.catalog().createManifestReader(dataset.datasetId(), SegmentFilter.ALL.withOrdinals(ordinal, Long.MAX_VALUE), 0).readManifest();
+      segmentCount += part.segments().size();
+      if (part.isComplete()) {
+        return segmentCount;
+      }
+      ordinal = part.endOrdinal();
+    }
   }
 
   @Override

@@ -1,5 +1,8 @@
 package io.fenceline.ingest.feed;
 
+import io.fenceline.core.segment.LongRange;
+import io.fenceline.protocol.catalog.SegmentFilter;
+
 import io.fenceline.client.ingest.ImportApi.Repeats;
 import io.fenceline.core.Times;
 import io.fenceline.core.record.AssignedIds;
@@ -94,7 +97,7 @@ public final class RevisionChecks {
     }
     if (checksIds) {
       String idError =
-          resolveRecordIds(() -> listSegments(dataset, fromOrdinal), batch, isLate, isFirstCheck);
+          resolveRecordIds(() -> listSegments(dataset, fromOrdinal, batch), batch, isLate, isFirstCheck);
       if (idError != null) {
         return Optional.of(idError);
       }
@@ -102,8 +105,7 @@ public final class RevisionChecks {
     return listRows(batch).noneMatch(isLate.and(isPartial))
         ? Optional.empty()
         : Optional.ofNullable(
-            reader.findError(
-                () -> listSegments(dataset, fromOrdinal),
+            reader.findError(() -> listSegments(dataset, fromOrdinal, batch),
                 batch,
                 listRows(batch).filter(isLate.and(isPartial)),
                 omissionCheck::findStoredError));
@@ -160,9 +162,7 @@ public final class RevisionChecks {
 
     var indexRows = new BitSet();
     var revisionRows = new BitSet();
-    var _ =
-        reader.findError(
-            () -> listSegments(dataset, 0),
+    var _ = reader.findError(() -> listSegments(dataset, 0, batch),
             batch,
             listRows(batch).filter(needsCheck),
             (row, segment, fromRow, toRow) -> {
@@ -205,7 +205,7 @@ public final class RevisionChecks {
     }
     return Optional.ofNullable(
         reader.findError(
-            () -> listSegments(dataset, 0),
+            () -> listSegments(dataset, 0, batch),
             batch,
             listRows(batch).filter(needsCheck),
             (row, segment, fromRow, toRow) ->
@@ -228,12 +228,9 @@ public final class RevisionChecks {
     return row < toRow && ids.get(row) == recordId;
   }
 
-  private List<SegmentRef> listSegments(DatasetInfo dataset, long fromOrdinal) {
-    return context
-        .catalog()
-        .tailManifest(
-            dataset.datasetId(), fromOrdinal, DatasetInfo.NO_FRONTIER, false, Duration.ZERO)
-        .segments();
+  private List<SegmentRef> listSegments(DatasetInfo dataset, long fromOrdinal, RecordBatch batch) {
+    SegmentFilter filter = SegmentFilter.ofEventTimes(LongRange.of(batch.eventTimes(), 0, batch.rowCount()));
+    return context.catalog().getManifest(dataset.datasetId(), filter.withOrdinals(fromOrdinal, Long.MAX_VALUE)).segments();
   }
 
   private static String describeMissingId(RecordBatch batch, int row) {

@@ -1,6 +1,10 @@
 package io.fenceline.ingest.importer;
 
-import static io.fenceline.ingest.importer.StoredRecords.countRows;
+import io.fenceline.core.segment.LongRange;
+import io.fenceline.protocol.catalog.SegmentFilter;
+import io.fenceline.protocol.catalog.Manifest;
+
+
 
 import io.fenceline.client.ingest.ImportApi.ImportRequest;
 import io.fenceline.client.ingest.ImportApi.ImportResult;
@@ -47,6 +51,7 @@ final class ImportAttempt {
   private static final Logger LOGGER = LoggerFactory.getLogger(ImportAttempt.class);
   private static final int MAX_COMMIT_COUNT = 100;
   private static final int SEGMENT_ROW_COUNT = 1 << 20;
+ private static final int MAX_SAMPLED_SEGMENT_COUNT = 1 << 14;
 
   private final IngestContext context;
   private final KeySpellingCheck keyCheck;
@@ -100,9 +105,8 @@ final class ImportAttempt {
   }
 
   ImportResult importFiles(List<Upload> uploads, ScratchSpace uploadSpace) {
-    // Listed before the files are looked up: a concurrent import of the same file is then either
-    // skipped or a conflict, and never mistaken for repeated rows.
-    List<SegmentRef> storedSegments = listSegments(dataset);
+    // The row count was read before the files are looked up: a concurrent import of the same file
+    // is then either skipped or a conflict, and never mistaken for repeated rows.
     files.selectNewFiles(uploads);
     notes.addAll(files.listNotes());
     if (files.getNewUploads().isEmpty()) {
@@ -110,7 +114,7 @@ final class ImportAttempt {
     }
     try {
       files.checkKeyPath();
-      return importNewFiles(storedSegments, uploadSpace);
+      return importNewFiles(uploadSpace);
     } catch (RuntimeException e) {
       // A broken upload is the real cause, and a known file is skipped whatever its rows are.
       files.confirmNewFiles();
@@ -119,11 +123,11 @@ final class ImportAttempt {
   }
 
   /** Starts again if a column of an export proves to be int64 after its first values. */
-  private ImportResult importNewFiles(List<SegmentRef> storedSegments, ScratchSpace uploadSpace) {
+  private ImportResult importNewFiles( ScratchSpace uploadSpace) {
     Set<String> integerNames = new HashSet<>();
     while (true) {
       try {
-        return importRows(storedSegments, uploadSpace, integerNames);
+        return importRows( uploadSpace, integerNames);
       } catch (FencelineException e) {
         if (!(e instanceof LateIntegerException late && integerNames.add(late.getColumnName()))) {
           throw e;
@@ -132,8 +136,7 @@ final class ImportAttempt {
     }
   }
 
-  private ImportResult importRows(
-      List<SegmentRef> storedSegments, ScratchSpace uploadSpace, Set<String> integerNames) {
+  private ImportResult importRows( ScratchSpace uploadSpace, Set<String> integerNames) {
     Schema datasetSchema = dataset.map(DatasetInfo::schema).orElse(Schema.of());
     long frontier =
         dataset
@@ -151,7 +154,7 @@ final class ImportAttempt {
               () -> dataset.filter(keyCheck::hasTypedSpelling).isPresent(),
               tasks);
     }
-    sources.checkKnownMidnights(new StoredKnownTimes(context, request, storedSegments)::hasTime);
+    sources.checkKnownMidnights(new StoredKnownTimes(context, request, () -> listStoredSegments(SegmentFilter.ALL.withSampleSize(MAX_SAMPLED_SEGMENT_COUNT)))::hasTime);
 
     var repeats =
         new RepeatResolver(
@@ -160,8 +163,7 @@ final class ImportAttempt {
             sources,
             new StoredRecords(
                 datasetSchema,
-                frontier,
-                storedSegments,
+                frontier, getStoredRowCount(), times -> listStoredSegments(SegmentFilter.ofEventTimes(times)),
                 context::loadSegment,
                 deferral,
                 legacyRows,
@@ -175,8 +177,7 @@ final class ImportAttempt {
       notes.addAll(sources.getNotes());
       files.confirmNewFiles();
       long readNanos = System.nanoTime();
-      long checkedRowCount = countRows(storedSegments);
-      while (!storeRows(sorter, repeats, sources, checkedRowCount, uploadSpace)) {
+      while (!storeRows(sorter, repeats, sources, getStoredRowCount(), uploadSpace)) {
         repeats.startSecondPass();
       }
       LOGGER.info(
@@ -235,15 +236,14 @@ final class ImportAttempt {
         if (e.getErrorCode() != ErrorCode.SEQUENCE_CONFLICT || commitCount == MAX_COMMIT_COUNT) {
           throw e;
         }
-        List<SegmentRef> segments = listSegments(context.findDataset(request.dataset()));
         long firstUncheckedOrdinal = expectedRowCount;
-        if (countRows(segments) == expectedRowCount
-            || segments.stream()
-                .filter(segment -> segment.statistics().maxOrdinal() >= firstUncheckedOrdinal)
-                .anyMatch(segment -> repeats.overlapsSegment(segment, firstUncheckedOrdinal))) {
+        Manifest appended = context.catalog().getManifest(context.findDataset(request.dataset()).orElseThrow(() -> e).datasetId(),
+            SegmentFilter.ALL.withOrdinals(firstUncheckedOrdinal, Long.MAX_VALUE));
+        expectedRowCount = appended.dataset().statistics().rowCount();
+        if (expectedRowCount == firstUncheckedOrdinal
+            || appended.segments().stream().anyMatch(segment -> repeats.overlapsSegment(segment, firstUncheckedOrdinal))) {
           throw e;
         }
-        expectedRowCount = countRows(segments);
       }
     }
   }
@@ -324,8 +324,7 @@ final class ImportAttempt {
   }
 
   private Map<String, Set<Long>> listStoredKeys(long time) {
-    return listSegments(dataset).stream()
-        .filter(reference -> reference.statistics().overlapsEventTimes(time - 1, time))
+    return listStoredSegments(SegmentFilter.ofEventTimes(new LongRange(time, time))).stream()
         .map(context::loadSegment)
         .flatMap(segment ->
             IntStream.range(0, segment.getKeys().size())
@@ -343,8 +342,15 @@ final class ImportAttempt {
                 Map.Entry::getKey, Collectors.mapping(Map.Entry::getValue, Collectors.toSet())));
   }
 
-  private List<SegmentRef> listSegments(Optional<DatasetInfo> info) {
-    return info.map(each -> context.catalog().getManifest(each.datasetId()).segments())
+  private long getStoredRowCount() {
+    return dataset.map(info -> info.statistics().rowCount()).orElse(0L);
+  }
+
+  /** Leaves out the segments that were appended after the attempt's start. */
+  private List<SegmentRef> listStoredSegments(SegmentFilter filter) {
+    return dataset
+        .filter(info -> filter.overlapsTimes(info.statistics().minEventTime(), info.statistics().maxEventTime(), info.statistics().maxKnownTime()))
+        .map(info -> context.catalog().getManifest(info.datasetId(), filter.withOrdinals(0, getStoredRowCount())).segments())
         .orElse(List.of());
   }
 

@@ -65,7 +65,7 @@ final class RepeatResolver {
   boolean canSplitEventTime() {
     return rules.sources().hasUniformColumns()
         && !rules.deferral().isActive()
-        && !(keepsValues() && !storedRecords.segments().isEmpty())
+        && !(keepsValues() && storedRecords.rowCount() > 0)
         && (rules.policy() == RepeatPolicy.REVISE_BY_RECORD_ID
             || (rules.policy() == RepeatPolicy.REVISE && rules.request().ties() != null));
   }

@@ -1,5 +1,7 @@
 package io.fenceline.ingest.importer;
 
+import io.fenceline.protocol.catalog.SegmentFilter;
+
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
@@ -51,8 +53,9 @@ public final class Reverter {
     for (int attemptCount = 1; ; attemptCount++) {
       DatasetInfo target =
           context.catalog().call(new CatalogQuery.GetRevertTarget(name, snapshotId));
-      try (var session = new StagingSession(context)) {
-        Manifest manifest = context.catalog().getManifest(target.datasetId());
+      long rowCount = target.statistics().rowCount();
+ try (var session = new StagingSession(context)) {
+        Manifest manifest = context.catalog().getManifest(target.datasetId(), SegmentFilter.ALL.withOrdinals(rowCount, rowCount));
         manifest.segments().forEach(segment -> trimSegment(segment, target, session));
         beforeCommit.run();
         return session.commitSegments(segments ->
@@ -77,10 +80,7 @@ public final class Reverter {
   /** Stages the rows of {@code target} that a compaction has merged with later ones. */
   private void trimSegment(SegmentRef segment, DatasetInfo target, StagingSession session) {
     long rowCount = target.statistics().rowCount();
-    if (segment.statistics().minOrdinal() >= rowCount
-        || segment.statistics().maxOrdinal() < rowCount) {
-      return;
-    }
+    
     RecordBatch rows = context.loadSegment(segment).readBatch();
     var kept = new RecordBatchBuilder(rows.schema());
     for (int row = 0; row < rows.rowCount(); row++) {

@@ -1,5 +1,7 @@
 package io.fenceline.ingest.importer;
 
+import java.util.function.Supplier;
+
 import io.fenceline.client.ingest.ImportApi.ImportRequest;
 import io.fenceline.core.segment.SegmentRef;
 import io.fenceline.ingest.IngestContext;
@@ -10,7 +12,7 @@ import java.util.Objects;
 import java.util.function.LongPredicate;
 
 /** Searches a dataset's known times for evidence of how an import's source writes them. */
-record StoredKnownTimes(IngestContext context, ImportRequest request, List<SegmentRef> segments) {
+record StoredKnownTimes(IngestContext context, ImportRequest request, Supplier<List<SegmentRef>> sample) {
   private static final int MAX_SAMPLE_FILE_COUNT = 1_000;
 
   /** Returns false if the stored times may come from another source, or from a flag. */
@@ -18,8 +20,8 @@ record StoredKnownTimes(IngestContext context, ImportRequest request, List<Segme
     if (!hasSameSource()) {
       return false;
     }
-    return segments.stream()
-            .map(SegmentRef::statistics)
+    List<SegmentRef> segments = sample.get();
+ return segments.stream() .map(SegmentRef::statistics)
             .anyMatch(
                 each -> predicate.test(each.minKnownTime()) || predicate.test(each.maxKnownTime()))
         || segments.reversed().stream()

@@ -1,24 +1,28 @@
 package io.fenceline.ingest.importer;
 
 import io.fenceline.core.record.Schema;
+import java.util.function.Supplier;
+import io.fenceline.ingest.sort.ScratchSpace;
 import io.fenceline.core.segment.LongRange;
 import io.fenceline.core.segment.SegmentLoader;
-import io.fenceline.core.segment.SegmentRef;
-import io.fenceline.ingest.sort.ScratchSpace;
 import java.util.List;
-import java.util.function.Supplier;
+import java.util.function.Function;
+import io.fenceline.core.segment.SegmentRef;
 
 /**
  * The rows of a dataset that an import's rows can repeat. Thread-safe.
  *
  * @param frontier the time after which the import's new rows must be known
+ * @param rowCount the dataset's at the import's start. Segments can also hold later rows
+ * @param lister returns the segments that can have one of some event times
  * @param deferral moves new rows behind {@code frontier} past it
  * @param createScratchSpace gives space for the rows that do not fit in memory
  */
 record StoredRecords(
     Schema schema,
     long frontier,
-    List<SegmentRef> segments,
+    long rowCount,
+    Function<LongRange, List<SegmentRef>> lister,
     SegmentLoader loader,
     Deferral deferral,
     LegacyRows legacyRows,
@@ -26,25 +30,17 @@ record StoredRecords(
 
   /** Tells whether a revert has freed ordinals of {@code legacyRows} for the import's rows. */
   boolean reusesLegacyOrdinals() {
-    return countRows(segments) < legacyRows.rowCount();
+    return rowCount < legacyRows.rowCount();
   }
 
-  static long countRows(List<SegmentRef> segments) {
-    return segments.stream().mapToLong(segment -> segment.statistics().rowCount()).sum();
+  /** Returns the segments of a result of {@link #selectRange}. */
+  List<SegmentRef> segments() {
+    return lister.apply(new LongRange(Long.MIN_VALUE, Long.MAX_VALUE));
   }
 
   /** Keeps the segments that can have an event time in {@code range}. */
   StoredRecords selectRange(LongRange range) {
-    return new StoredRecords(
-        schema,
-        frontier,
-        segments.stream()
-            .filter(
-                segment -> segment.statistics().overlapsEventTimes(range.min() - 1, range.max()))
-            .toList(),
-        loader,
-        deferral,
-        legacyRows,
-        createScratchSpace);
+    List<SegmentRef> segments = lister.apply(range);
+    return new StoredRecords(schema, frontier, rowCount, _ -> segments, loader, deferral, legacyRows, createScratchSpace);
   }
 }

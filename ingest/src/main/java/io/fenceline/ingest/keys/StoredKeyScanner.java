@@ -1,5 +1,7 @@
 package io.fenceline.ingest.keys;
 
+import io.fenceline.protocol.catalog.SegmentFilter;
+
 import io.fenceline.core.ByteRange;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.FencelineException;
@@ -19,16 +21,27 @@ import java.util.stream.IntStream;
 record StoredKeyScanner(IngestContext context, ContentHash datasetId)
     implements KeyIndex.KeyScanner {
   private static final int MAX_MANIFEST_COUNT = 10;
+ private static final long LISTED_ROW_COUNT = 1L << 31;
   private static final int MAX_CONCURRENT_READ_COUNT = 4;
 
-  /** Starts again if a compaction retires a segment. */
   @Override
   public boolean matchAnyKey(long fromOrdinal, Predicate<String> predicate) {
+    long rowCount = context.catalog().getManifest(datasetId, SegmentFilter.NONE).dataset().statistics().rowCount();
+    for (long end = rowCount; end > fromOrdinal; end -= LISTED_ROW_COUNT) {
+      if (matchAnyKey(SegmentFilter.ALL.withOrdinals(Math.max(fromOrdinal, end - LISTED_ROW_COUNT), end), predicate)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Starts again if a compaction retires a segment. */
+  private boolean matchAnyKey(SegmentFilter filter, Predicate<String> predicate) {
     for (int manifestCount = 1; ; manifestCount++) {
       List<SegmentRef> segments =
           context
               .catalog()
-              .tailManifest(datasetId, fromOrdinal, DatasetInfo.NO_FRONTIER, false, Duration.ZERO)
+              .getManifest(datasetId, filter)
               .segments();
       try {
         return segments.reversed().stream()

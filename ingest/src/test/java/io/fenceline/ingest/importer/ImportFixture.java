@@ -1,5 +1,7 @@
 package io.fenceline.ingest.importer;
 
+import io.fenceline.protocol.catalog.SegmentFilter;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -127,7 +129,8 @@ final class ImportFixture {
     return new StoredRecords(
         schema,
         frontier,
-        List.copyOf(segments.keySet()),
+ segments.keySet().stream().mapToLong(each -> each.statistics().rowCount()).sum(),
+ times -> segments.keySet().stream().filter(each -> SegmentFilter.ofEventTimes(times).includesSegment(each.statistics())).toList(),
         segments::get,
         deferral,
         legacyRows,

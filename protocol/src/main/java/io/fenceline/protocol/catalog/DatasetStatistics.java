@@ -26,14 +26,18 @@ public record DatasetStatistics(
           0, Long.MAX_VALUE, Long.MIN_VALUE, Long.MAX_VALUE, Long.MIN_VALUE, 0, 0);
 
   public DatasetStatistics addSegment(SegmentStatistics segment) {
+    return addStatistics(new DatasetStatistics(segment.rowCount(), segment.minEventTime(), segment.maxEventTime(), segment.minKnownTime(), segment.maxKnownTime(), segment.keyCount(), 0));
+  }
+
+  public DatasetStatistics addStatistics(DatasetStatistics other) {
     return new DatasetStatistics(
-        rowCount + segment.rowCount(),
-        Math.min(minEventTime, segment.minEventTime()),
-        Math.max(maxEventTime, segment.maxEventTime()),
-        Math.min(minKnownTime, segment.minKnownTime()),
-        Math.max(maxKnownTime, segment.maxKnownTime()),
-        Math.max(maxSegmentKeyCount, segment.keyCount()),
-        sketchedKeyCount);
+        rowCount + other.rowCount,
+        Math.min(minEventTime, other.minEventTime),
+        Math.max(maxEventTime, other.maxEventTime),
+        Math.min(minKnownTime, other.minKnownTime),
+        Math.max(maxKnownTime, other.maxKnownTime),
+        Math.max(maxSegmentKeyCount, other.maxSegmentKeyCount),
+        Math.max(sketchedKeyCount, other.sketchedKeyCount));
   }
 
   public DatasetStatistics withSketchedKeyCount(int keyCount) {

@@ -1,12 +1,12 @@
 package io.fenceline.protocol.catalog;
 
-import io.fenceline.core.segment.SegmentRef;
 import java.util.List;
+import io.fenceline.core.segment.SegmentRef;
 
 /**
- * The segments that hold a dataset's versions from a requested ordinal up to its row count, ordered
- * by their greatest ordinal. A compacted segment can also hold versions below the requested
- * ordinal.
+ * Those segments of a dataset that a {@link SegmentFilter} selects and whose greatest ordinal is in
+ * [startOrdinal, endOrdinal), ordered by that ordinal. A compacted segment can also hold versions
+ * below {@code startOrdinal}.
  *
  * @param compactionCount changes whenever segments are replaced
  * @param silentProducerIds the open producers that have sent nothing for 5 seconds
@@ -15,4 +15,15 @@ public record Manifest(
     DatasetInfo dataset,
     long compactionCount,
     List<SegmentRef> segments,
-    List<String> silentProducerIds) {}
+    List<String> silentProducerIds,
+    long startOrdinal,
+    long endOrdinal) {
+  /** Tells whether the segments reach the dataset's last row. */
+  public boolean isComplete() {
+    return endOrdinal >= dataset.statistics().rowCount();
+  }
+
+  public Manifest withSegments(List<SegmentRef> newSegments, long start, long end) {
+    return new Manifest(dataset, compactionCount, newSegments, silentProducerIds, start, end);
+  }
+}

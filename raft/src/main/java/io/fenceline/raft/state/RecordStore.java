@@ -1,5 +1,7 @@
 package io.fenceline.raft.state;
 
+import java.util.concurrent.atomic.AtomicInteger;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -49,6 +51,13 @@ public final class RecordStore {
           visitor.accept(StateCodec.decode(entry.value(), type));
           return true;
         });
+  }
+
+  /** Counts the keys in [{@code fromKey}, {@code toKey}), up to {@code maxCount} (at least 1). */
+  public int countRange(Key fromKey, Key toKey, int maxCount) {
+    var count = new AtomicInteger();
+    store.scan(fromKey.getBytes(), toKey.getBytes(), _ -> count.incrementAndGet() < maxCount);
+    return count.get();
   }
 
   /** Returns the first {@code maxCount} (at least 1) values in [{@code fromKey}, {@code toKey}). */

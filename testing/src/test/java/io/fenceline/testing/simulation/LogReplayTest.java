@@ -35,7 +35,7 @@ class LogReplayTest {
   private static final Map<Integer, String> CATALOG_TABLES =
       Map.of(
           17, "coordinator.catalog.Dataset",
-          18, "coordinator.catalog.DatasetTable$SegmentEntry",
+          18, "coordinator.catalog.SegmentEntry",
           21, "protocol.catalog.Snapshot",
           23, "protocol.catalog.ProducerInfo",
           24, "coordinator.catalog.ProducerTable$Activity",

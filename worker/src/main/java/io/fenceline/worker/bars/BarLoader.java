@@ -98,7 +98,7 @@ public final class BarLoader {
         openFetcher(task, key, BlockPriority.URGENT, future -> awaitBlocks(task, future));
     try (var _ = Trace.enterPhase(Phase.INPUTS)) {
       BarSource source =
-          new FragmentLoader(fetcher, inputs.manifests().getSegments(plan, asOfTime), asOfTime)
+          new FragmentLoader(fetcher, inputs.manifests().getSource(asOfTime), asOfTime)
               .loadPrefix(Fragment.of(plan, 1), window, window, FragmentLoader.Bounds.NONE)
               .source();
       return new LoadedBars(plan, source, window, watchBlocks(task, fetcher));

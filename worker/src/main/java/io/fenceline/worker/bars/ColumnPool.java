@@ -155,7 +155,7 @@ final class ColumnPool implements AutoCloseable {
       BarSource source =
           new FragmentLoader(
                   fetcher,
-                  manifests.getSegments(plan, asOfTime),
+                  manifests.getSource(asOfTime),
                   manifests.getFrontier(plan, asOfTime))
               .loadColumnSource(column, recipe.range(), recipe.bounds());
       permit.acquire();

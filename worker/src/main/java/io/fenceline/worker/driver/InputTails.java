@@ -1,5 +1,8 @@
 package io.fenceline.worker.driver;
 
+import io.fenceline.protocol.catalog.SegmentFilter;
+import io.fenceline.engine.bars.block.SegmentSource;
+
 import io.fenceline.cluster.gate.FlowClient;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
@@ -86,7 +89,7 @@ final class InputTails implements StepInputs {
                   upstream,
                   upstream.findFirstReadWindow(plan, input, window),
                   flowRecordings.get(input))
-              : new DatasetTail(input));
+              : new DatasetTail(input, createFilter(input, window)));
     }
     pollTails(
         startTime,
@@ -135,11 +138,17 @@ final class InputTails implements StepInputs {
     lastRefreshNanos = System.nanoTime();
     for (Input input : task.getPlan().getInputs()) {
       if (input.upstream() == null) {
-        Manifest manifest = inputs.catalog().getManifest(input.datasetId());
-        consumer.accept(
-            input.name(), Recording.of(manifest.segments(), manifest.dataset().frontier()));
+        // The view can still be that of the previous window.
+        long window = Math.max(task.getPlan().getSchedule().getFirstWindow(), task.getOutput().getNextWindow() - 2);
+        SegmentFilter filter = createFilter(input, window);
+        Manifest manifest = inputs.catalog().getManifest(input.datasetId(), filter);
+        consumer.accept(input.name(), Recording.of(manifest.segments(), manifest.dataset().frontier(), filter.afterEventTime()));
       }
     }
+  }
+
+  private SegmentFilter createFilter(Input input, long firstWindow) {
+    return SegmentFilter.ofEventTimes(SegmentSource.findExpiryTime(task.getPlan(), input, firstWindow), Long.MAX_VALUE);
   }
 
   private void pollTails(long asOfTime, BiConsumer<String, SegmentRef> appender) {
@@ -176,9 +185,11 @@ final class InputTails implements StepInputs {
 
   private final class DatasetTail implements Tail {
     private final Input input;
-    private @Nullable Manifest manifest;
+    private final SegmentFilter filter;
+ private @Nullable Manifest manifest;
 
-    DatasetTail(Input input) {
+ DatasetTail(Input input, SegmentFilter filter) {
+ this.filter = filter;
       this.input = input;
     }
 
@@ -194,7 +205,7 @@ final class InputTails implements StepInputs {
       Manifest next =
           inputs
               .catalog()
-              .tailManifest(input.datasetId(), nextOrdinal, asOfTime, false, POLL_TIMEOUT);
+              .createManifestReader(input.datasetId(), filter.withOrdinals(nextOrdinal, Long.MAX_VALUE), Integer.MAX_VALUE).pollManifest(asOfTime, false, POLL_TIMEOUT);
       if (next.dataset().frontier() >= asOfTime) {
         manifest = next;
         return next.segments();

@@ -52,7 +52,7 @@ public record LiveDriver(LiveInputs liveInputs, BatchDriver batchDriver, ReplayD
       } catch (FencelineException e) {
         // A host may have seen an imported dataset between two of its streams.
         if (e.getErrorCode() != ErrorCode.DATASET_NOT_LIVE
-            || !liveInputs.getManifests(task.getPlan(), Duration.ZERO).stream()
+            || !liveInputs.getManifests(task.getPlan(), getScheduledWindow(task), Duration.ZERO).stream()
                 .allMatch(manifest -> manifest.dataset().isLive())) {
           task.getOutput().commitWindows();
           throw e;
@@ -91,7 +91,7 @@ public record LiveDriver(LiveInputs liveInputs, BatchDriver batchDriver, ReplayD
     TaskOutput output = task.getOutput();
     for (Duration maxAge = MAX_MANIFEST_AGE; !output.isComplete(); maxAge = Duration.ZERO) {
       checkCalendar(task);
-      List<Manifest> manifests = liveInputs.getManifests(plan, maxAge);
+      List<Manifest> manifests = liveInputs.getManifests(plan, getScheduledWindow(task), maxAge);
       // The producers that are silent now say nothing about the past.
       output.setLiveInputs(
           new InputState(LiveInputs.describeInputs(manifests).snapshotId(), List.of()));
@@ -125,6 +125,10 @@ public record LiveDriver(LiveInputs liveInputs, BatchDriver batchDriver, ReplayD
   private static void awaitPromotion(TaskContext task, StepSubscription subscription) {
     subscription.fetchLookback();
     task.idleUntilPromotion();
+  }
+
+  private static long getScheduledWindow(TaskContext task) {
+    return Math.min(task.getOutput().getNextWindow(), task.getPlan().getSchedule().getLastWindow());
   }
 
   private static long getNextWindowBar(TaskContext task) {
@@ -163,7 +167,7 @@ public record LiveDriver(LiveInputs liveInputs, BatchDriver batchDriver, ReplayD
     }
     window = Math.min(window, output.getLastWindow());
     subscription.awaitTime(schedule.getAsOfTime(window));
-    List<Manifest> manifests = liveInputs.getManifests(plan, Duration.ZERO);
+    List<Manifest> manifests = liveInputs.getManifests(plan, window, Duration.ZERO);
     output.setLiveInputs(LiveInputs.describeInputs(manifests));
     if (window > output.getNextWindow()) {
       computeWindowsThrough(task, window - 1, supply);

@@ -1,5 +1,7 @@
 package io.fenceline.worker.driver;
 
+import io.fenceline.engine.bars.block.SegmentSource;
+
 import static java.util.Objects.requireNonNull;
 
 import io.fenceline.core.schedule.Schedule;
@@ -100,8 +102,15 @@ public record ReplayDriver(InputServices inputs, ViewMemory memory, Executor fol
 
   private Map<String, List<SegmentRef>> getSegments(TaskContext task, long lastWindow) {
     Plan plan = task.getPlan();
-    return inputs.getSegments(
-        task.getRun(), plan, task.getRun().windows(), plan.getSchedule().getAsOfTime(lastWindow));
+    long asOfTime = plan.getSchedule().getAsOfTime(lastWindow);
+    SegmentSource source = inputs.getSegments(task.getRun(), plan, task.getRun().windows(), asOfTime);
+    long firstWindow = Math.min(lastWindow, task.getOutput().getNextWindow());
+    Map<String, List<SegmentRef>> segments = new HashMap<>();
+    for (Input input : plan.getInputs()) {
+      long expiryTime = SegmentSource.findExpiryTime(plan, input, firstWindow);
+      segments.put(input.name(), source.listSegments(input, expiryTime, asOfTime).segments());
+    }
+    return segments;
   }
 
   private static void awaitDeadline(TaskContext task, long deadlineNanos) {
@@ -151,7 +160,7 @@ public record ReplayDriver(InputServices inputs, ViewMemory memory, Executor fol
           requireNonNull(segments.get(input.name())).stream()
               .filter(each -> plan.hasUpstream() || each.statistics().minKnownTime() <= frontier)
               .toList();
-      Recording recording = Recording.of(known, frontier);
+      Recording recording = Recording.of(known, frontier, SegmentSource.findExpiryTime(plan, input, firstWindow));
       long earliestTime = plan.getEarliestEventTime(input, firstWindow);
       long lookbackStart = findLookbackStart(plan, input, firstWindow);
       List<SegmentRef> earlier =

@@ -1,5 +1,8 @@
 package io.fenceline.worker.input;
 
+import io.fenceline.engine.bars.block.SegmentSource;
+import java.util.HashMap;
+
 import io.fenceline.cluster.blob.BlobClient;
 import io.fenceline.cluster.catalog.CatalogClient;
 import io.fenceline.core.schedule.WindowRange;
@@ -20,22 +23,24 @@ public record InputServices(
     FlowSegments flowSegments) {
 
   /**
-   * Returns, by input name, all that datasets had by {@code asOfTime}, and the windows of upstream
+   * Returns all that datasets had by {@code asOfTime}, and the windows of upstream
    * flows that {@code runWindows} read. The gate holds a run until those are published.
    */
-  public Map<String, List<SegmentRef>> getSegments(
+  public SegmentSource getSegments(
       RunSpec run, Plan plan, WindowRange runWindows, long asOfTime) {
-    Map<String, List<SegmentRef>> result = manifests.getSegments(plan, asOfTime);
+    Map<String, List<SegmentRef>> windows = new HashMap<>();
     for (Input input : plan.getInputs()) {
       Upstream upstream = input.upstream();
       if (upstream != null) {
         long start = upstream.findFirstReadWindow(plan, input, runWindows.start());
         long end = upstream.findLastReadWindow(plan.getSchedule(), runWindows.end() - 1) + 1;
-        result.put(
+        windows.put(
             input.name(),
             flowSegments.getSegments(run, upstream, new WindowRange(start, Math.max(start, end))));
       }
     }
-    return result;
+    SegmentSource datasets = manifests.getSource(asOfTime);
+    return (input, afterTime, throughTime) ->
+        (input.upstream() == null ? datasets : SegmentSource.of(windows)).listSegments(input, afterTime, throughTime);
   }
 }

@@ -1,5 +1,7 @@
 package io.fenceline.worker.live;
 
+import io.fenceline.engine.bars.block.SegmentSource;
+
 import io.fenceline.cluster.NodeContext;
 import io.fenceline.cluster.PeriodicTask;
 import io.fenceline.core.ContentHash;
@@ -107,10 +109,10 @@ public final class LiveInputs implements AutoCloseable {
         manifests.stream().flatMap(manifest -> manifest.silentProducerIds().stream()).toList());
   }
 
-  /** Returns the manifests of the plan's inputs, which are at most {@code maxAge} old. */
-  public List<Manifest> getManifests(Plan plan, Duration maxAge) {
+  /** Returns what the windows from {@code window} on read, as of at most {@code maxAge} ago. */
+  public List<Manifest> getManifests(Plan plan, long window, Duration maxAge) {
     return plan.getInputs().stream()
-        .map(input -> services.recordings().getManifest(input.datasetId(), maxAge))
+        .map(input -> services.recordings().getManifest(input.datasetId(), SegmentSource.findExpiryTime(plan, input, window), maxAge).manifest())
         .toList();
   }
 

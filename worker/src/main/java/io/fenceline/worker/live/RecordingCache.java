@@ -1,5 +1,7 @@
 package io.fenceline.worker.live;
 
+import io.fenceline.worker.input.ManifestRanges;
+
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.fenceline.core.ContentHash;
@@ -32,12 +34,9 @@ import org.slf4j.LoggerFactory;
 final class RecordingCache {
   private static final Logger LOGGER = LoggerFactory.getLogger(RecordingCache.class);
   private static final int MAX_DATASET_COUNT = 64;
+ private static final Duration MAX_FRONTIER_AGE = Duration.ofSeconds(10);
 
-  /** A shorter manifest is always read whole. */
-  private static final int MAX_WHOLE_SEGMENT_COUNT = 1024;
-
-  /** In a dataset with that many segments, compaction has finished with those of this age. */
-  private static final long SETTLED_AGE = 5 * Times.MINUTE;
+  
 
   /** If its tails lack more segments, a worker asks the others for theirs. */
   private static final int MAX_MISSING_SEGMENT_COUNT = 32;
@@ -45,15 +44,15 @@ final class RecordingCache {
   private static final int MAX_PEER_COUNT = 6;
 
   private static final class Dataset {
-    final Lock manifestLock = new ReentrantLock();
+    
     final Lock tailLock = new ReentrantLock();
-    volatile @Nullable Manifest manifest;
+    
     volatile KeyTails tails = KeyTails.NONE;
-    long loadNanos;
   }
 
   private final InputServices inputs;
   private final Peers peers;
+ private final ManifestRanges manifests;
   private final Cache<ContentHash, Dataset> datasets =
       Caffeine.newBuilder()
           .executor(Runnable::run)
@@ -64,30 +63,25 @@ final class RecordingCache {
   RecordingCache(InputServices inputs, Peers peers) {
     this.inputs = inputs;
     this.peers = peers;
+ manifests = new ManifestRanges(request -> inputs.catalog().call(request));
   }
 
-  /** Returns a manifest with all segments, from a read that began at most {@code maxAge} ago. */
-  Manifest getManifest(ContentHash datasetId, Duration maxAge) {
+  /** Returns the segments after an event time, from a read that began at most {@code maxAge} ago. */
+  ManifestRanges.Range getManifest(ContentHash datasetId, long afterTime, Duration maxAge) {
     long minLoadNanos = System.nanoTime() - maxAge.toNanos();
-    Dataset dataset = getDataset(datasetId);
-    dataset.manifestLock.lock();
-    try {
-      Manifest manifest = dataset.manifest;
-      if (manifest == null || dataset.loadNanos - minLoadNanos < 0) {
-        long loadNanos = System.nanoTime();
-        manifest = reloadManifest(datasetId, manifest);
-        dataset.manifest = manifest;
-        dataset.loadNanos = loadNanos;
-      }
-      return manifest;
-    } finally {
-      dataset.manifestLock.unlock();
-    }
+    return manifests.getOpenRange(
+        datasetId, afterTime, getFrontierBound(datasetId), range -> range.loadNanos() - minLoadNanos >= 0);
   }
 
-  /** Forgets a manifest, which may name segments that are retired. */
+  /** Returns a recent frontier, which no manifest that is read later precedes. */
+  long getFrontierBound(ContentHash datasetId) {
+    long minLoadNanos = System.nanoTime() - MAX_FRONTIER_AGE.toNanos();
+    return manifests.getDataset(datasetId, range -> range.loadNanos() - minLoadNanos >= 0).frontier();
+  }
+
+  /** Marks a manifest as stale, since it may name retired segments. */
   void invalidateManifest(ContentHash datasetId) {
-    getDataset(datasetId).manifest = null;
+    manifests.invalidateRanges(datasetId);
   }
 
   KeyTails getTails(ContentHash datasetId) {
@@ -158,32 +152,7 @@ final class RecordingCache {
     return best;
   }
 
-  private Manifest reloadManifest(ContentHash datasetId, @Nullable Manifest old) {
-    List<SegmentRef> segments = new ArrayList<>(old == null ? List.of() : listSettledPrefix(old));
-    long fromOrdinal = segments.isEmpty() ? 0 : segments.getLast().statistics().maxOrdinal() + 1;
-    Manifest tail =
-        inputs
-            .catalog()
-            .tailManifest(datasetId, fromOrdinal, DatasetInfo.NO_FRONTIER, false, Duration.ZERO);
-    segments.addAll(tail.segments());
-    return new Manifest(tail.dataset(), tail.compactionCount(), segments, tail.silentProducerIds());
-  }
-
-  /** Returns old segments that hold exactly the versions up to some ordinal. */
-  static List<SegmentRef> listSettledPrefix(Manifest manifest) {
-    List<SegmentRef> segments = manifest.segments();
-    long settledTime = Schedule.subtractSaturating(manifest.dataset().frontier(), SETTLED_AGE);
-    long minLaterOrdinal = Long.MAX_VALUE;
-    int count = segments.size() > MAX_WHOLE_SEGMENT_COUNT ? segments.size() : 0;
-    for (; count > 0; count--) {
-      SegmentStatistics last = segments.get(count - 1).statistics();
-      if (last.maxOrdinal() < minLaterOrdinal && last.maxKnownTime() <= settledTime) {
-        break;
-      }
-      minLaterOrdinal = Math.min(minLaterOrdinal, last.minOrdinal());
-    }
-    return segments.subList(0, count);
-  }
+  
 
   private Dataset getDataset(ContentHash datasetId) {
     return datasets.get(datasetId, _ -> new Dataset());

@@ -1,5 +1,8 @@
 package io.fenceline.worker.live;
 
+import io.fenceline.core.Times;
+import io.fenceline.worker.input.ManifestRanges;
+
 import io.fenceline.core.schedule.Schedule;
 import io.fenceline.core.segment.SegmentRef;
 import io.fenceline.engine.bars.live.Demand;
@@ -21,6 +24,9 @@ record RecordingLoader(
   /** Older segments of a long lookback are downloaded when a revision needs them. */
   private static final long MAX_PREFETCH_BYTE_COUNT = 1536 << 20;
 
+  /** Exceeds the time by which an aggregator's start can precede the frontier. */
+  private static final long START_MARGIN = 2 * Times.MINUTE;
+
   /** Every input's manifest, and the recordings of those that the series read, by dataset name. */
   record Loaded(List<Manifest> manifests, Map<String, Recording> recordings) {
     long getFrontier() {
@@ -30,9 +36,11 @@ record RecordingLoader(
 
   /** Downloads what an aggregator starts with, or past steps from {@code startTime} on. */
   Loaded loadRecordings(long startTime) {
+    long frontierBound =
+        inputs.stream().mapToLong(input -> services.recordings().getFrontierBound(input.datasetId())).min().orElseThrow();
     // The first pass can take long, and feed batches are soon retired, so only the second has them.
-    prepareRecordings(Duration.ofSeconds(1), startTime, true);
-    Loaded loaded = prepareRecordings(Duration.ZERO, startTime, true);
+    prepareRecordings(Duration.ofSeconds(1), frontierBound, startTime, true);
+    Loaded loaded = prepareRecordings(Duration.ZERO, frontierBound, startTime, true);
     loaded.recordings.forEach((name, recording) -> {
       long afterTime = findLookbackStart(name, loaded.getFrontier(), startTime);
       download(
@@ -44,25 +52,25 @@ record RecordingLoader(
     return loaded;
   }
 
-  /** Returns newer recordings for a running aggregator, whose archived segments are downloaded. */
-  Map<String, Recording> refreshRecordings() {
-    return prepareRecordings(Duration.ofMillis(500), Long.MAX_VALUE, false).recordings;
+  /** Returns newer recordings for an aggregator at {@code time}. Archived segments are downloaded. */
+ Map<String, Recording> refreshRecordings(long time) {
+    return prepareRecordings(Duration.ofMillis(500), time, Long.MAX_VALUE, false).recordings;
   }
 
   void invalidateManifests() {
     inputs.forEach(input -> services.recordings().invalidateManifest(input.datasetId()));
   }
 
-  private Loaded prepareRecordings(Duration maxAge, long startTime, boolean mayWait) {
+  private Loaded prepareRecordings(Duration maxAge, long viewTime, long startTime, boolean mayWait) {
     RecordingCache cache = services.recordings();
-    List<Manifest> manifests =
-        inputs.stream().map(input -> cache.getManifest(input.datasetId(), maxAge)).toList();
+    List<ManifestRanges.Range> ranges = inputs.stream().map(input -> cache.getManifest(input.datasetId(), findExpiryTime(input.name(), viewTime, startTime), maxAge)).toList();
     Map<String, Recording> recordings = new HashMap<>();
-    for (Manifest manifest : manifests) {
+    for (ManifestRanges.Range range : ranges) {
+ Manifest manifest = range.manifest();
       DatasetInfo dataset = manifest.dataset();
       long reach = findReach(dataset.name());
       if (reach >= 0) {
-        Recording recording = Recording.of(manifest.segments(), dataset.frontier());
+        Recording recording = Recording.of(manifest.segments(), dataset.frontier(), range.afterTime());
         long lookbackStart = findLookbackStart(dataset.name(), dataset.frontier(), startTime);
         download(recording.listArchivedSegments(lookbackStart));
         if (reach > 0) {
@@ -76,7 +84,15 @@ record RecordingLoader(
         recordings.put(dataset.name(), recording.withTails(cache.getTails(dataset.datasetId())));
       }
     }
-    return new Loaded(manifests, recordings);
+    return new Loaded(ranges.stream().map(ManifestRanges.Range::manifest).toList(), recordings);
+  }
+
+  /** Returns the event time after which a view from {@code viewTime} on reads a dataset. */
+  private long findExpiryTime(String name, long viewTime, long startTime) {
+    long reach = findReach(name);
+    return reach < 0
+        ? Long.MAX_VALUE
+        : Schedule.subtractSaturating(findLookbackStart(name, Schedule.subtractSaturating(viewTime, START_MARGIN), startTime), reach);
   }
 
   /** Returns -1 for a dataset that no series reads. */

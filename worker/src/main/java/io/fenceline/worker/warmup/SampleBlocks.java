@@ -1,5 +1,7 @@
 package io.fenceline.worker.warmup;
 
+import io.fenceline.engine.bars.block.SegmentSource;
+
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.util.Objects.requireNonNull;
 
@@ -33,7 +35,7 @@ final class SampleBlocks implements BlockProvider {
 
   FragmentLoader createLoader() {
     return new FragmentLoader(
-        this, Map.of("ticks", ticks.listSegments()), SampleTicks.START_TIME + SampleTicks.DURATION);
+        this, SegmentSource.of(Map.of("ticks", ticks.listSegments())), SampleTicks.START_TIME + SampleTicks.DURATION);
   }
 
   @Override

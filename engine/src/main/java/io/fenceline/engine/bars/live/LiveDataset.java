@@ -57,6 +57,10 @@ final class LiveDataset {
       long time,
       AggregatorContext context,
       AggregatorStrings strings) {
+    if (recording.expiryTime() > coverage.expiryTime()) {
+      throw new IllegalArgumentException(
+          "The recording starts after expiryTime=%d, but the view after %d".formatted(recording.expiryTime(), coverage.expiryTime()));
+    }
     this.context = context;
     this.recording = recording;
     var archive = new RecordArchive(limitRecording(time), coverage.expiryTime(), context, null);
@@ -111,12 +115,15 @@ final class LiveDataset {
     keptPageCount = view.getPool().getUsedPageCount();
   }
 
-  /** Lets the view drop what {@code newRecording} has archived. */
+  /** Lets the view drop what {@code newRecording} has archived, unless that lacks rows of the view. */
   void updateRecording(Recording newRecording) {
+    if (newRecording.expiryTime() > view.getExpiryTime()) {
+      return;
+    }
     long archivedTime = Math.max(recording.archivedTime(), newRecording.archivedTime());
     KeyTails tails =
         newRecording.tails().snapshots().isEmpty() ? recording.tails() : newRecording.tails();
-    recording = new Recording(newRecording.segments(), archivedTime, tails);
+    recording = new Recording(newRecording.segments(), archivedTime, tails, newRecording.expiryTime());
     replaceArchive(view.getTime());
   }
 
@@ -182,7 +189,7 @@ final class LiveDataset {
   private Recording limitRecording(long time) {
     long archivedTime =
         Math.min(recording.archivedTime(), BarRange.addSaturating(time, ARCHIVE_LEAD));
-    return new Recording(recording.segments(), archivedTime, recording.tails());
+    return new Recording(recording.segments(), archivedTime, recording.tails(), recording.expiryTime());
   }
 
   private void replaceArchive(long time) {

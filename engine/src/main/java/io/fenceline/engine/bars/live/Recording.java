@@ -11,8 +11,9 @@ import java.util.List;
  *
  * @param archivedTime versions that are known by this time are read from {@code segments} on
  *     demand, so those must all be listed. Later versions are kept in memory
+ * @param expiryTime segments without a later event time may be missing
  */
-public record Recording(List<SegmentRef> segments, long archivedTime, KeyTails tails) {
+public record Recording(List<SegmentRef> segments, long archivedTime, KeyTails tails, long expiryTime) {
   public static final Recording EMPTY = new Recording(List.of(), Long.MIN_VALUE, KeyTails.NONE);
 
   /** Compaction leaves a segment of this size alone. */
@@ -22,11 +23,15 @@ public record Recording(List<SegmentRef> segments, long archivedTime, KeyTails t
   private static final long MAX_UNARCHIVED_ROW_COUNT = 2 << 20;
   private static final long MAX_UNARCHIVED_BYTE_COUNT = 32 << 20;
 
+  public Recording(List<SegmentRef> segments, long archivedTime, KeyTails tails) {
+    this(segments, archivedTime, tails, Long.MIN_VALUE);
+  }
+
   /**
    * Archives all but the newest small segments, which are slow to search and which compaction soon
-   * retires. {@code segments} hold all that is known by {@code frontier}.
+   * retires. {@code segments} hold all after {@code expiryTime} that is known by {@code frontier}.
    */
-  public static Recording of(List<SegmentRef> segments, long frontier) {
+  public static Recording of(List<SegmentRef> segments, long frontier, long expiryTime) {
     List<SegmentRef> newestFirst = new ArrayList<>(segments);
     newestFirst.sort(
         Comparator.comparingLong((SegmentRef each) -> each.statistics().maxKnownTime()).reversed());
@@ -40,14 +45,14 @@ public record Recording(List<SegmentRef> segments, long archivedTime, KeyTails t
           || rowCount > MAX_UNARCHIVED_ROW_COUNT
           || byteCount > MAX_UNARCHIVED_BYTE_COUNT) {
         long archivedTime = Math.min(frontier, segment.statistics().maxKnownTime());
-        return new Recording(segments, archivedTime, KeyTails.NONE);
+        return new Recording(segments, archivedTime, KeyTails.NONE, expiryTime);
       }
     }
-    return new Recording(segments, Long.MIN_VALUE, KeyTails.NONE);
+    return new Recording(segments, Long.MIN_VALUE, KeyTails.NONE, expiryTime);
   }
 
   public Recording withTails(KeyTails newTails) {
-    return new Recording(segments, archivedTime, newTails);
+    return new Recording(segments, archivedTime, newTails, expiryTime);
   }
 
   /** Returns the archived segments that have an event time after {@code afterTime}. */

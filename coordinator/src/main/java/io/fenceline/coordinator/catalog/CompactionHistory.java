@@ -1,0 +1,41 @@
+package io.fenceline.coordinator.catalog;
+
+import java.util.Deque;
+import io.fenceline.core.ContentHash;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import java.util.ArrayDeque;
+import com.github.benmanes.caffeine.cache.Cache;
+
+/**
+ * The least ordinal that each recent compaction replaced, so that a reader can keep the segments
+ * before it. It is only a cache. Confined to its state machine.
+ */
+final class CompactionHistory {
+  private static final int MAX_DATASET_COUNT = 256;
+  private static final int MAX_COMPACTION_COUNT = 1_024;
+
+  /** By generation, the ordinals of its last compactions, newest first. */
+  private final Cache<ContentHash, Deque<Long>> ordinalsById =
+      Caffeine.newBuilder().executor(Runnable::run).maximumSize(MAX_DATASET_COUNT).build();
+
+  void addCompaction(ContentHash datasetId, long minOrdinal) {
+    Deque<Long> ordinals = ordinalsById.get(datasetId, _ -> new ArrayDeque<>());
+    ordinals.addFirst(minOrdinal);
+    if (ordinals.size() > MAX_COMPACTION_COUNT) {
+      ordinals.removeLast();
+    }
+  }
+
+  /** Returns an ordinal below which no segment has changed since {@code compactionCount}. */
+  long findFirstChangedOrdinal(Dataset dataset, long compactionCount) {
+    long laterCount = dataset.compactionCount() - compactionCount;
+    if (laterCount == 0) {
+      return Long.MAX_VALUE;
+    }
+    Deque<Long> ordinals = ordinalsById.getIfPresent(dataset.datasetId());
+    // A forced recovery or a restore can lose compactions that the reader has seen.
+    return laterCount < 0 || ordinals == null || laterCount > ordinals.size()
+        ? 0
+        : ordinals.stream().limit(laterCount).min(Long::compare).orElseThrow();
+  }
+}
