@@ -7,7 +7,7 @@ import java.util.ArrayDeque;
 import com.github.benmanes.caffeine.cache.Cache;
 
 /**
- * The least ordinal that each recent compaction replaced, so that a reader can keep the segments
+ * The first position in the manifest that each recent compaction changed, so that a reader can keep the segments
  * before it. It is only a cache. Confined to its state machine.
  */
 final class CompactionHistory {
@@ -18,9 +18,9 @@ final class CompactionHistory {
   private final Cache<ContentHash, Deque<Long>> ordinalsById =
       Caffeine.newBuilder().executor(Runnable::run).maximumSize(MAX_DATASET_COUNT).build();
 
-  void addCompaction(ContentHash datasetId, long minOrdinal) {
+  void addCompaction(ContentHash datasetId, long ordinal) {
     Deque<Long> ordinals = ordinalsById.get(datasetId, _ -> new ArrayDeque<>());
-    ordinals.addFirst(minOrdinal);
+    ordinals.addFirst(ordinal);
     if (ordinals.size() > MAX_COMPACTION_COUNT) {
       ordinals.removeLast();
     }

@@ -1,5 +1,7 @@
 package io.fenceline.coordinator.catalog;
 
+import java.util.stream.Stream;
+
 import io.fenceline.protocol.catalog.Manifest;
 import io.fenceline.protocol.catalog.ReadManifest;
 
@@ -179,7 +181,10 @@ final class DatasetTable {
   /** Applies a compaction, whose least ordinal is {@code minOrdinal}. */
   void replaceSegments(Dataset dataset, List<SegmentEntry> removed, List<SegmentRef> added, long minOrdinal) {
     segments.replaceEntries(dataset.datasetId(), removed, SegmentEntry.listOwnEntries(added));
-    compactions.addCompaction(dataset.datasetId(), minOrdinal);
+    compactions.addCompaction(
+        dataset.datasetId(),
+        Stream.concat(removed.stream().map(SegmentEntry::segment), added.stream())
+            .mapToLong(segment -> segment.statistics().maxOrdinal()).min().orElse(Long.MAX_VALUE));
     packs.addSegments(dataset.datasetId(), added.size(), minOrdinal);
     saveDataset(dataset.countCompaction());
   }

@@ -1,5 +1,40 @@
 package io.fenceline.coordinator.catalog;
 
+import java.util.Set;
+import java.util.SplittableRandom;
+import io.fenceline.protocol.catalog.Manifest;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Supplier;
+import io.fenceline.protocol.catalog.DatasetStatistics;
+import java.util.HashSet;
+import io.fenceline.protocol.catalog.CatalogCommand.CommitCompaction;
+import io.fenceline.protocol.catalog.CatalogCommand.CommitImport;
+import java.util.ArrayList;
+import io.fenceline.protocol.catalog.ReadManifest;
+import io.fenceline.core.ContentHash;
+import io.fenceline.protocol.catalog.StagedSegment;
+import io.fenceline.protocol.lease.Lease;
+import io.fenceline.core.segment.SegmentStatistics;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+import io.fenceline.core.NodeId;
+import org.junit.jupiter.params.ParameterizedTest;
+import io.fenceline.protocol.catalog.CatalogCommand.RevertDataset;
+import io.fenceline.protocol.catalog.DatasetInfo;
+import java.util.LinkedHashMap;
+import java.util.function.Function;
+import io.fenceline.protocol.catalog.CatalogCommand.AcquireCatalogLease;
+import io.fenceline.protocol.catalog.CatalogCommand;
+import io.fenceline.core.segment.SegmentRef;
+import io.fenceline.protocol.catalog.SegmentFilter;
+import io.fenceline.protocol.catalog.Snapshot;
+import io.fenceline.cluster.catalog.ManifestReader;
+import org.junit.jupiter.params.provider.ValueSource;
+import java.util.List;
+import io.fenceline.protocol.blob.FencingProtocol.Verdict;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import static io.fenceline.coordinator.catalog.CatalogFixture.DATASET;
 
 /** Compares the catalog's packed manifests with lists, under random commands and restarts. */

@@ -27,6 +27,7 @@ public enum MemoryUse {
   SMALL_SEGMENTS(8),
   FEED_SEGMENTS(2),
   SEGMENT_INDEXES(1),
+  MANIFESTS(6),
   /** The segments with which a gateway compares a feed's late rows. */
   STORED_RECORDS(4),
   CATALOG_SCHEMAS(6),

@@ -123,8 +123,7 @@ public final class SegmentWriter {
         ordinals.min(),
         ordinals.max(),
         0,
-        index,
-        null);
+        index, null, 0);
   }
 
   private void addVersions(boolean hasKnownTimes) {

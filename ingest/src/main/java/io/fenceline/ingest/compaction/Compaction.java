@@ -34,8 +34,10 @@ final class Compaction {
   private final IngestContext context;
   private final DatasetInfo dataset;
   private final StagingSession session;
+ private final boolean mergesLateRows;
 
-  Compaction(IngestContext context, DatasetInfo dataset, StagingSession session) {
+  Compaction(IngestContext context, DatasetInfo dataset, StagingSession session, boolean mergesLateRows) {
+ this.mergesLateRows = mergesLateRows;
     this.context = context;
     this.dataset = dataset;
     this.session = session;
@@ -110,10 +112,11 @@ final class Compaction {
     var replacementChecksum = new VersionChecksum(schema);
     contents.forEach(segment ->
         originalChecksum.addBatch(SourceMetadata.resolveColumnNames(segment.readBatch())));
-    for (List<SegmentSlice> partition :
-        PartitionPlanner.forSchema(schema).planPartitions(contents)) {
+    for (PartitionPlanner.Partition partition :
+        mergesLateRows ? PartitionPlanner.planLateBuckets(contents) : PartitionPlanner.forSchema(schema).planPartitions(contents)) {
       StagingSession.encodeSegments(
-          decodeSlices(schema, partition), segment -> stageSegment(segment, replacementChecksum));
+          decodeSlices(schema, partition.slices()),
+          segment -> stageSegment(segment.withStatistics(segment.statistics().withLateLevel(partition.lateLevel())), replacementChecksum));
     }
     if (replacementChecksum.getValue() != originalChecksum.getValue()) {
       throw new FencelineException(

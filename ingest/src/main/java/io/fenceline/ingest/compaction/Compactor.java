@@ -1,5 +1,7 @@
 package io.fenceline.ingest.compaction;
 
+import java.util.OptionalLong;
+
 import io.fenceline.protocol.catalog.SegmentFilter;
 
 import io.fenceline.cluster.PeriodicTask;
@@ -40,6 +42,9 @@ public final class Compactor implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(Compactor.class);
   private static final Duration INTERVAL = Duration.ofSeconds(2);
 
+  /** A gateway's first pass goes through a long manifest in parts of about this size. */
+  private static final int MAX_LISTED_SEGMENT_COUNT = 4_096;
+
   /** A dataset's row count at the last pass, and the row count that that pass compacted up to. */
   private record Progress(long observedRowCount, long compactedRowCount) {}
 
@@ -48,6 +53,9 @@ public final class Compactor implements AutoCloseable {
 
   /** By dataset id, the ordinal before which nothing is left to merge. */
   private final Map<ContentHash, Long> tailOrdinals = new ConcurrentHashMap<>();
+
+  /** Likewise, for the segments of late rows. */
+  private final Map<ContentHash, Long> lateOrdinals = new ConcurrentHashMap<>();
 
   private final Set<String> activeDatasets = ConcurrentHashMap.newKeySet();
   private final @Nullable PeriodicTask passes;
@@ -64,15 +72,13 @@ public final class Compactor implements AutoCloseable {
   public int compactDataset(String name) {
     DatasetInfo dataset = context.catalog().call(new CatalogQuery.GetDataset(name));
     compactRows(dataset, dataset.statistics().rowCount(), true, 0);
-    int segmentCount = 0;
-    for (long ordinal = 0; ; ) {
-      Manifest part = context.catalog().createManifestReader(dataset.datasetId(), SegmentFilter.ALL.withOrdinals(ordinal, Long.MAX_VALUE), 0).readManifest();
+    Manifest part = readManifest(dataset, 0);
+    int segmentCount = part.segments().size();
+    while (!part.isComplete()) {
+      part = readManifest(dataset, part.endOrdinal());
       segmentCount += part.segments().size();
-      if (part.isComplete()) {
-        return segmentCount;
-      }
-      ordinal = part.endOrdinal();
     }
+    return segmentCount;
   }
 
   @Override
@@ -117,7 +123,11 @@ public final class Compactor implements AutoCloseable {
       throw createBusyError(dataset);
     }
     try {
+      long firstTailOrdinal = getTailOrdinal(dataset);
       mergeGroups(dataset, endOrdinal, isEager, addedRowCount);
+      if (isEager || getTailOrdinal(dataset) != firstTailOrdinal) {
+        mergeLateRows(dataset, isEager);
+      }
     } catch (FencelineException e) {
       throw e.getErrorCode() == ErrorCode.LEASE_HELD ? createBusyError(dataset) : e;
     } finally {
@@ -128,42 +138,65 @@ public final class Compactor implements AutoCloseable {
   private void mergeGroups(
       DatasetInfo dataset, long endOrdinal, boolean isEager, long addedRowCount) {
     while (true) {
-      Manifest tail = readManifest(dataset, tailOrdinals.getOrDefault(dataset.datasetId(), 0L));
+      Manifest tail = readManifest(dataset, getTailOrdinal(dataset));
       var policy =
           new CompactionPolicy(
               PartitionPlanner.forSchema(tail.dataset().schema()).getMinFinalRowCount());
       List<SegmentRef> originals = policy.selectSegments(tail.segments(), endOrdinal, isEager);
-      if (originals.isEmpty()
-          || policy.shouldDefer(originals, tail.segments(), endOrdinal, addedRowCount)) {
-        policy
-            .findEndOfFinalRuns(tail.segments(), endOrdinal)
-            .ifPresent(ordinal -> tailOrdinals.put(dataset.datasetId(), ordinal));
+      if (!originals.isEmpty() && !policy.shouldDefer(originals, tail.segments(), endOrdinal, addedRowCount)) {
+        mergeGroup(tail, originals, false).ifPresent(ordinal -> tailOrdinals.put(dataset.datasetId(), ordinal));
+        continue;
+      }
+      OptionalLong finalEnd = policy.findEndOfFinalRuns(tail.segments(), endOrdinal);
+      finalEnd.ifPresent(ordinal -> tailOrdinals.put(dataset.datasetId(), ordinal));
+      if (tail.isComplete() || tail.endOrdinal() >= endOrdinal || finalEnd.isEmpty()) {
         return;
       }
-      mergeGroup(tail, originals);
     }
   }
 
-  private void mergeGroup(Manifest manifest, List<SegmentRef> originals) {
+  private void mergeLateRows(DatasetInfo dataset, boolean isEager) {
+    while (true) {
+      long fromOrdinal = lateOrdinals.getOrDefault(dataset.datasetId(), 0L);
+      Manifest manifest = readManifest(dataset, fromOrdinal);
+      LateRowPolicy.Selection selection = LateRowPolicy.selectSegments(manifest, isEager);
+      if (selection.segments().isEmpty()) {
+        // A compaction of the tail can still leave late rows there.
+        long nextOrdinal = Math.min(selection.nextOrdinal(), getTailOrdinal(dataset));
+        if (nextOrdinal <= fromOrdinal) {
+          return;
+        }
+        lateOrdinals.put(dataset.datasetId(), nextOrdinal);
+      } else {
+        // The segments before a change of a column's type are never merged with later ones.
+        mergeGroup(manifest, selection.segments(), true).ifPresent(ordinal -> lateOrdinals.put(dataset.datasetId(), Math.max(fromOrdinal + 1, ordinal)));
+      }
+    }
+  }
+
+  /** Returns the result of {@link Compaction#replaceSegments}, unless the manifest is outdated. */
+  private OptionalLong mergeGroup(Manifest manifest, List<SegmentRef> originals, boolean mergesLateRows) {
     DatasetInfo dataset = manifest.dataset();
     Lease lease = context.catalog().acquireCompactionLease(dataset.name());
     try (var session = new StagingSession(context, lease, SpacePriority.CONTINUOUS)) {
       // Another gateway can have retired these segments before the lease was granted.
-      if (readManifest(dataset, dataset.statistics().rowCount()).compactionCount()
-          == manifest.compactionCount()) {
-        new Compaction(context, dataset, session)
-            .replaceSegments(originals)
-            .ifPresent(ordinal -> tailOrdinals.put(dataset.datasetId(), ordinal));
-        context.addToCounter("compaction_count", 1);
+      if (context.catalog().getManifest(dataset.datasetId(), SegmentFilter.NONE).compactionCount() != manifest.compactionCount()) {
+        return OptionalLong.empty();
       }
+      OptionalLong changedTypeOrdinal = new Compaction(context, dataset, session, mergesLateRows).replaceSegments(originals);
+      context.addToCounter("compaction_count", 1);
+      return changedTypeOrdinal;
     }
   }
 
+  private long getTailOrdinal(DatasetInfo dataset) {
+    return tailOrdinals.getOrDefault(dataset.datasetId(), 0L);
+  }
+
   private Manifest readManifest(DatasetInfo dataset, long fromOrdinal) {
-    return context
-        .catalog()
-        .tailManifest(
-            dataset.datasetId(), fromOrdinal, DatasetInfo.NO_FRONTIER, false, Duration.ZERO);
+    return context.catalog()
+        .createManifestReader(dataset.datasetId(), SegmentFilter.ALL.withOrdinals(fromOrdinal, Long.MAX_VALUE), MAX_LISTED_SEGMENT_COUNT)
+        .readManifest();
   }
 
   private static FencelineException createBusyError(DatasetInfo dataset) {

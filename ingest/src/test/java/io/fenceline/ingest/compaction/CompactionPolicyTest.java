@@ -1,5 +1,7 @@
 package io.fenceline.ingest.compaction;
 
+import java.util.stream.IntStream;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fenceline.core.BlobId;
@@ -76,6 +78,23 @@ class CompactionPolicyTest {
     assertThat(POLICY.shouldDefer(segments, segments, 10, 100_000)).isTrue();
     assertThat(POLICY.shouldDefer(segments, segments, 10, 100)).isFalse();
     assertThat(POLICY.shouldDefer(segments, segments, 2_000_000, 100_000)).isFalse();
+  }
+
+  @Test
+  void leavesNoSmallRunBeforeAFinalOne() {
+    List<SegmentRef> segments = new ArrayList<>(List.of(createSegment(0, 500_000)));
+    IntStream.range(0, 20).forEach(index -> segments.add(createSegment(500_000 + index * 50_000L, 50_000)));
+
+    assertThat(POLICY.selectSegments(segments, Long.MAX_VALUE, false)).isEqualTo(segments);
+  }
+
+  /** They would be split again, without end. */
+  @Test
+  void neverMergesLateRowsWithTheRestOfTheirCompaction() {
+    SegmentRef first = createSegment(0, 100_000);
+    var late = new SegmentRef(first.blob(), first.statistics().withLateLevel(SegmentStatistics.LATE_ROWS));
+
+    assertThat(POLICY.selectSegments(List.of(late, createSegment(100_000, 950_000)), Long.MAX_VALUE, true)).isEmpty();
   }
 
   @Test

@@ -1,5 +1,9 @@
 package io.fenceline.ingest.compaction;
 
+import io.fenceline.core.segment.SegmentSlice;
+import java.util.stream.Stream;
+import io.fenceline.core.segment.SegmentStatistics;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fenceline.core.BlobId;
@@ -36,6 +40,25 @@ class PartitionPlannerTest {
   }
 
   @Test
+  void separatesLateRowsThoughTheRestIsBelowTheFinalSize() {
+    assertThat(PLANNER.planPartitions(createBatches(6, row -> row % 50 == 7 ? -1_000_000 : row)))
+        .extracting(PartitionPlanner.Partition::lateLevel)
+        .containsExactly(SegmentStatistics.LATE_ROWS, 0);
+  }
+
+  @Test
+  void dividesLateRowsIntoDisjointBuckets() {
+    List<PartitionPlanner.Partition> buckets = PartitionPlanner.planLateBuckets(createBatches(200, row -> row * 7_919 % 100_003));
+
+    assertThat(buckets).hasSize(4).allMatch(bucket -> bucket.lateLevel() == SegmentStatistics.LATE_BUCKET);
+    assertThat(buckets.stream().mapToLong(bucket -> SegmentSlice.countRows(bucket.slices())).sum()).isEqualTo(100_000);
+    assertThat(buckets.stream()
+            .map(bucket -> encodeBatch(SliceDecoder.decodeSlices(Schema.of(), bucket.slices())).getStatistics())
+            .flatMap(bounds -> Stream.of(bounds.minEventTime(), bounds.maxEventTime())).toList())
+        .isSorted();
+  }
+
+  @Test
   void keepsLateRowsInASegmentThatWillBeMergedAgain() {
     assertThat(mergeSegments(createBatches(4, row -> row % 50 == 7 ? -1_000_000 : row))).hasSize(1);
   }
@@ -67,7 +90,7 @@ class PartitionPlannerTest {
 
   private static List<Segment> mergeSegments(List<Segment> segments) {
     return PLANNER.planPartitions(segments).stream()
-        .map(slices -> encodeBatch(SliceDecoder.decodeSlices(Schema.of(), slices)))
+        .map(each -> encodeBatch(SliceDecoder.decodeSlices(Schema.of(), each.slices())))
         .toList();
   }
 

@@ -42,7 +42,7 @@ public record FeedSeeder(long endTime, int compactionCount, long compactionInter
   public void importSegments(NodeContext context, String dataset) {
     var catalog = new CatalogClient(context);
     var blobs = new BlobClient(context);
-    var leases = new LeaseKeeper(context);
+    var leases = new LeaseKeeper(context.getGroupClient());
     for (int first = 0; first < compactionCount; first += COMPACTIONS_PER_IMPORT) {
       int firstIndex = first;
       int count = Math.min(COMPACTIONS_PER_IMPORT, compactionCount - first);

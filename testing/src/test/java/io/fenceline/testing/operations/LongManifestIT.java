@@ -36,7 +36,8 @@ class LongManifestIT {
       input %1$s
       bar 10s
       delay 1s
-      output total = ts_sum(sum(%1$s.bid), 30)
+      output total = ts_sum(sum(%1$s.bid), 30, min_count = 1)
+      output peak = max(%1$s.bid)
       output first = first_release(count(%1$s.bid))
       output change = latest(%1$s.bid - previous(%1$s.bid, 10m), 20m)
       """;
@@ -57,7 +58,7 @@ class LongManifestIT {
       assertEqualRuns(cluster, 700);
 
       for (String dataset : List.of("packed", "plain")) {
-        String row = "K1,%s,%s,0,1000.5\n".formatted(end.minusSeconds(60 * 60), end.minusSeconds(59 * 60));
+        String row = "K1,%s,%s,0,1000.5\n".formatted(end.minusSeconds(60 * 60), end.minusSeconds(60 * 60));
         Path file = cluster.writeFile("backfill.csv", "symbol,event_time,known_time,record_id,bid\n" + row);
         cluster.runCli("import", dataset, file, "--record-id=record_id", "--backfill").requireOutput();
       }

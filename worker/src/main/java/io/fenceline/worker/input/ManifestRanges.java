@@ -1,5 +1,8 @@
 package io.fenceline.worker.input;
 
+import io.fenceline.cluster.HeapCaches;
+import io.fenceline.core.memory.MemoryUse;
+
 import java.util.concurrent.ConcurrentHashMap;
 import io.fenceline.cluster.catalog.ManifestReader;
 import io.fenceline.protocol.catalog.Manifest;
@@ -25,7 +28,7 @@ import static java.util.Objects.requireNonNull;
  */
 public final class ManifestRanges {
   private static final int MAX_WHOLE_SEGMENT_COUNT = 4_096;
-  private static final int MAX_CACHED_SEGMENT_COUNT = 100_000;
+  private static final int SEGMENT_BYTE_COUNT = 1_300;
   private static final long MIN_ALIGNMENT = Long.highestOneBit(10 * Times.MINUTE);
 
   /** A manifest with the segments that can have an event time in (afterTime, throughTime]. */
@@ -41,18 +44,15 @@ public final class ManifestRanges {
     /** The last range stays cached, however long it is. */
     int getWeight() {
       Range current = range;
-      return current == null ? 1 : Math.min(MAX_CACHED_SEGMENT_COUNT / 2, 1 + current.manifest.segments().size());
+      long segmentCount = current == null ? 0 : current.manifest.segments().size();
+ return Math.clamp(Math.min(MemoryUse.MANIFESTS.getLimit() / 2, (1 + segmentCount) * SEGMENT_BYTE_COUNT), 1, Integer.MAX_VALUE);
     }
   }
 
   private final Function<ReadManifest, Manifest> catalog;
   private final Set<ContentHash> longDatasetIds = ConcurrentHashMap.newKeySet();
   private final Cache<Key, Entry> entries =
-      Caffeine.newBuilder()
-          .executor(Runnable::run)
-          .maximumWeight(MAX_CACHED_SEGMENT_COUNT)
-          .weigher((Key _, Entry entry) -> entry.getWeight())
-          .build();
+      HeapCaches.buildCache(MemoryUse.MANIFESTS, Caffeine.newBuilder().executor(Runnable::run).weigher((Key _, Entry entry) -> entry.getWeight()));
 
   public ManifestRanges(Function<ReadManifest, Manifest> catalog) {
     this.catalog = catalog;

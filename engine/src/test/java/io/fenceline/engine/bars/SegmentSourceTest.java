@@ -1,4 +1,8 @@
-package io.fenceline.engine.bars.block;
+package io.fenceline.engine.bars;
+
+import io.fenceline.engine.bars.block.BarBlockPlanner;
+import io.fenceline.engine.bars.block.KeyBucket;
+import io.fenceline.engine.bars.block.SegmentSource;
 
 import io.fenceline.core.GroupId;
 import java.util.stream.IntStream;
@@ -11,7 +15,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import io.fenceline.flow.plan.Plan;
 import io.fenceline.core.Times;
 import io.fenceline.core.BlobId;
-import io.fenceline.engine.bars.AggregatorFixture;
 import io.fenceline.core.BlobRef;
 import org.junit.jupiter.params.ParameterizedTest;
 import io.fenceline.core.segment.SegmentStatistics;
