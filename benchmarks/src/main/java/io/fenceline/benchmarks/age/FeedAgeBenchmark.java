@@ -1,34 +1,34 @@
 package io.fenceline.benchmarks.age;
 
+import io.fenceline.benchmarks.desk.cluster.DeskCluster;
 import io.fenceline.client.FencelineClient;
-import io.fenceline.client.runs.Run;
-import picocli.CommandLine;
-import io.fenceline.core.TimeSource;
-import io.fenceline.core.ContentHash;
-import java.util.concurrent.Callable;
 import io.fenceline.client.ingest.FeedProducer;
-import io.fenceline.cluster.NodeContext;
-import java.util.TreeMap;
-import java.util.concurrent.atomic.AtomicLong;
 import io.fenceline.client.results.Subscription;
-import java.util.function.Consumer;
+import io.fenceline.client.runs.Run;
+import io.fenceline.client.runs.RunRequest;
+import io.fenceline.cluster.NodeContext;
 import io.fenceline.cluster.PeriodicTask;
-import picocli.CommandLine.Option;
-import java.util.ArrayList;
-import java.time.Duration;
+import io.fenceline.core.ContentHash;
+import io.fenceline.core.Futures;
+import io.fenceline.core.TimeSource;
+import io.fenceline.core.Times;
+import io.fenceline.core.record.RecordBatchBuilder;
 import io.fenceline.node.command.OperatorContext;
 import io.fenceline.testing.cluster.FeedSeeder;
-import java.util.Map;
-import java.time.Instant;
 import java.io.IOException;
-import picocli.CommandLine.Command;
-import io.fenceline.client.runs.RunRequest;
-import picocli.CommandLine.Mixin;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
-import io.fenceline.benchmarks.desk.cluster.DeskCluster;
-import io.fenceline.core.Times;
-import io.fenceline.core.Futures;
-import io.fenceline.core.record.RecordBatchBuilder;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 
 /**
  * Compares a dataset that has the segments of a long feed with a new one. A small feed appends to
@@ -62,23 +62,38 @@ public final class FeedAgeBenchmark implements Callable<Integer> {
   public Integer call() throws IOException {
     var client = new FencelineClient(cluster.connect());
     if (segmentCount > 0) {
-      NodeContext context = OperatorContext.open(cluster.findLocalNodes().orElseThrow().getDirectory());
+      NodeContext context =
+          OperatorContext.open(cluster.findLocalNodes().orElseThrow().getDirectory());
       long startNanos = System.nanoTime();
       long endTime = TimeSource.SYSTEM.getWallNanos();
-      Map.of("young", youngSegmentCount, "aged", segmentCount).forEach((dataset, count) ->
-          new FeedSeeder(endTime, count / FeedSeeder.SEGMENTS_PER_COMPACTION, COMPACTION_INTERVAL, 6 * Times.HOUR).importSegments(context, dataset));
-      System.out.printf("Seeded %d segments in %.0f s%n", segmentCount, (System.nanoTime() - startNanos) / 1e9);
+      Map.of("young", youngSegmentCount, "aged", segmentCount)
+          .forEach((dataset, count) ->
+              new FeedSeeder(
+                      endTime,
+                      count / FeedSeeder.SEGMENTS_PER_COMPACTION,
+                      COMPACTION_INTERVAL,
+                      6 * Times.HOUR)
+                  .importSegments(context, dataset));
+      System.out.printf(
+          "Seeded %d segments in %.0f s%n", segmentCount, (System.nanoTime() - startNanos) / 1e9);
     }
     DATASETS.forEach(dataset -> startFeed(client, dataset));
     Futures.sleep(Duration.ofSeconds(10));
-    measureOperation("Seal, and run over the last 2 minutes", repeatCount, dataset -> runBatch(client, dataset));
-    measureOperation("New stream's first window", repeatCount / 3, dataset -> awaitFirstWindow(client, dataset));
+    measureOperation(
+        "Seal, and run over the last 2 minutes", repeatCount, dataset -> runBatch(client, dataset));
+    measureOperation(
+        "New stream's first window", repeatCount / 3, dataset -> awaitFirstWindow(client, dataset));
     return 0;
   }
 
   private void runBatch(FencelineClient client, String dataset) {
     ContentHash snapshotId = client.sealSnapshot(List.of(dataset), null).snapshotId();
-    Run run = client.runFlow(createRequest(dataset).setSnapshotId(snapshotId).setFrom(Instant.now().minusSeconds(120)).build());
+    Run run =
+        client.runFlow(
+            createRequest(dataset)
+                .setSnapshotId(snapshotId)
+                .setFrom(Instant.now().minusSeconds(120))
+                .build());
     try (Subscription windows = client.readWindows(run.runId(), null, null)) {
       windows.forEachRemaining(_ -> {});
     }
@@ -86,7 +101,14 @@ public final class FeedAgeBenchmark implements Callable<Integer> {
 
   /** The first window is already due, so that the time includes no wait for a bar's end. */
   private void awaitFirstWindow(FencelineClient client, String dataset) {
-    String runId = client.submitRun(createRequest(dataset).setMode(Run.Mode.LIVE).setFrom(Instant.now().minusSeconds(1)).build()).runId();
+    String runId =
+        client
+            .submitRun(
+                createRequest(dataset)
+                    .setMode(Run.Mode.LIVE)
+                    .setFrom(Instant.now().minusSeconds(1))
+                    .build())
+            .runId();
     try (Subscription windows = client.subscribeResults(runId, null)) {
       windows.next();
     } finally {
@@ -97,7 +119,8 @@ public final class FeedAgeBenchmark implements Callable<Integer> {
   /** Each flow has an aggregate of its own, so none reuses a block or a series. */
   private RunRequest.Builder createRequest(String dataset) {
     return RunRequest.builder(
-        "flow probe\ninput %1$s\nbar 1s\ndelay 0s\noutput bid = ts_mean(last(%1$s.bid + %2$d), 10)\n".formatted(dataset, serialNumber++));
+        "flow probe\ninput %1$s\nbar 1s\ndelay 0s\noutput bid = ts_mean(last(%1$s.bid + %2$d), 10)\n"
+            .formatted(dataset, serialNumber++));
   }
 
   private static void measureOperation(String label, int count, Consumer<String> operation) {
@@ -106,12 +129,16 @@ public final class FeedAgeBenchmark implements Callable<Integer> {
       for (String dataset : index % 2 == 0 ? DATASETS : DATASETS.reversed()) {
         long startNanos = System.nanoTime();
         operation.accept(dataset);
-        millis.computeIfAbsent(dataset, _ -> new ArrayList<>()).add((System.nanoTime() - startNanos) / 1e6);
+        millis
+            .computeIfAbsent(dataset, _ -> new ArrayList<>())
+            .add((System.nanoTime() - startNanos) / 1e6);
       }
     }
     millis.forEach((dataset, times) -> {
       List<Double> sorted = times.stream().sorted().toList();
-      System.out.printf("%s, %s: first %.0f ms, median %.0f ms, worst %.0f ms%n", label, dataset, times.getFirst(), sorted.get(count / 2), sorted.getLast());
+      System.out.printf(
+          "%s, %s: first %.0f ms, median %.0f ms, worst %.0f ms%n",
+          label, dataset, times.getFirst(), sorted.get(count / 2), sorted.getLast());
     });
   }
 

@@ -1,6 +1,6 @@
 package io.fenceline.cluster.catalog;
 
-import io.fenceline.protocol.catalog.SegmentFilter;
+import io.fenceline.protocol.catalog.DatasetInfo;
 
 import io.fenceline.cluster.NodeContext;
 import io.fenceline.cluster.RequestFence;
@@ -9,20 +9,18 @@ import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.GroupId;
 import io.fenceline.core.NodeId;
-import io.fenceline.core.Times;
-import io.fenceline.core.segment.SegmentRef;
 import io.fenceline.protocol.catalog.CatalogCommand.AcquireCatalogLease;
 import io.fenceline.protocol.catalog.CatalogCommand.PutEntry;
 import io.fenceline.protocol.catalog.CatalogQuery;
 import io.fenceline.protocol.catalog.CatalogQuery.GetEntry;
 import io.fenceline.protocol.catalog.CatalogQuery.ListEntries;
 import io.fenceline.protocol.catalog.CatalogRequest;
-import io.fenceline.protocol.catalog.DatasetInfo;
 import io.fenceline.protocol.catalog.ImportDetails;
 import io.fenceline.protocol.catalog.ImportedFile;
 import io.fenceline.protocol.catalog.Manifest;
 import io.fenceline.protocol.catalog.ReadManifest;
 import io.fenceline.protocol.catalog.RegistryEntry;
+import io.fenceline.protocol.catalog.SegmentFilter;
 import io.fenceline.protocol.lease.Lease;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -38,9 +36,10 @@ import java.util.stream.Stream;
 
 /** The blocking client of the catalog. See each request's record for its rules. Thread-safe. */
 public final class CatalogClient {
-  
 
-  private final NodeContext context;
+  private static final Duration FRONTIER_TIMEOUT = Duration.ofSeconds(5);
+
+ private final NodeContext context;
 
   public CatalogClient(NodeContext context) {
     this.context = context;
@@ -93,7 +92,19 @@ public final class CatalogClient {
     return createManifestReader(datasetId, filter, Integer.MAX_VALUE).readManifest();
   }
 
-  public ManifestReader createManifestReader(ContentHash datasetId, SegmentFilter filter, int maxSegmentCount) {
+  /**
+   * Returns a generation with a frontier of at least {@code minFrontier}.
+   *
+   * @throws FencelineException {@code BEYOND_FRONTIER}
+   */
+  public DatasetInfo getSealedDataset(ContentHash datasetId, long minFrontier) {
+    DatasetInfo dataset = createManifestReader(datasetId, SegmentFilter.NONE, 0).pollManifest(minFrontier, false, FRONTIER_TIMEOUT).dataset();
+    dataset.checkFrontier(minFrontier);
+    return dataset;
+  }
+
+  public ManifestReader createManifestReader(
+      ContentHash datasetId, SegmentFilter filter, int maxSegmentCount) {
     return new ManifestReader(this::call, datasetId, filter, maxSegmentCount);
   }
 
@@ -107,7 +118,11 @@ public final class CatalogClient {
       long minFrontier,
       boolean wakesOnAppend,
       Duration timeout) {
-    return createManifestReader(datasetId, SegmentFilter.ALL.withOrdinals(fromOrdinal, Long.MAX_VALUE), Integer.MAX_VALUE).pollManifest(minFrontier, wakesOnAppend, timeout);
+    return createManifestReader(
+            datasetId,
+            SegmentFilter.ALL.withOrdinals(fromOrdinal, Long.MAX_VALUE),
+            Integer.MAX_VALUE)
+        .pollManifest(minFrontier, wakesOnAppend, timeout);
   }
 
   public Optional<RegistryEntry> findEntry(String namespace, String key) {
@@ -164,6 +179,4 @@ public final class CatalogClient {
   public static long createRequestId() {
     return ThreadLocalRandom.current().nextLong();
   }
-
-  
 }

@@ -1,15 +1,15 @@
 package io.fenceline.cluster.catalog;
 
-import java.util.ArrayList;
-import io.fenceline.protocol.catalog.Manifest;
-import io.fenceline.protocol.catalog.SegmentFilter;
 import io.fenceline.core.ContentHash;
-import java.util.List;
-import java.time.Duration;
-import java.util.function.Function;
-import io.fenceline.protocol.catalog.DatasetInfo;
 import io.fenceline.core.segment.SegmentRef;
+import io.fenceline.protocol.catalog.DatasetInfo;
+import io.fenceline.protocol.catalog.Manifest;
 import io.fenceline.protocol.catalog.ReadManifest;
+import io.fenceline.protocol.catalog.SegmentFilter;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
 
 /**
  * Joins the catalog's replies to a manifest that is consistent as of the last reply. After a

@@ -1,7 +1,6 @@
 package io.fenceline.coordinator.catalog;
 
 import io.fenceline.core.ContentHash;
-
 import io.fenceline.core.NodeId;
 import io.fenceline.core.Polymorphic;
 import io.fenceline.protocol.blob.FencingProtocol.RaiseStoreEpoch;
@@ -53,5 +52,6 @@ public sealed interface CatalogEntry {
 
   /** Moves the first segments of a generation's tail into pages. No reader sees a change. */
   @TypeTag(110)
-  record PackSegments(ContentHash datasetId, int pageCount, int pageSegmentCount) implements CatalogEntry {}
+  record PackSegments(ContentHash datasetId, int pageCount, int pageSegmentCount)
+      implements CatalogEntry {}
 }

@@ -136,7 +136,7 @@ public final class CatalogMachine implements StateMachine<CatalogEntry> {
       case CatalogEntry.StoreStart(RaiseStoreEpoch request) -> blobs.raiseStoreEpoch(request);
       case CatalogEntry.Tier(TierCommand command) -> blobs.getTier().applyCommand(command, time);
       case CatalogEntry.ClockTick _ -> Ack.INSTANCE;
- case CatalogEntry.PackSegments command -> datasets.getSegmentTable().packSegments(command);
+      case CatalogEntry.PackSegments command -> datasets.getSegmentTable().packSegments(command);
       case CatalogEntry.RegisterNode(NodeInfo node) -> nodes.registerNode(node, time);
       case CatalogEntry.SetDraining change ->
           nodes.setDraining(change.nodeId(), change.isDraining());

@@ -134,7 +134,8 @@ public final class CatalogService implements FencedGroup, AutoCloseable {
       Futures.await(group.propose(new CatalogEntry.ClockTick()));
     }
     if (group.isLeader()) {
-      group.readLocal((machine, _) -> machine.getDatasetTable().getPackPlanner().findCommand())
+      group
+          .readLocal((machine, _) -> machine.getDatasetTable().getPackPlanner().findCommand())
           .ifPresent(command -> Futures.await(group.propose(command)));
     }
   }

@@ -1,14 +1,14 @@
 package io.fenceline.coordinator.catalog;
 
-import java.util.Deque;
-import io.fenceline.core.ContentHash;
-import com.github.benmanes.caffeine.cache.Caffeine;
-import java.util.ArrayDeque;
 import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import io.fenceline.core.ContentHash;
+import java.util.ArrayDeque;
+import java.util.Deque;
 
 /**
- * The first position in the manifest that each recent compaction changed, so that a reader can keep the segments
- * before it. It is only a cache. Confined to its state machine.
+ * The first position in the manifest that each recent compaction changed, so that a reader can keep
+ * the segments before it. It is only a cache. Confined to its state machine.
  */
 final class CompactionHistory {
   private static final int MAX_DATASET_COUNT = 256;

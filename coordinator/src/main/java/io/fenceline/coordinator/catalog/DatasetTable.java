@@ -1,10 +1,5 @@
 package io.fenceline.coordinator.catalog;
 
-import java.util.stream.Stream;
-
-import io.fenceline.protocol.catalog.Manifest;
-import io.fenceline.protocol.catalog.ReadManifest;
-
 import com.github.benmanes.caffeine.cache.Cache;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
@@ -12,7 +7,8 @@ import io.fenceline.core.FencelineException;
 import io.fenceline.core.record.Schema;
 import io.fenceline.core.segment.SegmentRef;
 import io.fenceline.protocol.catalog.DatasetInfo;
-import io.fenceline.raft.state.Key;
+import io.fenceline.protocol.catalog.Manifest;
+import io.fenceline.protocol.catalog.ReadManifest;
 import io.fenceline.raft.state.LogTime;
 import io.fenceline.raft.state.RecordStore;
 import java.util.ArrayList;
@@ -26,17 +22,17 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
- * All generations of all datasets, and the clock that is every live frontier. Confined to its state machine.
+ * All generations of all datasets, and the clock that is every live frontier. Confined to its state
+ * machine.
  */
 final class DatasetTable {
   private static final int MAX_COMPARED_SEGMENT_COUNT = 1_000;
 
   /** A page of a listing ends once it has this many datasets and columns. */
   static final int PAGE_ELEMENT_COUNT = 20_000;
-
-  
 
   private final RecordStore records;
   private final FileTable files;
@@ -50,15 +46,13 @@ final class DatasetTable {
 
   private final Cache<String, Schema> schemas = SchemaCaches.createCache();
 
-  
-
   private long now;
 
   DatasetTable(RecordStore records, FileTable files) {
     this.records = records;
     this.files = files;
- segments = new SegmentTable(records);
- packs = new PackPlanner(segments);
+    segments = new SegmentTable(records);
+    packs = new PackPlanner(segments);
     now = records.find(CatalogKeys.CLOCK, Long.class).orElse(0L);
     records.scanPrefix(CatalogKeys.DATASETS, Dataset.class, this::indexDataset);
   }
@@ -179,12 +173,15 @@ final class DatasetTable {
   }
 
   /** Applies a compaction, whose least ordinal is {@code minOrdinal}. */
-  void replaceSegments(Dataset dataset, List<SegmentEntry> removed, List<SegmentRef> added, long minOrdinal) {
+  void replaceSegments(
+      Dataset dataset, List<SegmentEntry> removed, List<SegmentRef> added, long minOrdinal) {
     segments.replaceEntries(dataset.datasetId(), removed, SegmentEntry.listOwnEntries(added));
     compactions.addCompaction(
         dataset.datasetId(),
         Stream.concat(removed.stream().map(SegmentEntry::segment), added.stream())
-            .mapToLong(segment -> segment.statistics().maxOrdinal()).min().orElse(Long.MAX_VALUE));
+            .mapToLong(segment -> segment.statistics().maxOrdinal())
+            .min()
+            .orElse(Long.MAX_VALUE));
     packs.addSegments(dataset.datasetId(), added.size(), minOrdinal);
     saveDataset(dataset.countCompaction());
   }
@@ -195,7 +192,8 @@ final class DatasetTable {
   Dataset startGeneration(String name, long creationTime) {
     Dataset previous = getDataset(name);
     Dataset next = previous.createNextGeneration(creationTime);
-    return replaceGeneration(next, previous, segments.getPrefix(previous.datasetId(), Long.MAX_VALUE));
+    return replaceGeneration(
+        next, previous, segments.getPrefix(previous.datasetId(), Long.MAX_VALUE));
   }
 
   /** As {@link #startGeneration}, with the content and some segments of an earlier time. */
@@ -256,26 +254,28 @@ final class DatasetTable {
     long start =
         Math.min(
             dataset.getRowCount(),
-            Math.max(request.filter().fromOrdinal(), Math.min(request.fromOrdinal(), changedOrdinal)));
+            Math.max(
+                request.filter().fromOrdinal(), Math.min(request.fromOrdinal(), changedOrdinal)));
     if (start == dataset.getRowCount()) {
       return empty;
     }
     SegmentTable.Scan scan =
-        segments.scanSegments(dataset.datasetId(), start, request.filter(), ReadManifest.MAX_SCANNED_SEGMENT_COUNT);
-    return empty.withSegments(scan.segments(), start, Math.min(scan.endOrdinal(), dataset.getRowCount()));
+        segments.scanSegments(
+            dataset.datasetId(), start, request.filter(), ReadManifest.MAX_SCANNED_SEGMENT_COUNT);
+    return empty.withSegments(
+        scan.segments(), start, Math.min(scan.endOrdinal(), dataset.getRowCount()));
   }
 
   /**
    * Tells whether a row from {@code fromOrdinal} on can have an event time in [minTime, maxTime].
    */
   boolean mayOverlapEventTimes(Dataset dataset, long fromOrdinal, long minTime, long maxTime) {
-    List<SegmentRef> appended = segments.listSegments(dataset.datasetId(), fromOrdinal, MAX_COMPARED_SEGMENT_COUNT);
+    List<SegmentRef> appended =
+        segments.listSegments(dataset.datasetId(), fromOrdinal, MAX_COMPARED_SEGMENT_COUNT);
     return appended.size() == MAX_COMPARED_SEGMENT_COUNT
         || appended.stream()
             .anyMatch(segment -> segment.statistics().overlapsEventTimes(minTime - 1, maxTime));
   }
-
-  
 
   /** Returns the bytes of all generations of each dataset, counting a shared segment once. */
   Map<String, Long> countBytesByName(Predicate<String> nameFilter) {
@@ -284,22 +284,17 @@ final class DatasetTable {
         .collect(
             Collectors.groupingBy(
                 Map.Entry::getValue,
-                Collectors.summingLong(each ->
-                    segments.countOwnBytes(each.getKey()))));
+                Collectors.summingLong(each -> segments.countOwnBytes(each.getKey()))));
   }
-
-  
 
   private void indexDataset(Dataset dataset) {
     if (namesByGenerationId.put(dataset.datasetId(), dataset.name()) == null) {
- packs.addGeneration(dataset.datasetId());
-}
+      packs.addGeneration(dataset.datasetId());
+    }
     Dataset known = datasetsByName.get(dataset.name());
     if (known == null || dataset.generation() >= known.generation()) {
       datasetsByName.put(dataset.name(), dataset.withSchema(Schema.of()));
       schemas.put(dataset.name(), dataset.content().schema());
     }
   }
-
-  
 }

@@ -2,7 +2,6 @@ package io.fenceline.coordinator.catalog;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Times;
@@ -37,8 +36,6 @@ final class ManifestPolls implements GroupListener<CatalogMachine> {
 
   private record Poll(
       ReadManifest request, CompletableFuture<Manifest> reply, long deadlineNanos) {}
-
-  
 
   private final ReplicatedGroup<CatalogEntry, CatalogMachine> group;
   private final ScheduledExecutorService timer;
@@ -117,9 +114,7 @@ final class ManifestPolls implements GroupListener<CatalogMachine> {
     Map<ReadManifest, Manifest> pages = new HashMap<>();
     for (Poll poll : duePolls) {
       ReadManifest request = poll.request();
-      Manifest page =
-          pages.computeIfAbsent(
-              request.withoutWait(), machine::readManifest);
+      Manifest page = pages.computeIfAbsent(request.withoutWait(), machine::readManifest);
       // Encoding a thousand replies must not delay the next entry.
       poll.reply().completeAsync(() -> page, Thread::startVirtualThread);
     }

@@ -1,14 +1,14 @@
 package io.fenceline.coordinator.catalog;
 
-import java.util.SequencedMap;
-import java.util.LinkedHashMap;
 import io.fenceline.protocol.catalog.Manifest;
 import io.fenceline.protocol.catalog.ReadManifest;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
 
 /**
- * Keeps the leader's most recent large replies. Each worker reads a dataset's manifest for its first
- * task, and decoding it for a thousand would hold the group's lock for many seconds. Guarded by that
- * lock.
+ * Keeps the leader's most recent large replies. Each worker reads a dataset's manifest for its
+ * first task, and decoding it for a thousand would hold the group's lock for many seconds. Guarded
+ * by that lock.
  */
 final class ManifestReplies {
   static final int MIN_LARGE_SEGMENT_COUNT = 64;
@@ -28,7 +28,9 @@ final class ManifestReplies {
     Manifest manifest =
         cached == null
             ? machine.readManifest(request)
-            : machine.createEmptyManifest(dataset).withSegments(cached.segments(), cached.startOrdinal(), cached.endOrdinal());
+            : machine
+                .createEmptyManifest(dataset)
+                .withSegments(cached.segments(), cached.startOrdinal(), cached.endOrdinal());
     if (manifest.segments().size() >= MIN_LARGE_SEGMENT_COUNT) {
       replies.put(key, manifest);
       if (replies.size() > MAX_REPLY_COUNT) {

@@ -1,16 +1,16 @@
 package io.fenceline.coordinator.catalog;
 
-import java.util.Optional;
-import io.fenceline.protocol.catalog.SegmentFilter;
 import io.fenceline.core.ContentHash;
-import java.util.SequencedMap;
-import java.util.Map;
-import java.util.LinkedHashMap;
+import io.fenceline.protocol.catalog.SegmentFilter;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SequencedMap;
 
 /**
- * Decides, on the leader, when a generation's tail is packed into pages. Each decision is logged, so
- * this state is not replicated: after a start, it examines every generation once, which also
+ * Decides, on the leader, when a generation's tail is packed into pages. Each decision is logged,
+ * so this state is not replicated: after a start, it examines every generation once, which also
  * migrates those of earlier releases. Guarded by the group's lock.
  */
 final class PackPlanner {
@@ -48,7 +48,8 @@ final class PackPlanner {
     for (int count = 0; count < MAX_EXAMINED_COUNT && !settledOrdinals.isEmpty(); count++) {
       Map.Entry<ContentHash, Long> next = settledOrdinals.pollFirstEntry();
       int pageCount =
-          segments.countTailSegments(next.getKey(), next.getValue(), MAX_PAGE_COUNT * pageSize) / pageSize;
+          segments.countTailSegments(next.getKey(), next.getValue(), MAX_PAGE_COUNT * pageSize)
+              / pageSize;
       if (pageCount > 0) {
         settledOrdinals.put(next.getKey(), next.getValue());
         return Optional.of(new CatalogEntry.PackSegments(next.getKey(), pageCount, pageSize));

@@ -17,7 +17,6 @@ import io.fenceline.raft.state.LogTime;
 import io.fenceline.raft.state.RecordStore;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -116,7 +115,8 @@ final class Reverts {
     DatasetInfo target = checkTarget(name, revert.snapshotId());
     Dataset source = datasets.getGeneration(target.datasetId());
     long rowCount = target.statistics().rowCount();
-    SegmentTable.Prefix sharedSegments = datasets.getSegmentTable().getPrefix(source.datasetId(), rowCount);
+    SegmentTable.Prefix sharedSegments =
+        datasets.getSegmentTable().getPrefix(source.datasetId(), rowCount);
     List<SegmentRef> trimmedSegments =
         revert.segments().stream()
             .map(staged -> new SegmentRef(staged.blob().toBlobRef(), staged.statistics()))

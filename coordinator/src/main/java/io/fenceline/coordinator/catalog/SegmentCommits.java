@@ -133,8 +133,11 @@ final class SegmentCommits {
           CatalogKeys.LAST_IMPORT_ROW_COUNTS.add(target.datasetId()),
           rowCount + sumSegments(commit.segments()).statistics().rowCount());
     }
-    datasets.getPackPlanner().addSegments(target.datasetId(), segments.size(), dataset.isLive() ? rowCount : Long.MAX_VALUE);
- return new ImportResult(datasets.appendSegments(target.withContent(content), segments), false);
+    datasets
+        .getPackPlanner()
+        .addSegments(
+            target.datasetId(), segments.size(), dataset.isLive() ? rowCount : Long.MAX_VALUE);
+    return new ImportResult(datasets.appendSegments(target.withContent(content), segments), false);
   }
 
   private boolean hasUncheckedRows(CommitImport commit, Dataset dataset) {
@@ -180,7 +183,8 @@ final class SegmentCommits {
     Dataset dataset = datasets.getGeneration(commit.datasetId());
     List<SegmentEntry> replacedEntries =
         commit.replacedSegments().stream()
-            .flatMap(segment -> datasets.getSegmentTable().findSegment(dataset.datasetId(), segment).stream())
+            .flatMap(segment ->
+                datasets.getSegmentTable().findSegment(dataset.datasetId(), segment).stream())
             .toList();
     if (replacedEntries.size() != commit.replacedSegments().size()
         || datasets.getDataset(dataset.name()).generation() != dataset.generation()) {
@@ -204,7 +208,13 @@ final class SegmentCommits {
         blobs.retireBlob(entry.segment().blob().blobId());
       }
     }
-    datasets.replaceSegments(dataset, replacedEntries, commit.segments().stream().map(staged -> new SegmentRef(staged.blob().toBlobRef(), staged.statistics())).toList(), before.minOrdinal());
+    datasets.replaceSegments(
+        dataset,
+        replacedEntries,
+        commit.segments().stream()
+            .map(staged -> new SegmentRef(staged.blob().toBlobRef(), staged.statistics()))
+            .toList(),
+        before.minOrdinal());
     return Ack.INSTANCE;
   }
 

@@ -1,7 +1,7 @@
 package io.fenceline.coordinator.catalog;
 
-import java.util.List;
 import io.fenceline.core.segment.SegmentRef;
+import java.util.List;
 
 /** {@code isInherited} means that an earlier generation references the blob too. */
 record SegmentEntry(SegmentRef segment, boolean isInherited) {

@@ -1,17 +1,17 @@
 package io.fenceline.coordinator.catalog;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import io.fenceline.core.ContentHash;
+import io.fenceline.protocol.catalog.DatasetStatistics;
+import io.fenceline.protocol.catalog.SegmentFilter;
+import io.fenceline.raft.state.Key;
+import io.fenceline.raft.state.RecordStore;
+import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
-import io.fenceline.protocol.catalog.SegmentFilter;
-import io.fenceline.core.ContentHash;
-import java.util.List;
-import io.fenceline.raft.state.RecordStore;
-import com.github.benmanes.caffeine.cache.Caffeine;
-import java.util.Map;
 import java.util.TreeMap;
-import io.fenceline.raft.state.Key;
-import io.fenceline.protocol.catalog.DatasetStatistics;
-import com.github.benmanes.caffeine.cache.Cache;
 
 /**
  * The packed part of each generation's manifest: a root that lists pages with their bounds, and the
@@ -101,7 +101,8 @@ final class SegmentPages {
     records.put(contentKey, new Entries(entries));
     SegmentTotals totals =
         SegmentTotals.of(entries.stream().map(entry -> entry.segment().statistics()).toList());
-    addPage(datasetId, new Page(datasetId, endOrdinal, totals, SegmentEntry.countOwnBytes(entries)));
+    addPage(
+        datasetId, new Page(datasetId, endOrdinal, totals, SegmentEntry.countOwnBytes(entries)));
   }
 
   void addPage(ContentHash datasetId, Page page) {

@@ -1,22 +1,22 @@
 package io.fenceline.coordinator.catalog;
 
-import java.util.NavigableMap;
-import java.util.ArrayList;
-import java.util.Optional;
-import io.fenceline.transport.Ack;
-import io.fenceline.protocol.catalog.SegmentFilter;
 import io.fenceline.core.ContentHash;
-import java.util.stream.Stream;
-import java.util.List;
-import io.fenceline.raft.state.RecordStore;
-import java.util.stream.Gatherers;
-import java.util.Map;
-import java.util.stream.IntStream;
 import io.fenceline.core.segment.SegmentRef;
-import java.util.HashMap;
-import java.util.TreeMap;
-import io.fenceline.raft.state.Key;
 import io.fenceline.protocol.catalog.ReadManifest;
+import io.fenceline.protocol.catalog.SegmentFilter;
+import io.fenceline.raft.state.Key;
+import io.fenceline.raft.state.RecordStore;
+import io.fenceline.transport.Ack;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The segments of all generations. The older ones of a generation are in {@link SegmentPages}, and
@@ -183,9 +183,12 @@ final class SegmentTable {
       ContentHash datasetId, long fromOrdinal, SegmentFilter filter) {
     NavigableMap<Long, SegmentPages.Page> root = pages.getRoot(datasetId);
     if (filter.sampledPageCount() == 0) {
-      return root.tailMap(fromOrdinal, false).values().stream().filter(page -> page.canMatch(filter)).toList();
+      return root.tailMap(fromOrdinal, false).values().stream()
+          .filter(page -> page.canMatch(filter))
+          .toList();
     }
-    List<SegmentPages.Page> all = root.values().stream().filter(page -> page.canMatch(filter)).toList();
+    List<SegmentPages.Page> all =
+        root.values().stream().filter(page -> page.canMatch(filter)).toList();
     int count = Math.min(all.size(), filter.sampledPageCount());
     return IntStream.range(0, count)
         .mapToObj(index -> all.get((int) ((long) index * all.size() / count)))
@@ -196,7 +199,8 @@ final class SegmentTable {
   private static void selectSegments(
       List<SegmentEntry> entries, long fromOrdinal, SegmentFilter filter, List<SegmentRef> target) {
     for (SegmentEntry entry : entries) {
-      if (entry.getOrdinal() >= fromOrdinal && filter.includesSegment(entry.segment().statistics())) {
+      if (entry.getOrdinal() >= fromOrdinal
+          && filter.includesSegment(entry.segment().statistics())) {
         target.add(entry.segment());
       }
     }
@@ -212,7 +216,9 @@ final class SegmentTable {
   }
 
   private Optional<NavigableMap<Long, SegmentEntry>> findChangedPage(
-      ContentHash datasetId, long ordinal, Map<Long, NavigableMap<Long, SegmentEntry>> changedPages) {
+      ContentHash datasetId,
+      long ordinal,
+      Map<Long, NavigableMap<Long, SegmentEntry>> changedPages) {
     return pages
         .findPage(datasetId, ordinal)
         .map(page ->
@@ -220,7 +226,9 @@ final class SegmentTable {
                 page.endOrdinal(),
                 _ -> {
                   NavigableMap<Long, SegmentEntry> entries = new TreeMap<>();
-                  pages.readEntries(datasetId, page).forEach(entry -> entries.put(entry.getOrdinal(), entry));
+                  pages
+                      .readEntries(datasetId, page)
+                      .forEach(entry -> entries.put(entry.getOrdinal(), entry));
                   return entries;
                 }));
   }

@@ -29,7 +29,10 @@ record SegmentTotals(DatasetStatistics statistics, long minOrdinal, long maxOrdi
   }
 
   SegmentTotals addTotals(SegmentTotals other) {
-    return new SegmentTotals(statistics.addStatistics(other.statistics), Math.min(minOrdinal, other.minOrdinal), Math.max(maxOrdinal, other.maxOrdinal));
+    return new SegmentTotals(
+        statistics.addStatistics(other.statistics),
+        Math.min(minOrdinal, other.minOrdinal),
+        Math.max(maxOrdinal, other.maxOrdinal));
   }
 
   /** Compares what does not depend on how the versions are divided among segments. */

@@ -10,8 +10,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param recordIdOffset added to every record id that the segment holds
  * @param index null if the segment can only be read whole
- * @param delays null for a feed batch, and for a segment that a release before 0.6.0  wrote
- * @param lateLevel 0, unless a compaction has set these rows apart as late: then {@link #LATE_ROWS} or {@link #LATE_BUCKET}
+ * @param delays null for a feed batch, and for a segment that a release before 0.6.0 wrote
+ * @param lateLevel 0, unless a compaction has set these rows apart as late: then {@link #LATE_ROWS}
+ *     or {@link #LATE_BUCKET}
  */
 public record SegmentStatistics(
     int rowCount,
@@ -24,13 +25,15 @@ public record SegmentStatistics(
     long maxOrdinal,
     long recordIdOffset,
     SegmentIndex.@Nullable Reference index,
-    @Nullable DelayHistogram delays, int lateLevel) {
+    @Nullable DelayHistogram delays,
+    int lateLevel) {
 
   /** The {@code lateLevel} of late rows that will be merged with those of later compactions. */
   public static final int LATE_ROWS = 1;
 
   /** The {@code lateLevel} of the late rows of many compactions in one range of event time. */
   public static final int LATE_BUCKET = 2;
+
   /** The {@code recordIdOffset} of a feed batch whose commit must choose it. */
   public static final long UNSTAMPED = -1;
 
@@ -54,7 +57,9 @@ public record SegmentStatistics(
         minOrdinal,
         maxOrdinal,
         0,
-        null, null, 0);
+        null,
+        null,
+        0);
   }
 
   public SegmentStatistics withRecordIdOffset(long offset) {
@@ -67,7 +72,10 @@ public record SegmentStatistics(
         maxKnownTime,
         minOrdinal,
         maxOrdinal,
-        offset, index, delays, lateLevel);
+        offset,
+        index,
+        delays,
+        lateLevel);
   }
 
   /** Adds {@code offset}, the dataset's row count before the commit, to every ordinal. */
@@ -80,7 +88,11 @@ public record SegmentStatistics(
         minKnownTime,
         maxKnownTime,
         minOrdinal + offset,
-        maxOrdinal + offset, recordIdOffset, index, delays, lateLevel);
+        maxOrdinal + offset,
+        recordIdOffset,
+        index,
+        delays,
+        lateLevel);
   }
 
   /** Stamps every row of a feed batch with {@code knownTime}. */
@@ -95,7 +107,9 @@ public record SegmentStatistics(
         minOrdinal,
         maxOrdinal,
         recordIdOffset,
-        index, delays, lateLevel);
+        index,
+        delays,
+        lateLevel);
   }
 
   SegmentStatistics withDelays(DelayHistogram histogram) {
@@ -109,11 +123,25 @@ public record SegmentStatistics(
         minOrdinal,
         maxOrdinal,
         recordIdOffset,
-        index, histogram, lateLevel);
+        index,
+        histogram,
+        lateLevel);
   }
 
   public SegmentStatistics withLateLevel(int level) {
-    return new SegmentStatistics(rowCount, keyCount, minEventTime, maxEventTime, minKnownTime, maxKnownTime, minOrdinal, maxOrdinal, recordIdOffset, index, delays, level);
+    return new SegmentStatistics(
+        rowCount,
+        keyCount,
+        minEventTime,
+        maxEventTime,
+        minKnownTime,
+        maxKnownTime,
+        minOrdinal,
+        maxOrdinal,
+        recordIdOffset,
+        index,
+        delays,
+        level);
   }
 
   /** Tells whether a compaction has set its rows apart, because they arrived long after others. */

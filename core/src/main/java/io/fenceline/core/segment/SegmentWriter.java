@@ -123,7 +123,9 @@ public final class SegmentWriter {
         ordinals.min(),
         ordinals.max(),
         0,
-        index, null, 0);
+        index,
+        null,
+        0);
   }
 
   private void addVersions(boolean hasKnownTimes) {

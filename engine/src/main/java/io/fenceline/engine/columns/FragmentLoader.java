@@ -1,23 +1,19 @@
 package io.fenceline.engine.columns;
 
 import io.fenceline.core.memory.MemoryUse;
-import io.fenceline.engine.bars.block.SegmentSource;
-
 import io.fenceline.core.schedule.Schedule;
-import io.fenceline.core.segment.SegmentRef;
 import io.fenceline.engine.bars.block.BarBlock;
 import io.fenceline.engine.bars.block.BarBlockGroup;
-import io.fenceline.engine.bars.block.BarBlockPlanner;
 import io.fenceline.engine.bars.block.BlockBarSource;
 import io.fenceline.engine.bars.block.FragmentBlocks;
 import io.fenceline.engine.bars.block.KeyBucket;
 import io.fenceline.engine.bars.block.LongStrings;
+import io.fenceline.engine.bars.block.SegmentSource;
 import io.fenceline.flow.fragment.Column;
 import io.fenceline.flow.fragment.Fragment;
 import io.fenceline.flow.plan.Plan;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
 
@@ -41,11 +37,8 @@ public final class FragmentLoader {
   private final SegmentSource segments;
   private final long frontier;
 
-  /**
-   * {@code segments} hold all that the inputs have up to their {@code frontier}.
-   */
-  public FragmentLoader(
-      BlockProvider provider, SegmentSource segments, long frontier) {
+  /** {@code segments} hold all that the inputs have up to their {@code frontier}. */
+  public FragmentLoader(BlockProvider provider, SegmentSource segments, long frontier) {
     this.provider = provider;
     this.segments = segments;
     this.frontier = frontier;

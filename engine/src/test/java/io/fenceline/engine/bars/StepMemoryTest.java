@@ -55,7 +55,8 @@ class StepMemoryTest {
     }
     var segments = new TestSegments();
     segments.addSegment("trades", SegmentWriter.write(rows.build()));
-    var recording = Recording.of(segments.getManifests().get("trades"), Long.MAX_VALUE, Long.MIN_VALUE);
+    var recording =
+        Recording.of(segments.getManifests().get("trades"), Long.MAX_VALUE, Long.MIN_VALUE);
     return new PrivateAggregator(
         compileOutput("ts_sum(first_release(cs_sum(latest(trades.size, 1d))), 900)"),
         WINDOW,

@@ -100,7 +100,7 @@ public final class RecordFileRoutes implements RouteGroup {
 
   private ParquetFileCache.Content openContent(HttpCall call, Selection selection) {
     DatasetInfo current =
-        catalog.getManifest(selection.datasetId(), selection.query().asOfTime()).dataset();
+        catalog.getSealedDataset(selection.datasetId(), selection.query().asOfTime());
     Schema schema = restoreSchema(current.schema(), selection.columnTypes());
     call.getMemory()
         .reserveBytes(

@@ -1,7 +1,5 @@
 package io.fenceline.gateway.datasets;
 
-import io.fenceline.protocol.catalog.SegmentFilter;
-
 import io.fenceline.core.BlobRef;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.record.RecordBatch;
@@ -13,12 +11,12 @@ import io.fenceline.core.segment.query.DatasetReader;
 import io.fenceline.core.segment.query.RecordQuery;
 import io.fenceline.gateway.ClusterClients;
 import io.fenceline.protocol.catalog.DatasetInfo;
+import io.fenceline.protocol.catalog.SegmentFilter;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Predicate;
 
 /** Reads a dataset's record versions from the stores, across compactions. Thread-safe. */
 public final class RecordScanner {
@@ -48,7 +46,9 @@ public final class RecordScanner {
     if (byteCount < MAX_SCAN_BYTE_COUNT && dataset.schema().hasStringColumn()) {
       byteCount +=
           STRING_EXPANSION
-              * readSegments(dataset, SegmentFilter.ALL,
+              * readSegments(
+                  dataset,
+                  SegmentFilter.ALL,
                   segments ->
                       segments.stream().mapToLong(segment -> segment.blob().byteCount()).sum());
     }
@@ -57,12 +57,18 @@ public final class RecordScanner {
 
   /** Reads the selected versions, by key, event time, record id and known time. */
   public void readVersions(DatasetInfo dataset, RecordQuery query, Consumer<RecordBatch> consumer) {
-    scanSegments(dataset, createFilter(query), segments -> runReader(dataset, segments, reader -> reader.readVersions(query, consumer)));
+    scanSegments(
+        dataset,
+        createFilter(query),
+        segments -> runReader(dataset, segments, reader -> reader.readVersions(query, consumer)));
   }
 
   /** Reads the view at the query's as-of time, by key, event time and record id. */
   public void readView(DatasetInfo dataset, RecordQuery query, Consumer<RecordBatch> consumer) {
-    scanSegments(dataset, createFilter(query), segments -> runReader(dataset, segments, reader -> reader.readView(query, consumer)));
+    scanSegments(
+        dataset,
+        createFilter(query),
+        segments -> runReader(dataset, segments, reader -> reader.readView(query, consumer)));
   }
 
   /** Reads the versions that {@code dataset} counts, in append order. */
@@ -92,7 +98,9 @@ public final class RecordScanner {
           segments ->
               runReader(
                   dataset,
-                  segments.stream().filter(each -> each.statistics().maxOrdinal() >= nextOrdinal.get()).toList(),
+                  segments.stream()
+                      .filter(each -> each.statistics().maxOrdinal() >= nextOrdinal.get())
+                      .toList(),
                   reader -> reader.readInAppendOrder(end, resumingConsumer)));
     }
   }
@@ -107,7 +115,11 @@ public final class RecordScanner {
   }
 
   /** A scan in key order loads every segment before its first row, so a repeat repeats no row. */
-  private void scanSegments(DatasetInfo dataset, SegmentFilter filter, Consumer<List<SegmentRef>> scan) { readSegments(dataset, filter,
+  private void scanSegments(
+      DatasetInfo dataset, SegmentFilter filter, Consumer<List<SegmentRef>> scan) {
+    readSegments(
+        dataset,
+        filter,
         segments -> {
           scan.accept(segments);
           return segments;
@@ -115,15 +127,25 @@ public final class RecordScanner {
   }
 
   /** Repeats {@code reader} on a new manifest if compaction has retired a segment. */
-  public <T> T readSegments(DatasetInfo dataset, SegmentFilter filter, Function<List<SegmentRef>, T> reader) {
+  public <T> T readSegments(
+      DatasetInfo dataset, SegmentFilter filter, Function<List<SegmentRef>, T> reader) {
     return readSegments(dataset, filter, Integer.MAX_VALUE, reader);
   }
 
   /** Lists at least {@code maxCount + 1} segments if {@code filter} selects that many. */
-  public <T> T readSegments(DatasetInfo dataset, SegmentFilter filter, int maxCount, Function<List<SegmentRef>, T> reader) {
+  public <T> T readSegments(
+      DatasetInfo dataset,
+      SegmentFilter filter,
+      int maxCount,
+      Function<List<SegmentRef>, T> reader) {
     for (int manifestCount = 1; ; manifestCount++) {
       try {
-        return reader.apply(cluster.catalog().createManifestReader(dataset.datasetId(), filter, maxCount).readManifest().segments());
+        return reader.apply(
+            cluster
+                .catalog()
+                .createManifestReader(dataset.datasetId(), filter, maxCount)
+                .readManifest()
+                .segments());
       } catch (FencelineException e) {
         if (!e.getErrorCode().isMissingBlob() || manifestCount == MAX_MANIFEST_COUNT) {
           throw e;

@@ -1,8 +1,5 @@
 package io.fenceline.gateway.extensions;
 
-import io.fenceline.protocol.catalog.SegmentFilter;
-import io.fenceline.core.schedule.Schedule;
-
 import static java.util.Objects.requireNonNullElse;
 
 import io.fenceline.client.extensions.ExtensionApi;
@@ -13,6 +10,7 @@ import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Times;
+import io.fenceline.core.schedule.Schedule;
 import io.fenceline.core.segment.Segment;
 import io.fenceline.core.segment.SegmentRef;
 import io.fenceline.core.segment.SegmentStatistics;
@@ -36,6 +34,7 @@ import io.fenceline.protocol.catalog.Author;
 import io.fenceline.protocol.catalog.CatalogCommand;
 import io.fenceline.protocol.catalog.CatalogQuery;
 import io.fenceline.protocol.catalog.DatasetInfo;
+import io.fenceline.protocol.catalog.SegmentFilter;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.time.Instant;
@@ -196,7 +195,9 @@ public final class ModelRoutes implements RouteGroup {
   /** Returns the text of the last appended version that has {@code knownTime}. */
   private @Nullable String findLastVersion(DatasetInfo dataset, long knownTime) {
     return scanner
-        .readSegments(dataset, SegmentFilter.ofKnownTimesAfter(Schedule.subtractSaturating(knownTime, 1)),
+        .readSegments(
+            dataset,
+            SegmentFilter.ofKnownTimesAfter(Schedule.subtractSaturating(knownTime, 1)),
             segments -> {
               String text = null;
               long lastOrdinal = -1;

@@ -1,30 +1,27 @@
 package io.fenceline.gateway.results;
 
-import io.fenceline.protocol.catalog.SegmentFilter;
-import io.fenceline.engine.bars.block.KeyBucket;
-import io.fenceline.core.Times;
-import io.fenceline.cluster.catalog.CatalogClient;
-import io.fenceline.engine.bars.block.SegmentSource;
-import io.fenceline.engine.bars.fold.BarRange;
 import static java.util.Objects.requireNonNull;
 
 import io.fenceline.cluster.blob.BlobClient;
+import io.fenceline.cluster.catalog.CatalogClient;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
+import io.fenceline.core.Times;
 import io.fenceline.core.record.ColumnType;
 import io.fenceline.core.record.Schema;
 import io.fenceline.core.result.WindowResult;
 import io.fenceline.core.schedule.Schedule;
 import io.fenceline.core.segment.ScratchMemory;
 import io.fenceline.core.segment.SegmentLoader;
-import io.fenceline.core.segment.SegmentRef;
 import io.fenceline.engine.Evaluator;
 import io.fenceline.engine.bars.block.BarBlock;
 import io.fenceline.engine.bars.block.BarBlockComputer;
 import io.fenceline.engine.bars.block.BarBlockGroup;
-import io.fenceline.engine.bars.block.BarBlockPlanner;
 import io.fenceline.engine.bars.block.BlockBarSource;
+import io.fenceline.engine.bars.block.KeyBucket;
+import io.fenceline.engine.bars.block.SegmentSource;
+import io.fenceline.engine.bars.fold.BarRange;
 import io.fenceline.flow.plan.Input;
 import io.fenceline.flow.plan.Plan;
 import io.fenceline.gateway.ClusterClients;
@@ -33,6 +30,7 @@ import io.fenceline.gateway.http.Arguments;
 import io.fenceline.protocol.catalog.CatalogQuery;
 import io.fenceline.protocol.catalog.DatasetInfo;
 import io.fenceline.protocol.catalog.Manifest;
+import io.fenceline.protocol.catalog.SegmentFilter;
 import io.fenceline.protocol.gate.RunSpec;
 import java.lang.foreign.Arena;
 import java.util.HashMap;
@@ -53,8 +51,8 @@ final class HindsightEvaluator {
 
   private final Plan plan;
   private final CatalogClient catalog;
- private final Map<String, ContentHash> currentIds = new HashMap<>();
- private final Map<String, SegmentSource.Listing> listings = new HashMap<>();
+  private final Map<String, ContentHash> currentIds = new HashMap<>();
+  private final Map<String, SegmentSource.Listing> listings = new HashMap<>();
   private final ScratchMemory scratchMemory;
   private final BlobClient blobs;
   private Map<List<ContentHash>, List<BarBlock>> previousBlocks = new HashMap<>();
@@ -88,14 +86,14 @@ final class HindsightEvaluator {
     plan = publishedPlan.withDelay(delay);
     scratchMemory = new ScratchMemory(cluster.node().getDataDirectory());
     blobs = cluster.blobs();
- catalog = cluster.catalog();
+    catalog = cluster.catalog();
   }
 
   /** After a backfill, revert or restore, only the current generation gets new versions. */
   private static DatasetInfo getCurrentDataset(ClusterClients cluster, Input input) {
-    DatasetInfo original = cluster.catalog().getManifest(input.datasetId(), SegmentFilter.NONE).dataset();
-    DatasetInfo current =
-        cluster.catalog().call(new CatalogQuery.GetDataset(original.name()));
+    DatasetInfo original =
+        cluster.catalog().getManifest(input.datasetId(), SegmentFilter.NONE).dataset();
+    DatasetInfo current = cluster.catalog().call(new CatalogQuery.GetDataset(original.name()));
     if (current.datasetId().equals(input.datasetId())) {
       return original;
     }
@@ -117,8 +115,12 @@ final class HindsightEvaluator {
     SegmentSource.Listing listing = listings.get(input.name());
     if (listing == null || !listing.covers(afterTime, throughTime)) {
       long start = listing == null ? afterTime : Math.min(afterTime, listing.afterTime());
-      long end = BarRange.addSaturating(throughTime, (long) Math.max(Times.HOUR, (double) throughTime - start));
-      Manifest manifest = catalog.getManifest(requireNonNull(currentIds.get(input.name())), SegmentFilter.ofEventTimes(start, end));
+      long end =
+          BarRange.addSaturating(
+              throughTime, (long) Math.max(Times.HOUR, (double) throughTime - start));
+      Manifest manifest =
+          catalog.getManifest(
+              requireNonNull(currentIds.get(input.name())), SegmentFilter.ofEventTimes(start, end));
       listing = new SegmentSource.Listing(manifest.segments(), start, end);
       listings.put(input.name(), listing);
     }
@@ -128,7 +130,7 @@ final class HindsightEvaluator {
   WindowResult evaluateWindow(long window) {
     checkTimeRange(window <= plan.getSchedule().getLastWindow());
     SegmentSource segments = this::listSegments;
- List<BarBlockGroup> groups = segments.planGroups(plan, KeyBucket.ALL, window, window);
+    List<BarBlockGroup> groups = segments.planGroups(plan, KeyBucket.ALL, window, window);
     List<List<ContentHash>> groupBlockIds =
         groups.stream()
             .map(group -> group.aggregates().stream().map(group::getBlockId).toList())

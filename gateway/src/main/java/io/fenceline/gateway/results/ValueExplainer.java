@@ -1,7 +1,5 @@
 package io.fenceline.gateway.results;
 
-import io.fenceline.protocol.catalog.SegmentFilter;
-
 import io.fenceline.client.results.Explanation;
 import io.fenceline.client.results.ResultApi;
 import io.fenceline.client.runs.RunApi;
@@ -29,6 +27,7 @@ import io.fenceline.gateway.runs.RunMetadata;
 import io.fenceline.gateway.runs.RunRoutes;
 import io.fenceline.protocol.catalog.CatalogQuery;
 import io.fenceline.protocol.catalog.DatasetInfo;
+import io.fenceline.protocol.catalog.SegmentFilter;
 import io.fenceline.protocol.gate.Provenance;
 import io.fenceline.protocol.gate.Publication;
 import io.fenceline.protocol.gate.RunId;
@@ -181,7 +180,8 @@ final class ValueExplainer {
       String rowKey,
       int limit,
       ChainState chain) {
-    DatasetInfo dataset = cluster.catalog().getManifest(input.datasetId(), SegmentFilter.NONE).dataset();
+    DatasetInfo dataset =
+        cluster.catalog().getManifest(input.datasetId(), SegmentFilter.NONE).dataset();
     String key = dataset.schema().equals(ModelDataset.SCHEMA) ? ModelDataset.KEY : rowKey;
     long from = plan.getEarliestEventTime(input, window);
     long to = plan.getSchedule().getWindowEnd(window);

@@ -1,7 +1,5 @@
 package io.fenceline.gateway.runs;
 
-import io.fenceline.protocol.catalog.SegmentFilter;
-
 import com.github.benmanes.caffeine.cache.AsyncCache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.fenceline.cluster.HeapCaches;
@@ -16,6 +14,7 @@ import io.fenceline.core.segment.SegmentRef;
 import io.fenceline.core.segment.SegmentStatistics;
 import io.fenceline.gateway.datasets.RecordScanner;
 import io.fenceline.protocol.catalog.DatasetInfo;
+import io.fenceline.protocol.catalog.SegmentFilter;
 import io.fenceline.protocol.catalog.Snapshot;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -52,7 +51,12 @@ public final class InputTimes {
 
   /** See {@link RecordScanner#readSegments}. */
   interface ManifestReader {
-    <T> T readSegments(DatasetInfo dataset, SegmentFilter filter, int maxCount, Function<List<SegmentRef>, T> reader); }
+    <T> T readSegments(
+        DatasetInfo dataset,
+        SegmentFilter filter,
+        int maxCount,
+        Function<List<SegmentRef>, T> reader);
+  }
 
   private record ContentKey(ContentHash datasetId, long rowCount) {
     static ContentKey of(DatasetInfo dataset) {
@@ -158,15 +162,19 @@ public final class InputTimes {
         dataset,
         SegmentFilter.ALL.withSampleSize(sampleSize),
         segments -> {
-          OptionalLong lateness = new DatasetDelays(dataset, segments, this::summarize).findUsualLateness(schedule);
-          return lateness.isEmpty() || sampleSize == CONFIRMING_SEGMENT_COUNT || hasAllRows(dataset, segments)
+          OptionalLong lateness =
+              new DatasetDelays(dataset, segments, this::summarize).findUsualLateness(schedule);
+          return lateness.isEmpty()
+                  || sampleSize == CONFIRMING_SEGMENT_COUNT
+                  || hasAllRows(dataset, segments)
               ? lateness
               : findUsualLateness(dataset, schedule, CONFIRMING_SEGMENT_COUNT);
         });
   }
 
   private static boolean hasAllRows(DatasetInfo dataset, List<SegmentRef> segments) {
-    return segments.stream().mapToLong(each -> each.statistics().rowCount()).sum() >= dataset.statistics().rowCount();
+    return segments.stream().mapToLong(each -> each.statistics().rowCount()).sum()
+        >= dataset.statistics().rowCount();
   }
 
   /** Returns a sample of the rows that became known after {@code startTime}. */
@@ -178,8 +186,8 @@ public final class InputTimes {
     DatasetTimes times =
         readSegments(
             dataset,
- SegmentFilter.ofKnownTimesAfter(startTime).withSampleSize(SAMPLED_SEGMENT_COUNT),
- recent -> {
+            SegmentFilter.ofKnownTimesAfter(startTime).withSampleSize(SAMPLED_SEGMENT_COUNT),
+            recent -> {
               long rowCount = recent.stream().mapToLong(each -> each.statistics().rowCount()).sum();
               // The duration renews the sample even if a compaction has added many earlier rows.
               var key =
@@ -200,7 +208,11 @@ public final class InputTimes {
     return getOrLoad(
         earliestEventTimes,
         ContentKey.of(dataset),
-        () -> readSegments(dataset, SegmentFilter.ofEventTimes(Long.MIN_VALUE, getEarliestEventTimeBound(dataset)), this::readEarliestEventTimes));
+        () ->
+            readSegments(
+                dataset,
+                SegmentFilter.ofEventTimes(Long.MIN_VALUE, getEarliestEventTimeBound(dataset)),
+                this::readEarliestEventTimes));
   }
 
   /** Returns an upper bound of the last of {@link #getEarliestEventTimes}, reading no segment. */
@@ -208,7 +220,13 @@ public final class InputTimes {
     return getOrLoad(
         earliestEventTimeBounds,
         ContentKey.of(dataset),
-        () -> readSegments( dataset, SegmentFilter.ALL.withSampleSize(SAMPLED_SEGMENT_COUNT), segments -> segments.stream() .map(SegmentRef::statistics)
+        () ->
+            readSegments(
+                dataset,
+                SegmentFilter.ALL.withSampleSize(SAMPLED_SEGMENT_COUNT),
+                segments ->
+                    segments.stream()
+                        .map(SegmentRef::statistics)
                         .filter(each -> each.rowCount() >= SegmentTimes.EARLIEST_ROW_COUNT)
                         .mapToLong(SegmentStatistics::maxEventTime)
                         .reduce(dataset.statistics().maxEventTime(), Math::min)));
@@ -228,7 +246,11 @@ public final class InputTimes {
           NavigableMap<Long, Long> firstKnownTimes =
               dataset.isLive() || keys != null ? null : getTimes(dataset).firstKnownTimes();
           return firstKnownTimes == null
-              ? readSegments(dataset, createFilter(schedule, windows), DatasetTimes.MAX_SCANNED_SEGMENT_COUNT, segments -> scanLateBars(segments, keys, schedule, windows))
+              ? readSegments(
+                  dataset,
+                  createFilter(schedule, windows),
+                  DatasetTimes.MAX_SCANNED_SEGMENT_COUNT,
+                  segments -> scanLateBars(segments, keys, schedule, windows))
               : countLateBars(
                   schedule, windows, (_, times) -> firstKnownTimes.forEach(times::addRecord));
         });
@@ -237,8 +259,12 @@ public final class InputTimes {
   /** Selects the segments that {@link #selectSegments} does. */
   private static SegmentFilter createFilter(Schedule schedule, WindowRange windows) {
     return SegmentFilter.ofEventTimes(
-        windows.start() <= schedule.getFirstWindow() ? Long.MIN_VALUE : schedule.getWindowEnd(windows.start() - 1),
-        windows.end() > schedule.getLastWindow() ? Long.MAX_VALUE : schedule.getWindowEnd(windows.end() - 1));
+        windows.start() <= schedule.getFirstWindow()
+            ? Long.MIN_VALUE
+            : schedule.getWindowEnd(windows.start() - 1),
+        windows.end() > schedule.getLastWindow()
+            ? Long.MAX_VALUE
+            : schedule.getWindowEnd(windows.end() - 1));
   }
 
   private LateBars scanLateBars(
@@ -251,7 +277,8 @@ public final class InputTimes {
             .flatMap(chunk -> selectSegments(segments, schedule, chunk.intersect(windows)))
             .mapToLong(segment -> segment.blob().byteCount())
             .summaryStatistics();
-    if (segments.size() > DatasetTimes.MAX_SCANNED_SEGMENT_COUNT || reads.getSum() > DatasetTimes.MAX_SCANNED_BYTE_COUNT
+    if (segments.size() > DatasetTimes.MAX_SCANNED_SEGMENT_COUNT
+        || reads.getSum() > DatasetTimes.MAX_SCANNED_BYTE_COUNT
         || reads.getCount() > DatasetTimes.MAX_SCANNED_SEGMENT_COUNT) {
       return LateBars.createUnchecked();
     }
@@ -337,13 +364,19 @@ public final class InputTimes {
     return List.copyOf(times.subList(0, Math.min(count, times.size())));
   }
 
-  private <T> T readSegments(DatasetInfo dataset, SegmentFilter filter, Function<List<SegmentRef>, T> reader) {
+  private <T> T readSegments(
+      DatasetInfo dataset, SegmentFilter filter, Function<List<SegmentRef>, T> reader) {
     return readSegments(dataset, filter, Integer.MAX_VALUE, reader);
   }
 
   /** Leaves out the segments that were appended after the moment of {@code dataset}. */
-  private <T> T readSegments(DatasetInfo dataset, SegmentFilter filter, int maxCount, Function<List<SegmentRef>, T> reader) {
-    return manifests.readSegments(dataset, filter.withOrdinals(0, dataset.statistics().rowCount()), maxCount, reader);
+  private <T> T readSegments(
+      DatasetInfo dataset,
+      SegmentFilter filter,
+      int maxCount,
+      Function<List<SegmentRef>, T> reader) {
+    return manifests.readSegments(
+        dataset, filter.withOrdinals(0, dataset.statistics().rowCount()), maxCount, reader);
   }
 
   private List<SegmentTimes> summarize(List<SegmentRef> segments) {

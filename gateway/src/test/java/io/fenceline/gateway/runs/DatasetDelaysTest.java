@@ -1,7 +1,5 @@
 package io.fenceline.gateway.runs;
 
-import io.fenceline.protocol.catalog.SegmentFilter;
-
 import static io.fenceline.core.Times.DAY;
 import static io.fenceline.core.Times.HOUR;
 import static io.fenceline.core.Times.SECOND;
@@ -19,6 +17,7 @@ import io.fenceline.core.segment.SegmentStatistics;
 import io.fenceline.core.segment.SegmentWriter;
 import io.fenceline.protocol.catalog.DatasetInfo;
 import io.fenceline.protocol.catalog.DatasetStatistics;
+import io.fenceline.protocol.catalog.SegmentFilter;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -38,8 +37,15 @@ class DatasetDelaysTest {
       new InputTimes(
           new InputTimes.ManifestReader() {
             @Override
-            public <T> T readSegments(DatasetInfo dataset, SegmentFilter filter, int maxCount, Function<List<SegmentRef>, T> reader) {
-              return reader.apply(List.copyOf(segments.keySet()).stream().filter(each -> filter.includesSegment(each.statistics())).toList());
+            public <T> T readSegments(
+                DatasetInfo dataset,
+                SegmentFilter filter,
+                int maxCount,
+                Function<List<SegmentRef>, T> reader) {
+              return reader.apply(
+                  List.copyOf(segments.keySet()).stream()
+                      .filter(each -> filter.includesSegment(each.statistics()))
+                      .toList());
             }
           },
           segment -> {

@@ -1,7 +1,5 @@
 package io.fenceline.gateway.runs;
 
-import io.fenceline.protocol.catalog.SegmentFilter;
-
 import static io.fenceline.core.Times.HOUR;
 import static io.fenceline.core.Times.MILLISECOND;
 import static io.fenceline.core.Times.SECOND;
@@ -26,6 +24,7 @@ import io.fenceline.gateway.flows.InputReads;
 import io.fenceline.gateway.runs.SegmentTimes.Sample;
 import io.fenceline.protocol.catalog.DatasetInfo;
 import io.fenceline.protocol.catalog.DatasetStatistics;
+import io.fenceline.protocol.catalog.SegmentFilter;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -103,8 +102,15 @@ class DelayCheckerTest {
     var manifests =
         new InputTimes.ManifestReader() {
           @Override
-          public <T> T readSegments(DatasetInfo info, SegmentFilter filter, int maxCount, Function<List<SegmentRef>, T> reader) {
-            return reader.apply(List.copyOf(segments.keySet()).stream().filter(each -> filter.includesSegment(each.statistics())).toList());
+          public <T> T readSegments(
+              DatasetInfo info,
+              SegmentFilter filter,
+              int maxCount,
+              Function<List<SegmentRef>, T> reader) {
+            return reader.apply(
+                List.copyOf(segments.keySet()).stream()
+                    .filter(each -> filter.includesSegment(each.statistics()))
+                    .toList());
           }
         };
     return new DelayChecker(flow, new InputReads(flow), new InputTimes(manifests, segments::get))

@@ -1,7 +1,5 @@
 package io.fenceline.gateway.runs;
 
-import io.fenceline.protocol.catalog.SegmentFilter;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fenceline.core.BlobRef;
@@ -17,6 +15,7 @@ import io.fenceline.core.segment.SegmentRef;
 import io.fenceline.core.segment.SegmentWriter;
 import io.fenceline.protocol.catalog.DatasetInfo;
 import io.fenceline.protocol.catalog.DatasetStatistics;
+import io.fenceline.protocol.catalog.SegmentFilter;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -37,8 +36,15 @@ class InputTimesTest {
       new InputTimes(
           new InputTimes.ManifestReader() {
             @Override
-            public <T> T readSegments(DatasetInfo dataset, SegmentFilter filter, int maxCount, Function<List<SegmentRef>, T> reader) {
-              return reader.apply(List.copyOf(segments.keySet()).stream().filter(each -> filter.includesSegment(each.statistics())).toList());
+            public <T> T readSegments(
+                DatasetInfo dataset,
+                SegmentFilter filter,
+                int maxCount,
+                Function<List<SegmentRef>, T> reader) {
+              return reader.apply(
+                  List.copyOf(segments.keySet()).stream()
+                      .filter(each -> filter.includesSegment(each.statistics()))
+                      .toList());
             }
           },
           segment -> {

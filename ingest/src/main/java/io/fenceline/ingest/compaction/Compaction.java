@@ -34,10 +34,11 @@ final class Compaction {
   private final IngestContext context;
   private final DatasetInfo dataset;
   private final StagingSession session;
- private final boolean mergesLateRows;
+  private final boolean mergesLateRows;
 
-  Compaction(IngestContext context, DatasetInfo dataset, StagingSession session, boolean mergesLateRows) {
- this.mergesLateRows = mergesLateRows;
+  Compaction(
+      IngestContext context, DatasetInfo dataset, StagingSession session, boolean mergesLateRows) {
+    this.mergesLateRows = mergesLateRows;
     this.context = context;
     this.dataset = dataset;
     this.session = session;
@@ -113,10 +114,15 @@ final class Compaction {
     contents.forEach(segment ->
         originalChecksum.addBatch(SourceMetadata.resolveColumnNames(segment.readBatch())));
     for (PartitionPlanner.Partition partition :
-        mergesLateRows ? PartitionPlanner.planLateBuckets(contents) : PartitionPlanner.forSchema(schema).planPartitions(contents)) {
+        mergesLateRows
+            ? PartitionPlanner.planLateBuckets(contents)
+            : PartitionPlanner.forSchema(schema).planPartitions(contents)) {
       StagingSession.encodeSegments(
           decodeSlices(schema, partition.slices()),
-          segment -> stageSegment(segment.withStatistics(segment.statistics().withLateLevel(partition.lateLevel())), replacementChecksum));
+          segment ->
+              stageSegment(
+                  segment.withStatistics(segment.statistics().withLateLevel(partition.lateLevel())),
+                  replacementChecksum));
     }
     if (replacementChecksum.getValue() != originalChecksum.getValue()) {
       throw new FencelineException(

@@ -7,7 +7,8 @@ import java.util.List;
 import java.util.OptionalLong;
 
 /**
- * Chooses the segments to compact: a contiguous range of the append order, so that replay and export merge few segments at a time. {@link LateRowPolicy} is the exception.
+ * Chooses the segments to compact: a contiguous range of the append order, so that replay and
+ * export merge few segments at a time. {@link LateRowPolicy} is the exception.
  *
  * <p>A run is the output of one append, import or compaction. Small runs merge in groups in which
  * the oldest has at most 1/8 of the rows, so a row is rewritten about log8 times. The rows of a
@@ -73,7 +74,10 @@ record CompactionPolicy(int minFinalRowCount) {
       }
     }
     // A small run that is left before a final one would never be merged.
-    while (!isEager && !smallRuns.isEmpty() && rowCount - smallRuns.getFirst().countRows() < minFinalRowCount && smallRuns.getFirst().countRows() * FAN_IN > rowCount) {
+    while (!isEager
+        && !smallRuns.isEmpty()
+        && rowCount - smallRuns.getFirst().countRows() < minFinalRowCount
+        && smallRuns.getFirst().countRows() * FAN_IN > rowCount) {
       rowCount -= smallRuns.removeFirst().countRows();
     }
     return smallRuns.size() > 1 ? listSegments(smallRuns) : List.of();
@@ -111,7 +115,8 @@ record CompactionPolicy(int minFinalRowCount) {
   }
 
   private boolean isFinal(Run run) {
-    return run.segments().size() > 1 || run.segments().getFirst().statistics().isLate()
+    return run.segments().size() > 1
+        || run.segments().getFirst().statistics().isLate()
         || run.countRows() >= minFinalRowCount
         || run.countBytes() >= MIN_FINAL_BYTE_COUNT;
   }

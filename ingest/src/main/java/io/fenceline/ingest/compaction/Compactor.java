@@ -1,9 +1,5 @@
 package io.fenceline.ingest.compaction;
 
-import java.util.OptionalLong;
-
-import io.fenceline.protocol.catalog.SegmentFilter;
-
 import io.fenceline.cluster.PeriodicTask;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
@@ -17,10 +13,12 @@ import io.fenceline.protocol.catalog.CatalogQuery;
 import io.fenceline.protocol.catalog.DatasetInfo;
 import io.fenceline.protocol.catalog.DatasetSeal;
 import io.fenceline.protocol.catalog.Manifest;
+import io.fenceline.protocol.catalog.SegmentFilter;
 import io.fenceline.protocol.lease.Lease;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -143,8 +141,10 @@ public final class Compactor implements AutoCloseable {
           new CompactionPolicy(
               PartitionPlanner.forSchema(tail.dataset().schema()).getMinFinalRowCount());
       List<SegmentRef> originals = policy.selectSegments(tail.segments(), endOrdinal, isEager);
-      if (!originals.isEmpty() && !policy.shouldDefer(originals, tail.segments(), endOrdinal, addedRowCount)) {
-        mergeGroup(tail, originals, false).ifPresent(ordinal -> tailOrdinals.put(dataset.datasetId(), ordinal));
+      if (!originals.isEmpty()
+          && !policy.shouldDefer(originals, tail.segments(), endOrdinal, addedRowCount)) {
+        mergeGroup(tail, originals, false)
+            .ifPresent(ordinal -> tailOrdinals.put(dataset.datasetId(), ordinal));
         continue;
       }
       OptionalLong finalEnd = policy.findEndOfFinalRuns(tail.segments(), endOrdinal);
@@ -169,21 +169,26 @@ public final class Compactor implements AutoCloseable {
         lateOrdinals.put(dataset.datasetId(), nextOrdinal);
       } else {
         // The segments before a change of a column's type are never merged with later ones.
-        mergeGroup(manifest, selection.segments(), true).ifPresent(ordinal -> lateOrdinals.put(dataset.datasetId(), Math.max(fromOrdinal + 1, ordinal)));
+        mergeGroup(manifest, selection.segments(), true)
+            .ifPresent(ordinal ->
+                lateOrdinals.put(dataset.datasetId(), Math.max(fromOrdinal + 1, ordinal)));
       }
     }
   }
 
   /** Returns the result of {@link Compaction#replaceSegments}, unless the manifest is outdated. */
-  private OptionalLong mergeGroup(Manifest manifest, List<SegmentRef> originals, boolean mergesLateRows) {
+  private OptionalLong mergeGroup(
+      Manifest manifest, List<SegmentRef> originals, boolean mergesLateRows) {
     DatasetInfo dataset = manifest.dataset();
     Lease lease = context.catalog().acquireCompactionLease(dataset.name());
     try (var session = new StagingSession(context, lease, SpacePriority.CONTINUOUS)) {
       // Another gateway can have retired these segments before the lease was granted.
-      if (context.catalog().getManifest(dataset.datasetId(), SegmentFilter.NONE).compactionCount() != manifest.compactionCount()) {
+      if (context.catalog().getManifest(dataset.datasetId(), SegmentFilter.NONE).compactionCount()
+          != manifest.compactionCount()) {
         return OptionalLong.empty();
       }
-      OptionalLong changedTypeOrdinal = new Compaction(context, dataset, session, mergesLateRows).replaceSegments(originals);
+      OptionalLong changedTypeOrdinal =
+          new Compaction(context, dataset, session, mergesLateRows).replaceSegments(originals);
       context.addToCounter("compaction_count", 1);
       return changedTypeOrdinal;
     }
@@ -194,8 +199,12 @@ public final class Compactor implements AutoCloseable {
   }
 
   private Manifest readManifest(DatasetInfo dataset, long fromOrdinal) {
-    return context.catalog()
-        .createManifestReader(dataset.datasetId(), SegmentFilter.ALL.withOrdinals(fromOrdinal, Long.MAX_VALUE), MAX_LISTED_SEGMENT_COUNT)
+    return context
+        .catalog()
+        .createManifestReader(
+            dataset.datasetId(),
+            SegmentFilter.ALL.withOrdinals(fromOrdinal, Long.MAX_VALUE),
+            MAX_LISTED_SEGMENT_COUNT)
         .readManifest();
   }
 

@@ -1,11 +1,11 @@
 package io.fenceline.ingest.compaction;
 
 import io.fenceline.core.segment.SegmentRef;
-import java.util.List;
-import java.util.ArrayList;
-import io.fenceline.protocol.catalog.Manifest;
-import java.util.Comparator;
 import io.fenceline.core.segment.SegmentStatistics;
+import io.fenceline.protocol.catalog.Manifest;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
 
 /**
  * Chooses the segments of late rows to merge into buckets of event time. Each compaction of a feed
@@ -28,8 +28,8 @@ final class LateRowPolicy {
   private LateRowPolicy() {}
 
   /**
-   * Selects the first full group of {@code manifest}. If that is incomplete, and so as long as a group
-   * may span, or if {@code isEager}, it selects any two or more segments.
+   * Selects the first full group of {@code manifest}. If that is incomplete, and so as long as a
+   * group may span, or if {@code isEager}, it selects any two or more segments.
    */
   static Selection selectSegments(Manifest manifest, boolean isEager) {
     List<SegmentRef> group = new ArrayList<>();
@@ -41,7 +41,10 @@ final class LateRowPolicy {
         group.add(segment);
         rowCount += segment.statistics().rowCount();
         byteCount += segment.blob().byteCount();
-        isFull = group.size() == GROUP_SEGMENT_COUNT || rowCount >= GROUP_ROW_COUNT || byteCount >= GROUP_BYTE_COUNT;
+        isFull =
+            group.size() == GROUP_SEGMENT_COUNT
+                || rowCount >= GROUP_ROW_COUNT
+                || byteCount >= GROUP_BYTE_COUNT;
       }
     }
     if (group.size() > 1 && (isFull || isEager || !manifest.isComplete())) {
@@ -53,6 +56,8 @@ final class LateRowPolicy {
     }
     return new Selection(
         List.of(),
-        group.isEmpty() || !manifest.isComplete() ? manifest.endOrdinal() : group.getFirst().statistics().maxOrdinal());
+        group.isEmpty() || !manifest.isComplete()
+            ? manifest.endOrdinal()
+            : group.getFirst().statistics().maxOrdinal());
   }
 }

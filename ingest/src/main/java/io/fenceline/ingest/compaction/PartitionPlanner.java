@@ -1,10 +1,9 @@
 package io.fenceline.ingest.compaction;
 
-import io.fenceline.core.segment.SegmentStatistics;
-
 import io.fenceline.core.record.Schema;
 import io.fenceline.core.segment.Segment;
 import io.fenceline.core.segment.SegmentSlice;
+import io.fenceline.core.segment.SegmentStatistics;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -24,15 +23,15 @@ record PartitionPlanner(int maxRowCount) {
   private static final int MAX_CELL_COUNT = 8 << 20;
   private static final int FIXED_FIELD_COUNT = 6;
   private static final int SAMPLE_COUNT = 4_096;
- private static final int LATE_BUCKET_ROW_COUNT = 1 << 15;
+  private static final int LATE_BUCKET_ROW_COUNT = 1 << 15;
 
   /** Evenly spread times start 0.5 interquartile ranges before their first quartile. */
   private static final double LATE_DISTANCE_IN_QUARTILE_RANGES = 0.625;
 
   /** The rows of one new segment. See {@link SegmentStatistics#lateLevel}. */
- record Partition(List<SegmentSlice> slices, int lateLevel) {}
+  record Partition(List<SegmentSlice> slices, int lateLevel) {}
 
- /** Creates a planner whose partitions take at most about 64 MiB when decoded. */
+  /** Creates a planner whose partitions take at most about 64 MiB when decoded. */
   static PartitionPlanner forSchema(Schema schema) {
     int fieldCount = FIXED_FIELD_COUNT + schema.columns().size();
     return new PartitionPlanner(Math.min(MAX_CELL_COUNT / fieldCount, MAX_ROW_COUNT));
@@ -55,24 +54,33 @@ record PartitionPlanner(int maxRowCount) {
     List<SegmentSlice> lateSlices = SegmentSlice.selectRows(segments, Long.MIN_VALUE, afterTime);
     addPartitions(lateSlices, SegmentStatistics.LATE_ROWS, partitions);
     long otherRowCount = rowCount - SegmentSlice.countRows(lateSlices);
-    addRanges(segments, afterTime, chooseEndTimes(samples, afterTime, otherRowCount), 0, partitions);
+    addRanges(
+        segments, afterTime, chooseEndTimes(samples, afterTime, otherRowCount), 0, partitions);
     return partitions;
   }
 
   /** Divides segments of late rows into small buckets. A single bucket is merged again later. */
   static List<Partition> planLateBuckets(List<Segment> segments) {
     var planner = new PartitionPlanner(LATE_BUCKET_ROW_COUNT);
-    long[] endTimes = planner.chooseEndTimes(sampleEventTimes(segments), Long.MIN_VALUE, countRows(segments));
-    int lateLevel = endTimes.length == 1 ? SegmentStatistics.LATE_ROWS : SegmentStatistics.LATE_BUCKET;
+    long[] endTimes =
+        planner.chooseEndTimes(sampleEventTimes(segments), Long.MIN_VALUE, countRows(segments));
+    int lateLevel =
+        endTimes.length == 1 ? SegmentStatistics.LATE_ROWS : SegmentStatistics.LATE_BUCKET;
     List<Partition> partitions = new ArrayList<>();
     planner.addRanges(segments, Long.MIN_VALUE, endTimes, lateLevel, partitions);
     return partitions;
   }
 
-  private void addRanges(List<Segment> segments, long startTime, long[] endTimes, int lateLevel, List<Partition> partitions) {
+  private void addRanges(
+      List<Segment> segments,
+      long startTime,
+      long[] endTimes,
+      int lateLevel,
+      List<Partition> partitions) {
     long afterTime = startTime;
     for (long throughTime : endTimes) {
-      addPartitions(SegmentSlice.selectRows(segments, afterTime, throughTime), lateLevel, partitions);
+      addPartitions(
+          SegmentSlice.selectRows(segments, afterTime, throughTime), lateLevel, partitions);
       afterTime = throughTime;
     }
   }
@@ -83,7 +91,8 @@ record PartitionPlanner(int maxRowCount) {
 
   /** Adds one partition, or several if equal event times have made it too large. */
   private void addPartitions(List<SegmentSlice> slices, int lateLevel, List<Partition> partitions) {
-    SegmentSlice.groupSlices(slices, 2 * maxRowCount).forEach(group -> partitions.add(new Partition(group, lateLevel)));
+    SegmentSlice.groupSlices(slices, 2 * maxRowCount)
+        .forEach(group -> partitions.add(new Partition(group, lateLevel)));
   }
 
   /** Returns the times that divide the {@code rowCount} rows after {@code afterTime} evenly. */
@@ -103,8 +112,8 @@ record PartitionPlanner(int maxRowCount) {
   }
 
   /** Returns the event times of evenly spaced rows, ascending. */
- private static long[] sampleEventTimes(List<Segment> segments) {
- int stride = (int) Math.ceilDiv(countRows(segments), SAMPLE_COUNT);
+  private static long[] sampleEventTimes(List<Segment> segments) {
+    int stride = (int) Math.ceilDiv(countRows(segments), SAMPLE_COUNT);
     LongStream.Builder samples = LongStream.builder();
     int row = 0;
     for (Segment segment : segments) {

@@ -1,13 +1,11 @@
 package io.fenceline.ingest.feed;
 
-import io.fenceline.core.segment.LongRange;
-import io.fenceline.protocol.catalog.SegmentFilter;
-
 import io.fenceline.client.ingest.ImportApi.Repeats;
 import io.fenceline.core.Times;
 import io.fenceline.core.record.AssignedIds;
 import io.fenceline.core.record.RecordBatch;
 import io.fenceline.core.segment.BinarySearch;
+import io.fenceline.core.segment.LongRange;
 import io.fenceline.core.segment.PackedLongs;
 import io.fenceline.core.segment.Segment;
 import io.fenceline.core.segment.SegmentRef;
@@ -16,7 +14,7 @@ import io.fenceline.ingest.importer.LegacyRowRegistry;
 import io.fenceline.ingest.keys.KeySpellingCheck;
 import io.fenceline.protocol.catalog.CatalogQuery;
 import io.fenceline.protocol.catalog.DatasetInfo;
-import java.time.Duration;
+import io.fenceline.protocol.catalog.SegmentFilter;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -97,7 +95,8 @@ public final class RevisionChecks {
     }
     if (checksIds) {
       String idError =
-          resolveRecordIds(() -> listSegments(dataset, fromOrdinal, batch), batch, isLate, isFirstCheck);
+          resolveRecordIds(
+              () -> listSegments(dataset, fromOrdinal, batch), batch, isLate, isFirstCheck);
       if (idError != null) {
         return Optional.of(idError);
       }
@@ -105,7 +104,8 @@ public final class RevisionChecks {
     return listRows(batch).noneMatch(isLate.and(isPartial))
         ? Optional.empty()
         : Optional.ofNullable(
-            reader.findError(() -> listSegments(dataset, fromOrdinal, batch),
+            reader.findError(
+                () -> listSegments(dataset, fromOrdinal, batch),
                 batch,
                 listRows(batch).filter(isLate.and(isPartial)),
                 omissionCheck::findStoredError));
@@ -162,7 +162,9 @@ public final class RevisionChecks {
 
     var indexRows = new BitSet();
     var revisionRows = new BitSet();
-    var _ = reader.findError(() -> listSegments(dataset, 0, batch),
+    var _ =
+        reader.findError(
+            () -> listSegments(dataset, 0, batch),
             batch,
             listRows(batch).filter(needsCheck),
             (row, segment, fromRow, toRow) -> {
@@ -229,8 +231,12 @@ public final class RevisionChecks {
   }
 
   private List<SegmentRef> listSegments(DatasetInfo dataset, long fromOrdinal, RecordBatch batch) {
-    SegmentFilter filter = SegmentFilter.ofEventTimes(LongRange.of(batch.eventTimes(), 0, batch.rowCount()));
-    return context.catalog().getManifest(dataset.datasetId(), filter.withOrdinals(fromOrdinal, Long.MAX_VALUE)).segments();
+    SegmentFilter filter =
+        SegmentFilter.ofEventTimes(LongRange.of(batch.eventTimes(), 0, batch.rowCount()));
+    return context
+        .catalog()
+        .getManifest(dataset.datasetId(), filter.withOrdinals(fromOrdinal, Long.MAX_VALUE))
+        .segments();
   }
 
   private static String describeMissingId(RecordBatch batch, int row) {

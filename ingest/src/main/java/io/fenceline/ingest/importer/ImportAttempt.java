@@ -1,11 +1,5 @@
 package io.fenceline.ingest.importer;
 
-import io.fenceline.core.segment.LongRange;
-import io.fenceline.protocol.catalog.SegmentFilter;
-import io.fenceline.protocol.catalog.Manifest;
-
-
-
 import io.fenceline.client.ingest.ImportApi.ImportRequest;
 import io.fenceline.client.ingest.ImportApi.ImportResult;
 import io.fenceline.core.ErrorCode;
@@ -13,6 +7,7 @@ import io.fenceline.core.FencelineException;
 import io.fenceline.core.Futures;
 import io.fenceline.core.Times;
 import io.fenceline.core.record.Schema;
+import io.fenceline.core.segment.LongRange;
 import io.fenceline.core.segment.SegmentRef;
 import io.fenceline.ingest.IngestContext;
 import io.fenceline.ingest.StagingSession;
@@ -28,6 +23,8 @@ import io.fenceline.protocol.catalog.CatalogCommand.FeedConflicts;
 import io.fenceline.protocol.catalog.CatalogQuery;
 import io.fenceline.protocol.catalog.DatasetInfo;
 import io.fenceline.protocol.catalog.FenceTargets;
+import io.fenceline.protocol.catalog.Manifest;
+import io.fenceline.protocol.catalog.SegmentFilter;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -51,7 +48,7 @@ final class ImportAttempt {
   private static final Logger LOGGER = LoggerFactory.getLogger(ImportAttempt.class);
   private static final int MAX_COMMIT_COUNT = 100;
   private static final int SEGMENT_ROW_COUNT = 1 << 20;
- private static final int MAX_SAMPLED_SEGMENT_COUNT = 1 << 14;
+  private static final int MAX_SAMPLED_SEGMENT_COUNT = 1 << 14;
 
   private final IngestContext context;
   private final KeySpellingCheck keyCheck;
@@ -123,11 +120,11 @@ final class ImportAttempt {
   }
 
   /** Starts again if a column of an export proves to be int64 after its first values. */
-  private ImportResult importNewFiles( ScratchSpace uploadSpace) {
+  private ImportResult importNewFiles(ScratchSpace uploadSpace) {
     Set<String> integerNames = new HashSet<>();
     while (true) {
       try {
-        return importRows( uploadSpace, integerNames);
+        return importRows(uploadSpace, integerNames);
       } catch (FencelineException e) {
         if (!(e instanceof LateIntegerException late && integerNames.add(late.getColumnName()))) {
           throw e;
@@ -136,7 +133,7 @@ final class ImportAttempt {
     }
   }
 
-  private ImportResult importRows( ScratchSpace uploadSpace, Set<String> integerNames) {
+  private ImportResult importRows(ScratchSpace uploadSpace, Set<String> integerNames) {
     Schema datasetSchema = dataset.map(DatasetInfo::schema).orElse(Schema.of());
     long frontier =
         dataset
@@ -154,7 +151,13 @@ final class ImportAttempt {
               () -> dataset.filter(keyCheck::hasTypedSpelling).isPresent(),
               tasks);
     }
-    sources.checkKnownMidnights(new StoredKnownTimes(context, request, () -> listStoredSegments(SegmentFilter.ALL.withSampleSize(MAX_SAMPLED_SEGMENT_COUNT)))::hasTime);
+    sources.checkKnownMidnights(
+        new StoredKnownTimes(
+                context,
+                request,
+                () ->
+                    listStoredSegments(SegmentFilter.ALL.withSampleSize(MAX_SAMPLED_SEGMENT_COUNT)))
+            ::hasTime);
 
     var repeats =
         new RepeatResolver(
@@ -163,7 +166,9 @@ final class ImportAttempt {
             sources,
             new StoredRecords(
                 datasetSchema,
-                frontier, getStoredRowCount(), times -> listStoredSegments(SegmentFilter.ofEventTimes(times)),
+                frontier,
+                getStoredRowCount(),
+                times -> listStoredSegments(SegmentFilter.ofEventTimes(times)),
                 context::loadSegment,
                 deferral,
                 legacyRows,
@@ -237,11 +242,16 @@ final class ImportAttempt {
           throw e;
         }
         long firstUncheckedOrdinal = expectedRowCount;
-        Manifest appended = context.catalog().getManifest(context.findDataset(request.dataset()).orElseThrow(() -> e).datasetId(),
-            SegmentFilter.ALL.withOrdinals(firstUncheckedOrdinal, Long.MAX_VALUE));
+        Manifest appended =
+            context
+                .catalog()
+                .getManifest(
+                    context.findDataset(request.dataset()).orElseThrow(() -> e).datasetId(),
+                    SegmentFilter.ALL.withOrdinals(firstUncheckedOrdinal, Long.MAX_VALUE));
         expectedRowCount = appended.dataset().statistics().rowCount();
         if (expectedRowCount == firstUncheckedOrdinal
-            || appended.segments().stream().anyMatch(segment -> repeats.overlapsSegment(segment, firstUncheckedOrdinal))) {
+            || appended.segments().stream()
+                .anyMatch(segment -> repeats.overlapsSegment(segment, firstUncheckedOrdinal))) {
           throw e;
         }
       }
@@ -349,8 +359,16 @@ final class ImportAttempt {
   /** Leaves out the segments that were appended after the attempt's start. */
   private List<SegmentRef> listStoredSegments(SegmentFilter filter) {
     return dataset
-        .filter(info -> filter.overlapsTimes(info.statistics().minEventTime(), info.statistics().maxEventTime(), info.statistics().maxKnownTime()))
-        .map(info -> context.catalog().getManifest(info.datasetId(), filter.withOrdinals(0, getStoredRowCount())).segments())
+        .filter(info ->
+            filter.overlapsTimes(
+                info.statistics().minEventTime(),
+                info.statistics().maxEventTime(),
+                info.statistics().maxKnownTime()))
+        .map(info ->
+            context
+                .catalog()
+                .getManifest(info.datasetId(), filter.withOrdinals(0, getStoredRowCount()))
+                .segments())
         .orElse(List.of());
   }
 

@@ -1,7 +1,5 @@
 package io.fenceline.ingest.importer;
 
-import io.fenceline.protocol.catalog.SegmentFilter;
-
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
@@ -18,6 +16,7 @@ import io.fenceline.protocol.catalog.CatalogCommand;
 import io.fenceline.protocol.catalog.CatalogQuery;
 import io.fenceline.protocol.catalog.DatasetInfo;
 import io.fenceline.protocol.catalog.Manifest;
+import io.fenceline.protocol.catalog.SegmentFilter;
 import io.fenceline.protocol.catalog.Snapshot;
 import java.util.ArrayList;
 import java.util.List;
@@ -54,8 +53,12 @@ public final class Reverter {
       DatasetInfo target =
           context.catalog().call(new CatalogQuery.GetRevertTarget(name, snapshotId));
       long rowCount = target.statistics().rowCount();
- try (var session = new StagingSession(context)) {
-        Manifest manifest = context.catalog().getManifest(target.datasetId(), SegmentFilter.ALL.withOrdinals(rowCount, rowCount));
+      try (var session = new StagingSession(context)) {
+        Manifest manifest =
+            context
+                .catalog()
+                .getManifest(
+                    target.datasetId(), SegmentFilter.ALL.withOrdinals(rowCount, rowCount));
         manifest.segments().forEach(segment -> trimSegment(segment, target, session));
         beforeCommit.run();
         return session.commitSegments(segments ->
@@ -80,7 +83,7 @@ public final class Reverter {
   /** Stages the rows of {@code target} that a compaction has merged with later ones. */
   private void trimSegment(SegmentRef segment, DatasetInfo target, StagingSession session) {
     long rowCount = target.statistics().rowCount();
-    
+
     RecordBatch rows = context.loadSegment(segment).readBatch();
     var kept = new RecordBatchBuilder(rows.schema());
     for (int row = 0; row < rows.rowCount(); row++) {

@@ -1,7 +1,5 @@
 package io.fenceline.ingest.importer;
 
-import java.util.function.Supplier;
-
 import io.fenceline.client.ingest.ImportApi.ImportRequest;
 import io.fenceline.core.segment.SegmentRef;
 import io.fenceline.ingest.IngestContext;
@@ -10,9 +8,11 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.LongPredicate;
+import java.util.function.Supplier;
 
 /** Searches a dataset's known times for evidence of how an import's source writes them. */
-record StoredKnownTimes(IngestContext context, ImportRequest request, Supplier<List<SegmentRef>> sample) {
+record StoredKnownTimes(
+    IngestContext context, ImportRequest request, Supplier<List<SegmentRef>> sample) {
   private static final int MAX_SAMPLE_FILE_COUNT = 1_000;
 
   /** Returns false if the stored times may come from another source, or from a flag. */
@@ -21,7 +21,8 @@ record StoredKnownTimes(IngestContext context, ImportRequest request, Supplier<L
       return false;
     }
     List<SegmentRef> segments = sample.get();
- return segments.stream() .map(SegmentRef::statistics)
+    return segments.stream()
+            .map(SegmentRef::statistics)
             .anyMatch(
                 each -> predicate.test(each.minKnownTime()) || predicate.test(each.maxKnownTime()))
         || segments.reversed().stream()

@@ -1,13 +1,13 @@
 package io.fenceline.ingest.importer;
 
 import io.fenceline.core.record.Schema;
-import java.util.function.Supplier;
-import io.fenceline.ingest.sort.ScratchSpace;
 import io.fenceline.core.segment.LongRange;
 import io.fenceline.core.segment.SegmentLoader;
+import io.fenceline.core.segment.SegmentRef;
+import io.fenceline.ingest.sort.ScratchSpace;
 import java.util.List;
 import java.util.function.Function;
-import io.fenceline.core.segment.SegmentRef;
+import java.util.function.Supplier;
 
 /**
  * The rows of a dataset that an import's rows can repeat. Thread-safe.
@@ -41,6 +41,14 @@ record StoredRecords(
   /** Keeps the segments that can have an event time in {@code range}. */
   StoredRecords selectRange(LongRange range) {
     List<SegmentRef> segments = lister.apply(range);
-    return new StoredRecords(schema, frontier, rowCount, _ -> segments, loader, deferral, legacyRows, createScratchSpace);
+    return new StoredRecords(
+        schema,
+        frontier,
+        rowCount,
+        _ -> segments,
+        loader,
+        deferral,
+        legacyRows,
+        createScratchSpace);
   }
 }

@@ -118,14 +118,15 @@ final class StoredRowGroups implements AutoCloseable {
 
   private List<IntArrayList> selectRows(Segment segment, int groupCount) {
     List<IntArrayList> rowsByGroup = Stream.generate(IntArrayList::new).limit(groupCount).toList();
- boolean hasLaterRows = segment.getStatistics().maxOrdinal() >= records.rowCount();
+    boolean hasLaterRows = segment.getStatistics().maxOrdinal() >= records.rowCount();
     for (int keyIndex = 0; keyIndex < segment.getKeys().size(); keyIndex++) {
       String key = segment.getKeys().getString(keyIndex);
       LongSet eventTimes = eventTimesByKey.get(key);
       int endRow = segment.getKeyStart(keyIndex + 1);
       for (int row = segment.getKeyStart(keyIndex); eventTimes != null && row < endRow; row++) {
         long eventTime = segment.getEventTimes().get(row);
-        if (eventTimes.contains(eventTime) && (!hasLaterRows || segment.getOrdinal(row) < records.rowCount())) {
+        if (eventTimes.contains(eventTime)
+            && (!hasLaterRows || segment.getOrdinal(row) < records.rowCount())) {
           rowsByGroup.get(findGroup(key, eventTime, groupCount)).add(row);
         }
       }

@@ -1,7 +1,5 @@
 package io.fenceline.ingest.keys;
 
-import io.fenceline.protocol.catalog.SegmentFilter;
-
 import io.fenceline.core.ByteRange;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.FencelineException;
@@ -9,9 +7,8 @@ import io.fenceline.core.segment.SegmentIndex;
 import io.fenceline.core.segment.SegmentRef;
 import io.fenceline.core.segment.StringTable;
 import io.fenceline.ingest.IngestContext;
-import io.fenceline.protocol.catalog.DatasetInfo;
+import io.fenceline.protocol.catalog.SegmentFilter;
 import java.lang.foreign.MemorySegment;
-import java.time.Duration;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Gatherers;
@@ -21,14 +18,22 @@ import java.util.stream.IntStream;
 record StoredKeyScanner(IngestContext context, ContentHash datasetId)
     implements KeyIndex.KeyScanner {
   private static final int MAX_MANIFEST_COUNT = 10;
- private static final long LISTED_ROW_COUNT = 1L << 31;
+  private static final long LISTED_ROW_COUNT = 1L << 31;
   private static final int MAX_CONCURRENT_READ_COUNT = 4;
 
   @Override
   public boolean matchAnyKey(long fromOrdinal, Predicate<String> predicate) {
-    long rowCount = context.catalog().getManifest(datasetId, SegmentFilter.NONE).dataset().statistics().rowCount();
+    long rowCount =
+        context
+            .catalog()
+            .getManifest(datasetId, SegmentFilter.NONE)
+            .dataset()
+            .statistics()
+            .rowCount();
     for (long end = rowCount; end > fromOrdinal; end -= LISTED_ROW_COUNT) {
-      if (matchAnyKey(SegmentFilter.ALL.withOrdinals(Math.max(fromOrdinal, end - LISTED_ROW_COUNT), end), predicate)) {
+      if (matchAnyKey(
+          SegmentFilter.ALL.withOrdinals(Math.max(fromOrdinal, end - LISTED_ROW_COUNT), end),
+          predicate)) {
         return true;
       }
     }
@@ -38,11 +43,7 @@ record StoredKeyScanner(IngestContext context, ContentHash datasetId)
   /** Starts again if a compaction retires a segment. */
   private boolean matchAnyKey(SegmentFilter filter, Predicate<String> predicate) {
     for (int manifestCount = 1; ; manifestCount++) {
-      List<SegmentRef> segments =
-          context
-              .catalog()
-              .getManifest(datasetId, filter)
-              .segments();
+      List<SegmentRef> segments = context.catalog().getManifest(datasetId, filter).segments();
       try {
         return segments.reversed().stream()
             .gather(Gatherers.mapConcurrent(MAX_CONCURRENT_READ_COUNT, this::loadKeys))

@@ -1,7 +1,5 @@
 package io.fenceline.ingest.compaction;
 
-import java.util.stream.IntStream;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fenceline.core.BlobId;
@@ -13,6 +11,7 @@ import io.fenceline.core.segment.SegmentStatistics;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -83,7 +82,8 @@ class CompactionPolicyTest {
   @Test
   void leavesNoSmallRunBeforeAFinalOne() {
     List<SegmentRef> segments = new ArrayList<>(List.of(createSegment(0, 500_000)));
-    IntStream.range(0, 20).forEach(index -> segments.add(createSegment(500_000 + index * 50_000L, 50_000)));
+    IntStream.range(0, 20)
+        .forEach(index -> segments.add(createSegment(500_000 + index * 50_000L, 50_000)));
 
     assertThat(POLICY.selectSegments(segments, Long.MAX_VALUE, false)).isEqualTo(segments);
   }
@@ -92,9 +92,13 @@ class CompactionPolicyTest {
   @Test
   void neverMergesLateRowsWithTheRestOfTheirCompaction() {
     SegmentRef first = createSegment(0, 100_000);
-    var late = new SegmentRef(first.blob(), first.statistics().withLateLevel(SegmentStatistics.LATE_ROWS));
+    var late =
+        new SegmentRef(first.blob(), first.statistics().withLateLevel(SegmentStatistics.LATE_ROWS));
 
-    assertThat(POLICY.selectSegments(List.of(late, createSegment(100_000, 950_000)), Long.MAX_VALUE, true)).isEmpty();
+    assertThat(
+            POLICY.selectSegments(
+                List.of(late, createSegment(100_000, 950_000)), Long.MAX_VALUE, true))
+        .isEmpty();
   }
 
   @Test

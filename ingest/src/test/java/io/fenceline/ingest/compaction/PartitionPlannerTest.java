@@ -1,9 +1,5 @@
 package io.fenceline.ingest.compaction;
 
-import io.fenceline.core.segment.SegmentSlice;
-import java.util.stream.Stream;
-import io.fenceline.core.segment.SegmentStatistics;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fenceline.core.BlobId;
@@ -16,11 +12,14 @@ import io.fenceline.core.record.Schema;
 import io.fenceline.core.segment.EncodedSegment;
 import io.fenceline.core.segment.Segment;
 import io.fenceline.core.segment.SegmentRef;
+import io.fenceline.core.segment.SegmentSlice;
+import io.fenceline.core.segment.SegmentStatistics;
 import io.fenceline.core.segment.SegmentWriter;
 import io.fenceline.core.segment.SliceDecoder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongUnaryOperator;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class PartitionPlannerTest {
@@ -48,13 +47,21 @@ class PartitionPlannerTest {
 
   @Test
   void dividesLateRowsIntoDisjointBuckets() {
-    List<PartitionPlanner.Partition> buckets = PartitionPlanner.planLateBuckets(createBatches(200, row -> row * 7_919 % 100_003));
+    List<PartitionPlanner.Partition> buckets =
+        PartitionPlanner.planLateBuckets(createBatches(200, row -> row * 7_919 % 100_003));
 
-    assertThat(buckets).hasSize(4).allMatch(bucket -> bucket.lateLevel() == SegmentStatistics.LATE_BUCKET);
-    assertThat(buckets.stream().mapToLong(bucket -> SegmentSlice.countRows(bucket.slices())).sum()).isEqualTo(100_000);
-    assertThat(buckets.stream()
-            .map(bucket -> encodeBatch(SliceDecoder.decodeSlices(Schema.of(), bucket.slices())).getStatistics())
-            .flatMap(bounds -> Stream.of(bounds.minEventTime(), bounds.maxEventTime())).toList())
+    assertThat(buckets)
+        .hasSize(4)
+        .allMatch(bucket -> bucket.lateLevel() == SegmentStatistics.LATE_BUCKET);
+    assertThat(buckets.stream().mapToLong(bucket -> SegmentSlice.countRows(bucket.slices())).sum())
+        .isEqualTo(100_000);
+    assertThat(
+            buckets.stream()
+                .map(bucket ->
+                    encodeBatch(SliceDecoder.decodeSlices(Schema.of(), bucket.slices()))
+                        .getStatistics())
+                .flatMap(bounds -> Stream.of(bounds.minEventTime(), bounds.maxEventTime()))
+                .toList())
         .isSorted();
   }
 

@@ -1,7 +1,5 @@
 package io.fenceline.ingest.importer;
 
-import io.fenceline.protocol.catalog.SegmentFilter;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -26,6 +24,7 @@ import io.fenceline.ingest.sort.ScratchSpace;
 import io.fenceline.ingest.sort.TaskGroup;
 import io.fenceline.ingest.table.SourceFile;
 import io.fenceline.protocol.catalog.DatasetInfo;
+import io.fenceline.protocol.catalog.SegmentFilter;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -129,8 +128,12 @@ final class ImportFixture {
     return new StoredRecords(
         schema,
         frontier,
- segments.keySet().stream().mapToLong(each -> each.statistics().rowCount()).sum(),
- times -> segments.keySet().stream().filter(each -> SegmentFilter.ofEventTimes(times).includesSegment(each.statistics())).toList(),
+        segments.keySet().stream().mapToLong(each -> each.statistics().rowCount()).sum(),
+        times ->
+            segments.keySet().stream()
+                .filter(
+                    each -> SegmentFilter.ofEventTimes(times).includesSegment(each.statistics()))
+                .toList(),
         segments::get,
         deferral,
         legacyRows,

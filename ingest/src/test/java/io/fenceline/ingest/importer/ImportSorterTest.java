@@ -60,7 +60,14 @@ class ImportSorterTest {
             ImportRequest.of("d"),
             sources,
             new StoredRecords(
-                Schema.of(), Long.MIN_VALUE, 0, _ -> List.of(), null, Deferral.NONE, LegacyRows.NONE, null),
+                Schema.of(),
+                Long.MIN_VALUE,
+                0,
+                _ -> List.of(),
+                null,
+                Deferral.NONE,
+                LegacyRows.NONE,
+                null),
             false);
     var rowCount = new AtomicLong();
     sorter.writeSegments(

@@ -1,5 +1,9 @@
 package io.fenceline.protocol.catalog;
 
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
+import io.fenceline.core.Times;
+
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.record.Schema;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +30,15 @@ public record DatasetInfo(
     @Nullable Long assumedKnownDelayNanos) {
   /** The frontier of a dataset that was never sealed or opened. */
   public static final long NO_FRONTIER = Long.MIN_VALUE;
+
+  /** Returns the frontier, or fails with {@code BEYOND_FRONTIER} if it is before {@code time}. */
+  public long checkFrontier(long time) {
+    if (frontier < time) {
+      throw new FencelineException(
+          ErrorCode.BEYOND_FRONTIER, "Dataset '%s' is not sealed up to %s".formatted(name, Times.format(time)));
+    }
+    return frontier;
+  }
 
   public DatasetInfo withoutSchema() {
     return withSchema(Schema.of());

@@ -26,7 +26,15 @@ public record DatasetStatistics(
           0, Long.MAX_VALUE, Long.MIN_VALUE, Long.MAX_VALUE, Long.MIN_VALUE, 0, 0);
 
   public DatasetStatistics addSegment(SegmentStatistics segment) {
-    return addStatistics(new DatasetStatistics(segment.rowCount(), segment.minEventTime(), segment.maxEventTime(), segment.minKnownTime(), segment.maxKnownTime(), segment.keyCount(), 0));
+    return addStatistics(
+        new DatasetStatistics(
+            segment.rowCount(),
+            segment.minEventTime(),
+            segment.maxEventTime(),
+            segment.minKnownTime(),
+            segment.maxKnownTime(),
+            segment.keyCount(),
+            0));
   }
 
   public DatasetStatistics addStatistics(DatasetStatistics other) {

@@ -1,7 +1,7 @@
 package io.fenceline.protocol.catalog;
 
-import java.util.List;
 import io.fenceline.core.segment.SegmentRef;
+import java.util.List;
 
 /**
  * Those segments of a dataset that a {@link SegmentFilter} selects and whose greatest ordinal is in

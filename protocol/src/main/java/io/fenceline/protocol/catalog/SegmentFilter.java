@@ -1,8 +1,8 @@
 package io.fenceline.protocol.catalog;
 
+import io.fenceline.core.schedule.Schedule;
 import io.fenceline.core.segment.LongRange;
 import io.fenceline.core.segment.SegmentStatistics;
-import io.fenceline.core.schedule.Schedule;
 
 /**
  * Selects the segments that can hold a row with an event time in (afterEventTime,
@@ -20,7 +20,8 @@ public record SegmentFilter(
     long endOrdinal,
     int sampledPageCount) {
   public static final SegmentFilter ALL = ofEventTimes(Long.MIN_VALUE, Long.MAX_VALUE);
-  public static final SegmentFilter NONE = ofEventTimes(Long.MAX_VALUE, Long.MAX_VALUE).withOrdinals(Long.MAX_VALUE, Long.MAX_VALUE);
+  public static final SegmentFilter NONE =
+      ofEventTimes(Long.MAX_VALUE, Long.MAX_VALUE).withOrdinals(Long.MAX_VALUE, Long.MAX_VALUE);
 
   /** The number of segments that the catalog packs into one page. */
   public static final int PAGE_SEGMENT_COUNT = 128;

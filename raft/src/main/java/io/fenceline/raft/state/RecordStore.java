@@ -1,10 +1,9 @@
 package io.fenceline.raft.state;
 
-import java.util.concurrent.atomic.AtomicInteger;
-
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 
 /**

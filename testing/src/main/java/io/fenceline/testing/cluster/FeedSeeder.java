@@ -1,25 +1,25 @@
 package io.fenceline.testing.cluster;
 
-import io.fenceline.core.record.Schema;
-import io.fenceline.core.Urgency;
-import io.fenceline.protocol.catalog.CatalogCommand;
 import io.fenceline.cluster.NodeContext;
-import io.fenceline.core.segment.EncodedSegment;
-import io.fenceline.core.record.RecordBatch;
-import io.fenceline.core.segment.SegmentWriter;
-import java.util.stream.IntStream;
-import io.fenceline.cluster.blob.BlobWriter;
-import io.fenceline.core.record.ColumnType;
-import io.fenceline.cluster.catalog.CatalogClient;
-import io.fenceline.protocol.catalog.StagedSegment;
-import java.util.stream.Gatherers;
-import java.util.List;
-import io.fenceline.protocol.lease.Lease;
-import io.fenceline.cluster.lease.LeaseKeeper;
-import io.fenceline.protocol.blob.SpacePriority;
-import io.fenceline.core.Times;
 import io.fenceline.cluster.blob.BlobClient;
+import io.fenceline.cluster.blob.BlobWriter;
+import io.fenceline.cluster.catalog.CatalogClient;
+import io.fenceline.cluster.lease.LeaseKeeper;
+import io.fenceline.core.Times;
+import io.fenceline.core.Urgency;
+import io.fenceline.core.record.ColumnType;
+import io.fenceline.core.record.RecordBatch;
 import io.fenceline.core.record.RecordBatchBuilder;
+import io.fenceline.core.record.Schema;
+import io.fenceline.core.segment.EncodedSegment;
+import io.fenceline.core.segment.SegmentWriter;
+import io.fenceline.protocol.blob.SpacePriority;
+import io.fenceline.protocol.catalog.CatalogCommand;
+import io.fenceline.protocol.catalog.StagedSegment;
+import io.fenceline.protocol.lease.Lease;
+import java.util.List;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
 
 /**
  * Imports the segments that the compactions of a long feed leave, with a few rows in each, through
@@ -28,7 +28,8 @@ import io.fenceline.core.record.RecordBatchBuilder;
  * @param compactionInterval the known times that one compaction covers, in ns
  * @param maxDelay that of the latest row
  */
-public record FeedSeeder(long endTime, int compactionCount, long compactionInterval, long maxDelay) {
+public record FeedSeeder(
+    long endTime, int compactionCount, long compactionInterval, long maxDelay) {
   public static final Schema SCHEMA = Schema.of(new Schema.Column("bid", ColumnType.FLOAT64));
   public static final int SEGMENTS_PER_COMPACTION = 3;
   public static final int KEY_COUNT = 8;
@@ -52,9 +53,13 @@ public record FeedSeeder(long endTime, int compactionCount, long compactionInter
         List<StagedSegment> segments =
             IntStream.range(0, count * SEGMENTS_PER_COMPACTION)
                 .boxed()
-                .gather(Gatherers.mapConcurrent(CONCURRENT_BLOB_COUNT, index -> stageSegment(writer, firstIndex, index)))
+                .gather(
+                    Gatherers.mapConcurrent(
+                        CONCURRENT_BLOB_COUNT, index -> stageSegment(writer, firstIndex, index)))
                 .toList();
-        catalog.call(new CatalogCommand.CommitImport(lease, dataset, SCHEMA, segments, List.of(), false, null, null));
+        catalog.call(
+            new CatalogCommand.CommitImport(
+                lease, dataset, SCHEMA, segments, List.of(), false, null, null));
       }
     }
   }
@@ -66,8 +71,13 @@ public record FeedSeeder(long endTime, int compactionCount, long compactionInter
       RecordBatch rows = createRows(0, index);
       for (int row = 0; row < rows.rowCount(); row++) {
         text.append(
-            "%s,%s,%s,%d,%s\n".formatted(rows.getKey(row), Times.toInstant(rows.eventTimes()[row]),
-                Times.toInstant(rows.knownTimes()[row]), rows.recordIds()[row], rows.columns().getFirst().getValue(row)));
+            "%s,%s,%s,%d,%s\n"
+                .formatted(
+                    rows.getKey(row),
+                    Times.toInstant(rows.eventTimes()[row]),
+                    Times.toInstant(rows.knownTimes()[row]),
+                    rows.recordIds()[row],
+                    rows.columns().getFirst().getValue(row)));
       }
     }
     return text.toString();
@@ -76,14 +86,21 @@ public record FeedSeeder(long endTime, int compactionCount, long compactionInter
   private StagedSegment stageSegment(BlobWriter writer, int firstCompaction, int index) {
     EncodedSegment segment = SegmentWriter.write(createRows(firstCompaction, index));
     return new StagedSegment(
-        writer.stageBlob(segment.bytes()), segment.statistics(), index == 0 ? segment.keySketch() : null, true, 0);
+        writer.stageBlob(segment.bytes()),
+        segment.statistics(),
+        index == 0 ? segment.keySketch() : null,
+        true,
+        0);
   }
 
   /** The ordinals of a compaction's segments interleave, so no later compaction merges them. */
   private RecordBatch createRows(int firstCompaction, int index) {
     int part = index % SEGMENTS_PER_COMPACTION;
     long compaction = firstCompaction + index / SEGMENTS_PER_COMPACTION;
-    long startTime = endTime - (compactionCount - compaction) * compactionInterval + part % 2 * compactionInterval / 2;
+    long startTime =
+        endTime
+            - (compactionCount - compaction) * compactionInterval
+            + part % 2 * compactionInterval / 2;
     var rows = new RecordBatchBuilder(SCHEMA, SEGMENT_ROW_COUNT);
     for (int row = 0; row < SEGMENT_ROW_COUNT; row++) {
       long knownTime = startTime + (row + 1) * compactionInterval / 2 / SEGMENT_ROW_COUNT;

@@ -1,30 +1,31 @@
 package io.fenceline.testing.operations;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.fenceline.client.FencelineClient;
-import io.fenceline.protocol.cluster.NodeRole;
-import java.time.temporal.ChronoUnit;
-import io.fenceline.client.runs.Run;
-import io.fenceline.core.ContentHash;
-import io.fenceline.client.results.ResultWindow;
 import io.fenceline.client.TableFormat;
+import io.fenceline.client.results.ResultWindow;
+import io.fenceline.client.results.Subscription;
+import io.fenceline.client.runs.Run;
+import io.fenceline.client.runs.RunRequest;
+import io.fenceline.core.ContentHash;
+import io.fenceline.core.Times;
+import io.fenceline.protocol.cluster.NodeRole;
+import io.fenceline.testing.cluster.FeedSeeder;
+import io.fenceline.testing.cluster.TestCluster;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
-import java.util.function.Function;
-import org.junit.jupiter.api.io.TempDir;
-import io.fenceline.client.results.Subscription;
-import io.fenceline.testing.cluster.TestCluster;
-import java.util.ArrayList;
-import java.io.InputStream;
-import org.junit.jupiter.api.Timeout;
 import java.time.Instant;
-import io.fenceline.testing.cluster.FeedSeeder;
-import io.fenceline.client.runs.RunRequest;
-import java.io.IOException;
-import org.junit.jupiter.api.Test;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.List;
-import io.fenceline.core.Times;
-import java.io.UncheckedIOException;
-import static org.assertj.core.api.Assertions.assertThat;
+import java.util.function.Function;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 /** A dataset whose manifest is read by time gives the results of the same rows in one segment. */
 @Timeout(300)
@@ -50,7 +51,13 @@ class LongManifestIT {
     try (TestCluster cluster = createCluster()) {
       cluster.startAllNodes();
       seeder.importSegments(cluster.getContext(), "packed");
-      cluster.runCli("import", "plain", cluster.writeFile("rows.csv", seeder.formatCsv()), "--record-id=record_id").requireOutput();
+      cluster
+          .runCli(
+              "import",
+              "plain",
+              cluster.writeFile("rows.csv", seeder.formatCsv()),
+              "--record-id=record_id")
+          .requireOutput();
       // The catalog is still packing.
       cluster.restartNode(cluster.listNodes(NodeRole.COORDINATOR).getFirst());
       ContentHash snapshotId = cluster.getClient().sealSnapshot(List.of(), end).snapshotId();
@@ -58,9 +65,13 @@ class LongManifestIT {
       assertEqualRuns(cluster, 700);
 
       for (String dataset : List.of("packed", "plain")) {
-        String row = "K1,%s,%s,0,1000.5\n".formatted(end.minusSeconds(60 * 60), end.minusSeconds(60 * 60));
-        Path file = cluster.writeFile("backfill.csv", "symbol,event_time,known_time,record_id,bid\n" + row);
-        cluster.runCli("import", dataset, file, "--record-id=record_id", "--backfill").requireOutput();
+        String row =
+            "K1,%s,%s,0,1000.5\n".formatted(end.minusSeconds(60 * 60), end.minusSeconds(60 * 60));
+        Path file =
+            cluster.writeFile("backfill.csv", "symbol,event_time,known_time,record_id,bid\n" + row);
+        cluster
+            .runCli("import", dataset, file, "--record-id=record_id", "--backfill")
+            .requireOutput();
       }
       cluster.getClient().sealSnapshot(List.of(), end);
       assertThat(assertEqualRuns(cluster, 55)).contains("1000.5");
@@ -69,11 +80,15 @@ class LongManifestIT {
         cluster.runCli("dataset", "revert", dataset, "--to", snapshotId).requireOutput();
       }
       assertThat(assertEqualRuns(cluster, 55)).doesNotContain("1000.5");
-      cluster.runCli("cluster", "backup", backup, "--dir", cluster.getDirectory().path()).requireOutput();
+      cluster
+          .runCli("cluster", "backup", backup, "--dir", cluster.getDirectory().path())
+          .requireOutput();
     }
 
     try (TestCluster restored = createCluster()) {
-      restored.runCli("cluster", "restore", backup, "--dir", restored.getDirectory().path()).requireOutput();
+      restored
+          .runCli("cluster", "restore", backup, "--dir", restored.getDirectory().path())
+          .requireOutput();
       assertEqualRuns(restored, COMPACTION_COUNT - 20);
       assertEqualStreams(restored);
     }
@@ -83,11 +98,15 @@ class LongManifestIT {
   private String assertEqualRuns(TestCluster cluster, int minutesBeforeEnd) {
     Instant to = end.minusSeconds(60L * minutesBeforeEnd);
     Function<String, RunRequest.Builder> requests =
-        dataset -> RunRequest.builder(FLOW.formatted(dataset)).setFrom(to.minusSeconds(600)).setTo(to);
+        dataset ->
+            RunRequest.builder(FLOW.formatted(dataset)).setFrom(to.minusSeconds(600)).setTo(to);
     String expected = readResults(cluster, requests.apply("plain"));
     assertThat(expected.lines()).hasSizeGreaterThan(400);
     assertThat(readResults(cluster, requests.apply("packed"))).isEqualTo(expected);
-    assertThat(readResults(cluster, requests.apply("packed").setMode(Run.Mode.REPLAY).setRecompute(true))).isEqualTo(expected);
+    assertThat(
+            readResults(
+                cluster, requests.apply("packed").setMode(Run.Mode.REPLAY).setRecompute(true)))
+        .isEqualTo(expected);
     return expected;
   }
 
@@ -97,7 +116,14 @@ class LongManifestIT {
     List<List<Object>> windows = new ArrayList<>();
     for (String dataset : List.of("packed", "plain")) {
       client.openDataset(dataset);
-      String runId = client.submitRun(RunRequest.builder(FLOW.formatted(dataset)).setMode(Run.Mode.LIVE).setFrom(from).build()).runId();
+      String runId =
+          client
+              .submitRun(
+                  RunRequest.builder(FLOW.formatted(dataset))
+                      .setMode(Run.Mode.LIVE)
+                      .setFrom(from)
+                      .build())
+              .runId();
       try (Subscription subscription = client.subscribeResults(runId, null)) {
         ResultWindow window = subscription.next();
         assertThat(window.keys()).hasSize(FeedSeeder.KEY_COUNT);
@@ -108,7 +134,11 @@ class LongManifestIT {
   }
 
   private static String readResults(TestCluster cluster, RunRequest.Builder request) {
-    try (InputStream rows = cluster.getClient().downloadResults(cluster.getClient().runFlow(request.build()).runId(), TableFormat.CSV)) {
+    try (InputStream rows =
+        cluster
+            .getClient()
+            .downloadResults(
+                cluster.getClient().runFlow(request.build()).runId(), TableFormat.CSV)) {
       return new String(rows.readAllBytes(), StandardCharsets.UTF_8);
     } catch (IOException e) {
       throw new UncheckedIOException(e);

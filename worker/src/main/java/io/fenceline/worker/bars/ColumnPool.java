@@ -154,9 +154,7 @@ final class ColumnPool implements AutoCloseable {
     try {
       BarSource source =
           new FragmentLoader(
-                  fetcher,
-                  manifests.getSource(asOfTime),
-                  manifests.getFrontier(plan, asOfTime))
+                  fetcher, manifests.getSource(asOfTime), manifests.getFrontier(plan, asOfTime))
               .loadColumnSource(column, recipe.range(), recipe.bounds());
       permit.acquire();
       BarBlock block = fetcher.computeColumnBlock(column, recipe.range(), source);

@@ -1,8 +1,5 @@
 package io.fenceline.worker.driver;
 
-import io.fenceline.protocol.catalog.SegmentFilter;
-import io.fenceline.engine.bars.block.SegmentSource;
-
 import io.fenceline.cluster.gate.FlowClient;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
@@ -10,12 +7,14 @@ import io.fenceline.core.Futures;
 import io.fenceline.core.Times;
 import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.core.segment.SegmentRef;
+import io.fenceline.engine.bars.block.SegmentSource;
 import io.fenceline.engine.bars.fold.InputUsage;
 import io.fenceline.engine.bars.live.Recording;
 import io.fenceline.flow.plan.Input;
 import io.fenceline.flow.plan.Plan;
 import io.fenceline.flow.plan.Upstream;
 import io.fenceline.protocol.catalog.Manifest;
+import io.fenceline.protocol.catalog.SegmentFilter;
 import io.fenceline.protocol.gate.InputState;
 import io.fenceline.protocol.gate.Provenance;
 import io.fenceline.protocol.gate.Publication;
@@ -139,16 +138,23 @@ final class InputTails implements StepInputs {
     for (Input input : task.getPlan().getInputs()) {
       if (input.upstream() == null) {
         // The view can still be that of the previous window.
-        long window = Math.max(task.getPlan().getSchedule().getFirstWindow(), task.getOutput().getNextWindow() - 2);
+        long window =
+            Math.max(
+                task.getPlan().getSchedule().getFirstWindow(),
+                task.getOutput().getNextWindow() - 2);
         SegmentFilter filter = createFilter(input, window);
         Manifest manifest = inputs.catalog().getManifest(input.datasetId(), filter);
-        consumer.accept(input.name(), Recording.of(manifest.segments(), manifest.dataset().frontier(), filter.afterEventTime()));
+        consumer.accept(
+            input.name(),
+            Recording.of(
+                manifest.segments(), manifest.dataset().frontier(), filter.afterEventTime()));
       }
     }
   }
 
   private SegmentFilter createFilter(Input input, long firstWindow) {
-    return SegmentFilter.ofEventTimes(SegmentSource.findExpiryTime(task.getPlan(), input, firstWindow), Long.MAX_VALUE);
+    return SegmentFilter.ofEventTimes(
+        SegmentSource.findExpiryTime(task.getPlan(), input, firstWindow), Long.MAX_VALUE);
   }
 
   private void pollTails(long asOfTime, BiConsumer<String, SegmentRef> appender) {
@@ -186,10 +192,10 @@ final class InputTails implements StepInputs {
   private final class DatasetTail implements Tail {
     private final Input input;
     private final SegmentFilter filter;
- private @Nullable Manifest manifest;
+    private @Nullable Manifest manifest;
 
- DatasetTail(Input input, SegmentFilter filter) {
- this.filter = filter;
+    DatasetTail(Input input, SegmentFilter filter) {
+      this.filter = filter;
       this.input = input;
     }
 
@@ -205,7 +211,11 @@ final class InputTails implements StepInputs {
       Manifest next =
           inputs
               .catalog()
-              .createManifestReader(input.datasetId(), filter.withOrdinals(nextOrdinal, Long.MAX_VALUE), Integer.MAX_VALUE).pollManifest(asOfTime, false, POLL_TIMEOUT);
+              .createManifestReader(
+                  input.datasetId(),
+                  filter.withOrdinals(nextOrdinal, Long.MAX_VALUE),
+                  Integer.MAX_VALUE)
+              .pollManifest(asOfTime, false, POLL_TIMEOUT);
       if (next.dataset().frontier() >= asOfTime) {
         manifest = next;
         return next.segments();

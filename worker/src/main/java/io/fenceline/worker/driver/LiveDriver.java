@@ -52,7 +52,9 @@ public record LiveDriver(LiveInputs liveInputs, BatchDriver batchDriver, ReplayD
       } catch (FencelineException e) {
         // A host may have seen an imported dataset between two of its streams.
         if (e.getErrorCode() != ErrorCode.DATASET_NOT_LIVE
-            || !liveInputs.getManifests(task.getPlan(), getScheduledWindow(task), Duration.ZERO).stream()
+            || !liveInputs
+                .getManifests(task.getPlan(), getScheduledWindow(task), Duration.ZERO)
+                .stream()
                 .allMatch(manifest -> manifest.dataset().isLive())) {
           task.getOutput().commitWindows();
           throw e;

@@ -1,11 +1,10 @@
 package io.fenceline.worker.driver;
 
-import io.fenceline.engine.bars.block.SegmentSource;
-
 import static java.util.Objects.requireNonNull;
 
 import io.fenceline.core.schedule.Schedule;
 import io.fenceline.core.segment.SegmentRef;
+import io.fenceline.engine.bars.block.SegmentSource;
 import io.fenceline.engine.bars.live.AggregatorContext;
 import io.fenceline.engine.bars.live.Demand;
 import io.fenceline.engine.bars.live.KeyTails;
@@ -103,7 +102,8 @@ public record ReplayDriver(InputServices inputs, ViewMemory memory, Executor fol
   private Map<String, List<SegmentRef>> getSegments(TaskContext task, long lastWindow) {
     Plan plan = task.getPlan();
     long asOfTime = plan.getSchedule().getAsOfTime(lastWindow);
-    SegmentSource source = inputs.getSegments(task.getRun(), plan, task.getRun().windows(), asOfTime);
+    SegmentSource source =
+        inputs.getSegments(task.getRun(), plan, task.getRun().windows(), asOfTime);
     long firstWindow = Math.min(lastWindow, task.getOutput().getNextWindow());
     Map<String, List<SegmentRef>> segments = new HashMap<>();
     for (Input input : plan.getInputs()) {
@@ -160,7 +160,8 @@ public record ReplayDriver(InputServices inputs, ViewMemory memory, Executor fol
           requireNonNull(segments.get(input.name())).stream()
               .filter(each -> plan.hasUpstream() || each.statistics().minKnownTime() <= frontier)
               .toList();
-      Recording recording = Recording.of(known, frontier, SegmentSource.findExpiryTime(plan, input, firstWindow));
+      Recording recording =
+          Recording.of(known, frontier, SegmentSource.findExpiryTime(plan, input, firstWindow));
       long earliestTime = plan.getEarliestEventTime(input, firstWindow);
       long lookbackStart = findLookbackStart(plan, input, firstWindow);
       List<SegmentRef> earlier =

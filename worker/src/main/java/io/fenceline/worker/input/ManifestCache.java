@@ -1,20 +1,21 @@
 package io.fenceline.worker.input;
 
-import io.fenceline.protocol.catalog.Manifest;
-import io.fenceline.flow.plan.Plan;
-import java.util.function.Predicate;
-import java.util.List;
-import io.fenceline.core.Times;
-import java.util.function.Function;
-import io.fenceline.protocol.catalog.DatasetInfo;
-import io.fenceline.core.FencelineException;
-import io.fenceline.engine.bars.block.SegmentSource;
 import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
+import io.fenceline.core.Times;
+import io.fenceline.engine.bars.block.SegmentSource;
+import io.fenceline.flow.plan.Plan;
+import io.fenceline.protocol.catalog.DatasetInfo;
+import io.fenceline.protocol.catalog.Manifest;
 import io.fenceline.protocol.catalog.ReadManifest;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.Predicate;
 
 /**
  * Lists the segments of a plan's datasets. A view never changes once it is sealed, so any manifest
- * whose frontier has reached a window's as-of time serves that window, in any snapshot. Thread-safe.
+ * whose frontier has reached a window's as-of time serves that window, in any snapshot.
+ * Thread-safe.
  */
 public final class ManifestCache {
   private final ManifestRanges ranges;
@@ -29,9 +30,11 @@ public final class ManifestCache {
       if (input.upstream() != null) {
         return SegmentSource.Listing.ofAll(List.of());
       }
-      ManifestRanges.Range range = ranges.getRange(input.datasetId(), afterTime, throughTime, isSealed(asOfTime));
-      checkFrontier(range.manifest().dataset(), asOfTime);
-      return new SegmentSource.Listing(range.manifest().segments(), range.afterTime(), range.throughTime());
+      ManifestRanges.Range range =
+          ranges.getRange(input.datasetId(), afterTime, throughTime, isSealed(asOfTime));
+      range.manifest().dataset().checkFrontier(asOfTime);
+      return new SegmentSource.Listing(
+          range.manifest().segments(), range.afterTime(), range.throughTime());
     };
   }
 
@@ -41,7 +44,8 @@ public final class ManifestCache {
   public long getFrontier(Plan plan, long asOfTime) {
     return plan.getInputs().stream()
         .filter(input -> input.upstream() == null)
-        .mapToLong(input -> checkFrontier(ranges.getDataset(input.datasetId(), isSealed(asOfTime)), asOfTime))
+        .mapToLong(input ->
+            ranges.getDataset(input.datasetId(), isSealed(asOfTime)).checkFrontier(asOfTime))
         .min()
         .orElse(asOfTime);
   }
@@ -55,12 +59,5 @@ public final class ManifestCache {
     return range -> range.manifest().dataset().frontier() >= asOfTime;
   }
 
-  private static long checkFrontier(DatasetInfo dataset, long asOfTime) {
-    if (dataset.frontier() < asOfTime) {
-      throw new FencelineException(
-          ErrorCode.BEYOND_FRONTIER,
-          "Dataset '%s' is not sealed up to %s".formatted(dataset.name(), Times.format(asOfTime)));
-    }
-    return dataset.frontier();
-  }
+  
 }

@@ -1,26 +1,26 @@
 package io.fenceline.worker.input;
 
-import io.fenceline.cluster.HeapCaches;
-import io.fenceline.core.memory.MemoryUse;
+import static java.util.Objects.requireNonNull;
 
-import java.util.concurrent.ConcurrentHashMap;
-import io.fenceline.cluster.catalog.ManifestReader;
-import io.fenceline.protocol.catalog.Manifest;
-import java.util.Set;
-import io.fenceline.core.ContentHash;
-import io.fenceline.protocol.catalog.SegmentFilter;
-import org.jspecify.annotations.Nullable;
-import java.util.function.Predicate;
-import io.fenceline.core.Times;
+import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import java.util.function.Function;
+import io.fenceline.cluster.HeapCaches;
+import io.fenceline.cluster.catalog.ManifestReader;
+import io.fenceline.core.ContentHash;
+import io.fenceline.core.Futures;
+import io.fenceline.core.Times;
+import io.fenceline.core.memory.MemoryUse;
 import io.fenceline.protocol.catalog.DatasetInfo;
+import io.fenceline.protocol.catalog.Manifest;
+import io.fenceline.protocol.catalog.ReadManifest;
+import io.fenceline.protocol.catalog.SegmentFilter;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
-import com.github.benmanes.caffeine.cache.Cache;
-import io.fenceline.protocol.catalog.ReadManifest;
-import io.fenceline.core.Futures;
-import static java.util.Objects.requireNonNull;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Caches manifests: a short one whole, and a long one by ranges of event time. Bringing an entry up
@@ -45,29 +45,40 @@ public final class ManifestRanges {
     int getWeight() {
       Range current = range;
       long segmentCount = current == null ? 0 : current.manifest.segments().size();
- return Math.clamp(Math.min(MemoryUse.MANIFESTS.getLimit() / 2, (1 + segmentCount) * SEGMENT_BYTE_COUNT), 1, Integer.MAX_VALUE);
+      return Math.clamp(
+          Math.min(MemoryUse.MANIFESTS.getLimit() / 2, (1 + segmentCount) * SEGMENT_BYTE_COUNT),
+          1,
+          Integer.MAX_VALUE);
     }
   }
 
   private final Function<ReadManifest, Manifest> catalog;
   private final Set<ContentHash> longDatasetIds = ConcurrentHashMap.newKeySet();
   private final Cache<Key, Entry> entries =
-      HeapCaches.buildCache(MemoryUse.MANIFESTS, Caffeine.newBuilder().executor(Runnable::run).weigher((Key _, Entry entry) -> entry.getWeight()));
+      HeapCaches.buildCache(
+          MemoryUse.MANIFESTS,
+          Caffeine.newBuilder()
+              .executor(Runnable::run)
+              .weigher((Key _, Entry entry) -> entry.getWeight()));
 
   public ManifestRanges(Function<ReadManifest, Manifest> catalog) {
     this.catalog = catalog;
   }
 
   /**
-   * Returns a range that covers (afterTime, throughTime]. It is one that {@code isFresh} accepts, or
-   * else from a read that began during this call.
+   * Returns a range that covers (afterTime, throughTime]. It is one that {@code isFresh} accepts,
+   * or else from a read that began during this call.
    */
-  public Range getRange(ContentHash datasetId, long afterTime, long throughTime, Predicate<Range> isFresh) {
+  public Range getRange(
+      ContentHash datasetId, long afterTime, long throughTime, Predicate<Range> isFresh) {
     return getRange(datasetId, alignRange(afterTime, throughTime, throughTime), isFresh);
   }
 
-  /** As {@link #getRange}, for all event times after {@code afterTime}, which end near {@code now}. */
-  public Range getOpenRange(ContentHash datasetId, long afterTime, long now, Predicate<Range> isFresh) {
+  /**
+   * As {@link #getRange}, for all event times after {@code afterTime}, which end near {@code now}.
+   */
+  public Range getOpenRange(
+      ContentHash datasetId, long afterTime, long now, Predicate<Range> isFresh) {
     return getRange(datasetId, alignRange(afterTime, Long.MAX_VALUE, now), isFresh);
   }
 
@@ -77,18 +88,21 @@ public final class ManifestRanges {
 
   /** Makes the next use of a dataset's ranges read again, since they may name retired segments. */
   public void invalidateRanges(ContentHash datasetId) {
-    entries.asMap().forEach((key, entry) -> {
-      if (key.datasetId.equals(datasetId)) {
-        entry.isStale = true;
-      }
-    });
+    entries
+        .asMap()
+        .forEach((key, entry) -> {
+          if (key.datasetId.equals(datasetId)) {
+            entry.isStale = true;
+          }
+        });
   }
 
   private Range getRange(ContentHash datasetId, SegmentFilter filter, Predicate<Range> isFresh) {
     if (!longDatasetIds.contains(datasetId)) {
       var key = new Key(datasetId, SegmentFilter.ALL);
       Range whole = loadRange(key, MAX_WHOLE_SEGMENT_COUNT, isFresh);
-      if (whole.manifest.isComplete() && whole.manifest.segments().size() <= MAX_WHOLE_SEGMENT_COUNT) {
+      if (whole.manifest.isComplete()
+          && whole.manifest.segments().size() <= MAX_WHOLE_SEGMENT_COUNT) {
         return whole;
       }
       longDatasetIds.add(datasetId);
@@ -118,8 +132,11 @@ public final class ManifestRanges {
       entry.isStale = false;
       long loadNanos = System.nanoTime();
       var reader = new ManifestReader(catalog, key.datasetId, key.filter, maxSegmentCount);
-      Manifest manifest = previous == null ? reader.readManifest() : reader.updateManifest(previous.manifest);
-      var range = new Range(manifest, key.filter.afterEventTime(), key.filter.throughEventTime(), loadNanos);
+      Manifest manifest =
+          previous == null ? reader.readManifest() : reader.updateManifest(previous.manifest);
+      var range =
+          new Range(
+              manifest, key.filter.afterEventTime(), key.filter.throughEventTime(), loadNanos);
       if (manifest.isComplete()) {
         entry.range = range;
         entries.put(key, entry);

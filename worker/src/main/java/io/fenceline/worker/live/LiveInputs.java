@@ -1,10 +1,9 @@
 package io.fenceline.worker.live;
 
-import io.fenceline.engine.bars.block.SegmentSource;
-
 import io.fenceline.cluster.NodeContext;
 import io.fenceline.cluster.PeriodicTask;
 import io.fenceline.core.ContentHash;
+import io.fenceline.engine.bars.block.SegmentSource;
 import io.fenceline.engine.bars.live.Demand;
 import io.fenceline.engine.bars.live.Series;
 import io.fenceline.flow.plan.Plan;
@@ -112,7 +111,12 @@ public final class LiveInputs implements AutoCloseable {
   /** Returns what the windows from {@code window} on read, as of at most {@code maxAge} ago. */
   public List<Manifest> getManifests(Plan plan, long window, Duration maxAge) {
     return plan.getInputs().stream()
-        .map(input -> services.recordings().getManifest(input.datasetId(), SegmentSource.findExpiryTime(plan, input, window), maxAge).manifest())
+        .map(input ->
+            services
+                .recordings()
+                .getManifest(
+                    input.datasetId(), SegmentSource.findExpiryTime(plan, input, window), maxAge)
+                .manifest())
         .toList();
   }
 

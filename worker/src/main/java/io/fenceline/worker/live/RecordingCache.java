@@ -1,29 +1,21 @@
 package io.fenceline.worker.live;
 
-import io.fenceline.worker.input.ManifestRanges;
-
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.FencelineException;
-import io.fenceline.core.Times;
-import io.fenceline.core.schedule.Schedule;
 import io.fenceline.core.segment.Segment;
 import io.fenceline.core.segment.SegmentRef;
-import io.fenceline.core.segment.SegmentStatistics;
 import io.fenceline.engine.bars.live.KeyTails;
-import io.fenceline.protocol.catalog.DatasetInfo;
-import io.fenceline.protocol.catalog.Manifest;
 import io.fenceline.protocol.cluster.NodeInfo;
 import io.fenceline.worker.input.InputServices;
+import io.fenceline.worker.input.ManifestRanges;
 import io.fenceline.worker.live.PartitionProtocol.GetKeyTails;
 import io.fenceline.worker.live.PartitionProtocol.PartitionId;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,9 +26,7 @@ import org.slf4j.LoggerFactory;
 final class RecordingCache {
   private static final Logger LOGGER = LoggerFactory.getLogger(RecordingCache.class);
   private static final int MAX_DATASET_COUNT = 64;
- private static final Duration MAX_FRONTIER_AGE = Duration.ofSeconds(10);
-
-  
+  private static final Duration MAX_FRONTIER_AGE = Duration.ofSeconds(10);
 
   /** If its tails lack more segments, a worker asks the others for theirs. */
   private static final int MAX_MISSING_SEGMENT_COUNT = 32;
@@ -44,15 +34,15 @@ final class RecordingCache {
   private static final int MAX_PEER_COUNT = 6;
 
   private static final class Dataset {
-    
+
     final Lock tailLock = new ReentrantLock();
-    
+
     volatile KeyTails tails = KeyTails.NONE;
   }
 
   private final InputServices inputs;
   private final Peers peers;
- private final ManifestRanges manifests;
+  private final ManifestRanges manifests;
   private final Cache<ContentHash, Dataset> datasets =
       Caffeine.newBuilder()
           .executor(Runnable::run)
@@ -63,20 +53,27 @@ final class RecordingCache {
   RecordingCache(InputServices inputs, Peers peers) {
     this.inputs = inputs;
     this.peers = peers;
- manifests = new ManifestRanges(request -> inputs.catalog().call(request));
+    manifests = new ManifestRanges(request -> inputs.catalog().call(request));
   }
 
-  /** Returns the segments after an event time, from a read that began at most {@code maxAge} ago. */
+  /**
+   * Returns the segments after an event time, from a read that began at most {@code maxAge} ago.
+   */
   ManifestRanges.Range getManifest(ContentHash datasetId, long afterTime, Duration maxAge) {
     long minLoadNanos = System.nanoTime() - maxAge.toNanos();
     return manifests.getOpenRange(
-        datasetId, afterTime, getFrontierBound(datasetId), range -> range.loadNanos() - minLoadNanos >= 0);
+        datasetId,
+        afterTime,
+        getFrontierBound(datasetId),
+        range -> range.loadNanos() - minLoadNanos >= 0);
   }
 
   /** Returns a recent frontier, which no manifest that is read later precedes. */
   long getFrontierBound(ContentHash datasetId) {
     long minLoadNanos = System.nanoTime() - MAX_FRONTIER_AGE.toNanos();
-    return manifests.getDataset(datasetId, range -> range.loadNanos() - minLoadNanos >= 0).frontier();
+    return manifests
+        .getDataset(datasetId, range -> range.loadNanos() - minLoadNanos >= 0)
+        .frontier();
   }
 
   /** Marks a manifest as stale, since it may name retired segments. */
@@ -151,8 +148,6 @@ final class RecordingCache {
     }
     return best;
   }
-
-  
 
   private Dataset getDataset(ContentHash datasetId) {
     return datasets.get(datasetId, _ -> new Dataset());

@@ -1,8 +1,6 @@
 package io.fenceline.worker.live;
 
 import io.fenceline.core.Times;
-import io.fenceline.worker.input.ManifestRanges;
-
 import io.fenceline.core.schedule.Schedule;
 import io.fenceline.core.segment.SegmentRef;
 import io.fenceline.engine.bars.live.Demand;
@@ -11,6 +9,7 @@ import io.fenceline.engine.bars.live.Series;
 import io.fenceline.flow.plan.Input;
 import io.fenceline.protocol.catalog.DatasetInfo;
 import io.fenceline.protocol.catalog.Manifest;
+import io.fenceline.worker.input.ManifestRanges;
 import io.fenceline.worker.live.PartitionProtocol.PartitionId;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -37,7 +36,10 @@ record RecordingLoader(
   /** Downloads what an aggregator starts with, or past steps from {@code startTime} on. */
   Loaded loadRecordings(long startTime) {
     long frontierBound =
-        inputs.stream().mapToLong(input -> services.recordings().getFrontierBound(input.datasetId())).min().orElseThrow();
+        inputs.stream()
+            .mapToLong(input -> services.recordings().getFrontierBound(input.datasetId()))
+            .min()
+            .orElseThrow();
     // The first pass can take long, and feed batches are soon retired, so only the second has them.
     prepareRecordings(Duration.ofSeconds(1), frontierBound, startTime, true);
     Loaded loaded = prepareRecordings(Duration.ZERO, frontierBound, startTime, true);
@@ -52,8 +54,10 @@ record RecordingLoader(
     return loaded;
   }
 
-  /** Returns newer recordings for an aggregator at {@code time}. Archived segments are downloaded. */
- Map<String, Recording> refreshRecordings(long time) {
+  /**
+   * Returns newer recordings for an aggregator at {@code time}. Archived segments are downloaded.
+   */
+  Map<String, Recording> refreshRecordings(long time) {
     return prepareRecordings(Duration.ofMillis(500), time, Long.MAX_VALUE, false).recordings;
   }
 
@@ -61,16 +65,23 @@ record RecordingLoader(
     inputs.forEach(input -> services.recordings().invalidateManifest(input.datasetId()));
   }
 
-  private Loaded prepareRecordings(Duration maxAge, long viewTime, long startTime, boolean mayWait) {
+  private Loaded prepareRecordings(
+      Duration maxAge, long viewTime, long startTime, boolean mayWait) {
     RecordingCache cache = services.recordings();
-    List<ManifestRanges.Range> ranges = inputs.stream().map(input -> cache.getManifest(input.datasetId(), findExpiryTime(input.name(), viewTime, startTime), maxAge)).toList();
+    List<ManifestRanges.Range> ranges =
+        inputs.stream()
+            .map(input ->
+                cache.getManifest(
+                    input.datasetId(), findExpiryTime(input.name(), viewTime, startTime), maxAge))
+            .toList();
     Map<String, Recording> recordings = new HashMap<>();
     for (ManifestRanges.Range range : ranges) {
- Manifest manifest = range.manifest();
+      Manifest manifest = range.manifest();
       DatasetInfo dataset = manifest.dataset();
       long reach = findReach(dataset.name());
       if (reach >= 0) {
-        Recording recording = Recording.of(manifest.segments(), dataset.frontier(), range.afterTime());
+        Recording recording =
+            Recording.of(manifest.segments(), dataset.frontier(), range.afterTime());
         long lookbackStart = findLookbackStart(dataset.name(), dataset.frontier(), startTime);
         download(recording.listArchivedSegments(lookbackStart));
         if (reach > 0) {
@@ -92,7 +103,9 @@ record RecordingLoader(
     long reach = findReach(name);
     return reach < 0
         ? Long.MAX_VALUE
-        : Schedule.subtractSaturating(findLookbackStart(name, Schedule.subtractSaturating(viewTime, START_MARGIN), startTime), reach);
+        : Schedule.subtractSaturating(
+            findLookbackStart(name, Schedule.subtractSaturating(viewTime, START_MARGIN), startTime),
+            reach);
   }
 
   /** Returns -1 for a dataset that no series reads. */

@@ -71,7 +71,7 @@ final class RunningAggregator {
           new LinkedBlockingQueue<>(),
           Thread.ofPlatform().daemon().name("live-aggregator").factory());
   private volatile @Nullable FencelineException failure;
- private volatile long advancedTime;
+  private volatile long advancedTime;
 
   /** Loads it on the calling thread. */
   RunningAggregator(RecordingLoader loader, AggregatorKeys keys, Listener listener) {
@@ -81,7 +81,7 @@ final class RunningAggregator {
     loaded.manifests().forEach(manifest -> lastAdvances.put(manifest.dataset().name(), manifest));
     startTime = listener.chooseStartTime(loader.demands(), loaded.getFrontier());
     advancedTime = startTime;
- HostServices services = loader.services();
+    HostServices services = loader.services();
     allocator = services.memory().openAllocator();
     try {
       aggregator =
@@ -190,7 +190,7 @@ final class RunningAggregator {
 
       listener.publishSteps(this, List.copyOf(updates), aggregator.getTime(), inputs);
       updates.clear();
- advancedTime = aggregator.getTime();
+      advancedTime = aggregator.getTime();
       long nextAsOfTime = findNextAsOfTime(aggregator.getTime());
       if (nextAsOfTime > asOfTime || nextAsOfTime - Times.SECOND > aggregator.getTime()) {
         for (String name : List.copyOf(pendingRecordings.keySet())) {
@@ -205,7 +205,8 @@ final class RunningAggregator {
     Map<String, List<SegmentRef>> archivedSegments = new HashMap<>();
     while (!isClosed()) {
       try {
-        loader.refreshRecordings(advancedTime)
+        loader
+            .refreshRecordings(advancedTime)
             .forEach((name, recording) -> {
               List<SegmentRef> segments = recording.listArchivedSegments(Long.MIN_VALUE);
               if (!segments.equals(archivedSegments.put(name, segments))) {

@@ -1,7 +1,5 @@
 package io.fenceline.worker.warmup;
 
-import io.fenceline.engine.bars.block.SegmentSource;
-
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.util.Objects.requireNonNull;
 
@@ -10,6 +8,7 @@ import io.fenceline.engine.bars.BarSource;
 import io.fenceline.engine.bars.block.BarBlock;
 import io.fenceline.engine.bars.block.BarBlockComputer;
 import io.fenceline.engine.bars.block.BarBlockGroup;
+import io.fenceline.engine.bars.block.SegmentSource;
 import io.fenceline.engine.columns.BlockProvider;
 import io.fenceline.engine.columns.ColumnComputer;
 import io.fenceline.engine.columns.ColumnRange;
@@ -35,7 +34,9 @@ final class SampleBlocks implements BlockProvider {
 
   FragmentLoader createLoader() {
     return new FragmentLoader(
-        this, SegmentSource.of(Map.of("ticks", ticks.listSegments())), SampleTicks.START_TIME + SampleTicks.DURATION);
+        this,
+        SegmentSource.of(Map.of("ticks", ticks.listSegments())),
+        SampleTicks.START_TIME + SampleTicks.DURATION);
   }
 
   @Override

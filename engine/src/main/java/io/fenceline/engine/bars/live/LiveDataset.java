@@ -59,7 +59,8 @@ final class LiveDataset {
       AggregatorStrings strings) {
     if (recording.expiryTime() > coverage.expiryTime()) {
       throw new IllegalArgumentException(
-          "The recording starts after expiryTime=%d, but the view after %d".formatted(recording.expiryTime(), coverage.expiryTime()));
+          "The recording starts after expiryTime=%d, but the view after %d"
+              .formatted(recording.expiryTime(), coverage.expiryTime()));
     }
     this.context = context;
     this.recording = recording;
@@ -115,7 +116,9 @@ final class LiveDataset {
     keptPageCount = view.getPool().getUsedPageCount();
   }
 
-  /** Lets the view drop what {@code newRecording} has archived, unless that lacks rows of the view. */
+  /**
+   * Lets the view drop what {@code newRecording} has archived, unless that lacks rows of the view.
+   */
   void updateRecording(Recording newRecording) {
     if (newRecording.expiryTime() > view.getExpiryTime()) {
       return;
@@ -123,7 +126,8 @@ final class LiveDataset {
     long archivedTime = Math.max(recording.archivedTime(), newRecording.archivedTime());
     KeyTails tails =
         newRecording.tails().snapshots().isEmpty() ? recording.tails() : newRecording.tails();
-    recording = new Recording(newRecording.segments(), archivedTime, tails, newRecording.expiryTime());
+    recording =
+        new Recording(newRecording.segments(), archivedTime, tails, newRecording.expiryTime());
     replaceArchive(view.getTime());
   }
 
@@ -189,7 +193,8 @@ final class LiveDataset {
   private Recording limitRecording(long time) {
     long archivedTime =
         Math.min(recording.archivedTime(), BarRange.addSaturating(time, ARCHIVE_LEAD));
-    return new Recording(recording.segments(), archivedTime, recording.tails(), recording.expiryTime());
+    return new Recording(
+        recording.segments(), archivedTime, recording.tails(), recording.expiryTime());
   }
 
   private void replaceArchive(long time) {

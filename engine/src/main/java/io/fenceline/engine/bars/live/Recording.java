@@ -13,7 +13,8 @@ import java.util.List;
  *     demand, so those must all be listed. Later versions are kept in memory
  * @param expiryTime segments without a later event time may be missing
  */
-public record Recording(List<SegmentRef> segments, long archivedTime, KeyTails tails, long expiryTime) {
+public record Recording(
+    List<SegmentRef> segments, long archivedTime, KeyTails tails, long expiryTime) {
   public static final Recording EMPTY = new Recording(List.of(), Long.MIN_VALUE, KeyTails.NONE);
 
   /** Compaction leaves a segment of this size alone. */
