@@ -23,6 +23,7 @@ final class Connection {
   private final Socket socket;
   private final NodeCredentials credentials;
   private final FrameWriter writer = new FrameWriter(this::close);
+  private final SharedPayloadReceiver sharedPayloads = new SharedPayloadReceiver();
   private final CompletableFuture<String> closeReason = new CompletableFuture<>();
 
   /** The reading side of an authenticated connection. */
@@ -51,14 +52,29 @@ final class Connection {
     return closeReason.isDone() ? FrameWriter.NOT_QUEUED : writer.sendFrame(frame);
   }
 
+  /** Returns the next request or reply. */
   Frame readFrame(DataInputStream input, Frame.Admission admission) throws IOException {
-    if (closeReason.isDone()) {
-      throw new SocketException("The connection is closed");
+    while (true) {
+      if (closeReason.isDone()) {
+        throw new SocketException("The connection is closed");
+      }
+      long peerReceivedByteCount = input.readLong();
+      Frame frame = Frame.readFrom(input, admission, sharedPayloads);
+      writer.recordReceivedFrame(frame, peerReceivedByteCount);
+      boolean isOffer = frame.type().equals(Frame.MEMORY_OFFER);
+      if (isOffer ? openSharedMemory(frame) : sharedPayloads.takeAcknowledgementDue()) {
+        sendFrame(Frame.MEMORY_RECEIPT);
+      }
+      if (!isOffer && !frame.type().equals(Frame.MEMORY_RECEIPT.type())) {
+        return frame;
+      }
     }
-    long peerReceivedByteCount = input.readLong();
-    Frame frame = Frame.readFrom(input, admission);
-    writer.recordReceivedFrame(frame, peerReceivedByteCount);
-    return frame;
+  }
+
+  private boolean openSharedMemory(Frame offer) {
+    boolean isOpen = sharedPayloads.openMemory(offer);
+    closeReason.thenRun(sharedPayloads::closeMemory);
+    return isOpen;
   }
 
   void setReadTimeout(int timeoutMillis) throws IOException {
@@ -104,11 +120,14 @@ final class Connection {
     }
     setReadTimeout(0);
     int sendBufferByteCount = socket.getSendBufferSize();
+    boolean isLocalPeer =
+        socket.getInetAddress().isLoopbackAddress()
+            || socket.getInetAddress().equals(socket.getLocalAddress());
     Thread.Builder builder = isLive ? Thread.ofPlatform().daemon() : Thread.ofVirtual();
     Thread writerThread =
         builder
             .name("rpc-writer")
-            .start(() -> writer.writeQueuedFrames(output, sendBufferByteCount));
+            .start(() -> writer.writeQueuedFrames(output, sendBufferByteCount, isLocalPeer));
     closeReason.thenRun(writerThread::interrupt);
     return new Inbound(input, clientId, isLive);
   }

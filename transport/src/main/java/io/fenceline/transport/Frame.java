@@ -11,17 +11,27 @@ import java.io.DataOutputStream;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One message on a connection, as specified in docs/formats/rpc.md.
  *
- * @param type a request's simple name, {@link #REPLY} or {@link #FAILURE}
+ * @param type a request's simple name, or one of the constants
  */
 record Frame(long callId, String type, byte[] body, List<Payload> payloads) {
   static final String REPLY = "+";
   static final String FAILURE = "-";
+  static final String MEMORY_OFFER = "?";
+
+  /** Says that the peer's shared memory is open, and carries the acknowledgement that frees it. */
+  static final Frame MEMORY_RECEIPT = new Frame(0, "!", new byte[0], List.of());
+
   static final int MAX_BYTE_COUNT = 128 << 20;
   private static final int MAX_PAYLOAD_COUNT = 65_535;
+
+  /** Marks the length of a payload that is in shared memory. */
+  private static final int SHARED_FLAG = Integer.MIN_VALUE;
 
   private static final int MAX_GATHERED_BYTE_COUNT = 128 << 10;
 
@@ -62,14 +72,15 @@ record Frame(long callId, String type, byte[] body, List<Payload> payloads) {
     return frame;
   }
 
-  static Frame readFrom(DataInputStream input, Admission admission) throws IOException {
+  static Frame readFrom(DataInputStream input, Admission admission, SharedPayloadReceiver receiver)
+      throws IOException {
     long callId = input.readLong();
     String type = input.readUTF();
     int[] lengths = new int[1 + input.readUnsignedShort()];
     long byteCount = 0;
     for (int index = 0; index < lengths.length; index++) {
       lengths[index] = input.readInt();
-      byteCount += Integer.toUnsignedLong(lengths[index]);
+      byteCount += Integer.toUnsignedLong(index == 0 ? lengths[0] : lengths[index] & ~SHARED_FLAG);
     }
     if (byteCount > MAX_BYTE_COUNT) {
       throw new IOException(
@@ -81,7 +92,12 @@ record Frame(long callId, String type, byte[] body, List<Payload> payloads) {
     var frame = new Frame(callId, type, body, payloads);
     try {
       for (int index = 1; index < lengths.length; index++) {
-        payloads.add(admission.getPayloadReader(type).readPayload(input, lengths[index]));
+        Payload.Reader reader = admission.getPayloadReader(type);
+        int length = lengths[index] & ~SHARED_FLAG;
+        payloads.add(
+            length == lengths[index]
+                ? reader.readPayload(input, length)
+                : receiver.readPayload(input, length, reader));
       }
     } catch (IOException | RuntimeException e) {
       frame.releasePayloads();
@@ -100,25 +116,37 @@ record Frame(long callId, String type, byte[] body, List<Payload> payloads) {
     return bytes;
   }
 
-  void writeTo(DataOutputStream output) throws IOException {
+  /** {@code sharer} returns a payload's copy in shared memory, or null to send its bytes. */
+  void writeTo(DataOutputStream output, Function<Payload, SharedMemory.@Nullable Copy> sharer)
+      throws IOException {
     output.writeLong(callId);
     output.writeUTF(type);
     output.writeShort(payloads.size());
     output.writeInt(body.length);
-    for (Payload payload : payloads) {
-      output.writeInt(payload.getByteCount());
+    var copies = new SharedMemory.@Nullable Copy[payloads.size()];
+    for (int index = 0; index < copies.length; index++) {
+      copies[index] = sharer.apply(payloads.get(index));
+      output.writeInt(
+          payloads.get(index).getByteCount() | (copies[index] == null ? 0 : SHARED_FLAG));
     }
     output.write(body);
-    if (payloads.size() == 1) {
-      payloads.getFirst().writeTo(output);
-    } else if (!payloads.isEmpty()) {
-      // Each payload above the size of the connection's buffer would cost a system call.
-      var buffer =
-          new BufferedOutputStream(output, Math.clamp(getByteCount(), 1, MAX_GATHERED_BYTE_COUNT));
-      for (Payload payload : payloads) {
-        payload.writeTo(buffer);
+    // Each payload above the size of the connection's buffer would cost a system call.
+    DataOutputStream payloadOutput =
+        copies.length <= 1
+            ? output
+            : new DataOutputStream(
+                new BufferedOutputStream(
+                    output, Math.clamp(getByteCount(), 1, MAX_GATHERED_BYTE_COUNT)));
+    for (int index = 0; index < copies.length; index++) {
+      SharedMemory.Copy copy = copies[index];
+      if (copy == null) {
+        payloads.get(index).writeTo(payloadOutput);
+      } else {
+        SharedPayloadSender.writeCopy(copy, payloadOutput);
       }
-      buffer.flush();
+    }
+    if (copies.length > 1) {
+      payloadOutput.flush();
     }
   }
 

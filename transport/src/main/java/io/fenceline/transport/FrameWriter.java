@@ -2,6 +2,7 @@ package io.fenceline.transport;
 
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedTransferQueue;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -28,6 +29,7 @@ final class FrameWriter {
   private static final long BURST_GAP_NANOS = 30_000;
 
   private final Consumer<String> closer;
+  private final SharedPayloadSender sharedPayloads = new SharedPayloadSender();
 
   /** An element is cleared when its frame is taken or withdrawn. */
   private final BlockingQueue<AtomicReference<@Nullable Frame>> queue = new LinkedTransferQueue<>();
@@ -69,20 +71,26 @@ final class FrameWriter {
   void recordReceivedFrame(Frame frame, long peerReceivedByteCount) {
     receivedByteCount.addAndGet(frame.estimateWireByteCount());
     acknowledgedByteCount = peerReceivedByteCount;
+    sharedPayloads.releaseCopies(peerReceivedByteCount);
+    if (frame.type().equals(Frame.MEMORY_RECEIPT.type())) {
+      sharedPayloads.recordAcceptance();
+    }
   }
 
   /** Runs the writer thread until it is interrupted or {@code stream} fails. */
-  void writeQueuedFrames(DataOutputStream stream, int sendBufferByteCount) {
+  void writeQueuedFrames(DataOutputStream stream, int sendBufferByteCount, boolean isLocalPeer) {
+    sharedPayloads.setLocalPeer(isLocalPeer);
     directByteLimit = Math.min(MAX_DIRECT_BYTE_COUNT, sendBufferByteCount / 2);
     output = stream;
     try {
       while (true) {
         writeQueuedFrame(queue.take().getAndSet(null), stream);
       }
-    } catch (IOException | InterruptedException e) {
+    } catch (IOException | UncheckedIOException | InterruptedException e) {
       closer.accept(e.toString());
     } finally {
       closer.accept("the writer stopped");
+      sharedPayloads.releaseCopies(Long.MAX_VALUE);
     }
   }
 
@@ -123,6 +131,10 @@ final class FrameWriter {
     outputLock.lock();
     try {
       if (frame != null) {
+        Frame offer = sharedPayloads.takeOffer(frame);
+        if (offer != null) {
+          writeFrame(offer, stream);
+        }
         writeFrame(frame, stream);
       }
       if (unwrittenFrameCount.decrementAndGet() == 0) {
@@ -135,8 +147,8 @@ final class FrameWriter {
 
   private void writeFrame(Frame frame, DataOutputStream stream) throws IOException {
     stream.writeLong(receivedByteCount.get());
-    frame.writeTo(stream);
     sentByteCount += frame.estimateWireByteCount();
+    frame.writeTo(stream, payload -> sharedPayloads.sharePayload(payload, sentByteCount));
   }
 
   private void flushOutput(DataOutputStream stream) throws IOException {

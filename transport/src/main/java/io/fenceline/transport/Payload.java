@@ -30,9 +30,12 @@ public final class Payload implements Attachment {
     Payload readPayload(DataInputStream input, int byteCount) throws IOException;
   }
 
+  private static final int TILE_BYTE_COUNT = 128 << 10;
+
   private final int byteCount;
   private final Source source;
   private final byte @Nullable [] bytes;
+  private SharedMemory.@Nullable Copy sharedCopy;
 
   private Payload(int byteCount, Source source, byte @Nullable [] bytes) {
     this.byteCount = byteCount;
@@ -42,7 +45,14 @@ public final class Payload implements Attachment {
 
   /** Wraps {@code bytes}, which must not change afterwards. */
   public static Payload of(byte[] bytes) {
-    return new Payload(bytes.length, output -> output.write(bytes), bytes);
+    return new Payload(bytes.length, output -> writeTiles(bytes, output), bytes);
+  }
+
+  /** An output that passes over the bytes twice then finds them in the cache. */
+  private static void writeTiles(byte[] bytes, OutputStream output) throws IOException {
+    for (int offset = 0; offset < bytes.length; offset += TILE_BYTE_COUNT) {
+      output.write(bytes, offset, Math.min(TILE_BYTE_COUNT, bytes.length - offset));
+    }
   }
 
   /** Creates a payload whose {@code source} writes exactly {@code byteCount} bytes. */
@@ -75,6 +85,14 @@ public final class Payload implements Attachment {
       throw new UncheckedIOException(e);
     }
     return (int) checkedOutput.getChecksum().getValue();
+  }
+
+  /** Returns a reference to the bytes in shared memory, or null if it has no room. */
+  synchronized SharedMemory.@Nullable Copy retainSharedCopy() {
+    if (sharedCopy == null || !sharedCopy.tryRetain()) {
+      sharedCopy = Objects.requireNonNull(SharedMemory.findProcessMemory()).copyPayload(this);
+    }
+    return sharedCopy;
   }
 
   boolean isStreamed() {

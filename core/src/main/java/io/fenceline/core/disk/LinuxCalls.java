@@ -14,12 +14,13 @@ import java.lang.invoke.MethodHandle;
 import java.nio.file.Files;
 import java.nio.file.Path;
 
-/** The system calls for disks that Java lacks. Other operating systems do without. Thread-safe. */
+/** The system calls for files that Java lacks. Other operating systems do without. Thread-safe. */
 public final class LinuxCalls {
   public static final int HUGE_PAGE_BYTE_COUNT = 2 << 20;
 
   private static final boolean IS_LINUX = System.getProperty("os.name").equals("Linux");
   private static final int O_WRONLY = 1;
+  private static final int MFD_CLOEXEC = 1;
   private static final int MADV_DONTNEED = 4;
   private static final int MADV_HUGEPAGE = 14;
 
@@ -56,6 +57,23 @@ public final class LinuxCalls {
       throw new IOException(
           "Cannot free %d bytes at offset %d of %s".formatted(byteCount, offset, path));
     }
+  }
+
+  /** Returns the descriptor of a new, empty file in memory, which child processes do not get. */
+  public static int createMemoryFile(String name) throws IOException {
+    int descriptor;
+    try (Arena arena = Arena.ofConfined()) {
+      MethodHandle create =
+          Functions.findFunction(
+              "memfd_create", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_INT));
+      descriptor = (int) create.invokeExact(arena.allocateFrom(name), MFD_CLOEXEC);
+    } catch (Throwable e) {
+      throw new IOException("Cannot call memfd_create", e);
+    }
+    if (descriptor < 0) {
+      throw new IOException("Cannot create the memory file " + name);
+    }
+    return descriptor;
   }
 
   /** Returns aligned memory, which is physically contiguous if the kernel grants a huge page. */

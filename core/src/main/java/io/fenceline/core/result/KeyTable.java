@@ -49,6 +49,7 @@ public final class KeyTable {
     private final IntArrayList offsets = IntArrayList.of(0);
     private String[] keys = {};
     private int maxTextByteCount;
+    private @Nullable KeyTable lastTable;
 
     public int getKeyCount() {
       return offsets.size() - 1;
@@ -70,7 +71,11 @@ public final class KeyTable {
 
     /** Returns the keys so far, without copying them. */
     public KeyTable build() {
-      return new KeyTable(this, texts, offsets.elements(), getKeyCount(), maxTextByteCount, keys);
+      if (lastTable == null || lastTable.keyCount < getKeyCount()) {
+        lastTable =
+            new KeyTable(this, texts, offsets.elements(), getKeyCount(), maxTextByteCount, keys);
+      }
+      return lastTable;
     }
   }
 
