@@ -339,8 +339,7 @@ final class CommitCommands {
     }
     AttemptTrace trace = requireNonNull(task.attempt()).trace();
     if (trace != null && task.kind() == TaskKind.RANGE) {
-      state.observer.onWorkEvent(
-          new WorkEvent.TaskMeasured(task.taskId(), trace.times().getWorkNanos()));
+      state.observer.onWorkEvent(new WorkEvent.TaskMeasured(task.taskId(), trace.workNanos()));
     }
     transitions.advanceTask(task, windows.end(), time);
     runCommands.completeFinishedRuns(state.runs.getFlow(run), time);

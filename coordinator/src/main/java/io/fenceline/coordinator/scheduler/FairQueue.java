@@ -169,7 +169,8 @@ final class FairQueue {
             .flatMap(run -> run.listPlacements().stream())
             .filter(placement -> placement.attempt != null && placement.slotClass == slotClass)
             .toList();
-    long releasingCount = attempts.stream().filter(attempt -> attempt.isReleasing).count();
+    long releasingCount =
+        attempts.stream().mapToInt(attempt -> attempt.isReleasing ? attempt.slotCount : 0).sum();
     if (largest.usedSlots.getCount(slotClass) - releasingCount
             <= waiting.ownerSlotCount() + releasingCount + 1
         || !isPlaceable.test(waiting.run())) {

@@ -19,6 +19,10 @@ final class Placement {
   final SlotClass slotClass;
   final Task.@Nullable Attempt attempt;
   final long startNanos;
+  final int threadCount;
+
+  /** One for each thread, as far as the worker has them free. */
+  final int slotCount;
 
   long lastReportNanos;
   long lastProgressNanos;
@@ -43,6 +47,10 @@ final class Placement {
     attemptIndex = task.getAttemptIndex();
     slotClass = run.burst.getSlotClass();
     attempt = task.attempt();
+    threadCount =
+        kind == TaskKind.RANGE ? TaskSizer.countThreads(run, windows, worker.getSlotCount()) : 1;
+    slotCount =
+        Math.clamp(worker.getSlotCount() - worker.usedSlots.getCount(slotClass), 1, threadCount);
     lastReportNanos = startNanos;
     lastProgressNanos = startNanos;
   }
@@ -84,7 +92,8 @@ final class Placement {
         granted.windows(),
         granted.isPublished(),
         attemptIndex,
-        (long) run.burst.getWorkNanos());
+        (long) run.burst.getWorkNanos(),
+        threadCount);
   }
 
   void recordProgress(long newWorkUnitCount, long nowNanos) {
@@ -98,7 +107,7 @@ final class Placement {
   private void addUsage(int count) {
     worker.addUsage(this, count);
     if (usesSlot()) {
-      run.queue.addSlots(run, slotClass, count);
+      run.queue.addSlots(run, slotClass, count * slotCount);
     }
   }
 }

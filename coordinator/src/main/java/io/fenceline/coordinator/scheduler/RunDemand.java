@@ -24,6 +24,9 @@ final class RunDemand {
   /** When a worker last reported a standby of this run that has caught up. */
   long standbyReportNanos = Long.MIN_VALUE;
 
+  /** The run's part of the slots when its last task was sized, or at first any number. */
+  int slotShare = Integer.MAX_VALUE;
+
   final FairQueue queue;
   final Burst burst;
 
@@ -97,6 +100,10 @@ final class RunDemand {
         : OptionalDouble.of(elapsedScale * spec.flow().cost().estimateTaskNanos(windows));
   }
 
+  int countSlots() {
+    return placements.stream().mapToInt(placement -> placement.slotCount).sum();
+  }
+
   double estimateTaskNanos(WindowRange windows) {
     return getSetupNanos() + windows.getWindowCount() * getWindowNanos();
   }
@@ -159,9 +166,10 @@ final class RunDemand {
   /** Corrects the cost estimates with a completed range task. */
   void recordCompletion(Placement attempt, long elapsedNanos) {
     double estimatedNanos = Math.max(1, spec.flow().cost().estimateTaskNanos(attempt.windows));
+    double setupNanos = (attempt.threadCount - 1.0) * spec.flow().cost().setupNanos();
     elapsedScale = Math.max(elapsedScale, Math.max(1, elapsedNanos) / estimatedNanos);
     if (attempt.workNanos > 0) {
-      queue.costScale.addSample(burst, attempt.workNanos / estimatedNanos);
+      queue.costScale.addSample(burst, attempt.workNanos / (estimatedNanos + setupNanos));
     }
   }
 

@@ -245,7 +245,11 @@ public final class Scheduler {
     int slotCount = workers.slowStart.countPreferredSlots(run.burst.getSlotClass());
     WindowRange windows =
         TaskSizer.chooseWindows(
-            run, queue.computeRunShare(run, slotCount), grantLatency.getNanos());
+            run,
+            queue.computeRunShare(run, slotCount),
+            countSlots(WorkerTier::getSlotCount)
+                / Math.max(1, countSlots(tier -> tier.listWorkers().size())),
+            grantLatency.getNanos());
     boolean isPlaced = placeTask(run, run.createTask(windows), usesReservedSlot, nowNanos);
     if (isPlaced) {
       hedgeBudget.recordFirstAttempt(run.estimateTaskNanos(windows));

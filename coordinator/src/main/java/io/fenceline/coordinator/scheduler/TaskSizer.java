@@ -1,8 +1,12 @@
 package io.fenceline.coordinator.scheduler;
 
 import io.fenceline.core.schedule.WindowRange;
+import io.fenceline.protocol.gate.CostEstimate;
 
-/** Chooses the windows of a run's next task. See docs/scheduling.md. */
+/**
+ * Chooses the windows of a run's next task, and the threads that each evaluate a slice of them. See
+ * docs/scheduling.md.
+ */
 final class TaskSizer {
   /** The CPU time of a task's grant, plan, staging and commit, in all nodes. */
   private static final double PROTOCOL_NANOS = 10e6;
@@ -21,30 +25,67 @@ final class TaskSizer {
   /** A task holds its slot through its grant, staging and commit, and must compute for longer. */
   private static final int MIN_GRANT_LATENCY_RATIO = 4;
 
+  /** One thread stages and commits the results of all of a task's threads. */
+  private static final long MAX_RESULT_BYTE_COUNT = 16 << 20;
+
   private TaskSizer() {}
 
-  static WindowRange chooseWindows(RunDemand run, int slotShare, double grantNanos) {
+  /** {@code workerSlotCount} is the slots of an average worker. */
+  static WindowRange chooseWindows(
+      RunDemand run, int slotShare, int workerSlotCount, double grantNanos) {
     WindowRange gap = run.getUnreservedWindows().listRanges().getFirst();
-    if (run.spec.flow().cost().isSequential()) {
+    CostEstimate cost = run.spec.flow().cost();
+    if (cost.isSequential()) {
       return gap;
     }
-    int unusedShare = Math.max(1, slotShare - run.listPlacements().size());
+    run.slotShare = slotShare;
+    int unusedShare = Math.max(1, slotShare - run.countSlots());
     double sharedNanos = run.countUnreservedWindows() * run.getWindowNanos() / unusedShare;
-    double taskNanos =
-        Math.max(
-            Math.min(sharedNanos, MAX_TASK_NANOS),
-            Math.max(computeMinTaskNanos(run), MIN_GRANT_LATENCY_RATIO * grantNanos));
-    long taskCount =
-        Math.max(1, Math.round(gap.getWindowCount() * run.getWindowNanos() / taskNanos));
+    double sliceNanos =
+        Math.max(computeSliceNanos(run, sharedNanos), MIN_GRANT_LATENCY_RATIO * grantNanos);
+    long sliceCount = countSlices(run, gap, sliceNanos);
+    long sliceByteCount = cost.windowByteCount() * Math.ceilDiv(gap.getWindowCount(), sliceCount);
+    int threadCount =
+        sliceByteCount == 0
+            ? 1
+            : Math.clamp(
+                MAX_RESULT_BYTE_COUNT / sliceByteCount,
+                1,
+                Math.clamp(workerSlotCount, 1, unusedShare));
+    long taskCount = Math.ceilDiv(sliceCount, threadCount);
     return new WindowRange(
         gap.start(), gap.start() + Math.ceilDiv(gap.getWindowCount(), taskCount));
   }
 
+  /** Returns the threads of a task of {@code windows} on a worker with {@code workerSlotCount}. */
+  static int countThreads(RunDemand run, WindowRange windows, int workerSlotCount) {
+    int share = Math.max(1, run.slotShare);
+    double sharedNanos = run.spec.windows().getWindowCount() * run.getWindowNanos() / share;
+    return run.spec.flow().cost().windowByteCount() == 0
+        ? 1
+        : Math.clamp(
+            countSlices(run, windows, computeSliceNanos(run, sharedNanos)),
+            1,
+            Math.clamp(workerSlotCount, 1, share));
+  }
+
+  private static long countSlices(RunDemand run, WindowRange windows, double sliceNanos) {
+    return Math.clamp(
+        Math.round(windows.getWindowCount() * run.getWindowNanos() / sliceNanos),
+        1,
+        Math.max(1, (int) Math.min(Integer.MAX_VALUE, windows.getWindowCount())));
+  }
+
+  /** Returns the work of one thread, if an even share would be {@code sharedNanos}. */
+  private static double computeSliceNanos(RunDemand run, double sharedNanos) {
+    return Math.max(Math.min(sharedNanos, MAX_TASK_NANOS), computeMinSliceNanos(run));
+  }
+
   /**
-   * With tasks of length t, a run of work W takes t and repeats the overhead W / t times. The sum
+   * With slices of length t, a run of work W takes t and repeats the overhead W / t times. The sum
    * of that latency and the weighted CPU time is least at t = sqrt(weight * W * overhead).
    */
-  private static double computeMinTaskNanos(RunDemand run) {
+  private static double computeMinSliceNanos(RunDemand run) {
     double overheadNanos = run.getSetupNanos() + PROTOCOL_NANOS;
     double workNanos = run.spec.windows().getWindowCount() * run.getWindowNanos();
     double weight = run.burst.getSlotClass() == SlotClass.LONG ? LONG_CPU_WEIGHT : SHORT_CPU_WEIGHT;

@@ -348,7 +348,7 @@ final class WorkerState {
     FlowDescriptor flow = placement.run.spec.flow();
     memory.addPlacement(placement, count);
     if (placement.usesSlot()) {
-      usedSlots.addSlots(placement.slotClass, count);
+      usedSlots.addSlots(placement.slotClass, count * placement.slotCount);
 
       rollUpCount += placement.kind == TaskKind.ROLL_UP ? count : 0;
     } else {

@@ -95,6 +95,32 @@ class PlacementTest {
     assertThat(cluster.listAssignments()).hasSize(expectedCount);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "1600, 0, 1, 4, 8",
+    "1600, 90, 1, 1, 8",
+    "400, 90, 1, 1, 4",
+    "1600, 90, 40000, 4, 2",
+    "1600, 90, 400000, 8, 1"
+  })
+  void taskHasAThreadAndASlotForEachSliceUnlessItsResultIsLarge(
+      int workMillis, int setupMillis, long windowByteCount, int taskCount, int threadCount) {
+    cluster.addWorkers(4, 8);
+
+    cluster.submitRun(
+        "alice",
+        RunMode.BATCH,
+        new WindowRange(0, workMillis),
+        "input",
+        new CostEstimate(
+            setupMillis * Times.MILLISECOND, Times.MILLISECOND, 0, false, 0, 0, windowByteCount));
+
+    assertThat(cluster.listAssignments())
+        .hasSize(taskCount)
+        .allMatch(task -> task.threadCount() == threadCount);
+    assertThat(cluster.scheduler.getLoad().busySlotCount()).isEqualTo(taskCount * threadCount);
+  }
+
   @Test
   void restartedWorkerGetsOnlyCopiesUntilItIsWarm() {
     cluster.addWorkers(4, 1);

@@ -26,9 +26,17 @@ class RandomScheduleTest {
   private final SchedulerFixture cluster = new SchedulerFixture();
   private final List<RunId> uncancelledRunIds = new ArrayList<>();
   private SplittableRandom random;
+  private long windowByteCount;
 
   static LongStream listSeeds() {
     return LongStream.range(0, 20);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void tasksWithSeveralThreadsFreeEverySlot(long seed) {
+    windowByteCount = 1;
+    everyRunSucceedsAndEverySlotIsFreed(seed);
   }
 
   @ParameterizedTest
@@ -89,7 +97,13 @@ class RandomScheduleTest {
 
   private CostEstimate drawCost() {
     return new CostEstimate(
-        0, Times.MILLISECOND, random.nextLong(SchedulerFixture.WORKER_MEMORY_BYTES));
+        0,
+        Times.MILLISECOND,
+        random.nextLong(SchedulerFixture.WORKER_MEMORY_BYTES),
+        false,
+        0,
+        0,
+        windowByteCount);
   }
 
   private void cancelRun() {

@@ -65,6 +65,7 @@ public final class Trace implements AutoCloseable {
   private long lastElapsedNanos;
   private long lastCpuNanos;
   private long lastRunQueueNanos;
+  private long parallelWorkNanos;
 
   Trace(ThreadClock clock, Phase defaultPhase) {
     this.clock = clock;
@@ -119,6 +120,20 @@ public final class Trace implements AutoCloseable {
       nanosByPhase.put(phase, trace.nanosByOrdinal[phase.ordinal()]);
     }
     return new PhaseTimes(nanosByPhase);
+  }
+
+  /** Returns the CPU time of the calling thread's work, with that of its helper threads. */
+  public static long readWorkNanos() {
+    Trace trace = CURRENT.get();
+    return trace == null ? 0 : readTimes().getWorkNanos() + trace.parallelWorkNanos;
+  }
+
+  /** Counts CPU time that helper threads spent for the calling one, and that no phase has. */
+  public static void addParallelWork(long nanos) {
+    Trace trace = CURRENT.get();
+    if (trace != null) {
+      trace.parallelWorkNanos += nanos;
+    }
   }
 
   /** Returns what {@link #readTimes} does, and starts again from zero. No span may be open. */

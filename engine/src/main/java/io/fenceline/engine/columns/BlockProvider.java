@@ -1,8 +1,8 @@
 package io.fenceline.engine.columns;
 
-import io.fenceline.engine.bars.BarSource;
 import io.fenceline.engine.bars.block.BarBlock;
 import io.fenceline.engine.bars.block.BarBlockGroup;
+import io.fenceline.engine.bars.block.BlockBarSource;
 import io.fenceline.flow.fragment.Column;
 import java.util.List;
 import java.util.function.Supplier;
@@ -19,6 +19,6 @@ public interface BlockProvider {
   Supplier<BarBlock> requestColumnBlock(
       Column column, ColumnRange range, FragmentLoader.Bounds bounds);
 
-  /** Computes a block on the calling thread, without caching it. */
-  BarBlock computeColumnBlock(Column column, ColumnRange range, BarSource source);
+  /** Computes {@code range} as one or more consecutive blocks, without caching them. */
+  List<BarBlock> computeColumnBlocks(Column column, ColumnRange range, BlockBarSource source);
 }

@@ -1,15 +1,19 @@
 package io.fenceline.engine.columns;
 
+import io.fenceline.core.schedule.WindowRange;
+import io.fenceline.engine.JobRunner;
 import io.fenceline.engine.bars.BarSource;
 import io.fenceline.engine.bars.block.BarBlock;
+import io.fenceline.engine.bars.block.BlockBarSource;
 import io.fenceline.engine.bars.block.ColumnBuilder;
 import io.fenceline.engine.graph.NodeGraph;
 import io.fenceline.flow.fragment.Column;
 import io.fenceline.flow.plan.Plan;
 import io.fenceline.flow.plan.Revisions;
 import java.util.Arrays;
+import java.util.List;
 
-/** Computes one block of a column. It is a pure function, and uses only the calling thread. */
+/** Computes one block of a column. It is a pure function. */
 public final class ColumnComputer {
   private final NodeGraph graph;
   private final int nodeId;
@@ -61,6 +65,32 @@ public final class ColumnComputer {
       compact.releaseRows();
     }
     return evaluateRange(column, range, source, new NodeGraph(plan, source), onWindow);
+  }
+
+  /** Evaluates {@code range} as one block for each of the threads of {@code jobs}. */
+  public static List<BarBlock> computeSlices(
+      Column column, ColumnRange range, BlockBarSource source, JobRunner jobs) {
+    List<WindowRange> slices =
+        WindowSlices.divideEvenly(
+            new WindowRange(range.firstWindow(), range.lastWindow() + 1), jobs.getThreadCount());
+    BarBlock[] blocks = new BarBlock[slices.size()];
+    jobs.runJobs(
+        blocks.length,
+        index -> {
+          WindowRange windows = slices.get(index);
+          var slice = new ColumnRange(windows.start(), windows.end() - 1, range.bucket());
+          long firstWindow = slice.findFirstEvaluatedWindow(column.fragment().plan());
+          jobs.yieldCore();
+          blocks[index] =
+              computeBlock(
+                  column,
+                  slice,
+                  blocks.length == 1
+                      ? source
+                      : source.selectWindows(firstWindow, slice.lastWindow()),
+                  jobs::yieldCore);
+        });
+    return List.of(blocks);
   }
 
   private static BarBlock evaluateRange(

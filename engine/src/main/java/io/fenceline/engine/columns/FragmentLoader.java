@@ -138,10 +138,9 @@ public final class FragmentLoader {
     if (column.purpose() == Column.Purpose.MASKING) {
       return lastBar -> {
         var range = new ColumnRange(firstWindow, findWindow(schedule, lastBar), KeyBucket.ALL);
-        BarBlock block =
-            provider.computeColumnBlock(column, range, loadColumnSource(column, range, bounds));
-        return new FragmentBlocks.ColumnBlocks(
-            List.of(List.of(block)), firstWindow, range.lastWindow());
+        List<BarBlock> blocks =
+            provider.computeColumnBlocks(column, range, loadColumnSource(column, range, bounds));
+        return new FragmentBlocks.ColumnBlocks(List.of(blocks), firstWindow, range.lastWindow());
       };
     }
     long lastWindow =

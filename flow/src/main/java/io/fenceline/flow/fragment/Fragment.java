@@ -84,6 +84,11 @@ public record Fragment(
         .sum();
   }
 
+  /** Estimates the size of one window's result. */
+  public long estimateResultBytes() {
+    return plan.estimateResultBytes((long) Math.ceil(keyCount * selectedFraction));
+  }
+
   /** Estimates the heap of a task, which computes its masks before the rest. */
   public long estimateMemoryBytes() {
     return streamMasks()

@@ -385,6 +385,11 @@ public final class Plan {
     return PlanEstimates.estimateMemoryBytes(this, keyCount);
   }
 
+  /** Estimates the size of one window's result, with its hashes. */
+  public long estimateResultBytes(long keyCount) {
+    return 100 + Double.BYTES * (isSummary() ? 1 : keyCount) * outputs.size();
+  }
+
   /** Estimates the CPU nanoseconds before the first window of a range. */
   public long estimateWarmUpCost(long keyCount) {
     return PlanEstimates.estimateWarmUpCost(this, keyCount);

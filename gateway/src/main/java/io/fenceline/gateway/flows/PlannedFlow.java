@@ -110,7 +110,8 @@ public record PlannedFlow(
         fragment.estimateMemoryBytes(),
         plan.hasStates(),
         fragment.estimateBucketWarmUpCost(),
-        fragment.estimateBucketWindowCost());
+        fragment.estimateBucketWindowCost(),
+        mode == RunMode.BATCH && !plan.hasStates() ? fragment.estimateResultBytes() : 0);
   }
 
   private long estimateRecordsPerWindow(DatasetStatistics statistics) {

@@ -10,6 +10,7 @@ import io.fenceline.protocol.lease.Lease;
  * @param isPublished whether all of them were published at the grant, so that none needs staging
  * @param attemptIndex the number of consecutive attempts that ended without progress
  * @param workNanos the CPU time that its run or sweep needs. Smaller runs get cores first
+ * @param threadCount the most threads that should evaluate its windows
  */
 public record Assignment(
     Lease lease,
@@ -18,7 +19,8 @@ public record Assignment(
     WindowRange windows,
     boolean isPublished,
     int attemptIndex,
-    long workNanos) {
+    long workNanos,
+    int threadCount) {
   public Assignment(
       Lease lease,
       TaskKind kind,
@@ -26,7 +28,7 @@ public record Assignment(
       WindowRange windows,
       boolean isPublished,
       int attemptIndex) {
-    this(lease, kind, run, windows, isPublished, attemptIndex, 0);
+    this(lease, kind, run, windows, isPublished, attemptIndex, 0, 1);
   }
 
   /** Returns whether it gets only the cores that streams and short runs leave. */

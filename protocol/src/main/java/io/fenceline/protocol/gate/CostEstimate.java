@@ -13,6 +13,7 @@ import io.fenceline.core.schedule.WindowRange;
  * @param bucketSetupNanos the CPU time of the lookback of the columns that are split into buckets,
  *     which tasks only wait for
  * @param bucketWindowNanos the same for each window
+ * @param windowByteCount the size of a window's result, or 0 if a task has only one thread
  */
 public record CostEstimate(
     long setupNanos,
@@ -20,12 +21,13 @@ public record CostEstimate(
     long memoryBytes,
     boolean isSequential,
     long bucketSetupNanos,
-    long bucketWindowNanos) {
+    long bucketWindowNanos,
+    long windowByteCount) {
   /** A worker rebuilds this much state from the live steps that it keeps in a few milliseconds. */
   private static final long MAX_SMALL_STATE_BYTE_COUNT = 32 << 20;
 
   public CostEstimate(long setupNanos, long windowNanos, long memoryBytes) {
-    this(setupNanos, windowNanos, memoryBytes, false, 0, 0);
+    this(setupNanos, windowNanos, memoryBytes, false, 0, 0, 0);
   }
 
   /** Tells whether a stream's standby may compute nothing until it takes over. */

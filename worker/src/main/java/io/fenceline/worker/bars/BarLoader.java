@@ -15,7 +15,7 @@ import io.fenceline.protocol.gate.RunMode;
 import io.fenceline.protocol.gate.RunSpec;
 import io.fenceline.worker.input.InputServices;
 import io.fenceline.worker.memory.MemoryPool;
-import io.fenceline.worker.task.CorePool;
+import io.fenceline.worker.task.CoreJobs;
 import io.fenceline.worker.task.TaskContext;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -52,8 +52,8 @@ public final class BarLoader {
   private final long maxByteCount;
 
   /**
-   * {@code maxByteCount} limits the bars, and the columns, that a task holds beyond those that it
-   * must have.
+   * {@code maxByteCount} limits the bars, and the columns, that each thread of a task holds beyond
+   * those that it must have.
    */
   public BarLoader(BlockService service, InputServices inputs, long maxByteCount) {
     this.service = service;
@@ -84,9 +84,15 @@ public final class BarLoader {
         task, evaluator, new FragmentCache.Key(run.flow(), run.runId().text()), maxLastWindow);
   }
 
-  /** Opens the permit under which {@code task} evaluates loaded bars. */
-  public CorePool.Permit openCorePermit(TaskContext task) {
-    return service.getCorePool().openPermit(task::getCoreUse, future -> awaitBlocks(task, future));
+  /** Returns an evaluator for {@link #loadBars}. */
+  public TaskEvaluator openEvaluator(TaskContext task) {
+    var owner =
+        new CoreJobs.Owner(
+            task::getCoreUse, future -> awaitBlocks(task, future), () -> task.addProgress(1));
+    return new TaskEvaluator(
+        task,
+        service,
+        threadCount -> service.openJobs(owner, choosePriority(task, Long.MAX_VALUE), threadCount));
   }
 
   /** Loads the bars that the task's whole plan reads for one sealed window, on all workers. */
@@ -123,8 +129,21 @@ public final class BarLoader {
       FragmentCache.Key key,
       BlockPriority priority,
       Consumer<CompletableFuture<?>> waiter) {
-    return new BlockFetcher(
-        service, key, priority, MemoryPool.Use.TASK, maxByteCount, waiter, task::addProgress);
+    var fetcher =
+        new BlockFetcher(
+            service,
+            key,
+            priority,
+            MemoryPool.Use.TASK,
+            getByteLimit(task),
+            waiter,
+            task::addProgress);
+    fetcher.setThreadCount(task.getThreadCount());
+    return fetcher;
+  }
+
+  private long getByteLimit(TaskContext task) {
+    return maxByteCount * task.getThreadCount();
   }
 
   private void awaitBlocks(TaskContext task, CompletableFuture<?> future) {
@@ -167,7 +186,8 @@ public final class BarLoader {
         FragmentLoader.LoadedSource loaded = loadFragment(task, key, fetcher, lastWindow);
         Plan plan = service.getFragment(key).plan();
         keyCount = Math.max(keyCount, Long.highestOneBit(2L * loaded.source().getKeyCount()));
-        evaluator.setSource(plan, loaded.source());
+        evaluator.setSource(
+            plan, loaded.source(), new WindowRange(firstWindow, loaded.lastWindow() + 1));
         return new LoadedBars(
             plan, loaded.source(), loaded.lastWindow(), watchBlocks(task, fetcher));
       } catch (RuntimeException | Error e) {
@@ -211,7 +231,8 @@ public final class BarLoader {
         .loadPrefix(
             fragment,
             firstWindow,
-            Math.min(maxLastWindow, firstWindow + fragment.countWindowsWithin(maxByteCount) - 1),
+            Math.min(
+                maxLastWindow, firstWindow + fragment.countWindowsWithin(getByteLimit(task)) - 1),
             bounds);
   }
 

@@ -3,9 +3,9 @@ package io.fenceline.worker.bars;
 import io.fenceline.core.Times;
 import io.fenceline.core.trace.Phase;
 import io.fenceline.core.trace.Trace;
-import io.fenceline.engine.bars.BarSource;
 import io.fenceline.engine.bars.block.BarBlock;
 import io.fenceline.engine.bars.block.BarBlockGroup;
+import io.fenceline.engine.bars.block.BlockBarSource;
 import io.fenceline.engine.columns.BlockProvider;
 import io.fenceline.engine.columns.ColumnComputer;
 import io.fenceline.engine.columns.ColumnRange;
@@ -13,7 +13,7 @@ import io.fenceline.engine.columns.FragmentLoader;
 import io.fenceline.flow.fragment.Column;
 import io.fenceline.worker.bars.BlockMemory.Entry;
 import io.fenceline.worker.memory.MemoryPool;
-import io.fenceline.worker.task.CorePool;
+import io.fenceline.worker.task.CoreJobs;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -46,6 +46,7 @@ final class BlockFetcher implements BlockProvider, AutoCloseable {
   private final LongConsumer progressReporter;
   private final BlockMemory.Pins pins;
   private Runnable waitListener = () -> {};
+  private int maxThreadCount = 1;
 
   /** The blocks of a group, and the bytes of read-ahead that they are expected to take. */
   private record PendingGroup(List<CompletableFuture<Entry>> entries, long assumedByteCount) {
@@ -129,33 +130,33 @@ final class BlockFetcher implements BlockProvider, AutoCloseable {
     return () -> awaitBlock(entry);
   }
 
+  /** Lets it compute masks on up to {@code threadCount} threads. */
+  void setThreadCount(int threadCount) {
+    maxThreadCount = threadCount;
+  }
+
+  /** With one thread, it returns one block. */
   @Override
-  public BarBlock computeColumnBlock(Column column, ColumnRange range, BarSource source) {
-    var use = priority.selectMemoryUse(batchUse);
+  public List<BarBlock> computeColumnBlocks(
+      Column column, ColumnRange range, BlockBarSource source) {
+    long byteCount =
+        ColumnComputer.estimateMemoryBytes(column, range, source.getKeyCount())
+            + source.estimateStringBytes();
+    int threadCount = service.countAffordableThreads(byteCount, maxThreadCount);
+    var owner = new CoreJobs.Owner(priority::getCoreUse, waiter, () -> progressReporter.accept(1));
     try (MemoryPool.Reservation reservation =
             service
                 .getMemoryPool()
                 .openReservation(
-                    use, "A part of the flow with %d keys".formatted(source.getKeyCount()));
-        CorePool.Permit core = service.getCorePool().openPermit(priority::getCoreUse, waiter)) {
+                    priority.selectMemoryUse(batchUse),
+                    "A part of the flow with %d keys".formatted(source.getKeyCount()));
+        CoreJobs jobs = service.openJobs(owner, priority, threadCount)) {
       try (var _ = Trace.enterPhase(Phase.MEMORY)) {
-        waiter.accept(
-            reservation.requestGrowth(
-                ColumnComputer.estimateMemoryBytes(column, range, source.getKeyCount())
-                    + source.estimateStringBytes()));
+        waiter.accept(reservation.requestGrowth(threadCount * byteCount));
       }
-      core.acquireCore();
-      BarBlock block =
-          ColumnComputer.computeBlock(
-              column,
-              range,
-              source,
-              () -> {
-                progressReporter.accept(1);
-                core.acquireCore();
-              });
+      List<BarBlock> blocks = ColumnComputer.computeSlices(column, range, source, jobs);
       verifyBlocks();
-      return block;
+      return blocks;
     }
   }
 

@@ -23,6 +23,7 @@ import io.fenceline.worker.input.PlanCache;
 import io.fenceline.worker.input.SegmentCache;
 import io.fenceline.worker.memory.MemoryPool;
 import io.fenceline.worker.memory.WorkerMemory;
+import io.fenceline.worker.task.CoreJobs;
 import io.fenceline.worker.task.CorePool;
 import java.util.EnumMap;
 import java.util.EnumSet;
@@ -151,8 +152,15 @@ public final class BlockService implements AutoCloseable {
     return cache.getMemory().openPins();
   }
 
-  CorePool getCorePool() {
-    return cores;
+  /** Opens jobs whose helper threads have the thread priority of {@code priority}. */
+  CoreJobs openJobs(CoreJobs.Owner owner, BlockPriority priority, int threadCount) {
+    return new CoreJobs(cores, owner, columns.getThreads(priority), threadCount);
+  }
+
+  /** Further threads take at most half of the free memory, so that they delay no other work. */
+  int countAffordableThreads(long threadByteCount, int maxThreadCount) {
+    return Math.clamp(
+        memoryPool.getFreeByteCount() / 2 / Math.max(1, threadByteCount), 1, maxThreadCount);
   }
 
   MemoryPool getMemoryPool() {

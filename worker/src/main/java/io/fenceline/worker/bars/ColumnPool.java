@@ -6,8 +6,8 @@ import io.fenceline.core.Futures;
 import io.fenceline.core.memory.MemoryUse;
 import io.fenceline.core.trace.Phase;
 import io.fenceline.core.trace.Trace;
-import io.fenceline.engine.bars.BarSource;
 import io.fenceline.engine.bars.block.BarBlock;
+import io.fenceline.engine.bars.block.BlockBarSource;
 import io.fenceline.engine.columns.FragmentLoader;
 import io.fenceline.flow.fragment.Column;
 import io.fenceline.flow.plan.Plan;
@@ -113,7 +113,7 @@ final class ColumnPool implements AutoCloseable {
     try (var started = new Permit(own.started, recipe)) {
       started.acquire();
       return BlockJob.Result.compute(
-          Objects.requireNonNull(threads.get(priority)),
+          getThreads(priority),
           () -> {
             try (var running = new Permit(own.running, recipe)) {
               return List.of(evaluateBlock(column, recipe, priority, running));
@@ -124,6 +124,10 @@ final class ColumnPool implements AutoCloseable {
       manifests.invalidateManifests(column.fragment().plan());
       throw e;
     }
+  }
+
+  ExecutorService getThreads(BlockPriority priority) {
+    return Objects.requireNonNull(threads.get(priority));
   }
 
   /** Returns a count that grows while any column is evaluated. */
@@ -152,12 +156,12 @@ final class ColumnPool implements AutoCloseable {
             progressCount::add);
     fetcher.setWaitListener(permit::close);
     try {
-      BarSource source =
+      BlockBarSource source =
           new FragmentLoader(
                   fetcher, manifests.getSource(asOfTime), manifests.getFrontier(plan, asOfTime))
               .loadColumnSource(column, recipe.range(), recipe.bounds());
       permit.acquire();
-      BarBlock block = fetcher.computeColumnBlock(column, recipe.range(), source);
+      BarBlock block = fetcher.computeColumnBlocks(column, recipe.range(), source).getFirst();
       computedBlockCount.increment();
       return block;
     } catch (RuntimeException | Error e) {

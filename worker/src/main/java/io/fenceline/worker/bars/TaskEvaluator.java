@@ -4,56 +4,96 @@ import static java.util.Objects.requireNonNull;
 
 import io.fenceline.core.record.StringDictionary;
 import io.fenceline.core.result.WindowResult;
+import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.engine.Evaluator;
-import io.fenceline.engine.bars.BarSource;
+import io.fenceline.engine.JobRunner;
+import io.fenceline.engine.bars.block.BlockBarSource;
+import io.fenceline.engine.columns.WindowSlices;
 import io.fenceline.flow.plan.Plan;
+import io.fenceline.worker.task.CoreJobs;
+import io.fenceline.worker.task.SlicedOutput;
 import io.fenceline.worker.task.TaskContext;
 import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The evaluator of a batch task and its memory. It outlives each loaded prefix of the task's
- * windows, so that a long lookback is computed once. Confined to the task's thread.
+ * The evaluators of a batch task and their memory. A loaded prefix of the task's windows is divided
+ * into slices, which several threads evaluate. The evaluator of a single slice outlives its prefix,
+ * so that a long lookback is computed once. Confined to the task's thread.
  */
 public final class TaskEvaluator implements AutoCloseable {
   private static final long MAX_UNRESERVED_STRING_BYTE_COUNT = 4 << 20;
 
   private final TaskContext task;
+  private final BlockService service;
+  private final IntFunction<CoreJobs> jobsOpener;
   private StringDictionary strings = new StringDictionary();
   private long reservedStringByteCount;
   private @Nullable Plan plan;
+  private @Nullable BlockBarSource source;
+  private List<WindowRange> slices = List.of();
+  private CoreJobs jobs;
+
+  /** Null unless there is a single slice. */
   private @Nullable Evaluator evaluator;
 
-  public TaskEvaluator(TaskContext task) {
+  /** {@code jobsOpener} takes a number of threads. */
+  TaskEvaluator(TaskContext task, BlockService service, IntFunction<CoreJobs> jobsOpener) {
     this.task = task;
+    this.service = service;
+    this.jobsOpener = jobsOpener;
+    jobs = jobsOpener.apply(1);
   }
 
-  /** Waits for the memory of a new evaluator, unless the current one can continue. */
-  void setSource(Plan nextPlan, BarSource source) {
-    long stringByteCount = source.estimateStringBytes();
-    // An evaluator that continues keeps the strings of its earlier sources.
-    boolean fitsStrings =
-        Arrays.stream(strings.toArray()).mapToLong(String::length).sum() + stringByteCount
-            <= reservedStringByteCount + MAX_UNRESERVED_STRING_BYTE_COUNT;
-    if (evaluator == null
-        || !nextPlan.equals(plan)
-        || !fitsStrings
-        || !evaluator.continueWith(source)) {
+  /** Waits for the memory of new evaluators, unless the current one can continue. */
+  void setSource(Plan nextPlan, BlockBarSource nextSource, WindowRange windows) {
+    long stringByteCount = nextSource.estimateStringBytes();
+    if (!continueWith(nextPlan, nextSource, stringByteCount)) {
       close();
-      task.reserveState(nextPlan, source.getKeyCount(), stringByteCount);
+      int keyCount = nextSource.getKeyCount();
+      long stateByteCount = nextPlan.estimateMemoryBytes(keyCount);
+      int maxThreadCount = countThreads(windows);
+      long threadByteCount =
+          stateByteCount
+              + stringByteCount
+              + nextPlan.estimateResultBytes(keyCount) * windows.getWindowCount() / maxThreadCount;
+      int threadCount = service.countAffordableThreads(threadByteCount, maxThreadCount);
+      jobs = jobsOpener.apply(threadCount);
+      task.reserveState(
+          nextPlan,
+          keyCount,
+          threadCount == 1 ? stringByteCount : threadCount * threadByteCount - stateByteCount);
       reservedStringByteCount = stringByteCount;
-      evaluator = new Evaluator(nextPlan, source, task.getStates());
       plan = nextPlan;
+      slices =
+          task.getPlan().hasStates()
+              ? List.of(windows)
+              : WindowSlices.planSlices(nextPlan, nextSource, windows, threadCount);
+      evaluator = slices.size() == 1 ? new Evaluator(nextPlan, nextSource, task.getStates()) : null;
+    } else {
+      slices = List.of(windows);
     }
-    strings = source.getStrings();
+    source = nextSource;
+    strings = nextSource.getStrings();
   }
 
   boolean holdsMemory() {
     return evaluator != null;
   }
 
-  public WindowResult evaluateWindow(long window) {
-    return requireNonNull(evaluator).evaluateWindow(window);
+  /** Appends the windows of the current source to the task's output. */
+  public void evaluateWindows() {
+    try (var _ = jobs) {
+      if (evaluator != null) {
+        evaluateSlice(evaluator, slices.getFirst(), jobs, task.getOutput()::appendWindow);
+      } else {
+        evaluateSlices(requireNonNull(plan), requireNonNull(source));
+        close();
+      }
+    }
   }
 
   /** Discards the state. The next source starts another. */
@@ -65,8 +105,48 @@ public final class TaskEvaluator implements AutoCloseable {
       }
     } finally {
       evaluator = null;
+      source = null;
       strings = new StringDictionary();
       task.releaseState();
+    }
+  }
+
+  private boolean continueWith(Plan nextPlan, BlockBarSource next, long stringByteCount) {
+    // An evaluator that continues keeps the strings of its earlier sources.
+    return evaluator != null
+        && nextPlan.equals(plan)
+        && Arrays.stream(strings.toArray()).mapToLong(String::length).sum() + stringByteCount
+            <= reservedStringByteCount + MAX_UNRESERVED_STRING_BYTE_COUNT
+        && evaluator.continueWith(next);
+  }
+
+  /** A prefix gets its part of the task's threads, so that slices keep their length. */
+  private int countThreads(WindowRange windows) {
+    double remainingCount = task.getOutput().getLastWindow() + 1.0 - windows.start();
+    return (int) Math.ceil(task.getThreadCount() * (windows.getWindowCount() / remainingCount));
+  }
+
+  private void evaluateSlices(Plan slicedPlan, BlockBarSource whole) {
+    var output = new SlicedOutput(task.getOutput());
+    jobs.runJobs(
+        slices.size(),
+        index -> {
+          WindowRange windows = slices.get(index);
+          SlicedOutput.Slice slice = output.openSlice();
+          try (var own =
+              new Evaluator(slicedPlan, whole.selectWindows(windows.start(), windows.end() - 1))) {
+            evaluateSlice(own, windows, jobs, slice::appendWindow);
+          }
+          slice.flush();
+        });
+    output.appendReadyWindows();
+  }
+
+  private static void evaluateSlice(
+      Evaluator evaluator, WindowRange windows, JobRunner jobs, Consumer<WindowResult> consumer) {
+    for (long window = windows.start(); window < windows.end(); window++) {
+      jobs.yieldCore();
+      consumer.accept(evaluator.evaluateWindow(window));
     }
   }
 }

@@ -2,7 +2,6 @@ package io.fenceline.worker.driver;
 
 import io.fenceline.worker.bars.BarLoader;
 import io.fenceline.worker.bars.TaskEvaluator;
-import io.fenceline.worker.task.CorePool;
 import io.fenceline.worker.task.TaskContext;
 import io.fenceline.worker.task.TaskOutput;
 
@@ -16,17 +15,12 @@ public record BatchDriver(BarLoader barLoader) implements Driver {
   void computeWindowsThrough(TaskContext task, long lastWindow) {
     TaskOutput output = task.getOutput();
 
-    try (var evaluator = new TaskEvaluator(task)) {
+    try (TaskEvaluator evaluator = barLoader.openEvaluator(task)) {
       while (output.getNextWindow() <= lastWindow) {
-        long firstWindow = output.getNextWindow();
         long startNanos = System.nanoTime();
-        try (BarLoader.LoadedBars bars = barLoader.loadBars(task, evaluator, lastWindow);
-            CorePool.Permit core = barLoader.openCorePermit(task)) {
+        try (var _ = barLoader.loadBars(task, evaluator, lastWindow)) {
           task.addInputTime(System.nanoTime() - startNanos);
-          for (long window = firstWindow; window <= bars.lastWindow(); window++) {
-            core.acquireCore();
-            output.appendWindow(evaluator.evaluateWindow(window));
-          }
+          evaluator.evaluateWindows();
         }
         if (output.getNextWindow() <= lastWindow) {
           output.commitWindows();

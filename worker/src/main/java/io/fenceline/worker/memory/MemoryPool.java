@@ -97,6 +97,11 @@ public final class MemoryPool implements AutoCloseable {
     return byteCountsByUse.getOrDefault(use, 0L);
   }
 
+  /** Returns the most that research could still reserve. */
+  public synchronized long getFreeByteCount() {
+    return Math.max(0, computeFreeBytes(false, false));
+  }
+
   /** Returns the time during which any request has waited. */
   public synchronized long getWaitMillis() {
     updateWaitTime();

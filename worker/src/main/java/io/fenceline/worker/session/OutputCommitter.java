@@ -171,7 +171,8 @@ final class OutputCommitter {
   private @Nullable AttemptTrace readTrace() {
     return assignment.run().isStream()
         ? null
-        : new AttemptTrace(Trace.readTimes(), services.timeSource().getWallNanos());
+        : new AttemptTrace(
+            Trace.readTimes(), services.timeSource().getWallNanos(), Trace.readWorkNanos());
   }
 
   private List<WindowRange> sendCommit(List<StagedBlob> blobs, long evaluatedNanos) {

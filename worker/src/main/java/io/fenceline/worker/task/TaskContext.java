@@ -76,8 +76,12 @@ public final class TaskContext {
     if (isRecovering()) {
       return isLong() ? CorePool.Use.LONG_RETRY : CorePool.Use.SHORT;
     }
-    return new CorePool.Use(
-        Math.max(attempt.getAssignment().workNanos(), Trace.readTimes().getWorkNanos()));
+    return new CorePool.Use(Math.max(attempt.getAssignment().workNanos(), Trace.readWorkNanos()));
+  }
+
+  /** Returns the most threads that should evaluate its windows. */
+  public int getThreadCount() {
+    return attempt.getAssignment().threadCount();
   }
 
   /** Returns the cursor that all evaluators of the task share. */
@@ -98,6 +102,7 @@ public final class TaskContext {
     attempt.addInputTime(nanos);
   }
 
+  /** Any thread may call it. */
   public void addProgress(long byteCount) {
     attempt.addProgress(byteCount);
   }

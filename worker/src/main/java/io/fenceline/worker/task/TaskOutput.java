@@ -23,7 +23,7 @@ public final class TaskOutput {
   static final long MAX_UNCOMMITTED_BYTE_COUNT = 32 << 20;
   private static final int MAX_UNCOMMITTED_PART_COUNT = 64;
   private static final long MAX_UNCOMMITTED_NANOS = 2 * Times.SECOND;
-  private static final int MAX_PART_BYTE_COUNT = 4 << 20;
+  static final int MAX_PART_BYTE_COUNT = 4 << 20;
   private static final long MAX_PART_NANOS = 500 * Times.MILLISECOND;
 
   private final TaskAttempt attempt;
@@ -116,6 +116,23 @@ public final class TaskOutput {
     checkNotCancelled();
   }
 
+  /** Appends the next {@code windows} of a flow without states, which are already encoded. */
+  void appendPart(WindowRange windows, byte[] resultBlob) {
+    if (windows.start() != nextWindow) {
+      throw new IllegalArgumentException(
+          "Got windows=%s, expected window=%d".formatted(windows, nextWindow));
+    }
+    flow.requireFixed(flow.getPlan().getSchedule().getWindowEnd(windows.end() - 1));
+    runWrite(() -> {
+      inputVerifier.run();
+      stagePart();
+      nextWindow = windows.end();
+      stageBlob(windows, resultBlob);
+      commitIfDue(false);
+    });
+    checkNotCancelled();
+  }
+
   private void commitCheckpoint() {
     commitWindows();
     runWrite(checkpoints::commitCheckpoint);
@@ -152,13 +169,17 @@ public final class TaskOutput {
     runWrite(() -> {
       inputVerifier.run();
       stagePart();
-      if (mustCommit || isCommitDue()) {
-        attempt.commitParts();
-        lastCommitNanos = System.nanoTime();
-        uncommittedByteCount = 0;
-        uncommittedPartCount = 0;
-      }
+      commitIfDue(mustCommit);
     });
+  }
+
+  private void commitIfDue(boolean mustCommit) {
+    if (mustCommit || isCommitDue()) {
+      attempt.commitParts();
+      lastCommitNanos = System.nanoTime();
+      uncommittedByteCount = 0;
+      uncommittedPartCount = 0;
+    }
   }
 
   /** Reports a failure instead of throwing it, because a driver must not resume after one. */
@@ -187,6 +208,10 @@ public final class TaskOutput {
     var windows = new WindowRange(nextWindow - writer.getWindowCount(), nextWindow);
     byte[] resultBlob = writer.finish();
     writer = new ResultBlobWriter();
+    stageBlob(windows, resultBlob);
+  }
+
+  private void stageBlob(WindowRange windows, byte[] resultBlob) {
     uncommittedByteCount += resultBlob.length;
     uncommittedPartCount++;
     DatasetReads reads = flow.describeReads(windows.end() - 1);

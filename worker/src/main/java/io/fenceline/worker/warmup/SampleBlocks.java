@@ -4,10 +4,12 @@ import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.util.Objects.requireNonNull;
 
 import io.fenceline.core.ContentHash;
+import io.fenceline.engine.JobRunner;
 import io.fenceline.engine.bars.BarSource;
 import io.fenceline.engine.bars.block.BarBlock;
 import io.fenceline.engine.bars.block.BarBlockComputer;
 import io.fenceline.engine.bars.block.BarBlockGroup;
+import io.fenceline.engine.bars.block.BlockBarSource;
 import io.fenceline.engine.bars.block.SegmentSource;
 import io.fenceline.engine.columns.BlockProvider;
 import io.fenceline.engine.columns.ColumnComputer;
@@ -53,14 +55,16 @@ final class SampleBlocks implements BlockProvider {
     ContentHash blockId = range.getBlockId(column);
     if (!columnBlocks.containsKey(blockId)) {
       BarSource source = createLoader().loadColumnSource(column, range, bounds);
-      columnBlocks.put(blockId, copyBlock(computeColumnBlock(column, range, source)));
+      columnBlocks.put(
+          blockId, copyBlock(ColumnComputer.computeBlock(column, range, source, () -> {})));
     }
     return () -> requireNonNull(columnBlocks.get(blockId));
   }
 
   @Override
-  public BarBlock computeColumnBlock(Column column, ColumnRange range, BarSource source) {
-    return ColumnComputer.computeBlock(column, range, source, () -> {});
+  public List<BarBlock> computeColumnBlocks(
+      Column column, ColumnRange range, BlockBarSource source) {
+    return ColumnComputer.computeSlices(column, range, source, JobRunner.SERIAL);
   }
 
   private BarBlock copyBlock(BarBlock block) {

@@ -26,6 +26,7 @@ import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class TaskContextTest {
@@ -58,6 +59,35 @@ class TaskContextTest {
     task.getOutput().commitWindows();
 
     assertThat(attempt.committedWindows).containsExactly(1L, 2L);
+  }
+
+  @Test
+  void stagesTheWindowsOfOtherThreadsInOrder() {
+    var output = new SlicedOutput(task.getOutput());
+
+    CompletableFuture.runAsync(() -> appendSlice(output, 44, 46, ResultKeys.of(List.of("A"))))
+        .join();
+    CompletableFuture.runAsync(() -> appendSlice(output, 4, 44, KEYS)).join();
+    appendSlice(output, 46, 48, KEYS);
+    assertThat(attempt.stagedWindows).isEmpty();
+    appendSlice(output, 1, 4, KEYS);
+    output.appendReadyWindows();
+    task.getOutput().commitWindows();
+
+    assertThat(attempt.committedWindows).isEqualTo(LongStream.range(1, 48).boxed().toList());
+  }
+
+  @Test
+  void discardsThePartOfAnotherThreadIfItsInputsHaveChanged() {
+    var output = new SlicedOutput(task.getOutput());
+    CompletableFuture.runAsync(() -> appendSlice(output, 1, 4, KEYS)).join();
+    task.getOutput()
+        .setInputVerifier(() -> {
+          throw new FencelineException(ErrorCode.BLOB_UNAVAILABLE, "injected");
+        });
+
+    assertCancelled(output::appendReadyWindows);
+    assertThat(attempt.stagedWindows).isEmpty();
   }
 
   @Test
@@ -109,6 +139,15 @@ class TaskContextTest {
 
   private static void assertCancelled(Runnable action) {
     assertThatThrownBy(action::run).hasFieldOrPropertyWithValue("errorCode", ErrorCode.CANCELLED);
+  }
+
+  private static void appendSlice(SlicedOutput output, long start, long end, ResultKeys keys) {
+    SlicedOutput.Slice slice = output.openSlice();
+    for (long window = start; window < end; window++) {
+      double[][] columns = {new SplittableRandom(window).doubles(keys.getCount()).toArray()};
+      slice.appendWindow(new WindowResult(window, window, window, List.of("score"), keys, columns));
+    }
+    slice.flush();
   }
 
   private void appendWindows(long windowCount) {

@@ -32,7 +32,14 @@ class TaskThreadsTest {
             null);
     var assignment =
         new Assignment(
-            null, TaskKind.RANGE, run, windows, false, attemptIndex, isLong ? Long.MAX_VALUE : 0);
+            null,
+            TaskKind.RANGE,
+            run,
+            windows,
+            false,
+            attemptIndex,
+            isLong ? Long.MAX_VALUE : 0,
+            1);
 
     try (var threads = new TaskThreads()) {
       assertThat(

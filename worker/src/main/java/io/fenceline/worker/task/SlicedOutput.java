@@ -1,0 +1,84 @@
+package io.fenceline.worker.task;
+
+import io.fenceline.core.result.ResultBlobWriter;
+import io.fenceline.core.result.WindowResult;
+import io.fenceline.core.schedule.WindowRange;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * Passes the windows that several threads evaluate to a {@link TaskOutput}, in order and on the
+ * task's thread. A thread that is ahead encodes its own windows, unless they are too few for a
+ * part. Thread-safe.
+ */
+public final class SlicedOutput {
+  /** Encoding less on the task's thread takes no longer than staging another part. */
+  private static final int MIN_PART_BYTE_COUNT = 256 << 10;
+
+  private final TaskOutput output;
+  private final Thread taskThread = Thread.currentThread();
+
+  /** By their first window, the appends that wait for earlier windows. */
+  private final Map<Long, Runnable> pendingAppends = new ConcurrentHashMap<>();
+
+  /** Must be called on the task's thread. */
+  public SlicedOutput(TaskOutput output) {
+    this.output = output;
+  }
+
+  /** Takes the consecutive windows of one slice. Confined to one thread. */
+  public final class Slice {
+    private final List<WindowResult> results = new ArrayList<>();
+    private long resultByteCount;
+    private ResultBlobWriter writer = new ResultBlobWriter();
+    private long nextWindow;
+
+    private Slice() {}
+
+    public void appendWindow(WindowResult result) {
+      if (Thread.currentThread().equals(taskThread)) {
+        appendReadyWindows();
+        if (output.getNextWindow() == result.window()) {
+          output.appendWindow(result);
+          return;
+        }
+      }
+      nextWindow = result.window() + 1;
+      results.add(result);
+      resultByteCount += Double.BYTES * (1L + result.getRowCount()) * result.columns().length;
+      if (resultByteCount >= MIN_PART_BYTE_COUNT) {
+        results.forEach(writer::append);
+        results.clear();
+        if (writer.estimateByteCount() >= TaskOutput.MAX_PART_BYTE_COUNT) {
+          flush();
+        }
+      }
+    }
+
+    /** Must follow the last window. */
+    public void flush() {
+      if (writer.getWindowCount() > 0) {
+        var windows = new WindowRange(nextWindow - writer.getWindowCount(), nextWindow);
+        byte[] resultBlob = writer.finish();
+        pendingAppends.put(windows.start(), () -> output.appendPart(windows, resultBlob));
+        writer = new ResultBlobWriter();
+      }
+      results.forEach(each -> pendingAppends.put(each.window(), () -> output.appendWindow(each)));
+      results.clear();
+      resultByteCount = 0;
+    }
+  }
+
+  public Slice openSlice() {
+    return new Slice();
+  }
+
+  /** Appends the windows that are next in order. Must be called on the task's thread. */
+  public void appendReadyWindows() {
+    for (Runnable append; (append = pendingAppends.remove(output.getNextWindow())) != null; ) {
+      append.run();
+    }
+  }
+}
