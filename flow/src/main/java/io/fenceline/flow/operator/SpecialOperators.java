@@ -45,7 +45,7 @@ final class SpecialOperators {
               .values("x"),
           define(
                   "prior",
-                  "The value of a [state](pipelines.md#state) at the previous bar, even if the state is declared later; null at the first bar.")
+                  "The value of a [state](state.md) at the previous bar, even if the state is declared later; null at the first bar.")
               .since(LanguageVersion.V2)
               .values("state"),
           define(
