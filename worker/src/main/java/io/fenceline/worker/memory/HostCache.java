@@ -32,6 +32,11 @@ public final class HostCache implements AutoCloseable {
   private static final long MARKER_INTERVAL_MILLIS = 5_000;
   private static final long MIN_COLLECTION_INTERVAL_MILLIS = 1_000;
 
+  private static final long EXPIRY_INTERVAL_MILLIS = 5_000;
+
+  /** Only files in use take more than this fraction of the limit. */
+  private static final int SOFT_LIMIT_DIVISOR = 4;
+
   /** A mapping counts as at least this fraction of the limit, which bounds their number. */
   private static final int MAX_MAPPING_COUNT = 50_000;
 
@@ -71,6 +76,7 @@ public final class HostCache implements AutoCloseable {
   private final HostFileIndex index = new HostFileIndex();
   private long markerMillis;
   private long collectionMillis;
+  private long expiryMillis;
   private boolean hasReportedFailure;
   private boolean isClosed;
 
@@ -265,6 +271,10 @@ public final class HostCache implements AutoCloseable {
         index.readDirectory(current, getMillis());
         long allowance = settings.spaceMeter.get().getCacheAllowance();
         limit = Math.clamp(index.getByteCount() + allowance, 0, settings.maxByteCount);
+        if (Math.abs(getMillis() - expiryMillis) >= EXPIRY_INTERVAL_MILLIS) {
+          expiryMillis = getMillis();
+          index.expireFiles(current, settings.maxByteCount / SOFT_LIMIT_DIVISOR, expiryMillis);
+        }
         index.evictFiles(current, limit - neededByteCount, getMillis());
         listedByteCount = index.getByteCount();
         writtenByteCount.addAndGet(-oldWrittenByteCount);

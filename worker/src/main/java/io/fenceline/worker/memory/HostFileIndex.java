@@ -1,5 +1,7 @@
 package io.fenceline.worker.memory;
 
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
 import java.io.IOException;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
@@ -23,9 +25,14 @@ final class HostFileIndex {
 
   private static final int PAGE_BYTE_COUNT = 4096;
 
-  private record Candidate(String name, double score) {}
+  // The idle times of a file of weight 1.
+  static final long WORKING_SET_MILLIS = 15_000;
+  static final long EXPIRY_MILLIS = 3_600_000;
+
+  private record Candidate(String name, double weightedIdleMillis) {}
 
   private final Map<String, Long> byteCountsByName = new HashMap<>();
+  private final SequencedSet<String> deletedBlockNames = new LinkedHashSet<>();
   private long byteCount;
 
   long getByteCount() {
@@ -52,7 +59,7 @@ final class HostFileIndex {
         directory.deleteFile(name);
       }
     }
-    byteCountsByName.keySet().retainAll(names);
+    byteCountsByName.keySet().stream().filter(name -> !names.contains(name)).toList().forEach(this::forgetFile);
     byteCount = byteCountsByName.values().stream().mapToLong(Long::longValue).sum();
   }
 
@@ -64,6 +71,34 @@ final class HostFileIndex {
     if (fitsLimits(maxByteCount, MAX_FILE_COUNT)) {
       return;
     }
+    for (Candidate candidate : listCandidates(directory, nowMillis)) {
+      if (fitsLimits(
+          maxByteCount - maxByteCount / EVICTION_DIVISOR,
+          MAX_FILE_COUNT - MAX_FILE_COUNT / EVICTION_DIVISOR)) {
+        return;
+      }
+      deleteFile(directory, candidate.name);
+    }
+  }
+
+  /**
+   * Deletes the files that have long been idle, and those outside the working set while the files
+   * exceed {@code softByteCount}. A block that was deleted and computed again belongs to that set.
+   */
+  void expireFiles(HostDirectory directory, long softByteCount, long nowMillis) {
+    for (Candidate candidate : listCandidates(directory, nowMillis)) {
+      boolean isOutsideWorkingSet =
+          candidate.weightedIdleMillis > WORKING_SET_MILLIS
+              && !deletedBlockNames.contains(candidate.name);
+      if (candidate.weightedIdleMillis > EXPIRY_MILLIS
+          || (isOutsideWorkingSet && byteCount > softByteCount)) {
+        deleteFile(directory, candidate.name);
+      }
+    }
+  }
+
+  /** Returns the files that no worker has leased, with the greatest weighted idle time first. */
+  private List<Candidate> listCandidates(HostDirectory directory, long nowMillis) {
     List<Candidate> candidates = new ArrayList<>();
     for (String name : byteCountsByName.keySet()) {
       BasicFileAttributes attributes = directory.findAttributes(name);
@@ -75,16 +110,23 @@ final class HostFileIndex {
         candidates.add(new Candidate(name, (Math.abs(idleMillis) + 1.0) / weight));
       }
     }
-    candidates.sort(Comparator.comparingDouble(Candidate::score).reversed());
-    for (Candidate candidate : candidates) {
-      if (fitsLimits(
-          maxByteCount - maxByteCount / EVICTION_DIVISOR,
-          MAX_FILE_COUNT - MAX_FILE_COUNT / EVICTION_DIVISOR)) {
-        return;
+    candidates.sort(Comparator.comparingDouble(Candidate::weightedIdleMillis).reversed());
+    return candidates;
+  }
+
+  private void deleteFile(HostDirectory directory, String name) {
+    directory.deleteFile(name);
+    forgetFile(name);
+  }
+
+  private void forgetFile(String name) {
+    byteCount -= byteCountsByName.getOrDefault(name, 0L);
+    byteCountsByName.remove(name);
+    if (name.startsWith(CacheKey.Kind.BLOCK.name())) {
+      deletedBlockNames.addLast(name);
+      if (deletedBlockNames.size() > MAX_FILE_COUNT) {
+        deletedBlockNames.removeFirst();
       }
-      directory.deleteFile(candidate.name);
-      byteCount -= byteCountsByName.getOrDefault(candidate.name, 0L);
-      byteCountsByName.remove(candidate.name);
     }
   }
 

@@ -111,6 +111,38 @@ class HostCacheTest {
   }
 
   @Test
+  void keepsOnlyItsWorkingSetAboveAQuarterOfTheLimit() {
+    HostCache cache = openCache();
+    IntStream.range(0, 12).forEach(index -> writeFile(cache, index));
+
+    for (int step = 0; step < 4; step++) {
+      IntStream.range(0, 6).forEach(index -> cache.findFile(createKey(index)));
+      advanceTime(HostFileIndex.WORKING_SET_MILLIS / 2, cache);
+    }
+    assertThat(countFiles()).isEqualTo(6);
+    assertThat(IntStream.range(0, 6)).allMatch(index -> cache.containsFile(createKey(index)));
+
+    advanceTime(2 * HostFileIndex.WORKING_SET_MILLIS, cache);
+    assertThat(countFiles()).isEqualTo(MAX_FILE_COUNT / 4);
+  }
+
+  @Test
+  void keepsBlocksThatWereComputedAgainUntilTheyExpire() {
+    HostCache first = openCache();
+    HostCache second = openCache();
+    for (int round = 0; round < 3; round++) {
+      IntStream.range(0, 12).forEach(index -> writeFile(first, index));
+      advanceTime(1, first, second);
+      advanceTime(1, first, second);
+      advanceTime(2 * HostFileIndex.WORKING_SET_MILLIS, first, second);
+    }
+    assertThat(countFiles()).isEqualTo(12);
+
+    advanceTime(HostFileIndex.EXPIRY_MILLIS, first, second);
+    assertThat(countFiles()).isZero();
+  }
+
+  @Test
   void shrinksWhenTheHostIsShortOfMemory() {
     HostCache cache = openCache();
     IntStream.range(0, 10).forEach(index -> writeFile(cache, index));
