@@ -1,15 +1,15 @@
 package io.fenceline.worker.memory;
 
-import java.util.LinkedHashSet;
-import java.util.SequencedSet;
 import java.io.IOException;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.Set;
 
 /**
@@ -59,7 +59,10 @@ final class HostFileIndex {
         directory.deleteFile(name);
       }
     }
-    byteCountsByName.keySet().stream().filter(name -> !names.contains(name)).toList().forEach(this::forgetFile);
+    byteCountsByName.keySet().stream()
+        .filter(name -> !names.contains(name))
+        .toList()
+        .forEach(this::forgetFile);
     byteCount = byteCountsByName.values().stream().mapToLong(Long::longValue).sum();
   }
 

@@ -26,7 +26,8 @@ public record BarBlockGroup(List<Node.Aggregate> aggregates, Schedule schedule, 
    *
    * @param horizon the number of steps after the last bar whose revisions the blocks hold
    * @param bucket the keys that have cells
-   * @param segments by dataset name, every segment that can affect the blocks
+   * @param segments by dataset name, every segment that can affect what the planned windows read of
+   *     the blocks
    */
   public record Extent(
       long firstBar,

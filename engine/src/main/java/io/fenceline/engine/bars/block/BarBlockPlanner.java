@@ -48,6 +48,11 @@ public final class BarBlockPlanner {
   private static final int HORIZON_GROWTH_FACTOR = 16;
   private static final int MAX_COVERING_HORIZON = 8192;
 
+  /** A block omits the segments that follow 2, 8, 32 and so on steps after its last bar. */
+  private static final int MIN_READ_HORIZON = 2;
+
+  private static final int READ_HORIZON_GROWTH_FACTOR = 4;
+
   private final Schedule schedule;
   private final List<Node.Aggregate> planAggregates;
   private final List<Node.Aggregate> aggregates;
@@ -57,6 +62,13 @@ public final class BarBlockPlanner {
   private final long lastNeededBar;
   private final int maxLookback;
   private final int horizon;
+
+  /**
+   * At least the lookback. No window reads a segment that becomes known later, such as a feed's
+   * late rows, so it must not change a block's id.
+   */
+  private final int readHorizon;
+
   private final int keyCount;
   private final KeyBucket bucket;
 
@@ -100,6 +112,11 @@ public final class BarBlockPlanner {
       roundedLookback = Math.multiplyExact(roundedLookback, HORIZON_GROWTH_FACTOR);
     }
     horizon = hasLongStrings ? maxLookback : roundedLookback;
+    long readLookback = MIN_READ_HORIZON;
+    while (readLookback < maxLookback) {
+      readLookback *= READ_HORIZON_GROWTH_FACTOR;
+    }
+    readHorizon = (int) Math.min(horizon, readLookback);
   }
 
   /**
@@ -154,7 +171,7 @@ public final class BarBlockPlanner {
     if (Math.max(firstBar, firstNeededBar) > Math.min(lastBar, lastNeededBar)) {
       return;
     }
-    var range = new BarRange(schedule, firstBar, (int) (lastBar - firstBar + 1), horizon);
+    var range = new BarRange(schedule, firstBar, (int) (lastBar - firstBar + 1), readHorizon);
     Map<String, List<SegmentRef>> segments = selectSegments(range, candidates);
     if (segments.getOrDefault(aggregates.getFirst().input().name(), List.of()).isEmpty()) {
       return;
