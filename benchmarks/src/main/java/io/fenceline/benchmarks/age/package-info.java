@@ -1,0 +1,2 @@
+/** Measures a cluster that holds the data of a long time. */
+package io.fenceline.benchmarks.age;
