@@ -16,6 +16,7 @@ import io.fenceline.raft.state.EntryCodec;
 import io.fenceline.raft.state.LoggedCommand;
 import io.fenceline.raft.state.Replica;
 import io.fenceline.raft.state.StateMachine;
+import io.fenceline.raft.storage.DeferredVerifier;
 import io.fenceline.raft.storage.LogPosition;
 import io.fenceline.raft.storage.RaftDirectory;
 import io.fenceline.raft.storage.RaftSnapshots;
@@ -24,12 +25,14 @@ import io.fenceline.raft.storage.StorageException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -53,7 +56,7 @@ final class LogApplier<C, M extends StateMachine<C>> extends StateMachineAdapter
       LoggedCommand<C> command, @Nullable CompletableFuture<Object> reply) {}
 
   private final GroupDefinition<C, M> definition;
-  private final Path stateDirectory;
+  private final DeferredVerifier verifier;
   private final LongConsumer electionListener;
   private final ReentrantLock lock = new ReentrantLock(true);
   private final Replica<C, M> replica;
@@ -73,7 +76,7 @@ final class LogApplier<C, M extends StateMachine<C>> extends StateMachineAdapter
       TimeSource clock,
       LongConsumer electionListener) {
     this.definition = definition;
-    this.stateDirectory = stateDirectory;
+    verifier = new DeferredVerifier(stateDirectory, this::haltReplica);
     this.electionListener = electionListener;
     store = new RocksKeyValueStore(stateDirectory, null);
     replica = new Replica<>(store, definition.machineFactory(), clock);
@@ -104,7 +107,7 @@ final class LogApplier<C, M extends StateMachine<C>> extends StateMachineAdapter
       return action.get();
     } catch (StorageException e) {
       if (e.isCorruption()) {
-        haltProcess(e);
+        haltReplica(e);
       }
       throw new FencelineException(ErrorCode.UNAVAILABLE, String.valueOf(e.getMessage()), e);
     } finally {
@@ -154,7 +157,7 @@ final class LogApplier<C, M extends StateMachine<C>> extends StateMachineAdapter
       }
       applyBatch(batch);
     } catch (RuntimeException | Error e) {
-      haltProcess(e);
+      haltReplica(e);
     }
     if (leaderTerm == 0) {
       LockSupport.parkNanos(FOLLOWER_APPLY_INTERVAL_NANOS);
@@ -182,7 +185,7 @@ final class LogApplier<C, M extends StateMachine<C>> extends StateMachineAdapter
         RaftSnapshots.addCheckpoint(writer, writer.getCurrentMeta(), flushStore())
             .whenComplete((_, failure) -> {
               if (failure != null) {
-                haltProcess(failure);
+                haltReplica(failure);
               }
               done.run(Status.OK());
             }));
@@ -197,14 +200,14 @@ final class LogApplier<C, M extends StateMachine<C>> extends StateMachineAdapter
       RaftDirectory.syncTree(Path.of(reader.getPath()));
       runExclusively(() -> {
         store.close();
-        store = new RocksKeyValueStore(stateDirectory, RaftSnapshots.getCheckpoint(reader));
+        store = verifier.openStore(RaftSnapshots.getCheckpoint(reader));
         replica.loadState(store);
       });
       snapshotPosition = position;
       return true;
     } catch (RuntimeException e) {
       if (!(e instanceof StorageException failure && failure.isCorruption())) {
-        haltProcess(e);
+        haltReplica(e);
       }
       LOGGER.error("Snapshot {} is corrupt: {}", reader.getPath(), e.getMessage());
       return false;
@@ -219,7 +222,7 @@ final class LogApplier<C, M extends StateMachine<C>> extends StateMachineAdapter
   @Override
   public void onError(RaftException failure) {
     if (isStarted) {
-      haltProcess(failure);
+      haltReplica(failure);
     }
   }
 
@@ -267,7 +270,18 @@ final class LogApplier<C, M extends StateMachine<C>> extends StateMachineAdapter
     try {
       runExclusively(action);
     } catch (RuntimeException | Error e) {
-      haltProcess(e);
+      haltReplica(e);
+    }
+  }
+
+  private void haltReplica(Throwable cause) {
+    try {
+      if (Stream.iterate(cause, Objects::nonNull, Throwable::getCause)
+          .anyMatch(each -> each instanceof StorageException failure && failure.isCorruption())) {
+        verifier.markCorrupt();
+      }
+    } finally {
+      haltProcess(cause);
     }
   }
 

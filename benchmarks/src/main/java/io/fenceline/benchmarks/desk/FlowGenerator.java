@@ -29,7 +29,7 @@ import java.util.stream.DoubleStream;
  * interactive runs have a new signal. The others vary the universe and the smoothing of an earlier
  * one. Not thread-safe.
  */
-final class FlowGenerator {
+public final class FlowGenerator {
   private static final Pattern PLACEHOLDER = Pattern.compile("\\{(?:(\\d+)\\.\\.(\\d+)|(\\w+))}");
   private static final Map<String, String> DAILY_LIBRARY =
       Map.of("daily.flow", readFile("daily.flow"), "signals.flow", readFile("signals.flow"));
@@ -235,7 +235,7 @@ final class FlowGenerator {
     return elements.get(random.nextInt(elements.size()));
   }
 
-  static String readFile(String name) {
+  public static String readFile(String name) {
     try (InputStream input = requireNonNull(FlowGenerator.class.getResourceAsStream(name))) {
       return new String(input.readAllBytes(), UTF_8);
     } catch (IOException e) {

@@ -3,13 +3,13 @@ package io.fenceline.cluster.gate;
 import static java.util.Objects.requireNonNull;
 
 import io.fenceline.cluster.blob.BlobClient;
-import io.fenceline.core.BlobRef;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.FencelineException;
 import io.fenceline.protocol.gate.Provenance;
 import io.fenceline.protocol.gate.ProvenanceBlob;
 import io.fenceline.protocol.gate.Publication;
 import java.util.List;
+import java.util.function.Function;
 
 /**
  * Reads the blobs of publications. A roll-up can retire a blob after its publication was listed;
@@ -26,30 +26,38 @@ public final class PublicationReader {
 
   /** Returns a result blob that holds {@code publication.windows()}, and possibly other windows. */
   public byte[] readResultBlob(ContentHash flowId, Publication publication) {
+    return readCurrent(flowId, publication, current -> blobClient.read(current.blob()));
+  }
+
+  /** Returns the provenance of each commit that published any of the publication's windows. */
+  public List<Provenance> readProvenance(ContentHash flowId, Publication publication) {
+    if (!publication.isRollUp()) {
+      return List.of(requireNonNull(publication.provenance()));
+    }
+    byte[] blob =
+        readCurrent(
+            flowId,
+            publication,
+            current -> blobClient.read(requireNonNull(current.provenanceBlob())));
+    return ProvenanceBlob.decode(blob).stream()
+        .filter(entry -> !entry.windows().intersect(publication.windows()).isEmpty())
+        .toList();
+  }
+
+  private byte[] readCurrent(
+      ContentHash flowId, Publication publication, Function<Publication, byte[]> reader) {
     try {
-      return blobClient.read(publication.blob());
+      return reader.apply(publication);
     } catch (FencelineException e) {
       if (!e.getErrorCode().isMissingBlob()) {
         throw e;
       }
-      Publication rollUp =
+      return reader.apply(
           gateClient
               .streamPublications(flowId, publication.windows())
               .findFirst()
               .filter(current -> !current.blob().equals(publication.blob()))
-              .orElseThrow(() -> e);
-      return blobClient.read(rollUp.blob());
+              .orElseThrow(() -> e));
     }
-  }
-
-  /** Returns the provenance of each commit that published any of the publication's windows. */
-  public List<Provenance> readProvenance(Publication publication) {
-    BlobRef provenanceBlob = publication.provenanceBlob();
-    if (provenanceBlob == null) {
-      return List.of(requireNonNull(publication.provenance()));
-    }
-    return ProvenanceBlob.decode(blobClient.read(provenanceBlob)).stream()
-        .filter(entry -> !entry.windows().intersect(publication.windows()).isEmpty())
-        .toList();
   }
 }

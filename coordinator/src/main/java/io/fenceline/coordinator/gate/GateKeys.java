@@ -23,6 +23,8 @@ final class GateKeys {
   static final Key CHECKPOINTS = Key.of(80);
   static final Key REVERTED_GENERATIONS = Key.of(100);
   static final Key UNCHECKED_WINDOWS = Key.of(109);
+  static final Key SHARED_RUN_SPECS = Key.of(110);
+  static final Key DEFINITION_CHUNKS = Key.of(111);
 
   private GateKeys() {}
 }

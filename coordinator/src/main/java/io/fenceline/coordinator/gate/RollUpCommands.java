@@ -15,9 +15,12 @@ import io.fenceline.raft.state.LogPolicy;
 import io.fenceline.raft.state.LogTime;
 import io.fenceline.transport.Ack;
 import java.util.List;
-import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
-/** Creates the tasks that merge a stream's small publications, and commits their results. */
+/**
+ * Creates the tasks that merge a stream's small publications, and then those roll-ups once more,
+ * and commits their results.
+ */
 final class RollUpCommands {
 
   private final GateState state;
@@ -30,12 +33,7 @@ final class RollUpCommands {
 
   void addToBacklog(Run run, WindowRange windows, int byteCount) {
     if (run.spec.isStream()) {
-      Run.RollUpBacklog backlog =
-          Objects.requireNonNullElse(
-              run.rollUpBacklog, new Run.RollUpBacklog(windows.start(), 0, 0));
-      run.rollUpBacklog =
-          new Run.RollUpBacklog(
-              backlog.start(), backlog.partCount() + 1, backlog.byteCount() + byteCount);
+      run.rollUpBacklog = addPart(run.rollUpBacklog, windows, byteCount);
     }
   }
 
@@ -70,9 +68,13 @@ final class RollUpCommands {
     }
     Task task = transitions.requireLeasedTask(commit.lease(), time);
     requireDisjointWindows(task, commit.rollUps());
-    ContentHash flowId = state.runs.requireRun(task.runId()).getFlowId();
+    Run run = state.runs.requireRun(task.runId());
+    ContentHash flowId = run.getFlowId();
+    LogPolicy.RollUps policy = time.policy().rollUps();
     List<List<Publication>> originals =
-        commit.rollUps().stream().map(rollUp -> listOriginals(flowId, rollUp.windows())).toList();
+        commit.rollUps().stream()
+            .map(rollUp -> listOriginals(flowId, rollUp.windows(), policy))
+            .toList();
     state.blobs.commitBlobs(commit.lease(), blobs, time);
 
     for (int index = 0; index < originals.size(); index++) {
@@ -85,10 +87,49 @@ final class RollUpCommands {
               rollUp.provenanceBlob().toBlobRef(),
               rollUp.index());
       state.publications.replacePublications(flowId, originals.get(index), merged);
-      originals.get(index).forEach(original -> state.blobs.retireReference(original.blob()));
+      originals.get(index).forEach(this::retireBlobs);
+      if (policy.maxRollUpCount() > 0
+          && originals.get(index).stream().noneMatch(Publication::isRollUp)) {
+        run.mergedBacklog = addPart(run.mergedBacklog, merged.windows(), merged.blob().byteCount());
+      }
     }
     transitions.advanceTask(task, task.windows().end(), time);
+    scheduleSecondRollUp(run, task.windows().end(), policy);
     return Ack.INSTANCE;
+  }
+
+  /** Waits for the run's other roll-up tasks, whose windows the new one would overlap. */
+  private void scheduleSecondRollUp(Run run, long taskEnd, LogPolicy.RollUps policy) {
+    Run.RollUpBacklog backlog = run.mergedBacklog;
+    if (backlog == null
+        || (backlog.partCount() < policy.maxRollUpCount()
+            && backlog.byteCount() < policy.maxBacklogByteCount())
+        || state.tasks.listTasks(run.spec.runId()).stream()
+            .anyMatch(task -> task.kind() == TaskKind.ROLL_UP)) {
+      return;
+    }
+    run.mergedBacklog = null;
+    if (backlog.partCount() >= policy.minPartCount()) {
+      long end = run.rollUpBacklog == null ? taskEnd : run.rollUpBacklog.start();
+      transitions.addWaitingTask(run, TaskKind.ROLL_UP, new WindowRange(backlog.start(), end));
+    }
+  }
+
+  private void retireBlobs(Publication original) {
+    state.blobs.retireReference(original.blob());
+    if (original.provenanceBlob() != null) {
+      state.blobs.retireReference(original.provenanceBlob());
+    }
+  }
+
+  private static Run.RollUpBacklog addPart(
+      Run.@Nullable RollUpBacklog backlog, WindowRange windows, int byteCount) {
+    return backlog == null
+        ? new Run.RollUpBacklog(windows.start(), 1, byteCount)
+        : new Run.RollUpBacklog(
+            Math.min(backlog.start(), windows.start()),
+            backlog.partCount() + 1,
+            backlog.byteCount() + byteCount);
   }
 
   private static void requireDisjointWindows(Task task, List<RollUp> rollUps) {
@@ -107,12 +148,15 @@ final class RollUpCommands {
    * Returns the publications that exactly cover {@code windows}, each the only user of its blob or
    * slice.
    */
-  private List<Publication> listOriginals(ContentHash flowId, WindowRange windows) {
+  private List<Publication> listOriginals(
+      ContentHash flowId, WindowRange windows, LogPolicy.RollUps policy) {
     List<Publication> originals =
         state.publications.listPublications(flowId, windows, GateQuery.MAX_PAGE_SIZE);
     long coveredWindowCount =
         originals.stream()
-            .filter(original -> original.isMergeable() && windows.contains(original.windows()))
+            .filter(original ->
+                original.isMergeable() || (original.isRollUp() && policy.maxRollUpCount() > 0))
+            .filter(original -> windows.contains(original.windows()))
             .mapToLong(original -> original.windows().getWindowCount())
             .sum();
     if (originals.isEmpty() || coveredWindowCount != windows.getWindowCount()) {

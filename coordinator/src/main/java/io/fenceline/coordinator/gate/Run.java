@@ -30,7 +30,8 @@ final class Run {
       int retryCount,
       @Nullable TaskTimes taskTimes,
       @Nullable Long requestTime,
-      @Nullable Long readyTime) {}
+      @Nullable Long readyTime,
+      @Nullable RollUpBacklog mergedBacklog) {}
 
   /**
    * The parts that a stream has committed from window {@code start} on, and no task rolls up yet.
@@ -45,6 +46,10 @@ final class Run {
   @Nullable Long finishTime;
   @Nullable RunFailure failure;
   @Nullable RollUpBacklog rollUpBacklog;
+
+  /** The roll-ups of its parts that no task merges again yet. */
+  @Nullable RollUpBacklog mergedBacklog;
+
   @Nullable String stoppedBy;
   @Nullable TaskTimes taskTimes;
   boolean isReleased;
@@ -79,6 +84,7 @@ final class Run {
             0,
             null,
             null,
+            null,
             null));
   }
 
@@ -98,6 +104,7 @@ final class Run {
     taskTimes = stored.taskTimes();
     requestTime = stored.requestTime();
     readyTime = stored.readyTime();
+    mergedBacklog = stored.mergedBacklog();
   }
 
   /** Returns whether the run must get no task. The scheduler does not know of such a run. */
@@ -131,7 +138,8 @@ final class Run {
         retryCount,
         taskTimes,
         requestTime,
-        readyTime);
+        readyTime,
+        mergedBacklog);
   }
 
   RunStatus toStatus() {

@@ -29,6 +29,7 @@ final class RunTable {
 
   private final RecordStore records;
   private final PublicationIndex publications;
+  private final RunSpecTable specs;
   private final Map<RunId, Run> runningRuns = new HashMap<>();
   private final Map<ContentHash, ActiveFlow> activeFlows = new HashMap<>();
   private long opaqueByteCount;
@@ -36,6 +37,7 @@ final class RunTable {
   RunTable(RecordStore records, PublicationIndex publications) {
     this.records = records;
     this.publications = publications;
+    specs = new RunSpecTable(records);
     records
         .listPrefix(GateKeys.RUNNING_RUNS, Run.Stored.class)
         .forEach(stored -> indexRun(loadRun(stored)));
@@ -125,7 +127,7 @@ final class RunTable {
   }
 
   Run insertRun(RunSpec spec, LogTime time) {
-    records.put(GateKeys.RUN_SPECS.add(spec.runId().text()), spec);
+    specs.putSpec(spec, time.policy());
     var run = new Run(spec, time.wallNanos());
     indexRun(run);
     return run;
@@ -169,9 +171,7 @@ final class RunTable {
   }
 
   private Run loadRun(Run.Stored stored) {
-    return new Run(
-        records.find(GateKeys.RUN_SPECS.add(stored.runId().text()), RunSpec.class).orElseThrow(),
-        stored);
+    return new Run(specs.getSpec(stored.runId()), stored);
   }
 
   private void indexRun(Run run) {

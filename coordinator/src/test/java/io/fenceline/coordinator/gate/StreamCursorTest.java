@@ -19,6 +19,7 @@ import io.fenceline.protocol.gate.GateCommand.StopStream;
 import io.fenceline.protocol.gate.GateQuery.ListEvents;
 import io.fenceline.protocol.gate.GateQuery.ReadRun;
 import io.fenceline.protocol.gate.GateQuery.RunPage;
+import io.fenceline.protocol.gate.Publication;
 import io.fenceline.protocol.gate.RunFailure;
 import io.fenceline.protocol.gate.RunId;
 import io.fenceline.protocol.gate.RunMode;
@@ -29,8 +30,10 @@ import io.fenceline.protocol.lease.Lease;
 import io.fenceline.protocol.lease.RenewLeases;
 import io.fenceline.raft.state.LogPolicy;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class StreamCursorTest {
@@ -186,6 +189,39 @@ class StreamCursorTest {
         createRollUp(rollUpLease, new WindowRange(0, 6)), ErrorCode.STALE_FENCE_TOKEN);
 
     assertThat(gate.listPublications()).hasSize(BACKLOG_END + 1);
+  }
+
+  @Test
+  void mergesRollUpsOnceMoreAfterTheLastOneHasCommitted() {
+    int rollUpCount = LogPolicy.CURRENT.rollUps().maxRollUpCount() + 1;
+    List<Lease> leases = new ArrayList<>();
+    for (long window = 0; window <= (long) rollUpCount * BACKLOG_END; window++) {
+      gate.commitWindows(lease, window, window + 1);
+      if (window > 0 && window % BACKLOG_END == 0) {
+        leases.add(gate.grantWaitingTask(WORKER_B));
+        // The first task stays unfinished.
+        if (leases.size() > 1) {
+          gate.call(createRollUp(leases.getLast(), new WindowRange(window - BACKLOG_END, window)));
+        }
+      }
+    }
+    assertThat(gate.listTasks()).hasSize(2);
+    gate.group.restartReplica();
+    gate.call(createRollUp(leases.getFirst(), new WindowRange(0, BACKLOG_END)));
+
+    var windows = new WindowRange(0, (long) rollUpCount * BACKLOG_END);
+    assertThat(gate.listTasks()).extracting(Task::windows).contains(windows);
+    gate.call(createRollUp(gate.grantWaitingTask(WORKER_B), windows));
+
+    assertThat(gate.listPublications())
+        .extracting(Publication::isRollUp)
+        .containsExactly(true, false);
+    assertThat(
+            leases.stream()
+                .flatMap(each -> Stream.of(each.getBlobId(0), each.getBlobId(1)))
+                .map(gate::getVerdict))
+        .containsOnly(Verdict.DEAD);
+    assertThat(gate.listTasks()).extracting(Task::kind).containsExactly(TaskKind.STREAM);
   }
 
   @Test

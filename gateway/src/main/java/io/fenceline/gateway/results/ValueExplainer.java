@@ -110,7 +110,7 @@ final class ValueExplainer {
     long window = publication.windows().start();
     Provenance provenance =
         new PublicationReader(cluster.gate(), cluster.blobs())
-            .readProvenance(publication)
+            .readProvenance(plan.getFlowId(), publication)
             .getFirst();
     var inputs = new ArrayList<Explanation.InputUsage>();
     for (Input input : plan.getInputs()) {

@@ -26,6 +26,10 @@ public record Publication(
     return provenance != null && provenance.windows().equals(windows);
   }
 
+  public boolean isRollUp() {
+    return provenanceBlob != null;
+  }
+
   /** Returns the part of this publication inside {@code range}. */
   public Publication clipTo(WindowRange range) {
     return new Publication(windows.intersect(range), blob, provenance, provenanceBlob, index);

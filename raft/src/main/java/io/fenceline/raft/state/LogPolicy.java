@@ -26,7 +26,7 @@ public record LogPolicy(
           FeatureLevel.RELEASE_0_3,
           10 * Times.SECOND,
           new Recovery(55 * Times.SECOND, 3, 10),
-          new RollUps(128, 16 << 20, 8, 16),
+          new RollUps(128, 16 << 20, 8, 16, 0),
           new GateLimits(10_000, 32 << 20, 4, 4_096),
           new CatalogLimits(10_000, 4_096, 4 << 20, 16, 256, Times.DAY));
 
@@ -36,7 +36,7 @@ public record LogPolicy(
           FeatureLevel.CURRENT,
           Lease.DURATION.toNanos(),
           RELEASE_0_3.recovery,
-          RELEASE_0_3.rollUps,
+          new RollUps(128, 16 << 20, 8, 16, 32),
           RELEASE_0_3.gate,
           new CatalogLimits(10_000, 4_096, RegistryEntry.MAX_VALUE_BYTE_COUNT, 16, 256, Times.DAY));
 
@@ -54,9 +54,15 @@ public record LogPolicy(
    *
    * @param minPartCount a full backlog of fewer publications is large enough, and is not rewritten
    * @param maxTaskCount bounds the tasks of a stream whose roll-ups find no worker
+   * @param maxRollUpCount this many roll-ups are merged again; 0 before release 0.6.0, which never
+   *     did that
    */
   public record RollUps(
-      int maxBacklogPartCount, long maxBacklogByteCount, int minPartCount, int maxTaskCount) {}
+      int maxBacklogPartCount,
+      long maxBacklogByteCount,
+      int minPartCount,
+      int maxTaskCount,
+      int maxRollUpCount) {}
 
   /**
    * The limits of one gate shard.
@@ -99,6 +105,11 @@ public record LogPolicy(
 
   /** Whether a dataset that only streams had made live keeps its target's frontier in a revert. */
   public boolean endsHoldAtRevert() {
+    return isAtLeast(FeatureLevel.RELEASE_0_6);
+  }
+
+  /** Whether the runs of a shard share the parts that their definitions have in common. */
+  public boolean sharesDefinitions() {
     return isAtLeast(FeatureLevel.RELEASE_0_6);
   }
 

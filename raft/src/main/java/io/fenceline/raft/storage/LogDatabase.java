@@ -65,7 +65,7 @@ public final class LogDatabase implements AutoCloseable {
         isReplicated
             ? WALRecoveryMode.PointInTimeRecovery
             : WALRecoveryMode.TolerateCorruptedTailRecords);
-    database = RocksDatabases.openVerified(options, directory);
+    database = RocksDatabases.openDatabase(options, directory, true);
     this.isReplicated = isReplicated;
     syncedSequence = new SyncedSequenceFile(directory);
     try {

@@ -75,12 +75,13 @@ final class RocksDatabases {
                 .setPinL0FilterAndIndexBlocksInCache(true));
   }
 
-  /** Opens a database and verifies all its checksums. */
-  static RocksDB openVerified(Options options, Path directory) {
+  static RocksDB openDatabase(Options options, Path directory, boolean verifiesTables) {
     RocksDB database = null;
     try {
       database = RocksDB.open(options, directory.toString());
-      database.verifyChecksum();
+      if (verifiesTables) {
+        database.verifyChecksum();
+      }
       return database;
     } catch (RocksDBException e) {
       if (database != null) {

@@ -55,6 +55,10 @@ public final class RocksKeyValueStore implements KeyValueStore, AutoCloseable {
 
   /** Replaces {@code directory} with a verified copy of {@code checkpoint}, or an empty store. */
   public RocksKeyValueStore(Path directory, @Nullable Path checkpoint) {
+    this(directory, checkpoint, true);
+  }
+
+  RocksKeyValueStore(Path directory, @Nullable Path checkpoint, boolean verifiesTables) {
     this.directory = directory;
     try {
       Directories.deleteRecursively(directory);
@@ -66,7 +70,11 @@ public final class RocksKeyValueStore implements KeyValueStore, AutoCloseable {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    database = RocksDatabases.openVerified(options, directory);
+    database = RocksDatabases.openDatabase(options, directory, verifiesTables);
+  }
+
+  boolean isOpen() {
+    return database.isOwningHandle();
   }
 
   /**
@@ -153,7 +161,7 @@ public final class RocksKeyValueStore implements KeyValueStore, AutoCloseable {
 
   /** A native call on a closed database would crash the JVM. */
   private RocksDB getDatabase() {
-    if (!database.isOwningHandle()) {
+    if (!isOpen()) {
       throw new StorageException("Database %s is closed".formatted(directory), false, null);
     }
     return database;

@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -32,7 +33,7 @@ class RollUpIT {
       var gate = new GateClient(cluster.getContext());
       var blobs = new BlobClient(cluster.getContext());
       var reader = new PublicationReader(gate, blobs);
-      RunStatus run = gate.getRun(startStream(cluster));
+      RunStatus run = gate.getRun(startStream(cluster, "100ms"));
       Supplier<List<Publication>> listPublications =
           () -> gate.streamPublications(run.flowId(), WindowRange.ALL).toList();
       List<Publication> originals =
@@ -52,7 +53,7 @@ class RollUpIT {
 
       assertThat(cluster.getClient().readHashes(run.runId().text()))
           .containsAllEntriesOf(originalHashes);
-      List<Provenance> provenance = reader.readProvenance(rollUp);
+      List<Provenance> provenance = reader.readProvenance(run.flowId(), rollUp);
       assertThat(provenance)
           .containsSequence(originals.stream().map(Publication::provenance).toList());
       assertThat(provenance.stream().map(Provenance::workerId).distinct()).hasSize(2);
@@ -66,7 +67,38 @@ class RollUpIT {
     }
   }
 
-  private static RunId startStream(TestCluster cluster) {
+  @Test
+  void secondRollUpKeepsHashesAndProvenance() {
+    try (TestCluster cluster =
+        TestCluster.builder().coordinators(1).stores(1).gateShards(1).workers(1).start()) {
+      var gate = new GateClient(cluster.getContext());
+      var reader = new PublicationReader(gate, new BlobClient(cluster.getContext()));
+      RunStatus run = gate.getRun(startStream(cluster, "5ms"));
+      Supplier<Optional<Publication>> firstRollUp =
+          () ->
+              gate.streamPublications(run.flowId(), WindowRange.ALL)
+                  .findFirst()
+                  .filter(Publication::isRollUp);
+      Publication first =
+          await().atMost(TIMEOUT).until(firstRollUp::get, Optional::isPresent).orElseThrow();
+      List<Provenance> firstProvenance = reader.readProvenance(run.flowId(), first);
+      var firstHashes = cluster.getClient().readHashes(run.runId().text());
+
+      Publication second =
+          await()
+              .atMost(Duration.ofMinutes(3))
+              .until(() -> firstRollUp.get().orElseThrow(), each -> !each.equals(first));
+      gate.stopStream(run.runId(), run.owner());
+
+      assertThat(reader.readProvenance(run.flowId(), second))
+          .hasSizeGreaterThanOrEqualTo(32 * 128)
+          .containsSequence(firstProvenance);
+      assertThat(cluster.getClient().readHashes(run.runId().text()))
+          .containsAllEntriesOf(firstHashes);
+    }
+  }
+
+  private static RunId startStream(TestCluster cluster, String bar) {
     String rows = "symbol,event_time,price\nA," + Instant.now() + ",1.5\n";
     cluster
         .runCli(
@@ -75,7 +107,8 @@ class RollUpIT {
     Path flow =
         cluster.writeFile(
             "rolled.flow",
-            "flow rolled\ninput prices\nbar 100ms\noutput value = latest(prices.price, 1h) + bar_index()\n");
+            "flow rolled\ninput prices\nbar %s\noutput value = latest(prices.price, 1h) + bar_index()\n"
+                .formatted(bar));
     return RunId.parse(
         cluster.runCli("live", "start", flow, "--json").requireJson().get("run_id").asString());
   }

@@ -1,7 +1,5 @@
 package io.fenceline.worker.session;
 
-import static java.util.Objects.requireNonNull;
-
 import io.fenceline.cluster.blob.BlobWriter;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.Urgency;
@@ -67,13 +65,17 @@ final class RollUpAttempt implements Runnable {
     }
   }
 
-  /** Groups the contiguous commits that lie wholly inside the task's windows. */
+  /** Groups the contiguous commits and roll-ups that lie wholly inside the task's windows. */
   private List<List<Publication>> groupPublications() {
     List<List<Publication>> groups = new ArrayList<>();
     long groupByteCount = 0;
+    WindowRange windows = assignment.windows();
+    // A listing clips publications to its range, so only a wider one shows which lie inside.
+    var listedWindows = new WindowRange(windows.start() - 1, windows.end() + 1);
     for (Publication publication :
-        services.gateClient().streamPublications(flowId, assignment.windows()).toList()) {
-      if (!publication.isMergeable()) {
+        services.gateClient().streamPublications(flowId, listedWindows).toList()) {
+      if (!windows.contains(publication.windows())
+          || !(publication.isMergeable() || publication.isRollUp())) {
         continue;
       }
       groupByteCount += publication.blob().byteCount();
@@ -96,7 +98,10 @@ final class RollUpAttempt implements Runnable {
       new ResultSlice(slice.windows(), mergedBlob).verifyWindows(slice.blob());
     }
     List<Provenance> provenance =
-        group.stream().map(publication -> requireNonNull(publication.provenance())).toList();
+        group.stream()
+            .flatMap(publication ->
+                services.publicationReader().readProvenance(flowId, publication).stream())
+            .toList();
     return new RollUp(
         new WindowRange(group.getFirst().windows().start(), group.getLast().windows().end()),
         writer.stageBlob(mergedBlob),
