@@ -110,6 +110,7 @@ The manual in `docs/` describes the current design, and has the current figures.
 - [One disk write before a run starts](submission-path.md)
 - [Selecting outputs and the newest window](result-selection.md)
 - [Parquet URLs, and the speed of a dataset's view](parquet-urls.md)
+- [The Kafka sink](kafka-sink.md)
 - [Exports, and the gaps between interfaces](exports-and-interfaces.md)
 - [Start-up time of a command](cli-startup.md)
 - [How the console refreshes](console-refresh.md)

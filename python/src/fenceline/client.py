@@ -23,6 +23,7 @@ from fenceline.run import (
     wait_for_runs,
     warn_of_notes,
 )
+from fenceline.sinks import SinkClient
 from fenceline.subscription import Window
 from fenceline.transport import Request, Transport
 
@@ -54,7 +55,7 @@ def connect(
     return Client(transport)
 
 
-class Client(CatalogClient):
+class Client(CatalogClient, SinkClient):
     """A connection to a cluster. Calls fail over between its gateways. Thread-safe."""
 
     def check_flow(self, flow: Flow, *, params: Mapping[str, float] | None = None) -> Json:

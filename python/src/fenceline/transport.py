@@ -38,6 +38,10 @@ class Request:
     query: Mapping[str, object] = field(default_factory=dict)
     create_body: Callable[[], bytes | Iterable[bytes]] | None = None
     timeout_seconds: float = 60
+    is_deletion: bool = False
+
+    def get_method(self) -> str:
+        return "DELETE" if self.is_deletion else "POST" if self.create_body else "GET"
 
     def create_timeout(self) -> urllib3.Timeout:
         # urllib3 applies the connect timeout to each write. The pool limits connecting.
@@ -165,7 +169,7 @@ class Transport:
     ) -> T:
         try:
             response = self._get_pool().request(
-                "POST" if request.create_body else "GET",
+                request.get_method(),
                 f"{gateway}{request.path}?{encode_query(request.query)}".removesuffix("?"),
                 body=request.create_body() if request.create_body else None,
                 timeout=request.create_timeout(),

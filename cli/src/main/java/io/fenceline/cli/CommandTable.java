@@ -23,6 +23,7 @@ import io.fenceline.cli.results.ExplainCommand;
 import io.fenceline.cli.results.GetResultsCommand;
 import io.fenceline.cli.results.HashesCommand;
 import io.fenceline.cli.results.ResultUrlCommand;
+import io.fenceline.cli.results.SinkCommands;
 import io.fenceline.cli.results.VerifyCommand;
 import io.fenceline.cli.runs.LiveCommands;
 import io.fenceline.cli.runs.RunCommand;
@@ -67,6 +68,7 @@ final class CommandTable {
           entry("plugin", "Manage users' own operators."),
           entry("results", "Read, follow, explain and verify published results."),
           entry("runs", "Inspect and control runs."),
+          entry("sink", "Write results to Kafka topics."),
           entry("snapshot", "Seal and list snapshots."),
           entry("user", "Manage users, roles, tokens and quotas."));
 
@@ -148,6 +150,10 @@ final class CommandTable {
     COMMANDS.put("runs retry", RunCommands.Retry.class);
     COMMANDS.put("runs show", RunCommands.Show.class);
     COMMANDS.put("runs wait", RunCommands.Wait.class);
+    COMMANDS.put("sink add", SinkCommands.Add.class);
+    COMMANDS.put("sink list", SinkCommands.ListSinks.class);
+    COMMANDS.put("sink remove", SinkCommands.Remove.class);
+    COMMANDS.put("sink resume", SinkCommands.Resume.class);
 
     // Status and users
     COMMANDS.put("cluster status", ClusterStatusCommand.class);

@@ -25,6 +25,7 @@ import io.fenceline.client.ingest.ProducerOptions;
 import io.fenceline.client.results.ParquetApi;
 import io.fenceline.client.results.ResultApi;
 import io.fenceline.client.results.ResultApi.SubscribeRequest;
+import io.fenceline.client.results.SinkApi;
 import io.fenceline.client.results.Subscription;
 import io.fenceline.client.runs.CriticalPath;
 import io.fenceline.client.runs.Run;
@@ -359,6 +360,25 @@ public final class FencelineClient {
   public String createParquetUrl(ParquetApi.DatasetUrlRequest request) {
     String path = connection.call(ParquetApi.CREATE_DATASET_URL, request).path();
     return connection.getCurrentGateway() + path;
+  }
+
+  /** Adds or reconfigures a sink, which writes each window to Kafka once and in order. */
+  public SinkApi.SinkStatus addSink(SinkApi.KafkaSink sink) {
+    return connection.call(SinkApi.ADD_SINK, sink);
+  }
+
+  public List<SinkApi.SinkStatus> listSinks() {
+    return connection.call(SinkApi.LIST_SINKS, new Empty()).sinks();
+  }
+
+  /** Continues a sink after a restore, or past the windows that end by {@code after}. */
+  public SinkApi.SinkStatus resumeSink(String name, @Nullable Instant after) {
+    return connection.call(SinkApi.RESUME_SINK, new SinkApi.ResumeRequest(name, after));
+  }
+
+  /** Stops a sink, if it exists. Added again under its name, it continues at its cursor. */
+  public void removeSink(String name) {
+    connection.call(SinkApi.REMOVE_SINK, new SinkApi.SinkName(name));
   }
 
   /** Streams one line for each window, with its end and its content hash. */

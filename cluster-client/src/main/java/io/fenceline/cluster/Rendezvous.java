@@ -1,8 +1,11 @@
 package io.fenceline.cluster;
 
+import io.fenceline.core.ContentHash;
 import io.fenceline.core.NodeId;
+import io.fenceline.protocol.cluster.MembershipProtocol;
 import io.fenceline.protocol.cluster.MembershipProtocol.NodeStatus;
 import io.fenceline.protocol.cluster.NodeInfo;
+import io.fenceline.protocol.cluster.NodeRole;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -12,6 +15,17 @@ import java.util.List;
 /** Rendezvous hashing: the relative order of two nodes for a key never depends on other nodes. */
 public final class Rendezvous {
   private Rendezvous() {}
+
+  /** Tells whether {@code node}, of the gateways that are up, should do the work {@code key}. */
+  public static boolean isAssignedGateway(NodeContext node, String key) {
+    List<NodeInfo> gateways =
+        node.getNodeDirectory().getNodes(NodeRole.GATEWAY).stream()
+            .filter(MembershipProtocol.NodeStatus::isUp)
+            .map(MembershipProtocol.NodeStatus::node)
+            .toList();
+    List<NodeInfo> ranked = rankNodes(ContentHash.of(key).toLong(), gateways);
+    return !ranked.isEmpty() && ranked.getFirst().nodeId().equals(node.getNodeId());
+  }
 
   /** Returns {@code nodes} in their order of preference for {@code keyHash}. */
   public static List<NodeInfo> rankNodes(long keyHash, Collection<NodeInfo> nodes) {

@@ -35,6 +35,7 @@ import io.fenceline.gateway.results.ResultRoutes;
 import io.fenceline.gateway.runs.InputTimes;
 import io.fenceline.gateway.runs.Previews;
 import io.fenceline.gateway.runs.RunRoutes;
+import io.fenceline.gateway.sinks.SinkRoutes;
 import io.fenceline.gateway.status.StatusRoutes;
 import java.util.ArrayList;
 import java.util.List;
@@ -123,8 +124,10 @@ public final class GatewayNode implements AutoCloseable {
     routeGroups.add(
         new RunRoutes(
             cluster, binder, calendars, flowRegistry, guard, inputTimes, usage, previews));
-    routeGroups.add(
-        new ResultRoutes(cluster, calendars, flowRegistry, scanner, guard, previews, urls));
+    var results =
+        new ResultRoutes(cluster, calendars, flowRegistry, scanner, guard, previews, urls);
+    routeGroups.add(results);
+    routeGroups.add(new SinkRoutes(cluster, results.getSubscriptions()));
   }
 
   public static GatewayNode start(NodeContext context, GatewayOptions options) {

@@ -6,7 +6,6 @@ import io.fenceline.cluster.Rendezvous;
 import io.fenceline.cluster.blob.BlobClient;
 import io.fenceline.cluster.catalog.CatalogClient;
 import io.fenceline.cluster.lease.LeaseKeeper;
-import io.fenceline.core.ContentHash;
 import io.fenceline.core.record.Schema;
 import io.fenceline.core.segment.Segment;
 import io.fenceline.core.segment.SegmentRef;
@@ -15,10 +14,6 @@ import io.fenceline.protocol.catalog.CatalogQuery;
 import io.fenceline.protocol.catalog.CatalogRequest;
 import io.fenceline.protocol.catalog.DatasetInfo;
 import io.fenceline.protocol.catalog.RepeatRule;
-import io.fenceline.protocol.cluster.MembershipProtocol;
-import io.fenceline.protocol.cluster.NodeInfo;
-import io.fenceline.protocol.cluster.NodeRole;
-import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -73,13 +68,7 @@ public record IngestContext(
 
   /** Tells whether this gateway, of those that are up, should do the work called {@code key}. */
   public boolean isAssigned(String key) {
-    List<NodeInfo> gateways =
-        node.getNodeDirectory().getNodes(NodeRole.GATEWAY).stream()
-            .filter(MembershipProtocol.NodeStatus::isUp)
-            .map(MembershipProtocol.NodeStatus::node)
-            .toList();
-    List<NodeInfo> ranked = Rendezvous.rankNodes(ContentHash.of(key).toLong(), gateways);
-    return !ranked.isEmpty() && ranked.getFirst().nodeId().equals(node.getNodeId());
+    return Rendezvous.isAssignedGateway(node, key);
   }
 
   public void addToCounter(String name, long increment) {

@@ -9,6 +9,7 @@ import io.fenceline.client.http.Endpoint;
 import io.fenceline.client.ingest.FeedApi;
 import io.fenceline.client.ingest.ImportApi;
 import io.fenceline.client.ingest.KafkaApi;
+import io.fenceline.client.results.SinkApi;
 import io.fenceline.client.runs.RunApi;
 import io.fenceline.client.users.UserApi;
 import io.fenceline.cluster.GroupClient;
@@ -53,6 +54,9 @@ public final class AuditLog implements RouteFilter {
           Map.entry(KafkaApi.ADD, "kafka add"),
           Map.entry(KafkaApi.RESUME, "kafka resume"),
           Map.entry(KafkaApi.REMOVE, "kafka remove"),
+          Map.entry(SinkApi.ADD_SINK, "sink add"),
+          Map.entry(SinkApi.RESUME_SINK, "sink resume"),
+          Map.entry(SinkApi.REMOVE_SINK, "sink remove"),
           Map.entry(ExtensionApi.ADD_MODEL, "model"),
           Map.entry(ExtensionApi.ADD_PLUGIN, "plugin"),
           Map.entry(CalendarApi.ADD_CALENDAR, "calendar"),

@@ -7,6 +7,7 @@ import io.fenceline.client.ingest.FeedApi;
 import io.fenceline.cluster.catalog.CatalogClient;
 import io.fenceline.core.TimeSource;
 import io.fenceline.flow.FlowDefinition;
+import io.fenceline.gateway.http.Caller;
 import io.fenceline.gateway.http.HttpCall;
 import io.fenceline.gateway.http.Principal;
 import io.fenceline.gateway.http.RouteFilter;
@@ -95,7 +96,7 @@ public final class DatasetGuard implements RouteFilter {
   }
 
   /** Refuses the results of a run that read a private dataset, now and while {@code call} lasts. */
-  public void checkResultReader(HttpCall call, Supplier<RunSpec> getSpec) {
+  public void checkResultReader(Caller call, Supplier<RunSpec> getSpec) {
     Principal user = call.getPrincipal();
     if (user.isAdmin()) {
       return;

@@ -32,7 +32,7 @@ import org.eclipse.jetty.util.BufferUtil;
 import org.jspecify.annotations.Nullable;
 
 /** One HTTP request in progress. Confined to its handler's thread. */
-public final class HttpCall {
+public final class HttpCall implements Caller {
   private static final String BEARER_PREFIX = "Bearer ";
   private static final int PROBE_BYTE_COUNT = 1 << 10;
   private static final long CONNECTION_CHECK_INTERVAL_NANOS = 2 * Times.SECOND;
@@ -59,6 +59,7 @@ public final class HttpCall {
   /**
    * Repeats the access check, so that a long request or response ends when its token is revoked.
    */
+  @Override
   public void recheckAccess() {
     if (!accessCheck.get().isAdmin() && principal.isAdmin()) {
       throw new FencelineException(
@@ -71,6 +72,7 @@ public final class HttpCall {
   }
 
   /** Calls {@link #recheckAccess} unless that succeeded within the last 500 ms. */
+  @Override
   public void recheckAccessIfDue() {
     if (System.nanoTime() - lastCheckNanos >= ACCESS_CHECK_INTERVAL_NANOS) {
       recheckAccess();
@@ -127,7 +129,7 @@ public final class HttpCall {
     return ServletContextRequest.getServletContextRequest(context.req()).getBeginNanoTime();
   }
 
-  /** Adds to what {@link #recheckAccess} repeats. */
+  @Override
   public void addAccessCheck(Runnable check) {
     furtherChecks.add(check);
   }
@@ -149,6 +151,7 @@ public final class HttpCall {
     return memory;
   }
 
+  @Override
   public Principal getPrincipal() {
     return principal;
   }

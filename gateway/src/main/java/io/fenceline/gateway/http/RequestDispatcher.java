@@ -58,6 +58,10 @@ public final class RequestDispatcher {
     metrics.getCounter("http_requests_total").increment();
     var call = new HttpCall(context, memory, () -> Principal.ANONYMOUS);
     try {
+      if (endpoint.isSigned()) {
+        // The URL is the credential, so a fault in its form is reported before its signature's.
+        var _ = bindRequest(endpoint, context, new byte[0]);
+      }
       if (endpoint.permission() != Permission.PUBLIC) {
         call = new HttpCall(context, memory, () -> authorizeCaller(context, endpoint));
       }
@@ -68,19 +72,22 @@ public final class RequestDispatcher {
         }
         byte[] jsonBody =
             endpoint.hasJsonBody() ? call.readRequestBody(MAX_JSON_BYTES) : new byte[0];
-        Q request =
-            RequestBinder.bindRequest(
-                endpoint.requestType(),
-                context.pathParamMap(),
-                parseQuery(context.queryString()),
-                jsonBody);
-        route.handler().handle(call, request);
+        route.handler().handle(call, bindRequest(endpoint, context, jsonBody));
         call.finishResponse();
       }
     } catch (Throwable failure) {
       // An Error too: left to the server, it would end a streamed response as if it were complete.
       reportFailure(endpoint, call, failure);
     }
+  }
+
+  private static <Q extends Record> Q bindRequest(
+      Endpoint<Q, ?> endpoint, Context context, byte[] jsonBody) {
+    return RequestBinder.bindRequest(
+        endpoint.requestType(),
+        context.pathParamMap(),
+        parseQuery(context.queryString()),
+        jsonBody);
   }
 
   /** Javalin's own parser drops a malformed parameter, which would silently select its default. */

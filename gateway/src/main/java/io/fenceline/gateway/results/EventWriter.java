@@ -3,12 +3,10 @@ package io.fenceline.gateway.results;
 import io.fenceline.client.TableFormat;
 import io.fenceline.client.results.PackedRows;
 import io.fenceline.client.results.ResultApi;
-import io.fenceline.client.results.ResultWindow;
 import io.fenceline.client.results.SubscriptionEvent;
 import io.fenceline.core.Codec;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.TimeSource;
-import io.fenceline.core.Times;
 import io.fenceline.core.result.ResultKeys;
 import io.fenceline.core.result.WindowResult;
 import io.fenceline.gateway.http.Arguments;
@@ -17,31 +15,19 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.function.BiFunction;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.StreamWriteFeature;
 import tools.jackson.core.exc.JacksonIOException;
 import tools.jackson.databind.ObjectMapper;
 import tools.jackson.databind.ObjectWriter;
-import tools.jackson.databind.SerializationContext;
-import tools.jackson.databind.ValueSerializer;
-import tools.jackson.databind.module.SimpleModule;
 
 /** Encodes the events of one subscription. Not thread-safe. */
-final class EventWriter implements AutoCloseable {
+final class EventWriter implements WindowSubscriber, AutoCloseable {
   static final Duration HEARTBEAT_INTERVAL = Duration.ofSeconds(1);
 
-  private static final ObjectMapper JSON_MAPPER =
-      Codec.getJsonMapper()
-          .rebuild()
-          .addModule(new SimpleModule().addSerializer(double[].class, new ValuesSerializer()))
-          .build();
-
-  private static final ObjectWriter JSON_WRITER = createWriter(JSON_MAPPER);
+  private static final ObjectWriter JSON_WRITER = createWriter(WindowJson.MAPPER);
   private static final ObjectWriter BINARY_WRITER = createWriter(Codec.getBinaryMapper());
 
   /** The text of a number or a time, with its punctuation. */
@@ -67,22 +53,6 @@ final class EventWriter implements AutoCloseable {
       if (buf.length > MAX_RETAINED_BYTE_COUNT) {
         buf = new byte[0];
       }
-    }
-  }
-
-  /** Writes NaN as null. */
-  private static final class ValuesSerializer extends ValueSerializer<double[]> {
-    @Override
-    public void serialize(double[] values, JsonGenerator generator, SerializationContext context) {
-      generator.writeStartArray();
-      for (double value : values) {
-        if (Double.isNaN(value)) {
-          generator.writeNull();
-        } else {
-          generator.writeNumber(value);
-        }
-      }
-      generator.writeEndArray();
     }
   }
 
@@ -114,7 +84,7 @@ final class EventWriter implements AutoCloseable {
         .without(StreamWriteFeature.FLUSH_PASSED_TO_STREAM);
   }
 
-  private static long estimateBytesPerRow(
+  static long estimateBytesPerRow(
       @Nullable TableFormat rowFormat, boolean isPacked, List<String> columns) {
     long valueByteCount = (long) Double.BYTES * columns.size();
     if (rowFormat == null) {
@@ -132,8 +102,8 @@ final class EventWriter implements AutoCloseable {
     return 2 * valueByteCount + 3 * encodedByteCount;
   }
 
-  /** Returns the heap that {@link #createEvent} needs for each row, with its decoded values. */
-  long getBytesPerRow() {
+  @Override
+  public long getBytesPerRow() {
     return bytesPerRow;
   }
 
@@ -145,7 +115,17 @@ final class EventWriter implements AutoCloseable {
     writeEvent(SubscriptionEvent.ofStart(start, takeTableBytes()));
   }
 
-  void writeWindow(SubscriptionEvent event) throws IOException {
+  @Override
+  public void writeWindow(
+      WindowResult rows,
+      ContentHash contentHash,
+      @Nullable String aliasVersion,
+      LongConsumer encodedSizeListener)
+      throws IOException {
+    SubscriptionEvent event = createEvent(rows, contentHash, aliasVersion);
+    if (event.data() != null) {
+      encodedSizeListener.accept(event.data().length);
+    }
     writeEvent(event);
     // A few keys of large windows fill the buffer more slowly than a client's timeout allows.
     if (timeSource.getMonotonicNanos() - lastFlushNanos >= HEARTBEAT_INTERVAL.toNanos()) {
@@ -171,7 +151,13 @@ final class EventWriter implements AutoCloseable {
     }
   }
 
-  void flushEvents() throws IOException {
+  @Override
+  public void writeHeartbeat() throws IOException {
+    writeEvent(SubscriptionEvent.HEARTBEAT);
+  }
+
+  @Override
+  public void flushEvents() throws IOException {
     output.flush();
     lastFlushNanos = timeSource.getMonotonicNanos();
   }
@@ -183,33 +169,24 @@ final class EventWriter implements AutoCloseable {
     }
   }
 
-  SubscriptionEvent createEvent(
+  private SubscriptionEvent createEvent(
       WindowResult window, ContentHash contentHash, @Nullable String source) throws IOException {
-    BiFunction<List<String>, Map<String, double[]>, ResultWindow> createWindow =
-        (keys, values) ->
-            new ResultWindow(
-                Times.toInstant(window.windowEnd()),
-                Times.toInstant(window.asOfTime()),
-                contentHash,
-                window.getRowCount(),
-                keys,
-                values,
-                source);
     if (tableWriter != null) {
       var table = new ResultTable(tableWriter);
       table.addWindow(window);
       table.flushWindows();
       tableWriter.flushRows();
-      return SubscriptionEvent.ofWindow(createWindow.apply(List.of(), Map.of()), takeTableBytes());
+      return SubscriptionEvent.ofWindow(
+          WindowJson.describeWindow(window, contentHash, source, false), takeTableBytes());
     }
     if (isPacked) {
       PackedRows rows = PackedRows.of(window, lastKeys);
       lastKeys = window.keys();
-      return SubscriptionEvent.ofPackedWindow(createWindow.apply(List.of(), Map.of()), rows);
+      return SubscriptionEvent.ofPackedWindow(
+          WindowJson.describeWindow(window, contentHash, source, false), rows);
     }
-    var values = new LinkedHashMap<String, double[]>();
-    window.columnNames().forEach(name -> values.put(name, window.columns()[values.size()]));
-    return SubscriptionEvent.ofWindow(createWindow.apply(window.keys().toList(), values), null);
+    return SubscriptionEvent.ofWindow(
+        WindowJson.describeWindow(window, contentHash, source, true), null);
   }
 
   private static boolean isBinary(ResultApi.SubscribeRequest request) {

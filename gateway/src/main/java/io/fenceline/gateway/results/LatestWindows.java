@@ -6,7 +6,7 @@ import io.fenceline.cluster.gate.FlowClient;
 import io.fenceline.cluster.gate.GateClient;
 import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.gateway.http.Arguments;
-import io.fenceline.gateway.http.HttpCall;
+import io.fenceline.gateway.http.Caller;
 import io.fenceline.gateway.runs.WindowResolver;
 import io.fenceline.protocol.gate.RunMode;
 import java.time.Instant;
@@ -28,7 +28,7 @@ record LatestWindows(GateClient gate, FlowClient flows, SourceResolver sources) 
    */
   private record Published(String reference, List<ResultSource> versions, WindowRange span) {}
 
-  DownloadRequest resolveDownload(HttpCall call, DownloadRequest request) {
+  DownloadRequest resolveDownload(Caller call, DownloadRequest request) {
     Integer windowCount = request.latestWindowCount();
     if (windowCount == null) {
       return request;
@@ -52,7 +52,7 @@ record LatestWindows(GateClient gate, FlowClient flows, SourceResolver sources) 
    * Starts at the newest published window, or at the first of a stream that begins after a gap, as
    * beside an old backtest. If none is published, the default start applies.
    */
-  SubscribeRequest resolveSubscription(HttpCall call, SubscribeRequest request) {
+  SubscribeRequest resolveSubscription(Caller call, SubscribeRequest request) {
     if (!request.startAtLatest() || request.after() != null) {
       return request;
     }
@@ -77,7 +77,7 @@ record LatestWindows(GateClient gate, FlowClient flows, SourceResolver sources) 
   }
 
   private Published findPublished(
-      HttpCall call, String reference, @Nullable Instant from, @Nullable Instant to) {
+      Caller call, String reference, @Nullable Instant from, @Nullable Instant to) {
     List<ResultSource> versions =
         sources.resolvePublishedVersions(call, flows, reference, _ -> false);
     ResultSource source = versions.getFirst();

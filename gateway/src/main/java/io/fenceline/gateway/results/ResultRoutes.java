@@ -9,7 +9,6 @@ import io.fenceline.client.results.PackedWindowWriter;
 import io.fenceline.client.results.ResultApi;
 import io.fenceline.cluster.gate.FlowClient;
 import io.fenceline.cluster.gate.GateClient;
-import io.fenceline.core.Times;
 import io.fenceline.core.result.WindowResult;
 import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.core.trace.Phase;
@@ -18,7 +17,6 @@ import io.fenceline.gateway.ClusterClients;
 import io.fenceline.gateway.access.DatasetGuard;
 import io.fenceline.gateway.datasets.RecordScanner;
 import io.fenceline.gateway.flows.CalendarRegistry;
-import io.fenceline.gateway.flows.FlowReference;
 import io.fenceline.gateway.flows.FlowRegistry;
 import io.fenceline.gateway.http.HttpCall;
 import io.fenceline.gateway.http.MemoryBudget;
@@ -55,7 +53,7 @@ public final class ResultRoutes implements RouteGroup {
   private final SourceResolver sources;
   private final LatestWindows latestWindows;
   private final WindowReader reader;
-  private final StreamPoller poller;
+  private final Subscriptions subscriptions;
   private final ValueExplainer explainer;
   private final DriftMeter driftMeter;
   private final ResultFileRoutes fileRoutes;
@@ -75,7 +73,7 @@ public final class ResultRoutes implements RouteGroup {
     sources = new SourceResolver(gate, calendars, flowRegistry, guard);
     latestWindows = new LatestWindows(gate, flows, sources);
     reader = new WindowReader(cluster);
-    poller = new StreamPoller(gate, reader.getFetcher(), cluster.node());
+    subscriptions = new Subscriptions(cluster, flows, sources, reader);
     explainer = new ValueExplainer(cluster, reader, scanner, flowRegistry);
     driftMeter = new DriftMeter(cluster, reader);
     fileRoutes = new ResultFileRoutes(gate, flows, sources, reader, urls);
@@ -103,54 +101,22 @@ public final class ResultRoutes implements RouteGroup {
     return driftMeter.measureDrift(newest.withScope(WindowRange.ALL).requirePublished(), request);
   }
 
-  private void serveSubscriber(HttpCall call, ResultApi.SubscribeRequest received)
+  public Subscriptions getSubscriptions() {
+    return subscriptions;
+  }
+
+  private void serveSubscriber(HttpCall call, ResultApi.SubscribeRequest request)
       throws IOException {
-    ResultApi.SubscribeRequest request = latestWindows.resolveSubscription(call, received);
-    WindowReader subscriptionReader = reader.limitToSubscriptionShare(call.getPrincipal().name());
-    FlowReference alias = SourceResolver.findAlias(call, request.source()).orElse(null);
-    if (alias == null) {
-      ResultSource source = sources.resolveVersions(call, request.source(), _ -> true).getFirst();
-      var session =
-          new SubscriptionSession(
-              gate,
-              flows,
-              subscriptionReader,
-              poller,
-              source.reference(),
-              source,
-              null,
-              request,
-              sources);
-      if (source.isPreview()) {
-        try (var preview =
-            openPreview(source, source.selectReadableWindows(request.after(), request.to()))) {
-          session.servePreview(call, preview);
-        }
-      } else {
-        session.serveSubscriber(call);
+    SubscriptionSession session = subscriptions.openSession(call, request);
+    ResultSource source = session.getSource();
+    if (source.isPreview()) {
+      WindowRange windows = source.selectReadableWindows(session.getAfter(), request.to());
+      try (var preview = openPreview(source, windows)) {
+        session.servePreview(call, preview);
       }
-      return;
+    } else {
+      session.serveSubscriber(call);
     }
-    ResultSource current =
-        ResultSource.findVersion(
-            sources.resolveVersions(call, request.source(), _ -> false),
-            Times.toInstant(cluster.getWallNanos()));
-    boolean startsAtCurrent = request.after() == null && !request.stopAtCursor();
-    Predicate<ResultSource> isRead =
-        selectOverlapping(request.after(), request.to())
-            .and(version -> !startsAtCurrent || version.scope().end() > current.scope().start());
-    var follower = new AliasFollower(flows, sources.createAliasReader(call, alias, isRead));
-    new SubscriptionSession(
-            gate,
-            flows,
-            subscriptionReader,
-            poller,
-            alias.toString(),
-            current,
-            follower,
-            request,
-            sources)
-        .serveSubscriber(call);
   }
 
   private Explanation explainValue(HttpCall call, ResultApi.ExplainRequest request)

@@ -15,7 +15,7 @@ import io.fenceline.gateway.flows.CalendarRegistry;
 import io.fenceline.gateway.flows.FlowAliases;
 import io.fenceline.gateway.flows.FlowReference;
 import io.fenceline.gateway.flows.FlowRegistry;
-import io.fenceline.gateway.http.HttpCall;
+import io.fenceline.gateway.http.Caller;
 import io.fenceline.gateway.runs.RunMetadata;
 import io.fenceline.protocol.gate.RunId;
 import io.fenceline.protocol.gate.RunStatus;
@@ -54,7 +54,7 @@ final class SourceResolver {
    * @param isRead selects the versions of an alias that the request reads, and so needs access to
    */
   List<ResultSource> resolveVersions(
-      HttpCall call, String reference, Predicate<ResultSource> isRead) {
+      Caller call, String reference, Predicate<ResultSource> isRead) {
     if (!reference.contains("@")) {
       return List.of(checkReader(call, loadRun(reference)));
     }
@@ -132,7 +132,7 @@ final class SourceResolver {
 
   /** As {@link #resolveVersions}, without an alias's windows that a default move can reassign. */
   List<ResultSource> resolvePublishedVersions(
-      HttpCall call, FlowClient flows, String reference, Predicate<ResultSource> isRead) {
+      Caller call, FlowClient flows, String reference, Predicate<ResultSource> isRead) {
     return findAlias(call, reference)
         .map(alias ->
             new AliasFollower(flows, createAliasReader(call, alias, isRead))
@@ -141,14 +141,14 @@ final class SourceResolver {
   }
 
   /** Returns the alias that {@code reference} names, if it names one. */
-  static Optional<FlowReference> findAlias(HttpCall call, String reference) {
+  static Optional<FlowReference> findAlias(Caller call, String reference) {
     return FlowReference.parse(reference, call.getPrincipal().name())
         .filter(flow -> FlowReference.isAlias(flow.selector()));
   }
 
   /** Returns a reader of an alias's current versions, which gives the same list until it moves. */
   Supplier<List<ResultSource>> createAliasReader(
-      HttpCall call, FlowReference alias, Predicate<ResultSource> isRead) {
+      Caller call, FlowReference alias, Predicate<ResultSource> isRead) {
     var versionsByMoves = new HashMap<List<FlowAliases.Move>, List<ResultSource>>();
     return () -> {
       List<FlowAliases.Move> moves =
@@ -185,7 +185,7 @@ final class SourceResolver {
     return loadSource(flow.withVersion(version.version()).toString(), version.runId(), true, scope);
   }
 
-  private ResultSource checkReader(HttpCall call, ResultSource source) {
+  private ResultSource checkReader(Caller call, ResultSource source) {
     if (source.isPreview()) {
       // Reading it computes it, in its owner's share of the workers.
       call.getPrincipal().checkOwnerOrAdmin(source.run().owner(), "Preview " + source.reference());

@@ -10,6 +10,7 @@ import io.fenceline.core.FencelineException;
 import io.fenceline.core.TimeSource;
 import io.fenceline.core.result.ResultBlob;
 import io.fenceline.core.schedule.WindowRange;
+import io.fenceline.gateway.http.Caller;
 import io.fenceline.gateway.http.HttpCall;
 import io.fenceline.gateway.http.MemoryBudget;
 import io.fenceline.gateway.runs.WindowResolver;
@@ -30,6 +31,8 @@ import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
 import java.util.function.LongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -125,8 +128,20 @@ final class SubscriptionSession {
     return source.isFlowVersion() && source.run().mode() != RunMode.LIVE;
   }
 
+  ResultSource getSource() {
+    return source;
+  }
+
+  @Nullable Instant getAfter() {
+    return request.after();
+  }
+
+  SubscriptionEvent.Start describeStart() {
+    return new SubscriptionEvent.Start(reference, findResumeTime(), source.getFlowId(), columns);
+  }
+
   private interface WindowSender {
-    void sendWindows(EventWriter events) throws IOException;
+    void sendWindows(WindowSubscriber events) throws IOException;
   }
 
   void serveSubscriber(HttpCall call) throws IOException {
@@ -134,6 +149,7 @@ final class SubscriptionSession {
   }
 
   void servePreview(HttpCall call, PreviewReader preview) throws IOException {
+    accessCheck = call::recheckAccessIfDue;
     serveEvents(
         call,
         events ->
@@ -142,7 +158,7 @@ final class SubscriptionSession {
                 (blob, window) -> sendWindow(events, source, blob, window),
                 hasTimedOut -> {
                   if (hasTimedOut) {
-                    events.writeEvent(SubscriptionEvent.HEARTBEAT);
+                    events.writeHeartbeat();
                   }
                   events.flushEvents();
                   call.recheckAccess();
@@ -150,15 +166,13 @@ final class SubscriptionSession {
   }
 
   private void serveEvents(HttpCall call, WindowSender sender) throws IOException {
-    accessCheck = call::recheckAccessIfDue;
     OutputStream body = call.openEventBody(EventWriter.getMediaType(request));
     if (request.stopAtCursor() || source.run().mode() != RunMode.LIVE) {
       // Each window would otherwise cost a system call. A live one is flushed alone anyway.
       body = new BufferedOutputStream(body, BUFFER_BYTE_COUNT);
     }
     try (var events = new EventWriter(body, request, columns, TimeSource.SYSTEM)) {
-      events.writeStart(
-          new SubscriptionEvent.Start(reference, findResumeTime(), source.getFlowId(), columns));
+      events.writeStart(describeStart());
       events.flushEvents();
       try {
         sender.sendWindows(events);
@@ -171,7 +185,8 @@ final class SubscriptionSession {
     }
   }
 
-  private void sendPublications(HttpCall call, EventWriter events) throws IOException {
+  void sendPublications(Caller call, WindowSubscriber events) throws IOException {
+    accessCheck = call::recheckAccessIfDue;
     if (request.stopAtCursor()) {
       for (ResultSource version : alias == null ? List.of(source) : alias.readPublishedVersions()) {
         reader.readWindows(
@@ -203,7 +218,7 @@ final class SubscriptionSession {
   }
 
   /** Bridges from a subscriber's last window to the start of the flow's current stream. */
-  private void sendEarlierRuns(EventWriter events) throws IOException {
+  private void sendEarlierRuns(WindowSubscriber events) throws IOException {
     long runStart = Math.min(endWindow, source.run().windows().start());
     if (nextWindow < runStart && !followRunningStream()) {
       sendPublishedWindows(events, runStart);
@@ -237,7 +252,7 @@ final class SubscriptionSession {
   /**
    * Returns whether other runs of the version continue where the followed one has ended or lags.
    */
-  private boolean continueWithOtherRuns(EventWriter events) throws IOException {
+  private boolean continueWithOtherRuns(WindowSubscriber events) throws IOException {
     if (source.isFlowVersion()) {
       sendPublishedWindows(events, Math.min(findNextGap().start(), endWindow));
     }
@@ -287,7 +302,7 @@ final class SubscriptionSession {
     }
   }
 
-  private void followRun(HttpCall call, EventWriter events) throws IOException {
+  private void followRun(Caller call, WindowSubscriber events) throws IOException {
     boolean isCurrent = false;
     while (nextWindow < endWindow) {
       RunPage page = readNextPage();
@@ -307,7 +322,7 @@ final class SubscriptionSession {
         continueWithOtherRuns(events);
       }
       if (page.publications().isEmpty()) {
-        events.writeEvent(SubscriptionEvent.HEARTBEAT);
+        events.writeHeartbeat();
       }
       events.flushEvents();
       if (isCurrent && followedRun.mode() == RunMode.LIVE) {
@@ -320,14 +335,14 @@ final class SubscriptionSession {
   }
 
   /** An alias outlasts its runs, so only the requested end ends its subscription. */
-  private void followAlias(HttpCall call, EventWriter events, AliasFollower follower)
+  private void followAlias(Caller call, WindowSubscriber events, AliasFollower follower)
       throws IOException {
     while (nextWindow < endWindow) {
       AliasFollower.Page page =
           follower.readPage(new WindowRange(nextWindow, endWindow), EventWriter.HEARTBEAT_INTERVAL);
       sendContiguousWindows(events, page.version(), page.publications().stream());
       if (page.publications().isEmpty()) {
-        events.writeEvent(SubscriptionEvent.HEARTBEAT);
+        events.writeHeartbeat();
       }
       events.flushEvents();
       call.recheckAccess();
@@ -336,7 +351,7 @@ final class SubscriptionSession {
   }
 
   /** Throws the outcome of a run that failed or was cancelled, unless later runs completed it. */
-  private void finishRun(EventWriter events, RunPage lastPage) throws IOException {
+  private void finishRun(WindowSubscriber events, RunPage lastPage) throws IOException {
     if (coversAllRuns()) {
       sendPublishedWindows(events, endWindow);
       RunStatus firstRun = gate.getRun(source.run().runId());
@@ -377,7 +392,7 @@ final class SubscriptionSession {
             > 2 * StreamPoller.JOIN_DELAY.toNanos();
   }
 
-  private void sendPublishedWindows(EventWriter events, long end) throws IOException {
+  private void sendPublishedWindows(WindowSubscriber events, long end) throws IOException {
     sendContiguousWindows(
         events,
         source,
@@ -385,7 +400,7 @@ final class SubscriptionSession {
   }
 
   private void sendContiguousWindows(
-      EventWriter events, ResultSource version, Stream<Publication> publications)
+      WindowSubscriber events, ResultSource version, Stream<Publication> publications)
       throws IOException {
     reader.readWindows(
         version.getFlowId(),
@@ -398,7 +413,8 @@ final class SubscriptionSession {
         });
   }
 
-  private void sendWindow(EventWriter events, ResultSource version, ResultBlob blob, long window)
+  private void sendWindow(
+      WindowSubscriber events, ResultSource version, ResultBlob blob, long window)
       throws IOException {
     accessCheck.run();
     ResultBlob.Entry entry = blob.getEntry(window);
@@ -408,27 +424,25 @@ final class SubscriptionSession {
             : Math.min(entry.rowCount(), request.key().size());
     long byteCount = rowCount * events.getBytesPerRow();
     MemoryBudget memory = reader.selectMemory(byteCount);
-    long reservedByteCount = byteCount > MAX_UNRESERVED_BYTE_COUNT ? byteCount : 0;
-    if (reservedByteCount > 0) {
-      memory.acquireBytes(reservedByteCount, MemoryBudget.Priority.LIVE);
+    var reserved = new AtomicLong(byteCount > MAX_UNRESERVED_BYTE_COUNT ? byteCount : 0);
+    if (reserved.get() > 0) {
+      memory.acquireBytes(reserved.get(), MemoryBudget.Priority.LIVE);
     }
+    // The write can block for long, and needs only the encoded rows.
+    LongConsumer shrinkReservation =
+        neededByteCount -> {
+          if (neededByteCount < reserved.get()) {
+            memory.releaseBytes(reserved.getAndSet(neededByteCount) - neededByteCount);
+          }
+        };
     try {
-      SubscriptionEvent event =
-          events.createEvent(
-              keySelector.selectRows(blob.readWindow(window, columns)),
-              entry.contentHash(),
-              alias == null ? null : version.reference());
-      // The write can block for long, and needs only the encoded rows.
-      byte[] data = event.data();
-      if (data != null && data.length < reservedByteCount) {
-        memory.releaseBytes(reservedByteCount - data.length);
-        reservedByteCount = data.length;
-      }
-      events.writeWindow(event);
+      events.writeWindow(
+          keySelector.selectRows(blob.readWindow(window, columns)),
+          entry.contentHash(),
+          alias == null ? null : version.reference(),
+          shrinkReservation);
     } finally {
-      if (reservedByteCount > 0) {
-        memory.releaseBytes(reservedByteCount);
-      }
+      shrinkReservation.accept(0);
     }
   }
 

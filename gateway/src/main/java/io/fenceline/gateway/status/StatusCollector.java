@@ -8,6 +8,7 @@ import io.fenceline.core.FencelineException;
 import io.fenceline.core.Futures;
 import io.fenceline.core.GroupId;
 import io.fenceline.gateway.ClusterClients;
+import io.fenceline.gateway.sinks.SinkRegistry;
 import io.fenceline.protocol.admin.AdminProtocol.ListVoters;
 import io.fenceline.protocol.blob.SpacePriority;
 import io.fenceline.protocol.cluster.GroupRequest;
@@ -56,10 +57,12 @@ final class StatusCollector {
 
   private final NodeContext context;
   private final LiveMonitor monitor;
+  private final SinkRegistry sinks;
   private volatile List<NodeStatus> lastKnownNodes = List.of();
 
   StatusCollector(ClusterClients cluster) {
     context = cluster.node();
+    sinks = new SinkRegistry(cluster.catalog());
     monitor = new LiveMonitor(cluster);
   }
 
@@ -78,9 +81,14 @@ final class StatusCollector {
         limitWait(
             CompletableFuture.supplyAsync(monitor::observeCluster, Thread::startVirtualThread),
             REPLY_TIMEOUT);
+    var sinkWarnings =
+        limitWait(
+            CompletableFuture.supplyAsync(sinks::listWarnings, Thread::startVirtualThread),
+            REPLY_TIMEOUT);
     Report nodes = collectNodeReport();
     Optional<LiveMonitor.Observation> live = Futures.await(reply);
     List<String> warnings = new ArrayList<>(nodes.status().warnings());
+    Futures.await(sinkWarnings).ifPresent(warnings::addAll);
     if (live.isPresent()) {
       warnings.addAll(live.get().listWarnings());
     } else if (nodes.completeStatistics() != null) {

@@ -32,11 +32,11 @@ class EventWriterTest {
       for (long window = 0; window < 5; window++) {
         timeSource.advanceNanos(EventWriter.HEARTBEAT_INTERVAL.toNanos() / 2);
         events.writeWindow(
-            events.createEvent(
-                new WindowResult(
-                    window, window, window, COLUMNS, ResultKeys.of(KEYS), new double[][] {{1}}),
-                ContentHash.ZERO,
-                null));
+            new WindowResult(
+                window, window, window, COLUMNS, ResultKeys.of(KEYS), new double[][] {{1}}),
+            ContentHash.ZERO,
+            null,
+            _ -> {});
         sentEventCounts.add(sentBytes.toString(UTF_8).lines().count());
       }
     }

@@ -8,9 +8,6 @@ import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.ingest.kafka.KafkaCheckpoint.TopicIdentity;
 import java.io.IOException;
-import java.io.Reader;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
@@ -154,16 +151,14 @@ class TopicConnection implements AutoCloseable {
   }
 
   private Properties loadProperties() throws IOException {
-    var properties = new Properties();
-    properties.setProperty(ConsumerConfig.MAX_POLL_RECORDS_CONFIG, "100");
-    properties.setProperty(ConsumerConfig.METADATA_MAX_AGE_CONFIG, "10000");
-    properties.setProperty(ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG, "100");
-    if (source.propertiesFile() != null) {
-      try (Reader reader = Files.newBufferedReader(Path.of(source.propertiesFile()))) {
-        properties.load(reader);
-      }
-    }
-    properties.setProperty(ConsumerConfig.BOOTSTRAP_SERVERS_CONFIG, source.bootstrapServers());
+    Properties properties =
+        KafkaClients.loadProperties(
+            Map.of(
+                ConsumerConfig.MAX_POLL_RECORDS_CONFIG, "100",
+                ConsumerConfig.METADATA_MAX_AGE_CONFIG, "10000",
+                ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG, "100"),
+            source.propertiesFile(),
+            source.bootstrapServers());
     properties.setProperty(ConsumerConfig.ENABLE_AUTO_COMMIT_CONFIG, "false");
     properties.setProperty(ConsumerConfig.ALLOW_AUTO_CREATE_TOPICS_CONFIG, "false");
     properties.setProperty(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "none");

@@ -42,6 +42,8 @@ public final class KafkaBroker implements AutoCloseable {
         log.dirs=%s
         log.cleaner.dedupe.buffer.size=2097152
         num.partitions=3
+        offsets.topic.replication.factor=1
+        offsets.topic.num.partitions=1
         transaction.state.log.replication.factor=1
         transaction.state.log.min.isr=1
         transaction.state.log.num.partitions=1

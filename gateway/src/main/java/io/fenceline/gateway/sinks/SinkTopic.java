@@ -1,0 +1,162 @@
+package io.fenceline.gateway.sinks;
+
+import io.fenceline.client.results.SinkApi.KafkaSink;
+import io.fenceline.core.Codec;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
+import io.fenceline.gateway.sinks.StoredSink.Cursor;
+import io.fenceline.ingest.kafka.KafkaClients;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Properties;
+import java.util.Set;
+import org.apache.kafka.clients.consumer.CloseOptions;
+import org.apache.kafka.clients.consumer.ConsumerConfig;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerConfig;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.RecordTooLargeException;
+import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A sink's topic and cursor. The cursor is the metadata of a consumer group's offset, which Kafka
+ * commits atomically with a transaction's records. Methods throw {@link KafkaException}. Not
+ * thread-safe.
+ */
+final class SinkTopic implements AutoCloseable {
+  private static final Duration TIMEOUT = Duration.ofSeconds(15);
+
+  private static final Map<String, String> DEFAULTS =
+      Map.of(
+          ProducerConfig.MAX_BLOCK_MS_CONFIG, Long.toString(TIMEOUT.toMillis()),
+          ProducerConfig.BUFFER_MEMORY_CONFIG, Integer.toString(8 << 20),
+          ProducerConfig.BATCH_SIZE_CONFIG, Integer.toString(128 << 10),
+          ProducerConfig.COMPRESSION_TYPE_CONFIG, "lz4",
+          // A new transaction is refused until the previous one is complete.
+          ProducerConfig.RETRY_BACKOFF_MS_CONFIG, "5");
+
+  private final KafkaSink sink;
+  private final TopicPartition cursorPartition;
+  private final KafkaConsumer<byte[], byte[]> consumer;
+  private final KafkaProducer<byte[], byte[]> producer;
+  private boolean hasTransaction;
+
+  SinkTopic(KafkaSink sink) {
+    this.sink = sink;
+    cursorPartition = new TopicPartition(sink.topic(), 0);
+    Properties properties = loadProperties(sink);
+    consumer =
+        new KafkaConsumer<>(properties, new ByteArrayDeserializer(), new ByteArrayDeserializer());
+    try {
+      producer =
+          new KafkaProducer<>(properties, new ByteArraySerializer(), new ByteArraySerializer());
+    } catch (RuntimeException e) {
+      consumer.close(CloseOptions.timeout(Duration.ZERO));
+      throw e;
+    }
+  }
+
+  private static Properties loadProperties(KafkaSink sink) {
+    Properties properties;
+    try {
+      properties =
+          KafkaClients.loadProperties(DEFAULTS, sink.propertiesFile(), sink.bootstrapServers());
+    } catch (IOException e) {
+      throw new KafkaException(e);
+    }
+    // Neither part can contain a colon.
+    String id = "fenceline-sink:%s:%s".formatted(sink.topic(), sink.name());
+    properties.putAll(
+        Map.of(
+            ProducerConfig.TRANSACTIONAL_ID_CONFIG, id,
+            ProducerConfig.ENABLE_IDEMPOTENCE_CONFIG, "true",
+            ProducerConfig.ACKS_CONFIG, "all",
+            ConsumerConfig.GROUP_ID_CONFIG, id,
+            ConsumerConfig.ENABLE_AUTO_COMMIT_CONFIG, "false",
+            ConsumerConfig.ALLOW_AUTO_CREATE_TOPICS_CONFIG, "false",
+            ConsumerConfig.ISOLATION_LEVEL_CONFIG, "read_committed"));
+    return properties;
+  }
+
+  /** Describes a failure by its first cause, with a remedy where there is one. */
+  static FencelineException createError(KafkaSink sink, KafkaException failure) {
+    Throwable cause = failure;
+    while (cause.getCause() != null) {
+      cause = cause.getCause();
+    }
+    String remedy =
+        cause instanceof RecordTooLargeException
+            ? " Use the layout rows, select fewer keys or columns, or raise max.request.size in a properties file and the topic's max.message.bytes"
+            : "";
+    return new FencelineException(
+        ErrorCode.INVALID_ARGUMENT,
+        "Cannot write to topic '%s' at %s: %s%s"
+            .formatted(
+                sink.topic(),
+                sink.bootstrapServers(),
+                cause.getClass() == KafkaException.class ? cause.getMessage() : cause,
+                remedy),
+        failure);
+  }
+
+  void checkTopicExists() {
+    if (consumer.partitionsFor(sink.topic(), TIMEOUT).isEmpty()) {
+      throw new KafkaException("it does not exist");
+    }
+  }
+
+  /** Ends the open transaction of every earlier writer of the sink, and refuses its later ones. */
+  void fenceOtherWriters() {
+    producer.initTransactions();
+  }
+
+  /** Returns the committed cursor, which stays current only after {@link #fenceOtherWriters}. */
+  @Nullable Cursor readCursor() {
+    OffsetAndMetadata offset =
+        consumer.committed(Set.of(cursorPartition), TIMEOUT).get(cursorPartition);
+    // A reset of the group's offsets leaves no metadata.
+    return offset == null || offset.metadata().isEmpty()
+        ? null
+        : Codec.fromJson(offset.metadata(), Cursor.class);
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // A failed record fails the commit.
+  void sendRecord(ProducerRecord<byte[], byte[]> record) {
+    beginTransaction();
+    producer.send(record);
+  }
+
+  /** Commits {@code cursor} and the records that were sent since the last commit, or neither. */
+  void commitRecords(Cursor cursor) {
+    beginTransaction();
+    producer.sendOffsetsToTransaction(
+        Map.of(cursorPartition, new OffsetAndMetadata(0, Codec.toJson(cursor))),
+        consumer.groupMetadata());
+    producer.commitTransaction();
+    hasTransaction = false;
+  }
+
+  private void beginTransaction() {
+    if (!hasTransaction) {
+      producer.beginTransaction();
+      hasTransaction = true;
+    }
+  }
+
+  /** Aborts an open transaction if the brokers answer soon, since it blocks their consumers. */
+  @Override
+  public void close() {
+    try {
+      producer.close(hasTransaction ? Duration.ofSeconds(2) : Duration.ZERO);
+    } finally {
+      consumer.close(CloseOptions.timeout(Duration.ZERO));
+    }
+  }
+}
