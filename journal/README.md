@@ -62,6 +62,8 @@ The manual in `docs/` describes the current design, and has the current figures.
 - [Promises that no system can keep together](conflicting-promises.md)
 - [Changing a calendar under published windows](calendar-changes.md)
 - [Users' operators and tree models](plugins-and-models.md)
+- [Lookups of other keys, and rows by group](lookups-and-row-keys.md)
+- [Fixed effects and the portfolio optimizer](portfolio-optimizer.md)
 
 ## Imports
 

@@ -75,6 +75,13 @@ class CompileErrorTest {
           output x = cs_sum(c, by = key() == "A")         | must be key-bound
           key = c                                         | takes no '='
           key c;key c                                     | already has a key
+          output x = cs_slope(c, [c], 1, fixed_effects = c, intercept = 0) | gives each group an intercept
+          output x = cs_optimize(c, [c, c], [1, 0], 1)    | must be 3 global values
+          output x = cs_optimize(c, [c], [c], 1)          | must be 1 global values
+          output x = cs_optimize(1, [c], [1], 1)          | alpha must be key-bound
+          output x = cs_optimize(c, [c], [1], 1, previous = c) | no effect without a cost
+          output x = cs_optimize(c, [c], [1], 1, budget = 1, neutral_groups = c) | constraints are infeasible
+          output x = cs_slopes(c, [c])                    | found a list
           key "A";output x = c                            | must be key-bound
           key sign(c);output x = c                        | can differ between the keys
           key sign(c);output x = cs_rank(c, by = sign(c)) | can differ between the keys

@@ -46,6 +46,7 @@ final class ReferenceCrossSection {
     double deviation = ReferenceStatistics.reduceValues("std", x);
     String name = call.operator().getName().replaceFirst("^cs_", "");
     return switch (name) {
+      case "optimize" -> ReferencePortfolio.optimizeRows(members, options);
       case "demean" -> row -> row[0] - mean;
       case "zscore" -> row -> (row[0] - mean) / deviation;
       case "rank" -> {

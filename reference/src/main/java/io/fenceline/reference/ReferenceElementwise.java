@@ -1,5 +1,6 @@
 package io.fenceline.reference;
 
+import io.fenceline.flow.kernel.FailureKernels;
 import java.util.Arrays;
 
 /** The element-wise operators on single values. */
@@ -58,6 +59,8 @@ final class ReferenceElementwise {
           x < 0 ? computeNormalTail(Math.min(-x, 40)) : 1 - computeNormalTail(Math.min(x, 40));
       case "normal_pdf" -> StrictMath.exp(-x * x / 2) / Math.sqrt(2 * Math.PI);
       case "#if_present" -> x;
+      case "#result" -> FailureKernels.isFailure(x) ? Double.NaN : x;
+      case "#failure" -> FailureKernels.isFailure(x) ? FailureKernels.toFlag(x) : Double.NaN;
       case "sqrt" -> Math.sqrt(x);
       case "log" -> StrictMath.log(x);
       case "exp" -> StrictMath.exp(x);

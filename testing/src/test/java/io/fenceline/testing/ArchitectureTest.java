@@ -104,7 +104,8 @@ class ArchitectureTest {
   void kernelsUseNoPlatformDependentMath(String methodName) {
     noClasses()
         .that()
-        .resideInAnyPackage(toPackages("engine flow.operator flow.kernel flow.model"))
+        .resideInAnyPackage(
+            toPackages("engine flow.operator flow.kernel flow.model flow.portfolio"))
         .should()
         .callMethod(Math.class, methodName, double.class)
         .orShould()

@@ -29,6 +29,7 @@ import io.fenceline.flow.plan.ReleaseSeparation;
 import io.fenceline.flow.plan.ReleasedRank;
 import io.fenceline.flow.plan.Retentions;
 import io.fenceline.flow.plan.RowStorage;
+import io.fenceline.flow.portfolio.PortfolioKernel;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -230,6 +231,7 @@ public final class NodeGraph {
     return switch (call.operator().createKernel(call.options(), Kernel.class)) {
       case RankKernel kernel -> new RankState(spec, call, kernel);
       case TopKernel kernel -> new TopState(spec, call, kernel);
+      case PortfolioKernel kernel -> new PortfolioState(spec, kernel);
       case Kernel kernel -> new CrossSectionState(spec, call, (CrossSectionKernel) kernel);
     };
   }

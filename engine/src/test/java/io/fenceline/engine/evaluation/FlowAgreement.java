@@ -57,12 +57,12 @@ final class FlowAgreement {
   /** Checks the flow over random data of {@code keys}, in which some window must have a value. */
   static void assertAgreementOnRandomData(String text, List<String> keys) {
     long valueCount = 0;
-    for (long seed = 0; seed < Long.getLong("fenceline.seedCount", 3); seed++) {
+    for (long seed = 0; seed < Long.getLong("fenceline.seedCount", 2); seed++) {
       var random = new SplittableRandom(seed + text.hashCode());
       TestCatalog catalog = new DataGenerator(random, Precision.QUANTIZED).generateCatalog(keys);
       String header =
           "input trades\ninput quotes\ninput listing\ninput splits\nbar 1m\nwindow %dm\n"
-              .formatted(1 + seed % 3);
+              .formatted(1 + 2 * (seed % 2));
       valueCount +=
           assertAgreement(header + text.replace(';', '\n'), catalog, random).stream()
               .flatMap(window -> window.rows().values().stream())

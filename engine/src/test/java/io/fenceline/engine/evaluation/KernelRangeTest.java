@@ -100,7 +100,10 @@ class KernelRangeTest {
                 operator.getParameters().contains(Parameter.MIN_COUNT)
                     ? addOption(call, "min_count = " + minCount)
                     : call);
-        case CROSS_SECTION -> expressions.addAll(List.of(call, addOption(call, "by = lag(x, 1)")));
+        case CROSS_SECTION -> {
+          String groups = operator.getParameters().contains(Parameter.BY) ? "by" : "neutral_groups";
+          expressions.addAll(List.of(call, addOption(call, groups + " = lag(x, 1)")));
+        }
         default -> {}
       }
     }

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** The arguments of one call, matched with the operator's parameters and validated. */
 final class BoundCall {
@@ -26,10 +27,17 @@ final class BoundCall {
   private final Map<String, Object> options = new HashMap<>();
 
   BoundCall(OperatorDefinition operator, Expression.Call call, List<Argument> checkedArguments) {
+    this(
+        operator,
+        call.position(),
+        ArgumentMatcher.matchArguments(operator.getParameters(), call, checkedArguments));
+  }
+
+  private BoundCall(
+      OperatorDefinition operator, Position position, Map<String, Argument> arguments) {
     this.operator = operator;
-    this.position = call.position();
-    this.arguments =
-        ArgumentMatcher.matchArguments(operator.getParameters(), call, checkedArguments);
+    this.position = position;
+    this.arguments = arguments;
     for (Parameter parameter : operator.getParameters()) {
       Argument argument = arguments.get(parameter.name());
       String defaultValue = parameter.defaultValue();
@@ -44,6 +52,13 @@ final class BoundCall {
                 options.get(defaultValue), () -> Double.valueOf(defaultValue)));
       }
     }
+  }
+
+  /** Returns a call of {@code other} with these arguments, some added or replaced. */
+  BoundCall bindTo(OperatorDefinition other, Map<String, Argument> replacements) {
+    Map<String, Argument> merged = new HashMap<>(arguments);
+    merged.putAll(replacements);
+    return new BoundCall(other, position, merged);
   }
 
   OperatorDefinition getOperator() {
@@ -67,6 +82,21 @@ final class BoundCall {
     return Optional.ofNullable(arguments.get(parameterName));
   }
 
+  /** Returns the elements of a list argument, or none if it is absent. */
+  List<Argument> listElements(String parameterName) {
+    return findArgument(parameterName)
+        .map(list -> ((Value.Elements) list.value()).elements())
+        .orElse(List.of());
+  }
+
+  /** Streams the expressions of {@code by} and of the other arguments that group keys. */
+  Stream<Argument> streamGroups() {
+    return operator.getParameters().stream()
+        .filter(parameter -> parameter.kind() == Parameter.Kind.GROUP)
+        .flatMap(parameter -> findArgument(parameter.name()).stream())
+        .flatMap(groups -> listGroups(groups).stream());
+  }
+
   private void bindArgument(Parameter parameter, Argument argument) {
     String name = parameter.name();
     switch (parameter.kind()) {
@@ -78,7 +108,7 @@ final class BoundCall {
       }
       case ANY_VALUE -> bindAnyValue(argument);
       case STRING -> operands.add(argument.requireString());
-      case VALUE_LIST, VARIADIC -> bindList(argument);
+      case VALUE_LIST, VARIADIC -> bindList(parameter, argument);
       case GROUP -> listGroups(argument).forEach(group -> group.requireGroupTerm(name));
       case CONDITION -> argument.requireNumber();
       case INPUT ->
@@ -124,13 +154,13 @@ final class BoundCall {
     operands.add(argument);
   }
 
-  private void bindList(Argument argument) {
+  private void bindList(Parameter parameter, Argument argument) {
     List<Argument> elements =
         argument.requireKind(Value.Elements.class, "a list", "[x1, x2]").elements();
     int maxLength =
         operator.getParameters().contains(Parameter.RIDGE)
             ? MAX_REGRESSOR_COUNT
-            : Parameter.MAX_LIST_LENGTH;
+            : parameter.maximum() > 0 ? (int) parameter.maximum() : Parameter.MAX_LIST_LENGTH;
     if (elements.isEmpty() || elements.size() > maxLength) {
       throw argument
           .position()

@@ -20,8 +20,6 @@ import io.fenceline.flow.plan.Term;
 import io.fenceline.flow.syntax.Position;
 import io.fenceline.flow.syntax.Token;
 import java.util.List;
-import java.util.Optional;
-import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -108,7 +106,7 @@ final class CallLowering {
                   call, call.getOperator(), builder, declarations.getVersion()));
       case TIME_SERIES -> new Value.Bars(lowerTimeSeries(call));
       case PANEL -> new Value.Bars(lowerPanel(call));
-      case CROSS_SECTION -> new Value.Bars(lowerCrossSection(call));
+      case CROSS_SECTION -> new Value.Bars(new CrossSectionLowering(builder, this).lowerCall(call));
       case SPECIAL ->
           switch (call.getOperator().getName()) {
             case "split_invariant" -> call.getOperands().getFirst().requireOperand();
@@ -167,49 +165,6 @@ final class CallLowering {
             && call.getOptions().contains("weight")
         ? term.withVersionedHash(LanguageVersion.V4)
         : term;
-  }
-
-  private Term lowerCrossSection(BoundCall call) {
-    List<Term> values = getTerms(call);
-    if (values.stream().noneMatch(value -> value.getTyping().keyBound())) {
-      throw Argument.createKeyBindingError(
-          call.getPosition(),
-          "'%s' needs a key-bound argument".formatted(call.getOperator()),
-          call.getOperands());
-    }
-    Optional<Term> by = call.findArgument("by").map(this::lowerGroups);
-    if (by.isEmpty()) {
-      return createTerm(
-          call,
-          ids ->
-              new Node.CrossSection(
-                  call.getOperator(), ids, OptionalInt.empty(), call.getOptions()));
-    }
-    boolean isTransform = call.getOperator().getTypingRule() == TypingRule.KEY_BOUND;
-    return builder.createTerm(
-        Typing.ofNumber(isTransform || by.get().getTyping().keyBound(), false),
-        Stream.concat(values.stream(), by.stream()).toList(),
-        ids ->
-            new Node.CrossSection(
-                call.getOperator(),
-                ids.subList(0, values.size()),
-                OptionalInt.of(ids.getLast()),
-                call.getOptions()));
-  }
-
-  /** The code of a pair is typed as a string, so it never leaves its evaluator in a column. */
-  private Term lowerGroups(Argument by) {
-    return BoundCall.listGroups(by).stream()
-        .map(Argument::requireTerm)
-        .reduce((left, right) ->
-            builder.createTerm(
-                new Typing(
-                    ValueType.STRING,
-                    left.getTyping().keyBound() || right.getTyping().keyBound(),
-                    false),
-                List.of(left, right),
-                ids -> new Node.Elementwise(OperatorCatalog.GROUP_PAIR, ids)))
-        .orElseThrow();
   }
 
   private Term lowerSpecial(BoundCall call) {
@@ -326,7 +281,10 @@ final class CallLowering {
   }
 
   Term createElementwise(String name, Term... arguments) {
-    OperatorDefinition operator = OperatorCatalog.getDefinition(name);
+    return createElementwise(OperatorCatalog.getDefinition(name), arguments);
+  }
+
+  Term createElementwise(OperatorDefinition operator, Term... arguments) {
     List<Term> terms = List.of(arguments);
     return builder.createTerm(
         deriveTyping(operator.getTypingRule(), terms),

@@ -123,6 +123,15 @@ final class ExpressionChecker {
           case Expression.ColumnReference reference -> resolveMember(reference, frame);
           case Expression.Call call -> checkCall(call, frame);
         };
+
+    if (expression instanceof Expression.Name) {
+      countExpressions(getExpandedSize(value), position);
+    }
+    depth--;
+    return new Argument(checkLookback(value, position), position, findName(expression, frame));
+  }
+
+  private static Value checkLookback(Value value, Position position) {
     if (value instanceof Value.Bars bars
         && bars.term().getLookbackBars() > Parameter.MAX_BAR_COUNT) {
       throw position.createError(
@@ -130,11 +139,7 @@ final class ExpressionChecker {
               .formatted(bars.term().getLookbackBars(), Parameter.MAX_BAR_COUNT),
           "Use longer bars or smaller bar counts.");
     }
-    if (expression instanceof Expression.Name) {
-      countExpressions(getExpandedSize(value), position);
-    }
-    depth--;
-    return new Argument(value, position, findName(expression, frame));
+    return value;
   }
 
   private static String findName(Expression expression, Frame frame) {
@@ -304,6 +309,20 @@ final class ExpressionChecker {
   }
 
   private Value lowerCall(BoundCall call) {
+    Optional<List<BoundCall>> elements = ListCalls.expandCall(call, lowering);
+    if (elements.isPresent()) {
+      elements
+          .get()
+          .forEach(element -> countExpressions(element.getOperands().size(), call.getPosition()));
+      return new Value.Elements(
+          elements.get().stream()
+              .map(element ->
+                  new Argument(
+                      checkLookback(lowerCall(element), call.getPosition()),
+                      call.getPosition(),
+                      ""))
+              .toList());
+    }
     Value value = lowering.lowerCall(call);
     return value instanceof Value.Bars bars
         ? bars.withLags(lagAnalysis.deriveFromCall(call, bars.term()))

@@ -141,9 +141,7 @@ final class LagAnalysis {
 
   private static LagDependence deriveCrossSection(BoundCall call, List<LagDependence> operands) {
     LagDependence values = pairOperands(operands);
-    LagDependence groups =
-        mergeArguments(
-            call.findArgument("by").stream().flatMap(by -> BoundCall.listGroups(by).stream()));
+    LagDependence groups = mergeArguments(call.streamGroups());
     return GROUP_TOTALS.contains(call.getOperator().getName())
         ? values.merge(groups).addFindings(findBacktestLag(groups, values))
         : values.merge(groups);

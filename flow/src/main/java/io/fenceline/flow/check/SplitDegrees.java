@@ -40,6 +40,7 @@ final class SplitDegrees {
           "cs_count",
           "cs_rank",
           "cs_top",
+          "cs_optimize",
           "cs_zscore",
           "cs_corr");
 

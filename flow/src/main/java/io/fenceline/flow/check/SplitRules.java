@@ -89,9 +89,7 @@ final class SplitRules {
   }
 
   private Stream<SplitBasis> streamGroups() {
-    return call.findArgument("by").stream()
-        .flatMap(by -> BoundCall.listGroups(by).stream())
-        .map(SplitRules::getBasis);
+    return call.streamGroups().map(SplitRules::getBasis);
   }
 
   private static SplitBasis getBasis(Argument argument) {

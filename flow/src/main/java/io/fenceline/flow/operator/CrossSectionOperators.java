@@ -7,11 +7,13 @@ import io.fenceline.flow.kernel.RankKernel;
 import io.fenceline.flow.kernel.SlopeKernel;
 import io.fenceline.flow.kernel.TopKernel;
 import io.fenceline.flow.kernel.WeightedRegressions;
+import io.fenceline.flow.portfolio.PortfolioKernel;
 import java.util.List;
 import java.util.Map;
 
 /** Defines the operators that read all keys of one bar. */
 final class CrossSectionOperators {
+  static final int MAX_FACTOR_COUNT = 64;
   static final List<OperatorDefinition> DEFINITIONS =
       OperatorDefinition.buildAll(
           defineStatistic("cs_sum", "The sum.", "x").kernel(_ -> CrossSectionKernels.createSum()),
@@ -52,7 +54,15 @@ final class CrossSectionOperators {
           defineStatistic("cs_slope", "Slope i, from 1, of the regression of y on the x.", "y")
               .kernel(SlopeKernel::of)
               .parameters(Parameter.REGRESSORS, Parameter.listPosition("i", 1))
-              .parameters(Parameter.INTERCEPT, Parameter.RIDGE, Parameter.WEIGHT),
+              .parameters(
+                  Parameter.INTERCEPT, Parameter.RIDGE, Parameter.WEIGHT, Parameter.FIXED_EFFECTS),
+          defineStatistic(
+                  "cs_intercept",
+                  "The intercept of that regression. With `fixed_effects`, that of the key's own group.",
+                  "y")
+              .since(LanguageVersion.V5)
+              .parameters(
+                  Parameter.REGRESSORS, Parameter.RIDGE, Parameter.WEIGHT, Parameter.FIXED_EFFECTS),
           defineTransform("cs_demean", "x - mean.", "x")
               .kernel(_ -> CrossSectionKernels.createCentering(false)),
           defineTransform("cs_zscore", "(x - mean) / standard deviation.", "x")
@@ -72,9 +82,40 @@ final class CrossSectionOperators {
                       ? WeightedRegressions.createResidual(options)
                       : CrossSectionKernels.createResidual(options))
               .parameters(
-                  Parameter.REGRESSORS, Parameter.INTERCEPT, Parameter.RIDGE, Parameter.WEIGHT));
+                  Parameter.REGRESSORS,
+                  Parameter.INTERCEPT,
+                  Parameter.RIDGE,
+                  Parameter.WEIGHT,
+                  Parameter.FIXED_EFFECTS),
+          defineOptimizer());
 
   private CrossSectionOperators() {}
+
+  private static OperatorDefinition.Builder defineOptimizer() {
+    return OperatorDefinition.define(
+            Family.CROSS_SECTION,
+            "cs_optimize",
+            "The weight in the [optimal portfolio](portfolios.md) under a factor risk model with the exposures x.")
+        .since(LanguageVersion.V5)
+        .values("alpha")
+        .parameters(
+            Parameter.valueList("x", MAX_FACTOR_COUNT),
+            Parameter.valueList("covariance", PortfolioKernel.countCovariances(MAX_FACTOR_COUNT)))
+        .values("specific_variance")
+        .parameters(
+            Parameter.number("risk_aversion", Double.MIN_VALUE, Double.MAX_VALUE).withDefault("1"),
+            Parameter.of("lower", Parameter.Kind.VALUE).withDefault(null),
+            Parameter.of("upper", Parameter.Kind.VALUE).withDefault(null),
+            Parameter.number("budget", -1e14, 1e14).withDefault(null),
+            Parameter.valueList("neutral", MAX_FACTOR_COUNT).withDefault(null),
+            Parameter.of("neutral_groups", Parameter.Kind.GROUP).withDefault(null),
+            Parameter.of("previous", Parameter.Kind.VALUE).withDefault(null),
+            Parameter.of("cost", Parameter.Kind.VALUE).withDefault(null),
+            Parameter.integer("strict", 0, 1).withDefault("1"))
+        .typing(TypingRule.KEY_BOUND)
+        .fallible()
+        .kernel(PortfolioKernel::of);
+  }
 
   /** With {@code by}, the compiler makes the result key-bound. */
   static OperatorDefinition.Builder defineStatistic(

@@ -19,6 +19,12 @@ public record Options(Map<String, Object> values) {
     return values.containsKey(name);
   }
 
+  public Options with(String name, Object value) {
+    Map<String, Object> copy = new TreeMap<>(values);
+    copy.put(name, value);
+    return new Options(copy);
+  }
+
   public int getInt(String name) {
     return getValue(name, Number.class).intValue();
   }

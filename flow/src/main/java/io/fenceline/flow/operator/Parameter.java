@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * optional one by name.
  *
  * @param minimum the inclusive lower bound of an integer or number
- * @param maximum the inclusive upper bound of an integer or number
+ * @param maximum the inclusive upper bound of an integer or number, or of a list's length
  * @param defaultValue a number, a string in double quotes, or the name of the earlier parameter
  *     whose value is the default
  */
@@ -41,6 +41,8 @@ public record Parameter(
   public static final Parameter RIDGE = number("ridge", 0, Double.MAX_VALUE).withDefault("0");
 
   public static final Parameter REFIT = of("refit", Kind.REFIT).withDefault(null);
+
+  public static final Parameter FIXED_EFFECTS = of("fixed_effects", Kind.GROUP).withDefault(null);
 
   /** If it is passed, it is the last argument, and the options contain its name. */
   public static final Parameter WEIGHT = of("weight", Kind.VALUE).withDefault(null);
@@ -85,6 +87,10 @@ public record Parameter(
 
   public static Parameter integer(String name, int minimum, int maximum) {
     return new Parameter(name, Kind.INTEGER, true, minimum, maximum, null);
+  }
+
+  static Parameter valueList(String name, int maxLength) {
+    return new Parameter(name, Kind.VALUE_LIST, true, 1, maxLength, null);
   }
 
   public static Parameter listPosition(String name, int minimum) {

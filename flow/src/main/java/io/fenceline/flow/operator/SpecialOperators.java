@@ -74,6 +74,25 @@ final class SpecialOperators {
                   "The number of later sessions in the month of the bar's date; null if the calendar ends before the month does. Needs a calendar.")
               .since(LanguageVersion.V2)
               .typing(TypingRule.GLOBAL),
+          define("cs_slopes", "The list of `cs_slope` for each of the x.")
+              .since(LanguageVersion.V5)
+              .values("y")
+              .parameters(
+                  Parameter.REGRESSORS,
+                  Parameter.BY,
+                  Parameter.INTERCEPT,
+                  Parameter.RIDGE,
+                  Parameter.WEIGHT,
+                  Parameter.FIXED_EFFECTS),
+          define(
+                  "ts_cov_matrix",
+                  "The list of `ts_cov` for each pair of the x, as a lower triangle by rows: (x1, x1), (x2, x1), (x2, x2), (x3, x1) and so on.")
+              .since(LanguageVersion.V5)
+              .parameters(
+                  Parameter.valueList("x", CrossSectionOperators.MAX_FACTOR_COUNT),
+                  Parameter.N,
+                  Parameter.MIN_COUNT,
+                  Parameter.SCOPE),
           define(
                   "predict",
                   "The prediction of the version of an XGBoost or LightGBM model that is known at the as-of time. A null feature is a missing value; the result is null if all key-bound features are, or if no version is known.")

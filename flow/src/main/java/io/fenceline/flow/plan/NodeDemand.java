@@ -9,6 +9,7 @@ import io.fenceline.flow.kernel.series.TimeSeriesKernel;
 import io.fenceline.flow.kernel.series.WindowKernel;
 import io.fenceline.flow.operator.Kernel;
 import io.fenceline.flow.operator.Scope;
+import io.fenceline.flow.portfolio.PortfolioKernel;
 import java.util.stream.IntStream;
 
 /**
@@ -27,6 +28,7 @@ record NodeDemand(
   private static final double MEMBER_NANOS = 2.4;
 
   private static final double RANK_NANOS = 8;
+  private static final double PORTFOLIO_ARGUMENT_NANOS = 25;
   private static final double PANEL_ARGUMENT_NANOS = 1.6;
   private static final double PANEL_REVISION_NANOS = 0.4;
 
@@ -61,7 +63,12 @@ record NodeDemand(
   private static NodeDemand estimateCrossSection(Node.CrossSection call, int retention) {
     int argumentCount = call.arguments().size();
     long memberRowCount = call.by().isPresent() ? 4 : 2;
-    if (call.operator().createKernel(call.options(), Kernel.class) instanceof RankKernel) {
+    Kernel kernel = call.operator().createKernel(call.options(), Kernel.class);
+    if (kernel instanceof PortfolioKernel portfolio) {
+      int perKeyCount = argumentCount - PortfolioKernel.countCovariances(portfolio.factorCount());
+      return new NodeDemand(0, 4L * perKeyCount, PORTFOLIO_ARGUMENT_NANOS * perKeyCount);
+    }
+    if (kernel instanceof RankKernel) {
       // An order holds a value and a slot for each key.
       long orderRowCount = 3 * (retention + 2L) / 2;
       return new NodeDemand(

@@ -8,6 +8,7 @@ import io.fenceline.core.Times;
 import io.fenceline.core.schedule.Schedule;
 import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.flow.UpstreamBinding;
+import io.fenceline.flow.plan.SingularRegressions;
 import io.fenceline.gateway.flows.BoundFlow;
 import io.fenceline.gateway.flows.InputReads;
 import io.fenceline.gateway.http.Arguments;
@@ -57,6 +58,12 @@ public final class InputChecker {
   public void checkLookAhead() {
     flow.restatedLags().checkBacktestLag();
     runCheck(() -> LookAheadChecker.checkLateInputs(flow, inputTimes));
+  }
+
+  /** Notes the expressions that can have no value. */
+  void noteNullExpressions() {
+    notes.addAll(SingularRegressions.describeRegressions(flow.plan()));
+    runCheck(() -> notes.addAll(new KeyChecker(flow, inputTimes).describeMissingKeys()));
   }
 
   WindowRange resolveLiveWindows(@Nullable Instant requestedFrom, long now) {

@@ -12,16 +12,20 @@ import io.fenceline.core.segment.Segment;
 import io.fenceline.core.segment.SegmentLoader;
 import io.fenceline.core.segment.SegmentRef;
 import io.fenceline.core.segment.SegmentStatistics;
+import io.fenceline.core.segment.StringTable;
 import io.fenceline.gateway.datasets.RecordScanner;
 import io.fenceline.protocol.catalog.DatasetInfo;
 import io.fenceline.protocol.catalog.SegmentFilter;
 import io.fenceline.protocol.catalog.Snapshot;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -29,6 +33,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -42,6 +47,9 @@ public final class InputTimes {
   private static final int MAX_PREPARATION_SECONDS = 5;
   private static final int MAX_CONCURRENT_READ_COUNT = 4;
   private static final long CHUNK_WINDOW_COUNT = 1 << 19;
+  private static final long MAX_KEY_SCAN_BYTE_COUNT = 128 << 20;
+  private static final int MAX_LISTED_KEY_COUNT = 100_000;
+  private static final int MAX_KEY_SCAN_SEGMENT_COUNT = 256;
 
   /** Of a longer manifest, a summary reads only a sample. */
   private static final int SAMPLED_SEGMENT_COUNT = DatasetTimes.MAX_SCANNED_SEGMENT_COUNT;
@@ -112,6 +120,11 @@ public final class InputTimes {
   private final AsyncCache<LatenessKey, OptionalLong> usualLatenesses =
       createCache(_ -> Long.BYTES);
 
+  private final AsyncCache<ContentKey, Set<String>> sampledKeys =
+      createCache(InputTimes::estimateKeyBytes);
+  private final AsyncCache<ContentKey, Optional<Set<String>>> allKeys =
+      createCache(keys -> estimateKeyBytes(keys.orElse(Set.of())));
+
   InputTimes(ManifestReader manifests, SegmentLoader loader) {
     this.manifests = manifests;
     this.loader = loader;
@@ -143,6 +156,46 @@ public final class InputTimes {
                     hasAllRows(dataset, segments)
                         ? DatasetTimes.summarizeDataset(segments, this::summarize)
                         : DatasetTimes.sampleSegments(segments, this::summarize)));
+  }
+
+  Set<String> getSampledKeys(DatasetInfo dataset) {
+    return getOrLoad(
+        sampledKeys,
+        ContentKey.ofSummary(dataset),
+        () ->
+            getTimes(dataset).samples().stream()
+                .map(SegmentTimes.Sample::key)
+                .collect(Collectors.toSet()));
+  }
+
+  /** Returns nothing if the dataset has too many bytes, segments or keys. */
+  Optional<Set<String>> findAllKeys(DatasetInfo dataset) {
+    return getOrLoad(
+        allKeys,
+        ContentKey.of(dataset),
+        () -> readSegments(dataset, SegmentFilter.ALL, SAMPLED_SEGMENT_COUNT, this::readAllKeys));
+  }
+
+  private Optional<Set<String>> readAllKeys(List<SegmentRef> segments) {
+    if (segments.size() > MAX_KEY_SCAN_SEGMENT_COUNT
+        || segments.stream().mapToLong(segment -> segment.blob().byteCount()).sum()
+            > MAX_KEY_SCAN_BYTE_COUNT) {
+      return Optional.empty();
+    }
+    Set<String> keys = new HashSet<>();
+    for (SegmentRef segment : segments) {
+      StringTable table = readSegment(segment, Segment::getKeys);
+      for (int index = 0; index < table.size(); index++) {
+        if (keys.add(table.getString(index)) && keys.size() > MAX_LISTED_KEY_COUNT) {
+          return Optional.empty();
+        }
+      }
+    }
+    return Optional.of(keys);
+  }
+
+  private static int estimateKeyBytes(Set<String> keys) {
+    return keys.stream().mapToInt(key -> 96 + key.length()).sum();
   }
 
   /** See {@link DatasetDelays#findUsualLateness}. */

@@ -247,6 +247,7 @@ final class RunPlanner {
         "A flow needs an input, whose frontier decides which windows can run");
     var checker = new InputChecker(flow, inputTimes);
     checker.checkLookAhead();
+    checker.noteNullExpressions();
     List<String> heldDatasets = sealed == null ? holds.selectImportedDatasets(flow) : List.of();
     WindowRange windows =
         sealed == null

@@ -278,18 +278,39 @@ public final class FlowGenerator {
             OperatorCatalog.getDefinitions().stream()
                 .filter(definition -> definition.getFamily() == family)
                 .toList());
+    if (operator.getName().equals("cs_optimize")) {
+      return generateOptimization(operands);
+    }
     List<String> arguments = new ArrayList<>();
     for (Parameter parameter : operator.getParameters()) {
       if (parameter.required()) {
         arguments.add(generateArgument(parameter, operands));
       } else if (random.nextInt(10) < (parameter.equals(Parameter.MIN_COUNT) ? 8 : 3)
-          && (hasCalendar || !List.of(Parameter.SCOPE, Parameter.REFIT).contains(parameter))) {
+          && (hasCalendar || !List.of(Parameter.SCOPE, Parameter.REFIT).contains(parameter))
+          && !(parameter.equals(Parameter.FIXED_EFFECTS) && arguments.contains("intercept = 0"))) {
         arguments.add(parameter.name() + " = " + generateArgument(parameter, operands));
       }
     }
     return operator.getName().matches("\\W+|and|or")
         ? "(" + String.join(" " + operator + " ", arguments) + ")"
         : "(" + operator + "(" + String.join(", ", arguments) + "))";
+  }
+
+  /** The problem is always feasible, and well conditioned. */
+  private String generateOptimization(Supplier<String> operands) {
+    Supplier<String> values = () -> "clip(%s, -2, 2)".formatted(operands.get());
+    return "cs_optimize(%s, [1, %s], [0.5, 0.25, 0.25], 1 + abs(%s)%s%s%s)"
+        .formatted(
+            values.get(),
+            values.get(),
+            values.get(),
+            choose("", ", lower = -0.25, upper = 0.5", ", lower = -0.125"),
+            choose(
+                "",
+                ", budget = 0",
+                ", neutral_groups = " + generateString(),
+                ", neutral = [%s]".formatted(values.get())),
+            choose("", ", cost = 0.25, previous = %s / 8".formatted(values.get())));
   }
 
   private String generateArgument(Parameter parameter, Supplier<String> operands) {

@@ -40,6 +40,7 @@ public final class OperatorCases {
   private static final List<String> COMPOUND_CASES =
       List.of(
           "x",
+          "cs_residual(x, [y, y * y], fixed_effects = sector, weight = y - 60)",
           "ts_mean(x, 20, min_count = 10)",
           "ts_std(x, 20, min_count = 10)",
           "ts_corr(x, y, 250, min_count = 10)",
@@ -115,6 +116,9 @@ public final class OperatorCases {
 
   /** Formats a call of x and y with only the required arguments, whose integers are {@code n}. */
   public static String formatCall(OperatorDefinition operator, int n) {
+    if (operator.getName().equals("cs_optimize")) {
+      return "cs_optimize(x, [y / 100], [0.01], 1, lower = -1, upper = 1, budget = 0)";
+    }
     List<String> arguments = new ArrayList<>();
     for (Parameter parameter :
         operator.getParameters().stream().filter(Parameter::required).toList()) {

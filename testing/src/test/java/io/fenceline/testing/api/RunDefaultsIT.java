@@ -7,9 +7,11 @@ import io.fenceline.client.runs.RunRequest;
 import io.fenceline.testing.cluster.CliResult;
 import io.fenceline.testing.cluster.TestCluster;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -294,6 +296,39 @@ class RunDefaultsIT {
     assertThat(status.notes()).isEmpty();
     assertThat(readLastColumn(runFlow(text, "--snapshot", status.snapshotId(), "--recompute")))
         .containsExactly(2.0, 4.0, 6.0);
+  }
+
+  @Test
+  void notesExpressionsThatAreAlwaysNull() {
+    importRows("stocks", createDailyRows(2, 4, 16));
+    Path rates =
+        cluster.writeFile(
+            "rates.csv",
+            "event_time,rate,symbol\n2024-01-02T16:00Z,1,EUR\n2024-01-04T16:00Z,1,EUR\n");
+    cluster.runCli("import", "rates", rates, "--known-delay", "0s").requireOutput();
+    sealSnapshot("stocks", "rates");
+    String header =
+        "input stocks\ninput rates\nbar 1d\nlet x = last(stocks.price)\nlet r = last(rates.rate)\noutput y = ";
+    Function<String, List<String>> listNotes =
+        expression ->
+            cluster.getClient().submitRun(RunRequest.builder(header + expression).build()).notes();
+
+    assertThat(
+            listNotes.apply(
+                "x * at_key(r, \"EUR\") + at_key(r, key()) + coalesce(x, r) * cs_mean(r)"))
+        .isEmpty();
+    assertThat(listNotes.apply("x * at_key(r, \"A\")"))
+        .singleElement()
+        .asString()
+        .contains("\"A\") is always null", "'rates'");
+    assertThat(listNotes.apply("x * if(r > 0, r, null)"))
+        .singleElement()
+        .asString()
+        .contains("'stocks' and 'rates' have no key in common");
+    assertThat(listNotes.apply("cs_residual(x, [cs_mean(x)])"))
+        .singleElement()
+        .asString()
+        .contains("always singular");
   }
 
   @Test

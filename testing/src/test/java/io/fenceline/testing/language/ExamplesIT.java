@@ -77,6 +77,7 @@ class ExamplesIT {
         "alpha",
         "alpha_performance",
         "risk_model",
+        "optimal_portfolio",
         "sector_returns",
         "trade_and_quote",
         "forecast",

@@ -1,0 +1,189 @@
+package io.fenceline.flow.check;
+
+import io.fenceline.flow.operator.FailureOperators;
+import io.fenceline.flow.operator.OperatorCatalog;
+import io.fenceline.flow.operator.OperatorDefinition;
+import io.fenceline.flow.operator.Options;
+import io.fenceline.flow.operator.Parameter;
+import io.fenceline.flow.operator.Typing;
+import io.fenceline.flow.operator.TypingRule;
+import io.fenceline.flow.operator.ValueType;
+import io.fenceline.flow.plan.Node;
+import io.fenceline.flow.plan.PlanBuilder;
+import io.fenceline.flow.plan.Term;
+import io.fenceline.flow.portfolio.PortfolioKernel;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.stream.Stream;
+
+/** Lowers the cross-sectional calls, some of them to several nodes. */
+record CrossSectionLowering(PlanBuilder builder, CallLowering lowering) {
+  Term lowerCall(BoundCall call) {
+    List<Term> values = listTerms(call.getOperands());
+    if (values.stream().noneMatch(value -> value.getTyping().keyBound())) {
+      throw Argument.createKeyBindingError(
+          call.getPosition(),
+          "'%s' needs a key-bound argument".formatted(call.getOperator()),
+          call.getOperands());
+    }
+    return switch (SplitDegrees.getBuiltInName(call)) {
+      case "cs_optimize" -> lowerOptimization(call);
+      case "cs_intercept" -> lowerIntercept(call, values);
+      default -> lowerWithFixedEffects(call, call.getOperator(), values, call.getOptions());
+    };
+  }
+
+  /**
+   * A regression with an intercept for each group has the slopes and residuals of one without any,
+   * whose variables are centered within the groups.
+   */
+  private Term lowerWithFixedEffects(
+      BoundCall call, OperatorDefinition operator, List<Term> values, Options options) {
+    Optional<Term> by =
+        call.findArgument("by")
+            .flatMap(groups -> combineGroups(BoundCall.listGroups(groups).stream()));
+    if (!operator.getParameters().contains(Parameter.FIXED_EFFECTS)
+        || call.findArgument("fixed_effects").isEmpty()) {
+      return createCall(operator, values, by, options);
+    }
+    if (options.getInt("intercept") == 0) {
+      throw call.getPosition()
+          .createError("fixed_effects gives each group an intercept", "Remove 'intercept = 0'.");
+    }
+    Term membership = values.stream().reduce(this::keepIfPresent).orElseThrow();
+    List<Term> centered = new ArrayList<>(values);
+    for (int index = 0; index < Node.Panel.omitWeight(values, options).size(); index++) {
+      Term value = keepIfPresent(values.get(index), membership);
+      centered.set(index, lowering.createElementwise("-", value, createGroupMean(call, value)));
+    }
+    return createCall(operator, centered, by, options.with("intercept", 0.0));
+  }
+
+  private Term lowerIntercept(BoundCall call, List<Term> values) {
+    Options options = call.getOptions().with("intercept", 1.0);
+    Term remainder = values.getFirst();
+    for (int position = 1; position < Node.Panel.omitWeight(values, options).size(); position++) {
+      Term slope =
+          lowerWithFixedEffects(
+              call,
+              OperatorCatalog.getDefinition("cs_slope"),
+              values,
+              options.with("i", (double) position));
+      remainder =
+          lowering.createElementwise(
+              "-", remainder, lowering.createElementwise("*", slope, values.get(position)));
+    }
+    return createGroupMean(call, remainder);
+  }
+
+  /** Returns the mean with the weight of {@code call}, within all its groups. */
+  private Term createGroupMean(BoundCall call, Term value) {
+    Optional<Term> weight = call.findArgument("weight").map(Argument::requireTerm);
+    return createCall(
+        OperatorCatalog.getDefinition("cs_mean"),
+        Stream.concat(Stream.of(value), weight.stream()).toList(),
+        combineGroups(call.streamGroups()),
+        weight.isPresent() ? Options.NONE.with("weight", 1.0) : Options.NONE);
+  }
+
+  /** Lists the arguments as {@link PortfolioKernel} expects them. */
+  private Term lowerOptimization(BoundCall call) {
+    List<Argument> exposures = call.listElements("x");
+    checkOptimization(call, exposures.size());
+    Term zero = lowering.lowerNumber(0).term();
+    Optional<Term> groups = combineGroups(call.streamGroups());
+    List<Term> values =
+        new ArrayList<>(
+            List.of(
+                call.getOperands().getFirst().requireKeyBoundTerm("alpha"),
+                getTermOrDefault(call, "specific_variance", 0),
+                getTermOrDefault(call, "lower", -Double.MAX_VALUE),
+                getTermOrDefault(call, "upper", Double.MAX_VALUE),
+                lowering.createElementwise("coalesce", getTermOrDefault(call, "previous", 0), zero),
+                getTermOrDefault(call, "cost", 0),
+                groups.orElse(zero)));
+    Stream.of("x", "neutral", "covariance")
+        .forEach(name -> values.addAll(listTerms(call.listElements(name))));
+    Options options = call.getOptions().with("factor_count", (double) exposures.size());
+    return createCall(
+        call.getOperator(),
+        values,
+        Optional.empty(),
+        groups.isPresent() ? options.with("neutral_groups", 1.0) : options);
+  }
+
+  private static void checkOptimization(BoundCall call, int factorCount) {
+    List<Argument> covariances = call.listElements("covariance");
+    if (covariances.size() != PortfolioKernel.countCovariances(factorCount)
+        || !covariances.stream().allMatch(entry -> entry.requireTerm().getTyping().global())) {
+      throw call.findArgument("covariance")
+          .orElseThrow()
+          .position()
+          .createError(
+              "The covariance of %d factors must be %d global values"
+                  .formatted(factorCount, PortfolioKernel.countCovariances(factorCount)),
+              "List its lower triangle by rows, as ts_cov_matrix of the factors' returns does.");
+    }
+    Options options = call.getOptions();
+    if (call.findArgument("neutral_groups").isPresent()
+        && options.contains("budget")
+        && options.getDouble("budget") != 0) {
+      throw call.getPosition()
+          .createError(
+              "The constraints are infeasible: with neutral_groups, the weights sum to 0 and not to the budget",
+              "To match a benchmark's groups, optimize the differences from its weights, with lower = -benchmark.");
+    }
+    if (options.contains("previous") && !options.contains("cost")) {
+      throw call.getPosition()
+          .createError("previous has no effect without a cost", "Add one, such as cost = 0.0005.");
+    }
+  }
+
+  private Term getTermOrDefault(BoundCall call, String name, double defaultValue) {
+    return call.findArgument(name)
+        .map(Argument::requireTerm)
+        .orElseGet(() -> lowering.lowerNumber(defaultValue).term());
+  }
+
+  private Term createCall(
+      OperatorDefinition operator, List<Term> values, Optional<Term> by, Options options) {
+    boolean isTransform = operator.getTypingRule() == TypingRule.KEY_BOUND;
+    int valueCount = values.size();
+    return builder.createTerm(
+        isTransform
+            ? Typing.KEY_BOUND
+            : by.map(groups -> Typing.ofNumber(groups.getTyping().keyBound(), false))
+                .orElse(Typing.GLOBAL),
+        Stream.concat(values.stream(), by.stream()).toList(),
+        ids ->
+            new Node.CrossSection(
+                operator,
+                ids.subList(0, valueCount),
+                by.isPresent() ? OptionalInt.of(ids.getLast()) : OptionalInt.empty(),
+                options));
+  }
+
+  /** The code of a pair is typed as a string, so it never leaves its evaluator in a column. */
+  private Optional<Term> combineGroups(Stream<Argument> groups) {
+    return groups
+        .map(Argument::requireTerm)
+        .reduce((left, right) ->
+            builder.createTerm(
+                new Typing(
+                    ValueType.STRING,
+                    left.getTyping().keyBound() || right.getTyping().keyBound(),
+                    false),
+                List.of(left, right),
+                ids -> new Node.Elementwise(OperatorCatalog.GROUP_PAIR, ids)));
+  }
+
+  private Term keepIfPresent(Term value, Term condition) {
+    return lowering.createElementwise(FailureOperators.IF_PRESENT, value, condition);
+  }
+
+  private static List<Term> listTerms(List<Argument> arguments) {
+    return arguments.stream().map(Argument::requireTerm).toList();
+  }
+}
