@@ -2,12 +2,16 @@ package io.fenceline.engine;
 
 import io.fenceline.core.result.WindowResult;
 import io.fenceline.engine.bars.BarSource;
+import io.fenceline.engine.bars.TileSource;
 import io.fenceline.engine.graph.NodeGraph;
+import io.fenceline.engine.staged.StagedPlan;
+import io.fenceline.engine.staged.StagedSource;
 import io.fenceline.engine.state.Checkpoint;
 import io.fenceline.engine.state.ResumedSource;
 import io.fenceline.engine.state.StateCursor;
 import io.fenceline.flow.plan.Plan;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Stage 2: turns a source's versioned bars into window results. Batch, replay and live runs differ
@@ -24,6 +28,8 @@ public final class Evaluator implements AutoCloseable {
   private final NodeGraph graph;
   private final ResultAssembler assembler;
 
+  private @Nullable StagedSource stages;
+
   /** The last window whose states are known. */
   private long stateWindow;
 
@@ -34,6 +40,25 @@ public final class Evaluator implements AutoCloseable {
 
   /** Creates an evaluator that continues the states of {@code cursor}, and moves it. */
   public Evaluator(Plan plan, BarSource source, StateCursor cursor) {
+    this(plan, source, cursor, null);
+  }
+
+  /**
+   * Creates an evaluator of the windows of {@code source} up to {@code lastWindow}, which computes
+   * the plan's stages as jobs of {@code runner}.
+   */
+  public static Evaluator createStaged(
+      StagedPlan plan, TileSource source, StateCursor cursor, long lastWindow, JobRunner runner) {
+    if (!plan.hasStages()) {
+      return new Evaluator(plan.getRowPlan(), source, cursor);
+    }
+    StagedSource staged = plan.openSource(source, lastWindow, runner);
+    return new Evaluator(plan.getRowPlan(), staged, cursor, staged);
+  }
+
+  private Evaluator(
+      Plan plan, BarSource source, StateCursor cursor, @Nullable StagedSource stages) {
+    this.stages = stages;
     this.plan = plan;
     this.cursor = cursor;
     Checkpoint checkpoint = plan.hasStates() ? cursor.getCheckpoint(plan) : null;
@@ -70,14 +95,27 @@ public final class Evaluator implements AutoCloseable {
   }
 
   /**
-   * Evaluates the next windows from {@code next}, which saves their warm-up. Returns false if
-   * either source omits keys, or if the rows are too narrow for the new keys.
+   * Evaluates the windows up to {@code lastWindow} from {@code next}, which saves their warm-up.
+   * Returns false if either source omits keys, or if the rows are too narrow for the new keys.
    */
-  public boolean continueWith(BarSource next) {
+  public boolean continueWith(TileSource next, long lastWindow) {
     if (!canContinue || !next.hasAllKeys()) {
       return false;
     }
-    return ((ResumedSource) source).replaceSource(next, graph.getWidth() - 1);
+    StagedSource nextStages = stages == null ? null : stages.createSuccessor(next, lastWindow);
+    if (!((ResumedSource) source)
+        .replaceSource(nextStages == null ? next : nextStages, graph.getWidth() - 1)) {
+      return false;
+    }
+    releaseStages();
+    stages = nextStages;
+    return true;
+  }
+
+  private void releaseStages() {
+    if (stages != null) {
+      stages.releaseRows();
+    }
   }
 
   /** Lets later evaluators reuse this one's memory. It is optional, and results stay valid. */
@@ -85,5 +123,6 @@ public final class Evaluator implements AutoCloseable {
   public void close() {
     cursor.saveStates();
     graph.releaseRows();
+    releaseStages();
   }
 }

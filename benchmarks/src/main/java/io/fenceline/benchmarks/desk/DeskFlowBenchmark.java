@@ -5,6 +5,7 @@ import io.fenceline.benchmarks.desk.data.Market;
 import io.fenceline.benchmarks.desk.data.Table;
 import io.fenceline.core.Times;
 import io.fenceline.core.record.RecordBatchBuilder;
+import io.fenceline.core.result.WindowResult;
 import io.fenceline.core.schedule.Schedule;
 import io.fenceline.core.segment.SegmentWriter;
 import io.fenceline.engine.columns.FragmentLoader;
@@ -21,6 +22,7 @@ import io.fenceline.reference.TestDataset;
 import io.fenceline.reference.generator.TestSegments;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
@@ -70,6 +72,14 @@ public final class DeskFlowBenchmark implements Runnable {
   @Option(names = "--verbose", description = "Print each run.")
   private boolean isVerbose;
 
+  @Option(
+      names = "--compare",
+      description = "Time each run again by rows and in stages, and compare their results.")
+  private boolean comparesExecutors;
+
+  private record Timing(double seconds, int keyCount, long checksum) {}
+
+  private final List<Double> rowSeconds = new ArrayList<>();
   private final TestSegments segments = new TestSegments();
   private final LocalBlocks blocks = new LocalBlocks(() -> false);
   private final NodeUses nodeUses = new NodeUses();
@@ -91,11 +101,18 @@ public final class DeskFlowBenchmark implements Runnable {
     for (int index = 0; index < runCount; index++) {
       seconds[index] = timeRun(generator.generateRun(loadClass), catalog);
     }
+    if (comparesExecutors) {
+      printSummary(loadClass + " by rows", rowSeconds.stream().mapToDouble(each -> each).toArray());
+    }
+    printSummary(loadClass.toString(), seconds);
+  }
+
+  private void printSummary(String label, double[] seconds) {
     double[] measured = Arrays.stream(seconds).skip(runCount / 2).sorted().toArray();
     System.out.printf(
         Locale.ROOT,
         "%s core-seconds a run: mean %.3f, median %.3f, max %.3f; %d MiB of blocks%n",
-        loadClass,
+        label,
         Arrays.stream(measured).average().orElseThrow(),
         measured[measured.length / 2],
         measured[measured.length - 1],
@@ -136,23 +153,12 @@ public final class DeskFlowBenchmark implements Runnable {
     long last = schedule.findWindowAtOrBefore(closes[run.getLastSession()]);
     long startNanos = THREADS.getCurrentThreadCpuTime();
     Fragment fragment = planFragment(flow, last - first + 1);
-    var bounds =
-        new FragmentLoader.Bounds(
-            schedule.getLastBarOfWindow(first), schedule.getLastBarOfWindow(last));
-    int keyCount = 0;
-    for (long start = first; start <= last; start += taskWindowCount) {
-      keyCount =
-          blocks.evaluateWindows(
-              fragment,
-              segments,
-              closes[Market.SESSION_COUNT - 1] + Times.DAY,
-              bounds,
-              start,
-              Math.min(last, start + taskWindowCount - 1),
-              new StateCursor(),
-              _ -> {});
+    Timing timing = timeTasks(fragment, first, last, startNanos);
+    if (comparesExecutors) {
+      timing = compareExecutors(fragment, first, last);
     }
-    double seconds = (THREADS.getCurrentThreadCpuTime() - startNanos) / 1e9;
+    double seconds = timing.seconds;
+    int keyCount = timing.keyCount;
     if (isVerbose) {
       System.out.printf(
           Locale.ROOT,
@@ -173,6 +179,57 @@ public final class DeskFlowBenchmark implements Runnable {
               .toList());
     }
     return seconds;
+  }
+
+  /** Computes the run's new columns again with each executor, over bars that are now cached. */
+  private Timing compareExecutors(Fragment fragment, long first, long last) {
+    blocks.evictBlocks(blocks.takeNewColumnIds()::contains);
+    Timing rows =
+        timeTasks(fragment.withoutStages(), first, last, THREADS.getCurrentThreadCpuTime());
+    blocks.evictBlocks(blocks.takeNewColumnIds()::contains);
+    Timing staged = timeTasks(fragment, first, last, THREADS.getCurrentThreadCpuTime());
+    blocks.takeNewColumnIds();
+    if (rows.checksum != staged.checksum) {
+      throw new IllegalStateException("The executors' results differ");
+    }
+    rowSeconds.add(rows.seconds);
+    if (isVerbose) {
+      System.out.printf(Locale.ROOT, "%6.2f s by rows,", rows.seconds);
+    }
+    return staged;
+  }
+
+  private Timing timeTasks(Fragment fragment, long first, long last, long startNanos) {
+    Schedule schedule = fragment.plan().getSchedule();
+    var bounds =
+        new FragmentLoader.Bounds(
+            schedule.getLastBarOfWindow(first), schedule.getLastBarOfWindow(last));
+    int keyCount = 0;
+    long[] checksum = {0};
+    for (long start = first; start <= last; start += taskWindowCount) {
+      keyCount =
+          blocks.evaluateWindows(
+              fragment,
+              segments,
+              Market.CALENDAR.closes()[Market.SESSION_COUNT - 1] + Times.DAY,
+              bounds,
+              start,
+              Math.min(last, start + taskWindowCount - 1),
+              new StateCursor(),
+              result -> checksum[0] = 31 * checksum[0] + (comparesExecutors ? sumBits(result) : 0));
+    }
+    return new Timing(
+        (THREADS.getCurrentThreadCpuTime() - startNanos) / 1e9, keyCount, checksum[0]);
+  }
+
+  private static long sumBits(WindowResult result) {
+    long sum = 0;
+    for (int column = 0; column < result.columnNames().size(); column++) {
+      for (double value : result.columns()[column]) {
+        sum += Double.doubleToRawLongBits(value);
+      }
+    }
+    return sum;
   }
 
   private Fragment planFragment(CompiledFlow flow, long windowCount) {

@@ -59,6 +59,9 @@ public interface BarSource {
     return getStrings().getString((int) code);
   }
 
+  /** Precedes the reads of each step, on the way to the window that ends at {@code windowBar}. */
+  default void startStep(long step, long windowBar) {}
+
   /** Overwrites the first {@link #getKeyCount} elements of {@code row} with a first release. */
   void readBar(int aggregateIndex, long bar, double[] row);
 

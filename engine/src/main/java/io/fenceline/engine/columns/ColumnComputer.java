@@ -3,10 +3,13 @@ package io.fenceline.engine.columns;
 import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.engine.JobRunner;
 import io.fenceline.engine.bars.BarSource;
+import io.fenceline.engine.bars.TileSource;
 import io.fenceline.engine.bars.block.BarBlock;
 import io.fenceline.engine.bars.block.BlockBarSource;
 import io.fenceline.engine.bars.block.ColumnBuilder;
 import io.fenceline.engine.graph.NodeGraph;
+import io.fenceline.engine.staged.StagedPlan;
+import io.fenceline.engine.staged.StagedSource;
 import io.fenceline.flow.fragment.Column;
 import io.fenceline.flow.plan.Plan;
 import io.fenceline.flow.plan.Revisions;
@@ -26,12 +29,13 @@ public final class ColumnComputer {
   private ColumnComputer(Column column, ColumnRange range, BarSource source, NodeGraph graph) {
     Plan plan = column.fragment().plan();
     this.graph = graph;
-    nodeId = plan.getOutputs().getFirst().node();
+    nodeId = graph.getPlan().getOutputs().getFirst().node();
     String[] keys = new String[plan.isSummary() ? 1 : source.getKeyCount()];
     Arrays.setAll(keys, slot -> plan.isSummary() ? "" : source.getKey(slot));
     slotCount = keys.length;
     boolean isCumulative =
-        range.bucket().count() == 1 && Revisions.isCondition(plan.getNodes().get(nodeId));
+        range.bucket().count() == 1
+            && Revisions.isCondition(plan.getNodes().get(plan.getOutputs().getFirst().node()));
     builder =
         new ColumnBuilder(
             keys,
@@ -51,6 +55,17 @@ public final class ColumnComputer {
   public static BarBlock computeBlock(
       Column column, ColumnRange range, BarSource source, Runnable onWindow) {
     Plan plan = column.fragment().plan();
+    StagedPlan staged = StagedPlan.of(column.fragment(), source.getKeyCount());
+    if (staged.hasStages() && source instanceof TileSource tiles) {
+      StagedSource stages =
+          staged.openSource(tiles, range.lastWindow(), JobRunner.createSerial(onWindow));
+      try {
+        return evaluateRange(
+            column, range, source, new NodeGraph(staged.getRowPlan(), stages), onWindow);
+      } finally {
+        stages.releaseRows();
+      }
+    }
     long firstStep = plan.getSchedule().getLastBarOfWindow(range.findFirstEvaluatedWindow(plan));
     NodeGraph compact = NodeGraph.createCompact(plan, source, firstStep);
     try {
@@ -116,7 +131,9 @@ public final class ColumnComputer {
         Math.min(
             rowByteCount * (range.lastWindow() - range.firstWindow() + 1),
             ColumnBuilder.MAX_BYTE_COUNT);
-    return plan.estimateMemoryBytes(keyCount)
+    StagedPlan staged = StagedPlan.of(column.fragment(), keyCount);
+    return staged.getRowPlan().estimateMemoryBytes(keyCount)
+        + staged.estimateStageBytes(keyCount, range.lastWindow() - range.firstWindow() + 1, 1)
         + rowByteCount * plan.getOutputRetention()
         + 2 * blockByteCount;
   }

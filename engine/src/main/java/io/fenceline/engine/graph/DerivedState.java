@@ -254,12 +254,7 @@ abstract class DerivedState extends NodeState {
     return refitsEachSession ? bar - context.sessions.getBarOfSession(bar) - 1 : bar;
   }
 
-  /** Returns the oldest bar that a lookback of consecutive bars covers at {@code bar}. */
   final long findFirstBarInScope(long bar, Lookback lookback) {
-    long scopeStart =
-        lookback.scope() == Scope.SESSION
-            ? bar - context.sessions.getBarOfSession(bar)
-            : context.schedule.getFirstBar();
-    return Math.max(scopeStart, bar - lookback.barCount() + 1);
+    return context.sessions.findFirstBarInScope(bar, lookback);
   }
 }

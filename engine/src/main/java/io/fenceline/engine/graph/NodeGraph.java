@@ -39,6 +39,7 @@ import org.jspecify.annotations.Nullable;
  * The states of all nodes of a plan, which move together from window to window. Not thread-safe.
  */
 public final class NodeGraph {
+  private final Plan original;
   private final GraphContext context;
   private final List<NodeState> states = new ArrayList<>();
 
@@ -48,8 +49,7 @@ public final class NodeGraph {
   /** By the plan's node id, the state that a window reads. */
   private final NodeState[] windowStates;
 
-  /** The number of steps before a window's own whose values a release keeps. */
-  private int releaseHistory;
+  private final int releaseHistory;
 
   private final List<GroupPairKernel> pairKernels = new ArrayList<>();
   private final int lookbackBars;
@@ -76,8 +76,10 @@ public final class NodeGraph {
 
   private NodeGraph(
       Plan original, BarSource source, @Nullable Checkpoint checkpoint, @Nullable Long firstStep) {
+    this.original = original;
     var separation = ReleaseSeparation.of(original);
     Plan plan = separation.plan();
+    releaseHistory = findReleaseHistory(plan);
     lookbackBars = plan.getLookbackBars();
     context = new GraphContext(plan.getSchedule(), source);
     windowStates = new NodeState[original.getNodes().size()];
@@ -133,16 +135,22 @@ public final class NodeGraph {
       if (separation.stepIds().get(id)) {
         stepStates.add(states.getLast());
       }
-      if (node instanceof Node.FirstRelease) {
-        releaseHistory = Math.max(releaseHistory, spec.history());
-      } else if (node instanceof Node.State) {
-        releaseHistory = Math.max(releaseHistory, plan.getSchedule().getMaxBarsPerWindow() - 1);
-      }
     }
   }
 
+  /** Returns the number of steps before a window's own whose values a release keeps. */
+  public static int findReleaseHistory(Plan plan) {
+    int history = plan.hasStates() ? plan.getSchedule().getMaxBarsPerWindow() - 1 : 0;
+    for (int id = 0; id < plan.getNodes().size(); id++) {
+      if (plan.getNodes().get(id) instanceof Node.FirstRelease) {
+        history = Math.max(history, plan.getHistory(id));
+      }
+    }
+    return history;
+  }
+
   /** Returns, by node id, the index by which a {@link BarSource} knows an aggregate or a column. */
-  private static int[] indexLeaves(Plan plan) {
+  public static int[] indexLeaves(Plan plan) {
     int[] indexes = new int[plan.getNodes().size()];
     int count = 0;
     for (int id = 0; id < indexes.length; id++) {
@@ -236,6 +244,10 @@ public final class NodeGraph {
     };
   }
 
+  public Plan getPlan() {
+    return original;
+  }
+
   /** Moves to the window whose last bar is {@code windowBar}, which must be later than the last. */
   public void advanceTo(long windowBar) {
     if (windowBar <= lastStep) {
@@ -261,6 +273,7 @@ public final class NodeGraph {
    * Each new bar passes through all nodes, so that a row is read while it is still in the cache.
    */
   private void runStep(List<NodeState> states, long step, long windowBar) {
+    context.source.startStep(step, windowBar);
     long firstNewBar = step;
     for (NodeState state : states) {
       state.startStep(step, windowBar);

@@ -1,6 +1,5 @@
 package io.fenceline.engine.graph;
 
-import io.fenceline.core.schedule.Schedule;
 import io.fenceline.flow.kernel.Rows;
 import io.fenceline.flow.operator.Scope;
 import java.util.ArrayDeque;
@@ -203,20 +202,8 @@ abstract class NodeState {
     return true;
   }
 
-  /** Returns -1, which precedes a calendar's first bar, if the scope has no bar of that age. */
   final long findBarOfAge(long bar, int age, Scope scope) {
-    if (scope == Scope.ALL) {
-      return bar - age;
-    }
-    Schedule schedule = context.schedule;
-    int number = context.sessions.getBarOfSession(bar);
-    if (scope == Scope.SESSION) {
-      return age > number ? -1 : bar - age;
-    }
-    int session = context.sessions.getSession(bar) - age;
-    return session < 0 || number >= schedule.getBarCount(session)
-        ? -1
-        : schedule.getFirstBarOfSession(session) + number;
+    return context.sessions.findBarOfAge(bar, age, scope);
   }
 
   /** Replaces the selected cells of a retained bar, and records those that change. */

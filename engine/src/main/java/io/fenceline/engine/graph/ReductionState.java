@@ -2,11 +2,10 @@ package io.fenceline.engine.graph;
 
 import io.fenceline.engine.graph.BlockCache.Block;
 import io.fenceline.flow.kernel.Lanes;
-import io.fenceline.flow.kernel.Nulls;
 import io.fenceline.flow.kernel.Rows;
 import io.fenceline.flow.kernel.series.Lookback;
-import io.fenceline.flow.kernel.series.Parts;
 import io.fenceline.flow.kernel.series.ReductionKernel;
+import io.fenceline.flow.kernel.series.RowParts;
 import io.fenceline.flow.operator.Scope;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -30,7 +29,7 @@ class ReductionState extends DerivedState {
   private final boolean readsBarsInPlace;
   private final boolean omitsInnerBlocks;
   private final BlockCache blocks;
-  private final Parts parts;
+  private final RowParts parts;
   private final double[][] state;
 
   /**
@@ -53,7 +52,7 @@ class ReductionState extends DerivedState {
     omitsInnerBlocks = lookback.omitsInnerBlocks(maxMergedAge);
     readsBarsInPlace = kernel.readsBarsInPlace(arguments.length);
     state = new double[kernel.getComponentCount(arguments.length)][];
-    parts = new Parts(arguments.length, state.length);
+    parts = new RowParts(arguments.length, state.length);
     blocks =
         new BlockCache(
             lookback,
@@ -128,13 +127,7 @@ class ReductionState extends DerivedState {
     Arrays.setAll(state, _ -> selection.allocateRow());
     parts.mergeInto(state, kernel, lookback.skipsNulls(), selection);
     double[] values = kernel.computeValues(state, getHistory(bar, Scope.ALL), selection);
-    applyMinCount(values, state[0], lookback.minCount(), result, selection.getCount());
-  }
-
-  /** Returns the level of the largest aligned block from {@code bar}, or 0 for a single bar. */
-  private int findLevel(long bar, long end, int maxLevel) {
-    int level = Math.min(maxLevel, Long.numberOfTrailingZeros(bar | Long.highestOneBit(end - bar)));
-    return level < minBlockLevel ? 0 : level;
+    lookback.applyMinCount(values, state[0], result, selection.getCount());
   }
 
   /**
@@ -144,7 +137,7 @@ class ReductionState extends DerivedState {
    */
   private void refreshBlocks(long start, long end, int maxLevel, boolean skipsVolatile) {
     for (long bar = start; bar < end && !areOmitted(maxLevel); ) {
-      int level = findLevel(bar, end, maxLevel);
+      int level = lookback.findLevel(bar, end, maxLevel);
       if (level > 0 && !blocks.getBlock(level, bar).staleSlots.isEmpty()) {
         boolean isSkipped = skipsVolatile && blocks.isVolatile(blocks.getBlock(level, bar));
         hasVolatileBlocks |= isSkipped;
@@ -194,15 +187,13 @@ class ReductionState extends DerivedState {
             : Collections.emptyIterator();
     parts.clear();
     for (long bar = start; bar < end; ) {
-      int level = findLevel(bar, end, maxLevel);
+      int level = lookback.findLevel(bar, end, maxLevel);
       if (level == 0) {
         addBar(bar);
       } else {
         boolean isCached = isCached(level, bar, maxLevel);
         addBlock(
-            isCached ? blocks.getBlock(level, bar).rows : computedBlocks.next(),
-            isCached,
-            1 << level);
+            isCached ? blocks.getBlock(level, bar).rows : computedBlocks.next(), isCached, level);
       }
       bar += 1 << level;
     }
@@ -214,7 +205,7 @@ class ReductionState extends DerivedState {
   private Iterator<double[][]> computeBlocks(long start, long end, int maxLevel) {
     List<double[][]> states = new ArrayList<>();
     for (long bar = start; bar < end; ) {
-      int level = findLevel(bar, end, maxLevel);
+      int level = lookback.findLevel(bar, end, maxLevel);
       if (level > 0 && !isCached(level, bar, maxLevel)) {
         states.add(selection.allocateRows(state.length));
         int usedRowCount = selection.getUsedRowCount();
@@ -228,7 +219,7 @@ class ReductionState extends DerivedState {
   }
 
   private void addBar(long bar) {
-    int part = parts.addPart(1);
+    int part = parts.addPart(0);
     for (int index = 0; index < arguments.length; index++) {
       parts.setRow(part, index, readBar(index, index == 0 ? bar : bar - lookback.horizon()));
     }
@@ -250,23 +241,16 @@ class ReductionState extends DerivedState {
   }
 
   /** {@code rows} are those of a cached block, or else the selected slots of all components. */
-  private void addBlock(double[][] rows, boolean isCached, int barCount) {
-    int part = parts.addPart(barCount);
+  private void addBlock(double[][] rows, boolean isCached, int level) {
+    int part = parts.addPart(level);
     if (firstCachedComponent > 0) {
-      parts.setRow(part, 0, selection.getConstantRow(barCount));
+      parts.setRow(part, 0, selection.getConstantRow(1 << level));
     }
     for (int component = firstCachedComponent; component < state.length; component++) {
       parts.setRow(
           part,
           component,
           isCached ? selection.gatherRow(rows[component - firstCachedComponent]) : rows[component]);
-    }
-  }
-
-  private static void applyMinCount(
-      double[] values, double[] counts, double minCount, double[] result, int count) {
-    for (int index = 0; index < count; index++) {
-      result[index] = Nulls.keepUnlessNegative(counts[index] - minCount, values[index]);
     }
   }
 }

@@ -29,7 +29,7 @@ public final class RowPool {
    * The rows of one width that an evaluator has taken. It takes more at once as it grows, so that
    * evaluators do not contend for the pool. Not thread-safe.
    */
-  final class Lease {
+  public final class Lease {
     private static final int MAX_BATCH_ROW_COUNT = 128;
 
     private final int width;
@@ -41,7 +41,7 @@ public final class RowPool {
     }
 
     /** Returns a row of undefined values. */
-    double[] acquireRow() {
+    public double[] acquireRow() {
       if (usedCount == rows.size()) {
         int targetCount = usedCount + Math.clamp(usedCount / 32, 1, MAX_BATCH_ROW_COUNT);
         rows.addAll(removeRows(width, targetCount - usedCount));
@@ -53,14 +53,14 @@ public final class RowPool {
     }
 
     /** The caller must not use its rows again. */
-    void releaseRows() {
+    public void releaseRows() {
       addRows(width, rows);
       rows.clear();
       usedCount = 0;
     }
   }
 
-  Lease openLease(int width) {
+  public Lease openLease(int width) {
     return new Lease(width);
   }
 

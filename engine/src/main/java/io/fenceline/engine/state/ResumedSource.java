@@ -100,6 +100,11 @@ public final class ResumedSource implements BarSource {
   }
 
   @Override
+  public void startStep(long step, long windowBar) {
+    source.startStep(step, windowBar);
+  }
+
+  @Override
   public void readBar(int aggregateIndex, long bar, double[] row) {
     if (globalIndexes.get(aggregateIndex)) {
       source.readBar(aggregateIndex, bar, row);

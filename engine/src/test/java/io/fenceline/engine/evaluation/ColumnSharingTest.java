@@ -296,6 +296,7 @@ class ColumnSharingTest {
         columns,
         fragment.keyCount(),
         fragment.selectedFraction(),
-        fragment.height());
+        fragment.height(),
+        fragment.allowsStages());
   }
 }

@@ -1,11 +1,14 @@
 package io.fenceline.engine.evaluation;
 
 import io.fenceline.core.record.StringDictionary;
-import io.fenceline.engine.bars.BarSource;
+import io.fenceline.engine.bars.TileSource;
+import io.fenceline.flow.kernel.Lanes;
+import io.fenceline.flow.kernel.Tiles;
 import io.fenceline.flow.operator.ValueType;
 import io.fenceline.flow.plan.Node;
 import io.fenceline.flow.plan.Plan;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -120,7 +123,7 @@ final class RandomBars {
   }
 
   /** The bars in one order of slots. Not thread-safe. */
-  final class Source implements BarSource {
+  final class Source implements TileSource {
     private final int[] keysBySlot;
     private final int[] slotsByKey = new int[keyNames.length];
     private final StringDictionary strings = new StringDictionary();
@@ -176,6 +179,42 @@ final class RandomBars {
       for (Revision revision : stepsByAggregate.get(aggregateIndex).get((int) step).revisions) {
         if (revision.bar >= minBar) {
           sink.accept(revision.bar, slotsByKey[revision.key], revision.value);
+        }
+      }
+    }
+
+    @Override
+    public List<int[]> listKeyPartitions() {
+      int count = 1 + keyNames.length % 3;
+      return IntStream.range(0, count)
+          .mapToObj(first ->
+              IntStream.iterate(first, slot -> slot < keyCount, slot -> slot + count).toArray())
+          .toList();
+    }
+
+    @Override
+    public void readTiles(
+        int aggregateIndex,
+        long[] bars,
+        long lastStep,
+        int[] slots,
+        double[][] tiles,
+        TileRevisionSink sink) {
+      List<Step> steps = stepsByAggregate.get(aggregateIndex);
+      for (int position = 0; position < Lanes.padLength(slots.length); position++) {
+        for (int index = 0; index < bars.length; index++) {
+          tiles[position / Tiles.WIDTH][index * Tiles.WIDTH + position % Tiles.WIDTH] =
+              bars[index] < 0 || position >= slots.length
+                  ? Double.NaN
+                  : steps.get((int) bars[index]).release[keysBySlot[slots[position]]];
+        }
+      }
+      for (int step = 0; step <= lastStep; step++) {
+        for (Revision revision : steps.get(step).revisions) {
+          int position = Arrays.binarySearch(slots, slotsByKey[revision.key]);
+          if (position >= 0) {
+            sink.accept(step, revision.bar, position, revision.value);
+          }
         }
       }
     }

@@ -117,7 +117,12 @@ class RowExpiryTest {
 
     BarBlock actual =
         ColumnComputer.computeBlock(
-            new Column(plan.getFlowId(), Column.Purpose.SPLITTING, Fragment.of(plan, 1), 1, 1),
+            new Column(
+                plan.getFlowId(),
+                Column.Purpose.SPLITTING,
+                Fragment.of(plan, 1).withoutStages(),
+                1,
+                1),
             new ColumnRange(first, last, KeyBucket.ALL),
             source,
             windowCount::incrementAndGet);

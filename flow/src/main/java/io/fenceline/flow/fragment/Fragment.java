@@ -2,6 +2,8 @@ package io.fenceline.flow.fragment;
 
 import io.fenceline.core.ContentHash;
 import io.fenceline.flow.plan.Plan;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -17,21 +19,52 @@ import java.util.stream.Stream;
  * @param keyCount an estimate of the number of keys
  * @param selectedFraction an estimate of the part of the keys that its masks leave to evaluate
  * @param height 0 without columns, and otherwise more than that of each column's fragment
+ * @param allowsStages false if the row graph must evaluate all of it, as a check of the stages
  */
 public record Fragment(
-    Plan plan, List<Column> columns, long keyCount, double selectedFraction, int height) {
+    Plan plan,
+    List<Column> columns,
+    long keyCount,
+    double selectedFraction,
+    int height,
+    boolean allowsStages) {
   Fragment(Plan plan, List<Column> columns, long keyCount, double selectedFraction) {
     this(
         plan,
         columns,
         keyCount,
         selectedFraction,
-        columns.stream().mapToInt(column -> column.fragment().height + 1).max().orElse(0));
+        columns.stream().mapToInt(column -> column.fragment().height + 1).max().orElse(0),
+        true);
   }
 
   /** Returns {@code plan} without cuts. */
   public static Fragment of(Plan plan, long keyCount) {
     return new Fragment(plan, List.of(), keyCount, 1);
+  }
+
+  /** Returns this fragment with {@link #allowsStages} false, also in all its columns. */
+  public Fragment withoutStages() {
+    return removeStages(new HashMap<>());
+  }
+
+  private Fragment removeStages(Map<ContentHash, Column> copiesById) {
+    List<Column> copies = new ArrayList<>();
+    for (Column column : columns) {
+      if (!copiesById.containsKey(column.id())) {
+        Fragment copy = column.fragment().removeStages(copiesById);
+        copiesById.put(
+            column.id(),
+            new Column(
+                column.id(),
+                column.purpose(),
+                copy,
+                column.blockWindowCount(),
+                column.bucketCount()));
+      }
+      copies.add(copiesById.get(column.id()));
+    }
+    return new Fragment(plan, copies, keyCount, selectedFraction, height, false);
   }
 
   /** Estimates the CPU nanoseconds of a task before its first window. Its masks start earlier. */

@@ -61,13 +61,14 @@ public final class FragmentPlanner {
   }
 
   /**
-   * Plans a verification, which evaluates all keys, and reads only the columns of runs with the
-   * same {@code isolationKey}.
+   * Plans a verification, which evaluates all keys by rows, and reads only the columns of runs with
+   * the same {@code isolationKey}.
    */
   public static Fragment planIsolatedFlow(Plan plan, long keyCount, String isolationKey) {
     return new FragmentPlanner(plan, keyCount, Set.of(), isolationKey)
         .planFragment(plan, 0)
-        .fragment();
+        .fragment()
+        .withoutStages();
   }
 
   private record PlannedFragment(Fragment fragment, int bucketCount) {}

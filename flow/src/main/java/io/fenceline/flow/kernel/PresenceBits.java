@@ -76,6 +76,11 @@ public final class PresenceBits {
 
   /** Inverts {@link #compressRow}, with null in the other elements of {@code row}. */
   public void expandRow(double[] values, double[] row) {
+    expandValues(values, words, row, width);
+  }
+
+  /** Equals {@link #expandRow} with the bits {@code words}. {@code values} needs a spare vector. */
+  public static void expandValues(double[] values, long[] words, double[] row, int width) {
     int count = 0;
     if (CAN_COMPRESS) {
       DoubleVector nulls = DoubleVector.broadcast(SPECIES, Double.NaN);

@@ -122,6 +122,21 @@ public final class Rows {
     return index;
   }
 
+  /** Returns the first index from {@code start} whose value is not null, or else {@code end}. */
+  public static int findNumber(double[] row, int start, int end) {
+    int index = start;
+    for (; index <= end - SPECIES.length(); index += SPECIES.length()) {
+      DoubleVector x = DoubleVector.fromArray(SPECIES, row, index);
+      if (x.eq(x).anyTrue()) {
+        break;
+      }
+    }
+    while (index < end && Double.isNaN(row[index])) {
+      index++;
+    }
+    return index;
+  }
+
   /** Returns the first index whose value is at most the next one, or else {@code end}. */
   public static int findNonDescending(double[] x, int start, int end) {
     int index = start;

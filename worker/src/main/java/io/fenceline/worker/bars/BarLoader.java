@@ -187,7 +187,9 @@ public final class BarLoader {
         Plan plan = service.getFragment(key).plan();
         keyCount = Math.max(keyCount, Long.highestOneBit(2L * loaded.source().getKeyCount()));
         evaluator.setSource(
-            plan, loaded.source(), new WindowRange(firstWindow, loaded.lastWindow() + 1));
+            service.getFragment(key),
+            loaded.source(),
+            new WindowRange(firstWindow, loaded.lastWindow() + 1));
         return new LoadedBars(
             plan, loaded.source(), loaded.lastWindow(), watchBlocks(task, fetcher));
       } catch (RuntimeException | Error e) {

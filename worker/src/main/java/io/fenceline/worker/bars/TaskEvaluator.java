@@ -9,6 +9,9 @@ import io.fenceline.engine.Evaluator;
 import io.fenceline.engine.JobRunner;
 import io.fenceline.engine.bars.block.BlockBarSource;
 import io.fenceline.engine.columns.WindowSlices;
+import io.fenceline.engine.staged.StagedPlan;
+import io.fenceline.engine.state.StateCursor;
+import io.fenceline.flow.fragment.Fragment;
 import io.fenceline.flow.plan.Plan;
 import io.fenceline.worker.task.CoreJobs;
 import io.fenceline.worker.task.SlicedOutput;
@@ -33,6 +36,7 @@ public final class TaskEvaluator implements AutoCloseable {
   private StringDictionary strings = new StringDictionary();
   private long reservedStringByteCount;
   private @Nullable Plan plan;
+  private @Nullable StagedPlan stagedPlan;
   private @Nullable BlockBarSource source;
   private List<WindowRange> slices = List.of();
   private CoreJobs jobs;
@@ -49,15 +53,21 @@ public final class TaskEvaluator implements AutoCloseable {
   }
 
   /** Waits for the memory of new evaluators, unless the current one can continue. */
-  void setSource(Plan nextPlan, BlockBarSource nextSource, WindowRange windows) {
+  void setSource(Fragment fragment, BlockBarSource nextSource, WindowRange windows) {
     long stringByteCount = nextSource.estimateStringBytes();
-    if (!continueWith(nextPlan, nextSource, stringByteCount)) {
+    if (!continueWith(fragment.plan(), nextSource, windows, stringByteCount)) {
       close();
       int keyCount = nextSource.getKeyCount();
+      StagedPlan staged = StagedPlan.of(fragment, keyCount);
+      Plan nextPlan = staged.getRowPlan();
       long stateByteCount = nextPlan.estimateMemoryBytes(keyCount);
       int maxThreadCount = countThreads(windows);
+      long stageByteCount =
+          staged.estimateStageBytes(
+              keyCount, Math.ceilDiv(windows.getWindowCount(), maxThreadCount), 1);
       long threadByteCount =
           stateByteCount
+              + stageByteCount
               + stringByteCount
               + nextPlan.estimateResultBytes(keyCount) * windows.getWindowCount() / maxThreadCount;
       int threadCount = service.countAffordableThreads(threadByteCount, maxThreadCount);
@@ -65,14 +75,21 @@ public final class TaskEvaluator implements AutoCloseable {
       task.reserveState(
           nextPlan,
           keyCount,
-          threadCount == 1 ? stringByteCount : threadCount * threadByteCount - stateByteCount);
+          threadCount == 1
+              ? stringByteCount + staged.estimateStageBytes(keyCount, windows.getWindowCount(), 1)
+              : threadCount * threadByteCount - stateByteCount);
       reservedStringByteCount = stringByteCount;
-      plan = nextPlan;
+      plan = fragment.plan();
+      stagedPlan = staged;
       slices =
           task.getPlan().hasStates()
               ? List.of(windows)
-              : WindowSlices.planSlices(nextPlan, nextSource, windows, threadCount);
-      evaluator = slices.size() == 1 ? new Evaluator(nextPlan, nextSource, task.getStates()) : null;
+              : WindowSlices.planSlices(plan, nextSource, windows, threadCount);
+      evaluator =
+          slices.size() == 1
+              ? Evaluator.createStaged(
+                  staged, nextSource, task.getStates(), windows.end() - 1, jobs)
+              : null;
     } else {
       slices = List.of(windows);
     }
@@ -90,7 +107,7 @@ public final class TaskEvaluator implements AutoCloseable {
       if (evaluator != null) {
         evaluateSlice(evaluator, slices.getFirst(), jobs, task.getOutput()::appendWindow);
       } else {
-        evaluateSlices(requireNonNull(plan), requireNonNull(source));
+        evaluateSlices(requireNonNull(stagedPlan), requireNonNull(source));
         close();
       }
     }
@@ -111,13 +128,14 @@ public final class TaskEvaluator implements AutoCloseable {
     }
   }
 
-  private boolean continueWith(Plan nextPlan, BlockBarSource next, long stringByteCount) {
+  private boolean continueWith(
+      Plan nextPlan, BlockBarSource next, WindowRange windows, long stringByteCount) {
     // An evaluator that continues keeps the strings of its earlier sources.
     return evaluator != null
         && nextPlan.equals(plan)
         && Arrays.stream(strings.toArray()).mapToLong(String::length).sum() + stringByteCount
             <= reservedStringByteCount + MAX_UNRESERVED_STRING_BYTE_COUNT
-        && evaluator.continueWith(next);
+        && evaluator.continueWith(next, windows.end() - 1);
   }
 
   /** A prefix gets its part of the task's threads, so that slices keep their length. */
@@ -126,7 +144,7 @@ public final class TaskEvaluator implements AutoCloseable {
     return (int) Math.ceil(task.getThreadCount() * (windows.getWindowCount() / remainingCount));
   }
 
-  private void evaluateSlices(Plan slicedPlan, BlockBarSource whole) {
+  private void evaluateSlices(StagedPlan slicedPlan, BlockBarSource whole) {
     var output = new SlicedOutput(task.getOutput());
     jobs.runJobs(
         slices.size(),
@@ -134,7 +152,12 @@ public final class TaskEvaluator implements AutoCloseable {
           WindowRange windows = slices.get(index);
           SlicedOutput.Slice slice = output.openSlice();
           try (var own =
-              new Evaluator(slicedPlan, whole.selectWindows(windows.start(), windows.end() - 1))) {
+              Evaluator.createStaged(
+                  slicedPlan,
+                  whole.selectWindows(windows.start(), windows.end() - 1),
+                  new StateCursor(),
+                  windows.end() - 1,
+                  JobRunner.createSerial(jobs::yieldCore))) {
             evaluateSlice(own, windows, jobs, slice::appendWindow);
           }
           slice.flush();

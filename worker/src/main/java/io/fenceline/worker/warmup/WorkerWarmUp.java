@@ -3,13 +3,15 @@ package io.fenceline.worker.warmup;
 import io.fenceline.core.result.ResultBlobWriter;
 import io.fenceline.core.segment.ScratchMemory;
 import io.fenceline.engine.Evaluator;
-import io.fenceline.engine.bars.BarSource;
+import io.fenceline.engine.JobRunner;
+import io.fenceline.engine.bars.TileSource;
 import io.fenceline.engine.bars.live.AggregatorContext;
 import io.fenceline.engine.bars.live.KeyTails;
 import io.fenceline.engine.bars.live.PrivateAggregator;
 import io.fenceline.engine.bars.live.Recording;
 import io.fenceline.engine.bars.live.StepEvaluator;
 import io.fenceline.engine.columns.FragmentLoader;
+import io.fenceline.engine.staged.StagedPlan;
 import io.fenceline.engine.state.StateCursor;
 import io.fenceline.flow.SampleFlows;
 import io.fenceline.flow.fragment.Fragment;
@@ -98,13 +100,19 @@ public final class WorkerWarmUp implements Runnable {
         plan.getSchedule().findWindowAtOrBefore(SampleTicks.START_TIME + SampleTicks.DURATION);
 
     try (Arena arena = Arena.ofShared()) {
-      BarSource source =
+      TileSource source =
           new SampleBlocks(ticks, arena)
               .createLoader()
               .loadPrefix(fragment, firstWindow, lastWindow, FragmentLoader.Bounds.NONE)
               .source();
       var writer = new ResultBlobWriter();
-      try (var evaluator = new Evaluator(plan, source)) {
+      try (var evaluator =
+          Evaluator.createStaged(
+              StagedPlan.of(fragment, source.getKeyCount()),
+              source,
+              new StateCursor(),
+              lastWindow,
+              JobRunner.SERIAL)) {
         for (long window = firstWindow; window <= lastWindow; window++) {
           writer.append(evaluator.evaluateWindow(window));
         }

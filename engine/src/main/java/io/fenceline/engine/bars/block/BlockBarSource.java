@@ -7,10 +7,11 @@ import io.fenceline.core.record.StringDictionary;
 import io.fenceline.core.schedule.Schedule;
 import io.fenceline.core.segment.SegmentLoader;
 import io.fenceline.core.segment.SegmentRef;
-import io.fenceline.engine.bars.BarSource;
+import io.fenceline.engine.bars.TileSource;
 import io.fenceline.flow.plan.Node;
 import io.fenceline.flow.plan.Plan;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -21,7 +22,7 @@ import java.util.Map;
  * Serves blocks to stage 2, for the keys on which the plan's outputs depend. A bar that no block
  * covers is null. Not thread-safe.
  */
-public final class BlockBarSource implements BarSource {
+public final class BlockBarSource implements TileSource {
   private final Schedule schedule;
   private final Plan plan;
   private final FragmentBlocks blocks;
@@ -105,7 +106,7 @@ public final class BlockBarSource implements BarSource {
     return new BlockBarSource(plan, blocks.selectWindows(plan, firstWindow, lastWindow), bucket);
   }
 
-  /** Returns the ascending slots of each set of keys that its blocks store together. */
+  @Override
   public List<int[]> listKeyPartitions() {
     boolean isPartitioned =
         blocks.barBlocks().stream().flatMap(List::stream).anyMatch(BarBlock::isPartitioned);
@@ -143,10 +144,7 @@ public final class BlockBarSource implements BarSource {
 
   @Override
   public void readBar(int aggregateIndex, long bar, double[] row) {
-    long rowIndex =
-        windowColumns.get(aggregateIndex)
-            ? schedule.findWindowAtOrBefore(schedule.getBarEnd(bar))
-            : bar;
+    long rowIndex = windowColumns.get(aggregateIndex) ? findWindow(bar) : bar;
     List<BlockSeries> buckets = seriesByIndex.get(aggregateIndex);
     buckets.getFirst().readBar(rowIndex, row);
     for (int index = 1; index < buckets.size(); index++) {
@@ -165,6 +163,34 @@ public final class BlockBarSource implements BarSource {
     for (BlockSeries series : seriesByIndex.get(aggregateIndex)) {
       series.readRevisions(firstStep, lastStep, minBar, lastStep - 1, sink);
     }
+  }
+
+  @Override
+  public void readTiles(
+      int aggregateIndex,
+      long[] bars,
+      long lastStep,
+      int[] slots,
+      double[][] tiles,
+      TileRevisionSink sink) {
+    int bucketIndex =
+        keys.getKeyCount() == 0 ? 0 : keys.findBucket(slots[0], BarBlock.PARTITION_COUNT);
+    List<List<TileReader.Partition>> series =
+        seriesByIndex.get(aggregateIndex).stream()
+            .map(each -> each.listPartitions(bucketIndex))
+            .toList();
+    if (windowColumns.get(aggregateIndex)) {
+      new TileReader(slots, Arrays.stream(bars).map(this::findWindow).toArray(), tiles)
+          .readBars(series);
+    } else {
+      var reader = new TileReader(slots, bars, tiles);
+      reader.readBars(series);
+      reader.readRevisions(series, lastStep, sink);
+    }
+  }
+
+  private long findWindow(long bar) {
+    return schedule.findWindowAtOrBefore(schedule.getBarEnd(bar));
   }
 
   @Override

@@ -6,9 +6,11 @@ import io.fenceline.core.ContentHash;
 import io.fenceline.core.segment.BinarySearch;
 import io.fenceline.core.segment.StringTable;
 import io.fenceline.engine.bars.BarSource.RevisionSink;
+import io.fenceline.engine.bars.TileSource.TileRevisionSink;
 import io.fenceline.engine.bars.fold.StringCodes;
 import io.fenceline.flow.kernel.Rows;
 import java.lang.foreign.MemorySegment;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Iterator;
 
@@ -196,6 +198,61 @@ final class BlockPartition {
       int slot = map.slotsByKey[position >>> barBits];
       if (bar >= minBar && slot != SlotMap.NO_SLOT) {
         sink.accept(bar, slot, codes.translate(revisedValues.getDouble(index)));
+      }
+    }
+  }
+
+  /**
+   * Copies the stored values of {@code bar} for the keys of the bitmap's words [firstWord,
+   * firstWord + wordCount), and those words. Returns the number of values.
+   */
+  int copyWords(long bar, int firstWord, int wordCount, long[] words, double[] values) {
+    int start = rowStarts.getInt((int) (bar - firstBar));
+    int count = 0;
+    if (isDense(bar)) {
+      Arrays.fill(words, 0, wordCount, -1);
+      start += firstWord * Long.SIZE;
+      count = Math.min(wordCount * Long.SIZE, keyCount - firstWord * Long.SIZE);
+    } else if (getRowLength(bar) == 0) {
+      Arrays.fill(words, 0, wordCount, 0);
+    } else {
+      int skippedCount = 0;
+      for (int index = 0; index < firstWord; index++) {
+        skippedCount += Long.bitCount(rows.getLong(start + index));
+      }
+      for (int index = 0; index < wordCount; index++) {
+        words[index] = rows.getLong(start + firstWord + index);
+        count += Long.bitCount(words[index]);
+      }
+      start += Math.ceilDiv(keyCount, Long.SIZE) + skippedCount;
+    }
+    rows.readDoubles(start, values, 0, count);
+    return count;
+  }
+
+  /**
+   * Reports the revisions of {@code selected} through {@code lastStep}, in step order. {@code
+   * buffer} is scratch memory.
+   */
+  void readRevisions(long lastStep, SelectedKeys selected, int[] buffer, TileRevisionSink sink) {
+    int end = stepStarts.getInt(findStepIndex(lastStep + 1));
+    for (int start = 0, stepIndex = 0;
+        start < end && selected.wordCount > 0;
+        start += buffer.length) {
+      // Most revisions are of other keys, so a loop without a branch filters them first.
+      revisedPositions.readInts(start, buffer, Math.min(buffer.length, end - start));
+      int count = selected.filterCells(buffer, Math.min(buffer.length, end - start), barBits);
+      for (int each = 0; each < count; each++) {
+        int index = start + buffer[each];
+        while (stepStarts.getInt(stepIndex + 1) <= index) {
+          stepIndex++;
+        }
+        int cell = revisedPositions.getInt(index);
+        sink.accept(
+            getRevisionStep(stepIndex),
+            firstRevisedBar + (cell & ((1 << barBits) - 1)),
+            selected.findPosition(cell >>> barBits),
+            revisedValues.getDouble(index));
       }
     }
   }

@@ -1,6 +1,7 @@
 package io.fenceline.engine.bars.block;
 
 import static java.lang.foreign.ValueLayout.JAVA_DOUBLE_UNALIGNED;
+import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
 
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandles;
@@ -36,6 +37,10 @@ final class BlockSection {
 
   void setInt(int index, int value) {
     INTS.set(bytes, Integer.BYTES * index, value);
+  }
+
+  void readInts(int index, int[] target, int count) {
+    MemorySegment.copy(memory, JAVA_INT_UNALIGNED, (long) Integer.BYTES * index, target, 0, count);
   }
 
   long getLong(int index) {

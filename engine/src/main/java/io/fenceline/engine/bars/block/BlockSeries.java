@@ -137,11 +137,29 @@ final class BlockSeries {
                     new MappedPartition(
                         each,
                         slotMaps.apply(each),
-                        new StringCodes(each.getStrings(), strings::intern)))
+                        new StringCodes(
+                            each.getStrings(), string -> internString(strings, string))))
                 .toArray(MappedPartition[]::new)));
     if (partitions.getFirst().isCumulative() && currentRow.length < slotCount) {
       currentRow = new double[slotCount];
     }
+  }
+
+  private static int internString(StringDictionary strings, String string) {
+    synchronized (strings) {
+      return strings.intern(string);
+    }
+  }
+
+  /** Returns, for each block, its partition that can have the keys of one bucket of 16. */
+  List<TileReader.Partition> listPartitions(int bucketIndex) {
+    List<TileReader.Partition> list = new ArrayList<>();
+    for (MappedBlock mapped : blocks) {
+      MappedPartition each =
+          mapped.partitions[bucketIndex * mapped.partitions.length / BarBlock.PARTITION_COUNT];
+      list.add(new TileReader.Partition(each.block, each.map, each.codes));
+    }
+    return list;
   }
 
   /** Counts the strings of consecutive blocks once if they are equal, as for an unchanged model. */

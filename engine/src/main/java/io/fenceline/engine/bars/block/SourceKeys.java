@@ -75,11 +75,13 @@ final class SourceKeys implements KeyDemand.Leaves {
   List<int[]> groupSlots(int count) {
     List<IntArrayList> groups = Stream.generate(IntArrayList::new).limit(count).toList();
     for (int slot = 0; slot < ids.length; slot++) {
-      int index =
-          count == 1 ? 0 : KeyBucket.findIndex(space.getTable().hashString(ids[slot]), count);
-      groups.get(index).add(slot);
+      groups.get(count == 1 ? 0 : findBucket(slot, count)).add(slot);
     }
     return groups.stream().filter(each -> !each.isEmpty()).map(IntArrayList::toIntArray).toList();
+  }
+
+  int findBucket(int slot, int count) {
+    return KeyBucket.findIndex(space.getTable().hashString(ids[slot]), count);
   }
 
   SlotMap getSlotMap(BlockPartition block) {

@@ -45,10 +45,13 @@ public final class ExponentialDecayKernel implements ReductionKernel {
       DoubleVector weights = zero;
       DoubleVector leading = one;
       DoubleVector trailing = one;
-      for (int part = 0; part < parts.getPartCount(); part++) {
+      int lane = parts.getLane(index);
+      int endPart = parts.getEndPart(index);
+      for (int part = parts.getFirstPart(index); part < endPart; part++) {
+        int source = parts.getOffset(part) + lane;
         // The decay is that from the older parts' newest observation to that of all parts.
         if (parts.isBar(part)) {
-          DoubleVector x = DoubleVector.fromArray(SPECIES, parts.getRow(part, 0), index);
+          DoubleVector x = DoubleVector.fromArray(SPECIES, parts.getBarRow(part, 0), source);
           VectorMask<Double> isNull = x.compare(VectorOperators.NE, x).and(skipped);
           DoubleVector extended = trailing.mul(barDecays);
           DoubleVector decay = extended.blend(one, isNull);
@@ -59,32 +62,41 @@ public final class ExponentialDecayKernel implements ReductionKernel {
           weights = decay.mul(weights).add(weight);
           counts = counts.add(weight);
         } else {
-          DoubleVector newerCounts = DoubleVector.fromArray(SPECIES, parts.getRow(part, 0), index);
+          DoubleVector newerCounts =
+              DoubleVector.fromArray(SPECIES, parts.getBlockRow(part, 0), source);
           VectorMask<Double> isEmpty = newerCounts.eq(zero);
           DoubleVector decay =
               trailing
                   .blend(one, isEmpty)
-                  .mul(DoubleVector.fromArray(SPECIES, parts.getRow(part, LEADING_DECAY), index));
+                  .mul(
+                      DoubleVector.fromArray(
+                          SPECIES, parts.getBlockRow(part, LEADING_DECAY), source));
           trailing =
               one.blend(trailing, isEmpty)
-                  .mul(DoubleVector.fromArray(SPECIES, parts.getRow(part, TRAILING_DECAY), index));
+                  .mul(
+                      DoubleVector.fromArray(
+                          SPECIES, parts.getBlockRow(part, TRAILING_DECAY), source));
           leading = leading.mul(decay);
           sums =
               decay
                   .mul(sums)
-                  .add(DoubleVector.fromArray(SPECIES, parts.getRow(part, WEIGHTED_SUM), index));
+                  .add(
+                      DoubleVector.fromArray(
+                          SPECIES, parts.getBlockRow(part, WEIGHTED_SUM), source));
           weights =
               decay
                   .mul(weights)
-                  .add(DoubleVector.fromArray(SPECIES, parts.getRow(part, WEIGHT_SUM), index));
+                  .add(
+                      DoubleVector.fromArray(SPECIES, parts.getBlockRow(part, WEIGHT_SUM), source));
           counts = counts.add(newerCounts);
         }
       }
-      counts.intoArray(state[0], index);
-      sums.intoArray(state[WEIGHTED_SUM], index);
-      weights.intoArray(state[WEIGHT_SUM], index);
-      leading.intoArray(state[LEADING_DECAY], index);
-      trailing.intoArray(state[TRAILING_DECAY], index);
+      int target = parts.getTarget(index);
+      counts.intoArray(state[0], target);
+      sums.intoArray(state[WEIGHTED_SUM], target);
+      weights.intoArray(state[WEIGHT_SUM], target);
+      leading.intoArray(state[LEADING_DECAY], target);
+      trailing.intoArray(state[TRAILING_DECAY], target);
     }
   }
 

@@ -27,24 +27,29 @@ public record ExtremeAgeKernel(double sign) implements ReductionKernel {
       DoubleVector counts = zero;
       DoubleVector maxima = lowest;
       DoubleVector ages = zero;
-      for (int part = 0; part < parts.getPartCount(); part++) {
-        DoubleVector x = DoubleVector.fromArray(SPECIES, parts.getRow(part, 0), index);
+      int lane = parts.getLane(index);
+      int endPart = parts.getEndPart(index);
+      for (int part = parts.getFirstPart(index); part < endPart; part++) {
+        int source = parts.getOffset(part) + lane;
         DoubleVector newerAges = zero;
+        DoubleVector x;
         if (parts.isBar(part)) {
+          x = DoubleVector.fromArray(SPECIES, parts.getBarRow(part, 0), source);
           VectorMask<Double> isNull = x.compare(VectorOperators.NE, x).and(skipped);
           counts = counts.add(one.blend(zero, isNull));
           x = x.mul(sign).blend(lowest, isNull);
         } else {
-          counts = counts.add(x);
-          x = DoubleVector.fromArray(SPECIES, parts.getRow(part, 1), index);
-          newerAges = DoubleVector.fromArray(SPECIES, parts.getRow(part, 2), index);
+          counts = counts.add(DoubleVector.fromArray(SPECIES, parts.getBlockRow(part, 0), source));
+          x = DoubleVector.fromArray(SPECIES, parts.getBlockRow(part, 1), source);
+          newerAges = DoubleVector.fromArray(SPECIES, parts.getBlockRow(part, 2), source);
         }
         maxima = maxima.max(x);
         ages = ages.add((double) parts.getBarCount(part)).blend(newerAges, maxima.eq(x));
       }
-      counts.intoArray(state[0], index);
-      maxima.intoArray(state[1], index);
-      ages.intoArray(state[2], index);
+      int target = parts.getTarget(index);
+      counts.intoArray(state[0], target);
+      maxima.intoArray(state[1], target);
+      ages.intoArray(state[2], target);
     }
   }
 

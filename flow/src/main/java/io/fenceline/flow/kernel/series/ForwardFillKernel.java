@@ -2,6 +2,7 @@ package io.fenceline.flow.kernel.series;
 
 import static io.fenceline.flow.kernel.Lanes.SPECIES;
 
+import io.fenceline.flow.kernel.Tiles;
 import io.fenceline.flow.kernel.Workspace;
 import jdk.incubator.vector.DoubleVector;
 import jdk.incubator.vector.VectorMask;
@@ -23,13 +24,20 @@ public final class ForwardFillKernel implements ReductionKernel {
   public void mergeParts(Parts parts, boolean skipsNulls, double[][] state, int start, int end) {
     for (int index = start; index < end; index += SPECIES.length()) {
       DoubleVector values = DoubleVector.broadcast(SPECIES, Double.NaN);
-      for (int part = 0; part < parts.getPartCount(); part++) {
+      int lane = parts.getLane(index);
+      int endPart = parts.getEndPart(index);
+      for (int part = parts.getFirstPart(index); part < endPart; part++) {
+        int source = parts.getOffset(part) + lane;
         DoubleVector x =
-            DoubleVector.fromArray(SPECIES, parts.getRow(part, parts.isBar(part) ? 0 : 1), index);
+            DoubleVector.fromArray(
+                SPECIES,
+                parts.isBar(part) ? parts.getBarRow(part, 0) : parts.getBlockRow(part, 1),
+                source);
         values = values.blend(x, x.eq(x));
       }
-      DoubleVector.broadcast(SPECIES, 1.0).intoArray(state[0], index);
-      values.intoArray(state[1], index);
+      int target = parts.getTarget(index);
+      DoubleVector.broadcast(SPECIES, 1.0).intoArray(state[0], target);
+      values.intoArray(state[1], target);
     }
   }
 
@@ -62,6 +70,32 @@ public final class ForwardFillKernel implements ReductionKernel {
       nulls
           .blend(values.add(0.0), bars.compare(VectorOperators.GE, (double) firstBar))
           .intoArray(result, index);
+    }
+  }
+
+  /**
+   * Fills a tile's vectors [start, end) of {@code result}, each from the one before. The vector i
+   * of {@code sources} is the index of the observations in that of {@code result}, or -1 if they
+   * precede {@code firstSources[i]}. The vectors 0 must be null and -1 beforehand, if {@code start}
+   * is 0.
+   */
+  public static void fillVectors(
+      double[] values, int start, int end, int[] firstSources, double[] sources, double[] result) {
+    for (int lane = 0; lane < Tiles.WIDTH; lane += SPECIES.length()) {
+      int previous = Math.max(0, start - 1) * Tiles.WIDTH + lane;
+      DoubleVector newest = DoubleVector.fromArray(SPECIES, result, previous);
+      DoubleVector indexes = DoubleVector.fromArray(SPECIES, sources, previous);
+      for (int index = start; index < end; index++) {
+        int position = index * Tiles.WIDTH + lane;
+        DoubleVector x = DoubleVector.fromArray(SPECIES, values, position);
+        VectorMask<Double> isPresent = x.eq(x);
+        indexes = indexes.blend((double) index, isPresent);
+        VectorMask<Double> isExpired = indexes.lt((double) firstSources[index]);
+        newest = newest.blend(x.add(0.0), isPresent).blend(Double.NaN, isExpired);
+        indexes = indexes.blend(-1.0, isExpired);
+        newest.intoArray(result, position);
+        indexes.intoArray(sources, position);
+      }
     }
   }
 }

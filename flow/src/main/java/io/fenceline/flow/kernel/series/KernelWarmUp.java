@@ -7,6 +7,7 @@ import io.fenceline.flow.kernel.Moments;
 import io.fenceline.flow.kernel.PresenceBits;
 import io.fenceline.flow.kernel.Quantile;
 import io.fenceline.flow.kernel.Rows;
+import io.fenceline.flow.kernel.Tiles;
 import io.fenceline.flow.kernel.TopKernel;
 import io.fenceline.flow.kernel.panel.BarMoments;
 import io.fenceline.flow.kernel.panel.BarSummarizer;
@@ -63,6 +64,7 @@ public final class KernelWarmUp {
       network.sortColumns(ordinals);
       SortedSamples.shiftRows(ordinals, 0, 8, ordinals[9], ordinals[10]);
       WindowKernels.Rank.addComparisons(row, state, 8, state[8], state[9], WIDTH);
+      runTileKernels(row, state, round % 2);
       TopKernel.findBoundary(row, state[0], round % 2);
       kernels.forEach(kernel -> kernel.mergeParts(simpleParts, skipsNulls, state, 0, WIDTH));
       momentParts.forEach(parts -> MomentMerger.mergeParts(parts, skipsNulls, state, 0, WIDTH));
@@ -88,16 +90,25 @@ public final class KernelWarmUp {
     }
   }
 
+  private static void runTileKernels(double[] tile, double[][] scratch, int index) {
+    int[] indexes = {0, 1};
+    Tiles.copyVector(tile, index, scratch[0], 0);
+    Tiles.replaceVector(tile, index, scratch[0], index);
+    ForwardFillKernel.fillVectors(tile, index, 2, indexes, scratch[0], scratch[1]);
+    WindowKernels.Rank.compareVectors(tile, index, indexes, 0, 2, scratch, 0);
+    Rows.fillValues(scratch[0], index, WIDTH, Double.NaN);
+    Rows.findNumber(scratch[0], index, WIDTH);
+    Rows.findNumber(tile, 0, WIDTH);
+  }
+
   private static Parts createParts(int argumentCount, double[] row) {
-    var parts = new Parts(argumentCount, MAX_COMPONENT_COUNT);
-    for (int barCount : new int[] {1, 8, 8, 1, 1, 1, 1, 1, 1, 1, 1}) {
-      int part = parts.addPart(barCount);
+    var parts = new RowParts(argumentCount, MAX_COMPONENT_COUNT);
+    for (int level : new int[] {0, 3, 3, 0, 0, 0, 0, 0, 0, 0, 0}) {
+      int part = parts.addPart(level);
       for (int index = 0; index < MAX_COMPONENT_COUNT; index++) {
         parts.setRow(part, index, row);
       }
     }
-
-    parts.findRuns();
     return parts;
   }
 }

@@ -24,33 +24,38 @@ public record LinearDecayKernel(int n) implements ReductionKernel {
       DoubleVector sums = zero;
       DoubleVector ages = zero;
       DoubleVector ageSums = zero;
-      for (int part = 0; part < parts.getPartCount(); part++) {
-        DoubleVector x = DoubleVector.fromArray(SPECIES, parts.getRow(part, 0), index);
+      int lane = parts.getLane(index);
+      int endPart = parts.getEndPart(index);
+      for (int part = parts.getFirstPart(index); part < endPart; part++) {
+        int source = parts.getOffset(part) + lane;
         if (parts.isBar(part)) {
+          DoubleVector x = DoubleVector.fromArray(SPECIES, parts.getBarRow(part, 0), source);
           VectorMask<Double> isNull = x.compare(VectorOperators.NE, x).and(skipped);
           ages = ages.add(counts);
           ageSums = ageSums.add(sums);
           counts = counts.add(one.blend(zero, isNull));
           sums = sums.add(x.blend(zero, isNull));
         } else {
+          DoubleVector x = DoubleVector.fromArray(SPECIES, parts.getBlockRow(part, 0), source);
           double barCount = parts.getBarCount(part);
           ages =
               ages.add(
                   counts
                       .mul(barCount)
-                      .add(DoubleVector.fromArray(SPECIES, parts.getRow(part, 2), index)));
+                      .add(DoubleVector.fromArray(SPECIES, parts.getBlockRow(part, 2), source)));
           ageSums =
               ageSums.add(
                   sums.mul(barCount)
-                      .add(DoubleVector.fromArray(SPECIES, parts.getRow(part, 3), index)));
+                      .add(DoubleVector.fromArray(SPECIES, parts.getBlockRow(part, 3), source)));
           counts = counts.add(x);
-          sums = sums.add(DoubleVector.fromArray(SPECIES, parts.getRow(part, 1), index));
+          sums = sums.add(DoubleVector.fromArray(SPECIES, parts.getBlockRow(part, 1), source));
         }
       }
-      counts.intoArray(state[0], index);
-      sums.intoArray(state[1], index);
-      ages.intoArray(state[2], index);
-      ageSums.intoArray(state[3], index);
+      int target = parts.getTarget(index);
+      counts.intoArray(state[0], target);
+      sums.intoArray(state[1], target);
+      ages.intoArray(state[2], target);
+      ageSums.intoArray(state[3], target);
     }
   }
 

@@ -1,5 +1,6 @@
 package io.fenceline.flow.kernel.series;
 
+import io.fenceline.flow.kernel.Nulls;
 import io.fenceline.flow.operator.Options;
 import io.fenceline.flow.operator.Scope;
 
@@ -31,6 +32,23 @@ public record Lookback(int barCount, int minCount, int horizon, Scope scope) {
    */
   public int getMinBlockLevel() {
     return skipsNulls() && barCount <= 64 ? 2 : 3;
+  }
+
+  /**
+   * Returns the level of the largest aligned block from {@code bar} that ends before {@code end},
+   * or 0 for a single bar. This decides the order of a reduction's merges.
+   */
+  public int findLevel(long bar, long end, int maxLevel) {
+    int level = Math.min(maxLevel, Long.numberOfTrailingZeros(bar | Long.highestOneBit(end - bar)));
+    return level < getMinBlockLevel() ? 0 : level;
+  }
+
+  /** Copies {@code values}, with null for those that are infinite or have too few observations. */
+  public void applyMinCount(double[] values, double[] counts, double[] result, int count) {
+    double least = minCount;
+    for (int index = 0; index < count; index++) {
+      result[index] = Nulls.keepUnlessNegative(counts[index] - least, values[index]);
+    }
   }
 
   /** Returns the least level whose blocks are longer than the lookback. */

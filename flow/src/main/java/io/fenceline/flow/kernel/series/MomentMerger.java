@@ -39,16 +39,19 @@ final class MomentMerger {
     VectorMask<Double> skipped = SPECIES.maskAll(skipsNulls);
     DoubleVector zero = DoubleVector.zero(SPECIES);
     DoubleVector one = DoubleVector.broadcast(SPECIES, 1.0);
-    double[][] rows = parts.getBarRows(0);
     for (int index = start; index < end; index += SPECIES.length()) {
       DoubleVector counts = zero;
       DoubleVector pivots = zero;
       DoubleVector sums = zero;
       DoubleVector squares = zero;
-      int barIndex = parts.getBarIndex(0, index);
-      for (int part = 0; part < parts.getPartCount(); part++) {
-        for (int runEnd = parts.getRunEnd(part); part < runEnd; part++) {
-          DoubleVector x = DoubleVector.fromArray(SPECIES, rows[part], barIndex);
+      int barLane = parts.getBarLane(0, index);
+      int lane = parts.getLane(index);
+      int endPart = parts.getEndPart(index);
+      for (int part = parts.getFirstPart(index); part < endPart; part++) {
+        for (; part < endPart && parts.isBar(part); part++) {
+          int offset = parts.getOffset(part);
+          DoubleVector x =
+              DoubleVector.fromArray(SPECIES, parts.getBarRow(part, 0), offset + barLane);
           VectorMask<Double> isNull = x.compare(VectorOperators.NE, x).and(skipped);
           DoubleVector weight = one.blend(zero, isNull);
           x = x.blend(zero, isNull);
@@ -58,11 +61,15 @@ final class MomentMerger {
           squares = squares.add(deviation.mul(deviation));
           counts = counts.add(weight);
         }
-        if (part < parts.getPartCount()) {
-          DoubleVector x = DoubleVector.fromArray(SPECIES, parts.getRow(part, 0), index);
-          DoubleVector newerPivots = DoubleVector.fromArray(SPECIES, parts.getRow(part, 1), index);
-          DoubleVector newerSums = DoubleVector.fromArray(SPECIES, parts.getRow(part, 2), index);
-          DoubleVector newerSquares = DoubleVector.fromArray(SPECIES, parts.getRow(part, 3), index);
+        if (part < endPart) {
+          int source = parts.getOffset(part) + lane;
+          DoubleVector x = DoubleVector.fromArray(SPECIES, parts.getBlockRow(part, 0), source);
+          DoubleVector newerPivots =
+              DoubleVector.fromArray(SPECIES, parts.getBlockRow(part, 1), source);
+          DoubleVector newerSums =
+              DoubleVector.fromArray(SPECIES, parts.getBlockRow(part, 2), source);
+          DoubleVector newerSquares =
+              DoubleVector.fromArray(SPECIES, parts.getBlockRow(part, 3), source);
           pivots = pivots.blend(newerPivots, counts.eq(zero));
           DoubleVector shift = newerPivots.sub(pivots);
           DoubleVector shifted = newerSums.add(x.mul(shift));
@@ -71,10 +78,11 @@ final class MomentMerger {
           counts = counts.add(x);
         }
       }
-      counts.intoArray(state[0], index);
-      pivots.intoArray(state[1], index);
-      sums.intoArray(state[2], index);
-      squares.intoArray(state[3], index);
+      int target = parts.getTarget(index);
+      counts.intoArray(state[0], target);
+      pivots.intoArray(state[1], target);
+      sums.intoArray(state[2], target);
+      squares.intoArray(state[3], target);
     }
   }
 
@@ -104,9 +112,6 @@ final class MomentMerger {
     DoubleVector zero = DoubleVector.zero(SPECIES);
     DoubleVector one = DoubleVector.broadcast(SPECIES, 1.0);
     boolean hasNullRows = parts.getArgumentCount() > 2;
-    double[][] xRows = parts.getBarRows(pair.x.argument);
-    double[][] yRows = parts.getBarRows(pair.y.argument);
-    double[][] nullRows = parts.getBarRows(parts.getArgumentCount());
     for (int index = start; index < end; index += SPECIES.length()) {
       DoubleVector counts = zero;
       DoubleVector xPivots = zero;
@@ -116,17 +121,26 @@ final class MomentMerger {
       DoubleVector xSquares = zero;
       DoubleVector ySquares = zero;
       DoubleVector products = zero;
-      int xIndex = parts.getBarIndex(pair.x.argument, index);
-      int yIndex = parts.getBarIndex(pair.y.argument, index);
-      for (int part = 0; part < parts.getPartCount(); part++) {
-        for (int runEnd = parts.getRunEnd(part); part < runEnd; part++) {
-          DoubleVector x = DoubleVector.fromArray(SPECIES, xRows[part], xIndex);
-          DoubleVector y = DoubleVector.fromArray(SPECIES, yRows[part], yIndex);
+      int xLane = parts.getBarLane(pair.x.argument, index);
+      int yLane = parts.getBarLane(pair.y.argument, index);
+      int lane = parts.getLane(index);
+      int endPart = parts.getEndPart(index);
+      for (int part = parts.getFirstPart(index); part < endPart; part++) {
+        for (; part < endPart && parts.isBar(part); part++) {
+          int offset = parts.getOffset(part);
+          DoubleVector x =
+              DoubleVector.fromArray(
+                  SPECIES, parts.getBarRow(part, pair.x.argument), offset + xLane);
+          DoubleVector y =
+              DoubleVector.fromArray(
+                  SPECIES, parts.getBarRow(part, pair.y.argument), offset + yLane);
           VectorMask<Double> isXNull = x.compare(VectorOperators.NE, x).and(skipped);
           VectorMask<Double> isYNull = y.compare(VectorOperators.NE, y).and(skipped);
           DoubleVector weight = one.blend(zero, isXNull.or(isYNull));
           if (hasNullRows) {
-            DoubleVector other = DoubleVector.fromArray(SPECIES, nullRows[part], index);
+            DoubleVector other =
+                DoubleVector.fromArray(
+                    SPECIES, parts.getBarRow(part, parts.getArgumentCount()), offset + lane);
             weight = weight.blend(zero, other.compare(VectorOperators.NE, other).and(skipped));
           }
           x = x.blend(zero, isXNull);
@@ -143,21 +157,25 @@ final class MomentMerger {
           products = products.add(x.mul(y));
           counts = counts.add(weight);
         }
-        if (part < parts.getPartCount()) {
+        if (part < endPart) {
+          int source = parts.getOffset(part) + lane;
           VectorMask<Double> isEmpty = counts.eq(zero);
-          DoubleVector newerCounts = DoubleVector.fromArray(SPECIES, parts.getRow(part, 0), index);
-          DoubleVector x = DoubleVector.fromArray(SPECIES, parts.getRow(part, pair.x.pivot), index);
-          DoubleVector y = DoubleVector.fromArray(SPECIES, parts.getRow(part, pair.y.pivot), index);
+          DoubleVector newerCounts =
+              DoubleVector.fromArray(SPECIES, parts.getBlockRow(part, 0), source);
+          DoubleVector x =
+              DoubleVector.fromArray(SPECIES, parts.getBlockRow(part, pair.x.pivot), source);
+          DoubleVector y =
+              DoubleVector.fromArray(SPECIES, parts.getBlockRow(part, pair.y.pivot), source);
           DoubleVector xSum =
-              DoubleVector.fromArray(SPECIES, parts.getRow(part, pair.x.sum), index);
+              DoubleVector.fromArray(SPECIES, parts.getBlockRow(part, pair.x.sum), source);
           DoubleVector ySum =
-              DoubleVector.fromArray(SPECIES, parts.getRow(part, pair.y.sum), index);
+              DoubleVector.fromArray(SPECIES, parts.getBlockRow(part, pair.y.sum), source);
           DoubleVector xSquare =
-              DoubleVector.fromArray(SPECIES, parts.getRow(part, pair.x.square), index);
+              DoubleVector.fromArray(SPECIES, parts.getBlockRow(part, pair.x.square), source);
           DoubleVector ySquare =
-              DoubleVector.fromArray(SPECIES, parts.getRow(part, pair.y.square), index);
+              DoubleVector.fromArray(SPECIES, parts.getBlockRow(part, pair.y.square), source);
           DoubleVector product =
-              DoubleVector.fromArray(SPECIES, parts.getRow(part, pair.product), index);
+              DoubleVector.fromArray(SPECIES, parts.getBlockRow(part, pair.product), source);
           xPivots = xPivots.blend(x, isEmpty);
           yPivots = yPivots.blend(y, isEmpty);
           DoubleVector xShift = x.sub(xPivots);
@@ -172,14 +190,15 @@ final class MomentMerger {
           counts = counts.add(newerCounts);
         }
       }
-      counts.intoArray(state[0], index);
-      xPivots.intoArray(state[pair.x.pivot], index);
-      yPivots.intoArray(state[pair.y.pivot], index);
-      xSums.intoArray(state[pair.x.sum], index);
-      ySums.intoArray(state[pair.y.sum], index);
-      xSquares.intoArray(state[pair.x.square], index);
-      ySquares.intoArray(state[pair.y.square], index);
-      products.intoArray(state[pair.product], index);
+      int target = parts.getTarget(index);
+      counts.intoArray(state[0], target);
+      xPivots.intoArray(state[pair.x.pivot], target);
+      yPivots.intoArray(state[pair.y.pivot], target);
+      xSums.intoArray(state[pair.x.sum], target);
+      ySums.intoArray(state[pair.y.sum], target);
+      xSquares.intoArray(state[pair.x.square], target);
+      ySquares.intoArray(state[pair.y.square], target);
+      products.intoArray(state[pair.product], target);
     }
   }
 }

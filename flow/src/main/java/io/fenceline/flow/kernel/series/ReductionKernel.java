@@ -21,16 +21,16 @@ public non-sealed interface ReductionKernel extends TimeSeriesKernel {
   }
 
   /**
-   * Returns true if the kernel follows {@link Parts#setBarLayout} . The engine then need not store
-   * the blocks that each step revises.
+   * Returns true if the kernel follows {@link RowParts#setBarLayout}. The engine then need not
+   * store the blocks that each step revises.
    */
   default boolean readsBarsInPlace(int argumentCount) {
     return false;
   }
 
   /**
-   * Merges {@code parts} from the first to the last into the elements [start, end) of {@code
-   * state}. It may round {@code end} up to a whole vector.
+   * Merges {@code parts} from the first to the last into {@code state}, for the indexes [start,
+   * end) in ascending order. It may round {@code end} up to a whole vector.
    *
    * @param skipsNulls if false, a null counts as an observation and makes the state null
    */

@@ -34,9 +34,12 @@ public record ShapeKernel(boolean isKurtosis) implements ReductionKernel {
       DoubleVector squares = zero;
       DoubleVector cubes = zero;
       DoubleVector fourths = zero;
-      for (int part = 0; part < parts.getPartCount(); part++) {
-        DoubleVector x = DoubleVector.fromArray(SPECIES, parts.getRow(part, 0), index);
+      int lane = parts.getLane(index);
+      int endPart = parts.getEndPart(index);
+      for (int part = parts.getFirstPart(index); part < endPart; part++) {
+        int source = parts.getOffset(part) + lane;
         if (parts.isBar(part)) {
+          DoubleVector x = DoubleVector.fromArray(SPECIES, parts.getBarRow(part, 0), source);
           VectorMask<Double> isNull = x.compare(VectorOperators.NE, x).and(skipped);
           DoubleVector weight = one.blend(zero, isNull);
           x = x.blend(zero, isNull);
@@ -49,11 +52,13 @@ public record ShapeKernel(boolean isKurtosis) implements ReductionKernel {
           cubes = cubes.add(square.mul(deviation));
           fourths = fourths.add(square.mul(square));
         } else {
-          DoubleVector newerPivots = DoubleVector.fromArray(SPECIES, parts.getRow(part, 1), index);
-          DoubleVector s1 = DoubleVector.fromArray(SPECIES, parts.getRow(part, 2), index);
-          DoubleVector s2 = DoubleVector.fromArray(SPECIES, parts.getRow(part, 3), index);
-          DoubleVector s3 = DoubleVector.fromArray(SPECIES, parts.getRow(part, 4), index);
-          DoubleVector s4 = DoubleVector.fromArray(SPECIES, parts.getRow(part, 5), index);
+          DoubleVector x = DoubleVector.fromArray(SPECIES, parts.getBlockRow(part, 0), source);
+          DoubleVector newerPivots =
+              DoubleVector.fromArray(SPECIES, parts.getBlockRow(part, 1), source);
+          DoubleVector s1 = DoubleVector.fromArray(SPECIES, parts.getBlockRow(part, 2), source);
+          DoubleVector s2 = DoubleVector.fromArray(SPECIES, parts.getBlockRow(part, 3), source);
+          DoubleVector s3 = DoubleVector.fromArray(SPECIES, parts.getBlockRow(part, 4), source);
+          DoubleVector s4 = DoubleVector.fromArray(SPECIES, parts.getBlockRow(part, 5), source);
           pivots = pivots.blend(newerPivots, counts.eq(zero));
           DoubleVector shift = newerPivots.sub(pivots);
           // Four rounds of s[k] += shift * s[k - 1] expand the binomials.
@@ -73,12 +78,13 @@ public record ShapeKernel(boolean isKurtosis) implements ReductionKernel {
           fourths = fourths.add(s4.add(shift.mul(s3)));
         }
       }
-      counts.intoArray(state[0], index);
-      pivots.intoArray(state[1], index);
-      sums.intoArray(state[2], index);
-      squares.intoArray(state[3], index);
-      cubes.intoArray(state[4], index);
-      fourths.intoArray(state[5], index);
+      int target = parts.getTarget(index);
+      counts.intoArray(state[0], target);
+      pivots.intoArray(state[1], target);
+      sums.intoArray(state[2], target);
+      squares.intoArray(state[3], target);
+      cubes.intoArray(state[4], target);
+      fourths.intoArray(state[5], target);
     }
   }
 

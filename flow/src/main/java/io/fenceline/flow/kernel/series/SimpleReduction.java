@@ -47,15 +47,19 @@ public enum SimpleReduction implements ReductionKernel {
     for (int index = start; index < end; index += SPECIES.length()) {
       DoubleVector counts = zero;
       DoubleVector values = identities;
-      for (int part = 0; part < parts.getPartCount(); part++) {
-        DoubleVector x = DoubleVector.fromArray(SPECIES, parts.getRow(part, 0), index);
+      int lane = parts.getLane(index);
+      int endPart = parts.getEndPart(index);
+      for (int part = parts.getFirstPart(index); part < endPart; part++) {
+        int source = parts.getOffset(part) + lane;
+        DoubleVector x;
         if (parts.isBar(part)) {
+          x = DoubleVector.fromArray(SPECIES, parts.getBarRow(part, 0), source);
           VectorMask<Double> isNull = x.compare(VectorOperators.NE, x).and(skipped);
           counts = counts.add(one.blend(zero, isNull));
           x = x.add(zero).blend(identities, isNull);
         } else {
-          counts = counts.add(x);
-          x = DoubleVector.fromArray(SPECIES, parts.getRow(part, 1), index);
+          counts = counts.add(DoubleVector.fromArray(SPECIES, parts.getBlockRow(part, 0), source));
+          x = DoubleVector.fromArray(SPECIES, parts.getBlockRow(part, 1), source);
         }
         if (this == SUM || this == MEAN) {
           values = values.add(x);
@@ -67,8 +71,9 @@ public enum SimpleReduction implements ReductionKernel {
           values = values.max(x);
         }
       }
-      counts.intoArray(state[0], index);
-      values.intoArray(state[1], index);
+      int target = parts.getTarget(index);
+      counts.intoArray(state[0], target);
+      values.intoArray(state[1], target);
     }
   }
 

@@ -50,7 +50,7 @@ public final class WeightedForecastKernel implements ReductionKernel {
     for (int index = start; index < end; index += SPECIES.length()) {
       DoubleVector counts = DoubleVector.zero(SPECIES);
       DoubleVector totals = counts;
-      for (int part = 0; part < parts.getPartCount(); part++) {
+      for (int part = parts.getFirstPart(index); part < parts.getEndPart(index); part++) {
         DoubleVector weights = loadWeights(parts, part, state.length - 1, index);
         totals = totals.add(weights);
         counts =
@@ -58,8 +58,8 @@ public final class WeightedForecastKernel implements ReductionKernel {
                 ? counts.add(weights.blend(1, weights.compare(GT, 0)))
                 : counts.add(load(parts, part, 0, index));
       }
-      counts.intoArray(state[0], index);
-      totals.intoArray(state[state.length - 1], index);
+      counts.intoArray(state[0], parts.getTarget(index));
+      totals.intoArray(state[state.length - 1], parts.getTarget(index));
     }
   }
 
@@ -68,13 +68,13 @@ public final class WeightedForecastKernel implements ReductionKernel {
     for (int index = start; index < end; index += SPECIES.length()) {
       DoubleVector pivots = DoubleVector.zero(SPECIES);
       DoubleVector maxWeights = pivots;
-      for (int part = 0; part < parts.getPartCount(); part++) {
+      for (int part = parts.getFirstPart(index); part < parts.getEndPart(index); part++) {
         DoubleVector weights = loadWeights(parts, part, state.length - 1, index);
         VectorMask<Double> isGreater = maxWeights.lt(weights);
         pivots = pivots.blend(loadPivots(parts, part, variable, index), isGreater);
         maxWeights = maxWeights.blend(weights, isGreater);
       }
-      pivots.intoArray(state[Moments.getPivotIndex(variable)], index);
+      pivots.intoArray(state[Moments.getPivotIndex(variable)], parts.getTarget(index));
     }
   }
 
@@ -84,12 +84,14 @@ public final class WeightedForecastKernel implements ReductionKernel {
     int product = moments.getProductIndex(first, second);
     for (int index = start; index < end; index += SPECIES.length()) {
       DoubleVector xPivots =
-          DoubleVector.fromArray(SPECIES, state[Moments.getPivotIndex(first)], index);
+          DoubleVector.fromArray(
+              SPECIES, state[Moments.getPivotIndex(first)], parts.getTarget(index));
       DoubleVector yPivots =
-          DoubleVector.fromArray(SPECIES, state[Moments.getPivotIndex(second)], index);
+          DoubleVector.fromArray(
+              SPECIES, state[Moments.getPivotIndex(second)], parts.getTarget(index));
       DoubleVector sums = DoubleVector.zero(SPECIES);
       DoubleVector products = sums;
-      for (int part = 0; part < parts.getPartCount(); part++) {
+      for (int part = parts.getFirstPart(index); part < parts.getEndPart(index); part++) {
         DoubleVector weights = loadWeights(parts, part, state.length - 1, index);
         VectorMask<Double> isEmpty = weights.eq(0);
         DoubleVector xShift = loadPivots(parts, part, first, index).sub(xPivots).blend(0, isEmpty);
@@ -105,8 +107,8 @@ public final class WeightedForecastKernel implements ReductionKernel {
         sums = sums.add(shiftedSums);
         products = products.add(yShift.mul(shiftedSums));
       }
-      sums.intoArray(state[moments.getSumIndex(first)], index);
-      products.intoArray(state[product], index);
+      sums.intoArray(state[moments.getSumIndex(first)], parts.getTarget(index));
+      products.intoArray(state[product], parts.getTarget(index));
     }
   }
 
@@ -126,7 +128,10 @@ public final class WeightedForecastKernel implements ReductionKernel {
   }
 
   private static DoubleVector load(Parts parts, int part, int row, int index) {
-    return DoubleVector.fromArray(SPECIES, parts.getRow(part, row), index);
+    return DoubleVector.fromArray(
+        SPECIES,
+        parts.isBar(part) ? parts.getBarRow(part, row) : parts.getBlockRow(part, row),
+        parts.getOffset(part) + parts.getLane(index));
   }
 
   @Override

@@ -3,6 +3,7 @@ package io.fenceline.flow.kernel.series;
 import static io.fenceline.flow.kernel.Lanes.SPECIES;
 
 import io.fenceline.flow.kernel.ArithmeticKernels;
+import io.fenceline.flow.kernel.Lanes;
 import io.fenceline.flow.kernel.Nulls;
 import io.fenceline.flow.kernel.Workspace;
 import jdk.incubator.vector.DoubleVector;
@@ -64,10 +65,46 @@ public final class WindowKernels {
         addComparisons(current, rows, rowCount, balances, counts, count);
         workspace.setUsedRowCount(usedRowCount);
       }
+      computeRanks(current, balances, counts, result, count);
+    }
+
+    public void computeRanks(
+        double[] current, double[] balances, double[] counts, double[] result, int count) {
       double minCount = lookback.minCount();
       for (int index = 0; index < count; index++) {
         double rank = (balances[index] + counts[index] + 1) / 2 + current[index] * 0.0;
         result[index] = Nulls.keepUnlessNegative(counts[index] - minCount, rank / counts[index]);
+      }
+    }
+
+    /**
+     * Compares a tile's vector {@code current} with its vectors {@code observed[start..end)}, and
+     * writes the element {@code target} on of the three rows that {@link #computeRanks} reads.
+     */
+    public static void compareVectors(
+        double[] values,
+        int current,
+        int[] observed,
+        int start,
+        int end,
+        double[][] rows,
+        int target) {
+      for (int lane = 0; lane < Lanes.MAX_COUNT; lane += SPECIES.length()) {
+        DoubleVector value =
+            DoubleVector.fromArray(SPECIES, values, current * Lanes.MAX_COUNT + lane);
+        DoubleVector smaller = DoubleVector.zero(SPECIES);
+        DoubleVector greater = smaller;
+        DoubleVector counts = smaller;
+        for (int index = start; index < end; index++) {
+          DoubleVector x =
+              DoubleVector.fromArray(SPECIES, values, observed[index] * Lanes.MAX_COUNT + lane);
+          smaller = smaller.add(1.0, x.lt(value));
+          greater = greater.add(1.0, value.lt(x));
+          counts = counts.add(1.0, x.eq(x));
+        }
+        value.intoArray(rows[0], target + lane);
+        smaller.sub(greater).intoArray(rows[1], target + lane);
+        counts.intoArray(rows[2], target + lane);
       }
     }
 

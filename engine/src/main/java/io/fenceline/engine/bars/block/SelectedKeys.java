@@ -1,0 +1,63 @@
+package io.fenceline.engine.bars.block;
+
+import io.fenceline.flow.kernel.Lanes;
+import java.util.Arrays;
+
+/**
+ * The keys of a block that have one of a few slots, and their positions among those. A key's
+ * <em>offset</em> is counted from the first word of a row's bitmap that has such a key. Immutable.
+ */
+final class SelectedKeys {
+  static final int NO_POSITION = -1;
+
+  final int firstWord;
+  final int wordCount;
+
+  /** By position, padded to whole tiles, its key's offset, or else the offset after the words. */
+  final int[] offsets;
+
+  /** By offset, a position or {@link #NO_POSITION}. The last element stands for all other keys. */
+  private final int[] positions;
+
+  /** {@code slots} must be ascending. */
+  SelectedKeys(SlotMap map, int[] slots) {
+    int start = findCeiling(map.slots, slots[0]);
+    int end = findCeiling(map.slots, slots[slots.length - 1] + 1);
+    firstWord = start < end ? map.keys[start] / Long.SIZE : 0;
+    wordCount = start < end ? map.keys[end - 1] / Long.SIZE + 1 - firstWord : 0;
+    positions = new int[wordCount * Long.SIZE + 1];
+    Arrays.fill(positions, NO_POSITION);
+    offsets = new int[Lanes.padLength(slots.length)];
+    Arrays.fill(offsets, wordCount * Long.SIZE);
+    for (int index = start, position = 0; index < end; index++) {
+      while (slots[position] < map.slots[index]) {
+        position++;
+      }
+      if (slots[position] == map.slots[index]) {
+        offsets[position] = map.keys[index] - firstWord * Long.SIZE;
+        positions[offsets[position]] = position;
+      }
+    }
+  }
+
+  int findPosition(int key) {
+    return positions[
+        Math.min((key - firstWord * Long.SIZE) & Integer.MAX_VALUE, positions.length - 1)];
+  }
+
+  /** Replaces {@code cells} by the indexes of those with a position, and returns their number. */
+  int filterCells(int[] cells, int count, int barBits) {
+    int selectedCount = 0;
+    for (int index = 0; index < count; index++) {
+      int position = findPosition(cells[index] >>> barBits);
+      cells[selectedCount] = index;
+      selectedCount += ~position >>> 31;
+    }
+    return selectedCount;
+  }
+
+  private static int findCeiling(int[] values, int value) {
+    int index = Arrays.binarySearch(values, value);
+    return index < 0 ? ~index : index;
+  }
+}

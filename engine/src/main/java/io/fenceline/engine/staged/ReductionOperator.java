@@ -1,0 +1,121 @@
+package io.fenceline.engine.staged;
+
+import io.fenceline.flow.kernel.Tiles;
+import io.fenceline.flow.kernel.series.History;
+import io.fenceline.flow.kernel.series.ReductionKernel;
+import io.fenceline.flow.kernel.series.TileParts;
+import java.util.Arrays;
+
+/**
+ * Merges the same parts in the same order as the row graph. A block is computed when a bar needs
+ * it, and a revision only marks the blocks around it stale.
+ */
+final class ReductionOperator extends LookbackOperator implements History {
+  private final ReductionKernel kernel;
+  private final TileParts parts;
+  private final MergeTree tree;
+  private final OutputBatch batch = new OutputBatch();
+  private final int argumentCount;
+
+  /** The states of the batch, and then those of the blocks. */
+  private final double[][] state;
+
+  /** Invariant: a current block's parts are current. */
+  private final boolean[] isCurrent;
+
+  /** For the batch, the arguments at its own bars. Only a forecast has them. */
+  private final double[][] currentArguments;
+
+  /**
+   * The inputs are those of {@code Parts.getBarRow}, and then, if {@code readsHistory}, the
+   * arguments without their horizon.
+   */
+  ReductionOperator(Spec spec, ReductionKernel kernel, int argumentCount, boolean readsHistory) {
+    super(spec);
+    this.kernel = kernel;
+    this.argumentCount = argumentCount;
+    parts = new TileParts(argumentCount, kernel, lookback.skipsNulls());
+    tree =
+        new MergeTree(lookback, observations, observedBars, inputs[0].layout.getBarCount(), parts);
+    state = new double[kernel.getComponentCount(argumentCount)][];
+    isCurrent = new boolean[tree.getBlockCount()];
+    currentArguments = new double[readsHistory ? argumentCount : 0][];
+    Arrays.setAll(currentArguments, _ -> OutputBatch.createRow());
+  }
+
+  @Override
+  void startTile(TileBuffers buffers) {
+    for (int component = 0; component < state.length; component++) {
+      state[component] =
+          buffers.getScratchTile(
+              inputs.length + component, OutputBatch.CAPACITY + isCurrent.length);
+    }
+    parts.setRows(replay.values, state);
+    Arrays.fill(isCurrent, false);
+  }
+
+  @Override
+  void computeBar(int bar, int target) {
+    int position = batch.addOutput(target);
+    queueMerge(tree.barMerges, bar, position);
+    for (int index = 0; index < currentArguments.length; index++) {
+      Tiles.copyVector(
+          replay.values[inputs.length - argumentCount + index],
+          observedBars[observations.ownPositions[bar]],
+          currentArguments[index],
+          position);
+    }
+    if (batch.isFull()) {
+      finishTile();
+    }
+  }
+
+  private void queueMerge(int[] merges, int index, int target) {
+    int position = index * MergeTree.MERGE_LENGTH;
+    for (int child = merges[position + 2], end = merges[position + 3]; child < end; child++) {
+      int block = tree.children[child];
+      if (!isCurrent[block]) {
+        isCurrent[block] = true;
+        queueMerge(tree.blockMerges, block, OutputBatch.CAPACITY + block);
+      }
+    }
+    parts.queueMerge(merges[position], merges[position + 1], target);
+  }
+
+  @Override
+  void finishReads() {
+    parts.runMerges();
+  }
+
+  @Override
+  void reviseInput(int inputBar) {
+    for (int block = tree.smallestBlocks[inputBar];
+        block != MergeTree.NO_BLOCK && isCurrent[block];
+        block = tree.parents[block]) {
+      isCurrent[block] = false;
+    }
+    super.reviseInput(inputBar);
+  }
+
+  @Override
+  void finishTile() {
+    parts.runMerges();
+    double[] values = kernel.computeValues(state, this, batch);
+    double[] result = batch.allocateRow();
+    lookback.applyMinCount(values, state[0], result, batch.getCount());
+    batch.storeValues(result, output);
+  }
+
+  @Override
+  public int getArgumentCount() {
+    return argumentCount;
+  }
+
+  @Override
+  public double[] getRow(int argument, int age) {
+    if (age != 0) {
+      throw new IllegalArgumentException("A reduction in a stage cannot read age=" + age);
+    }
+    return currentArguments[argument];
+  }
+}

@@ -1,0 +1,50 @@
+package io.fenceline.engine.staged;
+
+import io.fenceline.flow.kernel.Tiles;
+import java.util.Arrays;
+
+/**
+ * All versions of one expression for one tile of keys: a vector for each bar at its base step, and
+ * a vector for each revision. Steps and bars are indexes into a {@link SeriesLayout}. Revisions are
+ * in step order, follow their bar's base step, and may change nothing. Not thread-safe.
+ */
+final class TileSeries {
+  /** Bounds a series at 18 MiB more than its bars. */
+  static final int MAX_REVISION_COUNT = 1 << 18;
+
+  /** A vector for each bar, and a spare one. */
+  double[] values = {};
+
+  int revisionCount;
+  int[] steps = {};
+  int[] bars = {};
+  double[] revisedValues = {};
+
+  /** The operators that have not read this tile yet. The last one may overwrite the values. */
+  int readerCount;
+
+  /** Adds a revision, and returns the index of its vector, which the caller sets. */
+  int addRevision(int step, int bar) {
+    if (revisionCount == steps.length) {
+      growRevisions();
+    }
+    steps[revisionCount] = step;
+    bars[revisionCount] = bar;
+    return revisionCount++;
+  }
+
+  /** {@code target} is a bar's index for its base value, or the complement of a revision's. */
+  void storeVector(double[] source, int sourceIndex, int target) {
+    Tiles.copyVector(
+        source, sourceIndex, target < 0 ? revisedValues : values, target ^ (target >> 31));
+  }
+
+  private void growRevisions() {
+    if (revisionCount >= MAX_REVISION_COUNT && steps[0] < steps[revisionCount - 1]) {
+      throw new RevisionLimitException();
+    }
+    steps = Arrays.copyOf(steps, Math.max(256, 2 * revisionCount));
+    bars = Arrays.copyOf(bars, steps.length);
+    revisedValues = Arrays.copyOf(revisedValues, steps.length * Tiles.WIDTH);
+  }
+}

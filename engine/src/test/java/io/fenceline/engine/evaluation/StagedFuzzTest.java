@@ -1,0 +1,96 @@
+package io.fenceline.engine.evaluation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fenceline.core.result.WindowResult;
+import io.fenceline.engine.Evaluator;
+import io.fenceline.engine.JobRunner;
+import io.fenceline.engine.staged.StagedPlan;
+import io.fenceline.engine.state.StateCursor;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Compares staged evaluation with a live evaluator, bit for bit. The system properties {@code
+ * fenceline.firstSeed} and {@code fenceline.seedCount} select the cases.
+ */
+class StagedFuzzTest {
+  private static final long FIRST_SEED = Long.getLong("fenceline.firstSeed", 0);
+  private static final long SEED_COUNT = Long.getLong("fenceline.seedCount", 200);
+
+  @Test
+  void randomFlowsEqualLiveEvaluation() {
+    int stagedCount = 0;
+    for (long seed = FIRST_SEED; seed < FIRST_SEED + SEED_COUNT; seed++) {
+      stagedCount += assertStagesEqualRows(NestedCase.generate(seed), seed) ? 1 : 0;
+    }
+    assertThat(stagedCount).isGreaterThan((int) SEED_COUNT / 3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ts_sum(ts_max(x, 90, min_count = 1, scope = \"session\"), 95, min_count = 1)",
+        "lag(ts_mean(ts_std(x, 9, min_count = 2), 3, min_count = 1, scope = \"time_of_day\"), 1, scope = \"time_of_day\")",
+        "ts_median(ffill(x, 4, scope = \"session\"), 3, min_count = 1, scope = \"time_of_day\")",
+        "ts_rank(ts_sum(x, 5), 4, min_count = 1, scope = \"time_of_day\")",
+        "ts_sum(ffill(x, 30), 40, min_count = 1) + ffill(x, 2, scope = \"time_of_day\")",
+        "ts_mean(ts_quantile(x, 80, 0.1, min_count = 5), 12, min_count = 1)",
+        "diff(ts_median(x, 20, min_count = 1, scope = \"session\"), 7)",
+        "ts_sum(cs_rank(ts_corr(x, lag(x, 2), 33, min_count = 3)), 30, min_count = 1)",
+        "ts_mean(first_release(cs_rank(ts_ewma(x, 20, 3, min_count = 1))), 25, min_count = 1)",
+        "ts_max(first_release(ts_sum(first_release(ts_min(x, 3)), 4)), 6) + ts_min(x, 3)",
+        "ts_std(x / adjustment_factor(splits.ratio), 35, min_count = 2) / x",
+        "ts_forecast(x, [last(trades.size), lag(x, 1)], 30, min_count = 4, horizon = 2, refit = \"session\")",
+        "ts_forecast(x, [bar_index()], 30, min_count = 3, weight = last(trades.size))",
+        "panel_forecast(ts_sum(x, 4), [first_release(cs_rank(ts_mean(x, 5)))], 20, horizon = 3, min_count = 3)"
+      })
+  void expressionsEqualLiveEvaluation(String expression) {
+    int stagedCount = 0;
+    for (long seed = FIRST_SEED; seed < FIRST_SEED + SEED_COUNT / 20; seed++) {
+      String text =
+          """
+          input trades
+          input splits
+          calendar TEST
+          bar 1m
+          window %sm
+          let x = split_invariant(last(trades.price))
+          output y = %s
+          """
+              .formatted(1 + seed % 4, expression);
+      stagedCount += assertStagesEqualRows(NestedCase.generate(seed, _ -> text), seed) ? 1 : 0;
+    }
+    assertThat(stagedCount).isPositive();
+  }
+
+  /** Evaluates random tasks in random chunks, and returns whether any had a stage. */
+  private static boolean assertStagesEqualRows(NestedCase test, long seed) {
+    var random = new SplittableRandom(seed);
+    List<WindowResult> expected = test.evaluateLive();
+    boolean hasStages = false;
+    for (int start = 0, end; start < expected.size(); start = end) {
+      end = Math.min(expected.size(), start + random.nextInt(1, random.nextInt(4) == 0 ? 4 : 150));
+      StagedPlan plan =
+          StagedPlan.withLimits(test.plan(), 1 << random.nextInt(3, 13), random.nextInt(4, 80));
+      hasStages |= plan.hasStages();
+      try (var evaluator =
+          Evaluator.createStaged(
+              plan,
+              test.bars().createBatchSource(),
+              new StateCursor(),
+              expected.get(end - 1).window(),
+              JobRunner.SERIAL)) {
+        for (WindowResult result : expected.subList(start, end)) {
+          assertThat(result.findDifference(evaluator.evaluateWindow(result.window()))).isEmpty();
+        }
+      } catch (AssertionError | RuntimeException e) {
+        throw new AssertionError("%s\nseed=%s\n%s".formatted(e, seed, test.text()), e);
+      }
+    }
+    return hasStages;
+  }
+}
