@@ -1,5 +1,6 @@
 package io.fenceline.testing.simulation;
 
+import io.fenceline.protocol.gate.GateCommand.RollUp;
 import static java.util.Objects.requireNonNull;
 
 import io.fenceline.coordinator.catalog.CatalogEntry;
@@ -43,6 +44,8 @@ final class LogChecker {
     }
   }
 
+  private record FlowWindows(ContentHash flowId, WindowRange windows) {}
+
   private final Violations violations;
   private final Set<Token> endedTokens = new HashSet<>();
 
@@ -54,6 +57,10 @@ final class LogChecker {
   private final Map<ContentHash, NavigableSet<Long>> committedWindows = new HashMap<>();
   private final Set<BlobId> committedBlobIds = new HashSet<>();
   private final Map<BlobRef, Boolean> sliceOutcomes = new HashMap<>();
+
+  /** The slices that publications refer to. The gate forgets the outcome of the others. */
+  private final Map<BlobRef, FlowWindows> referencedSlices = new HashMap<>();
+
   private final Set<String> appendedBatches = new HashSet<>();
 
   LogChecker(Violations violations) {
@@ -90,8 +97,7 @@ final class LogChecker {
       case GateEntry.VerifiedCommit(CommitOutput commit) -> observeCommit(commit, time);
       case GateEntry.Command(CommitSharedBlob commit) ->
           observeSharedBlob(commit, (List<?>) reply, time);
-      case GateEntry.Command(CommitRollUps commit) ->
-          commit.rollUps().forEach(rollUp -> observeBlob(rollUp.blob().blobId(), time));
+      case GateEntry.Command(CommitRollUps commit) -> observeRollUps(commit, time);
       default -> {}
     }
   }
@@ -150,7 +156,16 @@ final class LogChecker {
           Invariant.STAGED_OUTPUT_IS_INVISIBLE,
           "%s was committed after its rejection",
           slice);
+      violations.check(
+          isCommitted || !referencedSlices.containsKey(sliceRefs.get(index)),
+          Invariant.NO_UNEXPECTED_ERROR,
+          "%s was rejected after its commit",
+          slice);
       if (isCommitted && firstOutcome == null) {
+        ContentHash flowId = getFlowId(slice.lease());
+        if (copyCommittedWindows(flowId, slice.windows()).size() < slice.windows().getWindowCount()) {
+          referencedSlices.put(sliceRefs.get(index), new FlowWindows(flowId, slice.windows()));
+        }
         observeBlob(commit.blob().blobId(), time);
         violations.check(
             !isStale(new Token(slice.lease().groupId(), slice.lease().fenceToken()), time),
@@ -162,9 +177,24 @@ final class LogChecker {
     }
   }
 
+  private void observeRollUps(CommitRollUps commit, LogTime time) {
+    for (RollUp rollUp : commit.rollUps()) {
+      observeBlob(rollUp.blob().blobId(), time);
+      referencedSlices
+          .values()
+          .removeIf(slice ->
+              slice.flowId().equals(getFlowId(commit.lease()))
+                  && !slice.windows().intersect(rollUp.windows()).isEmpty());
+    }
+  }
+
+  private ContentHash getFlowId(Lease lease) {
+    return requireNonNull(assignments.get(lease)).run().flow().flowId();
+  }
+
   private void observeWindows(Lease lease, WindowRange range) {
     Assignment assignment = requireNonNull(assignments.get(lease));
-    NavigableSet<Long> windows = getCommittedWindows(assignment.run().flow().flowId());
+    NavigableSet<Long> windows = getCommittedWindows(getFlowId(lease));
     long start = range.start();
     boolean isInOrder = start == assignment.windows().start() || windows.contains(start - 1);
     violations.check(
