@@ -1,5 +1,9 @@
 package io.fenceline.testing.api;
 
+import io.fenceline.testing.faults.agent.Step;
+import io.fenceline.testing.faults.agent.NodeConditions.Breakpoint;
+import io.fenceline.testing.faults.agent.NodeConditions;
+import java.nio.file.Path;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -32,7 +36,7 @@ class AbandonedRequestIT {
 
   @BeforeAll
   static void startCluster() {
-    cluster = ApiCluster.createSmallCluster().gateways(1).start();
+    cluster = ApiCluster.createSmallCluster().gateways(1).withFaultAgent(NodeConditions.HEALTHY).start();
   }
 
   @Test
@@ -163,6 +167,38 @@ class AbandonedRequestIT {
       assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8)).contains("UNAVAILABLE");
     }
     assertThat(cluster.runCli("runs", "list").requireOutput()).doesNotContain("abandoned");
+  }
+
+  @Test
+  void startsNoStreamWhoseClientDisconnectedDuringItsAdmission() throws IOException {
+    importDay("admitted", 1);
+    cluster.getClient().openDataset("admitted");
+    String text = "flow orphaned\ninput admitted\nbar 1s\noutput x = last(admitted.price)";
+    String body = Codec.toJson(RunRequest.builder(text).setMode(Run.Mode.LIVE).build());
+    NodeProcess gateway = cluster.getNode("gateway-1");
+    Path marker = cluster.getAgentControl().createTemporaryPath();
+    var breakpoint = new Breakpoint(Step.RUN_ADMISSION, false, false, marker.toString());
+    cluster
+        .getAgentControl()
+        .setConditions(gateway.getNodeId(), new NodeConditions(0, NodeConditions.Disk.HEALTHY, breakpoint, false));
+    // A new process has read its conditions.
+    cluster.restartNode(gateway);
+
+    try (Socket socket = sendHeaders("/v1/runs", body)) {
+      socket.getOutputStream().write(body.getBytes(UTF_8));
+      await().until(() -> isStopped(gateway));
+      socket.shutdownOutput();
+      gateway.resume();
+
+      assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8)).contains("UNAVAILABLE");
+    }
+    assertThat(cluster.runCli("runs", "list").requireOutput()).doesNotContain("orphaned");
+  }
+
+  private static boolean isStopped(NodeProcess node) throws IOException {
+    String pid = Long.toString(node.findProcess().orElseThrow().pid());
+    Process command = new ProcessBuilder("ps", "-o", "stat=", "-p", pid).start();
+    return new String(command.getInputStream().readAllBytes(), UTF_8).strip().startsWith("T");
   }
 
   @Test

@@ -1,5 +1,9 @@
 package io.fenceline.testing.worker;
 
+import io.fenceline.worker.memory.HostDirectory;
+import java.nio.file.Path;
+import java.nio.file.Files;
+import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -66,16 +70,40 @@ class WorkerMemoryIT {
 
   @Test
   void restartedWorkersKeepTheirCache() {
-    importPrices("large", 5_000, 60);
-    String flow = "flow f\ninput large\nbar 1d\noutput total = cs_sum(%s(large.price))";
+    assertCacheSurvivesRestart("large", "host_cache_bytes");
+  }
+
+  /** A file in place of its directory makes the host cache unavailable. */
+  @Test
+  void workersWithoutAHostCacheUsePrivateBlocksAndTheirDisks() throws IOException {
+    Path path = cluster.getLauncher().resolveHostCacheDirectory();
+    cluster.listNodes(NodeRole.WORKER).forEach(NodeProcess::kill);
+    HostDirectory.deleteDirectory(path);
+    Files.createFile(path);
+    try {
+      cluster.startAllNodes();
+      assertCacheSurvivesRestart("unshared", "disk_cache_bytes");
+
+      assertThat(sumMetric("host_cache_bytes")).isZero();
+      assertThat(sumMetric("bar_cache_bytes")).isPositive();
+    } finally {
+      cluster.listNodes(NodeRole.WORKER).forEach(NodeProcess::kill);
+      Files.delete(path);
+      cluster.startAllNodes();
+    }
+  }
+
+  private static void assertCacheSurvivesRestart(String dataset, String metricName) {
+    importPrices(dataset, 5_000, 60);
+    String flow = "input " + dataset + " as q\nbar 1d\noutput total = cs_sum(%s(q.price))";
     runFlow(flow.formatted("last"));
-    long byteCount = sumCacheBytes();
+    long byteCount = sumMetric(metricName);
     assertThat(byteCount).isPositive();
 
     cluster.listNodes(NodeRole.WORKER).forEach(NodeProcess::kill);
     cluster.startAllNodes();
 
-    assertThat(sumCacheBytes()).isGreaterThanOrEqualTo(byteCount);
+    assertThat(sumMetric(metricName)).isGreaterThanOrEqualTo(byteCount);
     assertThat(runFlow(flow.formatted("sum"))).isEqualTo(60 * 4_999 * 5_000 / 2.0);
   }
 
@@ -245,11 +273,7 @@ class WorkerMemoryIT {
     return Double.parseDouble(rows.substring(rows.lastIndexOf(',') + 1));
   }
 
-  private static long sumCacheBytes() {
-    return cluster.listNodes(NodeRole.WORKER).stream()
-        .mapToLong(worker ->
-            cluster.readMetric(worker, "disk_cache_bytes")
-                + cluster.readMetric(worker, "host_cache_bytes"))
-        .sum();
+  private static long sumMetric(String name) {
+    return cluster.listNodes(NodeRole.WORKER).stream().mapToLong(worker -> cluster.readMetric(worker, name)).sum();
   }
 }

@@ -34,7 +34,9 @@ public enum Step {
   COORDINATOR_COMMIT("coordinator.gate.CommitCommands", "commitOutput"),
   COORDINATOR_ROLL_UP("coordinator.gate.RollUpCommands", "commitRollUps"),
   COORDINATOR_APPEND("coordinator.catalog.ProducerTable", "appendBatch"),
-  COORDINATOR_COMPACTION("coordinator.catalog.SegmentCommits", "commitCompaction");
+  COORDINATOR_COMPACTION("coordinator.catalog.SegmentCommits", "commitCompaction"),
+  // Campaigns draw only the steps above.
+  RUN_ADMISSION("gateway.runs.RunSubmitter", "admitRuns");
 
   private final String className;
   private final String methodName;

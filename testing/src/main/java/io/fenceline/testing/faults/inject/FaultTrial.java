@@ -1,5 +1,6 @@
 package io.fenceline.testing.faults.inject;
 
+import java.util.EnumSet;
 import io.fenceline.client.ClientConfig;
 import io.fenceline.cluster.NodeContext;
 import io.fenceline.core.GroupId;
@@ -64,7 +65,7 @@ public final class FaultTrial {
     for (FaultKind kind : FaultKind.values()) {
       counts.put("faults by kind: " + kind, 0L);
     }
-    for (Step step : Step.values()) {
+    for (Step step : EnumSet.complementOf(EnumSet.of(Step.RUN_ADMISSION))) {
       counts.put("faults by step: " + step.formatName(false), 0L);
       counts.put("faults by step: " + step.formatName(true), 0L);
     }
