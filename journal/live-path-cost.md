@@ -47,7 +47,8 @@ just before each multiple of 100 ms. It learns its clock's offset and the latenc
 | That advice in the answer to an append | Two tests failed, because a repeat must get exactly the first answer. It is now part of the schema's answer |
 
 The price is 15 ms of median lag, because the last batch before an as-of time is five times larger, and known times that are later by
-about 40 ms on average (computed, not measured). `disablesPacing` is for bars under 100 ms whose first stream has yet to start.
+about 40 ms on average (computed, not measured). At first a feed without streams was paced too, and the delay check then refused its first stream with shorter bars. Now only
+streams with aligned times turn pacing on, and the check exempts a stream whose start will turn it off.
 Kafka sources and the Python producer are not paced.
 
 ## Compaction

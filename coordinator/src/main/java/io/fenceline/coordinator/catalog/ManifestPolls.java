@@ -32,7 +32,9 @@ final class ManifestPolls implements GroupListener<CatalogMachine> {
   private static final int MAX_POLL_COUNT = 100_000;
 
   /** Exceeds the time between the polls of a partition's host. */
-  private static final Duration UNALIGNED_POLL_RETENTION = Duration.ofSeconds(10);
+  private static final Duration POLL_RETENTION = Duration.ofSeconds(10);
+
+  private record AwaitedTimes(String datasetName, boolean areAligned) {}
 
   private record Poll(
       ReadManifest request, CompletableFuture<Manifest> reply, long deadlineNanos) {}
@@ -43,12 +45,9 @@ final class ManifestPolls implements GroupListener<CatalogMachine> {
   private final List<Poll> polls = new ArrayList<>();
   private final Set<Long> scheduledFrontiers = new HashSet<>();
 
-  /** The names of the datasets whose streams await times that aligned batches would miss. */
-  private final Cache<String, Boolean> unalignedDatasets =
-      Caffeine.newBuilder()
-          .executor(Runnable::run)
-          .expireAfterWrite(UNALIGNED_POLL_RETENTION)
-          .build();
+  /** The as-of times that streams have recently awaited. */
+  private final Cache<AwaitedTimes, Boolean> awaitedTimes =
+      Caffeine.newBuilder().executor(Runnable::run).expireAfterWrite(POLL_RETENTION).build();
 
   ManifestPolls(
       ReplicatedGroup<CatalogEntry, CatalogMachine> group, ScheduledExecutorService timer) {
@@ -66,8 +65,9 @@ final class ManifestPolls implements GroupListener<CatalogMachine> {
       if (request.waitMillis() > 0
           && group.isLeader()
           && datasets.hasGeneration(request.datasetId())) {
-        if (request.wakesOnAppend() && !isAligned(request.minFrontier())) {
-          unalignedDatasets.put(datasets.getGeneration(request.datasetId()).name(), true);
+        if (request.wakesOnAppend() && request.minFrontier() < Long.MAX_VALUE) {
+          String name = datasets.getGeneration(request.datasetId()).name();
+          awaitedTimes.put(new AwaitedTimes(name, GetBatchInterval.isAligned(request.minFrontier())), true);
         }
         if (isSatisfied(request, datasets)) {
           return CompletableFuture.completedFuture(largeReplies.readManifest(machine, request));
@@ -84,7 +84,7 @@ final class ManifestPolls implements GroupListener<CatalogMachine> {
 
   CompletableFuture<Integer> getBatchInterval(GetBatchInterval request) {
     return group.read((_, _) ->
-        unalignedDatasets.getIfPresent(request.dataset()) == null
+        awaitedTimes.getIfPresent(new AwaitedTimes(request.dataset(), true)) != null && awaitedTimes.getIfPresent(new AwaitedTimes(request.dataset(), false)) == null
             ? GetBatchInterval.ALIGNED_MILLIS
             : 0);
   }
@@ -163,10 +163,5 @@ final class ManifestPolls implements GroupListener<CatalogMachine> {
     return dataset.getFrontier(datasets.getTime()) >= request.minFrontier()
         || (request.wakesOnAppend()
             && dataset.content().statistics().rowCount() > request.fromOrdinal());
-  }
-
-  private static boolean isAligned(long frontier) {
-    return frontier == Long.MAX_VALUE
-        || frontier % (GetBatchInterval.ALIGNED_MILLIS * Times.MILLISECOND) == 0;
   }
 }

@@ -1,5 +1,7 @@
 package io.fenceline.gateway.runs;
 
+import io.fenceline.protocol.catalog.GetBatchInterval;
+import java.util.function.Predicate;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Times;
@@ -50,7 +52,19 @@ final class DelayChecker {
 
   /** Refuses a flow without a {@code delay} statement if most records just miss their own bar. */
   void checkDefaultDelay() {
-    Optional<String> problem = describeMissingDelay();
+    throwIfPresent(describeMissingDelay());
+  }
+
+  /**
+   * As {@link #checkDefaultDelay}, for a stream. If its bars end between the batches of a paced
+   * feed, its start ends the pacing, so that feed's records say nothing about the next ones.
+   */
+  void checkStreamDelay(Predicate<String> isPaced) {
+    boolean endsPacing = !GetBatchInterval.isAligned(schedule.getBarDuration());
+    throwIfPresent(describeMissingDelay(null, name -> endsPacing && isPaced.test(name)));
+  }
+
+  private static void throwIfPresent(Optional<String> problem) {
     if (problem.isPresent()) {
       throw new FencelineException(ErrorCode.INVALID_ARGUMENT, problem.get());
     }
@@ -63,6 +77,10 @@ final class DelayChecker {
 
   /** Considers the records known after {@code startTime}, or all if that is null. */
   Optional<String> describeMissingDelay(@Nullable Long startTime) {
+    return describeMissingDelay(startTime, _ -> false);
+  }
+
+  private Optional<String> describeMissingDelay(@Nullable Long startTime, Predicate<String> isExemptDataset) {
     if (schedule.getDelay() > 0) {
       return Optional.empty();
     }
@@ -89,7 +107,7 @@ final class DelayChecker {
                       .distinct()
                       .count()
                   >= MIN_FEED_BAR_COUNT;
-      if (hasEvidence && isMostlyNearMisses(samples)) {
+      if (hasEvidence && isMostlyNearMisses(samples) && !isExemptDataset.test(dataset.name())) {
         names.add("'" + input.name() + "'");
         for (Sample sample : nearMisses) {
           requiredDelay =

@@ -1,5 +1,6 @@
 package io.fenceline.gateway.runs;
 
+import java.util.function.Predicate;
 import static java.util.Objects.requireNonNullElse;
 
 import io.fenceline.core.ErrorCode;
@@ -66,13 +67,14 @@ public final class InputChecker {
     runCheck(() -> notes.addAll(new KeyChecker(flow, inputTimes).describeMissingKeys()));
   }
 
-  WindowRange resolveLiveWindows(@Nullable Instant requestedFrom, long now) {
+  /** {@code isPaced} tells whether a dataset's producers are advised to pace their batches. */
+  WindowRange resolveLiveWindows(@Nullable Instant requestedFrom, long now, Predicate<String> isPaced) {
     Instant from =
         limitToStart(
             requireNonNullElse(requestedFrom, WindowResolver.findLiveStart(schedule, now)));
     WindowRange windows = WindowResolver.resolveLiveWindows(schedule, from, now);
     startTime = Arguments.toNanos(from, now);
-    runCheck(delays::checkDefaultDelay);
+    runCheck(() -> delays.checkStreamDelay(isPaced));
     ModelRangeChecker.checkWindows(flow, windows);
     noteHindsight(windows);
     return windows;

@@ -1,5 +1,6 @@
 package io.fenceline.gateway.runs;
 
+import io.fenceline.protocol.catalog.GetBatchInterval;
 import static io.fenceline.gateway.http.Arguments.checkArgument;
 
 import io.fenceline.client.flows.FlowFiles;
@@ -251,7 +252,7 @@ final class RunPlanner {
     List<String> heldDatasets = sealed == null ? holds.selectImportedDatasets(flow) : List.of();
     WindowRange windows =
         sealed == null
-            ? checker.resolveLiveWindows(request.from(), cluster.getWallNanos())
+            ? checker.resolveLiveWindows(request.from(), cluster.getWallNanos(), name -> cluster.catalog().call(new GetBatchInterval(name)) > 0)
             : request.onSeal()
                 ? checker.resolveOnSealWindows(sealed, request.from())
                 : checker.resolveSealedWindows(sealed, request.from(), request.to());

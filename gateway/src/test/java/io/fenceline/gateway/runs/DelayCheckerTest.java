@@ -1,5 +1,7 @@
 package io.fenceline.gateway.runs;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static io.fenceline.core.Times.HOUR;
 import static io.fenceline.core.Times.MILLISECOND;
 import static io.fenceline.core.Times.SECOND;
@@ -59,8 +61,22 @@ class DelayCheckerTest {
         .contains("delay 900ms");
   }
 
-  /** The feed lags in its last seconds. The stream's key has one record, in the very last. */
+  @Test
+  void acceptsOnlyAStreamThatEndsThePacingOfALaggingFeed() {
+    DelayChecker unaligned = createChecker(200, "bar 1250ms");
+
+    assertThatCode(() -> unaligned.checkStreamDelay(_ -> true)).doesNotThrowAnyException();
+    assertThatThrownBy(() -> unaligned.checkStreamDelay(_ -> false)).hasMessageContaining("delay");
+    assertThatThrownBy(() -> createChecker(200, "bar 1s").checkStreamDelay(_ -> true))
+        .hasMessageContaining("delay");
+  }
+
   private static Optional<String> checkStreamOfRareKey(int laggingSecondCount) {
+    return createChecker(laggingSecondCount, "bar 1s").describeMissingDelay();
+  }
+
+  /** The feed lags in its last seconds. The stream's key has one record, in the very last. */
+  private static DelayChecker createChecker(int laggingSecondCount, String bar) {
     int secondCount = 200;
     var segments = new LinkedHashMap<SegmentRef, Segment>();
     DatasetStatistics statistics = DatasetStatistics.EMPTY;
@@ -87,7 +103,7 @@ class DelayCheckerTest {
             "trades", ContentHash.ZERO, 1, schema, 0, true, ContentHash.ZERO, statistics, null);
     CompiledFlow compiled =
         FlowCompiler.compile(
-            FlowSource.of("input trades keys [\"RARE\"]\nbar 1s\noutput n = sum(trades.size)"),
+            FlowSource.of("input trades keys [\"RARE\"]\n" + bar + "\noutput n = sum(trades.size)"),
             Map.of(),
             _ -> Optional.of(new DatasetBinding(ContentHash.ZERO, schema)));
     var flow =
@@ -113,7 +129,6 @@ class DelayCheckerTest {
                     .toList());
           }
         };
-    return new DelayChecker(flow, new InputReads(flow), new InputTimes(manifests, segments::get))
-        .describeMissingDelay();
+    return new DelayChecker(flow, new InputReads(flow), new InputTimes(manifests, segments::get));
   }
 }

@@ -126,7 +126,7 @@ class FeedIT {
   }
 
   @Test
-  void advisesFrequentBatchesOnlyWhileAnUnalignedTimeIsAwaited() {
+  void advisesPacingOnlyWhileAllAwaitedTimesAreAligned() {
     try (FeedProducer producer = cluster.getClient().openProducer("paced", "p")) {
       producer.appendBatch(createRow(1));
     }
@@ -143,6 +143,7 @@ class FeedIT {
               .batchIntervalMillis();
         };
 
+    assertThat(awaitTime.apply(Long.MAX_VALUE)).isZero();
     assertThat(awaitTime.apply(1_300_000_000)).isEqualTo(100);
     assertThat(awaitTime.apply(1_350_000_000)).isZero();
   }
