@@ -1,5 +1,8 @@
 package io.fenceline.testing.worker;
 
+import java.util.regex.Pattern;
+import java.nio.file.Files;
+import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -196,6 +199,19 @@ class WorkerIT {
     await().atMost(TIMEOUT).until(() -> client.getRun(runId).state() == Run.State.FAILED);
     assertThat(client.getRun(runId).error().toException().getErrorCode())
         .isEqualTo(ErrorCode.DATASET_NOT_LIVE);
+    // Each of the two partitions has two hosts, which must not load the generation again.
+    await()
+        .during(Duration.ofSeconds(3))
+        .atMost(TIMEOUT)
+        .until(() -> countLogLines("aggregator of .* dataset 'replaced'") <= 4);
+  }
+
+  private static long countLogLines(String regex) throws IOException {
+    long count = 0;
+    for (NodeProcess worker : cluster.listNodes(NodeRole.WORKER)) {
+      count += Pattern.compile(regex).matcher(Files.readString(worker.getLogFile())).results().count();
+    }
+    return count;
   }
 
   private static String formatFlow(String dataset, String schedule, int barCount) {

@@ -1,5 +1,6 @@
 package io.fenceline.worker.live;
 
+import io.fenceline.core.ContentHash;
 import io.fenceline.cluster.blob.BlobClient;
 import io.fenceline.cluster.catalog.CatalogClient;
 import io.fenceline.core.BlobRef;
@@ -46,6 +47,11 @@ record ChainTail(
           "A backfill or restore has replaced generation %d of dataset '%s': start the stream again"
               .formatted(dataset.generation(), dataset.name()));
     }
+  }
+
+  /** As {@link #checkLive(DatasetInfo)}, by a read of no segments. */
+  static void checkLive(CatalogClient catalog, ContentHash datasetId) {
+    checkLive(catalog.tailManifest(datasetId, Long.MAX_VALUE, DatasetInfo.NO_FRONTIER, false, Duration.ZERO).dataset());
   }
 
   @Override

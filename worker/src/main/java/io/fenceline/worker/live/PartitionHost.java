@@ -62,6 +62,10 @@ final class PartitionHost implements RunningAggregator.Listener {
   private long lastStartNanos;
   private int failureCount;
   private @Nullable FencelineException repeatedFailure;
+
+  /** The cause of the last failure, until another aggregator is loaded. */
+  private @Nullable ErrorCode lastErrorCode;
+
   private boolean isClosed;
 
   PartitionHost(PartitionId id, HostServices services, PlanCache plans) {
@@ -75,6 +79,9 @@ final class PartitionHost implements RunningAggregator.Listener {
   void superviseAggregators() {
     for (RecordingLoader loader = awaitWork(); loader != null; loader = awaitWork()) {
       try {
+        if (wasNotLive()) {
+          loader.inputs().forEach(input -> ChainTail.checkLive(services.inputs().catalog(), input.datasetId()));
+        }
         long startNanos = System.nanoTime();
         var aggregator = new RunningAggregator(loader, keys, this);
         LOGGER.info(
@@ -212,6 +219,11 @@ final class PartitionHost implements RunningAggregator.Listener {
     return Math.clamp(failureCount - 1, 0, MAX_BACKOFF_COUNT) * BACKOFF_NANOS;
   }
 
+  /** An imported dataset can become live again, but a replaced generation never does. */
+  private synchronized boolean wasNotLive() {
+    return lastErrorCode == ErrorCode.DATASET_NOT_LIVE;
+  }
+
   private boolean needsAggregator() {
     Map<Series, Demand> demands = registry.getDemands();
     if (aggregators.isEmpty()) {
@@ -236,6 +248,7 @@ final class PartitionHost implements RunningAggregator.Listener {
 
   private synchronized void addAggregator(RunningAggregator aggregator) {
     aggregators.add(aggregator);
+    lastErrorCode = null;
     loadingDemands = Map.of();
     newestTime = aggregator.getStartTime();
     lastStartNanos = System.nanoTime();
@@ -260,10 +273,13 @@ final class PartitionHost implements RunningAggregator.Listener {
 
   /** A new aggregator cures most failures, such as a retired segment or too many strings. */
   synchronized void recordFailure(FencelineException cause) {
+    if (!wasNotLive() || cause.getErrorCode() != lastErrorCode) {
     LOGGER
         .atInfo()
         .setCause(cause.getErrorCode() == ErrorCode.INTERNAL ? cause : null)
         .log("The aggregator of partition {} failed: {}", id, cause.getMessage());
+    }
+    lastErrorCode = cause.getErrorCode();
     registry
         .getInputs()
         .forEach(input -> services.recordings().invalidateManifest(input.datasetId()));
