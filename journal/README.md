@@ -47,6 +47,7 @@ The manual in `docs/` describes the current design, and has the current figures.
 - [The feed path and compaction](feed-path.md)
 - [Recovery from a burst](feed-bursts.md)
 - [The cost and the stalls of the live path](live-path-cost.md)
+- [The first window of 500 new streams](first-window.md)
 - [Continuity of a Kafka source](kafka-continuity.md)
 - [The live aggregator](live-aggregator.md). *Partly superseded by [live-partitions](live-partitions.md).*
 - [Joining and taking over a live stream](live-streams.md). *Partly superseded by [live-partitions](live-partitions.md).*

@@ -81,8 +81,8 @@ public final class FeedApi {
   /**
    * A dataset's value columns, and the meaning of its repeats if that was stated.
    *
-   * @param batchIntervalMillis if positive, the dataset has streams and their every as-of time is a multiple
-   *     of it, so a batch just before each multiple suffices
+   * @param batchIntervalMillis if positive, the dataset has streams and their every as-of time is a
+   *     multiple of it, so a batch just before each multiple suffices
    */
   public record FeedSchema(
       List<Schema.Column> columns,

@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
  * @param isPrivate whether it makes the dataset private
  * @param disablesPacing whether it sends a batch every 20 ms even if no stream needs that. Known
  *     times are then about 40 ms earlier, and the cluster needs about half a core more at 150,000
- *     rows a second (journal/live-path-cost.md). Set it to record a feed for backtests with bars under 100 ms
+ *     rows a second (journal/live-path-cost.md). Set it to record a feed for backtests with bars
+ *     under 100 ms
  */
 public record ProducerOptions(
     @Nullable Repeats repeats, boolean isPrivate, boolean disablesPacing) {

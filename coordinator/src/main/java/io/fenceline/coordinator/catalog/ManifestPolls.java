@@ -67,7 +67,8 @@ final class ManifestPolls implements GroupListener<CatalogMachine> {
           && datasets.hasGeneration(request.datasetId())) {
         if (request.wakesOnAppend() && request.minFrontier() < Long.MAX_VALUE) {
           String name = datasets.getGeneration(request.datasetId()).name();
-          awaitedTimes.put(new AwaitedTimes(name, GetBatchInterval.isAligned(request.minFrontier())), true);
+          awaitedTimes.put(
+              new AwaitedTimes(name, GetBatchInterval.isAligned(request.minFrontier())), true);
         }
         if (isSatisfied(request, datasets)) {
           return CompletableFuture.completedFuture(largeReplies.readManifest(machine, request));
@@ -84,7 +85,8 @@ final class ManifestPolls implements GroupListener<CatalogMachine> {
 
   CompletableFuture<Integer> getBatchInterval(GetBatchInterval request) {
     return group.read((_, _) ->
-        awaitedTimes.getIfPresent(new AwaitedTimes(request.dataset(), true)) != null && awaitedTimes.getIfPresent(new AwaitedTimes(request.dataset(), false)) == null
+        awaitedTimes.getIfPresent(new AwaitedTimes(request.dataset(), true)) != null
+                && awaitedTimes.getIfPresent(new AwaitedTimes(request.dataset(), false)) == null
             ? GetBatchInterval.ALIGNED_MILLIS
             : 0);
   }

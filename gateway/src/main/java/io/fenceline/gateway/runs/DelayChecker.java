@@ -1,7 +1,5 @@
 package io.fenceline.gateway.runs;
 
-import io.fenceline.protocol.catalog.GetBatchInterval;
-import java.util.function.Predicate;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Times;
@@ -15,10 +13,12 @@ import io.fenceline.gateway.flows.BoundFlow;
 import io.fenceline.gateway.flows.InputReads;
 import io.fenceline.gateway.runs.SegmentTimes.Sample;
 import io.fenceline.protocol.catalog.DatasetInfo;
+import io.fenceline.protocol.catalog.GetBatchInterval;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -80,7 +80,8 @@ final class DelayChecker {
     return describeMissingDelay(startTime, _ -> false);
   }
 
-  private Optional<String> describeMissingDelay(@Nullable Long startTime, Predicate<String> isExemptDataset) {
+  private Optional<String> describeMissingDelay(
+      @Nullable Long startTime, Predicate<String> isExemptDataset) {
     if (schedule.getDelay() > 0) {
       return Optional.empty();
     }

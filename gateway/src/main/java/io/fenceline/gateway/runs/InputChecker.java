@@ -1,6 +1,5 @@
 package io.fenceline.gateway.runs;
 
-import java.util.function.Predicate;
 import static java.util.Objects.requireNonNullElse;
 
 import io.fenceline.core.ErrorCode;
@@ -19,6 +18,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -68,7 +68,8 @@ public final class InputChecker {
   }
 
   /** {@code isPaced} tells whether a dataset's producers are advised to pace their batches. */
-  WindowRange resolveLiveWindows(@Nullable Instant requestedFrom, long now, Predicate<String> isPaced) {
+  WindowRange resolveLiveWindows(
+      @Nullable Instant requestedFrom, long now, Predicate<String> isPaced) {
     Instant from =
         limitToStart(
             requireNonNullElse(requestedFrom, WindowResolver.findLiveStart(schedule, now)));

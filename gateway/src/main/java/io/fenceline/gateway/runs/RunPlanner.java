@@ -1,6 +1,5 @@
 package io.fenceline.gateway.runs;
 
-import io.fenceline.protocol.catalog.GetBatchInterval;
 import static io.fenceline.gateway.http.Arguments.checkArgument;
 
 import io.fenceline.client.flows.FlowFiles;
@@ -23,6 +22,7 @@ import io.fenceline.gateway.flows.FlowBinder;
 import io.fenceline.gateway.flows.PlannedFlow;
 import io.fenceline.gateway.flows.StoredFlows;
 import io.fenceline.gateway.http.Arguments;
+import io.fenceline.protocol.catalog.GetBatchInterval;
 import io.fenceline.protocol.gate.RunId;
 import io.fenceline.protocol.gate.RunMode;
 import io.fenceline.protocol.gate.RunSpec;
@@ -252,7 +252,10 @@ final class RunPlanner {
     List<String> heldDatasets = sealed == null ? holds.selectImportedDatasets(flow) : List.of();
     WindowRange windows =
         sealed == null
-            ? checker.resolveLiveWindows(request.from(), cluster.getWallNanos(), name -> cluster.catalog().call(new GetBatchInterval(name)) > 0)
+            ? checker.resolveLiveWindows(
+                request.from(),
+                cluster.getWallNanos(),
+                name -> cluster.catalog().call(new GetBatchInterval(name)) > 0)
             : request.onSeal()
                 ? checker.resolveOnSealWindows(sealed, request.from())
                 : checker.resolveSealedWindows(sealed, request.from(), request.to());

@@ -1,11 +1,11 @@
 package io.fenceline.gateway.runs;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static io.fenceline.core.Times.HOUR;
 import static io.fenceline.core.Times.MILLISECOND;
 import static io.fenceline.core.Times.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fenceline.core.BlobRef;
 import io.fenceline.core.ContentHash;

@@ -1,6 +1,5 @@
 package io.fenceline.testing.simulation;
 
-import io.fenceline.protocol.gate.GateCommand.RollUp;
 import static java.util.Objects.requireNonNull;
 
 import io.fenceline.coordinator.catalog.CatalogEntry;
@@ -17,6 +16,7 @@ import io.fenceline.protocol.gate.GateCommand.CommitOutput;
 import io.fenceline.protocol.gate.GateCommand.CommitRollUps;
 import io.fenceline.protocol.gate.GateCommand.CommitSharedBlob;
 import io.fenceline.protocol.gate.GateCommand.FailAttempt;
+import io.fenceline.protocol.gate.GateCommand.RollUp;
 import io.fenceline.protocol.gate.GateCommand.SliceCommit;
 import io.fenceline.protocol.gate.GateCommand.SliceOutcome;
 import io.fenceline.protocol.gate.OutputPart;
@@ -163,7 +163,8 @@ final class LogChecker {
           slice);
       if (isCommitted && firstOutcome == null) {
         ContentHash flowId = getFlowId(slice.lease());
-        if (copyCommittedWindows(flowId, slice.windows()).size() < slice.windows().getWindowCount()) {
+        if (copyCommittedWindows(flowId, slice.windows()).size()
+            < slice.windows().getWindowCount()) {
           referencedSlices.put(sliceRefs.get(index), new FlowWindows(flowId, slice.windows()));
         }
         observeBlob(commit.blob().blobId(), time);

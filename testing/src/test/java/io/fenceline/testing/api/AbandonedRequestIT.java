@@ -1,9 +1,5 @@
 package io.fenceline.testing.api;
 
-import io.fenceline.testing.faults.agent.Step;
-import io.fenceline.testing.faults.agent.NodeConditions.Breakpoint;
-import io.fenceline.testing.faults.agent.NodeConditions;
-import java.nio.file.Path;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -16,10 +12,14 @@ import io.fenceline.core.Codec;
 import io.fenceline.core.Futures;
 import io.fenceline.node.launcher.NodeProcess;
 import io.fenceline.testing.cluster.TestCluster;
+import io.fenceline.testing.faults.agent.NodeConditions;
+import io.fenceline.testing.faults.agent.NodeConditions.Breakpoint;
+import io.fenceline.testing.faults.agent.Step;
 import java.io.IOException;
 import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpResponse;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -36,7 +36,8 @@ class AbandonedRequestIT {
 
   @BeforeAll
   static void startCluster() {
-    cluster = ApiCluster.createSmallCluster().gateways(1).withFaultAgent(NodeConditions.HEALTHY).start();
+    cluster =
+        ApiCluster.createSmallCluster().gateways(1).withFaultAgent(NodeConditions.HEALTHY).start();
   }
 
   @Test
@@ -180,7 +181,9 @@ class AbandonedRequestIT {
     var breakpoint = new Breakpoint(Step.RUN_ADMISSION, false, false, marker.toString());
     cluster
         .getAgentControl()
-        .setConditions(gateway.getNodeId(), new NodeConditions(0, NodeConditions.Disk.HEALTHY, breakpoint, false));
+        .setConditions(
+            gateway.getNodeId(),
+            new NodeConditions(0, NodeConditions.Disk.HEALTHY, breakpoint, false));
     // A new process has read its conditions.
     cluster.restartNode(gateway);
 

@@ -1,8 +1,5 @@
 package io.fenceline.testing.worker;
 
-import java.util.regex.Pattern;
-import java.nio.file.Files;
-import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -18,12 +15,15 @@ import io.fenceline.node.launcher.NodeProcess;
 import io.fenceline.protocol.catalog.CatalogCommand;
 import io.fenceline.protocol.cluster.NodeRole;
 import io.fenceline.testing.cluster.TestCluster;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -209,7 +209,8 @@ class WorkerIT {
   private static long countLogLines(String regex) throws IOException {
     long count = 0;
     for (NodeProcess worker : cluster.listNodes(NodeRole.WORKER)) {
-      count += Pattern.compile(regex).matcher(Files.readString(worker.getLogFile())).results().count();
+      count +=
+          Pattern.compile(regex).matcher(Files.readString(worker.getLogFile())).results().count();
     }
     return count;
   }

@@ -1,9 +1,5 @@
 package io.fenceline.testing.worker;
 
-import io.fenceline.worker.memory.HostDirectory;
-import java.nio.file.Path;
-import java.nio.file.Files;
-import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -13,6 +9,10 @@ import io.fenceline.client.runs.RunRequest;
 import io.fenceline.node.launcher.NodeProcess;
 import io.fenceline.protocol.cluster.NodeRole;
 import io.fenceline.testing.cluster.TestCluster;
+import io.fenceline.worker.memory.HostDirectory;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -274,6 +274,8 @@ class WorkerMemoryIT {
   }
 
   private static long sumMetric(String name) {
-    return cluster.listNodes(NodeRole.WORKER).stream().mapToLong(worker -> cluster.readMetric(worker, name)).sum();
+    return cluster.listNodes(NodeRole.WORKER).stream()
+        .mapToLong(worker -> cluster.readMetric(worker, name))
+        .sum();
   }
 }

@@ -1,9 +1,9 @@
 package io.fenceline.worker.live;
 
-import io.fenceline.core.ContentHash;
 import io.fenceline.cluster.blob.BlobClient;
 import io.fenceline.cluster.catalog.CatalogClient;
 import io.fenceline.core.BlobRef;
+import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Futures;
@@ -51,7 +51,10 @@ record ChainTail(
 
   /** As {@link #checkLive(DatasetInfo)}, by a read of no segments. */
   static void checkLive(CatalogClient catalog, ContentHash datasetId) {
-    checkLive(catalog.tailManifest(datasetId, Long.MAX_VALUE, DatasetInfo.NO_FRONTIER, false, Duration.ZERO).dataset());
+    checkLive(
+        catalog
+            .tailManifest(datasetId, Long.MAX_VALUE, DatasetInfo.NO_FRONTIER, false, Duration.ZERO)
+            .dataset());
   }
 
   @Override

@@ -137,8 +137,9 @@ final class MirroredSeries {
             first.aggregateId,
             series.owner() == null,
             demand.keys() == null,
-            demand.roundHorizon().horizon(),
-            readers.stream().mapToInt(reader -> reader.retainedStepCount).max().orElseThrow());
+            Demand.roundStepCount(demand.horizon()),
+            Demand.roundStepCount(
+                readers.stream().mapToInt(reader -> reader.retainedStepCount).max().orElseThrow()));
     request = new Request(message, first);
   }
 }

@@ -86,6 +86,7 @@ final class PartitionClient {
         candidates -> {
           long asOfTime = series.series.getAsOfTime(range.firstStep());
           boolean isLost = true;
+          HostLink computer = chooseComputer(series, candidates);
 
           for (HostLink link : candidates) {
             Reply reply = requestSteps(link, series, range, FetchMode.RETAINED);
@@ -93,13 +94,15 @@ final class PartitionClient {
               return reply;
             }
             isLost &= reply.time() >= asOfTime;
+            // Its fold can make a host fall behind, but the other one must not repeat that fold.
+            computer = reply.isFolding() ? link : computer;
           }
           if (isLost && !mayCompute) {
             throw new FencelineException(
                 ErrorCode.OVERLOADED, "The hosts no longer have step " + range.firstStep());
           }
           FetchMode mode = mayCompute ? FetchMode.COMPUTE : FetchMode.PROBE;
-          Reply reply = requestSteps(chooseComputer(series, candidates), series, range, mode);
+          Reply reply = requestSteps(computer, series, range, mode);
           return reply.steps().isEmpty() ? null : reply;
         });
   }
@@ -110,7 +113,7 @@ final class PartitionClient {
    * that has long been current.
    */
   private HostLink chooseComputer(MirroredSeries series, List<HostLink> candidates) {
-    int hash = series.series.aggregate().input().name().hashCode() + partition.keys().index();
+    int hash = series.series.aggregate().input().name().hashCode();
     HostLink preferred =
         candidates.get(Math.floorMod(hash, Math.min(HOST_COUNT, candidates.size())));
     return preferred.isCurrent

@@ -80,7 +80,10 @@ final class PartitionHost implements RunningAggregator.Listener {
     for (RecordingLoader loader = awaitWork(); loader != null; loader = awaitWork()) {
       try {
         if (wasNotLive()) {
-          loader.inputs().forEach(input -> ChainTail.checkLive(services.inputs().catalog(), input.datasetId()));
+          loader
+              .inputs()
+              .forEach(
+                  input -> ChainTail.checkLive(services.inputs().catalog(), input.datasetId()));
         }
         long startNanos = System.nanoTime();
         var aggregator = new RunningAggregator(loader, keys, this);
@@ -274,10 +277,10 @@ final class PartitionHost implements RunningAggregator.Listener {
   /** A new aggregator cures most failures, such as a retired segment or too many strings. */
   synchronized void recordFailure(FencelineException cause) {
     if (!wasNotLive() || cause.getErrorCode() != lastErrorCode) {
-    LOGGER
-        .atInfo()
-        .setCause(cause.getErrorCode() == ErrorCode.INTERNAL ? cause : null)
-        .log("The aggregator of partition {} failed: {}", id, cause.getMessage());
+      LOGGER
+          .atInfo()
+          .setCause(cause.getErrorCode() == ErrorCode.INTERNAL ? cause : null)
+          .log("The aggregator of partition {} failed: {}", id, cause.getMessage());
     }
     lastErrorCode = cause.getErrorCode();
     registry

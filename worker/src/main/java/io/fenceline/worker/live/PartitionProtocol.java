@@ -1,13 +1,17 @@
 package io.fenceline.worker.live;
 
+import io.fenceline.cluster.Rendezvous;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.engine.bars.live.KeyPartition;
 import io.fenceline.engine.bars.live.KeyTails;
+import io.fenceline.protocol.cluster.NodeInfo;
 import io.fenceline.protocol.gate.FlowDescriptor;
 import io.fenceline.protocol.gate.InputState;
 import io.fenceline.transport.Payload;
 import io.fenceline.transport.Request;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 
 /**
@@ -18,9 +22,13 @@ final class PartitionProtocol {
 
   /** The keys in {@code keys} of the series that {@link FeedIds} groups under {@code feedId}. */
   record PartitionId(ContentHash feedId, KeyPartition keys) {
-    /** Returns the key for rendezvous hashing. */
-    long getPlacementKey() {
-      return feedId.toLong() + keys.index();
+    /**
+     * Returns {@code workers} in the order in which they host it. Two partitions take one ranking
+     * from opposite ends, so that they share no host among four or more workers.
+     */
+    List<NodeInfo> rankHosts(Collection<NodeInfo> workers) {
+      List<NodeInfo> ranked = Rendezvous.rankNodes(feedId.toLong() + keys.index() / 2, workers);
+      return keys.index() % 2 == 0 ? ranked : new ArrayList<>(ranked.reversed());
     }
   }
 
@@ -102,6 +110,7 @@ final class PartitionProtocol {
    * @param newKeys the keys of the slots from {@code firstNewSlot} on
    * @param time for a poll, the host's time. For a fetch, the time after which the host computes
    *     every step of the series. The minimum if there is none yet
+   * @param isFolding whether the host is folding past steps of one of the series
    */
   record Reply(
       long hostId,
@@ -110,7 +119,8 @@ final class PartitionProtocol {
       List<ContentHash> missingDefinitionHashes,
       long time,
       List<Step> steps,
-      List<Failure> failures) {}
+      List<Failure> failures,
+      boolean isFolding) {}
 
   record GetKeyTails(ContentHash datasetId) implements Request<KeyTails> {
     @Override

@@ -1,6 +1,5 @@
 package io.fenceline.worker.live;
 
-import io.fenceline.cluster.Rendezvous;
 import io.fenceline.protocol.cluster.MembershipProtocol.NodeStatus;
 import io.fenceline.protocol.cluster.NodeInfo;
 import io.fenceline.transport.Transport;
@@ -13,8 +12,7 @@ record Peers(NodeInfo local, Transport transport, Supplier<List<NodeStatus>> wor
   /** Returns at least one worker, in the order in which all workers choose a partition's hosts. */
   List<NodeInfo> rankWorkers(PartitionId partition) {
     List<NodeInfo> ranked =
-        Rendezvous.rankNodes(
-            partition.getPlacementKey(),
+        partition.rankHosts(
             workers.get().stream()
                 .filter(worker -> worker.isUp() && !worker.isDraining())
                 .map(NodeStatus::node)

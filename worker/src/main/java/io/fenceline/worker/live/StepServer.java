@@ -56,7 +56,7 @@ record StepServer(PartitionHost host, Interest interest) {
       }
       if (!missingDefinitionHashes.isEmpty()) {
         return new Reply(
-            0, 0, List.of(), missingDefinitionHashes, Long.MIN_VALUE, List.of(), List.of());
+            0, 0, List.of(), missingDefinitionHashes, Long.MIN_VALUE, List.of(), List.of(), false);
       }
       host.checkAvailable();
       List<Registration> registrations =
@@ -278,6 +278,11 @@ record StepServer(PartitionHost host, Interest interest) {
     List<String> keys = Arrays.asList(host.keys.listKeys());
     int firstNewSlot = interest.hostId() == host.hostId ? interest.keyCount() : 0;
     List<String> newKeys = keys.subList(firstNewSlot, keys.size());
-    return new Reply(host.hostId, firstNewSlot, newKeys, List.of(), time, steps, failures);
+    boolean isFolding =
+        interest.series().stream()
+            .map(host.registry::findRegistration)
+            .anyMatch(each -> each != null && !each.hosted().pastSteps.isDone());
+    return new Reply(
+        host.hostId, firstNewSlot, newKeys, List.of(), time, steps, failures, isFolding);
   }
 }

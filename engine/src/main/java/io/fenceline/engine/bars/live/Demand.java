@@ -47,9 +47,9 @@ public record Demand(@Nullable Set<String> keys, int horizon) {
         includesKeys(keys, other.keys) ? keys : null, Math.max(horizon, other.horizon));
   }
 
-  /** Rounds the horizon up by at most a quarter, so that it rarely grows when streams join. */
-  public Demand roundHorizon() {
-    int unit = Math.max(1, Integer.highestOneBit(horizon) / 4);
-    return new Demand(keys, Math.ceilDiv(horizon, unit) * unit);
+  /** Rounds a horizon up by at most a quarter, so that it rarely grows when streams join. */
+  public static int roundStepCount(int stepCount) {
+    int unit = Math.max(1, Integer.highestOneBit(stepCount) / 4);
+    return Math.ceilDiv(stepCount, unit) * unit;
   }
 }

@@ -28,13 +28,21 @@ public final class PastSteps {
   /** Bounds the segments that are open together. */
   private static final int MAX_RANGE_ROW_COUNT = 1 << 26;
 
+  /**
+   * A range of this size spans few segments, so consecutive keys read them sequentially. That
+   * halves the CPU time: journal/first-window.md. Very many keys need larger ranges.
+   */
+  private static final int PREFERRED_RANGE_ROW_COUNT = 1 << 23;
+
+  private static final int MIN_RANGE_ROWS_PER_KEY = 1024;
+
   private static final int MAX_RANGE_BAR_COUNT = 1024;
 
   /**
-   * A key with more rows than this many parts is folded in shorter ranges. The others are folded in
-   * one, because each load of a key searches every segment.
+   * A key with more rows than this many parts is folded in shorter ranges, which fit the buffers
+   * that a reader reuses.
    */
-  private static final int MAX_KEY_PART_COUNT = 256;
+  private static final int MAX_KEY_PART_COUNT = 64;
 
   private static final int MAX_TASK_COUNT = 64;
   private static final int MIN_TASK_KEY_COUNT = 32;
@@ -191,7 +199,12 @@ public final class PastSteps {
 
   private BarRange chooseRange(Series series, long firstBar, long endStep) {
     int barCount = (int) Math.min(MAX_RANGE_BAR_COUNT, endStep - firstBar);
-    while (barCount > 1 && estimateRowCount(series, firstBar, barCount) > MAX_RANGE_ROW_COUNT) {
+    long maxRowCount =
+        Math.clamp(
+            (long) MIN_RANGE_ROWS_PER_KEY * views.context().keys().getSlotCount(),
+            PREFERRED_RANGE_ROW_COUNT,
+            MAX_RANGE_ROW_COUNT);
+    while (barCount > 1 && estimateRowCount(series, firstBar, barCount) > maxRowCount) {
       barCount /= 2;
     }
     return createRange(series, firstBar, barCount, endStep);

@@ -1,6 +1,5 @@
 package io.fenceline.testing.faults.inject;
 
-import java.util.EnumSet;
 import io.fenceline.client.ClientConfig;
 import io.fenceline.cluster.NodeContext;
 import io.fenceline.core.GroupId;
@@ -21,6 +20,7 @@ import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.EnumMap;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;

@@ -1,0 +1,30 @@
+# The first window of 500 new streams
+
+## Problem
+
+When 500 streams start within 20 s on new processes, the median waits 7 to 8 s for its first window. The target is 3 s. All wait for the
+same work: each partition's hosts fold about 330 past steps of 11 series, which is 50 million rows.
+
+The hosts' logs and a wall-clock profile of `DeskBenchmark --classes live --recorded-minutes 6` on 16 shared vCPUs showed:
+
+| finding | change |
+|---|---|
+| Both partitions often had the same two hosts, so two of four workers folded everything | The partitions take one ranking from opposite ends. A rotated ranking would move hosts whenever any worker leaves |
+| A folding host fell behind, so workers asked the other host, which repeated the fold | A reply says that its host is folding, and workers stay with it |
+| A log kept exactly the longest lookback, so each slightly longer one folded all steps again | The kept steps are rounded up like the horizon |
+| A key's load read about 100 segments, and missed the CPU's caches in each column of each | Ranges of 8 million rows instead of 64 million |
+| Keys with over 8,192 rows took the path for very large tables, which loads twice and allocates all buffers again | They are folded in shorter ranges |
+
+## The fold
+
+One thread folded one partition in one process. The variants ran at the same time on a saturated machine, so only their ratios mean much. Times are CPU-seconds.
+
+| rows of a range | rows of a key | `previous`, 4 series | `asof`, 3 series | `mean` |
+|---|---|---|---|---|
+| 64 million | 24,576 (before) | 6.6 | 4.4 | 2.2 |
+| 64 million | 6,144 | 6.9 | 4.6 | 2.2 |
+| **8 million** | **6,144** | 3.8 | 2.5 | 1.2 |
+| 3 million | 6,144 | 4.9 | 3.7 | 1.8 |
+
+In a second round, the chosen variant took 4.9, 3.0 and 1.8 s, and with the earlier limit for a key 5.4, 3.6 and 2.0 s.
+**Wrong guess:** that the allocations for large keys were the main cost. Removing them alone gained nothing.
