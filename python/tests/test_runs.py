@@ -1,7 +1,7 @@
 import os
 import signal
 import threading
-from datetime import UTC, date, datetime
+from datetime import UTC, date, datetime, timedelta
 
 import numpy as np
 import polars as pl
@@ -194,3 +194,14 @@ def test_raises_refusals_and_warns_of_notes(client):
 
     assert warnings[0].filename == __file__
     assert run.to_polars()["x"].to_list() == [2, 3]
+
+
+def test_pin_ends_the_expiry_of_a_retained_run(client, flow, snapshot):
+    run = client.run_flow(flow, snapshot=snapshot, end="2024-01-04", retain=timedelta(days=2))
+    assert run.status.expire_time is not None
+
+    run.pin_results()
+
+    assert run.status.expire_time is None
+    with pytest.raises(fenceline.InvalidRequestError, match="retain must be from 1 second"):
+        client.run_flow(flow, snapshot=snapshot, retain=timedelta(0))

@@ -12,7 +12,7 @@ from typing import Literal, TypedDict, Unpack
 
 from fenceline.catalog import CatalogClient
 from fenceline.config import read_config
-from fenceline.encoding import Json, Time, build_path
+from fenceline.encoding import Json, Time, build_path, format_duration
 from fenceline.flow_source import Flow, load_flow
 from fenceline.results import Results
 from fenceline.run import (
@@ -44,6 +44,7 @@ class RunOptions(TypedDict, total=False):
     speed: float | None
     on_seal: bool
     preview: bool
+    retain: timedelta | None
 
 
 def connect(
@@ -74,6 +75,7 @@ class Client(CatalogClient, SinkClient):
 
         With `on_seal`, return at once: the run continues at each seal, until `Run.cancel`.
         With `preview`, publish nothing: each read of the run's rows or hashes computes them.
+        With `retain`, store the rows only that long: a later read recomputes them.
         """
         body = _encode_run(flow, options) | {"wait_millis": SUBMISSION_WAIT_MILLIS if wait else 0}
         return self._execute_runs("runs", body, wait=wait, show_progress=show_progress)[0]
@@ -196,4 +198,6 @@ def _encode_flow(flow: Flow, params: Mapping[str, float] | None) -> Json:
 
 def _encode_run(flow: Flow, options: RunOptions) -> Json:
     body = {_RUN_FIELD_NAMES.get(name, name): value for name, value in options.items()}
+    if "retain" in options:
+        body["retain"] = format_duration(options["retain"])
     return body | _encode_flow(flow, options.get("params")) | {"idempotency_key": str(uuid.uuid4())}

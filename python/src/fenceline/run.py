@@ -51,6 +51,7 @@ class RunStatus:
     on_seal: bool
     preview: bool
     sweep_id: str | None
+    expire_time: str | None
 
 
 @dataclass(frozen=True)
@@ -144,6 +145,14 @@ class Run(Results):
         verification = Run(self._transport, response)
         with cancel_on_interrupt([verification]):
             return verification.wait()
+
+    def pin_results(self) -> None:
+        """Keep the rows stored for ever, and return once the evicted ones are recomputed."""
+        response = self._transport.post_json(build_path("runs", self.run_id, "pin"), {})
+        for run_id in response["restoration_run_ids"]:
+            status = self._transport.fetch_json(Request(build_path("runs", run_id)))
+            Run(self._transport, status).wait()
+        self.refresh_status()
 
     def _warn_if_incomplete(self) -> None:
         status = self.status if self.status.state == "succeeded" else self.refresh_status()

@@ -22,6 +22,7 @@ import io.fenceline.cli.results.DriftCommand;
 import io.fenceline.cli.results.ExplainCommand;
 import io.fenceline.cli.results.GetResultsCommand;
 import io.fenceline.cli.results.HashesCommand;
+import io.fenceline.cli.results.PinCommand;
 import io.fenceline.cli.results.ResultUrlCommand;
 import io.fenceline.cli.results.SinkCommands;
 import io.fenceline.cli.results.VerifyCommand;
@@ -143,6 +144,7 @@ final class CommandTable {
     COMMANDS.put("results hashes", HashesCommand.class);
     COMMANDS.put("results url", ResultUrlCommand.class);
     COMMANDS.put("results verify", VerifyCommand.class);
+    COMMANDS.put("results pin", PinCommand.class);
     COMMANDS.put("run", RunCommand.class);
     COMMANDS.put("runs attempts", RunCommands.ListAttempts.class);
     COMMANDS.put("runs cancel", RunCommands.Cancel.class);

@@ -309,6 +309,14 @@ public final class FencelineClient {
     return connection.call(RunApi.RETRY_RUN, new RunApi.RunReference(runId));
   }
 
+  /** Keeps a run's rows stored for ever, and returns once the evicted ones are recomputed. */
+  public void pinResults(String runId) {
+    connection
+        .call(RunApi.PIN_RESULTS, new RunApi.RunReference(runId))
+        .restorationRunIds()
+        .forEach(id -> awaitRun(id).checkNotFailed());
+  }
+
   /** Fails with {@code INVALID_STATE} for a stream, and for a run that has not ended. */
   public CriticalPath getCriticalPath(String runId) {
     return connection.call(RunApi.GET_CRITICAL_PATH, new RunApi.RunReference(runId));

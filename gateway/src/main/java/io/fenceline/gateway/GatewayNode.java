@@ -34,6 +34,7 @@ import io.fenceline.gateway.parquet.ParquetUrls;
 import io.fenceline.gateway.results.ResultRoutes;
 import io.fenceline.gateway.runs.InputTimes;
 import io.fenceline.gateway.runs.Previews;
+import io.fenceline.gateway.runs.RetentionRoutes;
 import io.fenceline.gateway.runs.RunRoutes;
 import io.fenceline.gateway.sinks.SinkRoutes;
 import io.fenceline.gateway.status.StatusRoutes;
@@ -127,6 +128,7 @@ public final class GatewayNode implements AutoCloseable {
     var results =
         new ResultRoutes(cluster, calendars, flowRegistry, scanner, guard, previews, urls);
     routeGroups.add(results);
+    routeGroups.add(new RetentionRoutes(cluster, flowRegistry, guard));
     routeGroups.add(new SinkRoutes(cluster, results.getSubscriptions()));
   }
 

@@ -30,6 +30,8 @@ import org.jspecify.annotations.Nullable;
  * @param onSeal whether it publishes new windows at each seal, until it is cancelled
  * @param preview whether it publishes nothing, so that each read of its results computes them
  * @param sweepId equal for the runs of one sweep; null for any other run
+ * @param expireTime from when its windows can be evicted; null while it runs, and if it never
+ *     expires
  */
 public record Run(
     String runId,
@@ -57,7 +59,8 @@ public record Run(
     @Nullable TaskTimes taskTimes,
     boolean onSeal,
     boolean preview,
-    @Nullable ContentHash sweepId) {
+    @Nullable ContentHash sweepId,
+    @Nullable Instant expireTime) {
 
   /**
    * Where a run's tasks spent their time, summed over all of them.

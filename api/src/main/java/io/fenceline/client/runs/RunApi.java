@@ -54,6 +54,9 @@ public final class RunApi {
       Duration window,
       Map<String, UpstreamFlow> upstreams) {}
 
+  /** {@code restorationRunIds} recompute those of the pinned windows that had been evicted. */
+  public record PinResult(List<String> restorationRunIds) {}
+
   public record AttemptList(List<TaskAttempt> attempts) {}
 
   public static final Endpoint<RunRequest, Run> SUBMIT_RUN =
@@ -127,6 +130,14 @@ public final class RunApi {
           "Start a run that recomputes this run's windows and compares their hashes",
           VerifyRequest.class,
           Run.class);
+
+  public static final Endpoint<RunReference, PinResult> PIN_RESULTS =
+      Endpoint.post(
+          "/v1/runs/{run_id}/pin",
+          Permission.RUN,
+          "Keep a run's rows stored for ever (owner or admin)",
+          RunReference.class,
+          PinResult.class);
 
   private RunApi() {}
 

@@ -24,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  * @param onSeal whether the run publishes new windows at each seal, until it is cancelled
  * @param preview publishes nothing: the run ends at once, and each read of its results computes
  *     them
+ * @param retain how long after the run's end its rows stay stored; by default for ever. A later
+ *     read recomputes them
  */
 public record RunRequest(
     FlowFiles flow,
@@ -37,7 +39,8 @@ public record RunRequest(
     @Nullable String idempotencyKey,
     long waitMillis,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean onSeal,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean preview) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean preview,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Duration retain) {
 
   public static Builder builder(String flowText) {
     return builder(FlowFiles.of(flowText));
@@ -61,7 +64,8 @@ public record RunRequest(
         IdempotencyKeys.getOrGenerate(idempotencyKey),
         wait.toMillis(),
         onSeal,
-        preview);
+        preview,
+        retain);
   }
 
   /** Sets the optional parts of a request. Null selects the default. */
@@ -75,6 +79,7 @@ public record RunRequest(
     private boolean recompute;
     private boolean onSeal;
     private boolean preview;
+    private @Nullable Duration retain;
     private @Nullable Double speed;
     private @Nullable String idempotencyKey;
 
@@ -122,6 +127,11 @@ public record RunRequest(
       return this;
     }
 
+    public Builder setRetain(@Nullable Duration retain) {
+      this.retain = retain;
+      return this;
+    }
+
     public Builder setSpeed(@Nullable Double speed) {
       this.speed = speed;
       return this;
@@ -145,7 +155,8 @@ public record RunRequest(
           idempotencyKey,
           0,
           onSeal,
-          preview);
+          preview,
+          retain);
     }
   }
 }

@@ -12,6 +12,7 @@ import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -69,6 +70,13 @@ public final class RunCommand extends RunReportingCommand {
       description = "Write the rows, as 'results get' does, and publish nothing.")
   private boolean preview;
 
+  @Option(
+      names = "--retain",
+      paramLabel = "DURATION",
+      description =
+          "Store the rows only this long after the run's end. A later read recomputes them. Default: for ever.")
+  private @Nullable Duration retain;
+
   @Mixin private OutputOptions output;
 
   @Option(names = "--detach", description = "Do not wait.")
@@ -98,6 +106,7 @@ public final class RunCommand extends RunReportingCommand {
             .setRecompute(recompute)
             .setOnSeal(onSeal)
             .setPreview(preview)
+            .setRetain(retain)
             .build();
     var grid = new LinkedHashMap<String, List<Double>>();
     sweeps.forEach((name, values) -> grid.put(name, SweepGrid.parseValues(name, values)));

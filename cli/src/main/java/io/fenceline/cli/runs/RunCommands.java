@@ -132,6 +132,9 @@ public final class RunCommands {
       if (run.stopTime() != null) {
         table.addRow("stopped", run.stopTime()).addRow("stopped by", run.stoppedBy());
       }
+      if (run.expireTime() != null) {
+        table.addRow("expires", run.expireTime());
+      }
       if (run.waitingFor() != null) {
         table.addRow("waiting for", run.waitingFor());
       }

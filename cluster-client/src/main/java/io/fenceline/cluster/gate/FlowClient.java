@@ -40,9 +40,27 @@ public final class FlowClient {
 
   /** See {@link GateQuery.ReadFlow}. */
   public CompletableFuture<List<Publication>> readFlow(
-      ContentHash flowId, WindowRange windows, Duration wait) {
+      ContentHash flowId, WindowRange windows, Duration wait, boolean includesEvicted) {
     return groupClient.send(
-        new GateQuery.ReadFlow(findShard(flowId), flowId, windows, wait.toMillis()));
+        new GateQuery.ReadFlow(
+            findShard(flowId), flowId, windows, wait.toMillis(), includesEvicted));
+  }
+
+  /** Keeps the bytes of {@code windows} from now on. */
+  public void pinWindows(ContentHash flowId, WindowRange windows) {
+    groupClient.call(new GateCommand.PinWindows(findShard(flowId), flowId, windows, null));
+  }
+
+  /**
+   * As {@link #getFlowState}, for windows that another flow reads, and that are therefore pinned.
+   */
+  public FlowState pinUpstreamWindows(ContentHash flowId, WindowRange windows) {
+    FlowState state = getFlowState(flowId, windows);
+    if (!state.canExpire()) {
+      return state;
+    }
+    pinWindows(flowId, windows);
+    return getFlowState(flowId, windows);
   }
 
   public FlowState getFlowState(ContentHash flowId, WindowRange windows) {

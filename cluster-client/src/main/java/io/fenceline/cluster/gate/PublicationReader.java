@@ -26,12 +26,12 @@ public final class PublicationReader {
 
   /** Returns a result blob that holds {@code publication.windows()}, and possibly other windows. */
   public byte[] readResultBlob(ContentHash flowId, Publication publication) {
-    return readCurrent(flowId, publication, current -> blobClient.read(current.blob()));
+    return readCurrent(flowId, publication, current -> blobClient.read(current.getResultBlob()));
   }
 
   /** Returns the provenance of each commit that published any of the publication's windows. */
   public List<Provenance> readProvenance(ContentHash flowId, Publication publication) {
-    if (!publication.isRollUp()) {
+    if (publication.provenanceBlob() == null) {
       return List.of(requireNonNull(publication.provenance()));
     }
     byte[] blob =

@@ -9,14 +9,33 @@ import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 
-/** A flow that has running runs. Only such flows are on the heap. */
-record ActiveFlow(ContentHash flowId, WindowSet publishedWindows, NavigableSet<Run> runs) {
+/**
+ * A flow that has running runs. Only such flows are on the heap.
+ *
+ * @param publishedWindows those whose bytes are stored. A run computes any other window
+ * @param evictedWindows the other published windows
+ */
+record ActiveFlow(
+    ContentHash flowId,
+    WindowSet publishedWindows,
+    WindowSet evictedWindows,
+    NavigableSet<Run> runs) {
   private static final Comparator<Run> SHORTEST_FIRST =
       Comparator.<Run>comparingLong(run -> run.spec.windows().getWindowCount())
           .thenComparingLong(run -> run.submitTime);
 
-  ActiveFlow(ContentHash flowId, WindowSet publishedWindows) {
-    this(flowId, publishedWindows, new TreeSet<>(SHORTEST_FIRST));
+  ActiveFlow(ContentHash flowId, WindowSet publishedWindows, WindowSet evictedWindows) {
+    this(flowId, publishedWindows, evictedWindows, new TreeSet<>(SHORTEST_FIRST));
+  }
+
+  /** Returns the published windows, evicted or not. The caller must not modify them. */
+  WindowSet getVisibleWindows() {
+    if (evictedWindows.isEmpty()) {
+      return publishedWindows;
+    }
+    WindowSet windows = WindowSet.of(publishedWindows.listRanges());
+    evictedWindows.listRanges().forEach(windows::add);
+    return windows;
   }
 
   /** Returns the windows that {@code run} has finished, or that a task is computing for it. */

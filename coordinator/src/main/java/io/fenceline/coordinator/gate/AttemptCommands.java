@@ -112,12 +112,12 @@ final class AttemptCommands {
         time,
         (lease, expiryNanos) -> {
           var cause = new RunFailure(ErrorCode.RUN_FAILED, "the lease expired");
-          retryTask(
-              state.tasks.findLeasedTask(lease.fenceToken()).orElseThrow(),
-              AttemptEvent.Type.EXPIRED,
-              cause,
-              expiryNanos,
-              time);
+          // The lease of an eviction has no task.
+          state
+              .tasks
+              .findLeasedTask(lease.fenceToken())
+              .ifPresent(
+                  task -> retryTask(task, AttemptEvent.Type.EXPIRED, cause, expiryNanos, time));
         });
     for (var task = findTaskPastDeadline(time);
         task.isPresent();

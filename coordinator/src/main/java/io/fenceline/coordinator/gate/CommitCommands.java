@@ -88,6 +88,11 @@ final class CommitCommands {
     List<Part> parts = commit.parts().stream().map(Part::of).toList();
     WindowRange windows = joinWindows(parts);
     List<StagedBlob> blobs = commit.listBlobs();
+    if (!commit.restoresWindows() && hasEvictedWindows(commit.lease(), windows)) {
+      throw new FencelineException(
+          ErrorCode.SEQUENCE_CONFLICT,
+          "Some of windows %s are evicted; compare their hashes first".formatted(windows));
+    }
     Task task;
     try {
       task = requireNextWindows(commit.lease(), windows, time);
@@ -146,6 +151,10 @@ final class CommitCommands {
 
   /** Returns null, and retires the slice, if it is rejected. */
   private @Nullable CommitResult commitSlice(Lease lease, Part part, LogTime time) {
+    if (hasEvictedWindows(lease, part.windows())) {
+      state.blobs.retireReference(part.blob());
+      return null;
+    }
     Task task;
     try {
       task = requireNextWindows(lease, part.windows(), time);
@@ -155,6 +164,15 @@ final class CommitCommands {
       return null;
     }
     return publishParts(task, lease, List.of(part), null, time);
+  }
+
+  private boolean hasEvictedWindows(Lease lease, WindowRange windows) {
+    return state
+        .tasks
+        .findLeasedTask(lease.fenceToken())
+        .map(task -> state.runs.getFlow(state.runs.requireRun(task.runId())))
+        .filter(flow -> flow.evictedWindows().countWindows(windows) > 0)
+        .isPresent();
   }
 
   /** Returns the first answer to a slice's commit, or null unless that has succeeded. */
@@ -266,8 +284,8 @@ final class CommitCommands {
   }
 
   /**
-   * Publishes the part's windows that have no version, and returns those that the worker must
-   * compare.
+   * Publishes the part's windows that have no version, restores its evicted ones, and returns those
+   * that the worker must compare.
    */
   private List<WindowRange> publishPart(Run run, Lease lease, Part part, LogTime time) {
     ActiveFlow flow = state.runs.getFlow(run);
@@ -281,9 +299,16 @@ final class CommitCommands {
             time.wallNanos());
     List<WindowRange> gaps = flow.publishedWindows().listGaps(part.windows());
     for (WindowRange gap : gaps) {
-      state.publications.insertPublication(
-          flow, new Publication(gap, part.blob(), provenance, null, part.index()));
-      state.counters.publishedWindowCount += gap.getWindowCount();
+      List<WindowRange> newRanges = flow.evictedWindows().listGaps(gap);
+      for (WindowRange evicted : WindowSet.of(newRanges).listGaps(gap)) {
+        state.publications.restoreWindows(
+            flow, evicted, part.windows(), part.blob(), part.index(), run.spec.owner());
+      }
+      for (WindowRange range : newRanges) {
+        state.publications.insertPublication(
+            flow, new Publication(range, part.blob(), provenance, null, part.index()));
+        state.counters.publishedWindowCount += range.getWindowCount();
+      }
     }
     if (gaps.isEmpty()) {
       state.blobs.retireReference(part.blob());

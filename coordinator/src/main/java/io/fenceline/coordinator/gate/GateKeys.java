@@ -25,6 +25,8 @@ final class GateKeys {
   static final Key UNCHECKED_WINDOWS = Key.of(109);
   static final Key SHARED_RUN_SPECS = Key.of(110);
   static final Key DEFINITION_CHUNKS = Key.of(111);
+  static final Key FLOW_RETENTIONS = Key.of(112);
+  static final Key EXPIRING_RUNS = Key.of(113);
 
   private GateKeys() {}
 }

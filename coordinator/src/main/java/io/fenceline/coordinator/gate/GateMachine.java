@@ -48,6 +48,7 @@ public final class GateMachine implements StateMachine<GateEntry> {
   private final RollUpCommands rollUpCommands;
   private final CommitCommands commitCommands;
   private final CheckpointCommands checkpointCommands;
+  private final EvictionCommands evictionCommands;
 
   /** Not replicated: it only decides when to propose a tick. */
   private long lastEntryNanos;
@@ -60,6 +61,7 @@ public final class GateMachine implements StateMachine<GateEntry> {
     attemptCommands = new AttemptCommands(state, transitions, runCommands);
     rollUpCommands = new RollUpCommands(state, transitions);
     checkpointCommands = new CheckpointCommands(state, transitions);
+    evictionCommands = new EvictionCommands(state);
     commitCommands = new CommitCommands(state, transitions, runCommands, rollUpCommands);
   }
 
@@ -151,6 +153,15 @@ public final class GateMachine implements StateMachine<GateEntry> {
       case GateCommand.CommitCheckpoint commit -> checkpointCommands.commitCheckpoint(commit, time);
       case FailAttempt failure -> attemptCommands.failAttempt(failure, time);
       case CommitRollUps commit -> rollUpCommands.commitRollUps(commit, time);
+      case GateCommand.PinWindows pin -> evictionCommands.pinWindows(pin);
+      case GateCommand.AcquireEvictionLease request -> evictionCommands.acquireLease(request, time);
+      case GateCommand.EvictWindows eviction -> evictionCommands.evictWindows(eviction, time);
+      case GateCommand.EvictRestoredWindows eviction ->
+          evictionCommands.evictRestoredWindows(eviction, time);
+      case GateCommand.CompleteExpiry(RunId runId, long expireTime) -> {
+        state.retentions.deleteExpiry(runId, expireTime);
+        yield Ack.INSTANCE;
+      }
     };
   }
 

@@ -39,14 +39,12 @@ final class GateReader {
           CheckpointCommands.listCheckpoints(state, list.flowId());
       case ReadRun read -> readRun(state, read);
       case GateQuery.ReadFlow read -> readFlow(state, read);
-      case GateQuery.GetFlowState get ->
-          new GateQuery.FlowState(
-              state.getPublishedWindows(get.flowId()).listGaps(get.windows()),
-              describeRuns(
-                  state.runs.findFlow(get.flowId()).stream()
-                      .flatMap(flow -> flow.runs().stream())
-                      .filter(run -> !run.spec.isPreview())),
-              state.uncheckedWindows.containsAny(get.flowId(), get.windows()));
+      case GateQuery.GetFlowState get -> describeFlow(state, get.flowId(), get.windows());
+      case GateQuery.ListExpiredRuns list ->
+          state.retentions.listExpiredRuns(list.time(), clampLimit(list.limit())).stream()
+              .map(runId -> state.runs.requireRun(runId).toStatus())
+              .toList();
+      case GateQuery.ListEvictable list -> EvictionCommands.listEvictable(state, list);
       case GateQuery.ListSupervisedRuns _ -> describeRuns(state.runs.streamSupervisedRuns());
       case GateQuery.GetRevertVersion _ -> state.reverts.getVersion();
       case ListEvents list ->
@@ -87,6 +85,17 @@ final class GateReader {
     return Math.clamp(waitMillis, 0, GateQuery.MAX_WAIT.toMillis()) * Times.MILLISECOND;
   }
 
+  private static GateQuery.FlowState describeFlow(
+      GateState state, ContentHash flowId, WindowRange windows) {
+    ActiveFlow flow = state.loadFlow(flowId);
+    return new GateQuery.FlowState(
+        flow.getVisibleWindows().listGaps(windows),
+        describeRuns(flow.runs().stream().filter(run -> !run.spec.isPreview())),
+        state.uncheckedWindows.containsAny(flowId, windows),
+        flow.publishedWindows().listGaps(windows),
+        state.retentions.canExpire(flowId, windows));
+  }
+
   private static RunPage readRun(GateState state, ReadRun read) {
     Run run = state.runs.requireRun(read.runId());
     WindowRange windows = findReadableWindows(run, read);
@@ -104,10 +113,10 @@ final class GateReader {
 
   private static WindowRange findContiguousWindows(GateState state, GateQuery.ReadFlow read) {
     long start = read.windows().start();
-    return read.windows()
-        .intersect(
-            new WindowRange(
-                start, state.getPublishedWindows(read.flowId()).findFirstAbsent(start)));
+    ActiveFlow flow = state.loadFlow(read.flowId());
+    WindowSet readable =
+        read.includesEvicted() ? flow.getVisibleWindows() : flow.publishedWindows();
+    return read.windows().intersect(new WindowRange(start, readable.findFirstAbsent(start)));
   }
 
   private static List<GateQuery.RunningRun> describeRuns(Stream<Run> runs) {

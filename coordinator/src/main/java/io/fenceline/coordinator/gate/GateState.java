@@ -20,6 +20,7 @@ final class GateState {
   final AttemptHistory history;
   final RevertFence reverts;
   final UncheckedWindows uncheckedWindows;
+  final RetentionTable retentions;
 
   GateObserver observer = GateObserver.NONE;
 
@@ -33,13 +34,17 @@ final class GateState {
     tasks = new TaskTable(records);
     reverts = new RevertFence(records);
     uncheckedWindows = new UncheckedWindows(records, this::getPublishedWindows);
+    retentions = new RetentionTable(records, this::loadFlow);
     history = new AttemptHistory(records, counters, leases);
   }
 
   WindowSet getPublishedWindows(ContentHash flowId) {
-    return runs.findFlow(flowId)
-        .map(ActiveFlow::publishedWindows)
-        .orElseGet(() -> publications.loadPublishedWindows(flowId));
+    return loadFlow(flowId).publishedWindows();
+  }
+
+  /** Returns the flow from the heap, or else a copy of its stored windows. */
+  ActiveFlow loadFlow(ContentHash flowId) {
+    return runs.findFlow(flowId).orElseGet(() -> publications.loadFlow(flowId));
   }
 
   /** Stores the tables that are on the heap. Nearly every commit changes them. */

@@ -31,7 +31,9 @@ final class Run {
       @Nullable TaskTimes taskTimes,
       @Nullable Long requestTime,
       @Nullable Long readyTime,
-      @Nullable RollUpBacklog mergedBacklog) {}
+      @Nullable RollUpBacklog mergedBacklog,
+      boolean isPinned,
+      @Nullable Long minCursor) {}
 
   /**
    * The parts that a stream has committed from window {@code start} on, and no task rolls up yet.
@@ -54,6 +56,10 @@ final class Run {
   @Nullable TaskTimes taskTimes;
   boolean isReleased;
   int retryCount;
+  boolean isPinned;
+
+  /** Its cursor at its last retry, if it has a retention: windows before it can be evicted. */
+  @Nullable Long minCursor;
 
   /** When its request reached a gateway. Null if the cluster submitted it, or release 0.5.0 did. */
   @Nullable Long requestTime;
@@ -85,6 +91,8 @@ final class Run {
             null,
             null,
             null,
+            null,
+            false,
             null));
   }
 
@@ -105,6 +113,8 @@ final class Run {
     requestTime = stored.requestTime();
     readyTime = stored.readyTime();
     mergedBacklog = stored.mergedBacklog();
+    isPinned = stored.isPinned();
+    minCursor = stored.minCursor();
   }
 
   /** Returns whether the run must get no task. The scheduler does not know of such a run. */
@@ -118,7 +128,15 @@ final class Run {
 
   /** Returns the first unfinished window, so the cursor moves only over contiguous windows. */
   long getCursor() {
-    return Math.min(finishedWindows.findFirstAbsent(windows.start()), windows.end());
+    long start = minCursor == null ? windows.start() : minCursor;
+    return Math.min(finishedWindows.findFirstAbsent(start), windows.end());
+  }
+
+  @Nullable Long findExpireTime() {
+    Long retentionNanos = spec.retentionNanos();
+    return retentionNanos == null || finishTime == null || isPinned
+        ? null
+        : finishTime + retentionNanos;
   }
 
   Stored toStored() {
@@ -139,7 +157,9 @@ final class Run {
         taskTimes,
         requestTime,
         readyTime,
-        mergedBacklog);
+        mergedBacklog,
+        isPinned,
+        minCursor);
   }
 
   RunStatus toStatus() {
@@ -152,7 +172,11 @@ final class Run {
         windows,
         state,
         getCursor(),
-        spec.isStream() ? getCursor() - windows.start() : finishedWindows.countWindows(windows),
+        getCursor()
+            - windows.start()
+            + (spec.isStream()
+                ? 0
+                : finishedWindows.countWindows(new WindowRange(getCursor(), windows.end()))),
         computedWindowCount,
         submitTime,
         finishTime,
@@ -160,7 +184,8 @@ final class Run {
         stoppedBy,
         failure,
         spec.metadata(),
-        taskTimes);
+        taskTimes,
+        findExpireTime());
   }
 
   /** Only a stop shortens a run's windows. */

@@ -49,6 +49,7 @@ final class RunCommands {
           "Windows %s are outside %s".formatted(spec.windows(), WindowRange.ALL));
     }
     requireCapacity(spec, time.policy());
+    state.retentions.addRun(spec);
     Run run = state.runs.insertRun(state.uncheckedWindows.admitRun(spec), time);
     run.requestTime = command.requestTime();
     return startRun(run, time);
@@ -60,6 +61,9 @@ final class RunCommands {
       return run.toStatus();
     }
     requireCapacity(run.spec, time.policy());
+    state.retentions.addRun(run.spec);
+    state.retentions.deleteExpiry(runId, run.findExpireTime());
+    run.minCursor = run.spec.retentionNanos() == null ? null : run.getCursor();
     run.isReleased = false;
     run.retryCount += run.spec.supervision() == null ? 0 : 1;
     state.runs.markRunning(run);
@@ -152,6 +156,7 @@ final class RunCommands {
           task, "the run's state became " + finalState.name().toLowerCase(Locale.ROOT), time);
     }
     state.runs.markEnded(run, finalState, failure, time);
+    state.retentions.scheduleExpiry(run, time);
     if (finalState == RunState.SUCCEEDED) {
       state.uncheckedWindows.removeVerified(run.spec, run.windows);
     }

@@ -133,6 +133,13 @@ final class RunTable {
     return run;
   }
 
+  /** Stores a change of a run that may have ended. */
+  void saveRun(Run run) {
+    if (run.state != RunState.RUNNING) {
+      records.put(GateKeys.ENDED_RUNS.add(run.spec.runId().text()), run.toStored());
+    }
+  }
+
   void flushState() {
     runningRuns.forEach(
         (runId, run) -> records.put(GateKeys.RUNNING_RUNS.add(runId.text()), run.toStored()));
@@ -175,10 +182,7 @@ final class RunTable {
   }
 
   private void indexRun(Run run) {
-    ActiveFlow flow =
-        activeFlows.computeIfAbsent(
-            run.getFlowId(),
-            flowId -> new ActiveFlow(flowId, publications.loadPublishedWindows(flowId)));
+    ActiveFlow flow = activeFlows.computeIfAbsent(run.getFlowId(), publications::loadFlow);
     flow.runs().add(run);
     runningRuns.put(run.spec.runId(), run);
     opaqueByteCount += countOpaqueBytes(run.spec);

@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import io.fenceline.coordinator.gate.WorkEvent.TaskChanged;
 import io.fenceline.coordinator.gate.WorkEvent.TaskRemoved;
 import io.fenceline.coordinator.gate.WorkProtocol.Grant;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
 import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.protocol.gate.AttemptEvent;
 import io.fenceline.protocol.gate.RunFailure;
@@ -129,7 +131,12 @@ final class TaskTransitions {
    */
   Task requireLeasedTask(Lease lease, LogTime time) {
     state.leases.requireCurrent(lease, time);
-    return state.tasks.findLeasedTask(lease.fenceToken()).orElseThrow();
+    return state
+        .tasks
+        .findLeasedTask(lease.fenceToken())
+        .orElseThrow(() ->
+            new FencelineException(
+                ErrorCode.STALE_FENCE_TOKEN, lease + " is not the lease of a task"));
   }
 
   private void endAttempt(Task task, AttemptEvent.Type type, String detail, LogTime time) {

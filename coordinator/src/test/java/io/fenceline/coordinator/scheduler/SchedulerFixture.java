@@ -200,7 +200,11 @@ final class SchedulerFixture {
         GateFixture.createCommit(lease, start, end, "windows " + start + " " + end);
     shard.call(
         new CommitOutput(
-            lease, commit.parts(), null, new AttemptTrace(measureTask.apply(assignment), 0)));
+            lease,
+            commit.parts(),
+            null,
+            new AttemptTrace(measureTask.apply(assignment), 0),
+            false));
     workers.forEach(worker -> worker.assignments.remove(lease));
     exchangeMessages();
   }

@@ -66,6 +66,7 @@ public final class AuditLog implements RouteFilter {
           Map.entry(RunApi.STOP_STREAM, "stop"),
           Map.entry(RunApi.CANCEL_RUN, "cancel"),
           Map.entry(RunApi.RETRY_RUN, "retry"),
+          Map.entry(RunApi.PIN_RESULTS, "pin"),
           Map.entry(UserApi.ADD_USER, "user add"),
           Map.entry(UserApi.UPDATE_USER, "user update"),
           Map.entry(UserApi.REPLACE_TOKEN, "user token"),

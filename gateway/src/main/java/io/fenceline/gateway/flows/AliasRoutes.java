@@ -51,6 +51,7 @@ public final class AliasRoutes implements RouteGroup {
             .formatted(request.alias()));
     long version = registry.getVersion(target).version();
     Plan plan = getPlan(target.withVersion(version));
+    flows.pinWindows(plan.getFlowId(), WindowRange.ALL);
     Move move =
         registry
             .getAliases()

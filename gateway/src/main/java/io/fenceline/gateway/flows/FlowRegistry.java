@@ -78,6 +78,16 @@ public final class FlowRegistry {
             cluster.catalog(), flows, (flow, version) -> findVersion(flow, version).isPresent());
   }
 
+  /** Tells whether an alias of {@code flow} names, or has named, a version with {@code flowId}. */
+  public boolean hasAlias(NamedFlow flow, ContentHash flowId) {
+    return aliases.listHistories(flow).stream()
+        .flatMap(history -> history.moves().stream())
+        .map(FlowAliases.Move::version)
+        .distinct()
+        .anyMatch(version ->
+            getVersion(new FlowReference(flow, Long.toString(version))).flowId().equals(flowId));
+  }
+
   public FlowAliases getAliases() {
     return aliases;
   }

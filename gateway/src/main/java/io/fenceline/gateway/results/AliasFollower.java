@@ -53,7 +53,11 @@ final class AliasFollower {
     ResultSource version = ResultSource.findVersion(versions, windows.start());
     List<Publication> publications =
         Futures.await(
-            flows.readFlow(version.getFlowId(), windows.intersect(version.scope()), wait));
+            flows.readFlow(
+                version.getFlowId(),
+                windows.intersect(version.scope()),
+                wait,
+                /* includesEvicted= */ true));
     // Read after the windows, so that none is sent that an earlier move has taken from its version.
     List<ResultSource> polledVersions = versions;
     versions = versionReader.get();

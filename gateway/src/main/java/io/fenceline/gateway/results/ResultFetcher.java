@@ -45,6 +45,7 @@ final class ResultFetcher {
   /** Returns whether {@code publications} are one small window, which many may be reading. */
   static boolean isShared(List<Publication> publications) {
     return publications.size() == 1
+        && !publications.getFirst().isEvicted()
         && publications.getFirst().windows().getWindowCount() == 1
         && publications.getFirst().blob().byteCount() <= MAX_SHARED_BLOB_BYTES;
   }

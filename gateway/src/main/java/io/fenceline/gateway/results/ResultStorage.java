@@ -5,6 +5,7 @@ import io.fenceline.core.ByteRange;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.gateway.ClusterClients;
+import io.fenceline.gateway.runs.ResultRestorer;
 import io.fenceline.protocol.gate.Publication;
 import java.util.List;
 import java.util.function.Predicate;
@@ -12,7 +13,14 @@ import java.util.stream.Stream;
 
 /** The gate's publications and the stores' blobs. */
 interface ResultStorage {
+  /** Lists publications, of which none is evicted. */
   Stream<Publication> streamPublications(ContentHash flowId, WindowRange windows);
+
+  /** See {@link ResultRestorer#restorePublications}. */
+  default Stream<Publication> restorePublications(
+      ContentHash flowId, Stream<Publication> publications) {
+    return publications;
+  }
 
   List<byte[]> readBlobs(List<BlobRef> blobs);
 
@@ -27,7 +35,13 @@ interface ResultStorage {
   record Cluster(ClusterClients cluster) implements ResultStorage {
     @Override
     public Stream<Publication> streamPublications(ContentHash flowId, WindowRange windows) {
-      return cluster.gate().streamPublications(flowId, windows);
+      return restorePublications(flowId, cluster.gate().streamPublications(flowId, windows));
+    }
+
+    @Override
+    public Stream<Publication> restorePublications(
+        ContentHash flowId, Stream<Publication> publications) {
+      return new ResultRestorer(cluster.gate()).restorePublications(flowId, publications);
     }
 
     @Override

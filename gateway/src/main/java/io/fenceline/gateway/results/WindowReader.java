@@ -117,7 +117,10 @@ final class WindowReader {
       WindowConsumer consumer)
       throws IOException {
     Iterator<List<Publication>> pages =
-        publications.gather(Gatherers.windowFixed(MAX_FETCH_BLOB_COUNT)).iterator();
+        storage
+            .restorePublications(flowId, publications)
+            .gather(Gatherers.windowFixed(MAX_FETCH_BLOB_COUNT))
+            .iterator();
     try (var queue = new FetchQueue(flowId, selection, consumer)) {
       while (pages.hasNext()) {
         for (List<Publication> batch :

@@ -159,7 +159,7 @@ public final class Previews {
           Collections.max(
               pending.values(), Comparator.comparingInt(each -> flowFinder.apply(each).getLevel()));
       pending.remove(link.flowId());
-      List<WindowRange> gaps = flows.getFlowState(link.flowId(), link.windows()).gaps();
+      List<WindowRange> gaps = flows.getFlowState(link.flowId(), link.windows()).unstored();
       if (!gaps.isEmpty()) {
         WindowRange missing = gaps.getFirst().span(gaps.getLast());
         runs.addFirst(createSpec(preview, link, missing));

@@ -28,6 +28,7 @@ import io.fenceline.protocol.gate.RunMode;
 import io.fenceline.protocol.gate.RunSpec;
 import io.fenceline.protocol.gate.RunStatus;
 import io.fenceline.protocol.gate.Supervision;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -49,6 +50,7 @@ import org.jspecify.annotations.Nullable;
 /** Validates and compiles requests into what the gate runs. It starts nothing. Thread-safe. */
 final class RunPlanner {
   private static final long MAX_SWEEP_DEFINITION_BYTES = 64 << 20;
+  private static final long MAX_RETENTION_DAYS = 36_500;
   private static final int PLANNING_THREAD_COUNT =
       Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 8);
 
@@ -211,7 +213,8 @@ final class RunPlanner {
                     resolveMode(request),
                     request.recompute(),
                     request.speed()))
-            + (request.onSeal() ? " on seal" : ""));
+            + (request.onSeal() ? " on seal" : "")
+            + (request.retain() == null ? "" : " retain " + request.retain()));
   }
 
   /** Maps index 0 first and on this thread: it fills the caches, and meets most errors. */
@@ -281,6 +284,12 @@ final class RunPlanner {
                     request.recompute(),
                     null,
                     null);
+    // Nothing proves that a plug-in gives the same values again.
+    boolean isReproducible = flow.definition().plugins().isEmpty();
+    List<String> notes = new ArrayList<>(checker.getNotes());
+    if (request.retain() != null && !isReproducible) {
+      notes.add("The flow calls a plug-in, so its results never expire");
+    }
     PlannedFlow planned = flow.planRun(mode, request.recompute(), sharedNodeIds);
     return new RunSpec(
         runId,
@@ -295,7 +304,7 @@ final class RunPlanner {
             RunMetadata.of(
                 flow,
                 hashRequest(request),
-                checker.getNotes(),
+                notes,
                 links,
                 planned.describeSharedColumns(),
                 sweepId,
@@ -303,10 +312,22 @@ final class RunPlanner {
         null,
         request.onSeal() ? Supervision.HELD : links.getSupervision(mode),
         null,
-        sealed == null ? null : sealed.listPinnedIds(flow.sources()));
+        sealed == null ? null : sealed.listPinnedIds(flow.sources()),
+        request.retain() == null || !isReproducible ? null : request.retain().toNanos());
   }
 
   private static void checkOptions(RunRequest request) {
+    Duration retain = request.retain();
+    checkArgument(
+        retain == null
+            || (request.mode() != Run.Mode.LIVE
+                && request.speed() == null
+                && !request.onSeal()
+                && !request.preview()),
+        "retain requires mode=batch or replay, and takes no speed, on_seal or preview");
+    checkArgument(
+        retain == null || (retain.toSeconds() >= 1 && retain.toDays() <= MAX_RETENTION_DAYS),
+        "retain must be from 1 second to %d days".formatted(MAX_RETENTION_DAYS));
     Double speed = request.speed();
     checkArgument(speed == null || request.mode() == Run.Mode.REPLAY, "speed requires mode=replay");
     checkArgument(

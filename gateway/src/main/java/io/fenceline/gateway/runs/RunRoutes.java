@@ -234,7 +234,8 @@ public final class RunRoutes implements RouteGroup {
         describeTimes(run.taskTimes()),
         SealFollower.isOnSeal(run),
         previewWindows != null,
-        metadata.sweepId());
+        metadata.sweepId(),
+        run.expireTime() == null ? null : Times.toInstant(run.expireTime()));
   }
 
   private static Run.@Nullable TaskTimes describeTimes(@Nullable TaskTimes times) {

@@ -76,13 +76,14 @@ final class UpstreamRuns {
   /** Returns the batch run to wait for, or nothing once the link's windows are ready. */
   Optional<RunId> publishWindows(
       RunningRun reader, UpstreamLink link, @Nullable ContentHash snapshotId) {
-    FlowState state = flows.getFlowState(link.flowId(), link.windows());
+    FlowState state = flows.pinUpstreamWindows(link.flowId(), link.windows());
     if (!RunLinks.of(reader.status()).recomputesUpstreams()
         && !(state.hasUncheckedWindows() && link.loadFlow(storedFlows).plan().checksIntegers())) {
-      if (state.gaps().isEmpty()) {
+      if (state.unstored().isEmpty()) {
         return Optional.empty();
       }
-      var missing = new WindowRange(state.gaps().getFirst().start(), state.gaps().getLast().end());
+      var missing =
+          new WindowRange(state.unstored().getFirst().start(), state.unstored().getLast().end());
       for (RunningRun other : state.runs()) {
         RunStatus run = other.status();
         // Any other run can be queued for long. The gate still computes each window only once.
@@ -100,8 +101,8 @@ final class UpstreamRuns {
 
   /** Makes sure that a stream is publishing the first missing window of {@code link}. */
   void shareOrStartStream(RunningRun reader, UpstreamLink link) {
-    FlowState state = flows.getFlowState(link.flowId(), link.windows());
-    long firstMissing = state.gaps().getFirst().start();
+    FlowState state = flows.pinUpstreamWindows(link.flowId(), link.windows());
+    long firstMissing = state.unstored().getFirst().start();
     long end = WindowRange.UNBOUNDED_END;
     for (RunningRun other : state.runs()) {
       RunStatus run = other.status();
@@ -158,7 +159,7 @@ final class UpstreamRuns {
                 windows.start(),
                 Math.max(windows.start(), upstream.findLastSealedWindow(time) + 1));
       }
-      if (!flows.getFlowState(link.flowId(), windows).gaps().isEmpty()) {
+      if (!flows.getFlowState(link.flowId(), windows).unstored().isEmpty()) {
         return link.reference();
       }
     }

@@ -60,18 +60,19 @@ record VerificationPlanner(ClusterClients cluster, FlowBinder binder) {
             null,
             null);
     return new RunSpec(
-        runId,
-        owner,
-        flow.planRun(RunMode.BATCH, true, List.of())
-            .reviseDescriptor(original.flow(), cluster, finishedWindows),
-        snapshotId,
-        RunMode.BATCH,
-        finishedWindows,
-        true,
-        0,
-        VersionedRecords.encode(RunMetadata.decode(original.metadata()).withLinks(links)),
-        null,
-        links.getSupervision(RunMode.BATCH));
+            runId,
+            owner,
+            flow.planRun(RunMode.BATCH, true, List.of())
+                .reviseDescriptor(original.flow(), cluster, finishedWindows),
+            snapshotId,
+            RunMode.BATCH,
+            finishedWindows,
+            true,
+            0,
+            VersionedRecords.encode(RunMetadata.decode(original.metadata()).withLinks(links)),
+            null,
+            links.getSupervision(RunMode.BATCH))
+        .withRetention(original.retentionNanos());
   }
 
   /** Returns a snapshot of the generations that a live run read. It is no dataset's newest seal. */

@@ -69,13 +69,21 @@ public sealed interface GateCommand {
   /**
    * Publishes contiguous parts that start at the task's first unfinished window. The task completes
    * with its last window. An attempt sends its next commit only after this one's reply.
+   *
+   * @param restoresWindows tells that the worker has compared the parts with the hashes of all
+   *     their evicted windows. Without it, a commit that has such windows fails with {@code
+   *     SEQUENCE_CONFLICT}
    */
   @TypeTag(5)
   record CommitOutput(
-      Lease lease, List<OutputPart> parts, @Nullable TaskTimes times, @Nullable AttemptTrace trace)
+      Lease lease,
+      List<OutputPart> parts,
+      @Nullable TaskTimes times,
+      @Nullable AttemptTrace trace,
+      boolean restoresWindows)
       implements GateCommand, AttemptRequest<CommitResult>, BlobCommit {
     public CommitOutput(Lease lease, List<OutputPart> parts) {
-      this(lease, parts, null, null);
+      this(lease, parts, null, null, false);
     }
 
     @Override
@@ -85,7 +93,11 @@ public sealed interface GateCommand {
 
     public CommitOutput withoutSignatures() {
       return new CommitOutput(
-          lease, parts.stream().map(OutputPart::withoutSignatures).toList(), times, trace);
+          lease,
+          parts.stream().map(OutputPart::withoutSignatures).toList(),
+          times,
+          trace,
+          restoresWindows);
     }
   }
 
@@ -206,6 +218,38 @@ public sealed interface GateCommand {
   @TypeTag(70)
   record SetRevertedGenerations(GroupId groupId, RevertedGenerations generations)
       implements GateCommand, GroupRequest<Ack> {}
+
+  /** Keeps the bytes of a flow's {@code windows} for ever, and records that with {@code runId}. */
+  @TypeTag(110)
+  record PinWindows(GroupId groupId, ContentHash flowId, WindowRange windows, @Nullable RunId runId)
+      implements GateCommand, GroupRequest<Ack> {}
+
+  /** Grants the lease under which a gateway stages the hashes of an expired run's windows. */
+  @TypeTag(111)
+  record AcquireEvictionLease(RunId runId, NodeId holder)
+      implements GateCommand, RunRequest<Lease> {}
+
+  /**
+   * Replaces the publications that exactly cover {@code windows} by {@code hashBlob}, and ends the
+   * lease. Fails with {@code INVALID_STATE} unless every run that covers one has expired.
+   */
+  @TypeTag(112)
+  record EvictWindows(Lease lease, ContentHash flowId, WindowRange windows, StagedBlob hashBlob)
+      implements GateCommand, AttemptRequest<Ack>, BlobCommit {
+    @Override
+    public List<StagedBlob> listBlobs() {
+      return List.of(hashBlob);
+    }
+  }
+
+  /** As {@link EvictWindows}, for restored publications, whose hashes are stored already. */
+  @TypeTag(113)
+  record EvictRestoredWindows(GroupId groupId, ContentHash flowId, WindowRange windows)
+      implements GateCommand, GroupRequest<Ack> {}
+
+  /** Removes an expired run from {@link GateQuery.ListExpiredRuns}. */
+  @TypeTag(114)
+  record CompleteExpiry(RunId runId, long expireTime) implements GateCommand, RunRequest<Ack> {}
 
   /** The merged result and provenance of the publications that exactly cover {@code windows}. */
   record RollUp(

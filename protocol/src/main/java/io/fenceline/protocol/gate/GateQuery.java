@@ -71,8 +71,15 @@ public sealed interface GateQuery {
   /**
    * Lists a flow's contiguous publications from the start of {@code windows}, clipped to them. If
    * that window is not published, waits for it for up to {@code waitMillis}.
+   *
+   * @param includesEvicted otherwise an evicted window counts as not published
    */
-  record ReadFlow(GroupId groupId, ContentHash flowId, WindowRange windows, long waitMillis)
+  record ReadFlow(
+      GroupId groupId,
+      ContentHash flowId,
+      WindowRange windows,
+      long waitMillis,
+      boolean includesEvicted)
       implements GateQuery, GroupRequest<List<Publication>> {
     @Override
     public Duration getTimeout() {
@@ -89,14 +96,34 @@ public sealed interface GateQuery {
    *
    * @param hasUncheckedWindows whether any published one has not passed {@link
    *     FlowDescriptor#checksIntegers}, which is also true if the flow has no such check
+   * @param unstored the gaps and the evicted windows, ascending
+   * @param canExpire whether any of the windows can be evicted, now or later, unless it is pinned
    */
-  record FlowState(List<WindowRange> gaps, List<RunningRun> runs, boolean hasUncheckedWindows) {
+  record FlowState(
+      List<WindowRange> gaps,
+      List<RunningRun> runs,
+      boolean hasUncheckedWindows,
+      List<WindowRange> unstored,
+      boolean canExpire) {
     /** Returns whether {@code window} is in a gap, and no run is going to publish it. */
     public boolean isStalled(long window) {
       return gaps.stream().anyMatch(gap -> gap.contains(window))
           && runs.stream().noneMatch(run -> run.status().windows().contains(window));
     }
   }
+
+  /**
+   * Lists the runs that have expired by {@code time} and may have windows to evict, oldest first.
+   */
+  record ListExpiredRuns(GroupId groupId, long time, int limit)
+      implements GateQuery, GroupRequest<List<RunStatus>> {}
+
+  /** Examines a page of the publications that intersect {@code windows}, as of {@code time}. */
+  record ListEvictable(GroupId groupId, ContentHash flowId, WindowRange windows, long time)
+      implements GateQuery, GroupRequest<EvictablePage> {}
+
+  /** {@code publications} are not clipped. {@code nextWindow} is the start of the next page. */
+  record EvictablePage(List<Publication> publications, long nextWindow) {}
 
   /** Lists the running runs that have a {@link Supervision}. */
   record ListSupervisedRuns(GroupId groupId) implements GateQuery, GroupRequest<List<RunningRun>> {}

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param previewGateway for a preview, where its results go instead of the stores
  * @param pinnedDatasetIds the generations that its user chose by naming a snapshot, from which it
  *     publishes even after their revert. Null if the user named none
+ * @param retentionNanos how long after its end the bytes of its windows are kept; null for ever
  */
 public record RunSpec(
     RunId runId,
@@ -34,7 +35,8 @@ public record RunSpec(
     @Nullable RunGroup group,
     @Nullable Supervision supervision,
     @Nullable Address previewGateway,
-    @Nullable List<ContentHash> pinnedDatasetIds) {
+    @Nullable List<ContentHash> pinnedDatasetIds,
+    @Nullable Long retentionNanos) {
   public static final int MAX_OPAQUE_BYTE_COUNT = 4 << 20;
 
   /** About the most work for which a user waits at the keyboard. */
@@ -42,6 +44,38 @@ public record RunSpec(
 
   /** A larger run or sweep gets the cores that those up to this work leave. */
   public static final double MAX_MEDIUM_RUN_NANOS = 3 * MAX_SHORT_RUN_NANOS;
+
+  /** Creates a run whose windows never expire. */
+  public RunSpec(
+      RunId runId,
+      String owner,
+      FlowDescriptor flow,
+      @Nullable ContentHash snapshotId,
+      RunMode mode,
+      WindowRange windows,
+      boolean recompute,
+      double replaySpeed,
+      byte[] metadata,
+      @Nullable RunGroup group,
+      @Nullable Supervision supervision,
+      @Nullable Address previewGateway,
+      @Nullable List<ContentHash> pinnedDatasetIds) {
+    this(
+        runId,
+        owner,
+        flow,
+        snapshotId,
+        mode,
+        windows,
+        recompute,
+        replaySpeed,
+        metadata,
+        group,
+        supervision,
+        previewGateway,
+        pinnedDatasetIds,
+        null);
+  }
 
   /** Creates a run that publishes. */
   public RunSpec(
@@ -92,14 +126,19 @@ public record RunSpec(
   }
 
   public RunSpec withFlow(FlowDescriptor newFlow) {
-    return createCopy(newFlow, recompute);
+    return createCopy(newFlow, recompute, retentionNanos);
   }
 
   public RunSpec withRecompute() {
-    return createCopy(flow, true);
+    return createCopy(flow, true, retentionNanos);
   }
 
-  private RunSpec createCopy(FlowDescriptor newFlow, boolean newRecompute) {
+  public RunSpec withRetention(@Nullable Long nanos) {
+    return createCopy(flow, recompute, nanos);
+  }
+
+  private RunSpec createCopy(
+      FlowDescriptor newFlow, boolean newRecompute, @Nullable Long newRetentionNanos) {
     return new RunSpec(
         runId,
         owner,
@@ -113,6 +152,7 @@ public record RunSpec(
         group,
         supervision,
         previewGateway,
-        pinnedDatasetIds);
+        pinnedDatasetIds,
+        newRetentionNanos);
   }
 }

@@ -262,7 +262,10 @@ final class InputTails implements StepInputs {
       List<Publication> publications =
           Futures.await(
               flows.readFlow(
-                  upstream.getFlowId(), WindowRange.startingAt(nextWindow), POLL_TIMEOUT));
+                  upstream.getFlowId(),
+                  WindowRange.startingAt(nextWindow),
+                  POLL_TIMEOUT,
+                  /* includesEvicted= */ false));
       if (!publications.isEmpty()) {
         nextWindow = publications.getLast().windows().end();
       }

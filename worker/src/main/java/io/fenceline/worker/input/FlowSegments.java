@@ -219,7 +219,8 @@ public final class FlowSegments {
   private byte[] convertWindows(FlowOrigin origin, List<Publication> publications) {
     List<ResultBlob> results =
         origin
-            .readBlobs(blobs, transport, publications.stream().map(Publication::blob).toList())
+            .readBlobs(
+                blobs, transport, publications.stream().map(Publication::getResultBlob).toList())
             .stream()
             .map(ResultBlob::open)
             .toList();

@@ -2,6 +2,8 @@ package io.fenceline.worker.session;
 
 import io.fenceline.cluster.blob.BlobWriter;
 import io.fenceline.core.ContentHash;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
 import io.fenceline.core.Futures;
 import io.fenceline.core.Urgency;
 import io.fenceline.core.schedule.WindowRange;
@@ -18,6 +20,7 @@ import io.fenceline.protocol.gate.GateCommand.CommitOutput;
 import io.fenceline.protocol.gate.GateCommand.ConfirmWindows;
 import io.fenceline.protocol.gate.OutputPart;
 import io.fenceline.protocol.gate.PreviewRequest;
+import io.fenceline.protocol.gate.ProvenanceBlob;
 import io.fenceline.protocol.gate.Publication;
 import io.fenceline.protocol.gate.RunMode;
 import io.fenceline.protocol.gate.TaskTimes;
@@ -187,8 +190,19 @@ final class OutputCommitter {
                 inputNanos,
                 evaluatedNanos - startNanos - inputNanos,
                 System.nanoTime() - evaluatedNanos);
-    var commit = new CommitOutput(assignment.lease(), outputParts, times, readTrace());
-    return services.commitLatencies().measureCall(() -> lease.callGate(commit)).overlaps();
+    try {
+      var commit = new CommitOutput(assignment.lease(), outputParts, times, readTrace(), false);
+      return services.commitLatencies().measureCall(() -> lease.callGate(commit)).overlaps();
+    } catch (FencelineException e) {
+      if (e.getErrorCode() != ErrorCode.SEQUENCE_CONFLICT) {
+        throw e;
+      }
+    }
+    // No window of a running run is evicted, so the commit has no others than these.
+    verifyOverlap(outputParts.getFirst().windows().span(outputParts.getLast().windows()));
+    return lease
+        .callGate(new CommitOutput(assignment.lease(), outputParts, times, readTrace(), true))
+        .overlaps();
   }
 
   private void deliverPart(Address gateway, ResultPart part) {
@@ -214,7 +228,12 @@ final class OutputCommitter {
     byte[] publishedBlob = null;
     for (ResultPart part : parts.listParts()) {
       WindowRange commonWindows = part.windows().intersect(publication.windows());
-      if (!commonWindows.isEmpty() && !publication.blob().hasContent(part.content())) {
+      if (!commonWindows.isEmpty() && publication.isEvicted()) {
+        publishedBlob =
+            publishedBlob == null ? services.blobClient().read(publication.blob()) : publishedBlob;
+        new ResultSlice(commonWindows, part.content())
+            .verifyHashes(ProvenanceBlob.decodeHashes(publishedBlob));
+      } else if (!commonWindows.isEmpty() && !publication.blob().hasContent(part.content())) {
         if (publishedBlob == null) {
           publishedBlob = services.publicationReader().readResultBlob(flowId, publication);
         }

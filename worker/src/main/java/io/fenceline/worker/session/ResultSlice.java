@@ -7,6 +7,7 @@ import io.fenceline.core.result.ResultBlob;
 import io.fenceline.core.result.ResultBlobWriter;
 import io.fenceline.core.schedule.WindowRange;
 import java.util.List;
+import java.util.function.LongFunction;
 
 /** The {@code windows} of a {@link ResultBlob}, which can hold other windows too. */
 record ResultSlice(WindowRange windows, byte[] blob) {
@@ -31,6 +32,20 @@ record ResultSlice(WindowRange windows, byte[] blob) {
             ErrorCode.HASH_MISMATCH,
             "The recomputed result differs from the published one at %s (hash %s, published %s)"
                 .formatted(difference, computedHash, publishedHash));
+      }
+    }
+  }
+
+  /** As {@link #verifyWindows}, for evicted windows, of which only the hashes are stored. */
+  void verifyHashes(LongFunction<ContentHash> publishedHashes) {
+    ResultBlob computed = ResultBlob.open(blob);
+    for (long window = windows.start(); window < windows.end(); window++) {
+      ContentHash computedHash = computed.getEntry(window).contentHash();
+      if (!computedHash.equals(publishedHashes.apply(window))) {
+        throw new FencelineException(
+            ErrorCode.HASH_MISMATCH,
+            "The recomputed result differs from the evicted one at window index %d (hash %s, published %s)"
+                .formatted(window, computedHash, publishedHashes.apply(window)));
       }
     }
   }

@@ -1,0 +1,101 @@
+package io.fenceline.gateway.runs;
+
+import static java.util.Objects.requireNonNull;
+
+import io.fenceline.cluster.gate.GateClient;
+import io.fenceline.core.ContentHash;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
+import io.fenceline.flow.FlowDefinition;
+import io.fenceline.flow.UpstreamBinding.SourceDataset;
+import io.fenceline.gateway.VersionedRecords;
+import io.fenceline.protocol.gate.Publication;
+import io.fenceline.protocol.gate.RunFailure;
+import io.fenceline.protocol.gate.RunSpec;
+import io.fenceline.protocol.gate.RunState;
+import io.fenceline.protocol.gate.RunStatus;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Has evicted windows computed again, by a run that repeats their stored submission. No check of a
+ * submission applies to it, and its worker compares each window with the committed hash. Its id
+ * follows from the eviction, so readers share it. Thread-safe.
+ */
+public final class ResultRestorer {
+  /** Shorter than a client's read timeout, so that it gets the cause. The run continues. */
+  private static final Duration MAX_WAIT = Duration.ofSeconds(45);
+
+  private final GateClient gate;
+
+  public ResultRestorer(GateClient gate) {
+    this.gate = gate;
+  }
+
+  /**
+   * Replaces each evicted one of {@code publications}, when it is reached, by the restored ones.
+   */
+  public Stream<Publication> restorePublications(
+      ContentHash flowId, Stream<Publication> publications) {
+    return publications.flatMap(publication -> {
+      if (!publication.isEvicted()) {
+        return Stream.of(publication);
+      }
+      awaitRestoration(startRestoration(publication));
+      return restorePublications(flowId, gate.streamPublications(flowId, publication.windows()));
+    });
+  }
+
+  RunStatus startRestoration(Publication evicted) {
+    Publication.Eviction eviction = requireNonNull(evicted.eviction());
+    RunSpec source = gate.getRunSpec(eviction.sourceRunId());
+    String key = "restoration/%d/%s".formatted(eviction.time(), evicted.windows());
+    var links =
+        new RunLinks(List.of(), List.of(), false, new RunLinks.Origin(source.runId(), key), null);
+    RunStatus run =
+        gate.submitRun(
+            new RunSpec(
+                gate.createRunId(source.flow().flowId(), source.owner(), key),
+                source.owner(),
+                source.flow(),
+                source.snapshotId(),
+                source.mode(),
+                evicted.windows(),
+                false,
+                0,
+                VersionedRecords.encode(RunMetadata.decode(source.metadata()).withLinks(links)),
+                null,
+                null,
+                null,
+                // The windows stay visible after a revert of their inputs.
+                FlowDefinition.decode(source.flow().definition()).listSourceDatasets().stream()
+                    .map(SourceDataset::datasetId)
+                    .toList(),
+                source.retentionNanos()));
+    return run.state() == RunState.FAILED || run.state() == RunState.CANCELLED
+        ? gate.retryRun(run.runId())
+        : run;
+  }
+
+  private void awaitRestoration(RunStatus started) {
+    long deadlineNanos = System.nanoTime() + MAX_WAIT.toNanos();
+    RunStatus run = started;
+    while (run.state() == RunState.RUNNING && deadlineNanos - System.nanoTime() > 0) {
+      run = gate.awaitRun(run.runId(), MAX_WAIT.dividedBy(3));
+    }
+    RunFailure failure = run.failure();
+    if (failure != null) {
+      throw new FencelineException(
+          ErrorCode.RUN_FAILED,
+          "The windows have expired, and run %s failed to recompute them with %s: %s"
+              .formatted(run.runId(), failure.errorCode(), failure.message()));
+    }
+    if (run.state() != RunState.SUCCEEDED) {
+      throw new FencelineException(
+          ErrorCode.UNAVAILABLE,
+          "The windows have expired, and run %s has not yet recomputed them. Read them again after 'fenceline runs wait'"
+              .formatted(run.runId()));
+    }
+  }
+}

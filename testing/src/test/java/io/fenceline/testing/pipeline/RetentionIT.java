@@ -1,0 +1,231 @@
+package io.fenceline.testing.pipeline;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import io.fenceline.client.FencelineClient;
+import io.fenceline.client.results.Subscription;
+import io.fenceline.client.runs.Run;
+import io.fenceline.client.runs.RunRequest;
+import io.fenceline.cluster.GroupClient;
+import io.fenceline.cluster.blob.BlobClient;
+import io.fenceline.cluster.blob.BlobWriter;
+import io.fenceline.cluster.gate.GateClient;
+import io.fenceline.core.ContentHash;
+import io.fenceline.core.NodeId;
+import io.fenceline.core.Times;
+import io.fenceline.core.Urgency;
+import io.fenceline.core.schedule.WindowRange;
+import io.fenceline.node.launcher.NodeProcess;
+import io.fenceline.protocol.blob.SpacePriority;
+import io.fenceline.protocol.blob.StagedBlob;
+import io.fenceline.protocol.cluster.NodeRole;
+import io.fenceline.protocol.gate.GateCommand;
+import io.fenceline.protocol.gate.ProvenanceBlob;
+import io.fenceline.protocol.gate.Publication;
+import io.fenceline.protocol.gate.RunId;
+import io.fenceline.protocol.lease.Lease;
+import io.fenceline.testing.cluster.FeedSeeder;
+import io.fenceline.testing.cluster.TestCluster;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(300)
+class RetentionIT {
+  private static final Instant END = Instant.parse("2024-01-02T12:00:00Z");
+  private static final Duration RETENTION = Duration.ofSeconds(1);
+
+  /** Its blobs are large enough to have an index. */
+  private static final String FLOW =
+      "flow %s\ninput quotes\nbar 1s\ndelay 0s\noutput mean = ts_mean(latest(quotes.bid, 5m), 7) / %d\n";
+
+  @AutoClose private static final TestCluster CLUSTER = createCluster();
+
+  @BeforeAll
+  static void importQuotes() {
+    CLUSTER.startAllNodes();
+    importRows("quotes");
+  }
+
+  @Test
+  void everyKindOfReadRecomputesEvictedWindows() {
+    FencelineClient client = CLUSTER.getClient();
+    Run run = client.runFlow(createRequest("scratch", 3).build());
+    assertThat(run.expireTime()).isEqualTo(run.finishTime().plus(RETENTION));
+    String windowEnd = END.minusSeconds(60).toString();
+    List<Object[]> commands =
+        List.of(
+            new Object[] {"results", "get", run.runId()},
+            new Object[] {"results", "get", "scratch@1", "--key=K1", "--from", windowEnd},
+            new Object[] {"results", "explain", run.runId(), "--key=K1", "--window", windowEnd});
+    List<String> expected =
+        commands.stream().map(command -> CLUSTER.runCli(command).requireOutput()).toList();
+    var hashes = client.readHashes(run.runId());
+
+    awaitEviction(CLUSTER, run);
+    // Each read covers more windows than the one before.
+    for (int index = commands.size() - 1; index >= 0; index--) {
+      assertThat(CLUSTER.runCli(commands.get(index)).requireOutput())
+          .isEqualTo(expected.get(index));
+    }
+    awaitEviction(CLUSTER, run);
+    try (Subscription windows = client.subscribeResults(run.runId(), null)) {
+      windows.forEachRemaining(
+          window -> assertThat(window.contentHash()).isEqualTo(hashes.remove(window.windowEnd())));
+    }
+    assertThat(hashes).isEmpty();
+    awaitEviction(CLUSTER, run);
+    CLUSTER.runCli("results", "verify", run.runId()).requireOutput();
+  }
+
+  @Test
+  void pinsAliasesAndReadersKeepWindows() {
+    FencelineClient client = CLUSTER.getClient();
+    List<Run> runs =
+        Stream.of("pinned", "upstream", "aliased")
+            .map(name -> client.runFlow(createRequest(name, name.length() + 100).build()))
+            .toList();
+    client.setAlias("aliased@1", "production", null);
+    runs.subList(0, 2).forEach(run -> awaitEviction(CLUSTER, run));
+
+    CLUSTER.runCli("results", "pin", runs.getFirst().runId()).requireOutput();
+    String reader =
+        "flow reader\ninput \"upstream@1\" as means\nbar 1s\ndelay 0s\noutput twice = 2 * last(means.mean)\n";
+    Run readerRun =
+        client.runFlow(
+            RunRequest.builder(reader)
+                .setFrom(END.minusSeconds(7_200))
+                .setTo(END)
+                .setRetain(RETENTION)
+                .build());
+    String expected = CLUSTER.runCli("results", "get", readerRun.runId()).requireOutput();
+    awaitEviction(CLUSTER, readerRun);
+
+    assertThat(CLUSTER.runCli("results", "get", readerRun.runId()).requireOutput())
+        .isEqualTo(expected);
+    awaitEviction(CLUSTER, readerRun);
+    assertThat(runs)
+        .allSatisfy(
+            run -> assertThat(listPublications(CLUSTER, run)).noneMatch(Publication::isEvicted));
+    assertThat(client.getRun(runs.getFirst().runId()).expireTime()).isNull();
+  }
+
+  @Test
+  void evictedWindowsSurviveARevertAndARestore(@TempDir Path backup) {
+    importRows("reverted");
+    Run run =
+        CLUSTER
+            .getClient()
+            .runFlow(
+                RunRequest.builder(FLOW.formatted("old", 5).replace("quotes", "reverted"))
+                    .setRetain(RETENTION)
+                    .build());
+    String expected = CLUSTER.runCli("results", "get", run.runId()).requireOutput();
+    awaitEviction(CLUSTER, run);
+    CLUSTER.runCli("dataset", "revert", "reverted", "--to", "empty").requireOutput();
+    CLUSTER
+        .runCli("cluster", "backup", backup, "--dir", CLUSTER.getDirectory().path())
+        .requireOutput();
+
+    try (TestCluster restored = createCluster()) {
+      restored
+          .runCli("cluster", "restore", backup, "--dir", restored.getDirectory().path())
+          .requireOutput();
+      assertThat(restored.runCli("results", "get", run.runId()).requireOutput())
+          .isEqualTo(expected);
+      var gate = new GateClient(restored.getContext());
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .until(() ->
+              gate.streamFlowRuns(run.owner(), run.flowId()).findFirst().orElseThrow().expireTime()
+                  == null);
+      assertThat(listPublications(restored, run)).noneMatch(Publication::isEvicted);
+    }
+  }
+
+  @Test
+  void readFailsIfTheRecomputedHashDiffers() {
+    FencelineClient client = CLUSTER.getClient();
+    // The gateway is down while the run expires, so that this test evicts the windows itself.
+    Run run =
+        client.runFlow(
+            createRequest("altered", 11)
+                .setRetain(Duration.ofSeconds(3))
+                .setFrom(END.minusSeconds(5))
+                .build());
+    NodeProcess gateway = CLUSTER.listNodes(NodeRole.GATEWAY).getFirst();
+    gateway.kill();
+    Publication original = listPublications(CLUSTER, run).getFirst();
+    byte[] hashes =
+        ProvenanceBlob.encode(
+            List.of(original.provenance()), Collections.nCopies(5, ContentHash.ZERO));
+    GroupClient groups = CLUSTER.getContext().getGroupClient();
+    await()
+        .ignoreExceptions()
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> {
+          Lease lease =
+              groups.call(
+                  new GateCommand.AcquireEvictionLease(
+                      RunId.parse(run.runId()), new NodeId("test")));
+          StagedBlob blob =
+              BlobWriter.forLease(
+                      new BlobClient(CLUSTER.getContext()),
+                      lease,
+                      SpacePriority.BULK,
+                      Urgency.BACKGROUND)
+                  .stageBlob(hashes);
+          return groups.call(
+                  new GateCommand.EvictWindows(lease, run.flowId(), original.windows(), blob))
+              != null;
+        });
+    CLUSTER.startNode(gateway);
+
+    assertThatThrownBy(() -> client.readHashes(run.runId())).hasMessageContaining("HASH_MISMATCH");
+    assertThat(listPublications(CLUSTER, run).getFirst().isEvicted()).isTrue();
+  }
+
+  private static RunRequest.Builder createRequest(String name, int divisor) {
+    return RunRequest.builder(FLOW.formatted(name, divisor))
+        .setFrom(END.minusSeconds(7_200))
+        .setRetain(RETENTION);
+  }
+
+  private static void importRows(String dataset) {
+    new FeedSeeder(Times.toNanos(END), 120, Times.MINUTE, Times.SECOND)
+        .importSegments(CLUSTER.getContext(), dataset);
+    CLUSTER.getClient().sealSnapshot(List.of(dataset), END);
+  }
+
+  private static void awaitEviction(TestCluster cluster, Run run) {
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> listPublications(cluster, run).stream().allMatch(Publication::isEvicted));
+  }
+
+  private static List<Publication> listPublications(TestCluster cluster, Run run) {
+    return new GateClient(cluster.getContext())
+        .streamPublications(run.flowId(), WindowRange.ALL)
+        .toList();
+  }
+
+  private static TestCluster createCluster() {
+    return TestCluster.builder()
+        .coordinators(1)
+        .stores(1)
+        .gateShards(2)
+        .gateways(1)
+        .workers(1)
+        .create();
+  }
+}
