@@ -33,6 +33,7 @@ The manual in `docs/` describes the current design, and has the current figures.
 - [Late rows in compacted segments](late-rows.md)
 - [A worker's memory](worker-memory.md). *Partly superseded by [host-cache](host-cache.md).*
 - [One account for a process's heap](heap-account.md)
+- [The collectors' pauses](collector-pauses.md)
 - [One cache for a host's workers](host-cache.md)
 - [The heap of stage 1](scan-memory.md). *Partly superseded by [worker-memory](worker-memory.md).*
 - [Trusting mapped files](mapped-files.md). *Partly superseded by [worker-memory](worker-memory.md).*

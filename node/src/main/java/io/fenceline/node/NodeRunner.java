@@ -63,6 +63,7 @@ public record NodeRunner(
       AutoCloseable role = roleStarter.apply(context);
       Runtime.getRuntime().addShutdownHook(new Thread(() -> stopNode(role, context), "shutdown"));
       context.startHeartbeats();
+      HeapPrefaulter.startIfEnabled();
       LOGGER.info("Node {} listens on {}", spec.nodeId(), listenAddress);
       Futures.await(new CompletableFuture<>());
     }

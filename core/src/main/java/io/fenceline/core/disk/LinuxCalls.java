@@ -14,7 +14,7 @@ import java.lang.invoke.MethodHandle;
 import java.nio.file.Files;
 import java.nio.file.Path;
 
-/** The system calls for files that Java lacks. Other operating systems do without. Thread-safe. */
+/** The system calls that Java lacks. Other operating systems do without. Thread-safe. */
 public final class LinuxCalls {
   public static final int HUGE_PAGE_BYTE_COUNT = 2 << 20;
 
@@ -23,6 +23,7 @@ public final class LinuxCalls {
   private static final int MFD_CLOEXEC = 1;
   private static final int MADV_DONTNEED = 4;
   private static final int MADV_HUGEPAGE = 14;
+  private static final int MADV_POPULATE_WRITE = 23;
 
   /** {@code FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE}. */
   private static final int PUNCH_MODE = 3;
@@ -86,6 +87,17 @@ public final class LinuxCalls {
         int _ = (int) Functions.MADVISE.invokeExact(page, page.byteSize(), MADV_DONTNEED);
       }
       return page;
+    } catch (Throwable e) {
+      throw new IllegalStateException("Cannot call madvise", e);
+    }
+  }
+
+  /** Maps a huge page's worth of writable memory from {@code start}. It changes no content. */
+  public static boolean populateHugePage(MemorySegment start) {
+    try {
+      long byteCount = HUGE_PAGE_BYTE_COUNT;
+      return IS_LINUX
+          && (int) Functions.MADVISE.invokeExact(start, byteCount, MADV_POPULATE_WRITE) == 0;
     } catch (Throwable e) {
       throw new IllegalStateException("Cannot call madvise", e);
     }

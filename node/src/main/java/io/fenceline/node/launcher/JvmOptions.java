@@ -66,6 +66,8 @@ public final class JvmOptions {
   /** {@code ActiveProcessorCount} hides the host's cores from a node. */
   private static final String HOST_CORES_PROPERTY = "fenceline.hostCoreCount";
 
+  private static final String PREFAULT_OPTION = "-Dfenceline.prefaultsHeap=true";
+
   private static final int MAX_SMALL_CLUSTER_CORE_COUNT = 8;
 
   private static final int MAX_COMPILER_THREAD_COUNT = 12;
@@ -130,7 +132,8 @@ public final class JvmOptions {
           case WORKER ->
               listWorkerOptions(
                   processorCount,
-                  computeWorkerSize(node, topology, processorCount).heapMegabytes());
+                  computeWorkerSize(node, topology, processorCount).heapMegabytes(),
+                  countHostWorkers(node, topology).hasSpares());
         });
     boolean usesQuickCompiler = usesQuickCompiler(node, topology);
     if (usesQuickCompiler) {
@@ -170,7 +173,9 @@ public final class JvmOptions {
       String maxHeapSize, String youngSize, String regionSize) {
     return List.of(
         "-XX:+UseG1GC",
+        PREFAULT_OPTION,
         "-Xms192m",
+        "-XX:MaxHeapFreeRatio=85",
         "-Xmx" + maxHeapSize,
         "-XX:MaxNewSize=" + youngSize,
         "-XX:MaxTenuringThreshold=2",
@@ -178,21 +183,30 @@ public final class JvmOptions {
         "-XX:G1HeapRegionSize=" + regionSize);
   }
 
-  /** G1 never copies large arrays, such as bar blocks. The serial collector is the smallest. */
-  private static List<String> listWorkerOptions(int processorCount, int heapMegabytes) {
+  /**
+   * The first use of a page is costly, so the heap starts at its usual size, grows only with the
+   * live data and never shrinks: journal/collector-pauses.md. The serial collector is the smallest.
+   */
+  private static List<String> listWorkerOptions(
+      int processorCount, int heapMegabytes, boolean mayBeSpare) {
     String maxHeap = "-Xmx" + heapMegabytes + "m";
     return processorCount > 2
         ? List.of(
             "-XX:+UseG1GC",
-            "-Xms16m",
+            PREFAULT_OPTION,
+            // Unlike -Xms, this yields to a smaller -Xmx of the user's.
+            "-XX:InitialRAMPercentage=100",
+            "-XX:MaxRAM=" + (mayBeSpare ? 16 : heapMegabytes / 3) + "m",
             maxHeap,
-            "-XX:GCTimeRatio=99",
+            "-XX:MaxNewSize=" + heapMegabytes / 8 + "m",
+            "-XX:GCTimeRatio=4",
             // Evicted blocks leave holes in the native heap, at up to 100 MB a second.
             "-XX:TrimNativeHeapInterval=5000",
             "-XX:+ExplicitGCInvokesConcurrent",
             "-XX:G1HeapRegionSize="
                 + Math.clamp(Integer.highestOneBit(heapMegabytes / MIN_REGION_COUNT), 1, 16)
                 + "m",
+            "-XX:MinHeapFreeRatio=50",
             "-XX:MaxHeapFreeRatio=100",
             "-XX:MaxTenuringThreshold=2",
             "-XX:CICompilerCount=" + Math.min(processorCount, MAX_COMPILER_THREAD_COUNT),

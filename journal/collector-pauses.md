@@ -1,0 +1,41 @@
+# The collectors' pauses
+
+## Problem
+
+Under the desk's load, workers paused for up to 400 ms and for 15 s in all. A pause of over 320 ms moves a healthy worker's streams.
+
+All trials are `DeskBenchmark` at half the rates, with 8,000 instruments and no faults, on 16 vCPUs of a shared virtual machine. **Each worker of one trial
+had other options**, so that all variants met the same load and the same steal. Times are the safepoints' of `-Xlog:safepoint`.
+
+## Other collectors
+
+| collector | safepoints | sum, s | of which reaching them | longest, ms | the process's CPU time, s |
+|---|---|---|---|---|---|
+| G1 | 83 | 5.0 | 0.6 | 258, 186, 185 | 304 |
+| generational Shenandoah | 336 | 4.1 | 2.3 | 243, 199, 129 | 396 |
+| ZGC | 175 | 3.6 | 2.9 | 564, 257, 122 | 316 |
+
+That was one trial with 21% steal, and the workers did not get equal work. Shenandoah fell back to stop-the-world collections twice while its heap
+grew. ZGC's own pauses were short, but it has twice the safepoints, and each waits for the slowest thread. Its heap is also shared memory, which has no huge pages
+by default. **Neither removed the longest pauses**, so G1 stays.
+
+## The cause
+
+**Wrong guess:** that full heaps caused the long pauses. The evacuation failures took 60 ms. Every pause of over 100 ms instead had more system time than usual, and came
+while the heap grew: G1 copied objects into pages that had never been used. On this virtual machine such a page fault takes 1.4 to 2.3 ms a megabyte. A worker's heap
+started at 16 MB, and grew to its limit within seconds of any load, because G1 was told to spend 1% of the time on collections.
+
+| option | outcome |
+|---|---|
+| `AlwaysPreTouch` with a fixed heap | Not tried. An idle cluster would take a third of the machine's memory, and a restart up to 18 CPU-seconds |
+| A pause goal of 40 ms, and promotion at age 1 | 146 pauses instead of 99, and none shorter |
+| A thread that maps the pages by which the heap has grown | The longest pause was 195 instead of 218 ms. Load outruns it when the heap doubles |
+| **That thread, a heap that starts at a third of its limit, a young generation of an eighth, and growth only with the live data** | below |
+
+| two workers each, steal 0% | pauses' sum, s | longest, ms |
+|---|---|---|
+| before | 3.2, 3.2 | 388, 483 |
+| chosen | 2.3, 2.0 | 161, 175 |
+
+Gateways shrank their heaps at each marking cycle and grew them again a second later. They, stores and coordinators now shrink only when 85% is free, and have that thread too.
+A worker that may be a spare still starts with 16 MB.
