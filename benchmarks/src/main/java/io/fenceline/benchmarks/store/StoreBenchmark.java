@@ -44,6 +44,8 @@ public final class StoreBenchmark implements Runnable {
     QUIET,
     /** Two threads stage and read large blobs flat out. */
     LARGE,
+    /** Long and background writers saturate the disks, while short runs stage and one commits. */
+    MIXED,
     PAUSE,
     /** A store answers pings, but its syncs block. */
     STALL,
@@ -113,6 +115,7 @@ public final class StoreBenchmark implements Runnable {
           case SIMULTANEOUS -> stageSimultaneously(usage, writers);
           case QUIET -> observeFault(() -> {});
           case LARGE -> transferLargeBlobs(usage, writers.subList(0, 2));
+          case MIXED -> new MixedLoad(writers).measureLatencies();
           case PAUSE -> observeFault(store::pause);
           case STALL -> degradeDisks(cluster, List.of(store), Disk.STALLED);
           case SLOW_DISKS -> degradeDisks(cluster, cluster.listNodes(NodeRole.STORE), Disk.SLOW);

@@ -1,5 +1,8 @@
 package io.fenceline.benchmarks.store;
 
+import io.fenceline.protocol.blob.SpacePriority;
+import io.fenceline.transport.Payload;
+import io.fenceline.core.Urgency;
 import io.fenceline.benchmarks.gate.LeasedStream;
 import io.fenceline.cluster.NodeContext;
 import io.fenceline.cluster.blob.BlobClient;
@@ -59,6 +62,11 @@ final class StreamWriter {
   StagedBlob stageBlob(int byteCount) {
     BlobId blobId = stream.lease().getBlobId(nextPart.getAndIncrement());
     return blobClient.stage(blobId, generateContent(blobId.part(), byteCount));
+  }
+
+  void stageContent(byte[] content, Urgency urgency) {
+    BlobId blobId = stream.lease().getBlobId(nextPart.getAndIncrement());
+    blobClient.stage(blobId, Payload.of(content), SpacePriority.BULK, urgency);
   }
 
   void commitWindow(int byteCount) {
