@@ -5,12 +5,14 @@ import io.fenceline.core.BlobId;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.GroupId;
+import io.fenceline.core.Urgency;
 import io.fenceline.protocol.blob.ContentDigest;
 import io.fenceline.protocol.blob.Receipt;
 import io.fenceline.protocol.blob.StagedBlob;
 import io.fenceline.protocol.blob.StoreProtocol.StageBlobs;
 import io.fenceline.protocol.blob.StoreProtocol.StagingReply;
 import io.fenceline.protocol.cluster.NodeInfo;
+import io.fenceline.store.disk.BlobDisk;
 import io.fenceline.transport.Payload;
 import java.util.Arrays;
 import java.util.List;
@@ -25,16 +27,19 @@ import java.util.concurrent.Executor;
  */
 final class StagingService {
   private final NodeContext context;
+  private final BlobDisk disk;
   private final SpaceGuard space;
   private final Map<GroupId, TokenChecker> tokenCheckers;
   private final Executor diskExecutor;
 
   StagingService(
       NodeContext context,
+      BlobDisk disk,
       SpaceGuard space,
       Map<GroupId, TokenChecker> tokenCheckers,
       Executor diskExecutor) {
     this.context = context;
+    this.disk = disk;
     this.space = space;
     this.tokenCheckers = tokenCheckers;
     this.diskExecutor = diskExecutor;
@@ -61,7 +66,9 @@ final class StagingService {
             space.addBlob(
                 blobIds.get(index), contents.get(index), request.urgency(), request.priority()));
     CompletableFuture<Long> diskNanos =
-        CompletableFuture.allOf(writes).thenApply(_ -> System.nanoTime() - startNanos);
+        CompletableFuture.allOf(writes)
+            .thenRun(() -> cacheBlobs(request))
+            .thenApply(_ -> System.nanoTime() - startNanos);
     CompletableFuture<Long> epoch = tokenChecker.confirmTokens(blobIds);
     CompletableFuture<List<ContentDigest>> digests =
         CompletableFuture.supplyAsync(
@@ -75,6 +82,15 @@ final class StagingService {
                     .toList(),
                 digests.join(),
                 diskNanos.join()));
+  }
+
+  private void cacheBlobs(StageBlobs request) {
+    if (context.getNodeId().equals(request.cachingStoreId())
+        && request.urgency() != Urgency.BACKGROUND) {
+      for (int index = 0; index < request.blobIds().size(); index++) {
+        disk.cacheBlob(request.blobIds().get(index), request.contents().get(index));
+      }
+    }
   }
 
   private Receipt signReceipt(StagedBlob blob, long epoch) {

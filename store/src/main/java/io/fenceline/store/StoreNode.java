@@ -134,7 +134,7 @@ public final class StoreNode implements AutoCloseable {
 
   private void registerHandlers(RequestRouter router) {
     var reads = new ReadService(disk.getReader(), tier == null ? null : tier.getReader());
-    var staging = new StagingService(context, space, tokenCheckers, diskExecutor);
+    var staging = new StagingService(context, disk, space, tokenCheckers, diskExecutor);
     router.registerPayloadReader(StageBlobs.class, disk.getPayloadReader());
     router.registerPayloadReader(CopyBlob.class, disk.getPayloadReader());
     router.registerAsync(StageBlobs.class, (request, _) -> staging.stageBlobs(request));

@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 
 import io.fenceline.cluster.NodeContext;
 import io.fenceline.cluster.blob.BlobClient;
+import io.fenceline.cluster.blob.BlobPlacement;
 import io.fenceline.cluster.blob.BlobWriter;
 import io.fenceline.core.BlobId;
 import io.fenceline.core.BlobRef;
@@ -24,6 +25,7 @@ import io.fenceline.protocol.blob.StoreProtocol.CopyBlob;
 import io.fenceline.protocol.blob.StoreProtocol.FindBlobs;
 import io.fenceline.protocol.blob.StoreProtocol.ReadBlob;
 import io.fenceline.protocol.blob.StoreProtocol.ScrubBlob;
+import io.fenceline.protocol.cluster.NodeInfo;
 import io.fenceline.protocol.cluster.NodeRole;
 import io.fenceline.protocol.lease.Lease;
 import io.fenceline.protocol.tier.OwnerState;
@@ -94,6 +96,31 @@ class StoreNodeTest {
           .doesNotHaveDuplicates();
       assertThat(client.read(blob.toBlobRef())).isEqualTo(CONTENT);
     }
+  }
+
+  @Test
+  void servesANewResultFromTheMemoryOfItsBestRankedHolder() throws IOException {
+    byte[] content = new byte[1_300_000];
+    new SplittableRandom(1).nextBytes(content);
+    var blobId = new BlobId(GroupId.ofGateShard(0), "task", StoreFixture.CURRENT_TOKEN, 0);
+    BlobRef blob = client.stage(blobId, content).toBlobRef();
+    List<NodeInfo> holders =
+        BlobPlacement.rankStores(
+            blobId,
+            blob.storeIds().stream()
+                .map(id -> fixture.getContext(id.name()).getNodeInfo())
+                .toList());
+    for (NodeInfo holder : holders) {
+      Path directory = fixture.getContext(holder.nodeId().name()).getDataDirectory();
+      PackDamage.flipBit(directory.resolve("blobs"), content, 0);
+    }
+
+    assertThat(client.read(blob)).isEqualTo(content);
+    assertThat(holders)
+        .map(holder ->
+            fixture.callStore(holder.nodeId().name(), new ReadBlob(blobId, content.length)))
+        .filteredOn(copy -> Arrays.equals(copy.getBytes(), content))
+        .hasSize(1);
   }
 
   @Test

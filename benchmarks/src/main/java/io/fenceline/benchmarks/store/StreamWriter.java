@@ -1,8 +1,5 @@
 package io.fenceline.benchmarks.store;
 
-import io.fenceline.protocol.blob.SpacePriority;
-import io.fenceline.transport.Payload;
-import io.fenceline.core.Urgency;
 import io.fenceline.benchmarks.gate.LeasedStream;
 import io.fenceline.cluster.NodeContext;
 import io.fenceline.cluster.blob.BlobClient;
@@ -11,12 +8,15 @@ import io.fenceline.core.BlobId;
 import io.fenceline.core.BlobRef;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.Futures;
+import io.fenceline.core.Urgency;
 import io.fenceline.core.schedule.WindowRange;
+import io.fenceline.protocol.blob.SpacePriority;
 import io.fenceline.protocol.blob.StagedBlob;
 import io.fenceline.protocol.gate.GateCommand.CommitOutput;
 import io.fenceline.protocol.gate.InputState;
 import io.fenceline.protocol.gate.OutputPart;
 import io.fenceline.protocol.gate.Publication;
+import io.fenceline.transport.Payload;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;

@@ -6,6 +6,7 @@ import io.fenceline.core.BlobRef;
 import io.fenceline.core.ByteRange;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
+import io.fenceline.core.GroupId;
 import io.fenceline.protocol.blob.FencingProtocol;
 import io.fenceline.protocol.blob.StoreProtocol;
 import io.fenceline.protocol.blob.StoreProtocol.ReadBlob;
@@ -39,8 +40,10 @@ record BlobReader(Transport transport, GroupClient groupClient, List<NodeStatus>
     List<NodeInfo> ranked =
         BlobPlacement.rankStores(blob.blobId(), stores.stream().map(NodeStatus::node).toList());
     ranked.sort(Comparator.comparing(store -> !isHolder(store, blob)));
-    // Many readers of one blob spread over its copies.
-    Collections.shuffle(ranked.subList(0, Math.min(ranked.size(), blob.storeIds().size())));
+    // The many readers of a segment spread over its copies. A new result is in the first's memory.
+    if (blob.blobId().groupId().equals(GroupId.CATALOG)) {
+      Collections.shuffle(ranked.subList(0, Math.min(ranked.size(), blob.storeIds().size())));
+    }
     try (var call =
         createCall(
             new ReadBlob(blob.blobId(), ranges.stream().map(blob::locateRange).toList()), ranked)) {

@@ -6,6 +6,7 @@ import io.fenceline.cluster.blob.StagingPolicy.RequestState;
 import io.fenceline.cluster.blob.StagingPolicy.StoreState;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
+import io.fenceline.core.NodeId;
 import io.fenceline.core.trace.Phase;
 import io.fenceline.core.trace.PhaseTimes;
 import io.fenceline.core.trace.Trace;
@@ -69,8 +70,16 @@ final class BlobStager {
     List<NodeInfo> upStores =
         activeStores.stream().filter(NodeStatus::isUp).map(NodeStatus::node).toList();
     List<NodeInfo> candidates = rankCandidates(activeStores, upStores);
+    NodeId cachingStoreId =
+        candidates.stream()
+            .filter(store -> !transport.isSuspected(store.address()))
+            .map(NodeInfo::nodeId)
+            .findFirst()
+            .orElse(null);
     try (var span = Trace.enterPhase(Phase.STAGING);
-        var call = new HedgedCall<>(transport, request, candidates, HEDGE_DELAY)) {
+        var call =
+            new HedgedCall<>(
+                transport, request.withCachingStore(cachingStoreId), candidates, HEDGE_DELAY)) {
       boolean expectsReceipt = startAttempts(call, upStores);
       List<Integer> checksums =
           request.contents().stream()

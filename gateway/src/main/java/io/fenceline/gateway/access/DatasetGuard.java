@@ -5,6 +5,7 @@ import io.fenceline.client.http.Endpoint;
 import io.fenceline.client.http.Permission;
 import io.fenceline.client.ingest.FeedApi;
 import io.fenceline.cluster.catalog.CatalogClient;
+import io.fenceline.core.Futures;
 import io.fenceline.core.TimeSource;
 import io.fenceline.flow.FlowDefinition;
 import io.fenceline.gateway.http.Caller;
@@ -19,6 +20,7 @@ import java.io.IOException;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -97,13 +99,24 @@ public final class DatasetGuard implements RouteFilter {
 
   /** Refuses the results of a run that read a private dataset, now and while {@code call} lasts. */
   public void checkResultReader(Caller call, Supplier<RunSpec> getSpec) {
+    startResultCheck(call, getSpec).run();
+  }
+
+  /** Starts the reads of {@link #checkResultReader} at once, and returns the rest of it. */
+  public Runnable startResultCheck(Caller call, Supplier<RunSpec> getSpec) {
     Principal user = call.getPrincipal();
     if (user.isAdmin()) {
-      return;
+      return () -> {};
     }
-    Set<String> names = FlowDefinition.decode(getSpec.get().flow().definition()).listSourceNames();
-    names.forEach(createReadCheck(user));
-    call.addAccessCheck(() -> names.forEach(name -> recheckReader(name, user.name())));
+    Future<Set<String>> sourceNames =
+        Futures.startAsync(
+            () -> FlowDefinition.decode(getSpec.get().flow().definition()).listSourceNames());
+    Future<Consumer<String>> readCheck = Futures.startAsync(() -> createReadCheck(user));
+    return () -> {
+      Set<String> names = Futures.await(sourceNames);
+      names.forEach(Futures.await(readCheck));
+      call.addAccessCheck(() -> names.forEach(name -> recheckReader(name, user.name())));
+    };
   }
 
   /** Only the catalog refuses a reader, because the cache can precede the reader's grant. */

@@ -56,7 +56,12 @@ final class SourceResolver {
   List<ResultSource> resolveVersions(
       Caller call, String reference, Predicate<ResultSource> isRead) {
     if (!reference.contains("@")) {
-      return List.of(checkReader(call, loadRun(reference)));
+      Runnable accessCheck =
+          guard.startResultCheck(call, () -> gate.getRunSpec(RunId.parse(reference)));
+      ResultSource source = loadRun(reference);
+      checkPreviewReader(call, source);
+      accessCheck.run();
+      return List.of(source);
     }
     FlowReference flow = FlowReference.parseOrRefuse(reference, call.getPrincipal().name());
     return FlowReference.isAlias(flow.selector())
@@ -186,12 +191,16 @@ final class SourceResolver {
   }
 
   private ResultSource checkReader(Caller call, ResultSource source) {
+    checkPreviewReader(call, source);
+    guard.checkResultReader(call, () -> gate.getRunSpec(source.run().runId()));
+    return source;
+  }
+
+  private static void checkPreviewReader(Caller call, ResultSource source) {
     if (source.isPreview()) {
       // Reading it computes it, in its owner's share of the workers.
       call.getPrincipal().checkOwnerOrAdmin(source.run().owner(), "Preview " + source.reference());
     }
-    guard.checkResultReader(call, () -> gate.getRunSpec(source.run().runId()));
-    return source;
   }
 
   private ResultSource loadRun(String runId) {

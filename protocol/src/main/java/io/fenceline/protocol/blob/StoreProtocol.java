@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The requests that a store serves. */
 public final class StoreProtocol {
@@ -43,10 +44,25 @@ public final class StoreProtocol {
   /**
    * Stores blobs of one group durably, and returns a receipt for each. Fails with {@code
    * STALE_FENCE_TOKEN} unless every blob's token is current.
+   *
+   * @param cachingStoreId the store that readers of a result ask first, or null
    */
   public record StageBlobs(
-      List<BlobId> blobIds, List<Payload> contents, SpacePriority priority, Urgency urgency)
+      List<BlobId> blobIds,
+      List<Payload> contents,
+      SpacePriority priority,
+      Urgency urgency,
+      @Nullable NodeId cachingStoreId)
       implements Transfer<StagingReply> {
+    public StageBlobs(
+        List<BlobId> blobIds, List<Payload> contents, SpacePriority priority, Urgency urgency) {
+      this(blobIds, contents, priority, urgency, null);
+    }
+
+    public StageBlobs withCachingStore(@Nullable NodeId storeId) {
+      return new StageBlobs(blobIds, contents, priority, urgency, storeId);
+    }
+
     /** The large parts of a stream that catches up would delay the other streams. */
     @Override
     public boolean isLive() {

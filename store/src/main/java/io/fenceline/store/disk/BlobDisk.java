@@ -145,13 +145,17 @@ public final class BlobDisk implements Closeable {
     PagedContent paged = pages.retainContent(content);
     var header = new RecordHeader(blobId, paged.getByteCount(), paged.getChecksum());
     return writeEntry(new PackAppender.Entry(header, paged, null), urgency)
-        .thenApply(ack -> {
-          if (urgency != Urgency.BACKGROUND && header.selectCaching() == Caching.DIRECT) {
-            pages.cacheBlob(header, paged);
-          }
-          return ack;
-        })
         .whenComplete((_, _) -> paged.releaseMemory());
+  }
+
+  /** Keeps a result that has just been written from {@code content} in memory, for its readers. */
+  public void cacheBlob(BlobId blobId, Payload content) {
+    if (content.getSource() instanceof PagedContent paged) {
+      var header = new RecordHeader(blobId, paged.getByteCount(), paged.getChecksum());
+      if (header.selectCaching() == Caching.DIRECT) {
+        pages.cacheBlob(header, paged);
+      }
+    }
   }
 
   /** Receives payloads so that {@link #writeBlob} need not copy them. */
