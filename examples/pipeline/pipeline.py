@@ -38,17 +38,18 @@ days[is_recent].to_csv("recent.csv", index=False)
 # %% Publish the features.
 client.import_files("days", "history.csv")
 client.seal_snapshot("days", frontier=backtest_end)
-rows = client.run_flow(FLOWS / "features.flow").to_pandas()
+features = client.run_flow(FLOWS / "features.flow")
+
 
 # %% Train a model for each half year. A label is the return that a position would have earned, and
 # it is known two windows after its features. No model sees a label from after its own known time.
-by_key = rows.groupby("key")
-rows["label"], rows["label_time"] = by_key["ret"].shift(-2), by_key["as_of"].shift(-2)
-for known_time in pd.date_range("2022-01-01T00:00Z", backtest_end, freq="6MS"):
-    training = rows[rows["label_time"] <= known_time].dropna()
+def fit_model(training: fenceline.TrainingSet) -> lightgbm.Booster:
     options = {"num_leaves": 7, "min_data_in_leaf": 500, "verbose": -1, "num_threads": 1}
-    model = lightgbm.train(options, lightgbm.Dataset(training[FEATURES], training["label"]), 30)
-    client.add_model("ranker", model, known_time=known_time)
+    return lightgbm.train(options, lightgbm.Dataset(training.features, training.labels), 30)
+
+
+half_years = pd.date_range("2022-01-01T00:00Z", backtest_end, freq="6MS")
+client.train_walk_forward("ranker", fit_model, features, "ret", 2, half_years, columns=FEATURES)
 client.seal_snapshot("days", "ranker", frontier=backtest_end)
 
 # %% Score, and plot the signal's report.

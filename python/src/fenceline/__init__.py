@@ -18,6 +18,7 @@ from fenceline.report import SignalReport
 from fenceline.results import Results
 from fenceline.run import CriticalPath, Run, RunStatus
 from fenceline.subscription import Window
+from fenceline.training import TrainingReceipt, TrainingSet
 
 __all__ = [
     "AccessError",
@@ -37,6 +38,8 @@ __all__ = [
     "RunOptions",
     "RunStatus",
     "SignalReport",
+    "TrainingReceipt",
+    "TrainingSet",
     "UnavailableError",
     "Window",
     "connect",

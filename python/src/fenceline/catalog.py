@@ -14,6 +14,7 @@ from fenceline.imports import ImportOptions, ReadOptions, Repeats, encode_bundle
 from fenceline.models import encode_model
 from fenceline.producer import Producer
 from fenceline.results import Download, list_keys
+from fenceline.training import TrainingReceipt, resolve_known_time
 from fenceline.transport import Request, Transport
 
 # A gateway sorts the selected records before it sends the first byte.
@@ -52,13 +53,22 @@ class CatalogClient:
         )
 
     def add_model(
-        self, name: str, file: object, *, known_time: Time, missing: float | None = None
+        self,
+        name: str,
+        file: object,
+        *,
+        known_time: Time | None = None,
+        trained_on: TrainingReceipt | None = None,
+        missing: float | None = None,
     ) -> Json:
-        """Add an XGBoost or LightGBM model as the version that is known from `known_time` on.
+        """Add an XGBoost, LightGBM or ONNX model as the version known from `known_time` on.
 
-        `file` is a path, a booster or an estimator. An XGBoost file or booster needs the `missing`
-        of its training, which is `math.nan` by default. An estimator has its own.
+        With the receipt `trained_on`, that time defaults to the training set's, and cannot be
+        earlier. `file` is a path, a booster, an estimator of those two libraries or an ONNX model.
+        An XGBoost file or booster needs the `missing` of its training, which is `math.nan` by
+        default. An estimator has its own.
         """
+        known_time = resolve_known_time(known_time, trained_on)
         content, missing_text = encode_model(file, missing)
         query = {"known_time": known_time, "missing": missing_text}
         return self._transport.fetch_json(

@@ -5,7 +5,7 @@ import os
 import re
 import uuid
 import warnings
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from datetime import timedelta
 from typing import Literal, TypedDict, Unpack
@@ -25,6 +25,7 @@ from fenceline.run import (
 )
 from fenceline.sinks import SinkClient
 from fenceline.subscription import Window
+from fenceline.training import LabeledRows, Labels, TrainingReceipt, TrainingSet, parse_time
 from fenceline.transport import Request, Transport
 
 _RUN_ID_PATTERN = re.compile("r[0-9]+-[0-9a-f]+")
@@ -163,6 +164,75 @@ class Client(CatalogClient, SinkClient):
         """See `Results.subscribe_results`."""
         results = Results(self._transport, source) if isinstance(source, str) else source
         return results.subscribe_results(keys=keys, columns=columns, after=after, end=end)
+
+    def get_training_set(
+        self,
+        features: Results | str,
+        labels: Labels,
+        horizon: int,
+        as_of: Time,
+        *,
+        columns: Sequence[str] | None = None,
+        start: Time | None = None,
+    ) -> TrainingSet:
+        """Pair each row of `features` with its key's label, `horizon` windows of the labels later.
+
+        Only the pairs that were published by `as_of` are kept. `columns` selects the features, by
+        default all outputs but the label. Pass the set's `receipt` to `add_model`.
+        """
+        rows = self._read_labeled_rows(features, labels, horizon, columns, start, as_of)
+        return rows.select_training_set(as_of)
+
+    def train_walk_forward(
+        self,
+        name: str,
+        fit: Callable[[TrainingSet], object],
+        features: Results | str,
+        labels: Labels,
+        horizon: int,
+        times: Iterable[Time],
+        *,
+        columns: Sequence[str] | None = None,
+        lookback: timedelta | None = None,
+        missing: float | None = None,
+    ) -> list[TrainingReceipt]:
+        """Add `fit(training_set)` as the version of model `name` from each of `times` on.
+
+        Each set is that of `get_training_set` as of its time, over the `lookback` before it or else
+        over all windows. The results are downloaded once. Seal the model afterwards.
+        """
+        sorted_times = sorted(times, key=parse_time)
+        if not sorted_times:
+            return []
+        rows = self._read_labeled_rows(features, labels, horizon, columns, None, sorted_times[-1])
+        receipts = []
+        for time in sorted_times:
+            after_nanos = None
+            if lookback is not None:
+                after_nanos = parse_time(time) - lookback // timedelta(microseconds=1) * 1_000
+            training_set = rows.select_training_set(time, after_nanos)
+            model = fit(training_set)
+            self.add_model(name, model, trained_on=training_set.receipt, missing=missing)
+            receipts.append(training_set.receipt)
+        return receipts
+
+    def _read_labeled_rows(
+        self,
+        features: Results | str,
+        labels: Labels,
+        horizon: int,
+        columns: Sequence[str] | None,
+        start: Time | None,
+        end: Time,
+    ) -> LabeledRows:
+        def resolve_source(source: Results | str) -> Results:
+            return self.get_results(source) if isinstance(source, str) else source
+
+        source, label_name = (features, labels) if isinstance(labels, str) else labels
+        label_output = resolve_source(source), label_name
+        return LabeledRows(
+            resolve_source(features), label_output, horizon, columns=columns, start=start, end=end
+        )
 
     def get_cluster_status(self) -> Json:
         return self._transport.fetch_json(Request(build_path("cluster")))

@@ -1,4 +1,4 @@
-"""Converts a trained tree model to the file that a gateway reads."""
+"""Converts a trained model to the file that a gateway reads."""
 
 import math
 import os
@@ -19,6 +19,8 @@ def encode_model(model: Any, missing: float | None) -> tuple[bytes, str | None]:
         if (best_iteration := booster.attr("best_iteration")) is not None:
             booster = booster[: int(best_iteration) + 1]
         content = bytes(booster.save_raw("json"))
+    elif hasattr(model, "SerializeToString"):
+        content = model.SerializeToString()
     elif hasattr(model, "save_raw"):
         content = bytes(model.save_raw("json"))
     elif hasattr(booster := getattr(model, "booster_", model), "model_to_string"):
@@ -26,7 +28,8 @@ def encode_model(model: Any, missing: float | None) -> tuple[bytes, str | None]:
     else:
         raise InvalidRequestError(
             "INVALID_ARGUMENT",
-            f"file has type {type(model).__name__}. Pass a path, or an XGBoost or LightGBM model",
+            f"file has type {type(model).__name__}. Pass a path, or an XGBoost, LightGBM or ONNX"
+            " model. skl2onnx.to_onnx converts a scikit-learn estimator",
         )
     return content, None if missing is None else _format_number(missing)
 

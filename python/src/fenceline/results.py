@@ -48,6 +48,11 @@ class Results(Rows):
         self._source = source
         self._timeout_seconds = _PREVIEW_TIMEOUT_SECONDS if is_preview else _READ_TIMEOUT_SECONDS
 
+    @property
+    def source(self) -> str:
+        """The run id, or the flow's version or alias."""
+        return self._source
+
     def to_arrow(self) -> pa.Table:
         return self.select_rows().to_arrow()
 

@@ -32,7 +32,7 @@ import java.util.stream.Stream;
  * The test oracle: evaluates each window from scratch, by the definitions in docs/language.md.
  *
  * <p>It shares the compiler and {@link Schedule} with the engine, and no evaluation code. It does
- * not support {@code predict} or plug-ins. Not thread-safe.
+ * not support plug-ins, or models with an attachment. Not thread-safe.
  */
 public final class ReferenceEvaluator {
   private static final Comparator<String> KEY_ORDER =
@@ -49,6 +49,7 @@ public final class ReferenceEvaluator {
   private final Plan plan;
   private final Schedule schedule;
   private final ReferenceRecords records;
+  private final ReferenceModels models = new ReferenceModels();
   private final List<String> keys;
   private final Map<Cell, double[]> firstReleases = new HashMap<>();
 
@@ -234,7 +235,15 @@ public final class ReferenceEvaluator {
                   product, keys.get(key), schedule.getBarEnd(bar), schedule.getBarEnd(lastBar)));
         }
         case Node.Column _ -> throw new IllegalArgumentException("The plan is a fragment");
-        case Node.Predict _ -> throw new UnsupportedOperationException("predict has no reference");
+        case Node.Predict _ ->
+            mapKeys(key -> {
+              double[] arguments = getArguments(node, key, bar);
+              return Double.isNaN(arguments[0])
+                  ? Double.NaN
+                  : models.predictValue(
+                      records.decodeString(arguments[0]),
+                      Arrays.copyOfRange(arguments, 1, arguments.length));
+            });
       };
     }
 

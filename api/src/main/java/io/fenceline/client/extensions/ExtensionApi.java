@@ -25,7 +25,7 @@ public final class ExtensionApi {
       Endpoint.post(
               "/v1/models/{name}",
               Permission.IMPORT,
-              "Add a model version from an XGBoost JSON file or a LightGBM text file",
+              "Add a model version from an XGBoost JSON, LightGBM text or ONNX file",
               AddModelRequest.class,
               ModelVersion.class)
           .withUpload();
@@ -72,6 +72,7 @@ public final class ExtensionApi {
     }
   }
 
+  /** {@code treeCount} is 0 for an ONNX model. */
   public record ModelVersion(String name, Instant knownTime, int treeCount, int featureCount) {}
 
   private ExtensionApi() {}

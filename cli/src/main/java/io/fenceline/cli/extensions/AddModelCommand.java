@@ -15,7 +15,10 @@ public final class AddModelCommand extends ClientCommand {
   @Parameters(index = "0", paramLabel = "NAME", description = "The name of the model's dataset.")
   private String name;
 
-  @Parameters(index = "1", paramLabel = "FILE", description = "XGBoost JSON or LightGBM text.")
+  @Parameters(
+      index = "1",
+      paramLabel = "FILE",
+      description = "XGBoost JSON, LightGBM text or ONNX.")
   private Path file;
 
   @Option(
@@ -50,7 +53,11 @@ public final class AddModelCommand extends ClientCommand {
             name, knownTime, timezone, isLive, privacy.isSet(), missing);
     ExtensionApi.ModelVersion version = createClient().addModel(request, file);
     printStatus(
-        "Model %s has %s trees over %s features from %s"
-            .formatted(name, version.treeCount(), version.featureCount(), version.knownTime()));
+        "Model %s has %s over %s features from %s"
+            .formatted(
+                name,
+                version.treeCount() == 0 ? "a network" : version.treeCount() + " trees",
+                version.featureCount(),
+                version.knownTime()));
   }
 }

@@ -80,17 +80,21 @@ final class LightGbmReader {
     }
     List<List<TreeNode>> trees = file.getTrees();
     TreeModel.requireKnownFields("the header", header.fields().keySet(), HEADER_FIELDS);
-    String objective = header.getText("objective");
+    // The file of a custom objective names none, and the library predicts the trees' sum.
+    String objective = header.fields().getOrDefault("objective", "custom");
     boolean isBinary = objective.startsWith(BINARY_OBJECTIVE);
     double sigmoidScale =
         isBinary ? Double.parseDouble(objective.substring(BINARY_OBJECTIVE.length())) : 1;
+    TreeModel.Link link = isBinary ? TreeModel.Link.LOGISTIC : findLink(objective);
     return new TreeModel(
-        TreeModel.FORMAT_VERSION,
+        link == TreeModel.Link.SIGNED_SQUARE
+            ? Model.NEWEST_FORMAT_VERSION
+            : TreeModel.FORMAT_VERSION,
         TreeModel.Library.LIGHTGBM,
         Integer.parseInt(header.getText("max_feature_idx")) + 1,
         0,
         sigmoidScale / (header.fields().containsKey("average_output") ? trees.size() : 1),
-        isBinary ? TreeModel.Link.LOGISTIC : findLink(objective),
+        link,
         trees,
         header.fields().containsKey("feature_names")
             ? List.of(header.getText("feature_names").split(" ", -1))
@@ -112,7 +116,8 @@ final class LightGbmReader {
 
   private static TreeModel.Link findLink(String objective) {
     return switch (objective) {
-      case "regression",
+      case "custom",
+          "regression",
           "regression_l1",
           "huber",
           "fair",
@@ -121,6 +126,8 @@ final class LightGbmReader {
           "lambdarank",
           "rank_xendcg" ->
           TreeModel.Link.IDENTITY;
+      case "regression sqrt", "regression_l1 sqrt", "fair sqrt", "quantile sqrt", "mape sqrt" ->
+          TreeModel.Link.SIGNED_SQUARE;
       case "cross_entropy" -> TreeModel.Link.LOGISTIC;
       case "poisson", "gamma", "tweedie" -> TreeModel.Link.EXPONENTIAL;
       default -> throw new IllegalArgumentException("objective=" + objective + " is not supported");

@@ -22,7 +22,7 @@ public final class ModelDataset {
 
   private ModelDataset() {}
 
-  /** Creates the record version that holds {@code model}, the text of {@link TreeModel#encode}. */
+  /** Creates the record version that holds {@code model}, the text of {@link Model#encode}. */
   public static RecordBatch createVersion(String model, long knownTime) {
     return new RecordBatchBuilder(SCHEMA)
         .addRow(KEY, EVENT_TIME, 0, knownTime, false)

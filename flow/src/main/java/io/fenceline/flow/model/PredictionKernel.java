@@ -1,6 +1,7 @@
 package io.fenceline.flow.model;
 
 import io.fenceline.flow.kernel.ElementwiseKernel;
+import io.fenceline.flow.kernel.FailureKernels;
 import java.util.Arrays;
 import java.util.function.DoubleFunction;
 import org.jspecify.annotations.Nullable;
@@ -9,14 +10,14 @@ import org.jspecify.annotations.Nullable;
 public final class PredictionKernel implements ElementwiseKernel {
   private final DoubleFunction<String> stringDecoder;
   private final TreeScorers scorers;
-  private final TreeScorer.Block block;
+  private final int featureCount;
   private double modelCode;
-  private @Nullable TreeScorer scorer;
+  private @Nullable ElementwiseKernel kernel;
 
   public PredictionKernel(
       DoubleFunction<String> stringDecoder, TreeScorers scorers, int featureCount) {
     this.scorers = scorers;
-    block = new TreeScorer.Block(featureCount);
+    this.featureCount = featureCount;
     this.stringDecoder = stringDecoder;
   }
 
@@ -27,10 +28,22 @@ public final class PredictionKernel implements ElementwiseKernel {
       Arrays.fill(result, 0, count, Double.NaN);
       return;
     }
-    if (scorer == null || code != modelCode) {
-      scorer = scorers.getScorer(stringDecoder.apply(code));
+    if (kernel == null || code != modelCode) {
+      kernel = createKernel(scorers.getScorer(stringDecoder.apply(code)));
       modelCode = code;
     }
-    scorer.scoreRows(Arrays.copyOfRange(arguments, 1, arguments.length), result, count, block);
+    kernel.apply(Arrays.copyOfRange(arguments, 1, arguments.length), result, count);
+  }
+
+  private ElementwiseKernel createKernel(Scorer scorer) {
+    if (scorer.getFeatureCount() == featureCount) {
+      return scorer.createKernel();
+    }
+    // The plan has a check that fails each window which reads these values.
+    String message =
+        "predict was given %s features, but the model version has featureCount=%s"
+            .formatted(featureCount, scorer.getFeatureCount());
+    return (_, result, count) ->
+        Arrays.fill(result, 0, count, FailureKernels.encodeFailure(message));
   }
 }

@@ -1,25 +1,16 @@
 package io.fenceline.flow.model;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import io.fenceline.core.Codec;
 import io.fenceline.core.ContentHash;
-import io.fenceline.core.ErrorCode;
-import io.fenceline.core.FencelineException;
 import io.fenceline.flow.operator.Parameter;
-import java.io.ByteArrayInputStream;
-import java.io.IOException;
-import java.io.InputStream;
-import java.io.SequenceInputStream;
 import java.security.MessageDigest;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.core.exc.JacksonIOException;
 
 /**
  * An ensemble of decision trees, whose prediction is link(scale * (bias + the trees' leaf values)).
@@ -41,7 +32,8 @@ public record TreeModel(
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
         List<String> featureNames,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable ContentHash treesHash,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Double missingValue) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Double missingValue)
+    implements Model {
   public static final int FORMAT_VERSION = 1;
   public static final int MAX_FILE_BYTE_COUNT = 256 << 20;
 
@@ -53,11 +45,6 @@ public record TreeModel(
 
   /** A record's text is copied into each block of bars, so it stays below about 1 MiB. */
   private static final int MAX_INLINE_NODE_COUNT = 25_000;
-
-  private static final int SIGNATURE_BYTE_COUNT = 4_096;
-
-  /** A model's record text, and the chunks of its trees unless the text has those. */
-  public record Encoded(String text, @Nullable ContentHash treesHash, List<byte[]> chunks) {}
 
   /** The library that trained the model, which decides how features are rounded. */
   public enum Library {
@@ -76,10 +63,10 @@ public record TreeModel(
   public enum Link {
     IDENTITY,
     LOGISTIC,
-    EXPONENTIAL
+    EXPONENTIAL,
+    /** The square, with the sign of the sum. */
+    SIGNED_SQUARE
   }
-
-  private record Header(int formatVersion) {}
 
   public TreeModel {
     requireSupported(
@@ -102,51 +89,6 @@ public record TreeModel(
     }
   }
 
-  /**
-   * Reads a file that XGBoost saved as JSON, or that LightGBM saved as text.
-   *
-   * @param missing the {@code missing=} of the training, which can be NaN; null if it was not
-   *     stated
-   */
-  public static TreeModel parseFile(InputStream content, @Nullable Double missing)
-      throws IOException {
-    byte[] signature = content.readNBytes(SIGNATURE_BYTE_COUNT);
-    String text = new String(signature, UTF_8);
-    var file = new ModelFile(new SequenceInputStream(new ByteArrayInputStream(signature), content));
-    try {
-      if (text.startsWith("tree")) {
-        if (missing != null && !missing.isNaN()) {
-          throw new IllegalArgumentException(
-              "missing=%s applies only to XGBoost. A LightGBM file records its missing values, so omit --missing"
-                  .formatted(missing));
-        }
-        return LightGbmReader.readModel(file);
-      }
-      if (text.matches("(?s)\\s*\\{\\s*\".*")) {
-        return XgboostReader.readModel(file, missing);
-      }
-      throw new IllegalArgumentException(
-          "unknown file format. Save it with save_model(\"model.json\") in XGBoost, or save_model(\"model.txt\") in LightGBM");
-    } catch (JacksonIOException e) {
-      throw e.getCause();
-    } catch (RuntimeException e) {
-      throw toReadError(e);
-    }
-  }
-
-  /** Reads the text of {@link #encode}. */
-  public static TreeModel decode(String text) {
-    try {
-      int version = Codec.fromJson(text, Header.class).formatVersion();
-      requireSupported(
-          version >= FORMAT_VERSION && version <= MISSING_VALUE_FORMAT_VERSION,
-          "formatVersion=" + version);
-      return Codec.fromJson(text, TreeModel.class);
-    } catch (RuntimeException e) {
-      throw toReadError(e);
-    }
-  }
-
   public TreeModel withFeatureNames(List<String> names) {
     return new TreeModel(
         formatVersion,
@@ -161,6 +103,7 @@ public record TreeModel(
         missingValue);
   }
 
+  @Override
   public Encoded encode() {
     if (trees.stream().mapToLong(List::size).sum() <= MAX_INLINE_NODE_COUNT) {
       return new Encoded(Codec.toJson(this), null, List.of());
@@ -182,14 +125,6 @@ public record TreeModel(
             hash,
             missingValue);
     return new Encoded(Codec.toJson(detached), hash, chunks);
-  }
-
-  private static FencelineException toReadError(RuntimeException cause) {
-    return cause instanceof FencelineException known
-            && known.getErrorCode() == ErrorCode.LIMIT_EXCEEDED
-        ? known
-        : new FencelineException(
-            ErrorCode.INVALID_INPUT, "Cannot read the model: " + cause.getMessage(), cause);
   }
 
   /** A field that a later release of a library added could change the scores. */

@@ -1,6 +1,6 @@
 package io.fenceline.flow.model;
 
-import io.fenceline.flow.kernel.FailureKernels;
+import io.fenceline.flow.kernel.ElementwiseKernel;
 import io.fenceline.flow.kernel.Nulls;
 import java.util.Arrays;
 import java.util.List;
@@ -11,7 +11,7 @@ import java.util.stream.Stream;
  * Scores a {@link TreeModel}. A block of rows descends each tree one level at a time, without
  * branches, because the outcome of a split is unpredictable. Immutable.
  */
-final class TreeScorer {
+final class TreeScorer implements Scorer {
   private static final int BLOCK_ROW_COUNT = 128;
 
   // Each feature has a column for each combination of these flags. In it, a missing value is the
@@ -27,7 +27,7 @@ final class TreeScorer {
   private final List<FlatTree> trees;
 
   /** The rows of one block. Each thread needs its own. */
-  static final class Block {
+  private static final class Block {
     private final double[] columns;
     private final int[] nodes = new int[BLOCK_ROW_COUNT];
     private final double[] sums = new double[BLOCK_ROW_COUNT];
@@ -69,16 +69,18 @@ final class TreeScorer {
     return Math.clamp(value, -Double.MAX_VALUE, Double.MAX_VALUE) + 0.0;
   }
 
-  /** Scores the first {@code count} elements of {@code features}, an array for each feature. */
-  void scoreRows(double[][] features, double[] result, int count, Block block) {
-    if (features.length != model.featureCount()) {
-      // The plan has a check that fails each window which reads these values.
-      String message =
-          "predict was given %s features, but the model version has featureCount=%s"
-              .formatted(features.length, model.featureCount());
-      Arrays.fill(result, 0, count, FailureKernels.encodeFailure(message));
-      return;
-    }
+  @Override
+  public int getFeatureCount() {
+    return model.featureCount();
+  }
+
+  @Override
+  public ElementwiseKernel createKernel() {
+    var block = new Block(model.featureCount());
+    return (features, result, count) -> scoreRows(features, result, count, block);
+  }
+
+  private void scoreRows(double[][] features, double[] result, int count, Block block) {
     double[] sums = block.sums;
     for (int start = 0; start < count; start += BLOCK_ROW_COUNT) {
       int rowCount = Math.min(BLOCK_ROW_COUNT, count - start);
@@ -134,6 +136,7 @@ final class TreeScorer {
       case IDENTITY -> sum;
       case LOGISTIC -> 1 / (1 + StrictMath.exp(-sum));
       case EXPONENTIAL -> StrictMath.exp(sum);
+      case SIGNED_SQUARE -> sum * Math.abs(sum);
     };
   }
 }

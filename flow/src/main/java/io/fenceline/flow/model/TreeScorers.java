@@ -22,37 +22,44 @@ public final class TreeScorers {
   private final Map<ContentHash, Entry> entries = new ConcurrentHashMap<>();
 
   private final class Entry {
-    private SoftReference<TreeScorer> reference = new SoftReference<>(null);
+    private SoftReference<Scorer> reference = new SoftReference<>(null);
 
-    synchronized TreeScorer getScorer(String text) {
-      TreeScorer scorer = reference.get();
+    synchronized Scorer getScorer(String text) {
+      Scorer scorer = reference.get();
       if (scorer == null) {
-        TreeModel model = TreeModel.decode(text);
-        ContentHash hash = model.treesHash();
         scorer =
-            new TreeScorer(
-                model,
-                hash == null
-                    ? model.trees().stream()
-                    : chunkReader
-                        .apply(hash)
-                        .flatMap(chunk -> PackedTree.decodeChunk(chunk).stream())
-                        .map(tree -> {
-                          TreeModel.checkTree(tree, model.featureCount());
-                          return tree;
-                        }));
+            switch (Model.decode(text)) {
+              case TreeModel model -> createTreeScorer(model);
+              case NetworkModel model ->
+                  new NetworkScorer(model, model.readParameters(chunkReader));
+            };
         reference = new SoftReference<>(scorer);
       }
       return scorer;
     }
   }
 
-  /** {@code chunkReader} lazily reads the chunks of {@link TreeModel.Encoded} by their hash. */
+  /** {@code chunkReader} lazily reads the chunks of {@link Model.Encoded} by their hash. */
   public TreeScorers(Function<ContentHash, Stream<byte[]>> chunkReader) {
     this.chunkReader = chunkReader;
   }
 
-  TreeScorer getScorer(String text) {
+  Scorer getScorer(String text) {
     return entries.computeIfAbsent(ContentHash.of(text), _ -> new Entry()).getScorer(text);
+  }
+
+  private Scorer createTreeScorer(TreeModel model) {
+    ContentHash hash = model.treesHash();
+    return new TreeScorer(
+        model,
+        hash == null
+            ? model.trees().stream()
+            : chunkReader
+                .apply(hash)
+                .flatMap(chunk -> PackedTree.decodeChunk(chunk).stream())
+                .map(tree -> {
+                  TreeModel.checkTree(tree, model.featureCount());
+                  return tree;
+                }));
   }
 }

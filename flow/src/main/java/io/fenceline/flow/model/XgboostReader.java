@@ -32,7 +32,7 @@ final class XgboostReader {
           "/learner_model_param", "base_score|boost_from_average|num_(class|feature|target)",
           // Except for the name, an objective's fields only affect training.
           "/objective",
-              "name|(reg_loss|pseudo_huber|quantile_loss|poisson_regression|tweedie_regression|lambda_?rank)_param|ti\\+|tj-",
+              "name|(reg_loss|pseudo_huber|quantile_loss|expectile_loss|poisson_regression|tweedie_regression|lambda_?rank)_param|ti\\+|tj-",
           "/gradient_booster", "name|model|gbtree|weight_drop",
           "/gradient_booster/gbtree", "name|model");
 
@@ -89,6 +89,7 @@ final class XgboostReader {
           case IDENTITY -> baseScore;
           case LOGISTIC -> computeLogit(baseScore, isWrittenSince(file, 3, 2));
           case EXPONENTIAL -> StrictMath.log(baseScore);
+          case SIGNED_SQUARE -> throw new IllegalStateException("XGBoost has no link " + link);
         };
     List<List<TreeNode>> trees = readTrees(booster);
     checkFrameCategories(learner);
@@ -223,6 +224,7 @@ final class XgboostReader {
           "reg:pseudohubererror",
           "reg:absoluteerror",
           "reg:quantileerror",
+          "reg:expectileerror",
           "rank:pairwise",
           "rank:ndcg",
           "rank:map" ->

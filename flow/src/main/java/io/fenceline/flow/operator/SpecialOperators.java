@@ -95,7 +95,7 @@ final class SpecialOperators {
                   Parameter.SCOPE),
           define(
                   "predict",
-                  "The prediction of the version of an XGBoost or LightGBM model that is known at the as-of time. A null feature is a missing value; the result is null if all key-bound features are, or if no version is known.")
+                  "The prediction of the version of an XGBoost, LightGBM or ONNX [model](models.md) that is known at the as-of time. A null feature is a missing value; the result is null if all key-bound features are, or if no version is known.")
               .parameters(Parameter.of("model", Parameter.Kind.INPUT), Parameter.REGRESSORS));
 
   private SpecialOperators() {}

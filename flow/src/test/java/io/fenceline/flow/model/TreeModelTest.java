@@ -19,6 +19,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -41,7 +42,12 @@ class TreeModelTest {
   private record Expected(double[][] features, Map<String, double[]> predictions) {}
 
   @ParameterizedTest
-  @CsvSource({"expected.json, 12", "expected_categorical.json, 2", "expected_reloaded.json, 2"})
+  @CsvSource({
+    "expected.json, 12",
+    "expected_categorical.json, 2",
+    "expected_reloaded.json, 2",
+    "expected_objectives.json, 5"
+  })
   void matchesThePredictionsOfTheLibraries(String fileName, int modelCount) throws IOException {
     Expected expected = Codec.fromJson(readFile(fileName), Expected.class);
     double[][] columns =
@@ -78,7 +84,7 @@ class TreeModelTest {
           xgboost_regression.json | "num_target"      | "offset"           | unknown field 'offset'
           lightgbm_regression.txt | shrinkage=        | offset=            | unknown field 'offset'
           lightgbm_regression.txt | is_linear=0       | is_linear=1        | linear_tree
-          lightgbm_regression.txt | =regression       | =regression sqrt   | objective=regression sqrt
+          lightgbm_regression.txt | =regression       | =cross_entropy_lambda | objective=cross_entropy_lambda
           lightgbm_categorical.txt | categorical:null | categorical:[[7]]  | own category codes
           lightgbm_regression.txt | categorical:null  | categorical:[[7]]  | own category codes
           xgboost_regression.json | "attributes":{ | "attributes":{"best_iteration":"4" | after best_iteration=4
@@ -131,7 +137,7 @@ class TreeModelTest {
   @CsvSource({"0, 20, 10", "-0.0, 20, 10", "-999.9, 10, 20", "NaN, 10, 10", "Infinity, 10, 10"})
   void appliesTheStatedMissingValue(double missing, double zeroScore, double sentinelScore)
       throws IOException {
-    TreeModel model = TreeModel.decode(parseText(XGBOOST_STUMP, missing).encode().text());
+    Model model = Model.decode(parseText(XGBOOST_STUMP, missing).encode().text());
 
     assertThat(scoreRows(model, new double[][] {{0, -999.9, 1, Double.NaN}}))
         .containsExactly(zeroScore, sentinelScore, 10, 20);
@@ -198,14 +204,13 @@ class TreeModelTest {
   @Test
   void storesFeatureNames() throws IOException {
     assertThat(
-            TreeModel.decode(parseText(readFile("xgboost_weighted.json")).encode().text())
+            Model.decode(parseText(readFile("xgboost_weighted.json")).encode().text())
                 .featureNames())
         .containsExactly("a", "b", "c");
     assertThat(parseText(readFile("lightgbm_regression.txt")).featureNames())
         .containsExactly("Column_0", "Column_1", "Column_2");
     assertThat(
-            TreeModel.decode(parseText(readFile("xgboost_dart.json")).encode().text())
-                .featureNames())
+            Model.decode(parseText(readFile("xgboost_dart.json")).encode().text()).featureNames())
         .isEmpty();
   }
 
@@ -238,8 +243,7 @@ class TreeModelTest {
             null);
     double[][] columns = {{0, 1, 2, Double.NaN}, {3, -1, Double.NaN, 0.5}, {1, 0, 7, 4}};
     double[] expected = new double[4];
-    new TreeScorer(large, large.trees().stream())
-        .scoreRows(columns, expected, 4, new TreeScorer.Block(3));
+    new TreeScorer(large, large.trees().stream()).createKernel().apply(columns, expected, 4);
 
     assertThat(large.encode().text()).hasSizeLessThan(1_000);
     assertThat(large.encode().chunks()).hasSizeGreaterThan(1);
@@ -258,16 +262,18 @@ class TreeModelTest {
         };
 
     assertThatThrownBy(
-            () -> TreeModel.parseFile(new SequenceInputStream(toStream(start), spaces), null))
+            () -> Model.parseFile(new SequenceInputStream(toStream(start), spaces), null))
         .hasMessageContaining("more than 33554432 bytes");
   }
 
-  private static double[] scoreRows(TreeModel model, double[][] columns) {
-    TreeModel.Encoded encoded = model.encode();
+  static double[] scoreRows(Model model, double[][] columns) {
+    Model.Encoded encoded = model.encode();
     double[] scores = new double[columns[0].length];
-    new TreeScorers(_ -> encoded.chunks().stream())
-        .getScorer(encoded.text())
-        .scoreRows(columns, scores, scores.length, new TreeScorer.Block(columns.length));
+    double[][] arguments =
+        Stream.concat(Stream.of(new double[1]), Stream.of(columns)).toArray(double[][]::new);
+    new PredictionKernel(
+            _ -> encoded.text(), new TreeScorers(_ -> encoded.chunks().stream()), columns.length)
+        .apply(arguments, scores, scores.length);
     return scores;
   }
 
@@ -276,7 +282,7 @@ class TreeModelTest {
   }
 
   private static TreeModel parseText(String text, @Nullable Double missing) throws IOException {
-    return TreeModel.parseFile(toStream(text), missing);
+    return (TreeModel) Model.parseFile(toStream(text), missing);
   }
 
   private static InputStream toStream(String text) {

@@ -7,7 +7,7 @@ import io.fenceline.cluster.catalog.CatalogClient;
 import io.fenceline.core.record.RecordBatch;
 import io.fenceline.core.segment.Segment;
 import io.fenceline.core.segment.SegmentRef;
-import io.fenceline.flow.model.TreeModel;
+import io.fenceline.flow.model.Model;
 import io.fenceline.protocol.catalog.DatasetInfo;
 import java.util.List;
 import java.util.Objects;
@@ -43,7 +43,7 @@ public final class ModelFeatures {
     return IntStream.range(0, versions.eventTimes().length)
         .mapToObj(row -> (String) versions.columns().getFirst().getValue(row))
         .filter(Objects::nonNull)
-        .map(text -> TreeModel.decode(text).featureNames())
+        .map(text -> Model.decode(text).featureNames())
         .toList();
   }
 }

@@ -16,6 +16,7 @@ import io.fenceline.core.segment.SegmentRef;
 import io.fenceline.core.segment.SegmentStatistics;
 import io.fenceline.core.segment.SegmentWriter;
 import io.fenceline.flow.model.FeatureNames;
+import io.fenceline.flow.model.Model;
 import io.fenceline.flow.model.ModelDataset;
 import io.fenceline.flow.model.TreeModel;
 import io.fenceline.gateway.access.DatasetGuard;
@@ -91,19 +92,22 @@ public final class ModelRoutes implements RouteGroup {
                     || (dataset.schema().columns().isEmpty()
                         && dataset.statistics().rowCount() == 0)),
         "Dataset '%s' exists and is not a model".formatted(name));
-    TreeModel model = readModel(call, parseMissing(request.missing()));
+    Model model = readModel(call, parseMissing(request.missing()));
     context.findDataset(name).ifPresent(dataset -> checkFeatureOrder(model, dataset));
-    TreeModel.Encoded encoded = model.encode();
-    if (knownTime != null && isSealedWithoutNames(name, model, Times.toNanos(knownTime))) {
-      return new ModelVersion(name, knownTime, model.trees().size(), model.featureCount());
+    Model.Encoded encoded = model.encode();
+    int treeCount = model instanceof TreeModel ensemble ? ensemble.trees().size() : 0;
+    if (knownTime != null
+        && model instanceof TreeModel ensemble
+        && isSealedWithoutNames(name, ensemble, Times.toNanos(knownTime))) {
+      return new ModelVersion(name, knownTime, treeCount, model.featureCount());
     }
-    attachTrees(call.getPrincipal(), name, encoded, knownTime);
+    attachChunks(call.getPrincipal(), name, encoded, knownTime);
     if (knownTime == null) {
       knownTime = Times.toInstant(appendVersion(author, name, encoded.text()));
     } else {
       importVersion(author, name, encoded.text(), Times.toNanos(knownTime));
     }
-    return new ModelVersion(name, knownTime, model.trees().size(), model.featureCount());
+    return new ModelVersion(name, knownTime, treeCount, model.featureCount());
   }
 
   private static @Nullable Double parseMissing(@Nullable String text) {
@@ -120,7 +124,7 @@ public final class ModelRoutes implements RouteGroup {
     }
   }
 
-  private static TreeModel readModel(HttpCall call, @Nullable Double missing) throws IOException {
+  private static Model readModel(HttpCall call, @Nullable Double missing) throws IOException {
     var body = new BufferedInputStream(call.openRequestBody());
     body.mark(SMALL_FILE_BYTE_COUNT);
     int startByteCount = body.readNBytes(SMALL_FILE_BYTE_COUNT).length;
@@ -130,7 +134,7 @@ public final class ModelRoutes implements RouteGroup {
             startByteCount < SMALL_FILE_BYTE_COUNT
                 ? (long) MEMORY_BYTES_PER_FILE_BYTE * startByteCount
                 : MAX_MEMORY_BYTE_COUNT);
-    TreeModel model = TreeModel.parseFile(body, missing);
+    Model model = Model.parseFile(body, missing);
     call.finishUpload();
     return model;
   }
@@ -142,15 +146,15 @@ public final class ModelRoutes implements RouteGroup {
         .filter(dataset -> knownTime <= dataset.frontier())
         .map(dataset -> findLastVersion(dataset, knownTime))
         // Encoding again detaches the trees of a large model, which 0.3.0 stored in the text.
-        .map(text -> TreeModel.decode(text).encode().text())
+        .map(text -> Model.decode(text).encode().text())
         .filter(text -> text.equals(model.withFeatureNames(List.of()).encode().text()))
         .isPresent();
   }
 
   /** An attachment is never deleted, so a version that will be refused gets none. */
-  private void attachTrees(
-      Principal user, String name, TreeModel.Encoded model, @Nullable Instant knownTime) {
-    ContentHash hash = model.treesHash();
+  private void attachChunks(
+      Principal user, String name, Model.Encoded model, @Nullable Instant knownTime) {
+    ContentHash hash = model.attachmentHash();
     if (hash == null || context.catalog().find(new CatalogQuery.GetAttachment(hash)).isPresent()) {
       usage.checkImport(user, name, model.text().length());
       return;
@@ -175,7 +179,7 @@ public final class ModelRoutes implements RouteGroup {
   }
 
   /** A flow passes one list of features to all versions. */
-  private void checkFeatureOrder(TreeModel model, DatasetInfo dataset) {
+  private void checkFeatureOrder(Model model, DatasetInfo dataset) {
     for (List<String> storedNames : modelFeatures.listFeatureNames(dataset)) {
       Arguments.checkArgument(
           !FeatureNames.isReordered(model.featureNames(), storedNames),

@@ -1,0 +1,30 @@
+# ONNX networks, and training sets with receipts
+
+## Problem
+
+`predict` took only trees. A network of 158, 32 and 1 units exceeded the limit of expressions when it was written as arithmetic. Labels were joined in pandas, and a model that was trained on all data and backdated scored a rank IC of 0.47 against 0.008.
+
+## Own kernels
+
+ONNX Runtime gave other scores without AVX for 271 of 300 rows in an earlier trial, so it cannot compute published values. The reader turns a graph into eight kinds of layer, and refuses every operator and attribute that it has not read. protobuf-java's `UnknownFieldSet` parses the file, which needs no generated classes.
+
+A vector's lanes are rows, so a sum has one order for any vector width. The kernel uses no fused multiply-add, which the JDK emulates very slowly on CPUs that lack it. Rows per CPU-second for an imputer, a scaler and 158, 256, 64 and 1 units, on a busy AMD EPYC; medians of six intervals:
+
+| tile of units by vectors | `Relu` | `Tanh` | `Relu` with AVX2 |
+|---|---|---|---|
+| 4 by 2 | 260,000 | 201,000 | 236,000 |
+| 2 by 4 | 290,000 | 207,000 | 222,000 |
+| 4 by 3 | 294,000 | 241,000 | 170,000 |
+| 4 by 4 (chosen) | 320,000 | 249,000 | 218,000 |
+
+With the 4 by 2 tile, the scores of 3,000 rows had one hash with AVX-512, AVX2 and no AVX, and were within 1.7e-7 of scikit-learn's. float32 would double the lanes, and was not tried: float64 keeps a scaler with a large offset accurate, and reads scikit-learn's float64 exports.
+
+## Training sets
+
+A label is a published value of a later window, and that window's as-of time says when it was known. So a training set is a join of two downloads, and needs no new state in the cluster. The windows are counted from the list of hashes: counting the rows' window ends skips a window without rows, and shifts the label.
+
+## What is left
+
+- The receipt is checked only by the Python client. To note a backtest over a model without one, store it in the version's text, and let the gateway build the set for the other clients.
+- `LayerNormalization`, `Gelu`, classifiers, recurrent layers and ONNX's tree ensembles are refused. No file of PyTorch's own exporter was tested, only a graph that was built from its operators.
+- `Tanh` takes a fifth of its network's time, because it is the flow's full-precision kernel.
