@@ -18,14 +18,14 @@ import java.util.List;
 public final class GroupStatuses {
   private GroupStatuses() {}
 
-  public static void registerRoutes(RequestRouter router, RaftHost host, List<FencedGroup> groups) {
+  public static void registerRoutes(RequestRouter router, RaftHost host, List<FencedGroup> groups, StateExports exports) {
     router.register(
         GetGroupStatus.class,
-        request -> readStatus(host, request.groupId(), groups.get(request.groupId().index())));
+        request -> readStatus(host, request.groupId(), groups.get(request.groupId().index()), exports));
     router.register(ReportMissingBranch.class, host::checkBranch);
   }
 
-  private static GroupStatus readStatus(RaftHost host, GroupId groupId, FencedGroup group) {
+  private static GroupStatus readStatus(RaftHost host, GroupId groupId, FencedGroup group, StateExports exports) {
     var history =
         (GroupHistory) Futures.await(group.readLedger((ledger, _) -> ledger.getHistory()));
     long committedIndex = host.getGroup(groupId).getMember().getCommittedIndex();
@@ -44,7 +44,7 @@ public final class GroupStatuses {
         voterCount,
         leader.lastPosition().term(),
         committedIndex,
-        lastIndexes.size() < voterCount ? 0 : Collections.min(lastIndexes),
+        lastIndexes.size() < voterCount ? 0 : Math.min(Collections.min(lastIndexes), exports.getHeldIndex(groupId)),
         host.getGroup(groupId).getRestoreId(),
         host.getGroup(groupId).getBranchIds());
   }

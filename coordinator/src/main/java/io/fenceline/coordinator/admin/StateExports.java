@@ -1,5 +1,9 @@
 package io.fenceline.coordinator.admin;
 
+import java.util.concurrent.ConcurrentHashMap;
+import io.fenceline.protocol.admin.AdminProtocol;
+import java.util.Map;
+
 import io.fenceline.cluster.NodeContext;
 import io.fenceline.core.Directories;
 import io.fenceline.core.ErrorCode;
@@ -28,6 +32,10 @@ import java.util.concurrent.Executor;
 public final class StateExports {
   private static final int CHUNK_BYTE_COUNT = 4 << 20;
 
+  /** Stores delete no blob that an entry after {@code logIndex} has retired. */
+  private record BlobHold(long exportId, long logIndex, long renewalNanos) {}
+
+  private final Map<GroupId, BlobHold> holds = new ConcurrentHashMap<>();
   private final RaftHost host;
   private final Address address;
 
@@ -36,18 +44,36 @@ public final class StateExports {
     this.address = address;
   }
 
-  public static void registerRoutes(NodeContext context, RaftHost host) {
+  public static StateExports registerRoutes(NodeContext context, RaftHost host) {
     var exports = new StateExports(host, context.getNodeInfo().address());
     Executor executor = task -> Thread.ofPlatform().daemon().name("state-export").start(task);
     context.getRouter().register(ExportState.class, executor, exports::exportState);
     context.getRouter().register(ReadExport.class, executor, exports::readExport);
     context.getRouter().register(DeleteExport.class, executor, exports::deleteExport);
+    context.getRouter().register(AdminProtocol.RenewBlobHold.class, exports::renewHold);
+    return exports;
+  }
+
+  /** Returns the log index up to which stores may delete the blobs that a group has retired. */
+  long getHeldIndex(GroupId groupId) {
+    BlobHold hold = holds.get(groupId);
+    return hold == null || System.nanoTime() - hold.renewalNanos > AdminProtocol.RenewBlobHold.DURATION.toNanos() ? Long.MAX_VALUE : hold.logIndex;
+  }
+
+  private Ack renewHold(AdminProtocol.RenewBlobHold request) {
+    holds.computeIfPresent(request.groupId(), (_, hold) -> hold.exportId == request.exportId() ? new BlobHold(hold.exportId, hold.logIndex, System.nanoTime()) : hold);
+    return Ack.INSTANCE;
   }
 
   private synchronized StateExport exportState(ExportState request) {
     GroupId groupId = request.groupId();
     RaftGroup<?, ?> group = host.getGroup(groupId);
+    // The read waits until this index is applied, so the checkpoint has it.
+    long logIndex = group.getMember().getCommittedIndex();
     long exportId = Futures.await(group.read((_, now) -> now.wallNanos()));
+    if (request.holdsBlobs()) {
+      holds.put(groupId, new BlobHold(exportId, logIndex, System.nanoTime()));
+    }
     Path parent = host.getDirectory().getExportDirectory(groupId);
     try {
       Directories.deleteRecursively(parent);
@@ -69,7 +95,7 @@ public final class StateExports {
               .formatted(request.groupId(), request.fileName()));
     }
     try (InputStream input = Files.newInputStream(checkpoint.resolve(request.fileName()))) {
-      input.skipNBytes(request.offset());
+      input.skipNBytes(Math.min(request.offset(), Files.size(checkpoint.resolve(request.fileName()))));
       return Payload.of(input.readNBytes(CHUNK_BYTE_COUNT));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -77,6 +103,7 @@ public final class StateExports {
   }
 
   private Ack deleteExport(DeleteExport request) {
+ holds.computeIfPresent(request.groupId(), (_, hold) -> hold.exportId == request.exportId() ? null : hold);
     Directories.deleteRecursively(getCheckpoint(request.groupId(), request.exportId()));
     return Ack.INSTANCE;
   }

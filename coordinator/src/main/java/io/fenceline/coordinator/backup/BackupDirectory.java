@@ -36,10 +36,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The layout of a backup; see docs/formats/coordinator.md. */
 public record BackupDirectory(Path path) {
-  static final int FORMAT_VERSION = 1;
+  static final int FORMAT_VERSION = 2;
 
   private static final int BLOB_PAGE_SIZE = 10_000;
-  private static final int CONCURRENT_BLOB_COUNT = 4;
+  
 
   /**
    * The content of {@code backup.json}, which is written last.
@@ -54,10 +54,8 @@ public record BackupDirectory(Path path) {
       long blobByteCount,
       @Nullable GroupHistory history) {}
 
-  /** Copies one blob. */
-  interface BlobAction {
-    void processBlob(BlobRef blob) throws IOException;
-  }
+  /** Copies some blobs. */
+ interface PageAction { void processPage(List<BlobRef> blobs) throws IOException; }
 
   public Summary readSummary() throws IOException {
     if (!Files.exists(getSummaryFile())) {
@@ -66,10 +64,10 @@ public record BackupDirectory(Path path) {
           "%s holds no complete backup: backup.json is missing".formatted(path));
     }
     Summary summary = Codec.fromJson(Files.readString(getSummaryFile()), Summary.class);
-    if (summary.formatVersion() != FORMAT_VERSION) {
+    if (summary.formatVersion() < 1 || summary.formatVersion() > FORMAT_VERSION) {
       throw new FencelineException(
           ErrorCode.UNSUPPORTED_FORMAT,
-          "Backup %s has format_version=%d; this release reads %d"
+          "Backup %s has format_version=%d; this release reads 1 to %d"
               .formatted(path, summary.formatVersion(), FORMAT_VERSION));
     }
     return summary;
@@ -149,9 +147,7 @@ public record BackupDirectory(Path path) {
     return path.resolve("blobs");
   }
 
-  Path getBlobFile(BlobRef blob) {
-    return getBlobDirectory().resolve(blob.contentHash().toString());
-  }
+  
 
   Path getStateDirectory() {
     return path.resolve("state");
@@ -161,49 +157,20 @@ public record BackupDirectory(Path path) {
     return getStateDirectory().resolve(startTime + "-" + groupId);
   }
 
-  /** Returns a blob's bytes, or nothing if its file is missing or has another hash. */
-  Optional<byte[]> readBlob(BlobRef blob) throws IOException {
-    Path file = getBlobFile(blob);
-    return Files.exists(file)
-        ? Optional.of(Files.readAllBytes(file))
-            .filter(content -> ContentHash.of(content).equals(blob.contentHash()))
-        : Optional.empty();
-  }
+  
 
-  /**
-   * Verifies a checkpoint, and runs {@code action} concurrently on each blob that it references.
-   */
-  static void processBlobs(
-      Path checkpoint, Path workDirectory, NodeContext context, GroupId groupId, BlobAction action)
-      throws IOException {
-    try (var store =
-            new RocksKeyValueStore(
-                new RaftDirectory(workDirectory).getStateDirectory(groupId), checkpoint);
-        ExecutorService executor = Executors.newFixedThreadPool(CONCURRENT_BLOB_COUNT)) {
+  /** Verifies a checkpoint, and passes the blobs that it references to {@code action}. */
+  static void processBlobs(Path checkpoint, Path workDirectory, NodeContext context, GroupId groupId, PageAction action) throws IOException {
+    Path stateDirectory = new RaftDirectory(workDirectory.resolve("state")).getStateDirectory(groupId);
+    try (var store = new RocksKeyValueStore(stateDirectory, checkpoint)) {
       var ledger = new BlobLedger(store, new LeaseTable(groupId, store), ReceiptPolicy.of(context));
       List<BlobRef> page = ledger.listCommittedBlobs(null, BLOB_PAGE_SIZE);
       while (!page.isEmpty()) {
-        processPage(page, executor, action);
+        action.processPage(page);
         page = ledger.listCommittedBlobs(page.getLast().blobId(), BLOB_PAGE_SIZE);
       }
     } finally {
-      Directories.deleteRecursively(workDirectory);
-    }
-  }
-
-  private static void processPage(List<BlobRef> page, ExecutorService executor, BlobAction action) {
-    List<Future<BlobRef>> tasks = new ArrayList<>();
-    for (BlobRef blob : page) {
-      tasks.add(
-          executor.submit(() -> {
-            action.processBlob(blob);
-            return blob;
-          }));
-    }
-    try {
-      tasks.forEach(Futures::await);
-    } finally {
-      tasks.forEach(task -> task.cancel(false));
+      Directories.deleteRecursively(stateDirectory);
     }
   }
 }

@@ -1,5 +1,16 @@
 package io.fenceline.coordinator.backup;
 
+import java.util.LinkedHashMap;
+import java.util.Iterator;
+import io.fenceline.raft.storage.StorageException;
+import io.fenceline.cluster.blob.BlobBatches;
+import io.fenceline.protocol.blob.FencingProtocol;
+import java.util.function.Consumer;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.List;
+import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
+
 import io.fenceline.cluster.NodeContext;
 import io.fenceline.cluster.RestoreBarrier;
 import io.fenceline.cluster.blob.BlobClient;
@@ -40,12 +51,16 @@ import java.util.concurrent.ConcurrentHashMap;
  */
 public final class BackupWriter {
   private static final int MAX_ATTEMPT_COUNT = 20;
+  private static final int CONCURRENT_BATCH_COUNT = 4;
+
+  /** Each backup reads this much of the earlier one again, unless it verifies all. */
+  private static final long SAMPLED_BYTE_COUNT = 1 << 30;
 
   private final NodeContext context;
   private final BlobClient blobs;
   private final BackupDirectory backup;
   private final long startTime;
-  private final Map<Path, Integer> blobByteCounts = new ConcurrentHashMap<>();
+  
 
   public BackupWriter(NodeContext context, BackupDirectory backup) {
     this.context = context;
@@ -55,6 +70,11 @@ public final class BackupWriter {
   }
 
   public BackupDirectory.Summary writeBackup() throws IOException {
+    return writeBackup(false);
+  }
+
+  /** With {@code verifiesAll}, it reads all blobs of the earlier backup, and replaces corrupt ones. */
+  public BackupDirectory.Summary writeBackup(boolean verifiesAll) throws IOException {
     if (!new RestoreBarrier(context).isOpen()) {
       throw new FencelineException(
           ErrorCode.INVALID_STATE,
@@ -65,23 +85,29 @@ public final class BackupWriter {
           context.getGroupClient().call(new GetGroupStatus(GroupId.CATALOG)).history();
       checkReplaceable(history);
       Files.createDirectories(backup.getBlobDirectory());
-      for (GroupId groupId : context.getConfig().listGroupIds().reversed()) {
-        copyGroup(groupId);
+      try (var stored = new BackupBlobs(backup.getBlobDirectory(), backup.getWorkDirectory())) {
+        stored.verifyPacks(verifiesAll ? Long.MAX_VALUE : SAMPLED_BYTE_COUNT);
+        return copyGroups(stored, history);
+      } finally {
+        Directories.deleteRecursively(backup.getWorkDirectory());
       }
-      DurableFiles.syncPath(backup.getStateDirectory());
-      var summary =
-          new BackupDirectory.Summary(
-              BackupDirectory.FORMAT_VERSION,
-              startTime,
-              context.getConfig().gateShardCount(),
-              blobByteCounts.size(),
-              blobByteCounts.values().stream().mapToLong(Integer::longValue).sum(),
-              history);
-      DurableFiles.writeAtomically(
-          backup.getSummaryFile(), Codec.toJson(summary).getBytes(StandardCharsets.UTF_8));
-      deleteUnusedFiles();
-      return summary;
     }
+  }
+
+  private BackupDirectory.Summary copyGroups(BackupBlobs stored, GroupHistory history) throws IOException {
+    Long earlierTime = Files.exists(backup.getSummaryFile()) ? backup.readSummary().startTime() : null;
+    for (GroupId groupId : context.getConfig().listGroupIds().reversed()) {
+      copyGroup(groupId, earlierTime == null ? null : backup.getCheckpoint(earlierTime, groupId), stored);
+    }
+    stored.finishPacks();
+    DurableFiles.syncPath(backup.getStateDirectory());
+    var summary =
+        new BackupDirectory.Summary(
+            BackupDirectory.FORMAT_VERSION, startTime, context.getConfig().gateShardCount(), stored.getUsedCount(), stored.getUsedByteCount(), history);
+    DurableFiles.writeAtomically(backup.getSummaryFile(), Codec.toJson(summary).getBytes(StandardCharsets.UTF_8));
+    stored.deleteUnusedPacks();
+    deleteEarlierCheckpoints();
+    return summary;
   }
 
   private void checkReplaceable(GroupHistory history) throws IOException {
@@ -142,24 +168,38 @@ public final class BackupWriter {
   }
 
   /**
-   * Takes a newer checkpoint whenever a compaction has retired a blob that is not yet copied, or
-   * the exporting coordinator has died.
+   * The first attempt can take hours, so it skips the blobs that are retired meanwhile. A later one
+   * takes a newer checkpoint, copies only what is new, and has the stores keep that.
    */
-  private void copyGroup(GroupId groupId) throws IOException {
+  private void copyGroup(GroupId groupId, @Nullable Path earlierCheckpoint, BackupBlobs stored) throws IOException {
     Path checkpoint = backup.getCheckpoint(startTime, groupId);
+    Path previousAttempt = checkpoint.resolveSibling("previous-" + groupId);
+    Path sharedCheckpoint = earlierCheckpoint;
     for (int attemptCount = 1; ; attemptCount++) {
+      var retirement = new AtomicReference<FencelineException>();
       boolean isDownloading = false;
-      try {
-        StateExport export = context.getGroupClient().call(new ExportState(groupId));
+      try (var download = new CheckpointDownload(context, groupId, /* holdsBlobs= */ attemptCount > 1)) {
+        Directories.deleteRecursively(checkpoint);
         isDownloading = true;
-        downloadCheckpoint(export, checkpoint);
+        download.downloadFiles(checkpoint, sharedCheckpoint);
         isDownloading = false;
-        BackupDirectory.processBlobs(
-            checkpoint, backup.getWorkDirectory(), context, groupId, this::copyBlob);
-        return;
+        BackupDirectory.processBlobs(checkpoint, backup.getWorkDirectory(), context, groupId, page -> copyBlobs(page, stored, retirement::set));
+        if (retirement.get() == null) {
+          return;
+        }
+        Directories.deleteRecursively(previousAttempt);
+        sharedCheckpoint = Files.move(checkpoint, previousAttempt);
+        throw retirement.get();
+      } catch (StorageException e) {
+        // A table that is shared with the earlier backup can have been damaged there.
+        if (!e.isCorruption() || sharedCheckpoint == null || attemptCount == MAX_ATTEMPT_COUNT) {
+          throw e;
+        }
+        sharedCheckpoint = null;
       } catch (FencelineException e) {
         boolean isTransient =
-            e.getErrorCode().isMissingBlob()
+            e.equals(retirement.get())
+                || e.getErrorCode() == ErrorCode.BLOB_UNAVAILABLE
                 || e.getErrorCode() == ErrorCode.TIMEOUT
                 || (isDownloading && e.getErrorCode() == ErrorCode.UNAVAILABLE);
         if (!isTransient || attemptCount == MAX_ATTEMPT_COUNT) {
@@ -169,50 +209,40 @@ public final class BackupWriter {
     }
   }
 
-  private void downloadCheckpoint(StateExport export, Path checkpoint) throws IOException {
-    Directories.deleteRecursively(checkpoint);
-    Files.createDirectories(checkpoint);
-
-    for (String fileName : export.fileNames()) {
-      downloadFile(export, fileName, checkpoint.resolve(Path.of(fileName).getFileName()));
-    }
-    DurableFiles.syncPath(checkpoint);
-    context
-        .getTransport()
-        .call(export.address(), new DeleteExport(export.groupId(), export.exportId()));
-  }
-
-  private void downloadFile(StateExport export, String fileName, Path file) throws IOException {
-    try (OutputStream output = Files.newOutputStream(file)) {
-      Payload chunk;
-      do {
-        chunk =
-            context
-                .getTransport()
-                .call(
-                    export.address(),
-                    new ReadExport(
-                        export.groupId(), export.exportId(), fileName, Files.size(file)));
-        chunk.writeTo(output);
-      } while (chunk.getByteCount() > 0);
-    }
-    DurableFiles.syncPath(file);
-  }
-
-  private void copyBlob(BlobRef blob) throws IOException {
-    Path file = backup.getBlobFile(blob);
-    if (!blobByteCounts.containsKey(file) && backup.readBlob(blob).isEmpty()) {
-      DurableFiles.writeAtomically(file, blobs.read(blob));
-    }
-    blobByteCounts.put(file, blob.byteCount());
-  }
-
-  private void deleteUnusedFiles() throws IOException {
-    for (Path file : RaftDirectory.listFiles(backup.getBlobDirectory())) {
-      if (!blobByteCounts.containsKey(file)) {
-        Files.delete(file);
+  private void copyBlobs(List<BlobRef> page, BackupBlobs stored, Consumer<FencelineException> onRetired) throws IOException {
+    Iterator<Map<BlobRef, byte[]>> batches =
+        BlobBatches.splitBlobs(page.stream().filter(blob -> !stored.markUsed(blob)).toList(), BlobRef::byteCount).stream()
+            .gather(Gatherers.mapConcurrent(CONCURRENT_BATCH_COUNT, batch -> readBlobs(batch, onRetired)))
+            .iterator();
+    while (batches.hasNext()) {
+      for (Map.Entry<BlobRef, byte[]> blob : batches.next().entrySet()) {
+        stored.addBlob(blob.getKey(), blob.getValue());
       }
     }
+  }
+
+  /** Leaves out the blobs that are retired. Any other missing one fails the attempt. */
+  private Map<BlobRef, byte[]> readBlobs(List<BlobRef> batch, Consumer<FencelineException> onRetired) {
+    try {
+      Iterator<byte[]> contents = blobs.readAll(batch).iterator();
+      Map<BlobRef, byte[]> blobContents = new LinkedHashMap<>();
+      batch.forEach(blob -> blobContents.put(blob, contents.next()));
+      return blobContents;
+    } catch (FencelineException e) {
+      if (!e.getErrorCode().isMissingBlob()) {
+        throw e;
+      }
+      List<BlobRef> committed =
+          context.getGroupClient().call(new FencingProtocol.FindCommittedBlobs(batch.getFirst().blobId().groupId(), batch.stream().map(BlobRef::blobId).toList()));
+      if (committed.size() == batch.size()) {
+        throw e;
+      }
+      onRetired.accept(e);
+      return committed.isEmpty() ? Map.of() : readBlobs(committed, onRetired);
+    }
+  }
+
+  private void deleteEarlierCheckpoints() {
     for (Path checkpoint : RaftDirectory.listFiles(backup.getStateDirectory())) {
       if (!checkpoint.getFileName().toString().startsWith(startTime + "-")) {
         Directories.deleteRecursively(checkpoint);

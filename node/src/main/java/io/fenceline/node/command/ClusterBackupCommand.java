@@ -1,5 +1,7 @@
 package io.fenceline.node.command;
 
+import picocli.CommandLine.Option;
+
 import io.fenceline.cluster.NodeContext;
 import io.fenceline.coordinator.backup.BackupDirectory;
 import io.fenceline.coordinator.backup.BackupWriter;
@@ -29,11 +31,14 @@ public final class ClusterBackupCommand implements Callable<Integer> {
       description = "An empty or missing directory, or an earlier backup.")
   private Path backupPath;
 
+  @Option(names = "--verify", description = "Read all blobs of the earlier backup, and fetch the corrupt ones again. Default: a random 1 GiB.")
+  private boolean verifiesAll;
+
   @Override
   public Integer call() throws IOException {
     try (NodeContext context = OperatorContext.open(directoryOption.getDirectory())) {
       BackupDirectory.Summary summary =
-          new BackupWriter(context, new BackupDirectory(backupPath)).writeBackup();
+          new BackupWriter(context, new BackupDirectory(backupPath)).writeBackup(verifiesAll);
       command
           .commandLine()
           .getErr()

@@ -73,8 +73,15 @@ public final class AdminProtocol {
 
   /**
    * Makes the leader write a checkpoint with every acknowledged entry. It replaces the last one.
+   *
+   * @param holdsBlobs makes stores keep the blobs that are retired afterwards, while this coordinator leads
    */
-  public record ExportState(GroupId groupId) implements GroupRequest<StateExport> {}
+  public record ExportState(GroupId groupId, boolean holdsBlobs) implements GroupRequest<StateExport> {}
+
+  /** Extends an export's hold on retired blobs. */
+  public record RenewBlobHold(GroupId groupId, long exportId) implements Request<Ack> {
+    public static final Duration DURATION = Duration.ofSeconds(30);
+  }
 
   /** A checkpoint on the coordinator at {@code address}. */
   public record StateExport(
@@ -89,6 +96,6 @@ public final class AdminProtocol {
     }
   }
 
-  /** Deletes a checkpoint. */
+  /** Deletes a checkpoint, and ends its hold. */
   public record DeleteExport(GroupId groupId, long exportId) implements Request<Ack> {}
 }

@@ -111,6 +111,8 @@ final class Bucket implements AutoCloseable {
 
   /** Creates an object, and never replaces one. The caller must verify what the key then holds. */
   void putObject(String key, int byteCount, Supplier<InputStream> content) {
+    // A bucket with Object Lock refuses a PUT without a checksum.
+    String checksum = computeMd5(content);
     sendRequest(
         "PUT",
         key,
@@ -121,8 +123,7 @@ final class Bucket implements AutoCloseable {
                     request
                         .bucket(name)
                         .key(prefix + key)
-                        .ifNoneMatch("*")
-                        .overrideConfiguration(limitTime(byteCount)),
+                        .ifNoneMatch("*").contentMD5(checksum).overrideConfiguration(limitTime(byteCount)),
                 RequestBody.fromContentProvider(
                     content::get, byteCount, "application/octet-stream"));
           } catch (S3Exception e) {
@@ -240,6 +241,14 @@ final class Bucket implements AutoCloseable {
   @Override
   public void close() {
     client.close();
+  }
+
+  private static String computeMd5(Supplier<InputStream> content) {
+    try (InputStream input = content.get()) {
+      return Md5Utils.md5AsBase64(input);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /** The declared length tells a short object from an interrupted download, which is retried. */
