@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 
 /** Rendezvous hashing: the relative order of two nodes for a key never depends on other nodes. */
 public final class Rendezvous {
@@ -18,13 +19,19 @@ public final class Rendezvous {
 
   /** Tells whether {@code node}, of the gateways that are up, should do the work {@code key}. */
   public static boolean isAssignedGateway(NodeContext node, String key) {
+    return findGateway(node, key)
+        .filter(gateway -> gateway.nodeId().equals(node.getNodeId()))
+        .isPresent();
+  }
+
+  /** Returns the gateway that is up and ranks first for {@code key}. */
+  public static Optional<NodeInfo> findGateway(NodeContext node, String key) {
     List<NodeInfo> gateways =
         node.getNodeDirectory().getNodes(NodeRole.GATEWAY).stream()
             .filter(MembershipProtocol.NodeStatus::isUp)
             .map(MembershipProtocol.NodeStatus::node)
             .toList();
-    List<NodeInfo> ranked = rankNodes(ContentHash.of(key).toLong(), gateways);
-    return !ranked.isEmpty() && ranked.getFirst().nodeId().equals(node.getNodeId());
+    return rankNodes(ContentHash.of(key).toLong(), gateways).stream().findFirst();
   }
 
   /** Returns {@code nodes} in their order of preference for {@code keyHash}. */

@@ -56,7 +56,8 @@ public final class CoordinatorNode implements AutoCloseable {
     fencedGroups.addFirst(catalog);
     FencedGroup.registerRoutes(context.getRouter(), fencedGroups);
     MembershipChanges.registerRoutes(context, host, host.getGroup(catalogDefinition));
-    GroupStatuses.registerRoutes(context.getRouter(), host, fencedGroups, StateExports.registerRoutes(context, host));
+    GroupStatuses.registerRoutes(
+        context.getRouter(), host, fencedGroups, StateExports.registerRoutes(context, host));
     QuorumRecovery.registerRoutes(context, host);
   }
 

@@ -18,14 +18,17 @@ import java.util.List;
 public final class GroupStatuses {
   private GroupStatuses() {}
 
-  public static void registerRoutes(RequestRouter router, RaftHost host, List<FencedGroup> groups, StateExports exports) {
+  public static void registerRoutes(
+      RequestRouter router, RaftHost host, List<FencedGroup> groups, StateExports exports) {
     router.register(
         GetGroupStatus.class,
-        request -> readStatus(host, request.groupId(), groups.get(request.groupId().index()), exports));
+        request ->
+            readStatus(host, request.groupId(), groups.get(request.groupId().index()), exports));
     router.register(ReportMissingBranch.class, host::checkBranch);
   }
 
-  private static GroupStatus readStatus(RaftHost host, GroupId groupId, FencedGroup group, StateExports exports) {
+  private static GroupStatus readStatus(
+      RaftHost host, GroupId groupId, FencedGroup group, StateExports exports) {
     var history =
         (GroupHistory) Futures.await(group.readLedger((ledger, _) -> ledger.getHistory()));
     long committedIndex = host.getGroup(groupId).getMember().getCommittedIndex();
@@ -44,7 +47,9 @@ public final class GroupStatuses {
         voterCount,
         leader.lastPosition().term(),
         committedIndex,
-        lastIndexes.size() < voterCount ? 0 : Math.min(Collections.min(lastIndexes), exports.getHeldIndex(groupId)),
+        lastIndexes.size() < voterCount
+            ? 0
+            : Math.min(Collections.min(lastIndexes), exports.getHeldIndex(groupId)),
         host.getGroup(groupId).getRestoreId(),
         host.getGroup(groupId).getBranchIds());
   }

@@ -1,15 +1,12 @@
 package io.fenceline.coordinator.admin;
 
-import java.util.concurrent.ConcurrentHashMap;
-import io.fenceline.protocol.admin.AdminProtocol;
-import java.util.Map;
-
 import io.fenceline.cluster.NodeContext;
 import io.fenceline.core.Directories;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Futures;
 import io.fenceline.core.GroupId;
+import io.fenceline.protocol.admin.AdminProtocol;
 import io.fenceline.protocol.admin.AdminProtocol.DeleteExport;
 import io.fenceline.protocol.admin.AdminProtocol.ExportState;
 import io.fenceline.protocol.admin.AdminProtocol.ReadExport;
@@ -26,6 +23,8 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 
 /** Serves checkpoints of the groups' state to a backup. Thread-safe. */
@@ -57,11 +56,20 @@ public final class StateExports {
   /** Returns the log index up to which stores may delete the blobs that a group has retired. */
   long getHeldIndex(GroupId groupId) {
     BlobHold hold = holds.get(groupId);
-    return hold == null || System.nanoTime() - hold.renewalNanos > AdminProtocol.RenewBlobHold.DURATION.toNanos() ? Long.MAX_VALUE : hold.logIndex;
+    return hold == null
+            || System.nanoTime() - hold.renewalNanos
+                > AdminProtocol.RenewBlobHold.DURATION.toNanos()
+        ? Long.MAX_VALUE
+        : hold.logIndex;
   }
 
   private Ack renewHold(AdminProtocol.RenewBlobHold request) {
-    holds.computeIfPresent(request.groupId(), (_, hold) -> hold.exportId == request.exportId() ? new BlobHold(hold.exportId, hold.logIndex, System.nanoTime()) : hold);
+    holds.computeIfPresent(
+        request.groupId(),
+        (_, hold) ->
+            hold.exportId == request.exportId()
+                ? new BlobHold(hold.exportId, hold.logIndex, System.nanoTime())
+                : hold);
     return Ack.INSTANCE;
   }
 
@@ -95,7 +103,8 @@ public final class StateExports {
               .formatted(request.groupId(), request.fileName()));
     }
     try (InputStream input = Files.newInputStream(checkpoint.resolve(request.fileName()))) {
-      input.skipNBytes(Math.min(request.offset(), Files.size(checkpoint.resolve(request.fileName()))));
+      input.skipNBytes(
+          Math.min(request.offset(), Files.size(checkpoint.resolve(request.fileName()))));
       return Payload.of(input.readNBytes(CHUNK_BYTE_COUNT));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -103,7 +112,8 @@ public final class StateExports {
   }
 
   private Ack deleteExport(DeleteExport request) {
- holds.computeIfPresent(request.groupId(), (_, hold) -> hold.exportId == request.exportId() ? null : hold);
+    holds.computeIfPresent(
+        request.groupId(), (_, hold) -> hold.exportId == request.exportId() ? null : hold);
     Directories.deleteRecursively(getCheckpoint(request.groupId(), request.exportId()));
     return Ack.INSTANCE;
   }

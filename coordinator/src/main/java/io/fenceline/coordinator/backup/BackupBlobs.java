@@ -1,28 +1,27 @@
 package io.fenceline.coordinator.backup;
 
-import java.util.stream.IntStream;
-import java.io.Closeable;
-import io.fenceline.raft.state.Key;
-import java.io.IOException;
-import java.util.function.Predicate;
-import java.util.List;
-import io.fenceline.raft.storage.RocksKeyValueStore;
-import java.util.ArrayList;
-import java.io.Writer;
+import io.fenceline.core.BlobRef;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.DurableFiles;
-import java.nio.file.Files;
-import io.fenceline.raft.state.RecordStore;
-import io.fenceline.core.BlobRef;
 import io.fenceline.core.ErrorCode;
-import java.util.Collections;
-import java.nio.file.DirectoryStream;
 import io.fenceline.core.FencelineException;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
-import java.nio.file.Path;
-import io.fenceline.raft.storage.RaftDirectory;
 import io.fenceline.core.GroupId;
+import io.fenceline.raft.state.Key;
+import io.fenceline.raft.state.RecordStore;
+import io.fenceline.raft.storage.RaftDirectory;
+import io.fenceline.raft.storage.RocksKeyValueStore;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The blobs in a backup's packs, by hash. The index is a temporary database that is built from the
@@ -60,7 +59,9 @@ final class BackupBlobs implements Closeable {
   /** Indexes the packs in {@code directory}, with a database in {@code workDirectory}. */
   BackupBlobs(Path directory, Path workDirectory) throws IOException {
     this.directory = directory;
-    store = new RocksKeyValueStore(new RaftDirectory(workDirectory).getStateDirectory(GroupId.CATALOG), null);
+    store =
+        new RocksKeyValueStore(
+            new RaftDirectory(workDirectory).getStateDirectory(GroupId.CATALOG), null);
     index = new RecordStore(store);
     if (Files.isDirectory(directory)) {
       try (DirectoryStream<Path> files = Files.newDirectoryStream(directory)) {
@@ -73,17 +74,23 @@ final class BackupBlobs implements Closeable {
 
   Optional<StoredBlob> findBlob(ContentHash hash) {
     return findLocation(hash)
-        .map(location -> new StoredBlob(getFile(location.packIndex), new BackupPack.Entry(hash, location.offset, location.byteCount)));
+        .map(location ->
+            new StoredBlob(
+                getFile(location.packIndex),
+                new BackupPack.Entry(hash, location.offset, location.byteCount)));
   }
 
   /** Returns false, and marks nothing, if no pack has {@code blob}. */
   boolean markUsed(BlobRef blob) {
-    Optional<Location> location = findLocation(blob.contentHash()).filter(each -> each.byteCount == blob.byteCount());
-    location.filter(each -> !each.isUsed).ifPresent(each -> {
-      putUsedLocation(blob.contentHash(), each.packIndex, each.offset, each.byteCount);
-      usedCount++;
-      usedByteCount += each.byteCount;
-    });
+    Optional<Location> location =
+        findLocation(blob.contentHash()).filter(each -> each.byteCount == blob.byteCount());
+    location
+        .filter(each -> !each.isUsed)
+        .ifPresent(each -> {
+          putUsedLocation(blob.contentHash(), each.packIndex, each.offset, each.byteCount);
+          usedCount++;
+          usedByteCount += each.byteCount;
+        });
     return location.isPresent();
   }
 
@@ -135,7 +142,14 @@ final class BackupBlobs implements Closeable {
       if (pack.isUsed && (pack.isDamaged || 2 * pack.usedByteCount < pack.byteCount)) {
         for (BackupPack.Entry entry : listIndexedEntries(packIndex, Location::isUsed)) {
           Path file = getFile(packIndex);
-          appendBlob(entry.hash(), BackupPack.readEntry(file, entry).orElseThrow(() -> new FencelineException(ErrorCode.CORRUPT_DATA, "Backup file %s is corrupt. Repeat the backup with --verify".formatted(file))));
+          appendBlob(
+              entry.hash(),
+              BackupPack.readEntry(file, entry)
+                  .orElseThrow(() ->
+                      new FencelineException(
+                          ErrorCode.CORRUPT_DATA,
+                          "Backup file %s is corrupt. Repeat the backup with --verify"
+                              .formatted(file))));
         }
         pack.isUsed = false;
       }
@@ -153,7 +167,9 @@ final class BackupBlobs implements Closeable {
     }
   }
 
-  /** Finishes the last pack, so that the repeat of a failed backup need not fetch its blobs again. */
+  /**
+   * Finishes the last pack, so that the repeat of a failed backup need not fetch its blobs again.
+   */
   @Override
   public void close() throws IOException {
     try (store) {
@@ -164,16 +180,23 @@ final class BackupBlobs implements Closeable {
   private void indexPack(Path file) throws IOException {
     var pack = new Pack(file.getFileName().toString());
     for (BackupPack.Entry entry : BackupPack.listEntries(file)) {
-      index.put(LOCATIONS.add(entry.hash()), new Location(packs.size(), entry.offset(), entry.byteCount(), false));
+      index.put(
+          LOCATIONS.add(entry.hash()),
+          new Location(packs.size(), entry.offset(), entry.byteCount(), false));
       pack.byteCount += entry.byteCount();
     }
     packs.add(pack);
   }
 
   /** Leaves out the blobs for which the index has another pack's copy. */
-  private List<BackupPack.Entry> listIndexedEntries(int packIndex, Predicate<Location> filter) throws IOException {
+  private List<BackupPack.Entry> listIndexedEntries(int packIndex, Predicate<Location> filter)
+      throws IOException {
     return BackupPack.listEntries(getFile(packIndex)).stream()
-        .filter(entry -> findLocation(entry.hash()).filter(each -> each.packIndex == packIndex).filter(filter).isPresent())
+        .filter(entry ->
+            findLocation(entry.hash())
+                .filter(each -> each.packIndex == packIndex)
+                .filter(filter)
+                .isPresent())
         .toList();
   }
 

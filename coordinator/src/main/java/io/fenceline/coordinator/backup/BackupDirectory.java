@@ -11,7 +11,6 @@ import io.fenceline.core.ContentHash;
 import io.fenceline.core.Directories;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
-import io.fenceline.core.Futures;
 import io.fenceline.core.GroupId;
 import io.fenceline.protocol.blob.GroupHistory;
 import io.fenceline.protocol.catalog.CatalogQuery;
@@ -25,12 +24,7 @@ import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -39,7 +33,6 @@ public record BackupDirectory(Path path) {
   static final int FORMAT_VERSION = 2;
 
   private static final int BLOB_PAGE_SIZE = 10_000;
-  
 
   /**
    * The content of {@code backup.json}, which is written last.
@@ -55,7 +48,9 @@ public record BackupDirectory(Path path) {
       @Nullable GroupHistory history) {}
 
   /** Copies some blobs. */
- interface PageAction { void processPage(List<BlobRef> blobs) throws IOException; }
+  interface PageAction {
+    void processPage(List<BlobRef> blobs) throws IOException;
+  }
 
   public Summary readSummary() throws IOException {
     if (!Files.exists(getSummaryFile())) {
@@ -147,8 +142,6 @@ public record BackupDirectory(Path path) {
     return path.resolve("blobs");
   }
 
-  
-
   Path getStateDirectory() {
     return path.resolve("state");
   }
@@ -157,11 +150,12 @@ public record BackupDirectory(Path path) {
     return getStateDirectory().resolve(startTime + "-" + groupId);
   }
 
-  
-
   /** Verifies a checkpoint, and passes the blobs that it references to {@code action}. */
-  static void processBlobs(Path checkpoint, Path workDirectory, NodeContext context, GroupId groupId, PageAction action) throws IOException {
-    Path stateDirectory = new RaftDirectory(workDirectory.resolve("state")).getStateDirectory(groupId);
+  static void processBlobs(
+      Path checkpoint, Path workDirectory, NodeContext context, GroupId groupId, PageAction action)
+      throws IOException {
+    Path stateDirectory =
+        new RaftDirectory(workDirectory.resolve("state")).getStateDirectory(groupId);
     try (var store = new RocksKeyValueStore(stateDirectory, checkpoint)) {
       var ledger = new BlobLedger(store, new LeaseTable(groupId, store), ReceiptPolicy.of(context));
       List<BlobRef> page = ledger.listCommittedBlobs(null, BLOB_PAGE_SIZE);

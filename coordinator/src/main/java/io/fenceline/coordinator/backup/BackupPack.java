@@ -1,20 +1,20 @@
 package io.fenceline.coordinator.backup;
 
-import java.io.FileInputStream;
-import java.util.zip.CRC32C;
-import io.fenceline.core.ContentHash;
-import java.util.Optional;
-import java.nio.file.Files;
-import java.util.ArrayList;
-import java.io.IOException;
 import io.fenceline.core.BlobRef;
-import java.io.ByteArrayOutputStream;
-import java.nio.file.Path;
-import java.util.List;
+import io.fenceline.core.ContentHash;
 import java.io.BufferedOutputStream;
-import java.nio.ByteBuffer;
-import java.io.OutputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.FileInputStream;
 import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.zip.CRC32C;
 
 /**
  * A file of a backup's blobs: their contents, and then a list of their hashes and sizes. See
@@ -41,7 +41,8 @@ final class BackupPack {
     if (!name.endsWith(SUFFIX) || size < FOOTER_BYTE_COUNT) {
       return List.of();
     }
-    ByteBuffer footer = ByteBuffer.wrap(readRange(file, size - FOOTER_BYTE_COUNT, FOOTER_BYTE_COUNT));
+    ByteBuffer footer =
+        ByteBuffer.wrap(readRange(file, size - FOOTER_BYTE_COUNT, FOOTER_BYTE_COUNT));
     int entryCount = footer.getInt();
     long listOffset = size - FOOTER_BYTE_COUNT - (long) entryCount * ENTRY_BYTE_COUNT;
     if (entryCount < 0 || entryCount > MAX_ENTRY_COUNT || listOffset < 0) {
@@ -61,7 +62,8 @@ final class BackupPack {
 
   /** Returns a blob's bytes, or nothing if they have another hash. */
   static Optional<byte[]> readEntry(Path file, Entry entry) throws IOException {
-    return Optional.of(readRange(file, entry.offset, entry.byteCount)).filter(content -> ContentHash.of(content).equals(entry.hash));
+    return Optional.of(readRange(file, entry.offset, entry.byteCount))
+        .filter(content -> ContentHash.of(content).equals(entry.hash));
   }
 
   /** The bytes after the end of the file are zeros. */
@@ -80,7 +82,7 @@ final class BackupPack {
     return (int) checksum.getValue();
   }
 
-    /** Writes one pack, which only its owner can read. Not thread-safe. */
+  /** Writes one pack, which only its owner can read. Not thread-safe. */
   static final class Writer {
     private final Path file;
     private final FileOutputStream output;
@@ -100,7 +102,8 @@ final class BackupPack {
 
     Entry appendBlob(ContentHash hash, byte[] content) throws IOException {
       buffer.write(content);
-      list.writeBytes(ByteBuffer.allocate(ENTRY_BYTE_COUNT).put(hash.toBytes()).putInt(content.length).array());
+      list.writeBytes(
+          ByteBuffer.allocate(ENTRY_BYTE_COUNT).put(hash.toBytes()).putInt(content.length).array());
       byteCount += content.length;
       return new Entry(hash, byteCount - content.length, content.length);
     }
@@ -118,7 +121,11 @@ final class BackupPack {
           throw new IOException("A write to %s has failed".formatted(file));
         }
         list.writeTo(buffer);
-        buffer.write(ByteBuffer.allocate(FOOTER_BYTE_COUNT).putInt(list.size() / ENTRY_BYTE_COUNT).putInt(computeChecksum(list.toByteArray())).array());
+        buffer.write(
+            ByteBuffer.allocate(FOOTER_BYTE_COUNT)
+                .putInt(list.size() / ENTRY_BYTE_COUNT)
+                .putInt(computeChecksum(list.toByteArray()))
+                .array());
         buffer.flush();
         output.getFD().sync();
       }

@@ -1,10 +1,5 @@
 package io.fenceline.coordinator.backup;
 
-import java.util.concurrent.Semaphore;
-import java.util.stream.Gatherers;
-import java.io.UncheckedIOException;
-import java.util.Map;
-
 import io.fenceline.cluster.NodeContext;
 import io.fenceline.cluster.RestoreBarrier;
 import io.fenceline.cluster.blob.BlobPlacement;
@@ -30,17 +25,21 @@ import io.fenceline.raft.storage.StorageException;
 import io.fenceline.transport.Address;
 import io.fenceline.transport.Payload;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.Semaphore;
+import java.util.stream.Gatherers;
 
 /** Loads a backup into a new cluster, through one coordinator's data directory. Safe to repeat. */
 public final class BackupRestorer {
   private static final String MARKER_PREFIX = "restoring-";
- private static final int MAX_PENDING_BLOB_COUNT = 256;
- private static final int MAX_PENDING_BYTE_COUNT = 2 * BlobRef.MAX_BYTE_COUNT;
+  private static final int MAX_PENDING_BLOB_COUNT = 256;
+  private static final int MAX_PENDING_BYTE_COUNT = 2 * BlobRef.MAX_BYTE_COUNT;
 
   private final BackupDirectory backup;
   private final BackupDirectory.Summary summary;
@@ -150,7 +149,12 @@ public final class BackupRestorer {
             .toList();
     try (var stored = new BackupBlobs(backup.getBlobDirectory(), getWorkDirectory())) {
       for (GroupId groupId : config.listGroupIds()) {
-        BackupDirectory.processBlobs(getCheckpoint(groupId), getWorkDirectory(), context, groupId, page -> restorePage(page, stored, stores, context));
+        BackupDirectory.processBlobs(
+            getCheckpoint(groupId),
+            getWorkDirectory(),
+            context,
+            groupId,
+            page -> restorePage(page, stored, stores, context));
       }
     } finally {
       Directories.deleteRecursively(getWorkDirectory());
@@ -160,32 +164,46 @@ public final class BackupRestorer {
   }
 
   /** Many blobs share each fsync of a store. */
-  private void restorePage(List<BlobRef> page, BackupBlobs stored, List<NodeInfo> stores, NodeContext context) {
+  private void restorePage(
+      List<BlobRef> page, BackupBlobs stored, List<NodeInfo> stores, NodeContext context) {
     var bytePermits = new Semaphore(MAX_PENDING_BYTE_COUNT, true);
     page.stream()
-        .map(blob -> Map.entry(blob, stored.findBlob(blob.contentHash()).orElseThrow(() -> createMissingBlobError(blob))))
-        .gather(Gatherers.mapConcurrent(MAX_PENDING_BLOB_COUNT, entry -> {
-          BlobRef blob = entry.getKey();
-          bytePermits.acquireUninterruptibly(blob.byteCount());
-          try {
-            byte[] content = BackupPack.readEntry(entry.getValue().file(), entry.getValue().entry()).orElseThrow(() -> createMissingBlobError(blob));
-            restoreBlob(blob, content, stores, context);
-            return blob;
-          } catch (IOException e) {
-            throw new UncheckedIOException(e);
-          } finally {
-            bytePermits.release(blob.byteCount());
-          }
-        }))
+        .map(blob ->
+            Map.entry(
+                blob,
+                stored
+                    .findBlob(blob.contentHash())
+                    .orElseThrow(() -> createMissingBlobError(blob))))
+        .gather(
+            Gatherers.mapConcurrent(
+                MAX_PENDING_BLOB_COUNT,
+                entry -> {
+                  BlobRef blob = entry.getKey();
+                  bytePermits.acquireUninterruptibly(blob.byteCount());
+                  try {
+                    byte[] content =
+                        BackupPack.readEntry(entry.getValue().file(), entry.getValue().entry())
+                            .orElseThrow(() -> createMissingBlobError(blob));
+                    restoreBlob(blob, content, stores, context);
+                    return blob;
+                  } catch (IOException e) {
+                    throw new UncheckedIOException(e);
+                  } finally {
+                    bytePermits.release(blob.byteCount());
+                  }
+                }))
         .forEach(_ -> {});
   }
 
   private FencelineException createMissingBlobError(BlobRef blob) {
     return new FencelineException(
-        ErrorCode.CORRUPT_DATA, "Blob %s is missing or corrupt in %s".formatted(blob.contentHash(), backup.getBlobDirectory()));
+        ErrorCode.CORRUPT_DATA,
+        "Blob %s is missing or corrupt in %s"
+            .formatted(blob.contentHash(), backup.getBlobDirectory()));
   }
 
-  private void restoreBlob(BlobRef blob, byte[] content, List<NodeInfo> stores, NodeContext context) {
+  private void restoreBlob(
+      BlobRef blob, byte[] content, List<NodeInfo> stores, NodeContext context) {
     List<NodeInfo> targets = BlobPlacement.selectStores(blob.blobId(), stores, config.copyCount());
     if (targets.size() < config.copyCount()) {
       throw new FencelineException(

@@ -1,18 +1,8 @@
 package io.fenceline.coordinator.backup;
 
-import java.util.LinkedHashMap;
-import java.util.Iterator;
-import io.fenceline.raft.storage.StorageException;
-import io.fenceline.cluster.blob.BlobBatches;
-import io.fenceline.protocol.blob.FencingProtocol;
-import java.util.function.Consumer;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.List;
-import java.util.stream.Gatherers;
-import org.jspecify.annotations.Nullable;
-
 import io.fenceline.cluster.NodeContext;
 import io.fenceline.cluster.RestoreBarrier;
+import io.fenceline.cluster.blob.BlobBatches;
 import io.fenceline.cluster.blob.BlobClient;
 import io.fenceline.coordinator.lease.ReceiptPolicy;
 import io.fenceline.core.BlobRef;
@@ -22,26 +12,28 @@ import io.fenceline.core.DurableFiles;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.GroupId;
-import io.fenceline.protocol.admin.AdminProtocol.DeleteExport;
-import io.fenceline.protocol.admin.AdminProtocol.ExportState;
-import io.fenceline.protocol.admin.AdminProtocol.ReadExport;
-import io.fenceline.protocol.admin.AdminProtocol.StateExport;
+import io.fenceline.protocol.blob.FencingProtocol;
 import io.fenceline.protocol.blob.FencingProtocol.GetGroupStatus;
 import io.fenceline.protocol.blob.GroupHistory;
 import io.fenceline.protocol.catalog.CatalogQuery;
 import io.fenceline.raft.GetLogCutoffs;
 import io.fenceline.raft.storage.RaftDirectory;
-import io.fenceline.transport.Payload;
+import io.fenceline.raft.storage.StorageException;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Copies a running cluster's metadata and blobs into a directory, reusing the blobs of the backup
@@ -60,7 +52,6 @@ public final class BackupWriter {
   private final BlobClient blobs;
   private final BackupDirectory backup;
   private final long startTime;
-  
 
   public BackupWriter(NodeContext context, BackupDirectory backup) {
     this.context = context;
@@ -73,7 +64,9 @@ public final class BackupWriter {
     return writeBackup(false);
   }
 
-  /** With {@code verifiesAll}, it reads all blobs of the earlier backup, and replaces corrupt ones. */
+  /**
+   * With {@code verifiesAll}, it reads all blobs of the earlier backup, and replaces corrupt ones.
+   */
   public BackupDirectory.Summary writeBackup(boolean verifiesAll) throws IOException {
     if (!new RestoreBarrier(context).isOpen()) {
       throw new FencelineException(
@@ -94,17 +87,26 @@ public final class BackupWriter {
     }
   }
 
-  private BackupDirectory.Summary copyGroups(BackupBlobs stored, GroupHistory history) throws IOException {
-    Long earlierTime = Files.exists(backup.getSummaryFile()) ? backup.readSummary().startTime() : null;
+  private BackupDirectory.Summary copyGroups(BackupBlobs stored, GroupHistory history)
+      throws IOException {
+    Long earlierTime =
+        Files.exists(backup.getSummaryFile()) ? backup.readSummary().startTime() : null;
     for (GroupId groupId : context.getConfig().listGroupIds().reversed()) {
-      copyGroup(groupId, earlierTime == null ? null : backup.getCheckpoint(earlierTime, groupId), stored);
+      copyGroup(
+          groupId, earlierTime == null ? null : backup.getCheckpoint(earlierTime, groupId), stored);
     }
     stored.finishPacks();
     DurableFiles.syncPath(backup.getStateDirectory());
     var summary =
         new BackupDirectory.Summary(
-            BackupDirectory.FORMAT_VERSION, startTime, context.getConfig().gateShardCount(), stored.getUsedCount(), stored.getUsedByteCount(), history);
-    DurableFiles.writeAtomically(backup.getSummaryFile(), Codec.toJson(summary).getBytes(StandardCharsets.UTF_8));
+            BackupDirectory.FORMAT_VERSION,
+            startTime,
+            context.getConfig().gateShardCount(),
+            stored.getUsedCount(),
+            stored.getUsedByteCount(),
+            history);
+    DurableFiles.writeAtomically(
+        backup.getSummaryFile(), Codec.toJson(summary).getBytes(StandardCharsets.UTF_8));
     stored.deleteUnusedPacks();
     deleteEarlierCheckpoints();
     return summary;
@@ -171,19 +173,26 @@ public final class BackupWriter {
    * The first attempt can take hours, so it skips the blobs that are retired meanwhile. A later one
    * takes a newer checkpoint, copies only what is new, and has the stores keep that.
    */
-  private void copyGroup(GroupId groupId, @Nullable Path earlierCheckpoint, BackupBlobs stored) throws IOException {
+  private void copyGroup(GroupId groupId, @Nullable Path earlierCheckpoint, BackupBlobs stored)
+      throws IOException {
     Path checkpoint = backup.getCheckpoint(startTime, groupId);
     Path previousAttempt = checkpoint.resolveSibling("previous-" + groupId);
     Path sharedCheckpoint = earlierCheckpoint;
     for (int attemptCount = 1; ; attemptCount++) {
       var retirement = new AtomicReference<FencelineException>();
       boolean isDownloading = false;
-      try (var download = new CheckpointDownload(context, groupId, /* holdsBlobs= */ attemptCount > 1)) {
+      try (var download =
+          new CheckpointDownload(context, groupId, /* holdsBlobs= */ attemptCount > 1)) {
         Directories.deleteRecursively(checkpoint);
         isDownloading = true;
         download.downloadFiles(checkpoint, sharedCheckpoint);
         isDownloading = false;
-        BackupDirectory.processBlobs(checkpoint, backup.getWorkDirectory(), context, groupId, page -> copyBlobs(page, stored, retirement::set));
+        BackupDirectory.processBlobs(
+            checkpoint,
+            backup.getWorkDirectory(),
+            context,
+            groupId,
+            page -> copyBlobs(page, stored, retirement::set));
         if (retirement.get() == null) {
           return;
         }
@@ -209,10 +218,16 @@ public final class BackupWriter {
     }
   }
 
-  private void copyBlobs(List<BlobRef> page, BackupBlobs stored, Consumer<FencelineException> onRetired) throws IOException {
+  private void copyBlobs(
+      List<BlobRef> page, BackupBlobs stored, Consumer<FencelineException> onRetired)
+      throws IOException {
     Iterator<Map<BlobRef, byte[]>> batches =
-        BlobBatches.splitBlobs(page.stream().filter(blob -> !stored.markUsed(blob)).toList(), BlobRef::byteCount).stream()
-            .gather(Gatherers.mapConcurrent(CONCURRENT_BATCH_COUNT, batch -> readBlobs(batch, onRetired)))
+        BlobBatches.splitBlobs(
+                page.stream().filter(blob -> !stored.markUsed(blob)).toList(), BlobRef::byteCount)
+            .stream()
+            .gather(
+                Gatherers.mapConcurrent(
+                    CONCURRENT_BATCH_COUNT, batch -> readBlobs(batch, onRetired)))
             .iterator();
     while (batches.hasNext()) {
       for (Map.Entry<BlobRef, byte[]> blob : batches.next().entrySet()) {
@@ -222,7 +237,8 @@ public final class BackupWriter {
   }
 
   /** Leaves out the blobs that are retired. Any other missing one fails the attempt. */
-  private Map<BlobRef, byte[]> readBlobs(List<BlobRef> batch, Consumer<FencelineException> onRetired) {
+  private Map<BlobRef, byte[]> readBlobs(
+      List<BlobRef> batch, Consumer<FencelineException> onRetired) {
     try {
       Iterator<byte[]> contents = blobs.readAll(batch).iterator();
       Map<BlobRef, byte[]> blobContents = new LinkedHashMap<>();
@@ -233,7 +249,12 @@ public final class BackupWriter {
         throw e;
       }
       List<BlobRef> committed =
-          context.getGroupClient().call(new FencingProtocol.FindCommittedBlobs(batch.getFirst().blobId().groupId(), batch.stream().map(BlobRef::blobId).toList()));
+          context
+              .getGroupClient()
+              .call(
+                  new FencingProtocol.FindCommittedBlobs(
+                      batch.getFirst().blobId().groupId(),
+                      batch.stream().map(BlobRef::blobId).toList()));
       if (committed.size() == batch.size()) {
         throw e;
       }

@@ -1,30 +1,29 @@
 package io.fenceline.coordinator.backup;
 
-import java.io.IOException;
-import java.util.Arrays;
 import io.fenceline.cluster.NodeContext;
-import java.io.InputStream;
+import io.fenceline.cluster.PeriodicTask;
 import io.fenceline.core.DurableFiles;
+import io.fenceline.core.GroupId;
+import io.fenceline.protocol.admin.AdminProtocol.DeleteExport;
+import io.fenceline.protocol.admin.AdminProtocol.ExportState;
+import io.fenceline.protocol.admin.AdminProtocol.ReadExport;
+import io.fenceline.protocol.admin.AdminProtocol.RenewBlobHold;
 import io.fenceline.protocol.admin.AdminProtocol.StateExport;
 import io.fenceline.transport.Ack;
-import io.fenceline.protocol.admin.AdminProtocol.ReadExport;
-import io.fenceline.protocol.admin.AdminProtocol.DeleteExport;
-import java.nio.file.Files;
-import io.fenceline.transport.Transport;
-import org.jspecify.annotations.Nullable;
 import io.fenceline.transport.Payload;
+import io.fenceline.transport.Transport;
+import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
-import java.nio.file.Path;
-import io.fenceline.protocol.admin.AdminProtocol.ExportState;
-import io.fenceline.cluster.PeriodicTask;
-import io.fenceline.core.GroupId;
-
-import io.fenceline.protocol.admin.AdminProtocol.RenewBlobHold;
 import java.nio.file.FileSystemException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
- * One group's exported state. While it is open with {@code holdsBlobs}, stores keep the blobs that the
- * group retires after the export.
+ * One group's exported state. While it is open with {@code holdsBlobs}, stores keep the blobs that
+ * the group retires after the export.
  */
 final class CheckpointDownload implements AutoCloseable {
   /** The end of a table has its properties, which include a unique id. */
@@ -38,7 +37,13 @@ final class CheckpointDownload implements AutoCloseable {
     transport = context.getTransport();
     export = context.getGroupClient().call(new ExportState(groupId, holdsBlobs));
     var renewal = new RenewBlobHold(groupId, export.exportId());
-    renewals = holdsBlobs ? PeriodicTask.start("blob-hold", RenewBlobHold.DURATION.dividedBy(4), () -> transport.call(export.address(), renewal)) : null;
+    renewals =
+        holdsBlobs
+            ? PeriodicTask.start(
+                "blob-hold",
+                RenewBlobHold.DURATION.dividedBy(4),
+                () -> transport.call(export.address(), renewal))
+            : null;
   }
 
   /** Writes the new directory {@code checkpoint}. It shares equal tables with {@code earlier}. */
@@ -63,7 +68,10 @@ final class CheckpointDownload implements AutoCloseable {
     if (renewals != null) {
       renewals.close();
     }
-    transport.send(export.address(), new DeleteExport(export.groupId(), export.exportId())).exceptionally(_ -> Ack.INSTANCE).join();
+    transport
+        .send(export.address(), new DeleteExport(export.groupId(), export.exportId()))
+        .exceptionally(_ -> Ack.INSTANCE)
+        .join();
   }
 
   private boolean isSameTable(String fileName, Path file) throws IOException {
@@ -97,6 +105,7 @@ final class CheckpointDownload implements AutoCloseable {
   }
 
   private Payload readChunk(String fileName, long offset) {
-    return transport.call(export.address(), new ReadExport(export.groupId(), export.exportId(), fileName, offset));
+    return transport.call(
+        export.address(), new ReadExport(export.groupId(), export.exportId(), fileName, offset));
   }
 }

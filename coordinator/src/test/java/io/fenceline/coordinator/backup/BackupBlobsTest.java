@@ -1,19 +1,20 @@
 package io.fenceline.coordinator.backup;
 
-import io.fenceline.core.ContentHash;
-import java.nio.file.Files;
-import org.junit.jupiter.api.Test;
-import java.io.IOException;
-import io.fenceline.core.BlobRef;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Path;
-import java.util.List;
-import io.fenceline.raft.storage.RaftDirectory;
-import org.junit.jupiter.api.io.TempDir;
-import io.fenceline.core.BlobId;
-import java.util.ArrayList;
-import io.fenceline.core.GroupId;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fenceline.core.BlobId;
+import io.fenceline.core.BlobRef;
+import io.fenceline.core.ContentHash;
+import io.fenceline.core.GroupId;
+import io.fenceline.raft.storage.RaftDirectory;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class BackupBlobsTest {
   @TempDir Path directory;
@@ -28,7 +29,9 @@ class BackupBlobsTest {
     assertThat(RaftDirectory.listFiles(directory)).hasSize(2).containsAll(firstPacks);
     assertThat(writeBackup(8, 12, 0)).isZero();
 
-    assertThat(RaftDirectory.listFiles(directory)).hasSize(2).doesNotContainAnyElementsOf(firstPacks);
+    assertThat(RaftDirectory.listFiles(directory))
+        .hasSize(2)
+        .doesNotContainAnyElementsOf(firstPacks);
     assertThat(listReadableBlobs()).containsExactly(8, 9, 10, 11);
   }
 
@@ -85,9 +88,11 @@ class BackupBlobsTest {
     List<Integer> numbers = new ArrayList<>();
     try (var blobs = new BackupBlobs(directory, workDirectory)) {
       for (int number = 0; number < 20; number++) {
-        BackupBlobs.StoredBlob blob = blobs.findBlob(createReference(number).contentHash()).orElse(null);
+        BackupBlobs.StoredBlob blob =
+            blobs.findBlob(createReference(number).contentHash()).orElse(null);
         if (blob != null) {
-          assertThat(BackupPack.readEntry(blob.file(), blob.entry())).contains(createContent(number));
+          assertThat(BackupPack.readEntry(blob.file(), blob.entry()))
+              .contains(createContent(number));
           numbers.add(number);
         }
       }
@@ -101,6 +106,10 @@ class BackupBlobsTest {
 
   private static BlobRef createReference(int number) {
     byte[] content = createContent(number);
-    return new BlobRef(new BlobId(GroupId.CATALOG, "import", 1, number), ContentHash.of(content), content.length, List.of());
+    return new BlobRef(
+        new BlobId(GroupId.CATALOG, "import", 1, number),
+        ContentHash.of(content),
+        content.length,
+        List.of());
   }
 }

@@ -34,6 +34,7 @@ public final class StorageUsage implements RouteGroup {
 
   @Override
   public void registerRoutes(Router router) {
+    new ByteReservations(this).registerRoutes(cluster.node().getRouter());
     router.add(UserApi.LIST_USAGE, (call, _) -> listUsage(call.getPrincipal()));
   }
 

@@ -72,7 +72,8 @@ public final class ResultRestorer {
                 FlowDefinition.decode(source.flow().definition()).listSourceDatasets().stream()
                     .map(SourceDataset::datasetId)
                     .toList(),
-                source.retentionNanos()));
+                source.retentionNanos(),
+                false));
     return run.state() == RunState.FAILED || run.state() == RunState.CANCELLED
         ? gate.retryRun(run.runId())
         : run;

@@ -313,7 +313,8 @@ final class RunPlanner {
         request.onSeal() ? Supervision.HELD : links.getSupervision(mode),
         null,
         sealed == null ? null : sealed.listPinnedIds(flow.sources()),
-        request.retain() == null || !isReproducible ? null : request.retain().toNanos());
+        request.retain() == null || !isReproducible ? null : request.retain().toNanos(),
+        false);
   }
 
   private static void checkOptions(RunRequest request) {

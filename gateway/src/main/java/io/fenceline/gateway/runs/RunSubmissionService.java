@@ -242,7 +242,9 @@ final class RunSubmissionService {
     };
   }
 
-  private RunStatus submitSpec(Batch batch, RunSpec spec) {
+  private RunStatus submitSpec(Batch batch, RunSpec planned) {
+    RunSpec spec =
+        planned.withByteQuota(batch.call().getPrincipal().quota().maxStoredBytes() != null);
     long requestTime =
         cluster.getWallNanos() - (System.nanoTime() - batch.call().getArrivalNanos());
     if (!canUndoStop(spec)) {

@@ -232,7 +232,7 @@ final class UpstreamRuns {
           () -> quotas.readUsage(spec.owner()),
           () -> {
             isAdmitted.set(true);
-            return cluster.gate().submitRun(spec);
+            return cluster.gate().submitRun(spec.withByteQuota(quota.maxStoredBytes() != null));
           });
     } catch (FencelineException e) {
       // Before admission this code means max_stored_bytes, which fails the reader.

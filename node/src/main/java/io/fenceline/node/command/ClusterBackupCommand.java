@@ -1,7 +1,5 @@
 package io.fenceline.node.command;
 
-import picocli.CommandLine.Option;
-
 import io.fenceline.cluster.NodeContext;
 import io.fenceline.coordinator.backup.BackupDirectory;
 import io.fenceline.coordinator.backup.BackupWriter;
@@ -12,6 +10,7 @@ import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
@@ -31,7 +30,10 @@ public final class ClusterBackupCommand implements Callable<Integer> {
       description = "An empty or missing directory, or an earlier backup.")
   private Path backupPath;
 
-  @Option(names = "--verify", description = "Read all blobs of the earlier backup, and fetch the corrupt ones again. Default: a random 1 GiB.")
+  @Option(
+      names = "--verify",
+      description =
+          "Read all blobs of the earlier backup, and fetch the corrupt ones again. Default: a random 1 GiB.")
   private boolean verifiesAll;
 
   @Override

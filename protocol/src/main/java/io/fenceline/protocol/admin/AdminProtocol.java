@@ -74,9 +74,11 @@ public final class AdminProtocol {
   /**
    * Makes the leader write a checkpoint with every acknowledged entry. It replaces the last one.
    *
-   * @param holdsBlobs makes stores keep the blobs that are retired afterwards, while this coordinator leads
+   * @param holdsBlobs makes stores keep the blobs that are retired afterwards, while this
+   *     coordinator leads
    */
-  public record ExportState(GroupId groupId, boolean holdsBlobs) implements GroupRequest<StateExport> {}
+  public record ExportState(GroupId groupId, boolean holdsBlobs)
+      implements GroupRequest<StateExport> {}
 
   /** Extends an export's hold on retired blobs. */
   public record RenewBlobHold(GroupId groupId, long exportId) implements Request<Ack> {

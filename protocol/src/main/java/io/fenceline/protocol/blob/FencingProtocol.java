@@ -37,7 +37,8 @@ public final class FencingProtocol {
   /**
    * A group as its leader of {@code term} sees it.
    *
-   * @param replicatedIndex the index up to which every voter has the log, and no backup holds retired blobs; 0 if a voter is unreachable
+   * @param replicatedIndex the index up to which every voter has the log, and no backup holds
+   *     retired blobs; 0 if a voter is unreachable
    * @param restoreId distinguishes two restores of one backup; 0 for a group that was not restored
    * @param branchIds distinguish the logs of a sole voter and of an old copy of its disk
    */

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param pinnedDatasetIds the generations that its user chose by naming a snapshot, from which it
  *     publishes even after their revert. Null if the user named none
  * @param retentionNanos how long after its end the bytes of its windows are kept; null for ever
+ * @param hasByteQuota whether its worker reserves the bytes of each commit in its owner's quota
  */
 public record RunSpec(
     RunId runId,
@@ -36,7 +37,8 @@ public record RunSpec(
     @Nullable Supervision supervision,
     @Nullable Address previewGateway,
     @Nullable List<ContentHash> pinnedDatasetIds,
-    @Nullable Long retentionNanos) {
+    @Nullable Long retentionNanos,
+    boolean hasByteQuota) {
   public static final int MAX_OPAQUE_BYTE_COUNT = 4 << 20;
 
   /** About the most work for which a user waits at the keyboard. */
@@ -74,7 +76,8 @@ public record RunSpec(
         supervision,
         previewGateway,
         pinnedDatasetIds,
-        null);
+        null,
+        false);
   }
 
   /** Creates a run that publishes. */
@@ -126,19 +129,27 @@ public record RunSpec(
   }
 
   public RunSpec withFlow(FlowDescriptor newFlow) {
-    return createCopy(newFlow, recompute, retentionNanos);
+    return createCopy(newFlow, recompute, retentionNanos, hasByteQuota);
   }
 
   public RunSpec withRecompute() {
-    return createCopy(flow, true, retentionNanos);
+    return createCopy(flow, true, retentionNanos, hasByteQuota);
   }
 
   public RunSpec withRetention(@Nullable Long nanos) {
-    return createCopy(flow, recompute, nanos);
+    return createCopy(flow, recompute, nanos, hasByteQuota);
+  }
+
+  /** No quota stalls or ends a stream, so one is returned as it is. */
+  public RunSpec withByteQuota(boolean hasQuota) {
+    return createCopy(flow, recompute, retentionNanos, hasQuota && !isStream());
   }
 
   private RunSpec createCopy(
-      FlowDescriptor newFlow, boolean newRecompute, @Nullable Long newRetentionNanos) {
+      FlowDescriptor newFlow,
+      boolean newRecompute,
+      @Nullable Long newRetentionNanos,
+      boolean newHasByteQuota) {
     return new RunSpec(
         runId,
         owner,
@@ -153,6 +164,7 @@ public record RunSpec(
         supervision,
         previewGateway,
         pinnedDatasetIds,
-        newRetentionNanos);
+        newRetentionNanos,
+        newHasByteQuota);
   }
 }

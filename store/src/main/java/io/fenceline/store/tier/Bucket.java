@@ -123,7 +123,9 @@ final class Bucket implements AutoCloseable {
                     request
                         .bucket(name)
                         .key(prefix + key)
-                        .ifNoneMatch("*").contentMD5(checksum).overrideConfiguration(limitTime(byteCount)),
+                        .ifNoneMatch("*")
+                        .contentMD5(checksum)
+                        .overrideConfiguration(limitTime(byteCount)),
                 RequestBody.fromContentProvider(
                     content::get, byteCount, "application/octet-stream"));
           } catch (S3Exception e) {

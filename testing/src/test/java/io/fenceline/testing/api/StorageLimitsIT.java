@@ -102,6 +102,58 @@ class StorageLimitsIT {
     assertThat(cluster.getClient().getDataset("small").rowCount()).isEqualTo(10);
   }
 
+  /** The trial's windows are empty, so the estimate admits the sweep. */
+  @Test
+  void chargesEachCommitToTheQuota() {
+    Path user = ApiCluster.addUser(cluster, "ursula", "analyst", "--max-stored-bytes=100kB");
+    runCliAs(user, "import", "few", writeRows(0, 10)).requireOutput();
+    runCliAs(user, "snapshot", "seal", "few", "--frontier=2024-02-01").requireOutput();
+    String outputs =
+        IntStream.range(0, 20)
+            .mapToObj(index ->
+                "output x%d = sqrt(latest(few.price, 40d) + n * bar_index() + %1$d)\n"
+                    .formatted(index))
+            .collect(Collectors.joining());
+    Path flow =
+        cluster.writeFile("few.flow", "flow few\ninput few\nparam n = 1\nbar 1d\n" + outputs);
+    runCliAs(user, "run", flow, "--sweep=n=1:8:1", "--from=2023-12-20", "--to=2023-12-25")
+        .requireOutput();
+
+    assertFailure(
+        runCliAs(user, "run", flow, "--sweep=n=1:8:1"),
+        1,
+        "LIMIT_EXCEEDED",
+        "max_stored_bytes=100000");
+
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(() ->
+            runCliAs(user, "runs", "list", "--owner=ursula", "--state=running", "--json")
+                .requireJson()
+                .isEmpty());
+    assertThat(
+            runCliAs(user, "user", "usage", "--json")
+                .requireJson()
+                .get(0)
+                .get("result_bytes")
+                .asLong())
+        .isBetween(40_000L, 100_000L);
+    String failedId =
+        runCliAs(user, "runs", "list", "--owner=ursula", "--state=failed", "--json")
+            .requireJson()
+            .get(0)
+            .get("run_id")
+            .asString();
+    cluster.runCli("user", "update", "ursula", "--max-stored-bytes=1MB").requireOutput();
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .ignoreExceptions()
+        .until(() -> {
+          runCliAs(user, "runs", "retry", failedId).requireOutput();
+          return runCliAs(user, "runs", "wait", failedId).requireOutput() != null;
+        });
+  }
+
   @Test
   @Order(Integer.MAX_VALUE)
   void keepsFeedsAndStreamsRunningWhileBulkWritesAreRefused() throws IOException {

@@ -1,53 +1,58 @@
 package io.fenceline.testing.operations;
 
-import io.fenceline.testing.cluster.TestCluster;
-import io.fenceline.core.TimeSource;
-import org.junit.jupiter.api.Test;
-import java.io.IOException;
-import io.fenceline.core.Times;
-import io.fenceline.cluster.NodeContext;
-import java.util.Comparator;
-import java.util.List;
-import io.fenceline.protocol.blob.FencingProtocol.GetGroupStatus;
-import java.util.stream.Stream;
-import io.fenceline.protocol.admin.AdminProtocol.StateExport;
-import java.nio.file.StandardOpenOption;
-import io.fenceline.testing.cluster.FeedSeeder;
-import java.nio.ByteBuffer;
-import org.junit.jupiter.api.Timeout;
-import io.fenceline.protocol.admin.AdminProtocol.DeleteExport;
-import java.nio.file.Files;
-import java.nio.channels.FileChannel;
-import java.util.function.Supplier;
-import java.time.Duration;
-import io.fenceline.protocol.blob.FencingProtocol.GroupStatus;
-import java.nio.file.Path;
-import io.fenceline.protocol.admin.AdminProtocol.ExportState;
-import io.fenceline.raft.storage.RaftDirectory;
-import org.junit.jupiter.api.io.TempDir;
-import io.fenceline.core.GroupId;
 import static org.assertj.core.api.Assertions.assertThat;
-
 import static org.awaitility.Awaitility.await;
 
+import io.fenceline.cluster.NodeContext;
+import io.fenceline.core.GroupId;
+import io.fenceline.core.TimeSource;
+import io.fenceline.core.Times;
+import io.fenceline.protocol.admin.AdminProtocol.DeleteExport;
+import io.fenceline.protocol.admin.AdminProtocol.ExportState;
+import io.fenceline.protocol.admin.AdminProtocol.StateExport;
+import io.fenceline.protocol.blob.FencingProtocol.GetGroupStatus;
+import io.fenceline.protocol.blob.FencingProtocol.GroupStatus;
+import io.fenceline.raft.storage.RaftDirectory;
+import io.fenceline.testing.cluster.FeedSeeder;
+import io.fenceline.testing.cluster.TestCluster;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(240)
 class IncrementalBackupIT {
   /** {@code DeadBlobQueue} deletes a blob only once that index has reached its retirement. */
   @Test
   void holdKeepsTheReplicatedIndexUntilItsExportIsDeleted() {
-    try (TestCluster cluster = TestCluster.builder().coordinators(1).stores(1).gateShards(1).workers(0).start()) {
+    try (TestCluster cluster =
+        TestCluster.builder().coordinators(1).stores(1).gateShards(1).workers(0).start()) {
       NodeContext context = cluster.getContext();
-      Supplier<GroupStatus> status = () -> context.getGroupClient().call(new GetGroupStatus(GroupId.CATALOG));
+      Supplier<GroupStatus> status =
+          () -> context.getGroupClient().call(new GetGroupStatus(GroupId.CATALOG));
       StateExport export = context.getGroupClient().call(new ExportState(GroupId.CATALOG, true));
       long exportedIndex = status.get().committedIndex();
       cluster.runCli("user", "add", "alice", "--role=reader").requireOutput();
 
       assertThat(status.get().committedIndex()).isGreaterThan(exportedIndex);
-      await().during(Duration.ofSeconds(2)).until(() -> status.get().replicatedIndex() <= exportedIndex);
+      await()
+          .during(Duration.ofSeconds(2))
+          .until(() -> status.get().replicatedIndex() <= exportedIndex);
 
-      context.getTransport().call(export.address(), new DeleteExport(GroupId.CATALOG, export.exportId()));
+      context
+          .getTransport()
+          .call(export.address(), new DeleteExport(GroupId.CATALOG, export.exportId()));
       await().until(() -> status.get().replicatedIndex() > exportedIndex);
     }
   }
@@ -58,15 +63,22 @@ class IncrementalBackupIT {
     try (TestCluster cluster = createCluster().start()) {
       history.publishNextDay(cluster);
       // A small state would be merged into one new table after each checkpoint.
-      new FeedSeeder(TimeSource.SYSTEM.getWallNanos(), 12_000, Times.SECOND, Times.HOUR).importSegments(cluster.getContext(), "seeded");
-      Runnable command = () -> cluster.runCli("cluster", "backup", backup, "--dir", cluster.getDirectory().path()).requireOutput();
+      new FeedSeeder(TimeSource.SYSTEM.getWallNanos(), 12_000, Times.SECOND, Times.HOUR)
+          .importSegments(cluster.getContext(), "seeded");
+      Runnable command =
+          () ->
+              cluster
+                  .runCli("cluster", "backup", backup, "--dir", cluster.getDirectory().path())
+                  .requireOutput();
       command.run();
-      Object firstKey = Files.readAttributes(findLargestTable(backup), BasicFileAttributes.class).fileKey();
+      Object firstKey =
+          Files.readAttributes(findLargestTable(backup), BasicFileAttributes.class).fileKey();
       List<Path> packs = RaftDirectory.listFiles(backup.resolve("blobs"));
 
       command.run();
       Path table = findLargestTable(backup);
-      assertThat(Files.readAttributes(table, BasicFileAttributes.class).fileKey()).isEqualTo(firstKey);
+      assertThat(Files.readAttributes(table, BasicFileAttributes.class).fileKey())
+          .isEqualTo(firstKey);
       assertThat(RaftDirectory.listFiles(backup.resolve("blobs"))).isEqualTo(packs);
 
       for (Path file : List.of(table, packs.getFirst())) {
@@ -78,14 +90,19 @@ class IncrementalBackupIT {
     }
 
     try (TestCluster restored = createCluster().create()) {
-      restored.runCli("cluster", "restore", backup, "--dir", restored.getDirectory().path()).requireOutput();
+      restored
+          .runCli("cluster", "restore", backup, "--dir", restored.getDirectory().path())
+          .requireOutput();
       history.verifyAndExtend(restored);
     }
   }
 
   private static Path findLargestTable(Path backup) throws IOException {
     try (Stream<Path> files = Files.walk(backup.resolve("state"))) {
-      return files.filter(file -> file.toString().endsWith(".sst")).max(Comparator.comparingLong(file -> file.toFile().length())).orElseThrow();
+      return files
+          .filter(file -> file.toString().endsWith(".sst"))
+          .max(Comparator.comparingLong(file -> file.toFile().length()))
+          .orElseThrow();
     }
   }
 

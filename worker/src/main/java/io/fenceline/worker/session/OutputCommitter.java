@@ -158,7 +158,15 @@ final class OutputCommitter {
       }
     }
     long evaluatedNanos = System.nanoTime();
-    return writer.commitBlobs(finishStaging(), blobs -> sendCommit(blobs, evaluatedNanos));
+    return writer.commitBlobs(
+        finishStaging(),
+        blobs ->
+            services
+                .byteQuotas()
+                .commitWithinQuota(
+                    assignment,
+                    blobs.stream().mapToLong(StagedBlob::byteCount).sum(),
+                    () -> sendCommit(blobs, evaluatedNanos)));
   }
 
   private List<StagedBlob> finishStaging() {

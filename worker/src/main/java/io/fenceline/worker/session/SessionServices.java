@@ -16,6 +16,7 @@ record SessionServices(
     WaitHistogram commitLatencies,
     WaitHistogram liveWindowLags,
     StreamPublisher streamPublisher,
+    ByteQuotaClient byteQuotas,
     Transport transport,
     TimeSource timeSource) {
   static SessionServices create(NodeContext context) {
@@ -29,6 +30,7 @@ record SessionServices(
         commitLatencies,
         context.getMetrics().getHistogram("live_window"),
         new StreamPublisher(context.getGroupClient(), commitLatencies),
+        new ByteQuotaClient(context),
         context.getTransport(),
         context.getTimeSource());
   }
