@@ -1,5 +1,6 @@
 package io.fenceline.worker.bars;
 
+import io.fenceline.worker.task.CpuMeter;
 import io.fenceline.cluster.NodeContext;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
@@ -74,6 +75,7 @@ public final class BlockService implements AutoCloseable {
             Math.max(slotCount, Runtime.getRuntime().availableProcessors()),
             System::nanoTime,
             Trace::readTimes,
+ new CpuMeter(options.host().coreCount())::measureUsage,
             () -> memory.getPool().getByteCount(MemoryPool.Use.LIVE) > 0);
 
     blockByteLimit = memory.getBlockByteLimit();

@@ -1,5 +1,6 @@
 package io.fenceline.worker.task;
 
+import java.util.Optional;
 import io.fenceline.core.Times;
 import io.fenceline.core.trace.Phase;
 import io.fenceline.core.trace.PhaseTimes;
@@ -20,22 +21,29 @@ import org.jspecify.annotations.Nullable;
  * priorities alone would fill the kernel's run queues, which delays safepoints.
  *
  * <p>It counts the threads of short runs. It notices all other load, also that of other processes,
- * by the time that the threads of long runs spend in a run queue. So the workers of a host share no
- * state, and one that is killed or paused holds no core. Thread-safe.
+ * by the host's idle time. So the workers of a host share no state, and one that is killed or paused
+ * holds no core. Thread-safe.
  */
 public final class CorePool {
   private static final long QUANTUM_NANOS = 20 * Times.MILLISECOND;
+  private static final long ADJUSTMENT_INTERVAL_NANOS = 50 * Times.MILLISECOND;
 
-  /** A thread that spends more of its runnable time in a run queue has met a saturated host. */
-  private static final double MAX_RUN_QUEUE_FRACTION = 0.25;
+  /** The part of the host that long runs leave idle, so that a thread that wakes finds a core. */
+  private static final double TARGET_IDLE_FRACTION = 0.1;
 
-  /** The cores that a quantum of all threads adds, and that a delayed quantum of one removes. */
-  private static final double CORE_COUNT_STEP = 0.5;
+  /** The part of the limit that an interval without idle time removes. */
+  private static final double MAX_DECREASE_FRACTION = 0.2;
+
+  /** The part of the worker's cores that long runs get on a saturated host, so that none starves. */
+  private static final double MIN_LONG_SHARE = 0.125;
+
+  /** The runnable time over which {@link #cpuFraction} is averaged. */
+  private static final double CPU_FRACTION_NANOS = 2 * Times.SECOND;
 
   /** A waiter lets smaller runs go first for this part of its run's work, so that none starves. */
-  private static final int WORK_PER_DELAY = 8;
+  private static final int WORK_PER_DELAY = 32;
 
-  private static final long MAX_DELAY_NANOS = 4 * Times.SECOND;
+  private static final long MAX_DELAY_NANOS = Times.SECOND;
 
   /** Without streams, and this long after the last short work, long runs may saturate the host. */
   private static final long IDLE_NANOS = 2 * Times.SECOND;
@@ -65,6 +73,7 @@ public final class CorePool {
   private final int maxCoreCount;
   private final LongSupplier clock;
   private final Supplier<PhaseTimes> threadTimes;
+  private final Supplier<Optional<CpuMeter.Usage>> hostUsage;
   private final BooleanSupplier hasStreams;
   private final Queue<Waiter> waiters =
       new PriorityQueue<>(
@@ -73,7 +82,13 @@ public final class CorePool {
   private int longCount;
   private long requestCount;
   private long grantCount;
+  /** The threads of short and long runs that leave the host its idle time. */
   private double unsaturatedCoreCount;
+
+  /** The part of their runnable time in which the threads of long runs have recently run. */
+  private double cpuFraction = 1;
+
+  private long nextAdjustmentNanos;
   private long lastShortNanos;
   private volatile boolean isOverLimit;
 
@@ -104,6 +119,9 @@ public final class CorePool {
       }
 
       Use nextUse = use.get();
+      if (!nextUse.isShort()) {
+ adjustLimit();
+}
       PhaseTimes times = readLongTimes();
       synchronized (CorePool.this) {
         releaseCore(times);
@@ -156,19 +174,22 @@ public final class CorePool {
 
   /**
    * Creates the pool of a worker whose share of the host is {@code slotCount} cores, and which may
-   * use up to {@code maxCoreCount}. {@code threadTimes} reads the calling thread's trace.
+   * use up to {@code maxCoreCount}. {@code threadTimes} reads the calling thread's trace. Without {@code hostUsage}, it keeps to its share.
    */
   public CorePool(
       int slotCount,
       int maxCoreCount,
       LongSupplier clock,
       Supplier<PhaseTimes> threadTimes,
+      Supplier<Optional<CpuMeter.Usage>> hostUsage,
       BooleanSupplier hasStreams) {
     this.slotCount = slotCount;
     this.maxCoreCount = maxCoreCount;
     this.clock = clock;
     this.threadTimes = threadTimes;
-    this.hasStreams = hasStreams;
+    this.hostUsage = hostUsage;
+ this.hasStreams = hasStreams;
+ nextAdjustmentNanos = clock.getAsLong();
     unsaturatedCoreCount = slotCount;
     lastShortNanos = clock.getAsLong() - IDLE_NANOS;
   }
@@ -195,16 +216,34 @@ public final class CorePool {
     return grant;
   }
 
-  /** An additive increase and a multiplicative decrease give a host's workers equal shares. */
   private void addSample(long cpuNanos, long runQueueNanos) {
     double runnableNanos = (double) (cpuNanos + runQueueNanos);
-    double step = CORE_COUNT_STEP * Math.clamp(runnableNanos / QUANTUM_NANOS, 0, 1);
-    boolean isDelayed = runQueueNanos > MAX_RUN_QUEUE_FRACTION * runnableNanos;
-    unsaturatedCoreCount =
-        Math.clamp(
-            unsaturatedCoreCount + (isDelayed ? -step : step / longCount),
-            Math.ceilDiv(slotCount, 4),
-            maxCoreCount);
+    if (runnableNanos > 0) {
+      double weight = Math.min(1, runnableNanos / CPU_FRACTION_NANOS);
+      cpuFraction += weight * (cpuNanos / runnableNanos - cpuFraction);
+    }
+  }
+
+  /** An additive increase and a multiplicative decrease give a host's workers equal shares. */
+  private void adjustLimit() {
+    synchronized (this) {
+      if (clock.getAsLong() - nextAdjustmentNanos < 0) {
+        return;
+      }
+      nextAdjustmentNanos = clock.getAsLong() + ADJUSTMENT_INTERVAL_NANOS;
+    }
+    hostUsage.get().ifPresent(usage -> applyIdleFraction(usage.idleFraction()));
+  }
+
+  private synchronized void applyIdleFraction(double idleFraction) {
+    double surplus = idleFraction - TARGET_IDLE_FRACTION;
+    double change =
+        surplus < 0
+            ? unsaturatedCoreCount * MAX_DECREASE_FRACTION * surplus / TARGET_IDLE_FRACTION
+            : slotCount * surplus;
+    // A limit that no thread waits for does not grow beyond the worker's share.
+    double maxCount = waiters.isEmpty() ? Math.max(slotCount, unsaturatedCoreCount) : maxCoreCount;
+    unsaturatedCoreCount = Math.clamp(unsaturatedCoreCount + change, 1, maxCount);
   }
 
   private void grantFreeCores() {
@@ -222,6 +261,10 @@ public final class CorePool {
         shortCount > 0
             || clock.getAsLong() - lastShortNanos < IDLE_NANOS
             || hasStreams.getAsBoolean();
-    return Math.max(hasOtherWork ? 1 : slotCount, (int) unsaturatedCoreCount - shortCount);
+    int minCount =
+        hasOtherWork
+            ? Math.clamp(Math.round(MIN_LONG_SHARE * slotCount / cpuFraction), 1, slotCount)
+            : slotCount;
+    return Math.max(minCount, (int) unsaturatedCoreCount - shortCount);
   }
 }

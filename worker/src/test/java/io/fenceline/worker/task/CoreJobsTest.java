@@ -1,5 +1,6 @@
 package io.fenceline.worker.task;
 
+import java.util.Optional;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -28,7 +29,7 @@ class CoreJobsTest {
   private final ExecutorService threads = Executors.newCachedThreadPool();
 
   /** Long runs get one core. */
-  private final CorePool cores = new CorePool(1, 1, () -> 0, () -> PhaseTimes.EMPTY, () -> true);
+  private final CorePool cores = new CorePool(1, 1, () -> 0, () -> PhaseTimes.EMPTY, Optional::empty, () -> true);
 
   @AfterEach
   void awaitHelpers() {

@@ -1,5 +1,6 @@
 package io.fenceline.worker.task;
 
+import java.util.Optional;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fenceline.core.Times;
@@ -16,9 +17,10 @@ import org.junit.jupiter.api.Test;
 class CorePoolTest {
   private long nowNanos;
   private PhaseTimes threadTimes = PhaseTimes.EMPTY;
+  private Optional<CpuMeter.Usage> hostUsage = Optional.empty();
   private boolean hasStreams;
   private final CorePool pool =
-      new CorePool(3, 5, () -> nowNanos, () -> threadTimes, () -> hasStreams);
+      new CorePool(3, 5, () -> nowNanos, () -> threadTimes, () -> hostUsage, () -> hasStreams);
   private final List<CompletableFuture<?>> grants = new ArrayList<>();
 
   @Test
@@ -64,7 +66,7 @@ class CorePoolTest {
   @Test
   void keepsOneCoreOfASaturatedHostUntilTheStreamsHaveEnded() {
     hasStreams = true;
-    runQuanta(Phase.CORES, 10);
+    runQuanta(0, Phase.CORES, 30);
 
     Stream.of(Use.LONG, Use.LONG).forEach(this::acquirePermit);
     assertThat(listOutcomes()).containsExactly(true, false);
@@ -77,18 +79,21 @@ class CorePoolTest {
   @Test
   void takesTheIdleCoresOfOtherWorkers() {
     hasStreams = true;
-    runQuanta(Phase.CORES, 10);
-    runQuanta(Phase.EVALUATION, 10);
+    runQuanta(0, Phase.CORES, 30);
+    runQuanta(0.7, Phase.EVALUATION, 10);
+    Stream.generate(() -> Use.LONG).limit(5).forEach(this::acquirePermit);
+    for (int index = 0; index < 2; index++) {
+      nowNanos += Times.SECOND;
+      acquirePermit(Use.LONG);
+    }
 
-    Stream.generate(() -> Use.LONG).limit(6).forEach(this::acquirePermit);
-
-    assertThat(listOutcomes()).containsExactly(true, true, true, true, true, false);
+    assertThat(listOutcomes()).containsExactly(true, true, true, true, true, false, false);
   }
 
   @Test
   void pauseIsNotTakenForSaturation() {
     hasStreams = true;
-    runQuanta(Phase.PAUSE, 10);
+    runQuanta(0.1, Phase.PAUSE, 10);
 
     Stream.generate(() -> Use.LONG).limit(4).forEach(this::acquirePermit);
 
@@ -102,11 +107,11 @@ class CorePoolTest {
     acquirePermit(new Use(Times.MINUTE));
     CompletableFuture<?> largeGrant = grants.getLast();
 
-    nowNanos += Times.SECOND;
+    nowNanos += Times.SECOND / 4;
     small.acquireCore();
     assertThat(largeGrant).isNotDone();
 
-    nowNanos += 3 * Times.SECOND;
+    nowNanos += 3 * Times.SECOND / 4;
     small.acquireCore();
     assertThat(largeGrant).isCompleted();
   }
@@ -121,10 +126,32 @@ class CorePoolTest {
     assertThat(listOutcomes()).containsExactly(true, true, true, false, true);
   }
 
-  private void runQuanta(Phase phase, int count) {
+  @Test
+  void runQueueDelaysBesideIdleCoresRemoveNoCore() {
+    hasStreams = true;
+    runQuanta(0.3, Phase.CORES, 30);
+
+    Stream.generate(() -> Use.LONG).limit(3).forEach(this::acquirePermit);
+
+    assertThat(listOutcomes()).containsOnly(true);
+  }
+
+  @Test
+  void starvedLongRunsGetMoreThreadsUpToTheWorkersShare() {
+    hasStreams = true;
+    runQuanta(0, Phase.CORES, 300);
+
+    Stream.generate(() -> Use.LONG).limit(4).forEach(this::acquirePermit);
+
+    assertThat(listOutcomes()).containsExactly(true, true, true, false);
+  }
+
+  private void runQuanta(double idleFraction, Phase phase, int count) {
+    hostUsage = Optional.of(new CpuMeter.Usage(idleFraction, 0));
     for (int index = 0; index < count; index++) {
       try (var _ = acquirePermit(Use.LONG)) {
-        threadTimes = threadTimes.addNanos(phase, 20 * Times.MILLISECOND);
+        nowNanos += 20 * Times.MILLISECOND;
+threadTimes = threadTimes.addNanos(phase, 20 * Times.MILLISECOND);
       }
     }
     grants.clear();
