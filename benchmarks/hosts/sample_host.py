@@ -53,6 +53,8 @@ class RoleMeter:
                     fields = (process / "stat").read_text().split()
                     seconds = (int(fields[13]) + int(fields[14])) / TICKS_PER_SECOND
                     role = match[1].decode() if match else "client"
+                    # An ended process has no command line, so it keeps its first role.
+                    role = self._usage_by_pid.get(process.name, (role, 0))[0]
                     self._usage_by_pid[process.name] = (role, seconds)
             except OSError:
                 continue

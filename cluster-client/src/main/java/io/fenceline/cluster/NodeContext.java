@@ -30,6 +30,9 @@ public final class NodeContext implements AutoCloseable {
   /** The cores that a worker shares with its host's other nodes. */
   public static final String HOST_CORES_METRIC = "host_core_count";
 
+  /** 1 for a worker whose hypervisor takes much of its host's CPU time. */
+  public static final String SLOW_HOST_METRIC = "is_host_slow";
+
   private final ClusterConfig config;
   private final NodeInfo nodeInfo;
   private final NodeCredentials credentials;

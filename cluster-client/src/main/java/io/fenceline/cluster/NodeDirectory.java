@@ -27,7 +27,8 @@ public final class NodeDirectory {
 
   /** Every worker lists all workers, and their other metrics would be most of that reply. */
   private static final Set<String> WORKER_METRIC_NAMES =
-      Set.of(NodeContext.UPTIME_METRIC, NodeContext.HOST_CORES_METRIC);
+      Set.of(
+          NodeContext.UPTIME_METRIC, NodeContext.HOST_CORES_METRIC, NodeContext.SLOW_HOST_METRIC);
 
   private record Listing(List<NodeStatus> nodes, long reloadNanos) {}
 
@@ -67,22 +68,24 @@ public final class NodeDirectory {
 
   /**
    * From an election until a worker's next heartbeat, the catalog has none of its metrics and so
-   * lists it even if it is a spare. The previous listing decides about such a worker.
+   * lists it as up even if it is a spare or has failed. The previous listing decides about such a
+   * worker.
    */
   private List<NodeStatus> restoreMetrics(List<NodeStatus> workers) {
     Listing previous = listings.get(NodeRole.WORKER);
     if (previous == null) {
       return List.copyOf(workers);
     }
-    Map<NodeId, Map<String, Long>> metricsById =
+    Map<NodeId, NodeStatus> previousById =
         previous.nodes().stream()
-            .collect(Collectors.toMap(worker -> worker.node().nodeId(), NodeStatus::metrics));
+            .collect(Collectors.toMap(worker -> worker.node().nodeId(), worker -> worker));
     List<NodeStatus> restored = new ArrayList<>();
     for (NodeStatus worker : workers) {
-      Map<String, Long> metrics =
-          worker.metrics().isEmpty() ? metricsById.get(worker.node().nodeId()) : worker.metrics();
-      if (metrics != null) {
-        restored.add(worker.withMetrics(metrics));
+      NodeStatus known = previousById.get(worker.node().nodeId());
+      if (!worker.metrics().isEmpty()) {
+        restored.add(worker);
+      } else if (known != null) {
+        restored.add(known.isUp() ? worker.withMetrics(known.metrics()) : known);
       }
     }
     return List.copyOf(restored);

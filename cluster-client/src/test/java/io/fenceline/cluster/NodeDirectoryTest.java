@@ -45,7 +45,11 @@ class NodeDirectoryTest {
     assertThat(requests)
         .containsExactly(
             new ListNodes(
-                NodeRole.WORKER, Set.of(NodeContext.UPTIME_METRIC, NodeContext.HOST_CORES_METRIC)));
+                NodeRole.WORKER,
+                Set.of(
+                    NodeContext.UPTIME_METRIC,
+                    NodeContext.HOST_CORES_METRIC,
+                    NodeContext.SLOW_HOST_METRIC)));
   }
 
   private final class FakeTransport implements Transport {

@@ -35,11 +35,13 @@ final class CallWatchdog {
     final long startNanos = System.nanoTime();
     final long timeoutNanos;
     final long pingIntervalNanos;
+    final boolean toleratesRecentDelays;
     long checkNanos;
 
     Call(Request<?> request, CompletableFuture<?> reply) {
       this.reply = reply;
       requestType = request.getClass();
+      toleratesRecentDelays = request.toleratesRecentDelays();
       timeoutNanos = request.getTimeout().toNanos();
       pingIntervalNanos =
           request instanceof Ping ? timeoutNanos : request.getSilenceTimeout().toNanos() / 2;
@@ -109,7 +111,10 @@ final class CallWatchdog {
   }
 
   private void checkCall(Call call, long elapsedNanos) {
-    if (elapsedNanos >= call.timeoutNanos || peer.getPingDelayNanos() >= call.pingIntervalNanos) {
+    boolean isSilent =
+        peer.getPingDelayNanos() >= call.pingIntervalNanos
+            && (!call.toleratesRecentDelays || peer.isFailed());
+    if (elapsedNanos >= call.timeoutNanos || isSilent) {
       var failure =
           new FencelineException(
               ErrorCode.TIMEOUT,

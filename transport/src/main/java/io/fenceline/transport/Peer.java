@@ -50,6 +50,11 @@ final class Peer {
     return health.isDisconnected() || (isPingPending && health.isSlow(System.nanoTime()));
   }
 
+  /** Returns whether a ping is later than the peer's own recent delays explain. */
+  boolean isFailed() {
+    return health.isFailed(System.nanoTime());
+  }
+
   long getSilenceNanos() {
     return health.getSilenceNanos(System.nanoTime());
   }

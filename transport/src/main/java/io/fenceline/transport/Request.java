@@ -20,6 +20,11 @@ public interface Request<R> {
     return Duration.ofSeconds(1);
   }
 
+  /** Returns whether a server that has recently been late may be silent for twice that long. */
+  default boolean toleratesRecentDelays() {
+    return false;
+  }
+
   /** Returns whether the request or its reply is large enough to need the bulk connection. */
   default boolean isBulk() {
     return false;

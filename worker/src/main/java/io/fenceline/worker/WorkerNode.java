@@ -1,6 +1,7 @@
 package io.fenceline.worker;
 
 import io.fenceline.cluster.NodeContext;
+import io.fenceline.cluster.PeriodicTask;
 import io.fenceline.cluster.blob.BlobClient;
 import io.fenceline.cluster.catalog.AttachmentReader;
 import io.fenceline.cluster.catalog.CalendarClient;
@@ -29,14 +30,19 @@ import io.fenceline.worker.input.PlanCache;
 import io.fenceline.worker.input.SegmentCache;
 import io.fenceline.worker.live.LiveInputs;
 import io.fenceline.worker.live.ViewMemory;
+import io.fenceline.worker.memory.IdleHeap;
 import io.fenceline.worker.memory.WorkerMemory;
 import io.fenceline.worker.session.TaskAttempt;
 import io.fenceline.worker.session.WorkerSession;
 import io.fenceline.worker.task.BatchThreads;
+import io.fenceline.worker.task.CpuMeter;
 import io.fenceline.worker.task.SharedThreads;
 import io.fenceline.worker.task.TaskThreads;
 import io.fenceline.worker.task.ThreadPools;
 import io.fenceline.worker.warmup.WorkerWarmUp;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
 
@@ -52,9 +58,13 @@ public final class WorkerNode implements AutoCloseable {
   private final LiveInputs liveInputs;
   private final TaskRunner runner;
   private final WorkerSession session;
+  private final HostMonitor hostMonitor;
+  private final List<PeriodicTask> maintenanceTasks = new ArrayList<>();
+  private boolean isClosed;
 
   private WorkerNode(NodeContext context, WorkerOptions options) {
     warmUp = new WorkerWarmUp(new ScratchMemory(context.getDataDirectory()));
+    hostMonitor = new HostMonitor(new CpuMeter(options.host().coreCount())::measureUsage);
     var plans =
         new PlanCache(
             new TreeScorers(
@@ -94,7 +104,8 @@ public final class WorkerNode implements AutoCloseable {
                     options.slotCount(),
                     Math.max(0, memory.getPool().getLimit() - liveInputs.getReservedByteCount()),
                     Set.of(Plan.KERNEL_VERSION),
-                    options.host()),
+                    options.host(),
+                    hostMonitor.isHostSlow()),
             this::startAttempt);
     context
         .getMetrics()
@@ -109,6 +120,9 @@ public final class WorkerNode implements AutoCloseable {
             NodeStatus.SPARE_METRIC, () -> session.isSpare().orElse(options.hasSpares()) ? 1 : 0);
     context.getMetrics().registerGauge(NodeContext.HOST_CORES_METRIC, options.host()::coreCount);
     context.getMetrics().registerGauge("started_attempt_count", session::getStartedAttemptCount);
+    context
+        .getMetrics()
+        .registerGauge(NodeContext.SLOW_HOST_METRIC, () -> hostMonitor.isHostSlow() ? 1 : 0);
     context.getMetrics().registerGauge("attempt_count", session::getAttemptCount);
     context
         .getMetrics()
@@ -119,25 +133,48 @@ public final class WorkerNode implements AutoCloseable {
   public static WorkerNode start(NodeContext context, WorkerOptions options) {
     SharedThreads.startThreads();
     var worker = new WorkerNode(context, options);
-    // With fewer processors, the warm-up would delay the first task by more than it saves.
-    if (Runtime.getRuntime().availableProcessors() > 2) {
-      Thread thread = BatchThreads.createFactory("warm-up-").newThread(worker.warmUp);
-      if (options.hasSpares()) {
-        worker.session.getActivation().thenRun(thread::start);
-      } else {
-        thread.start();
-      }
+    if (options.hasSpares()) {
+      worker.session.getActivation().thenRun(worker::activate);
+    } else {
+      worker.activate();
     }
     return worker;
   }
 
   @Override
   public void close() {
+    stopMaintenance();
     session.close();
     taskThreads.close();
     liveInputs.close();
     blockService.close();
     memory.close();
+  }
+
+  /** Until then, a spare has nothing to maintain, and uses almost no CPU time. */
+  private synchronized void activate() {
+    if (isClosed) {
+      return;
+    }
+    // With fewer processors, the warm-up would delay the first task by more than it saves.
+    if (Runtime.getRuntime().availableProcessors() > 2) {
+      BatchThreads.createFactory("warm-up-").newThread(warmUp).start();
+    }
+    var idleHeap = new IdleHeap(session::isIdleSpare);
+    Collections.addAll(
+        maintenanceTasks,
+        PeriodicTask.startOnPlatformThread(
+            "host-cache", WorkerMemory.CACHE_CHECK_INTERVAL, memory.getHostCache()::maintainFiles),
+        PeriodicTask.startOnPlatformThread(
+            "disk-cache", WorkerMemory.CACHE_CHECK_INTERVAL, memory.getDiskCache()::adjustLimit),
+        PeriodicTask.startOnPlatformThread(
+            "idle-heap", IdleHeap.CHECK_INTERVAL, idleHeap::checkHeap),
+        PeriodicTask.start("host-monitor", HostMonitor.SAMPLE_INTERVAL, hostMonitor::takeSample));
+  }
+
+  private synchronized void stopMaintenance() {
+    isClosed = true;
+    maintenanceTasks.forEach(PeriodicTask::close);
   }
 
   private void startAttempt(TaskAttempt attempt) {

@@ -7,6 +7,7 @@ import io.fenceline.coordinator.lease.FencedGroup;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Futures;
+import io.fenceline.core.NodeId;
 import io.fenceline.core.Times;
 import io.fenceline.protocol.blob.FencingProtocol.CheckTokens;
 import io.fenceline.protocol.blob.FencingProtocol.RaiseStoreEpoch;
@@ -26,17 +27,22 @@ import io.fenceline.raft.state.ReplicatedGroup;
 import io.fenceline.transport.NestedReplies;
 import io.fenceline.transport.RequestRouter;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.BiFunction;
 import java.util.function.LongSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Serves the catalog's requests from one coordinator's replica, and logs its clock. Thread-safe.
  */
 public final class CatalogService implements FencedGroup, AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(CatalogService.class);
   private static final Duration CLOCK_CHECK_INTERVAL = Duration.ofMillis(100);
+  private static final Duration WORKER_CHECK_INTERVAL = Duration.ofSeconds(10);
   private static final long MAX_FRONTIER_AGE_NANOS = 500 * Times.MILLISECOND;
 
   private final ReplicatedGroup<CatalogEntry, CatalogMachine> group;
@@ -44,8 +50,10 @@ public final class CatalogService implements FencedGroup, AutoCloseable {
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().daemon().name("catalog-timer").factory());
   private final ManifestPolls polls;
+  private final NodeLiveness liveness;
   private final LongSupplier refusedClockStepNanos;
   private final PeriodicTask clockChecks;
+  private final PeriodicTask workerChecks;
 
   public CatalogService(
       NodeContext context,
@@ -54,7 +62,7 @@ public final class CatalogService implements FencedGroup, AutoCloseable {
     this.refusedClockStepNanos = refusedClockStepNanos;
     this.group = group;
     polls = new ManifestPolls(group, timer);
-    var liveness = new NodeLiveness(group, context.getTransport());
+    liveness = new NodeLiveness(group, context.getTransport());
     group.addListener(polls);
     group.addListener(liveness);
     var reservations = new RunReservations();
@@ -82,6 +90,8 @@ public final class CatalogService implements FencedGroup, AutoCloseable {
     router.register(ListNodes.class, liveness::listNodes);
     clockChecks =
         PeriodicTask.startOnPlatformThread("catalog-clock", CLOCK_CHECK_INTERVAL, this::checkClock);
+    workerChecks =
+        PeriodicTask.start("dead-workers", WORKER_CHECK_INTERVAL, this::removeDeadWorkers);
   }
 
   @Override
@@ -113,6 +123,7 @@ public final class CatalogService implements FencedGroup, AutoCloseable {
   @Override
   public void close() {
     clockChecks.close();
+    workerChecks.close();
     timer.shutdownNow();
   }
 
@@ -127,6 +138,17 @@ public final class CatalogService implements FencedGroup, AutoCloseable {
                   .formatted(stepNanos / Times.SECOND)));
     }
     return group.propose(new CatalogEntry.Command(command));
+  }
+
+  private void removeDeadWorkers() {
+    while (group.isLeader()) {
+      Optional<NodeId> workerId = group.readLocal(liveness::findDeadWorker);
+      if (workerId.isEmpty()) {
+        return;
+      }
+      Futures.await(group.propose(new CatalogEntry.UnregisterNode(workerId.get())));
+      LOGGER.info("Removed {}, which has been down for long", workerId.get());
+    }
   }
 
   private void checkClock() {

@@ -37,6 +37,12 @@ final class NodeLiveness implements GroupListener<CatalogMachine> {
       MembershipProtocol.HEARTBEAT_INTERVAL.plusSeconds(1).toNanos();
   private static final Duration FIRST_HEARTBEAT_POLL_INTERVAL = Duration.ofMillis(20);
 
+  /** A worker that returns later registers again. */
+  private static final Duration DEAD_WORKER_TIMEOUT = Duration.ofMinutes(15);
+
+  /** Its removal also ends its drain, which should outlast the maintenance of its host. */
+  private static final Duration DRAINED_WORKER_TIMEOUT = Duration.ofDays(1);
+
   /** In a larger cluster, a handshake with every worker would stall a new leader. */
   private static final int MAX_PROBED_NODE_COUNT = 100;
 
@@ -121,6 +127,21 @@ final class NodeLiveness implements GroupListener<CatalogMachine> {
             .filter(node -> !node.isSpare())
             .map(node -> selectMetrics(node, metricNames))
             .toList();
+  }
+
+  /** Returns a worker that has been down for so long that it is not expected back. */
+  Optional<NodeId> findDeadWorker(CatalogMachine machine, LogTime now) {
+    return machine.getNodeTable().listNodes().stream()
+        .filter(registration -> registration.node().role() == NodeRole.WORKER)
+        .filter(registration -> {
+          Contact contact = contacts.get(registration.node().nodeId());
+          Duration timeout =
+              registration.isDraining() ? DRAINED_WORKER_TIMEOUT : DEAD_WORKER_TIMEOUT;
+          return contact != null
+              && contact.health().getSilenceNanos(now.elapsedNanos()) > timeout.toNanos();
+        })
+        .map(registration -> registration.node().nodeId())
+        .findFirst();
   }
 
   private static NodeStatus selectMetrics(NodeStatus status, Set<String> names) {

@@ -46,6 +46,7 @@ final class WorkerPool {
    */
   private static final double MAX_STANDBY_LOAD_NANOS = 200e6;
 
+  private static final double SLOW_HOST_PENALTY = 1;
   private static final double NEWCOMER_PENALTY = 1e1;
   private static final double STANDBY_EVICTION_PENALTY = 1e2;
   private static final double SPARE_PENALTY = 1e3;
@@ -55,7 +56,8 @@ final class WorkerPool {
   private static final long REPORTS_PER_SECOND = 1_000;
   private static final long MAX_REPORT_INTERVAL_NANOS = 300 * Times.MILLISECOND;
 
-  private record Candidate(WorkerState worker, double cost) {}
+  /** {@code hostCost} selects the hosts, and {@code cost}, which has the streams, their worker. */
+  private record Candidate(WorkerState worker, double hostCost, double cost) {}
 
   private final Map<NodeId, WorkerState> workers = new LinkedHashMap<>();
 
@@ -215,42 +217,37 @@ final class WorkerPool {
       int maxCount = candidates.size() + MAX_RANKED_WORKER_COUNT;
       for (WorkerTier.Entry entry :
           tier.listCandidates(run.burst.getSlotClass(), usesReservedSlot)) {
-        if (entry.load() >= minCost + MAX_AFFINITY_LOAD || candidates.size() == maxCount) {
+        if (candidates.size() == maxCount) {
           break;
         }
         WorkerState worker = entry.worker();
         if (!isExcluded.test(worker) && (hasMemoryFor(worker, run) || usesShortPart(worker, run))) {
           boolean isAvoided = slowStart.isAvoided(worker, run.burst.getSlotClass());
-          candidates.add(
-              new Candidate(
-                  worker,
-                  entry.load()
-                      + computePenalty(worker, flow, task)
-                      + (isAvoided ? NEWCOMER_PENALTY : 0)));
-          minCost = Math.min(minCost, candidates.getLast().cost());
+          double penalty = computePenalty(worker, flow, task) + (isAvoided ? NEWCOMER_PENALTY : 0);
+          double hostCost = worker.getSlotLoad(run.burst.getSlotClass()) + penalty;
+          candidates.add(new Candidate(worker, hostCost, entry.load() + penalty));
+          minCost = Math.min(minCost, hostCost);
         }
       }
     }
     double maxCost = minCost + MAX_AFFINITY_LOAD;
-    List<Candidate> ranked =
-        candidates.stream()
-            .filter(candidate -> candidate.cost() < maxCost)
-            .sorted(
-                Comparator.comparingDouble(
-                        (Candidate candidate) -> candidate.worker().computeHostScore(affinityKey))
-                    .thenComparingLong(candidate ->
-                        Rendezvous.computeScore(affinityKey, candidate.worker().workerId)))
-            .toList();
+    Comparator<Candidate> rankOrder =
+        Comparator.comparingDouble(
+                (Candidate candidate) -> candidate.worker().computeHostScore(affinityKey))
+            .thenComparingLong(
+                candidate -> Rendezvous.computeScore(affinityKey, candidate.worker().workerId));
     // A host's workers share their blocks.
     List<String> preferredHosts =
-        ranked.stream()
+        candidates.stream()
+            .filter(candidate -> candidate.hostCost() < maxCost)
+            .sorted(rankOrder)
             .map(candidate -> candidate.worker().getHostName())
             .distinct()
             .limit(PREFERRED_HOST_COUNT)
             .toList();
-    return ranked.stream()
+    return candidates.stream()
         .filter(candidate -> preferredHosts.contains(candidate.worker().getHostName()))
-        .min(Comparator.comparingDouble(Candidate::cost))
+        .min(Comparator.comparingDouble(Candidate::cost).thenComparing(rankOrder))
         .map(Candidate::worker)
         .orElse(null);
   }
@@ -327,6 +324,7 @@ final class WorkerPool {
     boolean isPreviousHolder =
         recovery != null && recovery.lastAttempt().lease().holder().equals(worker.workerId);
     return (flow.cost().memoryBytes() > worker.memory.getFreeBytes() ? STANDBY_EVICTION_PENALTY : 0)
+        + (worker.getCapacity().isHostSlow() ? SLOW_HOST_PENALTY : 0)
         + (isPreviousHolder ? PREVIOUS_HOLDER_PENALTY : 0);
   }
 }

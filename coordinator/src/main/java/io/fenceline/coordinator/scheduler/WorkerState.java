@@ -27,6 +27,9 @@ final class WorkerState {
   private static final WorkerCapacity NO_CAPACITY = new WorkerCapacity(0, 0, Set.of());
   private static final int WARM_TASK_COUNT = 30;
 
+  /** Longer tasks give their cores to short ones, but share the link and the collector. */
+  private static final double YIELDING_SLOT_WEIGHT = 0.25;
+
   private static final long STANDBY_SUSPENSION_NANOS = Times.MINUTE;
 
   private static final long POLL_TIMEOUT_NANOS =
@@ -303,6 +306,14 @@ final class WorkerState {
   double getLoad() {
     return (usedSlots.getTotal() + 0.5) / Math.max(1, getSlotCount())
         + streamLoad.getWindowNanos() / StreamLoad.FULL_STREAM_NANOS;
+  }
+
+  /** Returns the load of the slots that a task of {@code slotClass} would share its cores with. */
+  double getSlotLoad(SlotClass slotClass) {
+    int shortCount = usedSlots.getCount(SlotClass.SHORT);
+    double weight = slotClass == SlotClass.SHORT ? YIELDING_SLOT_WEIGHT : 1;
+    return (shortCount + weight * (usedSlots.getTotal() - shortCount) + 0.5)
+        / Math.max(1, getSlotCount());
   }
 
   int getRollUpCount() {

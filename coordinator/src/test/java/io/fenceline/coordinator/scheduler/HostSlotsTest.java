@@ -2,6 +2,7 @@ package io.fenceline.coordinator.scheduler;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fenceline.core.NodeId;
 import io.fenceline.core.Times;
 import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.protocol.gate.CostEstimate;
@@ -140,7 +141,7 @@ class HostSlotsTest {
   void spareGetsATaskThatFitsNoOtherWorker() {
     addHost("host", 4, 2, 4);
     cluster.addWorker(
-        new WorkerCapacity(4, 9_000, Set.of(1), new WorkerCapacity.Host("host", 4, 4, 3)));
+        new WorkerCapacity(4, 9_000, Set.of(1), new WorkerCapacity.Host("host", 4, 4, 3), false));
     cluster.advanceMillis(100);
 
     var cost = new CostEstimate(0, Times.MILLISECOND, 5_000);
@@ -166,6 +167,40 @@ class HostSlotsTest {
         .hasSizeBetween(1, 2);
   }
 
+  @Test
+  void tasksAndStreamsAvoidASlowHost() {
+    List.of("slow", "a", "b").forEach(name -> addHost(name, 4, 1, 4));
+
+    for (int start = 0; start < 4_000; start += 1_000) {
+      var cost = new CostEstimate(0, Times.MILLISECOND, 0);
+      cluster.submitRun("alice", RunMode.BATCH, new WindowRange(start, start + 5), "input", cost);
+    }
+    submitStreams(2);
+
+    assertThat(listTaskCounts().getFirst()).isZero();
+    assertThat(cluster.listAssignments()).hasSize(6);
+  }
+
+  @Test
+  void shortTaskGoesToTheHostOfItsRangeDespiteLongTasks() {
+    List.of("a", "b", "c", "d", "e", "f").forEach(name -> addHost(name, 4, 1, 4));
+    cluster.submitBatch("alice", 5);
+    cluster.submitBatch("bob", 5);
+    List<NodeId> preferredIds = listHolders();
+    cluster.listAssignments().forEach(cluster::finishTask);
+    var cost = new CostEstimate(0, 10 * Times.SECOND, 0);
+    cluster.submitRun("carol", RunMode.BATCH, new WindowRange(0, 8), "input", cost);
+    assertThat(listHolders()).filteredOn(preferredIds::contains).hasSize(4);
+
+    cluster.submitBatch("alice", 5);
+
+    assertThat(listHolders()).filteredOn(preferredIds::contains).hasSize(5);
+  }
+
+  private List<NodeId> listHolders() {
+    return cluster.listAssignments().stream().map(task -> task.lease().holder()).toList();
+  }
+
   private void submitStreams(int count) {
     var cost = new CostEstimate(0, 1, SchedulerFixture.WORKER_MEMORY_BYTES / 2);
     for (int index = 0; index < count; index++) {
@@ -178,7 +213,12 @@ class HostSlotsTest {
     var host = new WorkerCapacity.Host(name, coreCount, 2 * slotCount, maxWorkerCount);
     for (int index = 0; index < workerCount; index++) {
       cluster.addWorker(
-          new WorkerCapacity(slotCount, SchedulerFixture.WORKER_MEMORY_BYTES, Set.of(1), host));
+          new WorkerCapacity(
+              slotCount,
+              SchedulerFixture.WORKER_MEMORY_BYTES,
+              Set.of(1),
+              host,
+              name.equals("slow")));
     }
     cluster.advanceMillis(100);
   }

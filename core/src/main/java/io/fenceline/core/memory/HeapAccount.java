@@ -87,6 +87,12 @@ public final class HeapAccount {
     return cache;
   }
 
+  /** Makes every cache evict all that it can. Their limits stay as they are. */
+  public synchronized void trimCaches() {
+    caches.forEach((cache, entry) -> entry.limitSetter.accept(cache, 0));
+    resizeCaches();
+  }
+
   /** Calls {@code listener}, without a lock, after each release of a {@link Budget}. */
   public void addReleaseListener(Runnable listener) {
     releaseListeners.add(listener);

@@ -9,9 +9,14 @@ import org.jspecify.annotations.Nullable;
  * @param slotCount the number of range and roll-up tasks that it runs at once
  * @param memoryBytes the limit of the sum of its tasks' and streams' memory estimates
  * @param host null if it shares its cores with no other worker
+ * @param isHostSlow whether a hypervisor takes much of that host's CPU time
  */
 public record WorkerCapacity(
-    int slotCount, long memoryBytes, Set<Integer> kernelVersions, @Nullable Host host) {
+    int slotCount,
+    long memoryBytes,
+    Set<Integer> kernelVersions,
+    @Nullable Host host,
+    boolean isHostSlow) {
   /**
    * The cores that a worker shares with the others that report the same {@code name}.
    *
@@ -26,6 +31,6 @@ public record WorkerCapacity(
   }
 
   public WorkerCapacity(int slotCount, long memoryBytes, Set<Integer> kernelVersions) {
-    this(slotCount, memoryBytes, kernelVersions, null);
+    this(slotCount, memoryBytes, kernelVersions, null, false);
   }
 }

@@ -45,7 +45,7 @@ record BarJob(FlowDescriptor flow, BarBlockGroup group, Map<BlockPriority, ScanP
   }
 
   @Override
-  public OptionalLong findPlacementKey(int workerCount) {
+  public OptionalLong findPlacementKey() {
     long rowCount =
         ScanPool.listSegments(group).stream()
             .mapToLong(segment -> segment.statistics().rowCount())

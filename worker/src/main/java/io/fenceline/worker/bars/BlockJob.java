@@ -47,7 +47,12 @@ interface BlockJob {
   BlockJob selectBlocks(List<Integer> indexes);
 
   /** Returns a key for rendezvous hashing, or nothing if computing costs less than fetching. */
-  OptionalLong findPlacementKey(int workerCount);
+  OptionalLong findPlacementKey();
+
+  /** Tells whether each host computes the blocks for itself, because sending them takes longer. */
+  default boolean isHostLocal() {
+    return false;
+  }
 
   BlockRecipe getRecipe();
 

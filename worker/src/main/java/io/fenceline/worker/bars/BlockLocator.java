@@ -31,7 +31,7 @@ final class BlockLocator {
    */
   List<CompletableFuture<Entry>> getBucketBlocks(BarJob job, BlockPriority priority, Pins pins) {
     BarJob whole = job.withAllKeys();
-    OptionalLong placementKey = whole.findPlacementKey(owners.countKnownWorkers());
+    OptionalLong placementKey = whole.findPlacementKey();
     return placementKey.isEmpty() || owners.isOwnedOnHost(placementKey.getAsLong())
         ? getBlocks(whole, priority, pins)
         : cache.getBlocks(
@@ -44,8 +44,7 @@ final class BlockLocator {
   /** Returns a future for each block of {@code job}. Never blocks. */
   List<CompletableFuture<Entry>> getBlocks(BlockJob job, BlockPriority priority, Pins pins) {
     BlockPriority queuePriority = priority.getQueuePriority();
-    return priority == BlockPriority.LOCAL
-            || job.findPlacementKey(owners.countKnownWorkers()).isEmpty()
+    return priority == BlockPriority.LOCAL || job.findPlacementKey().isEmpty()
         ? getLocalBlocks(job, queuePriority, pins)
         : cache.getBlocks(
             job,
@@ -88,13 +87,14 @@ final class BlockLocator {
   /** Returns empty if this worker should compute the blocks. */
   private Optional<List<Payload>> fetchPayloads(
       BlockJob job, KeyBucket bucket, BlockPriority priority) {
-    OptionalLong placementKey = job.findPlacementKey(owners.countKnownWorkers());
+    OptionalLong placementKey = job.findPlacementKey();
     if (placementKey.isEmpty()) {
       return Optional.empty();
     }
     Optional<List<Payload>> payloads =
         owners.fetchBlocks(
             placementKey.getAsLong(),
+            job.isHostLocal(),
             job.listBlockIds(),
             bucket,
             new GetBlocks.Definition(job.getRecipe(), priority));

@@ -39,7 +39,7 @@ final class BlockOwners {
   /** A worker that joins older ones owns nothing at first, while it compiles its code. */
   private static final long WARM_UP_SECONDS = 30;
 
-  private final NodeId localId;
+  private final NodeInfo local;
   private final Transport transport;
   private final Supplier<List<NodeStatus>> workers;
   private final Predicate<NodeInfo> isOnHost;
@@ -49,12 +49,12 @@ final class BlockOwners {
 
   /** {@code isOnHost} tells whether a worker shares this one's host cache. */
   BlockOwners(
-      NodeId localId,
+      NodeInfo local,
       Transport transport,
       Supplier<List<NodeStatus>> workers,
       Predicate<NodeInfo> isOnHost) {
     this.isOnHost = isOnHost;
-    this.localId = localId;
+    this.local = local;
     this.transport = transport;
     this.workers = workers;
   }
@@ -64,8 +64,12 @@ final class BlockOwners {
    * them in the host cache.
    */
   Optional<List<Payload>> fetchBlocks(
-      long placementKey, List<ContentHash> blockIds, KeyBucket bucket, Definition definition) {
-    List<NodeInfo> owners = listOwners(placementKey);
+      long placementKey,
+      boolean isHostLocal,
+      List<ContentHash> blockIds,
+      KeyBucket bucket,
+      Definition definition) {
+    List<NodeInfo> owners = listOwners(placementKey, isHostLocal);
     return findCachedBlocks(owners, blockIds, bucket, definition.isBackground())
         .or(() -> requestComputation(owners, blockIds, bucket, definition));
   }
@@ -127,7 +131,7 @@ final class BlockOwners {
   }
 
   boolean isOwnedOnHost(long placementKey) {
-    return listOwners(placementKey).stream()
+    return listOwners(placementKey, false).stream()
         .limit(1)
         .allMatch(owner -> isLocal(owner) || isOnHost.test(owner));
   }
@@ -141,19 +145,20 @@ final class BlockOwners {
     return progressCount.sum();
   }
 
-  /** Counts also the workers that are down, so that a failure moves only their blocks. */
-  int countKnownWorkers() {
-    return workers.get().size();
-  }
-
   /** Tells whether every worker would fail in the same way. */
   static boolean isDeterministic(FencelineException failure) {
     return failure.getErrorCode().getCategory() == ErrorCode.Category.USER;
   }
 
-  private List<NodeInfo> listOwners(long placementKey) {
-    List<NodeStatus> available =
-        workers.get().stream().filter(worker -> worker.isInService() && !worker.isSpare()).toList();
+  private List<NodeInfo> listOwners(long placementKey, boolean isHostLocal) {
+    List<NodeStatus> active =
+        workers.get().stream()
+            .filter(worker -> worker.isInService() && !worker.isSpare())
+            .filter(worker ->
+                !isHostLocal || worker.node().address().host().equals(local.address().host()))
+            .toList();
+    List<NodeStatus> fast = active.stream().filter(worker -> !isHostSlow(worker)).toList();
+    List<NodeStatus> available = 2 * fast.size() > active.size() ? fast : active;
     boolean hasWarmWorker =
         available.stream().anyMatch(worker -> getUptimeSeconds(worker) >= 2 * WARM_UP_SECONDS);
     List<NodeStatus> candidates =
@@ -178,13 +183,17 @@ final class BlockOwners {
     return worker.metrics().getOrDefault(NodeContext.UPTIME_METRIC, WARM_UP_SECONDS);
   }
 
+  private static boolean isHostSlow(NodeStatus worker) {
+    return worker.metrics().getOrDefault(NodeContext.SLOW_HOST_METRIC, 0L) == 1;
+  }
+
   /** A late ping alone is not suspicious, because under load every owner is sometimes late. */
   private boolean isSuspected(NodeInfo owner) {
     return failedOwners.contains(owner.nodeId()) && !transport.isResponsive(owner.address());
   }
 
   private boolean isLocal(NodeInfo owner) {
-    return owner.nodeId().equals(localId);
+    return owner.nodeId().equals(local.nodeId());
   }
 
   /** Returns empty if {@code owner} failed in a way that another one may not. */

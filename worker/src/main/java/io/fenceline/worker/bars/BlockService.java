@@ -1,6 +1,5 @@
 package io.fenceline.worker.bars;
 
-import io.fenceline.worker.task.CpuMeter;
 import io.fenceline.cluster.NodeContext;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
@@ -26,6 +25,7 @@ import io.fenceline.worker.memory.MemoryPool;
 import io.fenceline.worker.memory.WorkerMemory;
 import io.fenceline.worker.task.CoreJobs;
 import io.fenceline.worker.task.CorePool;
+import io.fenceline.worker.task.CpuMeter;
 import java.util.EnumMap;
 import java.util.EnumSet;
 import java.util.List;
@@ -75,14 +75,14 @@ public final class BlockService implements AutoCloseable {
             Math.max(slotCount, Runtime.getRuntime().availableProcessors()),
             System::nanoTime,
             Trace::readTimes,
- new CpuMeter(options.host().coreCount())::measureUsage,
+            new CpuMeter(options.host().coreCount())::measureUsage,
             () -> memory.getPool().getByteCount(MemoryPool.Use.LIVE) > 0);
 
     blockByteLimit = memory.getBlockByteLimit();
     cache = new BlockCache(memory.getHostCache(), options.hostWorkerCount(), blockByteLimit);
     owners =
         new BlockOwners(
-            context.getNodeId(),
+            context.getNodeInfo(),
             context.getTransport(),
             () -> context.getNodeDirectory().getNodes(NodeRole.WORKER),
             worker -> memory.getHostCache().isSharedWith(worker.incarnation()));

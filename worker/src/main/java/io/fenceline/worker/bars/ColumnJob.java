@@ -1,7 +1,6 @@
 package io.fenceline.worker.bars;
 
 import io.fenceline.core.ContentHash;
-import io.fenceline.engine.bars.block.KeyBucket;
 import io.fenceline.flow.fragment.Column;
 import java.util.List;
 import java.util.OptionalLong;
@@ -9,7 +8,6 @@ import java.util.OptionalLong;
 /** The evaluation of one block of a column. */
 record ColumnJob(Column column, BlockRecipe.ColumnBlock recipe, ColumnPool pool)
     implements BlockJob {
-  private static final int WORKERS_PER_RANGE_OWNER = 4;
 
   @Override
   public List<ContentHash> listBlockIds() {
@@ -21,20 +19,19 @@ record ColumnJob(Column column, BlockRecipe.ColumnBlock recipe, ColumnPool pool)
     return this;
   }
 
-  /**
-   * A bucket always has the same owner, which then has its bar blocks. In a small cluster, the
-   * columns of a time range are owned by its tasks' first worker. A large one spreads them, because
-   * few owners could not send them to all readers.
-   */
+  /** A bucket always has the same owner, which then has its bar blocks. */
   @Override
-  public OptionalLong findPlacementKey(int workerCount) {
-    KeyBucket bucket = recipe.range().bucket();
-    int ownerIndex =
-        Math.floorMod(column.id().toLong(), Math.max(1, workerCount / WORKERS_PER_RANGE_OWNER));
+  public OptionalLong findPlacementKey() {
     return OptionalLong.of(
-        bucket.count() == 1
-            ? recipe.key().flow().computePlacementKey(recipe.range().firstWindow()) + ownerIndex
-            : ContentHash.of(bucket.toString()).toLong());
+        isHostLocal()
+            ? recipe.key().flow().computePlacementKey(recipe.range().firstWindow())
+            : ContentHash.of(recipe.range().bucket().toString()).toLong());
+  }
+
+  /** Another host would also have to fetch the column's inputs: journal/thousand-nodes.md. */
+  @Override
+  public boolean isHostLocal() {
+    return recipe.range().bucket().count() == 1;
   }
 
   @Override

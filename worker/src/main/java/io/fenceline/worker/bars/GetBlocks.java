@@ -100,6 +100,12 @@ record GetBlocks(
         .plus(definition == null ? Duration.ZERO : definition.estimateDownloadTime());
   }
 
+  /** Another owner would fetch the same inputs, which adds to the load that delays this one. */
+  @Override
+  public boolean toleratesRecentDelays() {
+    return true;
+  }
+
   @Override
   public Duration getTimeout() {
     return Request.super.getTimeout().multipliedBy(isBackground ? 3 : 1);

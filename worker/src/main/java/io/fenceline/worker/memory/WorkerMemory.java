@@ -2,7 +2,6 @@ package io.fenceline.worker.memory;
 
 import io.fenceline.cluster.NodeContext;
 import io.fenceline.cluster.NodeMetrics;
-import io.fenceline.cluster.PeriodicTask;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.memory.HeapAccount;
 import io.fenceline.core.segment.DiskSpace;
@@ -13,14 +12,13 @@ import java.util.Locale;
 
 /** A worker's budgets of heap, native memory and disk. Thread-safe. */
 public final class WorkerMemory implements AutoCloseable {
-  private static final Duration CACHE_CHECK_INTERVAL = Duration.ofMillis(500);
+  public static final Duration CACHE_CHECK_INTERVAL = Duration.ofMillis(500);
 
   private final MemoryPool pool = new MemoryPool(HeapAccount.PROCESS);
   private final long blockByteLimit;
   private final HostCache hostCache;
-  private final PeriodicTask hostChecks;
+
   private final DiskCache diskCache;
-  private final PeriodicTask diskChecks;
 
   public WorkerMemory(NodeContext context, WorkerOptions options) {
     blockByteLimit = options.blockByteCount();
@@ -40,18 +38,14 @@ public final class WorkerMemory implements AutoCloseable {
                 context.getNodeInfo().incarnation(),
                 () -> HostDirectory.measureSpace(hostPath),
                 System::currentTimeMillis));
-    hostChecks =
-        PeriodicTask.startOnPlatformThread(
-            "host-cache", CACHE_CHECK_INTERVAL, hostCache::maintainFiles);
+
     diskCache =
         new DiskCache(
             directory.resolve("cache"),
             scope,
             options.getDiskLimit(),
             () -> DiskSpace.measure(directory));
-    diskChecks =
-        PeriodicTask.startOnPlatformThread(
-            "disk-cache", CACHE_CHECK_INTERVAL, diskCache::adjustLimit);
+
     NodeMetrics metrics = context.getMetrics();
     metrics.registerGauge("host_cache_bytes", hostCache::getByteCount);
     metrics.registerGauge("disk_cache_bytes", diskCache::getByteCount);
@@ -82,9 +76,9 @@ public final class WorkerMemory implements AutoCloseable {
 
   @Override
   public void close() {
-    hostChecks.close();
+
     hostCache.close();
-    diskChecks.close();
+
     pool.close();
   }
 }

@@ -117,7 +117,11 @@ public final class WorkerSession implements AutoCloseable {
     return Optional.ofNullable(isSpare);
   }
 
-  /** Completes when the scheduler first makes this worker one of its host's active ones. */
+  public boolean isIdleSpare() {
+    return isSpare().orElse(false) && attempts.isEmpty() && standbys.listRunIds().isEmpty();
+  }
+
+  /** Completes when the scheduler first makes this worker active, or gives it work as a spare. */
   public CompletableFuture<?> getActivation() {
     return activation;
   }
@@ -154,9 +158,9 @@ public final class WorkerSession implements AutoCloseable {
       directives.warmUpTasks().forEach(warmUps::offerTask);
       if (directives.isSpare() != null) {
         isSpare = directives.isSpare();
-        if (!directives.isSpare()) {
-          activation.complete(true);
-        }
+      }
+      if (!directives.assignments().isEmpty() || (isSpare != null && !isIdleSpare())) {
+        activation.complete(true);
       }
       workSignal.release();
       if (!directives.endedLeases().isEmpty()) {

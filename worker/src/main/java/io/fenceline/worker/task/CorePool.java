@@ -1,12 +1,12 @@
 package io.fenceline.worker.task;
 
-import java.util.Optional;
 import io.fenceline.core.Times;
 import io.fenceline.core.trace.Phase;
 import io.fenceline.core.trace.PhaseTimes;
 import io.fenceline.core.trace.Trace;
 import io.fenceline.protocol.gate.RunSpec;
 import java.util.Comparator;
+import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
  * priorities alone would fill the kernel's run queues, which delays safepoints.
  *
  * <p>It counts the threads of short runs. It notices all other load, also that of other processes,
- * by the host's idle time. So the workers of a host share no state, and one that is killed or paused
- * holds no core. Thread-safe.
+ * by the host's idle time. So the workers of a host share no state, and one that is killed or
+ * paused holds no core. Thread-safe.
  */
 public final class CorePool {
   private static final long QUANTUM_NANOS = 20 * Times.MILLISECOND;
@@ -34,7 +34,9 @@ public final class CorePool {
   /** The part of the limit that an interval without idle time removes. */
   private static final double MAX_DECREASE_FRACTION = 0.2;
 
-  /** The part of the worker's cores that long runs get on a saturated host, so that none starves. */
+  /**
+   * The part of the worker's cores that long runs get on a saturated host, so that none starves.
+   */
   private static final double MIN_LONG_SHARE = 0.125;
 
   /** The runnable time over which {@link #cpuFraction} is averaged. */
@@ -82,6 +84,7 @@ public final class CorePool {
   private int longCount;
   private long requestCount;
   private long grantCount;
+
   /** The threads of short and long runs that leave the host its idle time. */
   private double unsaturatedCoreCount;
 
@@ -120,8 +123,8 @@ public final class CorePool {
 
       Use nextUse = use.get();
       if (!nextUse.isShort()) {
- adjustLimit();
-}
+        adjustLimit();
+      }
       PhaseTimes times = readLongTimes();
       synchronized (CorePool.this) {
         releaseCore(times);
@@ -174,7 +177,8 @@ public final class CorePool {
 
   /**
    * Creates the pool of a worker whose share of the host is {@code slotCount} cores, and which may
-   * use up to {@code maxCoreCount}. {@code threadTimes} reads the calling thread's trace. Without {@code hostUsage}, it keeps to its share.
+   * use up to {@code maxCoreCount}. {@code threadTimes} reads the calling thread's trace. Without
+   * {@code hostUsage}, it keeps to its share.
    */
   public CorePool(
       int slotCount,
@@ -188,8 +192,8 @@ public final class CorePool {
     this.clock = clock;
     this.threadTimes = threadTimes;
     this.hostUsage = hostUsage;
- this.hasStreams = hasStreams;
- nextAdjustmentNanos = clock.getAsLong();
+    this.hasStreams = hasStreams;
+    nextAdjustmentNanos = clock.getAsLong();
     unsaturatedCoreCount = slotCount;
     lastShortNanos = clock.getAsLong() - IDLE_NANOS;
   }

@@ -190,7 +190,7 @@ class BlockCacheTest {
     }
 
     @Override
-    public OptionalLong findPlacementKey(int workerCount) {
+    public OptionalLong findPlacementKey() {
       return OptionalLong.empty();
     }
 

@@ -150,6 +150,7 @@ class BlockOwnersTest {
   private static Optional<List<Payload>> fetchBlocks(BlockOwners owners) {
     return owners.fetchBlocks(
         PLACEMENT_KEY,
+        false,
         List.of(),
         KeyBucket.ALL,
         new GetBlocks.Definition(
@@ -203,8 +204,7 @@ class BlockOwnersTest {
                         "uptime_seconds",
                         uptimeSeconds.applyAsLong(RANKED_WORKERS.indexOf(node)))))
             .toList();
-    return new BlockOwners(
-        RANKED_WORKERS.get(localRank).nodeId(), transport, () -> workers, _ -> isOnHost);
+    return new BlockOwners(RANKED_WORKERS.get(localRank), transport, () -> workers, _ -> isOnHost);
   }
 
   private static NodeInfo createWorker(int index) {

@@ -1,12 +1,12 @@
 package io.fenceline.worker.task;
 
-import java.util.Optional;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fenceline.core.Futures;
 import io.fenceline.core.trace.PhaseTimes;
 import io.fenceline.core.trace.Trace;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -29,7 +29,8 @@ class CoreJobsTest {
   private final ExecutorService threads = Executors.newCachedThreadPool();
 
   /** Long runs get one core. */
-  private final CorePool cores = new CorePool(1, 1, () -> 0, () -> PhaseTimes.EMPTY, Optional::empty, () -> true);
+  private final CorePool cores =
+      new CorePool(1, 1, () -> 0, () -> PhaseTimes.EMPTY, Optional::empty, () -> true);
 
   @AfterEach
   void awaitHelpers() {

@@ -1,6 +1,5 @@
 package io.fenceline.worker.task;
 
-import java.util.Optional;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fenceline.core.Times;
@@ -9,6 +8,7 @@ import io.fenceline.core.trace.PhaseTimes;
 import io.fenceline.worker.task.CorePool.Use;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.stream.Stream;
@@ -151,7 +151,7 @@ class CorePoolTest {
     for (int index = 0; index < count; index++) {
       try (var _ = acquirePermit(Use.LONG)) {
         nowNanos += 20 * Times.MILLISECOND;
-threadTimes = threadTimes.addNanos(phase, 20 * Times.MILLISECOND);
+        threadTimes = threadTimes.addNanos(phase, 20 * Times.MILLISECOND);
       }
     }
     grants.clear();
