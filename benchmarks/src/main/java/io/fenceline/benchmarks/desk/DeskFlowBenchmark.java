@@ -9,6 +9,7 @@ import io.fenceline.core.result.WindowResult;
 import io.fenceline.core.schedule.Schedule;
 import io.fenceline.core.segment.SegmentWriter;
 import io.fenceline.engine.columns.FragmentLoader;
+import io.fenceline.engine.columns.StagedFragments;
 import io.fenceline.engine.fixture.LocalBlocks;
 import io.fenceline.engine.state.StateCursor;
 import io.fenceline.flow.CompiledFlow;
@@ -16,6 +17,7 @@ import io.fenceline.flow.FlowCompiler;
 import io.fenceline.flow.FlowSource;
 import io.fenceline.flow.fragment.Fragment;
 import io.fenceline.flow.fragment.FragmentPlanner;
+import io.fenceline.flow.plan.Plan;
 import io.fenceline.gateway.flows.NodeUses;
 import io.fenceline.reference.TestCatalog;
 import io.fenceline.reference.TestDataset;
@@ -237,13 +239,18 @@ public final class DeskFlowBenchmark implements Runnable {
     nodeUses.addFlow(flow.plan());
     return switch (cuts) {
       case NONE -> Fragment.of(flow.plan(), keyCount);
-      case UNSHARED -> FragmentPlanner.planFlow(flow.plan(), keyCount, List.of());
+      case UNSHARED -> cutPlan(flow.plan(), List.of());
       case ALL ->
-          FragmentPlanner.planFlow(
-              flow.plan(),
-              keyCount,
-              nodeUses.chooseSharedNodes(flow.plan(), keyCount, windowCount));
+          cutPlan(flow.plan(), nodeUses.chooseSharedNodes(flow.plan(), keyCount, windowCount));
     };
+  }
+
+  /** Prefers stages to buckets, as a worker with ample memory does. */
+  private Fragment cutPlan(Plan plan, List<Integer> sharedIds) {
+    Fragment split = FragmentPlanner.planFlow(plan, data.getInstrumentCount(), sharedIds);
+    return comparesExecutors
+        ? split
+        : StagedFragments.findUnsplitFragment(plan, split, sharedIds).orElse(split);
   }
 
   /** Abbreviates each column as its purpose's initials, its retention and its bucket count. */

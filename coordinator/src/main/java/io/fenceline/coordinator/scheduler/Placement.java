@@ -19,7 +19,7 @@ final class Placement {
   final SlotClass slotClass;
   final Task.@Nullable Attempt attempt;
   final long startNanos;
-  final int threadCount;
+  final TaskSizer.Parallelism parallelism;
 
   /** One for each thread, as far as the worker has them free. */
   final int slotCount;
@@ -47,10 +47,15 @@ final class Placement {
     attemptIndex = task.getAttemptIndex();
     slotClass = run.burst.getSlotClass();
     attempt = task.attempt();
-    threadCount =
-        kind == TaskKind.RANGE ? TaskSizer.countThreads(run, windows, worker.getSlotCount()) : 1;
+    parallelism =
+        kind == TaskKind.RANGE
+            ? TaskSizer.chooseParallelism(run, windows, worker.getSlotCount())
+            : TaskSizer.Parallelism.NONE;
     slotCount =
-        Math.clamp(worker.getSlotCount() - worker.usedSlots.getCount(slotClass), 1, threadCount);
+        Math.clamp(
+            worker.getSlotCount() - worker.usedSlots.getCount(slotClass),
+            1,
+            parallelism.threadCount());
     lastReportNanos = startNanos;
     lastProgressNanos = startNanos;
   }
@@ -93,7 +98,8 @@ final class Placement {
         granted.isPublished(),
         attemptIndex,
         (long) run.burst.getWorkNanos(),
-        threadCount);
+        parallelism.sliceCount(),
+        parallelism.threadCount());
   }
 
   void recordProgress(long newWorkUnitCount, long nowNanos) {

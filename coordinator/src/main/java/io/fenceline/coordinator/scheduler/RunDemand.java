@@ -166,7 +166,7 @@ final class RunDemand {
   /** Corrects the cost estimates with a completed range task. */
   void recordCompletion(Placement attempt, long elapsedNanos) {
     double estimatedNanos = Math.max(1, spec.flow().cost().estimateTaskNanos(attempt.windows));
-    double setupNanos = (attempt.threadCount - 1.0) * spec.flow().cost().setupNanos();
+    double setupNanos = (attempt.parallelism.sliceCount() - 1.0) * spec.flow().cost().setupNanos();
     elapsedScale = Math.max(elapsedScale, Math.max(1, elapsedNanos) / estimatedNanos);
     if (attempt.workNanos > 0) {
       queue.costScale.addSample(burst, attempt.workNanos / (estimatedNanos + setupNanos));

@@ -28,66 +28,95 @@ final class TaskSizer {
   /** One thread stages and commits the results of all of a task's threads. */
   private static final long MAX_RESULT_BYTE_COUNT = 16 << 20;
 
-  private TaskSizer() {}
+  /** A stage's thread that has less work gains little beside the task's other waits. */
+  private static final double MIN_STAGE_THREAD_NANOS = 20e6;
+
+  /** The slices that a task evaluates at once, and its threads for them and their stages. */
+  record Parallelism(int sliceCount, int threadCount) {
+    static final Parallelism NONE = new Parallelism(1, 1);
+  }
+
+  private final RunDemand run;
+  private final CostEstimate cost;
+  private final int maxThreadCount;
+
+  /** The part of a window's CPU time that only slices can divide. */
+  private final double serialWindowNanos;
+
+  private TaskSizer(RunDemand run, int slotCount, int workerSlotCount) {
+    this.run = run;
+    cost = run.spec.flow().cost();
+    maxThreadCount = cost.allowsThreads() ? Math.clamp(workerSlotCount, 1, slotCount) : 1;
+    double stageNanos = cost.stageWindowNanos() * run.burst.costScale;
+    serialWindowNanos = run.getWindowNanos() - stageNanos + stageNanos / maxThreadCount;
+  }
 
   /** {@code workerSlotCount} is the slots of an average worker. */
   static WindowRange chooseWindows(
       RunDemand run, int slotShare, int workerSlotCount, double grantNanos) {
     WindowRange gap = run.getUnreservedWindows().listRanges().getFirst();
-    CostEstimate cost = run.spec.flow().cost();
-    if (cost.isSequential()) {
+    if (run.spec.flow().cost().isSequential()) {
       return gap;
     }
     run.slotShare = slotShare;
     int unusedShare = Math.max(1, slotShare - run.countSlots());
-    double sharedNanos = run.countUnreservedWindows() * run.getWindowNanos() / unusedShare;
+    var sizer = new TaskSizer(run, unusedShare, workerSlotCount);
     double sliceNanos =
-        Math.max(computeSliceNanos(run, sharedNanos), MIN_GRANT_LATENCY_RATIO * grantNanos);
-    long sliceCount = countSlices(run, gap, sliceNanos);
-    long sliceByteCount = cost.windowByteCount() * Math.ceilDiv(gap.getWindowCount(), sliceCount);
-    int threadCount =
-        sliceByteCount == 0
-            ? 1
-            : Math.clamp(
-                MAX_RESULT_BYTE_COUNT / sliceByteCount,
-                1,
-                Math.clamp(workerSlotCount, 1, unusedShare));
-    long taskCount = Math.ceilDiv(sliceCount, threadCount);
+        Math.max(
+            sizer.computeSliceNanos(run.countUnreservedWindows(), unusedShare),
+            MIN_GRANT_LATENCY_RATIO * grantNanos);
+    long sliceCount = sizer.countSlices(gap, sliceNanos);
+    long taskCount =
+        Math.ceilDiv(
+            sliceCount, sizer.countTaskSlices(Math.ceilDiv(gap.getWindowCount(), sliceCount)));
     return new WindowRange(
         gap.start(), gap.start() + Math.ceilDiv(gap.getWindowCount(), taskCount));
   }
 
-  /** Returns the threads of a task of {@code windows} on a worker with {@code workerSlotCount}. */
-  static int countThreads(RunDemand run, WindowRange windows, int workerSlotCount) {
+  /** Divides a task of {@code windows} on a worker with {@code workerSlotCount}. */
+  static Parallelism chooseParallelism(RunDemand run, WindowRange windows, int workerSlotCount) {
     int share = Math.max(1, run.slotShare);
-    double sharedNanos = run.spec.windows().getWindowCount() * run.getWindowNanos() / share;
-    return run.spec.flow().cost().windowByteCount() == 0
-        ? 1
-        : Math.clamp(
-            countSlices(run, windows, computeSliceNanos(run, sharedNanos)),
-            1,
-            Math.clamp(workerSlotCount, 1, share));
+    var sizer = new TaskSizer(run, share, workerSlotCount);
+    double sliceNanos = sizer.computeSliceNanos(run.spec.windows().getWindowCount(), share);
+    int sliceCount = (int) Math.min(sizer.countSlices(windows, sliceNanos), sizer.maxThreadCount);
+    int threadCount = sliceCount * sizer.countSliceThreads(windows.getWindowCount() / sliceCount);
+    return new Parallelism(sliceCount, Math.min(threadCount, sizer.maxThreadCount));
   }
 
-  private static long countSlices(RunDemand run, WindowRange windows, double sliceNanos) {
+  private long countSlices(WindowRange windows, double sliceNanos) {
+    long count = Math.round(windows.getWindowCount() * serialWindowNanos / sliceNanos);
+    return Math.max(1, Math.min(count, windows.getWindowCount()));
+  }
+
+  /** Returns how many slices of {@code windowCount} windows one task should have. */
+  private int countTaskSlices(long windowCount) {
     return Math.clamp(
-        Math.round(windows.getWindowCount() * run.getWindowNanos() / sliceNanos),
+        MAX_RESULT_BYTE_COUNT / Math.max(1, cost.windowByteCount() * windowCount),
         1,
-        Math.max(1, (int) Math.min(Integer.MAX_VALUE, windows.getWindowCount())));
+        maxThreadCount / countSliceThreads(windowCount));
   }
 
-  /** Returns the work of one thread, if an even share would be {@code sharedNanos}. */
-  private static double computeSliceNanos(RunDemand run, double sharedNanos) {
-    return Math.max(Math.min(sharedNanos, MAX_TASK_NANOS), computeMinSliceNanos(run));
+  /** Gives a slice the threads with which its stages take no longer than the rest of it. */
+  private int countSliceThreads(long windowCount) {
+    double stageNanos = cost.stageSetupNanos() + (double) cost.stageWindowNanos() * windowCount;
+    double restNanos = cost.setupNanos() + (double) cost.windowNanos() * windowCount - stageNanos;
+    double threadNanos = Math.max(restNanos, MIN_STAGE_THREAD_NANOS / run.burst.costScale);
+    return Math.clamp((long) Math.ceil(stageNanos / threadNanos), 1, maxThreadCount);
+  }
+
+  /** Returns the serial work of one slice, if {@code slotCount} slots share the windows. */
+  private double computeSliceNanos(long windowCount, int slotCount) {
+    double sharedNanos = windowCount * run.getWindowNanos() / slotCount;
+    return Math.max(Math.min(sharedNanos, MAX_TASK_NANOS), computeMinSliceNanos());
   }
 
   /**
-   * With slices of length t, a run of work W takes t and repeats the overhead W / t times. The sum
-   * of that latency and the weighted CPU time is least at t = sqrt(weight * W * overhead).
+   * With slices of length t, a run of serial work W takes t and repeats the overhead W / t times.
+   * The sum of that latency and the weighted CPU time is least at t = sqrt(weight * W * overhead).
    */
-  private static double computeMinSliceNanos(RunDemand run) {
+  private double computeMinSliceNanos() {
     double overheadNanos = run.getSetupNanos() + PROTOCOL_NANOS;
-    double workNanos = run.spec.windows().getWindowCount() * run.getWindowNanos();
+    double workNanos = run.spec.windows().getWindowCount() * serialWindowNanos;
     double weight = run.burst.getSlotClass() == SlotClass.LONG ? LONG_CPU_WEIGHT : SHORT_CPU_WEIGHT;
     return Math.clamp(
         Math.sqrt(weight * workNanos * overheadNanos),

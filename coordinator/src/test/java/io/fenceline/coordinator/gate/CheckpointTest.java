@@ -120,7 +120,7 @@ class CheckpointTest {
 
   private RunId submitStateRun(boolean recompute) {
     RunSpec base = gate.createSpec("alice", RunMode.BATCH, new WindowRange(200, 300));
-    var cost = new CostEstimate(0, 1, 0, true, 0, 0, 0);
+    var cost = new CostEstimate(0, 1, 0, true, 0, 0, 0, 0, 0);
     var spec =
         new RunSpec(
             base.runId(),

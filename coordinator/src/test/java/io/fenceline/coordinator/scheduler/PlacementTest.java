@@ -113,12 +113,50 @@ class PlacementTest {
         new WindowRange(0, workMillis),
         "input",
         new CostEstimate(
-            setupMillis * Times.MILLISECOND, Times.MILLISECOND, 0, false, 0, 0, windowByteCount));
+            setupMillis * Times.MILLISECOND,
+            Times.MILLISECOND,
+            0,
+            false,
+            0,
+            0,
+            windowByteCount,
+            0,
+            0));
 
     assertThat(cluster.listAssignments())
         .hasSize(taskCount)
         .allMatch(task -> task.threadCount() == threadCount);
     assertThat(cluster.scheduler.getLoad().busySlotCount()).isEqualTo(taskCount * threadCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"700, 100, 1, 5", "4000, 1000, 2, 4", "24000, 12000, 3, 2"})
+  void stagesGetThreadsInsteadOfFurtherWarmUps(
+      long workMillis, long rowMillis, int taskCount, int threadCount) {
+    cluster.addWorkers(4, 8);
+    long setupNanos = Math.min(workMillis, 2_000) * Times.MILLISECOND;
+    long windowNanos = workMillis * Times.MILLISECOND / 1_000;
+    long rowNanos = rowMillis * Times.MILLISECOND / 1_000;
+
+    cluster.submitRun(
+        "alice",
+        RunMode.BATCH,
+        new WindowRange(0, 1_000),
+        "input",
+        new CostEstimate(
+            setupNanos,
+            windowNanos,
+            0,
+            false,
+            0,
+            0,
+            50_000,
+            setupNanos * 4 / 5,
+            windowNanos - rowNanos));
+
+    assertThat(cluster.listAssignments())
+        .hasSize(taskCount)
+        .allMatch(task -> task.sliceCount() == 1 && task.threadCount() == threadCount);
   }
 
   @Test

@@ -103,7 +103,9 @@ class RandomScheduleTest {
         false,
         0,
         0,
-        windowByteCount);
+        windowByteCount,
+        0,
+        0);
   }
 
   private void cancelRun() {

@@ -30,7 +30,7 @@ class StandbyTest {
             RunMode.LIVE,
             WindowRange.startingAt(0),
             "ticks",
-            new CostEstimate(0, 1, 500, true, 0, 0, 0));
+            new CostEstimate(0, 1, 500, true, 0, 0, 0, 0, 0));
     cluster.advanceMillis(2_000);
     holder = cluster.workers.get(0);
     standby = cluster.workers.get(1);
@@ -210,7 +210,7 @@ class StandbyTest {
               RunMode.LIVE,
               WindowRange.startingAt(0),
               "ticks",
-              new CostEstimate(0, Times.SECOND / 2, 1, true, 0, 0, 0)));
+              new CostEstimate(0, Times.SECOND / 2, 1, true, 0, 0, 0, 0, 0)));
     }
     cluster.advanceMillis(2_000);
 

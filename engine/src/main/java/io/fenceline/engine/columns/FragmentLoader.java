@@ -47,13 +47,19 @@ public final class FragmentLoader {
   /** Loads the windows from {@code firstWindow} to at most {@code maxLastWindow}. */
   public LoadedSource loadPrefix(
       Fragment fragment, long firstWindow, long maxLastWindow, Bounds bounds) {
+    return loadPrefix(fragment, firstWindow, firstWindow, maxLastWindow, bounds);
+  }
+
+  /** As the other, but it waits for the bars up to {@code minLastWindow} however long they take. */
+  public LoadedSource loadPrefix(
+      Fragment fragment, long firstWindow, long minLastWindow, long maxLastWindow, Bounds bounds) {
     Schedule schedule = fragment.plan().getSchedule();
     long maxLastBar =
         Math.min(
             schedule.getLastBarOfWindow(maxLastWindow),
             schedule.getLastBarOfWindow(firstWindow) + MAX_PREFIX_BAR_COUNT);
     var range = new ColumnRange(firstWindow, findWindow(schedule, maxLastBar), KeyBucket.ALL);
-    return loadSource(fragment, range, firstWindow, bounds);
+    return loadSource(fragment, range, Math.min(minLastWindow, range.lastWindow()), bounds);
   }
 
   /** Loads what a block of {@code column} is computed from. */

@@ -35,6 +35,7 @@ public final class FragmentPlanner {
   private static final int COLUMN_VERSION = 3;
 
   private final long keyCount;
+  private final boolean splitsFlow;
   private final Masks masks;
   private final double selectedFraction;
   private final Set<ContentHash> sharedHashes;
@@ -42,7 +43,12 @@ public final class FragmentPlanner {
   private final Map<ContentHash, Column> columnsById = new HashMap<>();
 
   private FragmentPlanner(
-      Plan plan, long keyCount, Set<ContentHash> sharedHashes, @Nullable String isolationKey) {
+      Plan plan,
+      long keyCount,
+      Set<ContentHash> sharedHashes,
+      @Nullable String isolationKey,
+      boolean splitsFlow) {
+    this.splitsFlow = splitsFlow;
     this.keyCount = Math.max(1, keyCount);
     this.sharedHashes = sharedHashes;
     masks = new Masks(plan);
@@ -52,12 +58,24 @@ public final class FragmentPlanner {
 
   /** Plans a flow that shares the nodes {@code sharedIds} with other flows, wherever it can. */
   public static Fragment planFlow(Plan plan, long keyCount, List<Integer> sharedIds) {
+    return planSharingFlow(plan, keyCount, sharedIds, true);
+  }
+
+  /** As {@link #planFlow}, but only its columns are split by keys, whatever its own state takes. */
+  public static Fragment planUnsplitFlow(Plan plan, long keyCount, List<Integer> sharedIds) {
+    return planSharingFlow(plan, keyCount, sharedIds, false);
+  }
+
+  private static Fragment planSharingFlow(
+      Plan plan, long keyCount, List<Integer> sharedIds, boolean splitsFlow) {
     Set<ContentHash> hashes =
         sharedIds.stream()
             .filter(id -> id < plan.getNodes().size())
             .map(plan::getNodeHash)
             .collect(Collectors.toSet());
-    return new FragmentPlanner(plan, keyCount, hashes, null).planFragment(plan, 0).fragment();
+    return new FragmentPlanner(plan, keyCount, hashes, null, splitsFlow)
+        .planFragment(plan, 0)
+        .fragment();
   }
 
   /**
@@ -65,7 +83,7 @@ public final class FragmentPlanner {
    * the same {@code isolationKey}.
    */
   public static Fragment planIsolatedFlow(Plan plan, long keyCount, String isolationKey) {
-    return new FragmentPlanner(plan, keyCount, Set.of(), isolationKey)
+    return new FragmentPlanner(plan, keyCount, Set.of(), isolationKey, true)
         .planFragment(plan, 0)
         .fragment()
         .withoutStages();
@@ -86,12 +104,10 @@ public final class FragmentPlanner {
     Plan plan = cutNodes(whole, sharedIds, Column.Purpose.SHARING, purposes);
     var splitting = new KeySplitting(plan, keyCount);
     boolean isSplit = depth > 0 && splitting.splitsOutput();
-    plan =
-        cutNodes(
-            plan,
-            isSplit ? splitting.findGlobalCuts() : splitting.findLargeCuts(),
-            Column.Purpose.SPLITTING,
-            purposes);
+    if (depth > 0 || splitsFlow) {
+      List<Integer> ids = isSplit ? splitting.findGlobalCuts() : splitting.findLargeCuts();
+      plan = cutNodes(plan, ids, Column.Purpose.SPLITTING, purposes);
+    }
     // A key outside a mask still has states to continue.
     if (isolationKey == null && !isSplit && !whole.hasStates()) {
       plan = cutNodes(plan, masks.findCuts(plan, keyCount), Column.Purpose.MASKING, purposes);

@@ -3,7 +3,6 @@ package io.fenceline.flow.plan;
 import io.fenceline.flow.kernel.Moments;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.stream.IntStream;
 
 /**
  * The evaluator's memory and CPU models, for admission and task sizing. No result depends on them.
@@ -16,8 +15,10 @@ final class PlanEstimates {
   /** The bars that a typical window revises. After a cross-section, all their keys change. */
   private static final int REVISED_BAR_COUNT = 24;
 
-  /** A bar of a warm-up takes no revision and no cross-section of the newest bar. */
-  private static final double WARM_UP_BAR_FRACTION = 0.1;
+  // The time of a bar in a warm-up, over that of a new bar: if it needs a value, and if a lookback
+  // only reads it.
+  private static final double RETAINED_BAR_FRACTION = 0.7;
+  private static final double REACHED_BAR_FRACTION = 0.1;
 
   /** The scratch rows, key order and result rows that every evaluator has. */
   private static final int FIXED_ROW_COUNT = 24;
@@ -87,6 +88,10 @@ final class PlanEstimates {
   }
 
   static double[] estimateNodeNanos(Plan plan, long keyCount) {
+    return estimateNodeNanos(plan, keyCount, true);
+  }
+
+  private static double[] estimateNodeNanos(Plan plan, long keyCount, boolean hasRevisions) {
     double[] nanos = new double[plan.getNodes().size()];
     long barsPerWindow = plan.getSchedule().getMaxBarsPerWindow();
     int[] retentions = Retentions.computeRetentions(plan);
@@ -107,24 +112,29 @@ final class PlanEstimates {
       double keyNanos =
           (valueCount + Math.min(barsPerWindow - valueCount, plan.getReach(id)) / 2.0)
               * demand.barNanos();
-      keyNanos += estimateRevisionNanos(plan, id, demand, periodicIds.get(id) ? 0 : retentions[id]);
+      if (hasRevisions) {
+        keyNanos +=
+            estimateRevisionNanos(plan, id, demand, periodicIds.get(id) ? 0 : retentions[id]);
+      }
       nanos[id] += keyNanos * (plan.getTyping(id).global() && !readsAllKeys ? 1 : keyCount);
     }
     return nanos;
   }
 
   static long estimateWarmUpCost(Plan plan, long keyCount) {
-    int releaseHistory =
-        IntStream.range(0, plan.getNodes().size())
-            .filter(id -> plan.getNodes().get(id) instanceof Node.FirstRelease)
-            .map(plan::getHistory)
-            .max()
-            .orElse(0);
-    double barNanos =
-        Arrays.stream(estimateNodeNanos(plan, keyCount)).sum()
-            / plan.getSchedule().getMaxBarsPerWindow();
-    return (long)
-        (barNanos * (releaseHistory / 2.0 + WARM_UP_BAR_FRACTION * plan.getLookbackBars()));
+    int[] retentions = Retentions.computeRetentions(plan);
+    double[] stepNanos = estimateNodeNanos(plan, keyCount);
+    double[] unrevisedNanos = estimateNodeNanos(plan, keyCount, false);
+    double nanos = 0;
+    for (int id = 0; id < retentions.length; id++) {
+      // A node under a release visits each step of the release's history.
+      nanos +=
+          stepNanos[id] * Math.max(0, plan.getHistory(id) - retentions[id])
+              + unrevisedNanos[id]
+                  * (RETAINED_BAR_FRACTION * retentions[id]
+                      + REACHED_BAR_FRACTION * plan.getReach(id));
+    }
+    return (long) (nanos / plan.getSchedule().getMaxBarsPerWindow());
   }
 
   /** Returns the time that the revisions of one window take, for each key. */

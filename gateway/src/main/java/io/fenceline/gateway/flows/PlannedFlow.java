@@ -4,6 +4,7 @@ import io.fenceline.cluster.gate.FlowClient;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.schedule.Schedule;
 import io.fenceline.core.schedule.WindowRange;
+import io.fenceline.engine.columns.StagedFragments;
 import io.fenceline.flow.fragment.Fragment;
 import io.fenceline.flow.plan.Input;
 import io.fenceline.flow.plan.Plan;
@@ -86,7 +87,17 @@ public record PlannedFlow(
   private CostEstimate estimateCost(long catchUpWindowCount) {
     Plan plan = flow.plan();
     Schedule schedule = plan.getSchedule();
-    long evaluationNanos = fragment.estimateWindowCost();
+    boolean allowsThreads = mode == RunMode.BATCH && !plan.hasStates();
+    // A worker whose host lacks the memory for all keys' bars still uses the buckets.
+    Fragment expected =
+        allowsThreads
+            ? StagedFragments.findUnsplitFragment(plan, fragment, sharedNodeIds).orElse(fragment)
+            : fragment;
+    StagedFragments.StageCost stages =
+        allowsThreads
+            ? StagedFragments.estimateStageCost(expected)
+            : new StagedFragments.StageCost(0, 0);
+    long evaluationNanos = expected.estimateWindowCost();
     long recordCount =
         flow.listInputDatasets().stream()
             .mapToLong(dataset -> estimateRecordsPerWindow(dataset.statistics()))
@@ -100,7 +111,7 @@ public record PlannedFlow(
     // Only a replay task scans its lookback by itself.
     double lookbackWindowCount = (double) plan.getLookbackBars() / schedule.getMaxBarsPerWindow();
     long setupNanos =
-        fragment.estimateWarmUpCost()
+        expected.estimateWarmUpCost()
             + (isReplay
                 ? (long) (lookbackWindowCount * recordCount * REPLAY_LOOKBACK_NANOS_PER_RECORD)
                 : 0);
@@ -109,9 +120,12 @@ public record PlannedFlow(
         evaluationNanos + scanNanos,
         fragment.estimateMemoryBytes(),
         plan.hasStates(),
-        fragment.estimateBucketWarmUpCost(),
-        fragment.estimateBucketWindowCost(),
-        mode == RunMode.BATCH && !plan.hasStates() ? fragment.estimateResultBytes() : 0);
+        expected.estimateBucketWarmUpCost(),
+        expected.estimateBucketWindowCost(),
+        allowsThreads ? fragment.estimateResultBytes() : 0,
+        stages.warmUpNanos(),
+        // All workers scan for a task, as many threads would.
+        stages.windowNanos() + (stages.windowNanos() > 0 ? scanNanos : 0));
   }
 
   private long estimateRecordsPerWindow(DatasetStatistics statistics) {

@@ -10,7 +10,8 @@ import io.fenceline.protocol.lease.Lease;
  * @param isPublished whether all of them were published at the grant, so that none needs staging
  * @param attemptIndex the number of consecutive attempts that ended without progress
  * @param workNanos the CPU time that its run or sweep needs. Smaller runs get cores first
- * @param threadCount the most threads that should evaluate its windows
+ * @param sliceCount the most ranges of its windows that should be evaluated at once
+ * @param threadCount the most threads for those slices and their stages
  */
 public record Assignment(
     Lease lease,
@@ -20,6 +21,7 @@ public record Assignment(
     boolean isPublished,
     int attemptIndex,
     long workNanos,
+    int sliceCount,
     int threadCount) {
   public Assignment(
       Lease lease,
@@ -28,7 +30,7 @@ public record Assignment(
       WindowRange windows,
       boolean isPublished,
       int attemptIndex) {
-    this(lease, kind, run, windows, isPublished, attemptIndex, 0, 1);
+    this(lease, kind, run, windows, isPublished, attemptIndex, 0, 1, 1);
   }
 
   /** Returns whether it gets only the cores that streams and short runs leave. */

@@ -14,6 +14,8 @@ import io.fenceline.core.schedule.WindowRange;
  *     which tasks only wait for
  * @param bucketWindowNanos the same for each window
  * @param windowByteCount the size of a window's result, or 0 if a task has only one thread
+ * @param stageSetupNanos the part of {@code setupNanos} that a task's threads divide by keys
+ * @param stageWindowNanos the same part of {@code windowNanos}
  */
 public record CostEstimate(
     long setupNanos,
@@ -22,12 +24,18 @@ public record CostEstimate(
     boolean isSequential,
     long bucketSetupNanos,
     long bucketWindowNanos,
-    long windowByteCount) {
+    long windowByteCount,
+    long stageSetupNanos,
+    long stageWindowNanos) {
   /** A worker rebuilds this much state from the live steps that it keeps in a few milliseconds. */
   private static final long MAX_SMALL_STATE_BYTE_COUNT = 32 << 20;
 
   public CostEstimate(long setupNanos, long windowNanos, long memoryBytes) {
-    this(setupNanos, windowNanos, memoryBytes, false, 0, 0, 0);
+    this(setupNanos, windowNanos, memoryBytes, false, 0, 0, 0, 0, 0);
+  }
+
+  public boolean allowsThreads() {
+    return windowByteCount > 0;
   }
 
   /** Tells whether a stream's standby may compute nothing until it takes over. */

@@ -9,6 +9,7 @@ import io.fenceline.core.trace.Trace;
 import io.fenceline.engine.bars.BarSource;
 import io.fenceline.engine.bars.block.BarBlock;
 import io.fenceline.engine.columns.FragmentLoader;
+import io.fenceline.engine.columns.StagedFragments;
 import io.fenceline.flow.fragment.Fragment;
 import io.fenceline.flow.plan.Plan;
 import io.fenceline.protocol.gate.RunMode;
@@ -17,6 +18,7 @@ import io.fenceline.worker.input.InputServices;
 import io.fenceline.worker.memory.MemoryPool;
 import io.fenceline.worker.task.CoreJobs;
 import io.fenceline.worker.task.TaskContext;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -138,7 +140,7 @@ public final class BarLoader {
             getByteLimit(task),
             waiter,
             task::addProgress);
-    fetcher.setThreadCount(task.getThreadCount());
+    fetcher.setThreadCount(task.getSliceCount());
     return fetcher;
   }
 
@@ -183,13 +185,19 @@ public final class BarLoader {
               future -> awaitBlocks(task, evaluator, future));
       long keyCount = REPLAN_FACTOR * key.getChoice().keyCount();
       try (var _ = Trace.enterPhase(Phase.INPUTS)) {
-        FragmentLoader.LoadedSource loaded = loadFragment(task, key, fetcher, lastWindow);
-        Plan plan = service.getFragment(key).plan();
+        // Buckets are the only way in which a task with one thread can use several cores.
+        Optional<Fragment> unsplit =
+            replanCount == 0 && task.getRun().flow().cost().allowsThreads()
+                ? service.findUnsplitFragment(key, lastWindow + 1 - firstWindow)
+                : Optional.empty();
+        Fragment fragment = unsplit.orElse(service.getFragment(key));
+        Plan plan = fragment.plan();
+        long minWindowCount = unsplit.isEmpty() ? 1 : StagedFragments.countMinPrefixWindows(plan);
+        FragmentLoader.LoadedSource loaded =
+            loadFragment(task, fragment, fetcher, firstWindow + minWindowCount - 1, lastWindow);
         keyCount = Math.max(keyCount, Long.highestOneBit(2L * loaded.source().getKeyCount()));
         evaluator.setSource(
-            service.getFragment(key),
-            loaded.source(),
-            new WindowRange(firstWindow, loaded.lastWindow() + 1));
+            fragment, loaded.source(), new WindowRange(firstWindow, loaded.lastWindow() + 1));
         return new LoadedBars(
             plan, loaded.source(), loaded.lastWindow(), watchBlocks(task, fetcher));
       } catch (RuntimeException | Error e) {
@@ -211,8 +219,11 @@ public final class BarLoader {
   }
 
   private FragmentLoader.LoadedSource loadFragment(
-      TaskContext task, FragmentCache.Key key, BlockFetcher fetcher, long maxLastWindow) {
-    Fragment fragment = service.getFragment(key);
+      TaskContext task,
+      Fragment fragment,
+      BlockFetcher fetcher,
+      long minLastWindow,
+      long maxLastWindow) {
     Plan plan = fragment.plan();
     Schedule schedule = plan.getSchedule();
     long firstWindow = task.getOutput().getNextWindow();
@@ -233,6 +244,7 @@ public final class BarLoader {
         .loadPrefix(
             fragment,
             firstWindow,
+            minLastWindow,
             Math.min(
                 maxLastWindow, firstWindow + fragment.countWindowsWithin(getByteLimit(task)) - 1),
             bounds);

@@ -142,7 +142,8 @@ final class BlockFetcher implements BlockProvider, AutoCloseable {
     long byteCount =
         ColumnComputer.estimateMemoryBytes(column, range, source.getKeyCount())
             + source.estimateStringBytes();
-    int threadCount = service.countAffordableThreads(byteCount, maxThreadCount);
+    int threadCount =
+        Math.clamp(service.getAffordableByteCount() / Math.max(1, byteCount), 1, maxThreadCount);
     var owner = new CoreJobs.Owner(priority::getCoreUse, waiter, () -> progressReporter.accept(1));
     try (MemoryPool.Reservation reservation =
             service

@@ -136,6 +136,10 @@ final class BlockOwners {
         .allMatch(owner -> isLocal(owner) || isOnHost.test(owner));
   }
 
+  long countHosts() {
+    return workers.get().stream().map(worker -> worker.node().address().host()).distinct().count();
+  }
+
   int countWorkers() {
     return (int) workers.get().stream().filter(NodeStatus::isUp).count();
   }

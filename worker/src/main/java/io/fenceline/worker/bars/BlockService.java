@@ -8,6 +8,7 @@ import io.fenceline.core.memory.MemoryUse;
 import io.fenceline.core.trace.Trace;
 import io.fenceline.engine.bars.block.BarBlockGroup;
 import io.fenceline.engine.bars.block.BarBlockPlanner;
+import io.fenceline.engine.columns.StagedFragments;
 import io.fenceline.flow.fragment.Column;
 import io.fenceline.flow.fragment.Fragment;
 import io.fenceline.protocol.cluster.NodeRole;
@@ -21,6 +22,7 @@ import io.fenceline.worker.bars.GetBlocks.Reply;
 import io.fenceline.worker.input.InputServices;
 import io.fenceline.worker.input.PlanCache;
 import io.fenceline.worker.input.SegmentCache;
+import io.fenceline.worker.memory.HostCache;
 import io.fenceline.worker.memory.MemoryPool;
 import io.fenceline.worker.memory.WorkerMemory;
 import io.fenceline.worker.task.CoreJobs;
@@ -45,7 +47,15 @@ public final class BlockService implements AutoCloseable {
   /** A scan holds its blocks twice while it builds them. */
   private static final long BYTES_PER_SCAN_THREAD = 67 << 20;
 
+  /** The blocks of this many runs without buckets fit a host's memory. */
+  private static final int UNSPLIT_RUN_COUNT = 3;
+
+  // Bars above this size are copied to at most this many hosts.
+  private static final long MAX_COPIED_BYTE_COUNT = 256 << 20;
+  private static final int MAX_COPY_COUNT = 2;
+
   private final PlanCache plans;
+  private final HostCache hostCache;
   private final FragmentCache fragments;
   private final SegmentCache segments;
   private final MemoryPool memoryPool;
@@ -66,6 +76,7 @@ public final class BlockService implements AutoCloseable {
       WorkerOptions options) {
     int slotCount = options.slotCount();
     this.plans = plans;
+    hostCache = memory.getHostCache();
     segments = inputs.segments();
     fragments = new FragmentCache(plans);
     memoryPool = memory.getPool();
@@ -159,10 +170,9 @@ public final class BlockService implements AutoCloseable {
     return new CoreJobs(cores, owner, columns.getThreads(priority), threadCount);
   }
 
-  /** Further threads take at most half of the free memory, so that they delay no other work. */
-  int countAffordableThreads(long threadByteCount, int maxThreadCount) {
-    return Math.clamp(
-        memoryPool.getFreeByteCount() / 2 / Math.max(1, threadByteCount), 1, maxThreadCount);
+  /** A task with several threads takes at most half of the free memory, so it delays no other. */
+  long getAffordableByteCount() {
+    return memoryPool.getFreeByteCount() / 2;
   }
 
   MemoryPool getMemoryPool() {
@@ -171,6 +181,24 @@ public final class BlockService implements AutoCloseable {
 
   Fragment getFragment(FragmentCache.Key key) {
     return fragments.getFragments(key).root();
+  }
+
+  /**
+   * Returns the fragment without buckets, if a prefix of its bars fits this host. With many hosts,
+   * each would have to fetch all those bars, whereas a bucket's owner needs only its partition.
+   */
+  Optional<Fragment> findUnsplitFragment(FragmentCache.Key key, long windowCount) {
+    long byteLimit = Math.max(blockByteLimit, hostCache.getLimit()) / UNSPLIT_RUN_COUNT;
+    return fragments
+        .getFragments(key)
+        .unsplitRoot()
+        .filter(fragment -> {
+          long prefixCount = StagedFragments.countMinPrefixWindows(fragment.plan());
+          long byteCount =
+              StagedFragments.estimateBarBytes(fragment, Math.min(windowCount, prefixCount));
+          return byteCount <= byteLimit
+              && (byteCount <= MAX_COPIED_BYTE_COUNT || owners.countHosts() <= MAX_COPY_COUNT);
+        });
   }
 
   /**

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.fenceline.core.ContentHash;
+import io.fenceline.engine.columns.StagedFragments;
 import io.fenceline.flow.fragment.Column;
 import io.fenceline.flow.fragment.Fragment;
 import io.fenceline.flow.fragment.FragmentPlanner;
@@ -12,8 +13,10 @@ import io.fenceline.flow.plan.Plan;
 import io.fenceline.protocol.gate.ColumnChoice;
 import io.fenceline.protocol.gate.FlowDescriptor;
 import io.fenceline.worker.input.PlanCache;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Cuts each flow into fragments once. Thread-safe. */
@@ -44,8 +47,13 @@ final class FragmentCache {
     }
   }
 
-  /** A flow's own fragment, and every column below it by id. */
-  record Fragments(Fragment root, Map<ContentHash, Column> columns) {}
+  /**
+   * A flow's own fragment, and every column below it by id.
+   *
+   * @param unsplitRoot the fragment with stages instead of buckets, if they can replace them
+   */
+  record Fragments(
+      Fragment root, Optional<Fragment> unsplitRoot, Map<ContentHash, Column> columns) {}
 
   private record CacheKey(
       ContentHash definitionHash, ColumnChoice choice, @Nullable String isolationKey) {}
@@ -68,7 +76,11 @@ final class FragmentCache {
               key.isolationKey() == null
                   ? FragmentPlanner.planFlow(plan, choice.keyCount(), choice.sharedNodeIds())
                   : FragmentPlanner.planIsolatedFlow(plan, choice.keyCount(), key.isolationKey());
-          return new Fragments(root, root.indexColumns());
+          Optional<Fragment> unsplit =
+              StagedFragments.findUnsplitFragment(plan, root, choice.sharedNodeIds());
+          Map<ContentHash, Column> columns = new HashMap<>(root.indexColumns());
+          unsplit.ifPresent(fragment -> columns.putAll(fragment.indexColumns()));
+          return new Fragments(root, unsplit, columns);
         });
   }
 }

@@ -41,6 +41,9 @@ public final class TaskEvaluator implements AutoCloseable {
   private List<WindowRange> slices = List.of();
   private CoreJobs jobs;
 
+  /** Whether it has more threads than slices at once, which the slices' stages then use. */
+  private boolean sharesThreads;
+
   /** Null unless there is a single slice. */
   private @Nullable Evaluator evaluator;
 
@@ -55,43 +58,25 @@ public final class TaskEvaluator implements AutoCloseable {
   /** Waits for the memory of new evaluators, unless the current one can continue. */
   void setSource(Fragment fragment, BlockBarSource nextSource, WindowRange windows) {
     long stringByteCount = nextSource.estimateStringBytes();
-    if (!continueWith(fragment.plan(), nextSource, windows, stringByteCount)) {
+    if (continueWith(fragment.plan(), nextSource, windows, stringByteCount)) {
+      slices = List.of(windows);
+    } else {
       close();
-      int keyCount = nextSource.getKeyCount();
-      StagedPlan staged = StagedPlan.of(fragment, keyCount);
-      Plan nextPlan = staged.getRowPlan();
-      long stateByteCount = nextPlan.estimateMemoryBytes(keyCount);
-      int maxThreadCount = countThreads(windows);
-      long stageByteCount =
-          staged.estimateStageBytes(
-              keyCount, Math.ceilDiv(windows.getWindowCount(), maxThreadCount), 1);
-      long threadByteCount =
-          stateByteCount
-              + stageByteCount
-              + stringByteCount
-              + nextPlan.estimateResultBytes(keyCount) * windows.getWindowCount() / maxThreadCount;
-      int threadCount = service.countAffordableThreads(threadByteCount, maxThreadCount);
-      jobs = jobsOpener.apply(threadCount);
-      task.reserveState(
-          nextPlan,
-          keyCount,
-          threadCount == 1
-              ? stringByteCount + staged.estimateStageBytes(keyCount, windows.getWindowCount(), 1)
-              : threadCount * threadByteCount - stateByteCount);
+      StagedPlan staged = StagedPlan.of(fragment, nextSource.getKeyCount());
+      int sliceCount = reserveThreads(staged, nextSource.getKeyCount(), windows, stringByteCount);
       reservedStringByteCount = stringByteCount;
       plan = fragment.plan();
       stagedPlan = staged;
       slices =
           task.getPlan().hasStates()
               ? List.of(windows)
-              : WindowSlices.planSlices(plan, nextSource, windows, threadCount);
+              : WindowSlices.planSlices(plan, nextSource, windows, sliceCount);
+      sharesThreads = jobs.getThreadCount() > sliceCount;
       evaluator =
           slices.size() == 1
               ? Evaluator.createStaged(
                   staged, nextSource, task.getStates(), windows.end() - 1, jobs)
               : null;
-    } else {
-      slices = List.of(windows);
     }
     source = nextSource;
     strings = nextSource.getStrings();
@@ -138,10 +123,37 @@ public final class TaskEvaluator implements AutoCloseable {
         && evaluator.continueWith(next, windows.end() - 1);
   }
 
-  /** A prefix gets its part of the task's threads, so that slices keep their length. */
-  private int countThreads(WindowRange windows) {
+  /** Opens {@link #jobs} with the memory of its threads, and returns their number of slices. */
+  private int reserveThreads(
+      StagedPlan staged, int keyCount, WindowRange windows, long stringByteCount) {
+    Plan rowPlan = staged.getRowPlan();
+    long windowCount = windows.getWindowCount();
+    long stateByteCount = rowPlan.estimateMemoryBytes(keyCount);
+    long resultByteCount = rowPlan.estimateResultBytes(keyCount) * windowCount;
+    // A prefix gets its part of the task's slices, so that they keep their length.
     double remainingCount = task.getOutput().getLastWindow() + 1.0 - windows.start();
-    return (int) Math.ceil(task.getThreadCount() * (windows.getWindowCount() / remainingCount));
+    int sliceCount = (int) Math.ceil(task.getSliceCount() * (windowCount / remainingCount));
+    int threadCount = staged.hasStages() ? task.getThreadCount() : sliceCount;
+    long maxByteCount = service.getAffordableByteCount();
+    while (true) {
+      long stageByteCount =
+          staged.estimateStageBytes(
+              keyCount,
+              Math.ceilDiv(windowCount, sliceCount),
+              Math.ceilDiv(threadCount, sliceCount));
+      long byteCount =
+          sliceCount * (stateByteCount + stageByteCount + stringByteCount)
+              + resultByteCount / sliceCount * (sliceCount - 1);
+      if (byteCount <= maxByteCount || threadCount == 1) {
+        jobs = jobsOpener.apply(threadCount);
+        task.reserveState(rowPlan, keyCount, byteCount - stateByteCount);
+        return sliceCount;
+      }
+      if (sliceCount == 1 || !staged.hasStages()) {
+        threadCount--;
+      }
+      sliceCount = Math.max(1, sliceCount - 1);
+    }
   }
 
   private void evaluateSlices(StagedPlan slicedPlan, BlockBarSource whole) {
@@ -157,7 +169,7 @@ public final class TaskEvaluator implements AutoCloseable {
                   whole.selectWindows(windows.start(), windows.end() - 1),
                   new StateCursor(),
                   windows.end() - 1,
-                  JobRunner.createSerial(jobs::yieldCore))) {
+                  sharesThreads ? jobs : JobRunner.createSerial(jobs::yieldCore))) {
             evaluateSlice(own, windows, jobs, slice::appendWindow);
           }
           slice.flush();

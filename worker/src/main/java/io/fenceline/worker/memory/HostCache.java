@@ -160,6 +160,11 @@ public final class HostCache implements AutoCloseable {
     }
   }
 
+  /** Returns the size that the files may have now, which is 0 without a directory. */
+  public long getLimit() {
+    return limit;
+  }
+
   /** Returns the size of all workers' files. */
   public long getByteCount() {
     return listedByteCount + writtenByteCount.get();

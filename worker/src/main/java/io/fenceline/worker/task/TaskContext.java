@@ -79,6 +79,11 @@ public final class TaskContext {
     return new CorePool.Use(Math.max(attempt.getAssignment().workNanos(), Trace.readWorkNanos()));
   }
 
+  /** Returns the most ranges of its windows that should be evaluated at once. */
+  public int getSliceCount() {
+    return attempt.getAssignment().sliceCount();
+  }
+
   /** Returns the most threads that should evaluate its windows. */
   public int getThreadCount() {
     return attempt.getAssignment().threadCount();

@@ -39,6 +39,7 @@ class TaskThreadsTest {
             false,
             attemptIndex,
             isLong ? Long.MAX_VALUE : 0,
+            1,
             1);
 
     try (var threads = new TaskThreads()) {
