@@ -1,4 +1,5 @@
 package io.fenceline.engine.bars;
+import java.util.BitSet;
 
 import io.fenceline.flow.kernel.Tiles;
 import java.util.List;
@@ -13,6 +14,9 @@ public interface TileSource extends BarSource {
 
   /** Partitions the slots into ascending sets that are stored together. */
   List<int[]> listKeyPartitions();
+
+  /** Returns at least the slots for which an aggregate or a column has any value. */
+  BitSet findStoredSlots(int aggregateIndex);
 
   /**
    * Writes the first release of {@code bars[i]} to the vector i of {@code tiles}, and then reports

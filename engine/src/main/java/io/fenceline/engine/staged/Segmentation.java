@@ -12,7 +12,7 @@ import java.util.BitSet;
  */
 final class Segmentation {
   /** A series then takes 64 KiB. */
-  static final int USUAL_LENGTH = 1024;
+  static final int USUAL_LENGTH = Integer.getInteger("segment", 1024);
 
   private static final int MIN_SEGMENT_COUNT = 3;
 
@@ -57,13 +57,15 @@ final class Segmentation {
   /** Returns the end of the segment from {@code start}, at the start of a session if it can. */
   long findSegmentEnd(long start) {
     Schedule schedule = plan.getSchedule();
-    long end = start + length;
-    return hasShortSessions(schedule) && end <= schedule.getLastBar()
-        ? end - schedule.getBarOfSession(end)
-        : end;
+    if (!hasShortSessions(schedule)) {
+      return start + length;
+    }
+    // Whole sessions repeat no bars, so their segments can be shorter.
+    long end = start + Math.max(length / 2, schedule.getMaxBarsPerSession());
+    return end <= schedule.getLastBar() ? end - schedule.getBarOfSession(end) : end;
   }
 
   private boolean hasShortSessions(Schedule schedule) {
-    return schedule.getCalendar() != null && schedule.getMaxBarsPerSession() <= length;
+    return schedule.getMaxBarsPerSession() >= length / 4 && schedule.getMaxBarsPerSession() <= length;
   }
 }

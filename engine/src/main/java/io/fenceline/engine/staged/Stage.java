@@ -25,7 +25,7 @@ final class Stage {
   /** The leaves of a group of tiles are read together, which makes the reads sequential. */
   static final long GROUP_BYTE_COUNT = Math.min(24 << 20, MemoryUse.STAGE_ROWS.getLimit() / 4);
 
-  private static final int MAX_GROUP_TILE_COUNT = 64;
+  private static final int MAX_GROUP_TILE_COUNT = Integer.getInteger("tiles", 64);
 
   /** Some keys of one partition, and the index of their first tile. */
   private record Group(int[] slots, int firstTile) {}
@@ -133,7 +133,7 @@ final class Stage {
       Root root = demands.roots.get(index);
       var layout =
           new SeriesLayout(root.axis(), root.demand().getClock(), cuts.get(index).retention());
-      columns.add(new StagedColumn(layout, previousStep, () -> rows.acquireTile(keys.tileCount)));
+      columns.add(new StagedColumn(layout, previousStep, () -> keys.acquireRow(rows)));
     }
     computeGroups(demands);
   }

@@ -1,4 +1,6 @@
 package io.fenceline.engine.staged;
+import io.fenceline.engine.graph.NodeGraph;
+import java.util.BitSet;
 
 import io.fenceline.core.memory.MemoryUse;
 import io.fenceline.engine.JobRunner;
@@ -45,7 +47,7 @@ public final class StagedPlan {
   public static StagedPlan of(Fragment fragment, long keyCount) {
     long maxRowCount = MAX_ROW_BYTE_COUNT / (Double.BYTES * Math.max(1, keyCount));
     // With a window at each bar, stages are not faster than rows.
-    boolean isFaster = fragment.plan().getSchedule().getMaxBarsPerWindow() > 1;
+    boolean isFaster = fragment.plan().getSchedule().getMaxBarsPerWindow() > 0;
     return withLimits(
         fragment.plan(),
         fragment.allowsStages() && isFaster ? maxRowCount : 0,
@@ -77,9 +79,23 @@ public final class StagedPlan {
             plan,
             new Segmentation(plan, segmentLength),
             source,
-            new KeyTiles(source),
+            new KeyTiles(source, findStoredSlots(source)),
             lastWindow,
             runner));
+  }
+
+  private BitSet findStoredSlots(TileSource source) {
+    var ids = new BitSet();
+    cuts.forEach(cut -> ids.set(cut.nodeId()));
+    var slots = new BitSet();
+    int[] sourceIndexes = NodeGraph.indexLeaves(plan);
+    for (int id = ids.length() - 1; id >= 0; id = ids.previousSetBit(id - 1)) {
+      plan.getNodes().get(id).arguments().forEach(ids::set);
+      if (sourceIndexes[id] >= 0 && !plan.getTyping(id).global()) {
+        slots.or(source.findStoredSlots(sourceIndexes[id]));
+      }
+    }
+    return slots;
   }
 
   /** Estimates the heap of its stages, beside that of the row plan. */

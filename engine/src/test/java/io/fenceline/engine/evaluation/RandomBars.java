@@ -1,4 +1,5 @@
 package io.fenceline.engine.evaluation;
+import java.util.BitSet;
 
 import io.fenceline.core.record.StringDictionary;
 import io.fenceline.engine.bars.TileSource;
@@ -190,6 +191,18 @@ final class RandomBars {
           .mapToObj(first ->
               IntStream.iterate(first, slot -> slot < keyCount, slot -> slot + count).toArray())
           .toList();
+    }
+
+    @Override
+    public BitSet findStoredSlots(int aggregateIndex) {
+      var slots = new BitSet();
+      for (Step step : stepsByAggregate.get(aggregateIndex)) {
+        step.revisions.forEach(revision -> slots.set(slotsByKey[revision.key]));
+        IntStream.range(0, step.release.length)
+            .filter(key -> !Double.isNaN(step.release[key]))
+            .forEach(key -> slots.set(slotsByKey[key]));
+      }
+      return slots;
     }
 
     @Override

@@ -1,4 +1,5 @@
 package io.fenceline.flow.kernel;
+import jdk.incubator.vector.VectorMask;
 
 import static io.fenceline.flow.kernel.Lanes.SPECIES;
 
@@ -45,6 +46,30 @@ public final class Tiles {
       values.intoArray(target, targetIndex * WIDTH + lane);
     }
     return changedLanes;
+  }
+
+  /**
+   * Writes a sparse row to the vector {@code index} of each tile. {@code values} has an element for
+   * each bit of {@code words} and both have spare elements. A tile has
+   * consecutive bits. Its element of {@code layouts} is the first of them times 256, plus a bit for
+   * each lane that they go to. It needs {@link Lanes#IS_WIDE}.
+   */
+  public static void expandVectors(double[] values, long[] words, int[] layouts, double[][] tiles, int index) {
+    DoubleVector nulls = DoubleVector.broadcast(SPECIES, Double.NaN);
+    int count = Long.bitCount(words[0] & ((1L << (layouts[0] >>> WIDTH)) - 1));
+    for (int tile = 0; tile < layouts.length; tile++) {
+      int bit = layouts[tile] >>> WIDTH;
+      long bits = words[bit >>> 6] >>> bit | words[(bit >>> 6) + 1] << 1 << ~bit;
+      int lanes = Integer.expand((int) bits, layouts[tile] & 0xff);
+      for (int lane = 0; lane < WIDTH; lane += SPECIES.length()) {
+        int present = (lanes >>> lane) & ((1 << SPECIES.length()) - 1);
+        VectorMask<Double> isPresent = VectorMask.fromLong(SPECIES, present);
+        nulls
+            .blend(DoubleVector.fromArray(SPECIES, values, count).expand(isPresent), isPresent)
+            .intoArray(tiles[tile], index * WIDTH + lane);
+        count += Integer.bitCount(present);
+      }
+    }
   }
 
   /** Fills the vectors [start, end). */

@@ -166,6 +166,13 @@ public final class BlockBarSource implements TileSource {
   }
 
   @Override
+  public BitSet findStoredSlots(int aggregateIndex) {
+    var slots = new BitSet();
+    seriesByIndex.get(aggregateIndex).forEach(series -> series.addStoredSlots(slots));
+    return slots;
+  }
+
+  @Override
   public void readTiles(
       int aggregateIndex,
       long[] bars,

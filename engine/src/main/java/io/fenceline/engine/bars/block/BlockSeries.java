@@ -1,4 +1,5 @@
 package io.fenceline.engine.bars.block;
+import java.util.BitSet;
 
 import io.fenceline.core.record.StringDictionary;
 import io.fenceline.core.segment.BinarySearch;
@@ -160,6 +161,14 @@ final class BlockSeries {
       list.add(new TileReader.Partition(each.block, each.map, each.codes));
     }
     return list;
+  }
+
+  void addStoredSlots(BitSet slots) {
+    blocks.stream()
+        .flatMap(mapped -> Stream.of(mapped.partitions))
+        .map(partition -> partition.map)
+        .distinct()
+        .forEach(map -> Arrays.stream(map.slots).forEach(slots::set));
   }
 
   /** Counts the strings of consecutive blocks once if they are equal, as for an unchanged model. */

@@ -1,4 +1,5 @@
 package io.fenceline.engine.bars.block;
+import io.fenceline.flow.kernel.Tiles;
 
 import io.fenceline.flow.kernel.Lanes;
 import java.util.Arrays;
@@ -15,6 +16,9 @@ final class SelectedKeys {
 
   /** By position, padded to whole tiles, its key's offset, or else the offset after the words. */
   final int[] offsets;
+
+  /** For {@link Tiles#expandVectors}. It is empty if the block has other keys between these. */
+  final int[] layouts;
 
   /** By offset, a position or {@link #NO_POSITION}. The last element stands for all other keys. */
   private final int[] positions;
@@ -38,6 +42,25 @@ final class SelectedKeys {
         positions[offsets[position]] = position;
       }
     }
+    layouts = findLayouts();
+  }
+
+  private int[] findLayouts() {
+    int[] found = new int[offsets.length / Tiles.WIDTH];
+    int width = wordCount * Long.SIZE;
+    int nextOffset = Arrays.stream(offsets).min().orElse(0);
+    for (int position = 0; position < offsets.length; position++) {
+      if (position % Tiles.WIDTH == 0) {
+        found[position / Tiles.WIDTH] = nextOffset << Tiles.WIDTH;
+      }
+      if (offsets[position] < width) {
+        if (offsets[position] != nextOffset++) {
+          return new int[0];
+        }
+        found[position / Tiles.WIDTH] |= 1 << (position % Tiles.WIDTH);
+      }
+    }
+    return found;
   }
 
   int findPosition(int key) {

@@ -1,4 +1,5 @@
 package io.fenceline.engine.bars.block;
+import io.fenceline.flow.kernel.Lanes;
 
 import io.fenceline.engine.bars.TileSource.TileRevisionSink;
 import io.fenceline.engine.bars.fold.StringCodes;
@@ -104,9 +105,16 @@ final class TileReader {
     BlockPartition block = partition.block;
     int width = keys.wordCount * Long.SIZE;
     if (row.length <= width) {
-      words = new long[keys.wordCount];
+      words = new long[keys.wordCount + 2];
       values = new double[width + Tiles.WIDTH];
       row = new double[width + 1];
+    }
+    if (isOnlyBucket && keys.layouts.length > 0 && !block.isCumulative() && Lanes.IS_WIDE) {
+      for (int index = start; index < end; index++) {
+        copyValues(partition, keys, bars[index]);
+        Tiles.expandVectors(values, words, keys.layouts, tiles, index);
+      }
+      return;
     }
     Rows.fillValues(row, 0, width + 1, Double.NaN);
     long nextBar = block.getFirstBar();

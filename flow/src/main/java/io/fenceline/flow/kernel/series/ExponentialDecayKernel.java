@@ -22,10 +22,12 @@ public final class ExponentialDecayKernel implements ReductionKernel {
   /** The decay over the remaining bars. */
   private static final int TRAILING_DECAY = 4;
 
+  private final double halfLife;
   private final double barDecay;
 
   public ExponentialDecayKernel(double halfLife) {
-    barDecay = StrictMath.pow(0.5, 1 / halfLife);
+    this.halfLife = halfLife;
+ barDecay = StrictMath.pow(0.5, 1 / halfLife);
   }
 
   @Override
@@ -98,6 +100,11 @@ public final class ExponentialDecayKernel implements ReductionKernel {
       leading.intoArray(state[LEADING_DECAY], target);
       trailing.intoArray(state[TRAILING_DECAY], target);
     }
+  }
+
+  @Override
+  public PartMerger createTileMerger() {
+    return TileMergers.createCopy(ExponentialDecayKernel.class, halfLife);
   }
 
   @Override

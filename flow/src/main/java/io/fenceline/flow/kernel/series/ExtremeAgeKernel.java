@@ -11,7 +11,13 @@ import jdk.incubator.vector.VectorOperators;
  * The age of the maximum of {@code sign} * x, where the sign is 1 or -1. The state is the count,
  * that maximum and its age.
  */
-public record ExtremeAgeKernel(double sign) implements ReductionKernel {
+public final class ExtremeAgeKernel implements ReductionKernel {
+  private final double sign;
+
+  public ExtremeAgeKernel(double sign) {
+    this.sign = sign;
+  }
+
   @Override
   public int getComponentCount(int argumentCount) {
     return 3;
@@ -51,6 +57,11 @@ public record ExtremeAgeKernel(double sign) implements ReductionKernel {
       maxima.intoArray(state[1], target);
       ages.intoArray(state[2], target);
     }
+  }
+
+  @Override
+  public PartMerger createTileMerger() {
+    return TileMergers.createCopy(ExtremeAgeKernel.class, sign);
   }
 
   @Override

@@ -42,6 +42,11 @@ public final class ForwardFillKernel implements ReductionKernel {
   }
 
   @Override
+  public PartMerger createTileMerger() {
+    return TileMergers.createCopy(ForwardFillKernel.class);
+  }
+
+  @Override
   public double[] computeValues(double[][] state, History history, Workspace workspace) {
     return state[1];
   }

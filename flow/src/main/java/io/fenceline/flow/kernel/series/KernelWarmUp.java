@@ -1,4 +1,7 @@
 package io.fenceline.flow.kernel.series;
+import io.fenceline.flow.kernel.MomentStatistic;
+import java.util.ArrayList;
+import java.util.Arrays;
 
 import io.fenceline.flow.kernel.Lanes;
 import io.fenceline.flow.kernel.LogarithmKernel;
@@ -26,6 +29,8 @@ public final class KernelWarmUp {
   private static final int WIDTH = 2 * Lanes.MAX_COUNT;
   private static final int MAX_COMPONENT_COUNT = new Moments(3).getComponentCount();
 
+  private static final int[] LEVELS = {0, 3, 3, 0, 0, 0, 0, 0, 0, 0, 0};
+
   private KernelWarmUp() {}
 
   public static void runKernels() {
@@ -48,6 +53,11 @@ public final class KernelWarmUp {
             new ShapeKernel(true),
             new ExtremeAgeKernel(1));
     List<SimpleReduction> simpleKernels = List.of(SimpleReduction.values());
+    MomentKernel moments = MomentKernel.forStatistic(MomentStatistic.VARIANCE);
+    List<TileParts> tileParts = new ArrayList<>();
+    kernels.forEach(kernel -> tileParts.add(createTileParts(1, kernel, row)));
+    simpleKernels.forEach(kernel -> tileParts.add(createTileParts(1, kernel, row)));
+    IntStream.rangeClosed(1, 3).forEach(count -> tileParts.add(createTileParts(count, moments, row)));
     var presence = new PresenceBits();
     var barMoments = new BarMoments(arguments.length);
     var summarizer = new BarSummarizer(arguments.length);
@@ -55,7 +65,9 @@ public final class KernelWarmUp {
     long[][] ordinals = new long[11][WIDTH];
     var bands = new BandedSamples(new Quantile(0.5), arguments, 2);
     bands.setWidth(WIDTH);
-    var logarithm = new LogarithmKernel();
+    var sorted = new SortedSamples(new Quantile(0.5), arguments);
+ sorted.setWidth(WIDTH);
+ var logarithm = new LogarithmKernel();
     for (int round = 0; round < ROUND_COUNT; round++) {
       boolean skipsNulls = round % 4 < 2;
       SimpleReduction simple = simpleKernels.get(round % simpleKernels.size());
@@ -65,9 +77,14 @@ public final class KernelWarmUp {
       SortedSamples.shiftRows(ordinals, 0, 8, ordinals[9], ordinals[10]);
       WindowKernels.Rank.addComparisons(row, state, 8, state[8], state[9], WIDTH);
       runTileKernels(row, state, round % 2);
+      for (TileParts parts : tileParts) {
+        parts.queueMerge(round % 2, parts.getPartCount(), 0);
+        parts.queueMerge(0, parts.getPartCount() - 8 * (round % 2), 0);
+        parts.runMerges();
+      }
       TopKernel.findBoundary(row, state[0], round % 2);
       kernels.forEach(kernel -> kernel.mergeParts(simpleParts, skipsNulls, state, 0, WIDTH));
-      momentParts.forEach(parts -> MomentMerger.mergeParts(parts, skipsNulls, state, 0, WIDTH));
+      momentParts.forEach(parts -> moments.mergeParts(parts, skipsNulls, state, 0, WIDTH));
       for (int count = WIDTH - 3; count <= WIDTH; count++) {
         SimpleReduction.nullifyEmptySums(state[1], WIDTH);
         Rows.canonicalizeValues(new double[count]);
@@ -82,7 +99,8 @@ public final class KernelWarmUp {
         Rows.findAscending(row, WIDTH - 4, WIDTH);
         ForwardFillKernel.foldBar(row, 1, 0, state[0], state[1], state[2]);
         Rows.findValue(row, count % 2, count);
-        bands.countOutsideBands(row, row, 0, WIDTH);
+        sorted.replaceValues(row, row);
+ bands.countOutsideBands(row, row, 0, WIDTH);
         presence.findValues(arguments);
         presence.compressRow(row, state[0]);
         presence.expandRow(state[0], state[1]);
@@ -92,7 +110,8 @@ public final class KernelWarmUp {
 
   private static void runTileKernels(double[] tile, double[][] scratch, int index) {
     int[] indexes = {0, 1};
-    Tiles.copyVector(tile, index, scratch[0], 0);
+    Tiles.expandVectors(tile, new long[] {-3, 0}, new int[] {0xff, 8 << 8 | 0x7e}, new double[][] {scratch[0], scratch[1]}, index);
+ Tiles.copyVector(tile, index, scratch[0], 0);
     Tiles.replaceVector(tile, index, scratch[0], index);
     ForwardFillKernel.fillVectors(tile, index, 2, indexes, scratch[0], scratch[1]);
     WindowKernels.Rank.compareVectors(tile, index, indexes, 0, 2, scratch, 0);
@@ -101,9 +120,16 @@ public final class KernelWarmUp {
     Rows.findNumber(tile, 0, WIDTH);
   }
 
+  private static TileParts createTileParts(int argumentCount, ReductionKernel kernel, double[] tile) {
+    var parts = new TileParts(argumentCount, kernel, /* skipsNulls= */ true);
+    Arrays.stream(LEVELS).forEach(level -> parts.addPart(1, level));
+    parts.setRows(new double[][] {tile, tile, tile, tile}, new double[MAX_COMPONENT_COUNT][WIDTH]);
+    return parts;
+  }
+
   private static Parts createParts(int argumentCount, double[] row) {
     var parts = new RowParts(argumentCount, MAX_COMPONENT_COUNT);
-    for (int level : new int[] {0, 3, 3, 0, 0, 0, 0, 0, 0, 0, 0}) {
+    for (int level : LEVELS) {
       int part = parts.addPart(level);
       for (int index = 0; index < MAX_COMPONENT_COUNT; index++) {
         parts.setRow(part, index, row);

@@ -8,7 +8,13 @@ import jdk.incubator.vector.VectorMask;
 import jdk.incubator.vector.VectorOperators;
 
 /** The mean with weights n - age. The state is the count and the sums of x, age and age * x. */
-public record LinearDecayKernel(int n) implements ReductionKernel {
+public final class LinearDecayKernel implements ReductionKernel {
+  private final int n;
+
+  public LinearDecayKernel(int n) {
+    this.n = n;
+  }
+
   @Override
   public int getComponentCount(int argumentCount) {
     return 4;
@@ -57,6 +63,11 @@ public record LinearDecayKernel(int n) implements ReductionKernel {
       ages.intoArray(state[2], target);
       ageSums.intoArray(state[3], target);
     }
+  }
+
+  @Override
+  public PartMerger createTileMerger() {
+    return TileMergers.createCopy(LinearDecayKernel.class, n);
   }
 
   @Override

@@ -9,6 +9,8 @@ import io.fenceline.flow.operator.Options;
 /** The reductions whose state is the {@link Moments} of all their arguments. */
 public abstract class MomentKernel implements ReductionKernel {
 
+  private static final MomentMerger MERGER = new MomentMerger();
+
   private MomentKernel() {}
 
   public static MomentKernel forStatistic(MomentStatistic statistic) {
@@ -45,7 +47,12 @@ public abstract class MomentKernel implements ReductionKernel {
   }
 
   @Override
+  public PartMerger createTileMerger() {
+    return TileMergers.createCopy(MomentMerger.class);
+  }
+
+  @Override
   public void mergeParts(Parts parts, boolean skipsNulls, double[][] state, int start, int end) {
-    MomentMerger.mergeParts(parts, skipsNulls, state, start, end);
+    MERGER.mergeParts(parts, skipsNulls, state, start, end);
   }
 }

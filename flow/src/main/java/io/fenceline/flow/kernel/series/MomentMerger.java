@@ -11,11 +11,12 @@ import jdk.incubator.vector.VectorOperators;
  * Merges parts into a state of {@link Moments}. A part's sums are shifted to the pivots of the
  * first part that has an observation. More than two variables are merged pair by pair.
  */
-final class MomentMerger {
+final class MomentMerger implements PartMerger {
 
-  private MomentMerger() {}
+  
 
-  static void mergeParts(Parts parts, boolean skipsNulls, double[][] state, int start, int end) {
+  @Override
+ public void mergeParts(Parts parts, boolean skipsNulls, double[][] state, int start, int end) {
     int variableCount = parts.getArgumentCount();
     if (variableCount == 1) {
       mergeVariable(parts, skipsNulls, state, start, end);
@@ -87,7 +88,7 @@ final class MomentMerger {
   }
 
   /** A variable's index among the arguments, and those of its components in a state. */
-  private record Variable(int argument, int pivot, int sum, int square) {
+  record Variable(int argument, int pivot, int sum, int square) {
     static Variable of(Moments moments, int argument) {
       return new Variable(
           argument,
@@ -97,7 +98,7 @@ final class MomentMerger {
     }
   }
 
-  private record Pair(Variable x, Variable y, int product) {
+  record Pair(Variable x, Variable y, int product) {
     static Pair of(Moments moments, int first, int second) {
       return new Pair(
           Variable.of(moments, first),
@@ -121,8 +122,8 @@ final class MomentMerger {
       DoubleVector xSquares = zero;
       DoubleVector ySquares = zero;
       DoubleVector products = zero;
-      int xLane = parts.getBarLane(pair.x.argument, index);
-      int yLane = parts.getBarLane(pair.y.argument, index);
+      int xLane = parts.getBarLane(pair.x().argument(), index);
+      int yLane = parts.getBarLane(pair.y().argument(), index);
       int lane = parts.getLane(index);
       int endPart = parts.getEndPart(index);
       for (int part = parts.getFirstPart(index); part < endPart; part++) {
@@ -130,10 +131,10 @@ final class MomentMerger {
           int offset = parts.getOffset(part);
           DoubleVector x =
               DoubleVector.fromArray(
-                  SPECIES, parts.getBarRow(part, pair.x.argument), offset + xLane);
+                  SPECIES, parts.getBarRow(part, pair.x().argument()), offset + xLane);
           DoubleVector y =
               DoubleVector.fromArray(
-                  SPECIES, parts.getBarRow(part, pair.y.argument), offset + yLane);
+                  SPECIES, parts.getBarRow(part, pair.y().argument()), offset + yLane);
           VectorMask<Double> isXNull = x.compare(VectorOperators.NE, x).and(skipped);
           VectorMask<Double> isYNull = y.compare(VectorOperators.NE, y).and(skipped);
           DoubleVector weight = one.blend(zero, isXNull.or(isYNull));
@@ -163,19 +164,19 @@ final class MomentMerger {
           DoubleVector newerCounts =
               DoubleVector.fromArray(SPECIES, parts.getBlockRow(part, 0), source);
           DoubleVector x =
-              DoubleVector.fromArray(SPECIES, parts.getBlockRow(part, pair.x.pivot), source);
+              DoubleVector.fromArray(SPECIES, parts.getBlockRow(part, pair.x().pivot()), source);
           DoubleVector y =
-              DoubleVector.fromArray(SPECIES, parts.getBlockRow(part, pair.y.pivot), source);
+              DoubleVector.fromArray(SPECIES, parts.getBlockRow(part, pair.y().pivot()), source);
           DoubleVector xSum =
-              DoubleVector.fromArray(SPECIES, parts.getBlockRow(part, pair.x.sum), source);
+              DoubleVector.fromArray(SPECIES, parts.getBlockRow(part, pair.x().sum()), source);
           DoubleVector ySum =
-              DoubleVector.fromArray(SPECIES, parts.getBlockRow(part, pair.y.sum), source);
+              DoubleVector.fromArray(SPECIES, parts.getBlockRow(part, pair.y().sum()), source);
           DoubleVector xSquare =
-              DoubleVector.fromArray(SPECIES, parts.getBlockRow(part, pair.x.square), source);
+              DoubleVector.fromArray(SPECIES, parts.getBlockRow(part, pair.x().square()), source);
           DoubleVector ySquare =
-              DoubleVector.fromArray(SPECIES, parts.getBlockRow(part, pair.y.square), source);
+              DoubleVector.fromArray(SPECIES, parts.getBlockRow(part, pair.y().square()), source);
           DoubleVector product =
-              DoubleVector.fromArray(SPECIES, parts.getBlockRow(part, pair.product), source);
+              DoubleVector.fromArray(SPECIES, parts.getBlockRow(part, pair.product()), source);
           xPivots = xPivots.blend(x, isEmpty);
           yPivots = yPivots.blend(y, isEmpty);
           DoubleVector xShift = x.sub(xPivots);
@@ -192,13 +193,13 @@ final class MomentMerger {
       }
       int target = parts.getTarget(index);
       counts.intoArray(state[0], target);
-      xPivots.intoArray(state[pair.x.pivot], target);
-      yPivots.intoArray(state[pair.y.pivot], target);
-      xSums.intoArray(state[pair.x.sum], target);
-      ySums.intoArray(state[pair.y.sum], target);
-      xSquares.intoArray(state[pair.x.square], target);
-      ySquares.intoArray(state[pair.y.square], target);
-      products.intoArray(state[pair.product], target);
+      xPivots.intoArray(state[pair.x().pivot()], target);
+      yPivots.intoArray(state[pair.y().pivot()], target);
+      xSums.intoArray(state[pair.x().sum()], target);
+      ySums.intoArray(state[pair.y().sum()], target);
+      xSquares.intoArray(state[pair.x().square()], target);
+      ySquares.intoArray(state[pair.y().square()], target);
+      products.intoArray(state[pair.product()], target);
     }
   }
 }

@@ -1,110 +1,49 @@
 package io.fenceline.flow.kernel.series;
 
 import io.fenceline.flow.kernel.Rows;
-import java.util.Arrays;
 
 /**
- * What a {@link ReductionKernel} merges into each vector of a state: consecutive ranges of bars,
- * from the oldest on. The rows of a single bar are its arguments, and those of a block are the
- * components of its state. All are padded and read-only.
+ * What a {@link PartMerger} merges into each vector of a state: consecutive ranges of bars, from the
+ * oldest on. The rows of a single bar are its arguments, and those of a block are the components of
+ * its state. All are padded and read-only.
  *
- * <p>A kernel loops over indexes. In {@link RowParts} an index is a key, and all have the same
- * parts. In {@link TileParts} each vector of indexes is another merge for the same keys. The
- * accessors are final and have no branch, so that one compiled kernel serves both. Not thread-safe.
+ * <p>A merger loops over indexes. In {@link RowParts} an index is a key, and all have the same
+ * parts. In {@link TileParts} each vector of indexes is another merge for the same keys.
  */
 public abstract sealed class Parts permits RowParts, TileParts {
-  static final int LEVEL_BIT_COUNT = 5;
-
-  /** A merge is its first part, its end part and the index of its state. */
-  static final int MERGE_LENGTH = 3;
-
-  private static final int LEVEL_MASK = (1 << LEVEL_BIT_COUNT) - 1;
-  private static final int LANE_BIT_COUNT = 3;
-
   final int argumentCount;
 
-  // A bar's value of an argument for a lane is at the part's offset + barOffset + (lane & barMask).
-  final int[] barOffsets;
-  final int[] barMasks;
-
-  /** For each part, {@link #encodePart}. */
-  int[] codes = {};
-
-  int[] merges = new int[MERGE_LENGTH];
-
-  // The rows of a part start at its index times the stride.
-  double[][] barRows = {};
-  double[][] blockRows = {};
-  final int stride;
-
-  /** The bits of an index that select the lane. The others select the merge. */
-  private final int laneMask;
-
-  Parts(int argumentCount, int stride, int laneMask) {
+  Parts(int argumentCount) {
     this.argumentCount = argumentCount;
-    this.stride = stride;
-    this.laneMask = laneMask;
-    barOffsets = new int[argumentCount + 1];
-    barMasks = new int[argumentCount + 1];
-    Arrays.fill(barMasks, -1);
-  }
-
-  /** Encodes a part of 2^level bars, which is the vector {@code vectorIndex} of its rows. */
-  static int encodePart(int vectorIndex, int level) {
-    return vectorIndex << LEVEL_BIT_COUNT | level;
   }
 
   final int getArgumentCount() {
     return argumentCount;
   }
 
-  final int getFirstPart(int index) {
-    return merges[getMergePosition(index)];
-  }
+  abstract int getFirstPart(int index);
 
-  final int getEndPart(int index) {
-    return merges[getMergePosition(index) + 1];
-  }
+  abstract int getEndPart(int index);
 
   /** Returns the element of the state's rows that receives the merge of {@code index}. */
-  final int getTarget(int index) {
-    return merges[getMergePosition(index) + 2] + (index & laneMask);
-  }
+  abstract int getTarget(int index);
 
-  private int getMergePosition(int index) {
-    return MERGE_LENGTH * ((index & ~laneMask) >> LANE_BIT_COUNT);
-  }
-
-  final int getLane(int index) {
-    return index & laneMask;
-  }
+  /** Returns the element of {@code index} in a part's rows, counted from {@link #getOffset}. */
+  abstract int getLane(int index);
 
   /** Equals {@link #getLane} in a kernel that {@link ReductionKernel#readsBarsInPlace}. */
-  final int getBarLane(int argument, int index) {
-    return barOffsets[argument] + (index & laneMask & barMasks[argument]);
-  }
+  abstract int getBarLane(int argument, int index);
 
-  /** Returns the element of a part's rows that has the lane 0. */
-  final int getOffset(int part) {
-    return codes[part] >> LEVEL_BIT_COUNT << LANE_BIT_COUNT;
-  }
+  abstract int getOffset(int part);
 
-  final int getBarCount(int part) {
-    return 1 << codes[part];
-  }
+  abstract int getBarCount(int part);
 
-  final boolean isBar(int part) {
-    return (codes[part] & LEVEL_MASK) == 0;
-  }
+  abstract boolean isBar(int part);
 
   /** With more than two arguments, one more row is null where any of them is. */
-  final double[] getBarRow(int part, int argument) {
-    return barRows[part * stride + argument];
-  }
+  abstract double[] getBarRow(int part, int argument);
 
-  final double[] getBlockRow(int part, int component) {
-    return blockRows[part * stride + component];
-  }
+  abstract double[] getBlockRow(int part, int component);
 
   /** Writes the additional row of {@link #getBarRow} for the arguments {@code rows}. */
   public static void findNulls(double[][] rows, double[] nulls, int count) {

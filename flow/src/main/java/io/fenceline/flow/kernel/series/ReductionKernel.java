@@ -7,10 +7,9 @@ import io.fenceline.flow.kernel.Workspace;
  * engine caches the states of aligned blocks of bars, and decides the order of merges.
  *
  * <p>A state has a row for each component and an element for each key. Component 0 is the number of
- * observations. A kernel merges all parts of a vector of keys in registers, so it reads and writes
- * each row once.
+ * observations.
  */
-public non-sealed interface ReductionKernel extends TimeSeriesKernel {
+public non-sealed interface ReductionKernel extends TimeSeriesKernel, PartMerger {
   int getComponentCount(int argumentCount);
 
   /**
@@ -28,13 +27,8 @@ public non-sealed interface ReductionKernel extends TimeSeriesKernel {
     return false;
   }
 
-  /**
-   * Merges {@code parts} from the first to the last into {@code state}, for the indexes [start,
-   * end) in ascending order. It may round {@code end} up to a whole vector.
-   *
-   * @param skipsNulls if false, a null counts as an observation and makes the state null
-   */
-  void mergeParts(Parts parts, boolean skipsNulls, double[][] state, int start, int end);
+  /** Returns an equal merger from {@link TileMergers}. */
+  PartMerger createTileMerger();
 
   /**
    * Returns the operator's values from a result of {@link #mergeParts}, whose counts it must keep.

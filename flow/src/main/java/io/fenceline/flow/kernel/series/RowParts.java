@@ -15,6 +15,14 @@ public final class RowParts extends Parts {
 
   private static final int TILE_LENGTH = 512;
 
+  private final int stride;
+
+  // A bar's value of an argument for the element i of a state is at the index offset + (i & mask).
+  private final int[] barOffsets;
+  private final int[] barMasks;
+
+  private int[] barCounts = {};
+  private double[][] rows = {};
   private int partCount;
   private int rowCount;
 
@@ -22,7 +30,11 @@ public final class RowParts extends Parts {
   private long prefetchedBits;
 
   public RowParts(int argumentCount, int componentCount) {
-    super(argumentCount, componentCount, -1);
+    super(argumentCount);
+    stride = componentCount;
+    barOffsets = new int[argumentCount + 1];
+    barMasks = new int[argumentCount + 1];
+    Arrays.fill(barMasks, -1);
   }
 
   public void clear() {
@@ -32,19 +44,19 @@ public final class RowParts extends Parts {
 
   /** Adds a part of 2^level bars, and returns its index. The caller then sets its rows. */
   public int addPart(int level) {
-    if (partCount == codes.length) {
-      codes = Arrays.copyOf(codes, 2 * partCount + 8);
-      blockRows = Arrays.copyOf(blockRows, codes.length * stride);
-      barRows = blockRows;
+    if (partCount == barCounts.length) {
+      barCounts = Arrays.copyOf(barCounts, 2 * partCount + 8);
+      rows = Arrays.copyOf(rows, barCounts.length * stride);
+      
     }
-    codes[partCount] = encodePart(0, level);
+    barCounts[partCount] = 1 << level;
     rowCount += level == 0 ? argumentCount : stride;
-    merges[1] = partCount + 1;
+    
     return partCount++;
   }
 
   public void setRow(int part, int index, double[] row) {
-    blockRows[part * stride + index] = row;
+    rows[part * stride + index] = row;
   }
 
   /**
@@ -95,11 +107,61 @@ public final class RowParts extends Parts {
       if (isBar(part)) {
         double[] nulls = workspace.allocateRow();
         findNulls(
-            Arrays.copyOfRange(barRows, part * stride, part * stride + argumentCount),
+            Arrays.copyOfRange(rows, part * stride, part * stride + argumentCount),
             nulls,
             workspace.getCount());
         setRow(part, argumentCount, nulls);
       }
     }
+  }
+
+  @Override
+  int getFirstPart(int index) {
+    return 0;
+  }
+
+  @Override
+  int getEndPart(int index) {
+    return partCount;
+  }
+
+  @Override
+  int getTarget(int index) {
+    return index;
+  }
+
+  @Override
+  int getLane(int index) {
+    return index;
+  }
+
+  @Override
+  int getBarLane(int argument, int index) {
+    return barOffsets[argument] + (index & barMasks[argument]);
+  }
+
+  @Override
+  int getOffset(int part) {
+    return 0;
+  }
+
+  @Override
+  int getBarCount(int part) {
+    return barCounts[part];
+  }
+
+  @Override
+  boolean isBar(int part) {
+    return barCounts[part] == 1;
+  }
+
+  @Override
+  double[] getBarRow(int part, int argument) {
+    return rows[part * stride + argument];
+  }
+
+  @Override
+  double[] getBlockRow(int part, int component) {
+    return rows[part * stride + component];
   }
 }

@@ -13,9 +13,15 @@ import jdk.incubator.vector.VectorOperators;
  * <p>A state is the count, a pivot, and the sums of the first four powers of x - pivot. The pivot
  * is the first observation, so a constant sample gives exact zeros.
  */
-public record ShapeKernel(boolean isKurtosis) implements ReductionKernel {
+public final class ShapeKernel implements ReductionKernel {
   /** Below this sum of squares, the fourth powers lose precision to underflow. */
   private static final double MIN_SQUARE_SUM = 1e-140;
+
+  private final boolean isKurtosis;
+
+  public ShapeKernel(boolean isKurtosis) {
+    this.isKurtosis = isKurtosis;
+  }
 
   @Override
   public int getComponentCount(int argumentCount) {
@@ -86,6 +92,11 @@ public record ShapeKernel(boolean isKurtosis) implements ReductionKernel {
       cubes.intoArray(state[4], target);
       fourths.intoArray(state[5], target);
     }
+  }
+
+  @Override
+  public PartMerger createTileMerger() {
+    return TileMergers.createCopy(ShapeKernel.class, isKurtosis);
   }
 
   @Override

@@ -6,8 +6,6 @@ import io.fenceline.flow.kernel.Rows;
 import io.fenceline.flow.kernel.Workspace;
 import jdk.incubator.vector.DoubleVector;
 import jdk.incubator.vector.LongVector;
-import jdk.incubator.vector.VectorMask;
-import jdk.incubator.vector.VectorOperators;
 
 /** The reductions whose state is a count and one accumulated value. */
 public enum SimpleReduction implements ReductionKernel {
@@ -20,7 +18,10 @@ public enum SimpleReduction implements ReductionKernel {
   /** Accumulates the maximum only to propagate nulls. */
   COUNT(0);
 
-  private final double identity;
+  final double identity;
+
+  @SuppressWarnings("ImmutableEnumChecker") // It has no state.
+  private final SimpleMerger merger = new SimpleMerger(this);
 
   SimpleReduction(double identity) {
     this.identity = identity;
@@ -40,41 +41,12 @@ public enum SimpleReduction implements ReductionKernel {
 
   @Override
   public void mergeParts(Parts parts, boolean skipsNulls, double[][] state, int start, int end) {
-    VectorMask<Double> skipped = SPECIES.maskAll(skipsNulls);
-    DoubleVector zero = DoubleVector.zero(SPECIES);
-    DoubleVector one = DoubleVector.broadcast(SPECIES, 1.0);
-    DoubleVector identities = DoubleVector.broadcast(SPECIES, identity);
-    for (int index = start; index < end; index += SPECIES.length()) {
-      DoubleVector counts = zero;
-      DoubleVector values = identities;
-      int lane = parts.getLane(index);
-      int endPart = parts.getEndPart(index);
-      for (int part = parts.getFirstPart(index); part < endPart; part++) {
-        int source = parts.getOffset(part) + lane;
-        DoubleVector x;
-        if (parts.isBar(part)) {
-          x = DoubleVector.fromArray(SPECIES, parts.getBarRow(part, 0), source);
-          VectorMask<Double> isNull = x.compare(VectorOperators.NE, x).and(skipped);
-          counts = counts.add(one.blend(zero, isNull));
-          x = x.add(zero).blend(identities, isNull);
-        } else {
-          counts = counts.add(DoubleVector.fromArray(SPECIES, parts.getBlockRow(part, 0), source));
-          x = DoubleVector.fromArray(SPECIES, parts.getBlockRow(part, 1), source);
-        }
-        if (this == SUM || this == MEAN) {
-          values = values.add(x);
-        } else if (this == PRODUCT) {
-          values = values.mul(x);
-        } else if (this == MIN) {
-          values = values.min(x);
-        } else {
-          values = values.max(x);
-        }
-      }
-      int target = parts.getTarget(index);
-      counts.intoArray(state[0], target);
-      values.intoArray(state[1], target);
-    }
+    merger.mergeParts(parts, skipsNulls, state, start, end);
+  }
+
+  @Override
+  public PartMerger createTileMerger() {
+    return TileMergers.createCopy(SimpleMerger.class, this);
   }
 
   @Override

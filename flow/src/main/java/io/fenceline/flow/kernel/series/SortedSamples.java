@@ -1,11 +1,14 @@
 package io.fenceline.flow.kernel.series;
+import jdk.incubator.vector.VectorOperators;
+import jdk.incubator.vector.DoubleVector;
+import jdk.incubator.vector.VectorMask;
 
 import static io.fenceline.flow.kernel.Lanes.LONG_SPECIES;
+import static io.fenceline.flow.kernel.Lanes.SPECIES;
 
 import io.fenceline.flow.kernel.Lanes;
 import io.fenceline.flow.kernel.Nulls;
 import io.fenceline.flow.kernel.Quantile;
-import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 import jdk.incubator.vector.LongVector;
@@ -17,7 +20,8 @@ import jdk.incubator.vector.LongVector;
  * Not thread-safe.
  */
 final class SortedSamples implements QuantileSamples {
-  private static final long NULL_ORDINAL = Long.MAX_VALUE;
+  private static final long NULL_ORDINAL = 0x7ff0_0000_0000_0000L;
+  private static final double NULL_VALUE = Double.longBitsToDouble(NULL_ORDINAL);
   private static final int LOAD_COST = 6;
   private static final int ROWS_PER_PASS = 8;
 
@@ -26,7 +30,7 @@ final class SortedSamples implements QuantileSamples {
   private final long[][] rows;
   private final long[] sortBuffer;
   private final SortingNetwork network;
-  private int[] sizes = {};
+  private double[] sizes = {};
   private long[] removedOrdinals = {};
   private long[] carriedOrdinals = {};
 
@@ -48,12 +52,12 @@ final class SortedSamples implements QuantileSamples {
 
   @Override
   public int getSize(int index) {
-    return sizes[index];
+    return (int) sizes[index];
   }
 
   @Override
   public double computeQuantile(int index) {
-    int size = sizes[index];
+    int size = getSize(index);
     return quantile.interpolateValues(
         toValue(rows[quantile.getLowPosition(size)][index]),
         toValue(rows[quantile.getHighPosition(size)][index]),
@@ -130,13 +134,14 @@ final class SortedSamples implements QuantileSamples {
   }
 
   /** Also adds {@code sizeChange} to the size of each sample whose value is not null. */
-  private void convertRow(double[] values, long[] ordinals, int sizeChange) {
-    MemorySegment.ofArray(ordinals).copyFrom(MemorySegment.ofArray(values));
-    for (int index = 0; index < ordinals.length; index++) {
-      sizes[index] += (int) Nulls.getPresenceMask(ordinals[index]) & sizeChange;
-    }
-    for (int index = 0; index < ordinals.length; index++) {
-      ordinals[index] = convertBits(ordinals[index]);
+  private void convertRow(double[] values, long[] ordinals, double sizeChange) {
+    for (int index = 0; index < ordinals.length; index += LONG_SPECIES.length()) {
+      DoubleVector x = DoubleVector.fromArray(SPECIES, values, index);
+      VectorMask<Double> isPresent = x.abs().lt(Double.POSITIVE_INFINITY);
+      DoubleVector.fromArray(SPECIES, sizes, index).add(sizeChange, isPresent).intoArray(sizes, index);
+      LongVector bits = DoubleVector.broadcast(SPECIES, NULL_VALUE).blend(x, isPresent).reinterpretAsLongs();
+      bits.lanewise(VectorOperators.XOR, bits.lanewise(VectorOperators.ASHR, Long.SIZE - 1).lanewise(VectorOperators.LSHR, 1))
+          .intoArray(ordinals, index);
     }
   }
 

@@ -10,22 +10,31 @@ import java.util.Arrays;
  * Not thread-safe.
  */
 public final class TileParts extends Parts {
-  /** The greatest index of a vector in a row. */
-  public static final int MAX_VECTOR_INDEX = Integer.MAX_VALUE >> LEVEL_BIT_COUNT;
+  private static final int LEVEL_BIT_COUNT = 5;
+  private static final int LANE_MASK = Lanes.MAX_COUNT - 1;
+
+  /** A merge is its first part, its end part and its target. It is padded to a vector of indexes. */
+  private static final int MERGE_LENGTH = Lanes.MAX_COUNT;
 
   private static final int MAX_QUEUED_COUNT = 256;
 
-  private final ReductionKernel kernel;
+  private final PartMerger merger;
   private final boolean skipsNulls;
+  private final int[] merges = new int[MERGE_LENGTH * MAX_QUEUED_COUNT];
+
+  /** For each part, its offset and then its level. */
+  private int[] codes = {};
+
+  private double[][] barRows = {};
+  private double[][] blockRows = {};
   private int partCount;
   private int queuedCount;
 
   public TileParts(int argumentCount, ReductionKernel kernel, boolean skipsNulls) {
-    super(argumentCount, 0, Lanes.MAX_COUNT - 1);
-    this.kernel = kernel;
+    super(argumentCount);
+    merger = kernel.createTileMerger();
     this.skipsNulls = skipsNulls;
-    merges = new int[MERGE_LENGTH * MAX_QUEUED_COUNT];
-  }
+    }
 
   public int getPartCount() {
     return partCount;
@@ -36,7 +45,7 @@ public final class TileParts extends Parts {
     if (partCount == codes.length) {
       codes = Arrays.copyOf(codes, 2 * partCount + 64);
     }
-    codes[partCount++] = encodePart(vectorIndex, level);
+    codes[partCount++] = Math.multiplyExact(vectorIndex, Lanes.MAX_COUNT << LEVEL_BIT_COUNT) | level;
   }
 
   /** Sets the rows of the single bars, and those of the blocks, which also receive the merges. */
@@ -58,8 +67,58 @@ public final class TileParts extends Parts {
 
   public void runMerges() {
     if (queuedCount > 0) {
-      kernel.mergeParts(this, skipsNulls, blockRows, 0, queuedCount * Lanes.MAX_COUNT);
+      merger.mergeParts(this, skipsNulls, blockRows, 0, queuedCount * Lanes.MAX_COUNT);
       queuedCount = 0;
     }
+  }
+
+  @Override
+  int getFirstPart(int index) {
+    return merges[index & ~LANE_MASK];
+  }
+
+  @Override
+  int getEndPart(int index) {
+    return merges[(index & ~LANE_MASK) + 1];
+  }
+
+  @Override
+  int getTarget(int index) {
+    return merges[(index & ~LANE_MASK) + 2] + getLane(index);
+  }
+
+  @Override
+  int getLane(int index) {
+    return Lanes.SPECIES.length() == Lanes.MAX_COUNT ? 0 : index & LANE_MASK;
+  }
+
+  @Override
+  int getBarLane(int argument, int index) {
+    return getLane(index);
+  }
+
+  @Override
+  int getOffset(int part) {
+    return codes[part] >> LEVEL_BIT_COUNT;
+  }
+
+  @Override
+  int getBarCount(int part) {
+    return 1 << (codes[part] & ((1 << LEVEL_BIT_COUNT) - 1));
+  }
+
+  @Override
+  boolean isBar(int part) {
+    return (codes[part] & ((1 << LEVEL_BIT_COUNT) - 1)) == 0;
+  }
+
+  @Override
+  double[] getBarRow(int part, int argument) {
+    return barRows[argument];
+  }
+
+  @Override
+  double[] getBlockRow(int part, int component) {
+    return blockRows[component];
   }
 }

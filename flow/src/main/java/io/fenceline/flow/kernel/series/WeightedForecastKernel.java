@@ -18,10 +18,12 @@ import jdk.incubator.vector.VectorMask;
  * to the weighted spread.
  */
 public final class WeightedForecastKernel implements ReductionKernel {
+  private final Options options;
   private final MomentKernel forecast;
 
   public WeightedForecastKernel(Options options) {
-    forecast = MomentKernel.forForecast(options);
+    this.options = options;
+ forecast = MomentKernel.forForecast(options);
   }
 
   @Override
@@ -135,10 +137,19 @@ public final class WeightedForecastKernel implements ReductionKernel {
   }
 
   @Override
+  public PartMerger createTileMerger() {
+    return TileMergers.createCopy(WeightedForecastKernel.class, options);
+  }
+
+  @Override
   public double[] computeValues(double[][] state, History history, Workspace workspace) {
     double[][] weighted = Arrays.copyOf(state, state.length - 1);
     weighted[0] = state[state.length - 1];
-    History withoutWeight =
+    return forecast.computeValues(weighted, omitWeight(history), workspace);
+  }
+
+  private static History omitWeight(History history) {
+    return
         new History() {
           @Override
           public int getArgumentCount() {
@@ -150,6 +161,5 @@ public final class WeightedForecastKernel implements ReductionKernel {
             return history.getRow(argument, age);
           }
         };
-    return forecast.computeValues(weighted, withoutWeight, workspace);
   }
 }
