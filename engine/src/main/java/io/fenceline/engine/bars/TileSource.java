@@ -23,7 +23,7 @@ public interface TileSource extends BarSource {
    * the revisions through {@code lastStep} of at least those bars. Those of one cell are in step
    * order. Thread-safe while no other method runs.
    *
-   * @param slots ascending, and from one of {@link #listKeyPartitions}. The key {@code slots[p]} is
+   * @param slots from one of {@link #listKeyPartitions}. The key {@code slots[p]} is
    *     the lane {@code p % 8} of the tile {@code p / 8}, and the other lanes become null
    */
   void readTiles(

@@ -47,17 +47,11 @@ class CrossSectionState extends GroupedState {
   /** Recomputes only the groups of the changed slots, unless those can have changed their group. */
   @Override
   void reviseBar(long bar, SlotSet changedSlots) {
-    if (!isGrouped || changedSlots.isFull() || hasChangedGroups(bar)) {
+    if (!canReviseGroups(bar, changedSlots)) {
       super.reviseBar(bar, changedSlots);
       return;
     }
-    updateMembers(bar);
-    revisedGroups.clear();
-    selection.selectSlots(changedSlots);
-    double[] groupValues = arguments[arguments.length - 1].readValues(bar, selection);
-    for (int index = 0; index < changedSlots.getCount(); index++) {
-      revisedGroups.set(partition.findGroup(groupValues[index]));
-    }
+    findRevisedGroups(bar, changedSlots);
     double[] row = getRow(bar);
     selection.selectAll();
     double[] values = selection.allocateRow();
@@ -73,6 +67,23 @@ class CrossSectionState extends GroupedState {
         copyChangedValues(slots, values, row, changes.openBar(bar));
       }
     }
+  }
+
+  final boolean canReviseGroups(long bar, SlotSet changedSlots) {
+    return isGrouped && !changedSlots.isFull() && !hasChangedGroups(bar);
+  }
+
+  /** Finds the members at {@code bar}, and returns the groups of {@code changedSlots}. */
+  final BitSet findRevisedGroups(long bar, SlotSet changedSlots) {
+    updateMembers(bar);
+    revisedGroups.clear();
+    selection.selectSlots(changedSlots);
+    double[] groupValues = arguments[arguments.length - 1].readValues(bar, selection);
+    for (int index = 0; index < changedSlots.getCount(); index++) {
+      revisedGroups.set(partition.findGroup(groupValues[index]));
+    }
+    revisedGroups.clear(Partition.NO_GROUP);
+    return revisedGroups;
   }
 
   private void reviseStatistic(long bar, IntArrayList slots, double value) {
@@ -123,7 +134,7 @@ class CrossSectionState extends GroupedState {
   }
 
   /** {@code slots} are those of a group that has a key, or null for all keys. */
-  private double computeStatistic(Statistic statistic, long bar, @Nullable IntArrayList slots) {
+  final double computeStatistic(Statistic statistic, long bar, @Nullable IntArrayList slots) {
     if (sharedSlopes != null && statistic instanceof SlopeKernel(var fitter, int position)) {
       double[] slopes =
           sharedSlopes.getSlopes(

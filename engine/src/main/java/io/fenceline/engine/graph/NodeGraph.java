@@ -63,7 +63,7 @@ public final class NodeGraph {
 
   /** The keys of {@code checkpoint} must be the first slots of {@code source}. */
   public NodeGraph(Plan original, BarSource source, @Nullable Checkpoint checkpoint) {
-    this(original, source, checkpoint, null);
+    this(original, source, checkpoint, null, null);
   }
 
   /**
@@ -71,11 +71,16 @@ public final class NodeGraph {
    * that its revisions can reach. The caller must check {@link #hasReadExpiredRow}.
    */
   public static NodeGraph createCompact(Plan plan, BarSource source, long firstStep) {
-    return new NodeGraph(plan, source, null, firstStep);
+    return new NodeGraph(plan, source, null, firstStep, null);
+  }
+
+  /** Creates the graph of a column whose output, a statistic, goes only to {@code sink}. */
+  public static NodeGraph createReporting(Plan plan, BarSource source, GroupSink sink) {
+    return new NodeGraph(plan, source, null, null, sink);
   }
 
   private NodeGraph(
-      Plan original, BarSource source, @Nullable Checkpoint checkpoint, @Nullable Long firstStep) {
+      Plan original, BarSource source, @Nullable Checkpoint checkpoint, @Nullable Long firstStep, @Nullable GroupSink sink) {
     this.original = original;
     var separation = ReleaseSeparation.of(original);
     Plan plan = separation.plan();
@@ -120,6 +125,8 @@ public final class NodeGraph {
               yield new ReleasedRankState(
                   spec, plan, rank.callIds(), (RankState) states.get(rank.rankId()));
             }
+            case Node.CrossSection call when sink != null && id == plan.getOutputs().getFirst().node() ->
+                new ReportedStatisticState(spec, call, sink);
             case Node.Prior(int index) ->
                 new PriorState(spec, () -> states.get(plan.getStateIds().get(index)));
             default ->

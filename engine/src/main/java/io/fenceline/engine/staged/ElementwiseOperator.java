@@ -10,10 +10,7 @@ final class ElementwiseOperator extends TileOperator {
   private final RevisionReplay replay;
   private final OutputBatch batch = new OutputBatch();
   private final double[][] arguments;
-  private final int[] oldestBars;
-
-  /** By bar, its newest revision, if that has the bar. */
-  private final int[] newestRevisions;
+  private final StepRevisions revised;
 
   /** The inputs must have the axis of {@code layout}. */
   ElementwiseOperator(SeriesLayout layout, ElementwiseKernel kernel, TileOperator... inputs) {
@@ -22,8 +19,7 @@ final class ElementwiseOperator extends TileOperator {
     replay = new RevisionReplay(inputs);
     arguments = new double[inputs.length][];
     Arrays.setAll(arguments, _ -> OutputBatch.createRow());
-    oldestBars = layout.findOldestBars();
-    newestRevisions = new int[layout.getBarCount()];
+    revised = new StepRevisions(layout);
   }
 
   @Override
@@ -41,17 +37,13 @@ final class ElementwiseOperator extends TileOperator {
   }
 
   private void reviseStep(int step) {
-    int firstRevision = output.revisionCount;
+    revised.startStep(output, step);
     for (int index = 0, count = replay.applyStep(); index < count; index++) {
       int bar = replay.getChangedBar(index);
-      int newest = newestRevisions[bar];
-      boolean isRepeat =
-          newest >= firstRevision && newest < output.revisionCount && output.bars[newest] == bar;
-      if (bar < oldestBars[step] || isRepeat) {
+      if (!revised.addBar(output, bar)) {
         continue;
       }
-      newestRevisions[bar] = output.addRevision(step, bar);
-      int position = batch.addOutput(~newestRevisions[bar]);
+      int position = batch.addOutput(~(output.revisionCount - 1));
       for (int argument = 0; argument < arguments.length; argument++) {
         Tiles.copyVector(replay.values[argument], bar, arguments[argument], position);
       }

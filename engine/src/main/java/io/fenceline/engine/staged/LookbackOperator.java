@@ -106,6 +106,9 @@ abstract class LookbackOperator extends TileOperator {
 
   /** Updates what it derived from a bar of the inputs that has changed, and marks its readers. */
   void reviseInput(int inputBar) {
+    if (oldestBar >= computedCount) {
+      return;
+    }
     int[] order = observations.order;
     int first = firstReaders[inputBar];
     for (int rank = lookback.scope() == Scope.TIME_OF_DAY ? first : Math.max(first, oldestBar);

@@ -58,7 +58,7 @@ final class OperatorBuilder {
       Node node = plan.getNodes().get(demand.nodeId);
       if (demand.isSegmented) {
         operatorsByDemand.put(
-            demand, addOperator(new SegmentedOperator(createLayout(demand, demand.getAxis()))));
+            demand, addOperator(new SegmentedOperator(demand.createLayout(demand.getAxis()))));
       } else if (isLag(node)) {
         // Its argument can be a scalar or a lag too, and a chain of those must not recurse.
         getOperator(demand.arguments.getFirst());
@@ -92,10 +92,6 @@ final class OperatorBuilder {
     return operator;
   }
 
-  private static SeriesLayout createLayout(Demand demand, BarAxis axis) {
-    return new SeriesLayout(axis, demand.getClock(), demand.retention);
-  }
-
   private static boolean isLag(Node node) {
     return node instanceof Node.TimeSeries call
         && StageCuts.createKernel(call) instanceof WindowKernels.Lag;
@@ -125,17 +121,17 @@ final class OperatorBuilder {
     Node node = plan.getNodes().get(demand.nodeId);
     LongToDoubleFunction scalar = findScalar(node);
     if (scalar != null) {
-      return new ScalarOperator(createLayout(demand, axis), scalar);
+      return new ScalarOperator(demand.createLayout(axis), scalar);
     }
     if (node instanceof Node.TimeSeries call && isLag(call) && !demand.isSegmented) {
       return createShift(
-          createLayout(demand, axis),
+          demand.createLayout(axis),
           demand.arguments.getFirst(),
           call.options().getInt("n"),
           call);
     }
     return new GatherOperator(
-        createLayout(demand, axis), requireNonNull(operatorsByDemand.get(demand)), axis.bars);
+        demand.createLayout(axis), requireNonNull(operatorsByDemand.get(demand)), axis.bars);
   }
 
   private TileOperator createShift(
@@ -162,10 +158,18 @@ final class OperatorBuilder {
   }
 
   private TileOperator createOperator(Demand demand, Node node) {
-    SeriesLayout layout = createLayout(demand, demand.getAxis());
+    SeriesLayout layout = demand.createLayout(demand.getAxis());
     if (node.arguments().isEmpty()) {
       return new LeafOperator(
           layout, source, sourceIndexes[demand.nodeId], plan.getTyping(demand.nodeId).global());
+    }
+    if (demand.table != null) {
+      return new StatisticOperator(
+          layout,
+          demand.table,
+          demand.arguments.isEmpty()
+              ? addOperator(new ScalarOperator(layout, _ -> 0))
+              : alignOperator(demand.arguments.getFirst(), layout.axis()));
     }
     if (node instanceof Node.FirstRelease) {
       return new GatherOperator(
@@ -175,7 +179,7 @@ final class OperatorBuilder {
     }
     BarAxis axis = chooseInputAxis(demand);
     TileOperator[] inputs = alignArguments(demand, axis);
-    SeriesLayout inputLayout = createLayout(demand, axis);
+    SeriesLayout inputLayout = demand.createLayout(axis);
     return switch (node) {
       case Node.AdjustmentFactor _ -> new AdjustmentOperator(inputLayout, inputs[0]);
       case Node.Elementwise call ->
@@ -202,7 +206,7 @@ final class OperatorBuilder {
     boolean isForecast = call.options().contains("horizon");
     var spec =
         new LookbackOperator.Spec(
-            createLayout(demand, demand.getAxis()),
+            demand.createLayout(demand.getAxis()),
             listObservedInputs(demand, call, arguments, isForecast),
             lookback,
             demand.getObservations(),

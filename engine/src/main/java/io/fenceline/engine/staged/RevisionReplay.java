@@ -66,22 +66,36 @@ final class RevisionReplay {
     nextStep = NO_STEP;
     for (int index = 0; index < inputs.length; index++) {
       TileSeries series = inputs[index].output;
-      int cursor = cursors[index];
-      for (; cursor < series.revisionCount && series.steps[cursor] == step; cursor++) {
-        if (changedCount == changedBars.length) {
-          changedBars = IntArrays.grow(changedBars, changedCount + 1);
-        }
-        int bar = series.bars[cursor];
-        changedBars[changedCount] = bar;
-        changedCount +=
-            -Tiles.replaceVector(series.revisedValues, cursor, values[index], bar) >>> 31;
+      int start = cursors[index];
+      int cursor = start;
+      while (cursor < series.revisionCount && series.steps[cursor] == step) {
+        cursor++;
       }
-      cursors[index] = cursor;
+      if (cursor > start) {
+        changedBars = IntArrays.grow(changedBars, changedCount + cursor - start);
+        changedCount = applyRevisions(series, start, cursor, values[index], changedCount);
+        cursors[index] = cursor;
+      }
       if (cursor < series.revisionCount) {
         nextStep = Math.min(nextStep, series.steps[cursor]);
       }
     }
     return changedCount;
+  }
+
+  private int applyRevisions(TileSeries series, int start, int end, double[] tile, int firstChange) {
+    int count = firstChange;
+    if (series.revisedScalars.length > 0) {
+      Tiles.broadcastValues(series.revisedScalars, series.bars, start, end, tile);
+      System.arraycopy(series.bars, start, changedBars, count, end - start);
+      return count + end - start;
+    }
+    for (int revision = start; revision < end; revision++) {
+      int bar = series.bars[revision];
+      changedBars[count] = bar;
+      count += -Tiles.replaceVector(series.revisedValues, revision, tile, bar) >>> 31;
+    }
+    return count;
   }
 
   int getChangedBar(int index) {

@@ -12,7 +12,7 @@ import java.util.BitSet;
  */
 final class Segmentation {
   /** A series then takes 64 KiB. */
-  static final int USUAL_LENGTH = Integer.getInteger("segment", 1024);
+  static final int USUAL_LENGTH = 1024;
 
   private static final int MIN_SEGMENT_COUNT = 3;
 
@@ -36,7 +36,7 @@ final class Segmentation {
               && call.options().getScope() == Scope.SESSION
               && hasShortSessions(plan.getSchedule());
       overlaps[id] =
-          (staysInSegment ? 0 : plan.getReach(id))
+          (node.readsOtherKeys() ? length : staysInSegment ? 0 : plan.getReach(id))
               + node.arguments().stream().mapToLong(argument -> overlaps[argument]).max().orElse(0);
       adjustedIds.set(
           id,

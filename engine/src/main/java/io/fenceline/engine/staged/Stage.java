@@ -1,4 +1,6 @@
 package io.fenceline.engine.staged;
+import io.fenceline.flow.plan.Node;
+import io.fenceline.engine.staged.KeyTiles.Group;
 
 import io.fenceline.core.memory.MemoryUse;
 import io.fenceline.core.schedule.Schedule;
@@ -10,7 +12,7 @@ import io.fenceline.flow.kernel.Tiles;
 import io.fenceline.flow.plan.Plan;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
-import java.util.Arrays;
+
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -25,17 +27,16 @@ final class Stage {
   /** The leaves of a group of tiles are read together, which makes the reads sequential. */
   static final long GROUP_BYTE_COUNT = Math.min(24 << 20, MemoryUse.STAGE_ROWS.getLimit() / 4);
 
-  private static final int MAX_GROUP_TILE_COUNT = Integer.getInteger("tiles", 64);
+  private static final int MAX_GROUP_TILE_COUNT = 64;
 
-  /** Some keys of one partition, and the index of their first tile. */
-  private record Group(int[] slots, int firstTile) {}
+  
 
   final List<Cut> cuts;
   private final Plan plan;
   private final Schedule schedule;
   private final TileSource source;
-  private final KeyTiles keys;
-  private final Segmentation segmentation;
+  private final StagedSource.Context context;
+  
   private final JobRunner runner;
   private final long lastWindow;
 
@@ -52,11 +53,11 @@ final class Stage {
     this.cuts = cuts;
     this.stepHistory = stepHistory;
     this.maxStepCount = maxStepCount;
-    plan = context.plan();
+    plan = context.staged().plan;
     schedule = plan.getSchedule();
     source = context.source();
-    keys = context.keys();
-    segmentation = context.segmentation();
+    this.context = context;
+    
     runner = context.runner();
     lastWindow = context.lastWindow();
   }
@@ -128,18 +129,20 @@ final class Stage {
     demands.complete(
         clock.toLongArray(),
         cuts.getFirst().isReleased() ? clock.toLongArray() : new long[0],
-        segmentation);
+        context.segmentation());
+    int groupTileCount =
+        Math.clamp(GROUP_BYTE_COUNT / (1 + demands.countLeafBars() * Tiles.VECTOR_BYTE_COUNT), 1, MAX_GROUP_TILE_COUNT);
+    var keys = new KeyTiles(context.partitions(), source.getKeyCount(), groupTileCount, computeTables(demands));
     for (int index = 0; index < cuts.size(); index++) {
       Root root = demands.roots.get(index);
       var layout =
           new SeriesLayout(root.axis(), root.demand().getClock(), cuts.get(index).retention());
-      columns.add(new StagedColumn(layout, previousStep, () -> keys.acquireRow(rows)));
+      columns.add(new StagedColumn(layout, previousStep, keys, rows));
     }
-    computeGroups(demands);
+    computeGroups(demands, keys.groups);
   }
 
-  private void computeGroups(StageDemands demands) {
-    List<Group> groups = listGroups(demands);
+  private void computeGroups(StageDemands demands, List<Group> groups) {
     Queue<TileProgram> idlePrograms = new ConcurrentLinkedQueue<>();
     try {
       runner.runJobs(
@@ -156,7 +159,7 @@ final class Stage {
             }
             try {
               Group group = groups.get(index);
-              program.computeGroup(group.slots, group.firstTile, runner::yieldCore);
+              program.computeGroup(group.slots(), group.firstTile(), runner::yieldCore);
             } catch (RuntimeException e) {
               program.releaseTiles();
               throw e;
@@ -169,27 +172,22 @@ final class Stage {
     }
   }
 
-  private List<Group> listGroups(StageDemands demands) {
-    long leafBarCount = demands.countLeafBars();
-    int maxTileCount =
-        Math.clamp(
-            GROUP_BYTE_COUNT / (1 + leafBarCount * Tiles.VECTOR_BYTE_COUNT),
-            1,
-            MAX_GROUP_TILE_COUNT);
-    List<Group> groups = new ArrayList<>();
-    int firstTile = 0;
-    for (int[] slots : keys.partitions) {
-      int tileCount = Math.ceilDiv(slots.length, Tiles.WIDTH);
-      int length = Tiles.WIDTH * Math.ceilDiv(tileCount, Math.ceilDiv(tileCount, maxTileCount));
-      for (int start = 0; start < slots.length; start += length) {
-        groups.add(
-            new Group(
-                Arrays.copyOfRange(slots, start, Math.min(slots.length, start + length)),
-                firstTile + start / Tiles.WIDTH));
+  /** Computes the tables of the statistics, and returns the groups of one that has any. */
+  private double[] computeTables(StageDemands demands) {
+    double[] labels = {};
+    for (StageDemands.Demand demand : demands.listDemands()) {
+      if (plan.getNodes().get(demand.nodeId) instanceof Node.CrossSection) {
+        Plan statisticPlan = StagedPlan.extractStatistic(plan, demand.nodeId, demand.retention);
+        demand.table =
+            new StatisticTable(
+                demand.createLayout(demand.getAxis()),
+                statisticPlan,
+                new StagedSource(context, statisticPlan, List.of()),
+                runner::yieldCore);
+        labels = labels.length > 0 ? labels : demand.table.getLastGroups();
       }
-      firstTile += tileCount;
     }
-    return groups;
+    return labels;
   }
 
   void releaseRows() {

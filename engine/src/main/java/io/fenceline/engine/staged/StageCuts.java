@@ -1,4 +1,5 @@
 package io.fenceline.engine.staged;
+import io.fenceline.flow.kernel.CrossSectionKernel;
 
 import io.fenceline.flow.kernel.GroupPairKernel;
 import io.fenceline.flow.kernel.series.FallibleWindowKernel;
@@ -36,16 +37,32 @@ final class StageCuts {
   /** The nodes with a lookback in their cones that is worth a stage. */
   private final BitSet costlyIds = new BitSet();
 
+  /** The nodes that read a statistic other than through a key's lookback, which needs no stage. */
+  private final BitSet directReaderIds = new BitSet();
+
+  private final BitSet statefulIds = new BitSet();
+
   private StageCuts(Plan plan) {
     this.plan = plan;
     for (int id = 0; id < plan.getNodes().size(); id++) {
       Node node = plan.getNodes().get(id);
+      statefulIds.set(id, node instanceof Node.State || node instanceof Node.Prior || node.arguments().stream().anyMatch(statefulIds::get));
+      if (node instanceof Node.CrossSection call) {
+        supportedIds.set(id, !statefulIds.get(id) && isGroupStatistic(call));
+        directReaderIds.set(id);
+        continue;
+      }
       supportedIds.set(
           id, isSupported(node) && node.arguments().stream().allMatch(supportedIds::get));
+      boolean isLookback = node instanceof Node.TimeSeries call && !isShift(call) && !plan.getTyping(id).global();
+      directReaderIds.set(id, !isLookback && node.arguments().stream().anyMatch(directReaderIds::get));
+      // The row graph computes a released statistic only once, for all its readers.
+      if (node instanceof Node.FirstRelease && directReaderIds.get(id)) {
+        supportedIds.clear(id);
+      }
       costlyIds.set(
           id,
-          (node instanceof Node.TimeSeries call && !isShift(call) && !plan.getTyping(id).global())
-              || node.arguments().stream().anyMatch(costlyIds::get));
+          isLookback || node.arguments().stream().anyMatch(costlyIds::get));
     }
   }
 
@@ -70,6 +87,13 @@ final class StageCuts {
   static boolean isShift(Node.TimeSeries call) {
     Kernel kernel = createKernel(call);
     return kernel instanceof WindowKernels.Lag || kernel instanceof WindowKernels.Difference;
+  }
+
+  /** Tells whether a {@link StatisticTable} can hold the node. */
+  private boolean isGroupStatistic(Node.CrossSection call) {
+    return call.operator().createKernel(call.options(), Kernel.class) instanceof CrossSectionKernel.Statistic
+        && call.by().stream()
+            .allMatch(id -> supportedIds.get(id) && plan.getTyping(id).keyBound() && plan.getTyping(id).type() == ValueType.STRING);
   }
 
   private static boolean isSupported(Node node) {
@@ -130,7 +154,7 @@ final class StageCuts {
   private boolean canCut(int id, int retention, int maxRetention) {
     Typing typing = plan.getTyping(id);
     return supportedIds.get(id)
-        && costlyIds.get(id)
+        && costlyIds.get(id) && !directReaderIds.get(id)
         && typing.type() == ValueType.NUMBER
         && typing.keyBound()
         && !typing.global()

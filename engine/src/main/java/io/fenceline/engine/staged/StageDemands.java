@@ -35,6 +35,9 @@ final class StageDemands {
     /** Whether the {@link #segments} compute it, so that it has no arguments here. */
     boolean isSegmented;
 
+    /** Set for a statistic, before any program is built. */
+    @Nullable StatisticTable table;
+
     private final BitSet bars = new BitSet();
     private @Nullable BarAxis axis;
     private @Nullable BarAxis inputAxis;
@@ -53,6 +56,10 @@ final class StageDemands {
     /** Returns the bars that it reads, before a lag or a horizon shifts them. */
     BarAxis getInputAxis() {
       return requireNonNull(inputAxis);
+    }
+
+    SeriesLayout createLayout(BarAxis layoutAxis) {
+      return new SeriesLayout(layoutAxis, getClock(), retention);
     }
 
     BarAxis getClock() {
@@ -205,8 +212,10 @@ final class StageDemands {
     boolean isPeriodic =
         demand.isPeriodic
             && (reach == 0 || node.isByTimeOfDay())
-            && !(node instanceof Node.AdjustmentFactor);
-    for (int argumentId : node.arguments()) {
+            && !(node instanceof Node.AdjustmentFactor || node instanceof Node.CrossSection);
+    // A table has a statistic's values, so a tile needs only its keys' groups.
+    List<Integer> argumentIds = node instanceof Node.CrossSection call ? call.by().stream().boxed().toList() : node.arguments();
+    for (int argumentId : argumentIds) {
       Demand argument = openDemand(argumentId, demand.isReleased || isRelease);
       if (!(node instanceof Node.TimeSeries call)) {
         addBars(argument, demand.inputAxis.bars, retention, isPeriodic);

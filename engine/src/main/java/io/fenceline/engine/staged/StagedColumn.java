@@ -4,7 +4,7 @@ import io.fenceline.engine.bars.BarSource;
 import io.fenceline.flow.kernel.Tiles;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Supplier;
+
 
 /**
  * One result of a stage over one chunk of steps, by rows. Keys are in the order of the tiles.
@@ -19,16 +19,18 @@ final class StagedColumn {
   /** The bars before it were read in the previous chunk, so that only their revisions are kept. */
   private final int firstStoredBar;
 
+  private final KeyTiles keys;
   private final double[][] rows;
   private final List<Writer> writers = new ArrayList<>();
   private final List<SortedCells> revisions = new ArrayList<>();
 
-  StagedColumn(SeriesLayout layout, long previousStep, Supplier<double[]> rowSupplier) {
+  StagedColumn(SeriesLayout layout, long previousStep, KeyTiles keys, TileBuffers buffers) {
+ this.keys = keys;
     this.layout = layout;
     firstStoredBar = layout.axis().findCeiling(previousStep + 1);
     rows = new double[layout.getBarCount()][];
     for (int bar = firstStoredBar; bar < rows.length; bar++) {
-      rows[bar] = rowSupplier.get();
+      rows[bar] = keys.acquireRow(buffers);
     }
   }
 
@@ -84,13 +86,13 @@ final class StagedColumn {
     writers.clear();
   }
 
-  /** Returns the values of {@code bar} at its base step. */
-  double[] getRow(long bar) {
+  /** Copies the values of {@code bar} at its base step. */
+  void readBar(long bar, double[] row) {
     int index = layout.axis().findIndex(bar);
     if (index < firstStoredBar) {
       throw new IllegalStateException("A stage has not computed bar=" + bar);
     }
-    return rows[index];
+    keys.copyRow(rows[index], row);
   }
 
   /** See {@link BarSource#readRevisions}. */
@@ -98,7 +100,7 @@ final class StagedColumn {
       long firstStep,
       long lastStep,
       long minBar,
-      int[] slotsByPosition,
+      
       BarSource.RevisionSink sink) {
     int first = layout.clock().findCeiling(firstStep);
     int end = layout.clock().findCeiling(lastStep + 1);
@@ -107,7 +109,7 @@ final class StagedColumn {
       RevisedCells cells = sorted.cells;
       for (int index = sorted.starts[first]; index < sorted.starts[end]; index++) {
         int cell = sorted.order[index];
-        int slot = slotsByPosition[cells.positions[cell]];
+        int slot = keys.slotsByPosition[cells.positions[cell]];
         if (bars[cells.bars[cell]] >= minBar && slot >= 0) {
           sink.accept(bars[cells.bars[cell]], slot, cells.values[cell]);
         }

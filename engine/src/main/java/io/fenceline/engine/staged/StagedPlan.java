@@ -1,4 +1,12 @@
 package io.fenceline.engine.staged;
+import io.fenceline.flow.plan.Retentions;
+import io.fenceline.flow.plan.Node;
+import io.fenceline.core.ContentHash;
+import java.util.stream.IntStream;
+import java.util.Set;
+import java.util.Arrays;
+import static java.util.stream.Collectors.partitioningBy;
+import static java.util.stream.Collectors.toSet;
 import io.fenceline.engine.graph.NodeGraph;
 import java.util.BitSet;
 
@@ -73,29 +81,67 @@ public final class StagedPlan {
    * one.
    */
   public StagedSource openSource(TileSource source, long lastWindow, JobRunner runner) {
-    return new StagedSource(
-        this,
-        new StagedSource.Context(
-            plan,
-            new Segmentation(plan, segmentLength),
-            source,
-            new KeyTiles(source, findStoredSlots(source)),
-            lastWindow,
-            runner));
+    BitSet storedSlots = findStoredSlots(source);
+    List<int[]> partitions =
+        source.listKeyPartitions().stream()
+            .map(slots -> Arrays.stream(slots).filter(storedSlots::get).toArray())
+            .filter(slots -> slots.length > 0)
+            .toList();
+    var context =
+        new StagedSource.Context(this, new Segmentation(plan, segmentLength), source, partitions, lastWindow, runner);
+    List<Stage> stages =
+        cuts.stream().collect(partitioningBy(Cut::isReleased)).values().stream()
+            .filter(stageCuts -> !stageCuts.isEmpty())
+            .map(stageCuts -> createStage(context, stageCuts))
+            .toList();
+    return new StagedSource(context, rowPlan, stages);
   }
 
-  private BitSet findStoredSlots(TileSource source) {
+  private Stage createStage(StagedSource.Context context, List<Cut> stageCuts) {
+    int stepHistory = stageCuts.getFirst().isReleased() ? NodeGraph.findReleaseHistory(rowPlan) : 0;
+    int stepsPerWindow = Math.min(stepHistory + 1, plan.getSchedule().getMaxBarsPerWindow());
+    return new Stage(context, stageCuts, stepHistory, Math.max(1, (int) (countChunkWindows() * stepsPerWindow)));
+  }
+
+  /** Returns the plan of a statistic, which reads the same columns as {@code plan}. */
+  static Plan extractStatistic(Plan plan, int nodeId, int retention) {
+    Set<ContentHash> columnHashes = plan.listColumnIds().stream().map(plan::getNodeHash).collect(toSet());
+    Plan whole = plan.extractColumn(nodeId, retention);
+    return whole.replaceWithColumns(
+        IntStream.range(0, whole.getNodes().size())
+            .filter(id -> columnHashes.contains(whole.getNodeHash(id)))
+            .boxed()
+            .toList());
+  }
+
+  /** Returns the nodes that the stages compute or read. */
+  private BitSet findStagedIds() {
     var ids = new BitSet();
     cuts.forEach(cut -> ids.set(cut.nodeId()));
-    var slots = new BitSet();
-    int[] sourceIndexes = NodeGraph.indexLeaves(plan);
     for (int id = ids.length() - 1; id >= 0; id = ids.previousSetBit(id - 1)) {
       plan.getNodes().get(id).arguments().forEach(ids::set);
-      if (sourceIndexes[id] >= 0 && !plan.getTyping(id).global()) {
-        slots.or(source.findStoredSlots(sourceIndexes[id]));
-      }
     }
+    return ids;
+  }
+
+  /** A cut is key-bound, and so is null for the other slots. */
+  private BitSet findStoredSlots(TileSource source) {
+    var slots = new BitSet();
+    int[] sourceIndexes = NodeGraph.indexLeaves(plan);
+    findStagedIds().stream()
+        .filter(id -> sourceIndexes[id] >= 0 && !plan.getTyping(id).global())
+        .forEach(id -> slots.or(source.findStoredSlots(sourceIndexes[id])));
     return slots;
+  }
+
+  /** One statistic's graph exists at a time. */
+  private long estimateStatisticBytes(int keyCount) {
+    int[] retentions = Retentions.computeRetentions(plan);
+    return findStagedIds().stream()
+        .filter(id -> plan.getNodes().get(id) instanceof Node.CrossSection)
+        .mapToLong(id -> extractStatistic(plan, id, retentions[id]).estimateMemoryBytes(keyCount))
+        .max()
+        .orElse(0);
   }
 
   /** Estimates the heap of its stages, beside that of the row plan. */
@@ -116,7 +162,7 @@ public final class StagedPlan {
         Math.min(
             (double) Stage.GROUP_BYTE_COUNT,
             seriesByteCount * plan.getAggregates().size() * keyCount / Tiles.WIDTH);
-    return (long)
+    return estimateStatisticBytes(keyCount) + (long)
         (Math.min((double) maxRowCount, rowCount) * Double.BYTES * keyCount
             + threadCount * (groupByteCount + SERIES_PER_THREAD * seriesByteCount));
   }
@@ -127,7 +173,7 @@ public final class StagedPlan {
   }
 
   /** Returns the number of windows whose rows fit beside the retained ones. */
-  double countChunkWindows() {
+  private double countChunkWindows() {
     long retainedCount = cuts.stream().mapToLong(Cut::retention).sum();
 
     return (double) Math.max(maxRowCount / 3, maxRowCount - retainedCount) / countRowsPerWindow();

@@ -8,9 +8,9 @@ import io.fenceline.engine.JobRunner;
 import io.fenceline.engine.bars.BarSource;
 import io.fenceline.engine.bars.TileSource;
 import io.fenceline.engine.graph.NodeGraph;
-import io.fenceline.engine.staged.StageCuts.Cut;
+
 import io.fenceline.flow.plan.Plan;
-import java.util.ArrayList;
+
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -24,70 +24,50 @@ import org.jspecify.annotations.Nullable;
 public final class StagedSource implements BarSource {
   /** What the stages over one source share. */
   record Context(
-      Plan plan,
-      Segmentation segmentation,
+      StagedPlan staged, Segmentation segmentation,
       TileSource source,
-      KeyTiles keys,
+      List<int[]> partitions,
       long lastWindow,
       JobRunner runner) {}
 
   /** A column of {@code stage}, or without one a leaf of the source. */
   private record Leaf(@Nullable Stage stage, int index) {}
 
-  private final StagedPlan staged;
-  private final JobRunner runner;
+  private final Context context;
   private final TileSource source;
-  private final KeyTiles keys;
   private final long firstBar;
-  private final List<Stage> stages = new ArrayList<>();
+  private final List<Stage> stages;
   private final Leaf[] leaves;
 
-  StagedSource(StagedPlan staged, Context context) {
-    this.staged = staged;
-    runner = context.runner;
+  /** Each leaf of {@code rowPlan} is a cut of one of {@code stages}, or a leaf of the whole plan. */
+  StagedSource(Context context, Plan rowPlan, List<Stage> stages) {
+    this.context = context;
+    this.stages = stages;
     source = context.source;
-    keys = context.keys;
-    Plan plan = staged.plan;
+    Plan plan = context.staged.plan;
     firstBar = plan.getSchedule().getFirstBar();
     Map<ContentHash, Leaf> leavesByHash = new HashMap<>();
     int[] sourceIndexes = NodeGraph.indexLeaves(plan);
     for (int id = 0; id < sourceIndexes.length; id++) {
       leavesByHash.put(plan.getNodeHash(id), new Leaf(null, sourceIndexes[id]));
     }
-    for (boolean isReleased : new boolean[] {true, false}) {
-      List<Cut> cuts = staged.cuts.stream().filter(cut -> cut.isReleased() == isReleased).toList();
-      if (!cuts.isEmpty()) {
-        stages.add(createStage(staged, context, cuts));
-      }
-      for (int index = 0; index < cuts.size(); index++) {
-        leavesByHash.put(
-            plan.getNodeHash(cuts.get(index).nodeId()), new Leaf(stages.getLast(), index));
+    for (Stage stage : stages) {
+      for (int index = 0; index < stage.cuts.size(); index++) {
+        leavesByHash.put(plan.getNodeHash(stage.cuts.get(index).nodeId()), new Leaf(stage, index));
       }
     }
-    int[] indexes = NodeGraph.indexLeaves(staged.getRowPlan());
+    int[] indexes = NodeGraph.indexLeaves(rowPlan);
     leaves = new Leaf[Arrays.stream(indexes).max().orElse(0) + 1];
     for (int id = 0; id < indexes.length; id++) {
       if (indexes[id] >= 0) {
-        leaves[indexes[id]] = requireNonNull(leavesByHash.get(staged.getRowPlan().getNodeHash(id)));
+        leaves[indexes[id]] = requireNonNull(leavesByHash.get(rowPlan.getNodeHash(id)));
       }
     }
-  }
-
-  private static Stage createStage(StagedPlan staged, Context context, List<Cut> cuts) {
-    int stepHistory =
-        cuts.getFirst().isReleased() ? NodeGraph.findReleaseHistory(staged.getRowPlan()) : 0;
-    int stepsPerWindow =
-        Math.min(stepHistory + 1, context.plan.getSchedule().getMaxBarsPerWindow());
-    return new Stage(
-        context,
-        cuts,
-        stepHistory,
-        Math.max(1, (int) (staged.countChunkWindows() * stepsPerWindow)));
   }
 
   /** Returns the source with which the row graph can go on to the windows of {@code next}. */
   public StagedSource createSuccessor(TileSource next, long lastWindow) {
-    StagedSource successor = staged.openSource(next, lastWindow, runner);
+    StagedSource successor = context.staged.openSource(next, lastWindow, context.runner);
     for (int index = 0; index < stages.size(); index++) {
       successor.stages.get(index).continueStage(stages.get(index));
     }
@@ -133,7 +113,7 @@ public final class StagedSource implements BarSource {
     if (leaf.stage == null) {
       source.readBar(leaf.index, bar, row);
     } else {
-      keys.copyRow(leaf.stage.getColumn(leaf.index).getRow(bar), row);
+      leaf.stage.getColumn(leaf.index).readBar(bar, row);
     }
   }
 
@@ -151,7 +131,7 @@ public final class StagedSource implements BarSource {
     } else {
       leaf.stage
           .getColumn(leaf.index)
-          .readRevisions(firstStep, lastStep, minBar, keys.slotsByPosition, sink);
+          .readRevisions(firstStep, lastStep, minBar,  sink);
     }
   }
 

@@ -91,6 +91,7 @@ final class TileProgram {
       leaf.loadGroup(new int[] {0}, new double[][] {operator.output.values});
     }
     operator.computeTile(buffers);
+    operator.output.extractScalars();
   }
 
   /**

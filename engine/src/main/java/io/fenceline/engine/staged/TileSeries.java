@@ -20,6 +20,9 @@ final class TileSeries {
   int[] bars = {};
   double[] revisedValues = {};
 
+  /** In a series whose lanes are all equal, one lane of each revision. It is otherwise empty. */
+  double[] revisedScalars = {};
+
   /** The operators that have not read this tile yet. The last one may overwrite the values. */
   int readerCount;
 
@@ -37,6 +40,25 @@ final class TileSeries {
   void storeVector(double[] source, int sourceIndex, int target) {
     Tiles.copyVector(
         source, sourceIndex, target < 0 ? revisedValues : values, target ^ (target >> 31));
+  }
+
+  /** Prepares a series whose lanes are all equal for many replays: it drops the revisions that change nothing, and copies one lane of the others. */
+  void extractScalars() {
+    double[] current = new double[values.length / Tiles.WIDTH];
+    Arrays.setAll(current, bar -> values[bar * Tiles.WIDTH]);
+    revisedScalars = new double[revisionCount];
+    int count = 0;
+    for (int revision = 0; revision < revisionCount; revision++) {
+      double value = revisedValues[revision * Tiles.WIDTH];
+      if (Double.compare(current[bars[revision]], value) != 0) {
+        current[bars[revision]] = value;
+        steps[count] = steps[revision];
+        bars[count] = bars[revision];
+        Tiles.copyVector(revisedValues, revision, revisedValues, count);
+        revisedScalars[count++] = value;
+      }
+    }
+    revisionCount = count;
   }
 
   private void growRevisions() {

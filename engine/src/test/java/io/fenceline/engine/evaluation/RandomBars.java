@@ -222,9 +222,14 @@ final class RandomBars {
                   : steps.get((int) bars[index]).release[keysBySlot[slots[position]]];
         }
       }
+      int[] positions = new int[keyNames.length];
+      Arrays.fill(positions, -1);
+      for (int position = 0; position < slots.length; position++) {
+        positions[keysBySlot[slots[position]]] = position;
+      }
       for (int step = 0; step <= lastStep; step++) {
         for (Revision revision : steps.get(step).revisions) {
-          int position = Arrays.binarySearch(slots, slotsByKey[revision.key]);
+          int position = positions[revision.key];
           if (position >= 0) {
             sink.accept(step, revision.bar, position, revision.value);
           }

@@ -45,6 +45,10 @@ class StagedFuzzTest {
         "ts_max(first_release(ts_sum(first_release(ts_min(x, 3)), 4)), 6) + ts_min(x, 3)",
         "ts_std(x / adjustment_factor(splits.ratio), 35, min_count = 2) / x",
         "ts_forecast(x, [last(trades.size), lag(x, 1)], 30, min_count = 4, horizon = 2, refit = \"session\")",
+        "ts_beta(x, if(cs_mean(x) < 1, cs_mean(x), null), 40, min_count = 3)",
+        "ts_corr(x, cs_mean(x, by = last(trades.venue)), 30, min_count = 3)",
+        "diff(ts_std(x - cs_max(cs_rank(lag(x, 2)), by = first(trades.venue)), 9, min_count = 2), 3)",
+        "ts_mean(x * cs_slope(x, [first_release(ts_sum(x, 3))], 1), 3, min_count = 1, scope = \"time_of_day\")",
         "ts_forecast(x, [bar_index()], 30, min_count = 3, weight = last(trades.size))",
         "panel_forecast(ts_sum(x, 4), [first_release(cs_rank(ts_mean(x, 5)))], 20, horizon = 3, min_count = 3)"
       })

@@ -72,6 +72,25 @@ public final class Tiles {
     }
   }
 
+  /** Writes {@code value} to the lanes of the vector {@code index} at which {@code codes} has {@code code}. */
+  public static void fillLanes(double[] tile, int index, double[] codes, double code, double value) {
+    for (int lane = 0; lane < WIDTH; lane += SPECIES.length()) {
+ int position = index * WIDTH + lane;
+      DoubleVector.fromArray(SPECIES, tile, position)
+          .blend(value, DoubleVector.fromArray(SPECIES, codes, position).eq(code))
+          .intoArray(tile, position);
+    }
+  }
+
+  /** Fills the vector {@code indexes[i]} with {@code values[i]}, for each i in [start, end). */
+  public static void broadcastValues(double[] values, int[] indexes, int start, int end, double[] tile) {
+    for (int index = start; index < end; index++) {
+      for (int lane = 0; lane < WIDTH; lane += SPECIES.length()) {
+        DoubleVector.broadcast(SPECIES, values[index]).intoArray(tile, indexes[index] * WIDTH + lane);
+      }
+    }
+  }
+
   /** Fills the vectors [start, end). */
   public static void fillVectors(double[] tile, int start, int end, double value) {
     Rows.fillValues(tile, start * WIDTH, end * WIDTH, value);

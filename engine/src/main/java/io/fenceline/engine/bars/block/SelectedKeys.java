@@ -23,20 +23,21 @@ final class SelectedKeys {
   /** By offset, a position or {@link #NO_POSITION}. The last element stands for all other keys. */
   private final int[] positions;
 
-  /** {@code slots} must be ascending. */
-  SelectedKeys(SlotMap map, int[] slots) {
-    int start = findCeiling(map.slots, slots[0]);
-    int end = findCeiling(map.slots, slots[slots.length - 1] + 1);
+  /** {@code order} has the positions in the order of their slots. */
+  SelectedKeys(SlotMap map, int[] slots, int[] order) {
+    int start = findCeiling(map.slots, slots[order[0]]);
+    int end = findCeiling(map.slots, slots[order[order.length - 1]] + 1);
     firstWord = start < end ? map.keys[start] / Long.SIZE : 0;
     wordCount = start < end ? map.keys[end - 1] / Long.SIZE + 1 - firstWord : 0;
     positions = new int[wordCount * Long.SIZE + 1];
     Arrays.fill(positions, NO_POSITION);
     offsets = new int[Lanes.padLength(slots.length)];
     Arrays.fill(offsets, wordCount * Long.SIZE);
-    for (int index = start, position = 0; index < end; index++) {
-      while (slots[position] < map.slots[index]) {
-        position++;
+    for (int index = start, rank = 0; index < end; index++) {
+      while (slots[order[rank]] < map.slots[index]) {
+        rank++;
       }
+      int position = order[rank];
       if (slots[position] == map.slots[index]) {
         offsets[position] = map.keys[index] - firstWord * Long.SIZE;
         positions[offsets[position]] = position;
@@ -48,7 +49,10 @@ final class SelectedKeys {
   private int[] findLayouts() {
     int[] found = new int[offsets.length / Tiles.WIDTH];
     int width = wordCount * Long.SIZE;
-    int nextOffset = Arrays.stream(offsets).min().orElse(0);
+    int nextOffset = Arrays.stream(offsets).filter(offset -> offset < width).findFirst().orElse(0);
+ if (nextOffset >= Long.SIZE) {
+ return new int[0];
+}
     for (int position = 0; position < offsets.length; position++) {
       if (position % Tiles.WIDTH == 0) {
         found[position / Tiles.WIDTH] = nextOffset << Tiles.WIDTH;

@@ -1,4 +1,6 @@
 package io.fenceline.engine.bars.block;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.stream.IntStream;
 import io.fenceline.flow.kernel.Lanes;
 
 import io.fenceline.engine.bars.TileSource.TileRevisionSink;
@@ -27,6 +29,7 @@ final class TileReader {
   }
 
   private final int[] slots;
+  private final int[] order;
   private final IdentityHashMap<SlotMap, SelectedKeys> keysByMap = new IdentityHashMap<>();
   private final long[] bars;
   private final double[][] tiles;
@@ -39,6 +42,8 @@ final class TileReader {
   /** Creates a reader of the first release of {@code bars[i]} into the vector i of each tile. */
   TileReader(int[] slots, long[] bars, double[][] tiles) {
     this.slots = slots;
+ order = IntStream.range(0, slots.length).toArray();
+ IntArrays.stableSort(order, (left, right) -> Integer.compare(slots[left], slots[right]));
     this.bars = bars;
     this.tiles = tiles;
   }
@@ -96,7 +101,7 @@ final class TileReader {
   }
 
   private SelectedKeys selectKeys(Partition partition) {
-    return keysByMap.computeIfAbsent(partition.map, map -> new SelectedKeys(map, slots));
+    return keysByMap.computeIfAbsent(partition.map, map -> new SelectedKeys(map, slots, order));
   }
 
   /** Without {@code isOnlyBucket}, it keeps the values of the keys that the block lacks. */

@@ -111,6 +111,8 @@ public final class KernelWarmUp {
   private static void runTileKernels(double[] tile, double[][] scratch, int index) {
     int[] indexes = {0, 1};
     Tiles.expandVectors(tile, new long[] {-3, 0}, new int[] {0xff, 8 << 8 | 0x7e}, new double[][] {scratch[0], scratch[1]}, index);
+ Tiles.fillLanes(scratch[0], index, tile, 1, 0);
+ Tiles.broadcastValues(tile, indexes, index, 2, scratch[0]);
  Tiles.copyVector(tile, index, scratch[0], 0);
     Tiles.replaceVector(tile, index, scratch[0], index);
     ForwardFillKernel.fillVectors(tile, index, 2, indexes, scratch[0], scratch[1]);
