@@ -1,7 +1,7 @@
 package io.fenceline.engine.bars;
-import java.util.BitSet;
 
 import io.fenceline.flow.kernel.Tiles;
+import java.util.BitSet;
 import java.util.List;
 
 /** A batch source that can also give a few keys over many bars, as {@link Tiles}. */
@@ -23,8 +23,8 @@ public interface TileSource extends BarSource {
    * the revisions through {@code lastStep} of at least those bars. Those of one cell are in step
    * order. Thread-safe while no other method runs.
    *
-   * @param slots from one of {@link #listKeyPartitions}. The key {@code slots[p]} is
-   *     the lane {@code p % 8} of the tile {@code p / 8}, and the other lanes become null
+   * @param slots from one of {@link #listKeyPartitions}. The key {@code slots[p]} is the lane
+   *     {@code p % 8} of the tile {@code p / 8}, and the other lanes become null
    */
   void readTiles(
       int aggregateIndex,

@@ -80,7 +80,11 @@ public final class NodeGraph {
   }
 
   private NodeGraph(
-      Plan original, BarSource source, @Nullable Checkpoint checkpoint, @Nullable Long firstStep, @Nullable GroupSink sink) {
+      Plan original,
+      BarSource source,
+      @Nullable Checkpoint checkpoint,
+      @Nullable Long firstStep,
+      @Nullable GroupSink sink) {
     this.original = original;
     var separation = ReleaseSeparation.of(original);
     Plan plan = separation.plan();
@@ -125,7 +129,8 @@ public final class NodeGraph {
               yield new ReleasedRankState(
                   spec, plan, rank.callIds(), (RankState) states.get(rank.rankId()));
             }
-            case Node.CrossSection call when sink != null && id == plan.getOutputs().getFirst().node() ->
+            case Node.CrossSection call
+                when sink != null && id == plan.getOutputs().getFirst().node() ->
                 new ReportedStatisticState(spec, call, sink);
             case Node.Prior(int index) ->
                 new PriorState(spec, () -> states.get(plan.getStateIds().get(index)));

@@ -13,7 +13,8 @@ final class ReportedStatisticState extends CrossSectionState {
     this(spec, node, node.operator().createKernel(node.options(), Statistic.class), sink);
   }
 
-  private ReportedStatisticState(NodeSpec spec, Node.CrossSection node, Statistic statistic, GroupSink sink) {
+  private ReportedStatisticState(
+      NodeSpec spec, Node.CrossSection node, Statistic statistic, GroupSink sink) {
     super(spec, node, statistic);
     this.statistic = statistic;
     this.sink = sink;
@@ -34,7 +35,8 @@ final class ReportedStatisticState extends CrossSectionState {
   @Override
   void reviseBar(long bar, SlotSet changedSlots) {
     if (canReviseGroups(bar, changedSlots)) {
-      findRevisedGroups(bar, changedSlots).stream().forEach(group -> reportGroup(bar, getGroupSlots(group)));
+      findRevisedGroups(bar, changedSlots).stream()
+          .forEach(group -> reportGroup(bar, getGroupSlots(group)));
     } else {
       appendBar(bar);
     }

@@ -34,7 +34,8 @@ final class KeyTiles {
       for (int start = 0; start < slots.length; start += length) {
         int[] groupSlots = Arrays.copyOfRange(slots, start, Math.min(slots.length, start + length));
         if (labels.length > 0) {
-          IntArrays.stableSort(groupSlots, (left, right) -> Double.compare(labels[left], labels[right]));
+          IntArrays.stableSort(
+              groupSlots, (left, right) -> Double.compare(labels[left], labels[right]));
         }
         groups.add(new Group(groupSlots, tileCount + start / Tiles.WIDTH));
       }

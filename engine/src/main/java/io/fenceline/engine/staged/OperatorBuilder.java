@@ -125,10 +125,7 @@ final class OperatorBuilder {
     }
     if (node instanceof Node.TimeSeries call && isLag(call) && !demand.isSegmented) {
       return createShift(
-          demand.createLayout(axis),
-          demand.arguments.getFirst(),
-          call.options().getInt("n"),
-          call);
+          demand.createLayout(axis), demand.arguments.getFirst(), call.options().getInt("n"), call);
     }
     return new GatherOperator(
         demand.createLayout(axis), requireNonNull(operatorsByDemand.get(demand)), axis.bars);

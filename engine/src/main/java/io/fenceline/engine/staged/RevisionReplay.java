@@ -83,7 +83,8 @@ final class RevisionReplay {
     return changedCount;
   }
 
-  private int applyRevisions(TileSeries series, int start, int end, double[] tile, int firstChange) {
+  private int applyRevisions(
+      TileSeries series, int start, int end, double[] tile, int firstChange) {
     int count = firstChange;
     if (series.revisedScalars.length > 0) {
       Tiles.broadcastValues(series.revisedScalars, series.bars, start, end, tile);

@@ -66,6 +66,7 @@ final class Segmentation {
   }
 
   private boolean hasShortSessions(Schedule schedule) {
-    return schedule.getMaxBarsPerSession() >= length / 4 && schedule.getMaxBarsPerSession() <= length;
+    return schedule.getMaxBarsPerSession() >= length / 4
+        && schedule.getMaxBarsPerSession() <= length;
   }
 }

@@ -1,18 +1,17 @@
 package io.fenceline.engine.staged;
-import io.fenceline.flow.plan.Node;
-import io.fenceline.engine.staged.KeyTiles.Group;
 
 import io.fenceline.core.memory.MemoryUse;
 import io.fenceline.core.schedule.Schedule;
 import io.fenceline.engine.JobRunner;
 import io.fenceline.engine.bars.TileSource;
+import io.fenceline.engine.staged.KeyTiles.Group;
 import io.fenceline.engine.staged.StageCuts.Cut;
 import io.fenceline.engine.staged.StageDemands.Root;
 import io.fenceline.flow.kernel.Tiles;
+import io.fenceline.flow.plan.Node;
 import io.fenceline.flow.plan.Plan;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
-
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -29,14 +28,12 @@ final class Stage {
 
   private static final int MAX_GROUP_TILE_COUNT = 64;
 
-  
-
   final List<Cut> cuts;
   private final Plan plan;
   private final Schedule schedule;
   private final TileSource source;
   private final StagedSource.Context context;
-  
+
   private final JobRunner runner;
   private final long lastWindow;
 
@@ -57,7 +54,7 @@ final class Stage {
     schedule = plan.getSchedule();
     source = context.source();
     this.context = context;
-    
+
     runner = context.runner();
     lastWindow = context.lastWindow();
   }
@@ -131,8 +128,13 @@ final class Stage {
         cuts.getFirst().isReleased() ? clock.toLongArray() : new long[0],
         context.segmentation());
     int groupTileCount =
-        Math.clamp(GROUP_BYTE_COUNT / (1 + demands.countLeafBars() * Tiles.VECTOR_BYTE_COUNT), 1, MAX_GROUP_TILE_COUNT);
-    var keys = new KeyTiles(context.partitions(), source.getKeyCount(), groupTileCount, computeTables(demands));
+        Math.clamp(
+            GROUP_BYTE_COUNT / (1 + demands.countLeafBars() * Tiles.VECTOR_BYTE_COUNT),
+            1,
+            MAX_GROUP_TILE_COUNT);
+    var keys =
+        new KeyTiles(
+            context.partitions(), source.getKeyCount(), groupTileCount, computeTables(demands));
     for (int index = 0; index < cuts.size(); index++) {
       Root root = demands.roots.get(index);
       var layout =

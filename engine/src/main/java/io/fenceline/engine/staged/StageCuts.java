@@ -1,6 +1,6 @@
 package io.fenceline.engine.staged;
-import io.fenceline.flow.kernel.CrossSectionKernel;
 
+import io.fenceline.flow.kernel.CrossSectionKernel;
 import io.fenceline.flow.kernel.GroupPairKernel;
 import io.fenceline.flow.kernel.series.FallibleWindowKernel;
 import io.fenceline.flow.kernel.series.QuantileKernel;
@@ -46,7 +46,11 @@ final class StageCuts {
     this.plan = plan;
     for (int id = 0; id < plan.getNodes().size(); id++) {
       Node node = plan.getNodes().get(id);
-      statefulIds.set(id, node instanceof Node.State || node instanceof Node.Prior || node.arguments().stream().anyMatch(statefulIds::get));
+      statefulIds.set(
+          id,
+          node instanceof Node.State
+              || node instanceof Node.Prior
+              || node.arguments().stream().anyMatch(statefulIds::get));
       if (node instanceof Node.CrossSection call) {
         supportedIds.set(id, !statefulIds.get(id) && isGroupStatistic(call));
         directReaderIds.set(id);
@@ -54,15 +58,15 @@ final class StageCuts {
       }
       supportedIds.set(
           id, isSupported(node) && node.arguments().stream().allMatch(supportedIds::get));
-      boolean isLookback = node instanceof Node.TimeSeries call && !isShift(call) && !plan.getTyping(id).global();
-      directReaderIds.set(id, !isLookback && node.arguments().stream().anyMatch(directReaderIds::get));
+      boolean isLookback =
+          node instanceof Node.TimeSeries call && !isShift(call) && !plan.getTyping(id).global();
+      directReaderIds.set(
+          id, !isLookback && node.arguments().stream().anyMatch(directReaderIds::get));
       // The row graph computes a released statistic only once, for all its readers.
       if (node instanceof Node.FirstRelease && directReaderIds.get(id)) {
         supportedIds.clear(id);
       }
-      costlyIds.set(
-          id,
-          isLookback || node.arguments().stream().anyMatch(costlyIds::get));
+      costlyIds.set(id, isLookback || node.arguments().stream().anyMatch(costlyIds::get));
     }
   }
 
@@ -91,9 +95,13 @@ final class StageCuts {
 
   /** Tells whether a {@link StatisticTable} can hold the node. */
   private boolean isGroupStatistic(Node.CrossSection call) {
-    return call.operator().createKernel(call.options(), Kernel.class) instanceof CrossSectionKernel.Statistic
+    return call.operator().createKernel(call.options(), Kernel.class)
+            instanceof CrossSectionKernel.Statistic
         && call.by().stream()
-            .allMatch(id -> supportedIds.get(id) && plan.getTyping(id).keyBound() && plan.getTyping(id).type() == ValueType.STRING);
+            .allMatch(id ->
+                supportedIds.get(id)
+                    && plan.getTyping(id).keyBound()
+                    && plan.getTyping(id).type() == ValueType.STRING);
   }
 
   private static boolean isSupported(Node node) {
@@ -154,7 +162,8 @@ final class StageCuts {
   private boolean canCut(int id, int retention, int maxRetention) {
     Typing typing = plan.getTyping(id);
     return supportedIds.get(id)
-        && costlyIds.get(id) && !directReaderIds.get(id)
+        && costlyIds.get(id)
+        && !directReaderIds.get(id)
         && typing.type() == ValueType.NUMBER
         && typing.keyBound()
         && !typing.global()

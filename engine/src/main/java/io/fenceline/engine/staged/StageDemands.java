@@ -214,7 +214,10 @@ final class StageDemands {
             && (reach == 0 || node.isByTimeOfDay())
             && !(node instanceof Node.AdjustmentFactor || node instanceof Node.CrossSection);
     // A table has a statistic's values, so a tile needs only its keys' groups.
-    List<Integer> argumentIds = node instanceof Node.CrossSection call ? call.by().stream().boxed().toList() : node.arguments();
+    List<Integer> argumentIds =
+        node instanceof Node.CrossSection call
+            ? call.by().stream().boxed().toList()
+            : node.arguments();
     for (int argumentId : argumentIds) {
       Demand argument = openDemand(argumentId, demand.isReleased || isRelease);
       if (!(node instanceof Node.TimeSeries call)) {

@@ -5,7 +5,6 @@ import io.fenceline.flow.kernel.Tiles;
 import java.util.ArrayList;
 import java.util.List;
 
-
 /**
  * One result of a stage over one chunk of steps, by rows. Keys are in the order of the tiles.
  * Several threads may write it, and then one may read it.
@@ -25,7 +24,7 @@ final class StagedColumn {
   private final List<SortedCells> revisions = new ArrayList<>();
 
   StagedColumn(SeriesLayout layout, long previousStep, KeyTiles keys, TileBuffers buffers) {
- this.keys = keys;
+    this.keys = keys;
     this.layout = layout;
     firstStoredBar = layout.axis().findCeiling(previousStep + 1);
     rows = new double[layout.getBarCount()][];
@@ -96,12 +95,8 @@ final class StagedColumn {
   }
 
   /** See {@link BarSource#readRevisions}. */
-  void readRevisions(
-      long firstStep,
-      long lastStep,
-      long minBar,
-      
-      BarSource.RevisionSink sink) {
+  void readRevisions(long firstStep, long lastStep, long minBar, BarSource.RevisionSink sink) {
+
     int first = layout.clock().findCeiling(firstStep);
     int end = layout.clock().findCeiling(lastStep + 1);
     long[] bars = layout.axis().bars;

@@ -1,23 +1,24 @@
 package io.fenceline.engine.staged;
-import io.fenceline.flow.plan.Retentions;
-import io.fenceline.flow.plan.Node;
-import io.fenceline.core.ContentHash;
-import java.util.stream.IntStream;
-import java.util.Set;
-import java.util.Arrays;
+
 import static java.util.stream.Collectors.partitioningBy;
 import static java.util.stream.Collectors.toSet;
-import io.fenceline.engine.graph.NodeGraph;
-import java.util.BitSet;
 
+import io.fenceline.core.ContentHash;
 import io.fenceline.core.memory.MemoryUse;
 import io.fenceline.engine.JobRunner;
 import io.fenceline.engine.bars.TileSource;
+import io.fenceline.engine.graph.NodeGraph;
 import io.fenceline.engine.staged.StageCuts.Cut;
 import io.fenceline.flow.fragment.Fragment;
 import io.fenceline.flow.kernel.Tiles;
+import io.fenceline.flow.plan.Node;
 import io.fenceline.flow.plan.Plan;
+import io.fenceline.flow.plan.Retentions;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
 
 /**
  * A plan that is cut into stages, which take a tile of keys through many bars, and the rest, which
@@ -27,6 +28,12 @@ public final class StagedPlan {
   /** Bounds the rows that the stages of one evaluator hold. */
   private static final long MAX_ROW_BYTE_COUNT =
       Math.min(192 << 20, MemoryUse.STAGE_ROWS.getLimit());
+
+  /**
+   * While its state is smaller, a row graph is as fast as a stage, and transposes nothing.
+   * journal/staged-executor.md has the measurements.
+   */
+  private static final long MIN_SAVED_BYTE_COUNT = 96 << 20;
 
   /** The series, blocks and tables that a thread typically holds at once. */
   private static final int SERIES_PER_THREAD = 12;
@@ -52,14 +59,26 @@ public final class StagedPlan {
     rowPlan = plan.replaceWithColumns(cuts.stream().map(Cut::nodeId).toList());
   }
 
+  /** Cuts a fragment that is evaluated for {@code keyCount} keys, if stages make it faster. */
   public static StagedPlan of(Fragment fragment, long keyCount) {
-    long maxRowCount = MAX_ROW_BYTE_COUNT / (Double.BYTES * Math.max(1, keyCount));
-    // With a window at each bar, stages are not faster than rows.
-    boolean isFaster = fragment.plan().getSchedule().getMaxBarsPerWindow() > 0;
-    return withLimits(
-        fragment.plan(),
-        fragment.allowsStages() && isFaster ? maxRowCount : 0,
-        Segmentation.USUAL_LENGTH);
+    Plan plan = fragment.plan();
+    long byteCount = fragment.allowsStages() ? plan.estimateMemoryBytes(fragment.keyCount()) : 0;
+    if (byteCount >= MIN_SAVED_BYTE_COUNT) {
+      long maxRowCount = MAX_ROW_BYTE_COUNT / (Double.BYTES * Math.max(1, keyCount));
+      StagedPlan staged = withLimits(plan, maxRowCount, Segmentation.USUAL_LENGTH);
+      if (byteCount - staged.rowPlan.estimateMemoryBytes(fragment.keyCount())
+              >= MIN_SAVED_BYTE_COUNT
+          && staged.hasLongChunks()) {
+        return staged;
+      }
+    }
+    return withLimits(plan, 0, Segmentation.USUAL_LENGTH);
+  }
+
+  /** Each chunk repeats the warm-up, which a row graph does only once. */
+  private boolean hasLongChunks() {
+    return 2 * countChunkWindows() * plan.getSchedule().getMaxBarsPerWindow()
+        >= plan.getLookbackBars();
   }
 
   /** Cuts a plan whose stages hold about {@code maxRowCount} rows at most. */
@@ -88,7 +107,8 @@ public final class StagedPlan {
             .filter(slots -> slots.length > 0)
             .toList();
     var context =
-        new StagedSource.Context(this, new Segmentation(plan, segmentLength), source, partitions, lastWindow, runner);
+        new StagedSource.Context(
+            this, new Segmentation(plan, segmentLength), source, partitions, lastWindow, runner);
     List<Stage> stages =
         cuts.stream().collect(partitioningBy(Cut::isReleased)).values().stream()
             .filter(stageCuts -> !stageCuts.isEmpty())
@@ -100,12 +120,14 @@ public final class StagedPlan {
   private Stage createStage(StagedSource.Context context, List<Cut> stageCuts) {
     int stepHistory = stageCuts.getFirst().isReleased() ? NodeGraph.findReleaseHistory(rowPlan) : 0;
     int stepsPerWindow = Math.min(stepHistory + 1, plan.getSchedule().getMaxBarsPerWindow());
-    return new Stage(context, stageCuts, stepHistory, Math.max(1, (int) (countChunkWindows() * stepsPerWindow)));
+    return new Stage(
+        context, stageCuts, stepHistory, Math.max(1, (int) (countChunkWindows() * stepsPerWindow)));
   }
 
   /** Returns the plan of a statistic, which reads the same columns as {@code plan}. */
   static Plan extractStatistic(Plan plan, int nodeId, int retention) {
-    Set<ContentHash> columnHashes = plan.listColumnIds().stream().map(plan::getNodeHash).collect(toSet());
+    Set<ContentHash> columnHashes =
+        plan.listColumnIds().stream().map(plan::getNodeHash).collect(toSet());
     Plan whole = plan.extractColumn(nodeId, retention);
     return whole.replaceWithColumns(
         IntStream.range(0, whole.getNodes().size())
@@ -162,9 +184,10 @@ public final class StagedPlan {
         Math.min(
             (double) Stage.GROUP_BYTE_COUNT,
             seriesByteCount * plan.getAggregates().size() * keyCount / Tiles.WIDTH);
-    return estimateStatisticBytes(keyCount) + (long)
-        (Math.min((double) maxRowCount, rowCount) * Double.BYTES * keyCount
-            + threadCount * (groupByteCount + SERIES_PER_THREAD * seriesByteCount));
+    return estimateStatisticBytes(keyCount)
+        + (long)
+            (Math.min((double) maxRowCount, rowCount) * Double.BYTES * keyCount
+                + threadCount * (groupByteCount + SERIES_PER_THREAD * seriesByteCount));
   }
 
   private long countRowsPerWindow() {

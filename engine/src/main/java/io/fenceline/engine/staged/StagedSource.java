@@ -8,9 +8,7 @@ import io.fenceline.engine.JobRunner;
 import io.fenceline.engine.bars.BarSource;
 import io.fenceline.engine.bars.TileSource;
 import io.fenceline.engine.graph.NodeGraph;
-
 import io.fenceline.flow.plan.Plan;
-
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -24,7 +22,8 @@ import org.jspecify.annotations.Nullable;
 public final class StagedSource implements BarSource {
   /** What the stages over one source share. */
   record Context(
-      StagedPlan staged, Segmentation segmentation,
+      StagedPlan staged,
+      Segmentation segmentation,
       TileSource source,
       List<int[]> partitions,
       long lastWindow,
@@ -39,7 +38,9 @@ public final class StagedSource implements BarSource {
   private final List<Stage> stages;
   private final Leaf[] leaves;
 
-  /** Each leaf of {@code rowPlan} is a cut of one of {@code stages}, or a leaf of the whole plan. */
+  /**
+   * Each leaf of {@code rowPlan} is a cut of one of {@code stages}, or a leaf of the whole plan.
+   */
   StagedSource(Context context, Plan rowPlan, List<Stage> stages) {
     this.context = context;
     this.stages = stages;
@@ -129,9 +130,7 @@ public final class StagedSource implements BarSource {
     if (leaf.stage == null) {
       source.readRevisions(leaf.index, firstStep, lastStep, minBar, sink);
     } else {
-      leaf.stage
-          .getColumn(leaf.index)
-          .readRevisions(firstStep, lastStep, minBar,  sink);
+      leaf.stage.getColumn(leaf.index).readRevisions(firstStep, lastStep, minBar, sink);
     }
   }
 

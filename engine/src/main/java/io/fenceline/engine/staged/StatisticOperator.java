@@ -65,7 +65,9 @@ final class StatisticOperator extends TileOperator {
     int firstRevision = output.revisionCount;
     revised.startStep(output, step);
     double[] codes = replay.values[0];
-    for (int index = 0, count = step == replay.getNextStep() ? replay.applyStep() : 0; index < count; index++) {
+    for (int index = 0, count = step == replay.getNextStep() ? replay.applyStep() : 0;
+        index < count;
+        index++) {
       int bar = replay.getChangedBar(index);
       for (int cell = bar * Tiles.WIDTH; cell < (bar + 1) * Tiles.WIDTH; cell++) {
         current[cell] = table.findValue(bar, codes[cell], step);
@@ -78,7 +80,8 @@ final class StatisticOperator extends TileOperator {
       int cursor = cursors[index];
       for (; cursor < revisions.size() && cells.steps[revisions.getInt(cursor)] == step; cursor++) {
         int cell = revisions.getInt(cursor);
-        Tiles.fillLanes(current, cells.bars[cell], codes, cells.positions[cell], cells.values[cell]);
+        Tiles.fillLanes(
+            current, cells.bars[cell], codes, cells.positions[cell], cells.values[cell]);
         revised.addBar(output, cells.bars[cell]);
       }
       cursors[index] = cursor;

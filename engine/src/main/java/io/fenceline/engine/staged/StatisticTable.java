@@ -10,8 +10,8 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * All versions of a cross-sectional statistic, with one value for each group. A group is the code of
- * a string, or 0 without {@code by}. A row graph of its own computes it. Immutable afterwards.
+ * All versions of a cross-sectional statistic, with one value for each group. A group is the code
+ * of a string, or 0 without {@code by}. A row graph of its own computes it. Immutable afterwards.
  */
 final class StatisticTable {
   private static final IntArrayList NO_REVISIONS = new IntArrayList();

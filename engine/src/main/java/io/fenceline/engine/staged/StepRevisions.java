@@ -24,7 +24,9 @@ final class StepRevisions {
   boolean addBar(TileSeries series, int bar) {
     int newest = newestRevisions[bar];
     if (bar < oldestBars[step]
-        || (newest >= firstRevision && newest < series.revisionCount && series.bars[newest] == bar)) {
+        || (newest >= firstRevision
+            && newest < series.revisionCount
+            && series.bars[newest] == bar)) {
       return false;
     }
     newestRevisions[bar] = series.addRevision(step, bar);

@@ -42,7 +42,10 @@ final class TileSeries {
         source, sourceIndex, target < 0 ? revisedValues : values, target ^ (target >> 31));
   }
 
-  /** Prepares a series whose lanes are all equal for many replays: it drops the revisions that change nothing, and copies one lane of the others. */
+  /**
+   * Prepares a series whose lanes are all equal for many replays: it drops the revisions that
+   * change nothing, and copies one lane of the others.
+   */
   void extractScalars() {
     double[] current = new double[values.length / Tiles.WIDTH];
     Arrays.setAll(current, bar -> values[bar * Tiles.WIDTH]);

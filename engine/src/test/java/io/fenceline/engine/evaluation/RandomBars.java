@@ -1,5 +1,4 @@
 package io.fenceline.engine.evaluation;
-import java.util.BitSet;
 
 import io.fenceline.core.record.StringDictionary;
 import io.fenceline.engine.bars.TileSource;
@@ -10,6 +9,7 @@ import io.fenceline.flow.plan.Node;
 import io.fenceline.flow.plan.Plan;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;

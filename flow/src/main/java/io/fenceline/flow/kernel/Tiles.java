@@ -1,9 +1,9 @@
 package io.fenceline.flow.kernel;
-import jdk.incubator.vector.VectorMask;
 
 import static io.fenceline.flow.kernel.Lanes.SPECIES;
 
 import jdk.incubator.vector.DoubleVector;
+import jdk.incubator.vector.VectorMask;
 import jdk.incubator.vector.VectorOperators;
 
 /**
@@ -50,11 +50,12 @@ public final class Tiles {
 
   /**
    * Writes a sparse row to the vector {@code index} of each tile. {@code values} has an element for
-   * each bit of {@code words} and both have spare elements. A tile has
-   * consecutive bits. Its element of {@code layouts} is the first of them times 256, plus a bit for
-   * each lane that they go to. It needs {@link Lanes#IS_WIDE}.
+   * each bit of {@code words} and both have spare elements. A tile has consecutive bits. Its
+   * element of {@code layouts} is the first of them times 256, plus a bit for each lane that they
+   * go to. It needs {@link Lanes#IS_WIDE}.
    */
-  public static void expandVectors(double[] values, long[] words, int[] layouts, double[][] tiles, int index) {
+  public static void expandVectors(
+      double[] values, long[] words, int[] layouts, double[][] tiles, int index) {
     DoubleVector nulls = DoubleVector.broadcast(SPECIES, Double.NaN);
     int count = Long.bitCount(words[0] & ((1L << (layouts[0] >>> WIDTH)) - 1));
     for (int tile = 0; tile < layouts.length; tile++) {
@@ -72,10 +73,14 @@ public final class Tiles {
     }
   }
 
-  /** Writes {@code value} to the lanes of the vector {@code index} at which {@code codes} has {@code code}. */
-  public static void fillLanes(double[] tile, int index, double[] codes, double code, double value) {
+  /**
+   * Writes {@code value} to the lanes of the vector {@code index} at which {@code codes} has {@code
+   * code}.
+   */
+  public static void fillLanes(
+      double[] tile, int index, double[] codes, double code, double value) {
     for (int lane = 0; lane < WIDTH; lane += SPECIES.length()) {
- int position = index * WIDTH + lane;
+      int position = index * WIDTH + lane;
       DoubleVector.fromArray(SPECIES, tile, position)
           .blend(value, DoubleVector.fromArray(SPECIES, codes, position).eq(code))
           .intoArray(tile, position);
@@ -83,10 +88,12 @@ public final class Tiles {
   }
 
   /** Fills the vector {@code indexes[i]} with {@code values[i]}, for each i in [start, end). */
-  public static void broadcastValues(double[] values, int[] indexes, int start, int end, double[] tile) {
+  public static void broadcastValues(
+      double[] values, int[] indexes, int start, int end, double[] tile) {
     for (int index = start; index < end; index++) {
       for (int lane = 0; lane < WIDTH; lane += SPECIES.length()) {
-        DoubleVector.broadcast(SPECIES, values[index]).intoArray(tile, indexes[index] * WIDTH + lane);
+        DoubleVector.broadcast(SPECIES, values[index])
+            .intoArray(tile, indexes[index] * WIDTH + lane);
       }
     }
   }

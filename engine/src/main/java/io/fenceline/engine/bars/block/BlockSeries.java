@@ -1,5 +1,4 @@
 package io.fenceline.engine.bars.block;
-import java.util.BitSet;
 
 import io.fenceline.core.record.StringDictionary;
 import io.fenceline.core.segment.BinarySearch;
@@ -9,6 +8,7 @@ import io.fenceline.flow.kernel.Rows;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Stream;

@@ -1,7 +1,7 @@
 package io.fenceline.engine.bars.block;
-import io.fenceline.flow.kernel.Tiles;
 
 import io.fenceline.flow.kernel.Lanes;
+import io.fenceline.flow.kernel.Tiles;
 import java.util.Arrays;
 
 /**
@@ -50,9 +50,9 @@ final class SelectedKeys {
     int[] found = new int[offsets.length / Tiles.WIDTH];
     int width = wordCount * Long.SIZE;
     int nextOffset = Arrays.stream(offsets).filter(offset -> offset < width).findFirst().orElse(0);
- if (nextOffset >= Long.SIZE) {
- return new int[0];
-}
+    if (nextOffset >= Long.SIZE) {
+      return new int[0];
+    }
     for (int position = 0; position < offsets.length; position++) {
       if (position % Tiles.WIDTH == 0) {
         found[position / Tiles.WIDTH] = nextOffset << Tiles.WIDTH;

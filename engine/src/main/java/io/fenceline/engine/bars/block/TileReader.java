@@ -1,16 +1,16 @@
 package io.fenceline.engine.bars.block;
-import it.unimi.dsi.fastutil.ints.IntArrays;
-import java.util.stream.IntStream;
-import io.fenceline.flow.kernel.Lanes;
 
 import io.fenceline.engine.bars.TileSource.TileRevisionSink;
 import io.fenceline.engine.bars.fold.StringCodes;
+import io.fenceline.flow.kernel.Lanes;
 import io.fenceline.flow.kernel.PresenceBits;
 import io.fenceline.flow.kernel.Rows;
 import io.fenceline.flow.kernel.Tiles;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** Transposes some keys of the blocks of one aggregate or column into tiles. Not thread-safe. */
 final class TileReader {
@@ -42,8 +42,8 @@ final class TileReader {
   /** Creates a reader of the first release of {@code bars[i]} into the vector i of each tile. */
   TileReader(int[] slots, long[] bars, double[][] tiles) {
     this.slots = slots;
- order = IntStream.range(0, slots.length).toArray();
- IntArrays.stableSort(order, (left, right) -> Integer.compare(slots[left], slots[right]));
+    order = IntStream.range(0, slots.length).toArray();
+    IntArrays.stableSort(order, (left, right) -> Integer.compare(slots[left], slots[right]));
     this.bars = bars;
     this.tiles = tiles;
   }

@@ -27,7 +27,7 @@ public final class ExponentialDecayKernel implements ReductionKernel {
 
   public ExponentialDecayKernel(double halfLife) {
     this.halfLife = halfLife;
- barDecay = StrictMath.pow(0.5, 1 / halfLife);
+    barDecay = StrictMath.pow(0.5, 1 / halfLife);
   }
 
   @Override

@@ -1,11 +1,9 @@
 package io.fenceline.flow.kernel.series;
-import io.fenceline.flow.kernel.MomentStatistic;
-import java.util.ArrayList;
-import java.util.Arrays;
 
 import io.fenceline.flow.kernel.Lanes;
 import io.fenceline.flow.kernel.LogarithmKernel;
 import io.fenceline.flow.kernel.LogicKernels;
+import io.fenceline.flow.kernel.MomentStatistic;
 import io.fenceline.flow.kernel.Moments;
 import io.fenceline.flow.kernel.PresenceBits;
 import io.fenceline.flow.kernel.Quantile;
@@ -14,7 +12,10 @@ import io.fenceline.flow.kernel.Tiles;
 import io.fenceline.flow.kernel.TopKernel;
 import io.fenceline.flow.kernel.panel.BarMoments;
 import io.fenceline.flow.kernel.panel.BarSummarizer;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 
 /**
@@ -31,9 +32,21 @@ public final class KernelWarmUp {
 
   private static final int[] LEVELS = {0, 3, 3, 0, 0, 0, 0, 0, 0, 0, 0};
 
+  private static final int[] INDEXES = {0, 1};
+  private static final long[] WORDS = {-3, 0};
+  private static final int[] LAYOUTS = {0xff, 8 << 8 | 0x7e};
+
   private KernelWarmUp() {}
 
   public static void runKernels() {
+    IntConsumer kernels = prepareKernels();
+    for (int round = 0; round < ROUND_COUNT; round++) {
+      kernels.accept(round);
+    }
+  }
+
+  /** Returns what runs each kernel for one round. Once compiled, it allocates no vector. */
+  static IntConsumer prepareKernels() {
     double[] row =
         IntStream.range(0, WIDTH)
             .mapToDouble(index -> index % 5 == 0 ? Double.NaN : index)
@@ -57,7 +70,8 @@ public final class KernelWarmUp {
     List<TileParts> tileParts = new ArrayList<>();
     kernels.forEach(kernel -> tileParts.add(createTileParts(1, kernel, row)));
     simpleKernels.forEach(kernel -> tileParts.add(createTileParts(1, kernel, row)));
-    IntStream.rangeClosed(1, 3).forEach(count -> tileParts.add(createTileParts(count, moments, row)));
+    IntStream.rangeClosed(1, 3)
+        .forEach(count -> tileParts.add(createTileParts(count, moments, row)));
     var presence = new PresenceBits();
     var barMoments = new BarMoments(arguments.length);
     var summarizer = new BarSummarizer(arguments.length);
@@ -66,9 +80,12 @@ public final class KernelWarmUp {
     var bands = new BandedSamples(new Quantile(0.5), arguments, 2);
     bands.setWidth(WIDTH);
     var sorted = new SortedSamples(new Quantile(0.5), arguments);
- sorted.setWidth(WIDTH);
- var logarithm = new LogarithmKernel();
-    for (int round = 0; round < ROUND_COUNT; round++) {
+    sorted.setWidth(WIDTH);
+    var logarithm = new LogarithmKernel();
+    double[][] tails = {
+      new double[WIDTH - 3], new double[WIDTH - 2], new double[WIDTH - 1], new double[WIDTH]
+    };
+    return round -> {
       boolean skipsNulls = round % 4 < 2;
       SimpleReduction simple = simpleKernels.get(round % simpleKernels.size());
       simple.mergeParts(simpleParts, skipsNulls, state, 0, WIDTH);
@@ -87,7 +104,7 @@ public final class KernelWarmUp {
       momentParts.forEach(parts -> moments.mergeParts(parts, skipsNulls, state, 0, WIDTH));
       for (int count = WIDTH - 3; count <= WIDTH; count++) {
         SimpleReduction.nullifyEmptySums(state[1], WIDTH);
-        Rows.canonicalizeValues(new double[count]);
+        Rows.canonicalizeValues(tails[WIDTH - count]);
         barMoments.summarizeRows(arguments, new int[] {1}, summarizer);
         logarithm.apply(arguments, state[0], count);
         LogicKernels.selectBranch(arguments, state[0], count);
@@ -100,29 +117,30 @@ public final class KernelWarmUp {
         ForwardFillKernel.foldBar(row, 1, 0, state[0], state[1], state[2]);
         Rows.findValue(row, count % 2, count);
         sorted.replaceValues(row, row);
- bands.countOutsideBands(row, row, 0, WIDTH);
+        bands.countOutsideBands(row, row, 0, WIDTH);
         presence.findValues(arguments);
         presence.compressRow(row, state[0]);
         presence.expandRow(state[0], state[1]);
       }
-    }
+    };
   }
 
   private static void runTileKernels(double[] tile, double[][] scratch, int index) {
-    int[] indexes = {0, 1};
-    Tiles.expandVectors(tile, new long[] {-3, 0}, new int[] {0xff, 8 << 8 | 0x7e}, new double[][] {scratch[0], scratch[1]}, index);
- Tiles.fillLanes(scratch[0], index, tile, 1, 0);
- Tiles.broadcastValues(tile, indexes, index, 2, scratch[0]);
- Tiles.copyVector(tile, index, scratch[0], 0);
+
+    Tiles.expandVectors(tile, WORDS, LAYOUTS, scratch, index);
+    Tiles.fillLanes(scratch[0], index, tile, 1, 0);
+    Tiles.broadcastValues(tile, INDEXES, index, 2, scratch[0]);
+    Tiles.copyVector(tile, index, scratch[0], 0);
     Tiles.replaceVector(tile, index, scratch[0], index);
-    ForwardFillKernel.fillVectors(tile, index, 2, indexes, scratch[0], scratch[1]);
-    WindowKernels.Rank.compareVectors(tile, index, indexes, 0, 2, scratch, 0);
+    ForwardFillKernel.fillVectors(tile, index, 2, INDEXES, scratch[0], scratch[1]);
+    WindowKernels.Rank.compareVectors(tile, index, INDEXES, 0, 2, scratch, 0);
     Rows.fillValues(scratch[0], index, WIDTH, Double.NaN);
     Rows.findNumber(scratch[0], index, WIDTH);
     Rows.findNumber(tile, 0, WIDTH);
   }
 
-  private static TileParts createTileParts(int argumentCount, ReductionKernel kernel, double[] tile) {
+  private static TileParts createTileParts(
+      int argumentCount, ReductionKernel kernel, double[] tile) {
     var parts = new TileParts(argumentCount, kernel, /* skipsNulls= */ true);
     Arrays.stream(LEVELS).forEach(level -> parts.addPart(1, level));
     parts.setRows(new double[][] {tile, tile, tile, tile}, new double[MAX_COMPONENT_COUNT][WIDTH]);

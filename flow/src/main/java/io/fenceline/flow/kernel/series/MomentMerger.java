@@ -13,10 +13,8 @@ import jdk.incubator.vector.VectorOperators;
  */
 final class MomentMerger implements PartMerger {
 
-  
-
   @Override
- public void mergeParts(Parts parts, boolean skipsNulls, double[][] state, int start, int end) {
+  public void mergeParts(Parts parts, boolean skipsNulls, double[][] state, int start, int end) {
     int variableCount = parts.getArgumentCount();
     if (variableCount == 1) {
       mergeVariable(parts, skipsNulls, state, start, end);

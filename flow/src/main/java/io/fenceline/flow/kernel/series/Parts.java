@@ -3,9 +3,9 @@ package io.fenceline.flow.kernel.series;
 import io.fenceline.flow.kernel.Rows;
 
 /**
- * What a {@link PartMerger} merges into each vector of a state: consecutive ranges of bars, from the
- * oldest on. The rows of a single bar are its arguments, and those of a block are the components of
- * its state. All are padded and read-only.
+ * What a {@link PartMerger} merges into each vector of a state: consecutive ranges of bars, from
+ * the oldest on. The rows of a single bar are its arguments, and those of a block are the
+ * components of its state. All are padded and read-only.
  *
  * <p>A merger loops over indexes. In {@link RowParts} an index is a key, and all have the same
  * parts. In {@link TileParts} each vector of indexes is another merge for the same keys.

@@ -47,11 +47,10 @@ public final class RowParts extends Parts {
     if (partCount == barCounts.length) {
       barCounts = Arrays.copyOf(barCounts, 2 * partCount + 8);
       rows = Arrays.copyOf(rows, barCounts.length * stride);
-      
     }
     barCounts[partCount] = 1 << level;
     rowCount += level == 0 ? argumentCount : stride;
-    
+
     return partCount++;
   }
 

@@ -53,5 +53,4 @@ final class SimpleMerger implements PartMerger {
       values.intoArray(state[1], target);
     }
   }
-
 }

@@ -1,7 +1,4 @@
 package io.fenceline.flow.kernel.series;
-import jdk.incubator.vector.VectorOperators;
-import jdk.incubator.vector.DoubleVector;
-import jdk.incubator.vector.VectorMask;
 
 import static io.fenceline.flow.kernel.Lanes.LONG_SPECIES;
 import static io.fenceline.flow.kernel.Lanes.SPECIES;
@@ -11,7 +8,10 @@ import io.fenceline.flow.kernel.Nulls;
 import io.fenceline.flow.kernel.Quantile;
 import java.util.Arrays;
 import java.util.stream.IntStream;
+import jdk.incubator.vector.DoubleVector;
 import jdk.incubator.vector.LongVector;
+import jdk.incubator.vector.VectorMask;
+import jdk.incubator.vector.VectorOperators;
 
 /**
  * Samples of equal capacity, each in ascending order with its nulls last. A row holds one position
@@ -138,9 +138,14 @@ final class SortedSamples implements QuantileSamples {
     for (int index = 0; index < ordinals.length; index += LONG_SPECIES.length()) {
       DoubleVector x = DoubleVector.fromArray(SPECIES, values, index);
       VectorMask<Double> isPresent = x.abs().lt(Double.POSITIVE_INFINITY);
-      DoubleVector.fromArray(SPECIES, sizes, index).add(sizeChange, isPresent).intoArray(sizes, index);
-      LongVector bits = DoubleVector.broadcast(SPECIES, NULL_VALUE).blend(x, isPresent).reinterpretAsLongs();
-      bits.lanewise(VectorOperators.XOR, bits.lanewise(VectorOperators.ASHR, Long.SIZE - 1).lanewise(VectorOperators.LSHR, 1))
+      DoubleVector.fromArray(SPECIES, sizes, index)
+          .add(sizeChange, isPresent)
+          .intoArray(sizes, index);
+      LongVector bits =
+          DoubleVector.broadcast(SPECIES, NULL_VALUE).blend(x, isPresent).reinterpretAsLongs();
+      bits.lanewise(
+              VectorOperators.XOR,
+              bits.lanewise(VectorOperators.ASHR, Long.SIZE - 1).lanewise(VectorOperators.LSHR, 1))
           .intoArray(ordinals, index);
     }
   }

@@ -23,7 +23,10 @@ final class TileMergers {
 
   private TileMergers() {}
 
-  /** {@code type} must have one constructor, and no signature that refers to itself, as a record has. */
+  /**
+   * {@code type} must have one constructor, and no signature that refers to itself, as a record
+   * has.
+   */
   static PartMerger createCopy(Class<? extends PartMerger> type, Object... arguments) {
     try {
       return (PartMerger) COPIES.get(type).newInstance(arguments);
@@ -33,7 +36,8 @@ final class TileMergers {
   }
 
   private static Class<?> copyClass(Class<?> type) {
-    try (InputStream input = requireNonNull(type.getResourceAsStream(type.getSimpleName() + ".class"))) {
+    try (InputStream input =
+        requireNonNull(type.getResourceAsStream(type.getSimpleName() + ".class"))) {
       return MethodHandles.lookup().defineHiddenClass(input.readAllBytes(), true).lookupClass();
     } catch (IOException | IllegalAccessException e) {
       throw new IllegalStateException("Cannot copy type=" + type, e);

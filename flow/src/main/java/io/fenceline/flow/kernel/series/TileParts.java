@@ -13,7 +13,9 @@ public final class TileParts extends Parts {
   private static final int LEVEL_BIT_COUNT = 5;
   private static final int LANE_MASK = Lanes.MAX_COUNT - 1;
 
-  /** A merge is its first part, its end part and its target. It is padded to a vector of indexes. */
+  /**
+   * A merge is its first part, its end part and its target. It is padded to a vector of indexes.
+   */
   private static final int MERGE_LENGTH = Lanes.MAX_COUNT;
 
   private static final int MAX_QUEUED_COUNT = 256;
@@ -34,7 +36,7 @@ public final class TileParts extends Parts {
     super(argumentCount);
     merger = kernel.createTileMerger();
     this.skipsNulls = skipsNulls;
-    }
+  }
 
   public int getPartCount() {
     return partCount;
@@ -45,7 +47,8 @@ public final class TileParts extends Parts {
     if (partCount == codes.length) {
       codes = Arrays.copyOf(codes, 2 * partCount + 64);
     }
-    codes[partCount++] = Math.multiplyExact(vectorIndex, Lanes.MAX_COUNT << LEVEL_BIT_COUNT) | level;
+    codes[partCount++] =
+        Math.multiplyExact(vectorIndex, Lanes.MAX_COUNT << LEVEL_BIT_COUNT) | level;
   }
 
   /** Sets the rows of the single bars, and those of the blocks, which also receive the merges. */

@@ -23,7 +23,7 @@ public final class WeightedForecastKernel implements ReductionKernel {
 
   public WeightedForecastKernel(Options options) {
     this.options = options;
- forecast = MomentKernel.forForecast(options);
+    forecast = MomentKernel.forForecast(options);
   }
 
   @Override
@@ -149,17 +149,16 @@ public final class WeightedForecastKernel implements ReductionKernel {
   }
 
   private static History omitWeight(History history) {
-    return
-        new History() {
-          @Override
-          public int getArgumentCount() {
-            return history.getArgumentCount() - 1;
-          }
+    return new History() {
+      @Override
+      public int getArgumentCount() {
+        return history.getArgumentCount() - 1;
+      }
 
-          @Override
-          public double[] getRow(int argument, int age) {
-            return history.getRow(argument, age);
-          }
-        };
+      @Override
+      public double[] getRow(int argument, int age) {
+        return history.getRow(argument, age);
+      }
+    };
   }
 }
