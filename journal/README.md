@@ -107,6 +107,9 @@ The manual in `docs/` describes the current design, and has the current figures.
 - [Limits on store space and gateway memory](space-and-memory-limits.md)
 - [Ownership, revert and the audit log](ownership-and-audit.md)
 - [Checking reverts at the commit](revert-fence.md)
+- [Reading manifests by time](manifest-pages.md)
+- [Evicting results without losing them](retention.md)
+- [Incremental and continuous backups](continuous-backup.md)
 
 ## Interfaces
 

@@ -29,5 +29,5 @@ final run by its several segments.
 
 A block reads one small segment for every 19 s of its horizon. `SmallSegments` combines their matching rows before the
 scan, at the cost of decoding their event times. For minute bars over a whole trading day that is about 10 million event
-times a block, more than the block's own rows. Merging the late segments of many compactions would remove that, and is
-not built.
+times a block, more than the block's own rows. Merging the late segments of many compactions removes that, and was
+[built later](manifest-pages.md#late-rows).

@@ -56,6 +56,10 @@ groups:
         expr: fenceline_object_store_failing_seconds >= 60
         labels: {severity: warning}
         annotations: {summary: "A store cannot move blobs to the object store"}
+      - alert: FencelineBackupLagging
+        expr: fenceline_continuous_backup_lag_seconds >= 60
+        labels: {severity: warning}
+        annotations: {summary: "The continuous backup is over a minute behind"}
       - alert: FencelineObjectCorrupt
         expr: fenceline_object_store_corrupt_blob_count > 0
         labels: {severity: critical}

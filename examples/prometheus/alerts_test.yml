@@ -171,6 +171,16 @@ tests:
             exp_annotations: {summary: "A store cannot move blobs to the object store"}
   - interval: 1m
     input_series:
+      - {series: fenceline_continuous_backup_lag_seconds, values: 4x4 90x4}
+    alert_rule_test:
+      - {eval_time: 3m, alertname: FencelineBackupLagging, exp_alerts: []}
+      - eval_time: 8m
+        alertname: FencelineBackupLagging
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "The continuous backup is over a minute behind"}
+  - interval: 1m
+    input_series:
       - {series: fenceline_object_store_corrupt_blob_count, values: 0x4 1x4}
     alert_rule_test:
       - {eval_time: 3m, alertname: FencelineObjectCorrupt, exp_alerts: []}

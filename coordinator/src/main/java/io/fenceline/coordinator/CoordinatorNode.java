@@ -35,11 +35,10 @@ public final class CoordinatorNode implements AutoCloseable {
     BackupRestorer.registerMetric(context);
     ReceiptPolicy policy = ReceiptPolicy.of(context);
     GroupDefinition<CatalogEntry, CatalogMachine> catalogDefinition =
-        new GroupDefinition<>(
-            GroupId.CATALOG, CatalogEntry.class, store -> new CatalogMachine(store, policy));
+        CatalogMachine.defineGroup(policy);
     List<GroupDefinition<GateEntry, GateMachine>> shardDefinitions =
         IntStream.range(0, context.getConfig().gateShardCount())
-            .mapToObj(index -> defineShard(GroupId.ofGateShard(index), policy))
+            .mapToObj(index -> GateMachine.defineGroup(GroupId.ofGateShard(index), policy))
             .toList();
     List<GroupDefinition<?, ?>> definitions = new ArrayList<>(shardDefinitions);
     definitions.addFirst(catalogDefinition);
@@ -71,11 +70,5 @@ public final class CoordinatorNode implements AutoCloseable {
     gate.close();
     host.close();
     catalog.close();
-  }
-
-  private static GroupDefinition<GateEntry, GateMachine> defineShard(
-      GroupId groupId, ReceiptPolicy policy) {
-    return new GroupDefinition<>(
-        groupId, GateEntry.class, store -> new GateMachine(groupId, store, policy));
   }
 }

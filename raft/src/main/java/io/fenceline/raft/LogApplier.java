@@ -12,6 +12,7 @@ import io.fenceline.core.FencelineException;
 import io.fenceline.core.Futures;
 import io.fenceline.core.TimeSource;
 import io.fenceline.core.Times;
+import io.fenceline.protocol.admin.LogOffset;
 import io.fenceline.raft.state.EntryCodec;
 import io.fenceline.raft.state.LoggedCommand;
 import io.fenceline.raft.state.Replica;
@@ -53,7 +54,7 @@ final class LogApplier<C, M extends StateMachine<C>> extends StateMachineAdapter
 
   /** {@code reply} is null unless this replica proposed the command. */
   private record Committed<C>(
-      LoggedCommand<C> command, @Nullable CompletableFuture<Object> reply) {}
+      LoggedCommand<C> command, @Nullable CompletableFuture<Object> reply, LogOffset end) {}
 
   private final GroupDefinition<C, M> definition;
   private final DeferredVerifier verifier;
@@ -63,6 +64,7 @@ final class LogApplier<C, M extends StateMachine<C>> extends StateMachineAdapter
   private RocksKeyValueStore store;
   private volatile LogPosition snapshotPosition = LogPosition.EMPTY;
   private final AtomicLong unsavedCommandCount = new AtomicLong();
+  private LogOffset appliedEnd = new LogOffset(1, 0);
   private volatile long leaderTerm;
   private volatile boolean isStarted;
 
@@ -129,8 +131,12 @@ final class LogApplier<C, M extends StateMachine<C>> extends StateMachineAdapter
     runOrHalt(() -> replica.setLeader(replica.isLeader() || leaderTerm == term));
   }
 
-  void createCheckpoint(Path checkpoint) {
-    Futures.await(callExclusively(() -> flushStore().startCheckpoint(checkpoint)));
+  LogOffset createCheckpoint(Path checkpoint) {
+    return Futures.await(
+        callExclusively(() -> {
+          LogOffset end = appliedEnd;
+          return flushStore().startCheckpoint(checkpoint).thenApply(_ -> end);
+        }));
   }
 
   void closeStore() {
@@ -152,7 +158,11 @@ final class LogApplier<C, M extends StateMachine<C>> extends StateMachineAdapter
           }
           batch.add(
               new Committed<>(
-                  commands.get(index), proposal == null ? null : proposal.replies().get(index)));
+                  commands.get(index),
+                  proposal == null ? null : proposal.replies().get(index),
+                  index + 1 < commands.size()
+                      ? new LogOffset(entries.getIndex(), index + 1)
+                      : new LogOffset(entries.getIndex() + 1, 0)));
         }
       }
       applyBatch(batch);
@@ -202,6 +212,7 @@ final class LogApplier<C, M extends StateMachine<C>> extends StateMachineAdapter
         store.close();
         store = verifier.openStore(RaftSnapshots.getCheckpoint(reader));
         replica.loadState(store);
+        appliedEnd = new LogOffset(position.index() + 1, 0);
       });
       snapshotPosition = position;
       return true;
@@ -254,6 +265,7 @@ final class LogApplier<C, M extends StateMachine<C>> extends StateMachineAdapter
 
   private void applyCommand(Committed<C> committed, List<Runnable> completions) {
     CompletableFuture<Object> reply = committed.reply();
+    appliedEnd = committed.end();
     try {
       Object result = replica.applyEntry(committed.command());
       if (reply != null) {

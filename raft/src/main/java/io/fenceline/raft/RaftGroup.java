@@ -4,6 +4,7 @@ import com.alipay.sofa.jraft.entity.Task;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.GroupId;
+import io.fenceline.protocol.admin.LogOffset;
 import io.fenceline.raft.state.GroupListener;
 import io.fenceline.raft.state.LogCutoffs;
 import io.fenceline.raft.state.LoggedCommand;
@@ -48,9 +49,9 @@ public final class RaftGroup<C, M extends StateMachine<C>> implements Replicated
     return member;
   }
 
-  /** Writes the applied state into the new directory {@code checkpoint}. */
-  public void createCheckpoint(Path checkpoint) {
-    applier.createCheckpoint(checkpoint);
+  /** Writes the applied state into the new directory {@code checkpoint}, and returns its end. */
+  public LogOffset createCheckpoint(Path checkpoint) {
+    return applier.createCheckpoint(checkpoint);
   }
 
   @Override

@@ -5,6 +5,7 @@ import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.conf.Configuration;
 import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.core.State;
+import com.alipay.sofa.jraft.entity.EnumOutter;
 import com.alipay.sofa.jraft.entity.LogEntry;
 import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.entity.Task;
@@ -16,6 +17,7 @@ import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Futures;
 import io.fenceline.core.GroupId;
+import io.fenceline.protocol.admin.AdminProtocol.LogPage;
 import io.fenceline.raft.storage.GroupLogStorage;
 import io.fenceline.raft.storage.GroupMetaStorage;
 import io.fenceline.raft.storage.LogPosition;
@@ -23,6 +25,8 @@ import io.fenceline.raft.storage.RaftSnapshots;
 import io.fenceline.raft.storage.StorageException;
 import io.fenceline.transport.Ack;
 import io.fenceline.transport.Address;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
@@ -244,6 +248,32 @@ public final class RaftMember implements LocalReplica {
   @Override
   public long getCommittedIndex() {
     return node.getLastCommittedIndex();
+  }
+
+  /** Reads about {@code maxByteCount} of the committed entries that the leader has stored. */
+  public LogPage readCommittedEntries(long fromIndex, int maxByteCount) {
+    long committedIndex = getCommittedIndex();
+    LogPosition last = logStorage.getLastPosition();
+    // The stored log is the leader's only once it has an entry of this term.
+    long storedIndex = last.term() == getTerm() ? Math.min(committedIndex, last.index()) : 0;
+    List<byte[]> entries = new ArrayList<>();
+    for (long byteCount = 0;
+        fromIndex + entries.size() <= storedIndex && byteCount < maxByteCount;
+        byteCount += 1 + entries.getLast().length) {
+      LogEntry entry = logStorage.getEntry(fromIndex + entries.size());
+      if (entry == null) {
+        throw new FencelineException(
+            ErrorCode.NOT_FOUND,
+            "The log of %s no longer has index %d".formatted(groupId, fromIndex + entries.size()));
+      }
+      ByteBuffer data =
+          entry.getType() == EnumOutter.EntryType.ENTRY_TYPE_DATA
+              ? entry.getData().duplicate()
+              : ByteBuffer.allocate(0);
+      entries.add(new byte[data.remaining()]);
+      data.get(entries.getLast());
+    }
+    return new LogPage(entries, fromIndex + entries.size() > committedIndex);
   }
 
   @Override

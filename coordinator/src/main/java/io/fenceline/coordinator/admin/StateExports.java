@@ -11,6 +11,7 @@ import io.fenceline.protocol.admin.AdminProtocol.DeleteExport;
 import io.fenceline.protocol.admin.AdminProtocol.ExportState;
 import io.fenceline.protocol.admin.AdminProtocol.ReadExport;
 import io.fenceline.protocol.admin.AdminProtocol.StateExport;
+import io.fenceline.protocol.admin.LogOffset;
 import io.fenceline.raft.RaftGroup;
 import io.fenceline.raft.RaftHost;
 import io.fenceline.raft.storage.RaftDirectory;
@@ -27,14 +28,16 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 
-/** Serves checkpoints of the groups' state to a backup. Thread-safe. */
+/** Serves checkpoints of the groups' state, and their logs, to a backup. Thread-safe. */
 public final class StateExports {
   private static final int CHUNK_BYTE_COUNT = 4 << 20;
 
   /** Stores delete no blob that an entry after {@code logIndex} has retired. */
-  private record BlobHold(long exportId, long logIndex, long renewalNanos) {}
+  private record BlobHold(long logIndex, long renewalNanos) {}
 
-  private final Map<GroupId, BlobHold> holds = new ConcurrentHashMap<>();
+  private record HoldKey(GroupId groupId, long exportId) {}
+
+  private final Map<HoldKey, BlobHold> holds = new ConcurrentHashMap<>();
   private final RaftHost host;
   private final Address address;
 
@@ -50,26 +53,37 @@ public final class StateExports {
     context.getRouter().register(ReadExport.class, executor, exports::readExport);
     context.getRouter().register(DeleteExport.class, executor, exports::deleteExport);
     context.getRouter().register(AdminProtocol.RenewBlobHold.class, exports::renewHold);
+    context.getRouter().register(AdminProtocol.ReadLog.class, exports::readLog);
     return exports;
   }
 
   /** Returns the log index up to which stores may delete the blobs that a group has retired. */
   long getHeldIndex(GroupId groupId) {
-    BlobHold hold = holds.get(groupId);
-    return hold == null
-            || System.nanoTime() - hold.renewalNanos
-                > AdminProtocol.RenewBlobHold.DURATION.toNanos()
-        ? Long.MAX_VALUE
-        : hold.logIndex;
+    holds
+        .values()
+        .removeIf(hold ->
+            System.nanoTime() - hold.renewalNanos > AdminProtocol.RenewBlobHold.DURATION.toNanos());
+    return holds.entrySet().stream()
+        .filter(each -> each.getKey().groupId.equals(groupId))
+        .mapToLong(each -> each.getValue().logIndex)
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+
+  private AdminProtocol.LogPage readLog(AdminProtocol.ReadLog request) {
+    RaftGroup<?, ?> group = host.getGroup(request.groupId());
+    // This read confirms the leadership, and that the committed index is current.
+    Futures.await(group.read((_, now) -> now));
+    holds.put(
+        new HoldKey(request.groupId(), request.holdId()),
+        new BlobHold(request.heldIndex(), System.nanoTime()));
+    return group.getMember().readCommittedEntries(request.fromIndex(), CHUNK_BYTE_COUNT);
   }
 
   private Ack renewHold(AdminProtocol.RenewBlobHold request) {
     holds.computeIfPresent(
-        request.groupId(),
-        (_, hold) ->
-            hold.exportId == request.exportId()
-                ? new BlobHold(hold.exportId, hold.logIndex, System.nanoTime())
-                : hold);
+        new HoldKey(request.groupId(), request.exportId()),
+        (_, hold) -> new BlobHold(hold.logIndex, System.nanoTime()));
     return Ack.INSTANCE;
   }
 
@@ -80,7 +94,7 @@ public final class StateExports {
     long logIndex = group.getMember().getCommittedIndex();
     long exportId = Futures.await(group.read((_, now) -> now.wallNanos()));
     if (request.holdsBlobs()) {
-      holds.put(groupId, new BlobHold(exportId, logIndex, System.nanoTime()));
+      holds.put(new HoldKey(groupId, exportId), new BlobHold(logIndex, System.nanoTime()));
     }
     Path parent = host.getDirectory().getExportDirectory(groupId);
     try {
@@ -90,8 +104,8 @@ public final class StateExports {
       throw new UncheckedIOException(e);
     }
     Path checkpoint = getCheckpoint(groupId, exportId);
-    group.createCheckpoint(checkpoint);
-    return new StateExport(groupId, address, exportId, listFileNames(checkpoint));
+    LogOffset logEnd = group.createCheckpoint(checkpoint);
+    return new StateExport(groupId, address, exportId, listFileNames(checkpoint), logEnd);
   }
 
   private Payload readExport(ReadExport request) {
@@ -112,8 +126,7 @@ public final class StateExports {
   }
 
   private Ack deleteExport(DeleteExport request) {
-    holds.computeIfPresent(
-        request.groupId(), (_, hold) -> hold.exportId == request.exportId() ? null : hold);
+    holds.remove(new HoldKey(request.groupId(), request.exportId()));
     Directories.deleteRecursively(getCheckpoint(request.groupId(), request.exportId()));
     return Ack.INSTANCE;
   }

@@ -30,8 +30,8 @@ import org.jspecify.annotations.Nullable;
 final class BackupBlobs implements Closeable {
   private static final Key LOCATIONS = Key.of(1);
 
-  /** {@code isUsed} tells that the backup which is being written references the blob. */
-  private record Location(int packIndex, long offset, int byteCount, boolean isUsed) {}
+  /** {@code useCount} counts the references to the blob in the backup that is being written. */
+  private record Location(int packIndex, long offset, int byteCount, int useCount) {}
 
   /** A blob's position, which any thread can read. */
   record StoredBlob(Path file, BackupPack.Entry entry) {}
@@ -40,8 +40,9 @@ final class BackupBlobs implements Closeable {
     final String name;
     long byteCount;
     long usedByteCount;
-    boolean isUsed;
+    int usedCount;
     boolean isDamaged;
+    boolean isDeleted;
 
     Pack(String name) {
       this.name = name;
@@ -53,8 +54,6 @@ final class BackupBlobs implements Closeable {
   private final RecordStore index;
   private final List<Pack> packs = new ArrayList<>();
   private BackupPack.@Nullable Writer writer;
-  private long usedCount;
-  private long usedByteCount;
 
   /** Indexes the packs in {@code directory}, with a database in {@code workDirectory}. */
   BackupBlobs(Path directory, Path workDirectory) throws IOException {
@@ -84,31 +83,28 @@ final class BackupBlobs implements Closeable {
   boolean markUsed(BlobRef blob) {
     Optional<Location> location =
         findLocation(blob.contentHash()).filter(each -> each.byteCount == blob.byteCount());
-    location
-        .filter(each -> !each.isUsed)
-        .ifPresent(each -> {
-          putUsedLocation(blob.contentHash(), each.packIndex, each.offset, each.byteCount);
-          usedCount++;
-          usedByteCount += each.byteCount;
-        });
+    location.ifPresent(each -> addUses(blob.contentHash(), each, 1));
     return location.isPresent();
+  }
+
+  /** Undoes one {@link #markUsed} or {@link #addBlob}. */
+  void markUnused(BlobRef blob) {
+    addUses(blob.contentHash(), findLocation(blob.contentHash()).orElseThrow(), -1);
   }
 
   /** Stores a verified blob, unless it has one with that hash, and marks it. */
   void addBlob(BlobRef blob, byte[] content) throws IOException {
     if (!markUsed(blob)) {
-      appendBlob(blob.contentHash(), content);
-      usedCount++;
-      usedByteCount += content.length;
+      appendBlob(blob.contentHash(), content, 1);
     }
   }
 
   long getUsedCount() {
-    return usedCount;
+    return packs.stream().mapToLong(pack -> pack.usedCount).sum();
   }
 
   long getUsedByteCount() {
-    return usedByteCount;
+    return packs.stream().mapToLong(pack -> pack.usedByteCount).sum();
   }
 
   /** Reads random packs of at least {@code byteCount} bytes, and forgets their corrupt blobs. */
@@ -139,19 +135,20 @@ final class BackupBlobs implements Closeable {
     int packCount = packs.size();
     for (int packIndex = 0; packIndex < packCount; packIndex++) {
       Pack pack = packs.get(packIndex);
-      if (pack.isUsed && (pack.isDamaged || 2 * pack.usedByteCount < pack.byteCount)) {
-        for (BackupPack.Entry entry : listIndexedEntries(packIndex, Location::isUsed)) {
+      if (pack.usedCount > 0 && (pack.isDamaged || 2 * pack.usedByteCount < pack.byteCount)) {
+        for (BackupPack.Entry entry : listIndexedEntries(packIndex, each -> each.useCount > 0)) {
           Path file = getFile(packIndex);
-          appendBlob(
-              entry.hash(),
+          byte[] content =
               BackupPack.readEntry(file, entry)
                   .orElseThrow(() ->
                       new FencelineException(
                           ErrorCode.CORRUPT_DATA,
                           "Backup file %s is corrupt. Repeat the backup with --verify"
-                              .formatted(file))));
+                              .formatted(file)));
+          Location location = findLocation(entry.hash()).orElseThrow();
+          addUses(entry.hash(), location, -location.useCount);
+          appendBlob(entry.hash(), content, location.useCount);
         }
-        pack.isUsed = false;
       }
     }
     finishWriter();
@@ -160,9 +157,13 @@ final class BackupBlobs implements Closeable {
 
   /** Call this once no complete backup needs the unused blobs. */
   void deleteUnusedPacks() throws IOException {
-    for (Pack pack : packs) {
-      if (!pack.isUsed) {
-        Files.delete(directory.resolve(pack.name));
+    for (int packIndex = 0; packIndex < packs.size(); packIndex++) {
+      Pack pack = packs.get(packIndex);
+      if (pack.usedCount == 0 && !pack.isDeleted) {
+        listIndexedEntries(packIndex, _ -> true)
+            .forEach(entry -> index.delete(LOCATIONS.add(entry.hash())));
+        Files.delete(getFile(packIndex));
+        pack.isDeleted = true;
       }
     }
   }
@@ -182,7 +183,7 @@ final class BackupBlobs implements Closeable {
     for (BackupPack.Entry entry : BackupPack.listEntries(file)) {
       index.put(
           LOCATIONS.add(entry.hash()),
-          new Location(packs.size(), entry.offset(), entry.byteCount(), false));
+          new Location(packs.size(), entry.offset(), entry.byteCount(), 0));
       pack.byteCount += entry.byteCount();
     }
     packs.add(pack);
@@ -200,23 +201,28 @@ final class BackupBlobs implements Closeable {
         .toList();
   }
 
-  private void appendBlob(ContentHash hash, byte[] content) throws IOException {
+  private void appendBlob(ContentHash hash, byte[] content, int useCount) throws IOException {
     if (writer == null) {
       writer = new BackupPack.Writer(directory);
       packs.add(new Pack(writer.getFile().getFileName().toString()));
     }
     BackupPack.Entry entry = writer.appendBlob(hash, content);
     packs.getLast().byteCount += content.length;
-    putUsedLocation(hash, packs.size() - 1, entry.offset(), content.length);
+    addUses(hash, new Location(packs.size() - 1, entry.offset(), content.length, 0), useCount);
     if (writer.isFull()) {
       finishWriter();
     }
   }
 
-  private void putUsedLocation(ContentHash hash, int packIndex, long offset, int byteCount) {
-    index.put(LOCATIONS.add(hash), new Location(packIndex, offset, byteCount, true));
-    packs.get(packIndex).isUsed = true;
-    packs.get(packIndex).usedByteCount += byteCount;
+  private void addUses(ContentHash hash, Location location, int count) {
+    int useCount = location.useCount + count;
+    index.put(
+        LOCATIONS.add(hash),
+        new Location(location.packIndex, location.offset, location.byteCount, useCount));
+    int change = Integer.signum(useCount) - Integer.signum(location.useCount);
+    Pack pack = packs.get(location.packIndex);
+    pack.usedCount += change;
+    pack.usedByteCount += (long) change * location.byteCount;
   }
 
   private void finishWriter() throws IOException {

@@ -146,6 +146,13 @@ public record BackupDirectory(Path path) {
     return path.resolve("state");
   }
 
+  /** Returns a group's checkpoint in the complete backup, if there is one. */
+  @Nullable Path findCompleteCheckpoint(GroupId groupId) throws IOException {
+    return Files.exists(getSummaryFile())
+        ? getCheckpoint(readSummary().startTime(), groupId)
+        : null;
+  }
+
   Path getCheckpoint(long startTime, GroupId groupId) {
     return getStateDirectory().resolve(startTime + "-" + groupId);
   }

@@ -2,20 +2,20 @@ package io.fenceline.coordinator.backup;
 
 import io.fenceline.cluster.NodeContext;
 import io.fenceline.cluster.RestoreBarrier;
-import io.fenceline.cluster.blob.BlobBatches;
 import io.fenceline.cluster.blob.BlobClient;
+import io.fenceline.cluster.catalog.CatalogClient;
 import io.fenceline.coordinator.lease.ReceiptPolicy;
-import io.fenceline.core.BlobRef;
 import io.fenceline.core.Codec;
 import io.fenceline.core.Directories;
 import io.fenceline.core.DurableFiles;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.GroupId;
-import io.fenceline.protocol.blob.FencingProtocol;
+import io.fenceline.protocol.admin.BackupState;
 import io.fenceline.protocol.blob.FencingProtocol.GetGroupStatus;
 import io.fenceline.protocol.blob.GroupHistory;
 import io.fenceline.protocol.catalog.CatalogQuery;
+import io.fenceline.protocol.catalog.RegistryEntry;
 import io.fenceline.raft.GetLogCutoffs;
 import io.fenceline.raft.storage.RaftDirectory;
 import io.fenceline.raft.storage.StorageException;
@@ -26,14 +26,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
-import java.util.Iterator;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.Consumer;
-import java.util.stream.Gatherers;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Copies a running cluster's metadata and blobs into a directory, reusing the blobs of the backup
@@ -42,8 +38,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Invariant: the catalog is copied last, so it has the inputs of every copied publication.
  */
 public final class BackupWriter {
+  private static final Logger LOGGER = LoggerFactory.getLogger(BackupWriter.class);
   private static final int MAX_ATTEMPT_COUNT = 20;
-  private static final int CONCURRENT_BATCH_COUNT = 4;
 
   /** Each backup reads this much of the earlier one again, unless it verifies all. */
   private static final long SAMPLED_BYTE_COUNT = 1 << 30;
@@ -74,33 +70,39 @@ public final class BackupWriter {
           "A restore is unfinished. Repeat 'cluster restore' before a backup");
     }
     try (FileChannel _ = lockDirectory()) {
-      GroupHistory history =
-          context.getGroupClient().call(new GetGroupStatus(GroupId.CATALOG)).history();
-      checkReplaceable(history);
+      GroupHistory history = readReplacingHistory();
       Files.createDirectories(backup.getBlobDirectory());
       try (var stored = new BackupBlobs(backup.getBlobDirectory(), backup.getWorkDirectory())) {
         stored.verifyPacks(verifiesAll ? Long.MAX_VALUE : SAMPLED_BYTE_COUNT);
-        return copyGroups(stored, history);
+        for (GroupId groupId : context.getConfig().listGroupIds().reversed()) {
+          copyGroup(groupId, backup.findCompleteCheckpoint(groupId), stored);
+        }
+        return completeBackup(stored, history, new BackupState(startTime, false));
       } finally {
         Directories.deleteRecursively(backup.getWorkDirectory());
       }
     }
   }
 
-  private BackupDirectory.Summary copyGroups(BackupBlobs stored, GroupHistory history)
-      throws IOException {
-    Long earlierTime =
-        Files.exists(backup.getSummaryFile()) ? backup.readSummary().startTime() : null;
-    for (GroupId groupId : context.getConfig().listGroupIds().reversed()) {
-      copyGroup(
-          groupId, earlierTime == null ? null : backup.getCheckpoint(earlierTime, groupId), stored);
-    }
+  /** Returns the catalog's history, or refuses to replace the backup with it. */
+  GroupHistory readReplacingHistory() throws IOException {
+    GroupHistory history =
+        context.getGroupClient().call(new GetGroupStatus(GroupId.CATALOG)).history();
+    checkReplaceable(history);
+    return history;
+  }
+
+  /**
+   * Makes the checkpoints of {@code state}'s start time the backup, and deletes the earlier one.
+   */
+  BackupDirectory.Summary completeBackup(
+      BackupBlobs stored, GroupHistory history, BackupState state) throws IOException {
     stored.finishPacks();
     DurableFiles.syncPath(backup.getStateDirectory());
     var summary =
         new BackupDirectory.Summary(
             BackupDirectory.FORMAT_VERSION,
-            startTime,
+            state.startTime(),
             context.getConfig().gateShardCount(),
             stored.getUsedCount(),
             stored.getUsedByteCount(),
@@ -108,7 +110,17 @@ public final class BackupWriter {
     DurableFiles.writeAtomically(
         backup.getSummaryFile(), Codec.toJson(summary).getBytes(StandardCharsets.UTF_8));
     stored.deleteUnusedPacks();
-    deleteEarlierCheckpoints();
+    deleteEarlierCheckpoints(state.startTime());
+    try {
+      new CatalogClient(context)
+          .putEntry(
+              BackupState.NAMESPACE,
+              BackupState.KEY,
+              Codec.encode(state),
+              RegistryEntry.ANY_VERSION);
+    } catch (FencelineException e) {
+      LOGGER.warn("The backup is complete, but the cluster's status lacks it: {}", e.getMessage());
+    }
     return summary;
   }
 
@@ -154,7 +166,7 @@ public final class BackupWriter {
                 backup.readDatasetIds(summary, ReceiptPolicy.of(context))));
   }
 
-  private FileChannel lockDirectory() throws IOException {
+  FileChannel lockDirectory() throws IOException {
     Files.createDirectories(
         backup.path(),
         PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
@@ -179,7 +191,7 @@ public final class BackupWriter {
     Path previousAttempt = checkpoint.resolveSibling("previous-" + groupId);
     Path sharedCheckpoint = earlierCheckpoint;
     for (int attemptCount = 1; ; attemptCount++) {
-      var retirement = new AtomicReference<FencelineException>();
+      var skippedCount = new AtomicLong();
       boolean isDownloading = false;
       try (var download =
           new CheckpointDownload(context, groupId, /* holdsBlobs= */ attemptCount > 1)) {
@@ -192,13 +204,18 @@ public final class BackupWriter {
             backup.getWorkDirectory(),
             context,
             groupId,
-            page -> copyBlobs(page, stored, retirement::set));
-        if (retirement.get() == null) {
+            page ->
+                skippedCount.addAndGet(
+                    new BlobCopier(context, blobs, stored).copyBlobs(page).size()));
+        if (skippedCount.get() == 0) {
           return;
         }
         Directories.deleteRecursively(previousAttempt);
         sharedCheckpoint = Files.move(checkpoint, previousAttempt);
-        throw retirement.get();
+        throw new FencelineException(
+            ErrorCode.BLOB_UNAVAILABLE,
+            "%s has retired %d blobs before they were copied"
+                .formatted(groupId, skippedCount.get()));
       } catch (StorageException e) {
         // A table that is shared with the earlier backup can have been damaged there.
         if (!e.isCorruption() || sharedCheckpoint == null || attemptCount == MAX_ATTEMPT_COUNT) {
@@ -207,8 +224,7 @@ public final class BackupWriter {
         sharedCheckpoint = null;
       } catch (FencelineException e) {
         boolean isTransient =
-            e.equals(retirement.get())
-                || e.getErrorCode() == ErrorCode.BLOB_UNAVAILABLE
+            e.getErrorCode() == ErrorCode.BLOB_UNAVAILABLE
                 || e.getErrorCode() == ErrorCode.TIMEOUT
                 || (isDownloading && e.getErrorCode() == ErrorCode.UNAVAILABLE);
         if (!isTransient || attemptCount == MAX_ATTEMPT_COUNT) {
@@ -218,54 +234,9 @@ public final class BackupWriter {
     }
   }
 
-  private void copyBlobs(
-      List<BlobRef> page, BackupBlobs stored, Consumer<FencelineException> onRetired)
-      throws IOException {
-    Iterator<Map<BlobRef, byte[]>> batches =
-        BlobBatches.splitBlobs(
-                page.stream().filter(blob -> !stored.markUsed(blob)).toList(), BlobRef::byteCount)
-            .stream()
-            .gather(
-                Gatherers.mapConcurrent(
-                    CONCURRENT_BATCH_COUNT, batch -> readBlobs(batch, onRetired)))
-            .iterator();
-    while (batches.hasNext()) {
-      for (Map.Entry<BlobRef, byte[]> blob : batches.next().entrySet()) {
-        stored.addBlob(blob.getKey(), blob.getValue());
-      }
-    }
-  }
-
-  /** Leaves out the blobs that are retired. Any other missing one fails the attempt. */
-  private Map<BlobRef, byte[]> readBlobs(
-      List<BlobRef> batch, Consumer<FencelineException> onRetired) {
-    try {
-      Iterator<byte[]> contents = blobs.readAll(batch).iterator();
-      Map<BlobRef, byte[]> blobContents = new LinkedHashMap<>();
-      batch.forEach(blob -> blobContents.put(blob, contents.next()));
-      return blobContents;
-    } catch (FencelineException e) {
-      if (!e.getErrorCode().isMissingBlob()) {
-        throw e;
-      }
-      List<BlobRef> committed =
-          context
-              .getGroupClient()
-              .call(
-                  new FencingProtocol.FindCommittedBlobs(
-                      batch.getFirst().blobId().groupId(),
-                      batch.stream().map(BlobRef::blobId).toList()));
-      if (committed.size() == batch.size()) {
-        throw e;
-      }
-      onRetired.accept(e);
-      return committed.isEmpty() ? Map.of() : readBlobs(committed, onRetired);
-    }
-  }
-
-  private void deleteEarlierCheckpoints() {
+  private void deleteEarlierCheckpoints(long keptTime) {
     for (Path checkpoint : RaftDirectory.listFiles(backup.getStateDirectory())) {
-      if (!checkpoint.getFileName().toString().startsWith(startTime + "-")) {
+      if (!checkpoint.getFileName().toString().startsWith(keptTime + "-")) {
         Directories.deleteRecursively(checkpoint);
       }
     }

@@ -46,6 +46,10 @@ final class CheckpointDownload implements AutoCloseable {
             : null;
   }
 
+  StateExport getExport() {
+    return export;
+  }
+
   /** Writes the new directory {@code checkpoint}. It shares equal tables with {@code earlier}. */
   void downloadFiles(Path checkpoint, @Nullable Path earlier) throws IOException {
     Files.createDirectories(checkpoint);

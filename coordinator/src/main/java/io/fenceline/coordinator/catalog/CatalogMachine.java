@@ -51,6 +51,7 @@ import io.fenceline.protocol.cluster.RequestToken;
 import io.fenceline.protocol.lease.Lease;
 import io.fenceline.protocol.lease.RenewLeases;
 import io.fenceline.protocol.tier.TierCommand;
+import io.fenceline.raft.GroupDefinition;
 import io.fenceline.raft.state.KeyValueStore;
 import io.fenceline.raft.state.LogTime;
 import io.fenceline.raft.state.RecordStore;
@@ -112,6 +113,11 @@ public final class CatalogMachine implements StateMachine<CatalogEntry> {
     registry = new Registry(records);
     userTokens = new UserTokenTable(records);
     nodes = new NodeTable(records);
+  }
+
+  public static GroupDefinition<CatalogEntry, CatalogMachine> defineGroup(ReceiptPolicy policy) {
+    return new GroupDefinition<>(
+        GroupId.CATALOG, CatalogEntry.class, store -> new CatalogMachine(store, policy));
   }
 
   @Override

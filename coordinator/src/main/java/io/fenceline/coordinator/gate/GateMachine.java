@@ -24,6 +24,7 @@ import io.fenceline.protocol.gate.RunSpec;
 import io.fenceline.protocol.lease.Lease;
 import io.fenceline.protocol.lease.RenewLeases;
 import io.fenceline.protocol.tier.TierCommand;
+import io.fenceline.raft.GroupDefinition;
 import io.fenceline.raft.state.KeyValueStore;
 import io.fenceline.raft.state.LogTime;
 import io.fenceline.raft.state.StateMachine;
@@ -63,6 +64,12 @@ public final class GateMachine implements StateMachine<GateEntry> {
     checkpointCommands = new CheckpointCommands(state, transitions);
     evictionCommands = new EvictionCommands(state);
     commitCommands = new CommitCommands(state, transitions, runCommands, rollUpCommands);
+  }
+
+  public static GroupDefinition<GateEntry, GateMachine> defineGroup(
+      GroupId groupId, ReceiptPolicy policy) {
+    return new GroupDefinition<>(
+        groupId, GateEntry.class, store -> new GateMachine(groupId, store, policy));
   }
 
   @Override

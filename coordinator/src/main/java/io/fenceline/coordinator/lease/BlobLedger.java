@@ -38,6 +38,13 @@ public final class BlobLedger {
   /** The offsets of a shared blob's slices that the state references. There is at least one. */
   private record Slices(List<Integer> offsets) {}
 
+  /** Follows the blobs that the state references. */
+  public interface Listener {
+    void onCommitted(BlobRef blob);
+
+    void onRetired(BlobRef blob);
+  }
+
   private final RecordStore records;
   private final LeaseTable leases;
   private final StoreEpochs storeEpochs;
@@ -46,12 +53,18 @@ public final class BlobLedger {
   /** Only for the commands of release 0.3.0 and earlier, which were logged without its checks. */
   private final ReceiptPolicy policy;
 
+  private @Nullable Listener listener;
+
   public BlobLedger(KeyValueStore store, LeaseTable leases, ReceiptPolicy policy) {
     this.leases = leases;
     records = new RecordStore(store);
     storeEpochs = new StoreEpochs(store);
     this.policy = policy;
     tier = new TierLedger(leases.getGroupId(), store, this::findBlob);
+  }
+
+  public void setListener(Listener newListener) {
+    listener = newListener;
   }
 
   public GroupHistory getHistory() {
@@ -102,6 +115,9 @@ public final class BlobLedger {
     }
     leases.setNextPart(lease.fenceToken(), nextPart);
     blobs.forEach(blob -> records.put(createKey(blob.blobId()), blob.toBlobRef()));
+    if (listener != null) {
+      blobs.stream().map(StagedBlob::toBlobRef).forEach(listener::onCommitted);
+    }
   }
 
   /** Returns whether {@code lease} has committed exactly this blob, and it is still referenced. */
@@ -117,6 +133,9 @@ public final class BlobLedger {
 
   /** Records that the state no longer references a committed blob, so that stores delete it. */
   public void retireBlob(BlobId blobId) {
+    if (listener != null) {
+      findBlob(blobId).ifPresent(listener::onRetired);
+    }
     tier.retireBlob(blobId);
     records.delete(createKey(blobId));
   }

@@ -11,6 +11,7 @@ import io.fenceline.core.TimeSource;
 import io.fenceline.protocol.admin.AdminProtocol.ExportState;
 import io.fenceline.protocol.admin.AdminProtocol.ReadExport;
 import io.fenceline.protocol.admin.AdminProtocol.StateExport;
+import io.fenceline.protocol.admin.LogOffset;
 import io.fenceline.protocol.blob.FencingProtocol.GetGroupStatus;
 import io.fenceline.protocol.blob.FencingProtocol.GroupStatus;
 import io.fenceline.protocol.blob.GroupHistory;
@@ -62,7 +63,11 @@ class BackupWriterTest {
                   ErrorCode.INVALID_STATE, "Received a second ExportState");
             }
             return new StateExport(
-                request.groupId(), context.getNodeInfo().address(), 1, List.of("CURRENT"));
+                request.groupId(),
+                context.getNodeInfo().address(),
+                1,
+                List.of("CURRENT"),
+                new LogOffset(1, 0));
           });
 
       assertThatThrownBy(

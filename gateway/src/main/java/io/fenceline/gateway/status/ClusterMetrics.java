@@ -50,6 +50,14 @@ final class ClusterMetrics {
     }
     metrics.addObjectStore(report.status());
     metrics.addOwnerChanges(report.ownerChanges());
+    BackupLag backup = report.backup();
+    if (backup != null) {
+      metrics.addSample("backup_age_seconds", Labels.EMPTY, backup.seconds());
+    }
+    metrics.addSample(
+        "continuous_backup_lag_seconds",
+        Labels.EMPTY,
+        backup != null && backup.isContinuous() ? backup.seconds() : 0);
     if (report.live() != null) {
       metrics.addLive(report.live());
     }

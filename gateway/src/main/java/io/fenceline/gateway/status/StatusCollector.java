@@ -10,7 +10,9 @@ import io.fenceline.core.GroupId;
 import io.fenceline.gateway.ClusterClients;
 import io.fenceline.gateway.sinks.SinkRegistry;
 import io.fenceline.protocol.admin.AdminProtocol.ListVoters;
+import io.fenceline.protocol.admin.BackupState;
 import io.fenceline.protocol.blob.SpacePriority;
+import io.fenceline.protocol.catalog.CatalogQuery;
 import io.fenceline.protocol.cluster.GroupRequest;
 import io.fenceline.protocol.cluster.MembershipProtocol.GetLeadership;
 import io.fenceline.protocol.cluster.MembershipProtocol.GetMetrics;
@@ -73,7 +75,8 @@ final class StatusCollector {
       boolean isReady,
       StoreSpace space,
       List<OwnerChange> ownerChanges,
-      LiveMonitor.@Nullable Observation live) {}
+      LiveMonitor.@Nullable Observation live,
+      @Nullable BackupLag backup) {}
 
   /** Adds the streams, datasets and calendars to {@link #collectNodeReport}. */
   Report collectReport() {
@@ -85,10 +88,17 @@ final class StatusCollector {
         limitWait(
             CompletableFuture.supplyAsync(sinks::listWarnings, Thread::startVirtualThread),
             REPLY_TIMEOUT);
+    var backupReply = askGroup(new CatalogQuery.GetEntry(BackupState.NAMESPACE, BackupState.KEY));
     Report nodes = collectNodeReport();
     Optional<LiveMonitor.Observation> live = Futures.await(reply);
     List<String> warnings = new ArrayList<>(nodes.status().warnings());
     Futures.await(sinkWarnings).ifPresent(warnings::addAll);
+    Optional<BackupLag> backup =
+        Futures.await(backupReply)
+            .map(entry ->
+                BackupLag.of(
+                    entry.decodeValue(BackupState.class), context.getTimeSource().getWallNanos()));
+    backup.flatMap(BackupLag::findWarning).ifPresent(warnings::add);
     if (live.isPresent()) {
       warnings.addAll(live.get().listWarnings());
     } else if (nodes.completeStatistics() != null) {
@@ -100,7 +110,8 @@ final class StatusCollector {
         nodes.isReady(),
         nodes.space(),
         nodes.ownerChanges(),
-        live.orElse(null));
+        live.orElse(null),
+        backup.orElse(null));
   }
 
   /**
@@ -202,6 +213,7 @@ final class StatusCollector {
         completeStatistics != null && hasEnoughStores && hasSpace,
         space,
         ownerChanges,
+        null,
         null);
   }
 

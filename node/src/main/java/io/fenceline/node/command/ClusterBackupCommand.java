@@ -3,6 +3,7 @@ package io.fenceline.node.command;
 import io.fenceline.cluster.NodeContext;
 import io.fenceline.coordinator.backup.BackupDirectory;
 import io.fenceline.coordinator.backup.BackupWriter;
+import io.fenceline.coordinator.backup.ContinuousBackup;
 import io.fenceline.core.Times;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -36,6 +37,12 @@ public final class ClusterBackupCommand implements Callable<Integer> {
           "Read all blobs of the earlier backup, and fetch the corrupt ones again. Default: a random 1 GiB.")
   private boolean verifiesAll;
 
+  @Option(
+      names = "--follow",
+      description =
+          "Then keep the backup within seconds of the cluster, until this command is ended.")
+  private boolean follows;
+
   @Override
   public Integer call() throws IOException {
     try (NodeContext context = OperatorContext.open(directoryOption.getDirectory())) {
@@ -50,6 +57,10 @@ public final class ClusterBackupCommand implements Callable<Integer> {
               Times.format(summary.startTime()),
               summary.blobCount(),
               summary.blobByteCount());
+      if (follows) {
+        command.commandLine().getErr().flush();
+        new ContinuousBackup(context, new BackupDirectory(backupPath)).followCluster();
+      }
     }
     return 0;
   }

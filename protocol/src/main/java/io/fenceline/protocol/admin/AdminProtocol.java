@@ -85,9 +85,34 @@ public final class AdminProtocol {
     public static final Duration DURATION = Duration.ofSeconds(30);
   }
 
-  /** A checkpoint on the coordinator at {@code address}. */
+  /**
+   * A checkpoint on the coordinator at {@code address}, with the commands before {@code logEnd}.
+   */
   public record StateExport(
-      GroupId groupId, Address address, long exportId, List<String> fileNames) {}
+      GroupId groupId, Address address, long exportId, List<String> fileNames, LogOffset logEnd) {}
+
+  /**
+   * Reads committed log entries from {@code fromIndex} on. Fails with {@code NOT_FOUND} if a
+   * snapshot has replaced that entry.
+   *
+   * @param heldIndex stores keep the blobs that later entries retire, as for the export {@code
+   *     holdId}
+   */
+  public record ReadLog(GroupId groupId, long fromIndex, long holdId, long heldIndex)
+      implements GroupRequest<LogPage> {
+    @Override
+    public boolean isBulk() {
+      return true;
+    }
+  }
+
+  /**
+   * Consecutive log entries.
+   *
+   * @param entries the data of each, which is empty if it has no command
+   * @param isComplete whether they include every entry that was acknowledged before the request
+   */
+  public record LogPage(List<byte[]> entries, boolean isComplete) {}
 
   /** Reads the next bytes of a checkpoint's file. The reply is empty at the end of the file. */
   public record ReadExport(GroupId groupId, long exportId, String fileName, long offset)

@@ -1,0 +1,67 @@
+package io.fenceline.coordinator.backup;
+
+import io.fenceline.cluster.NodeContext;
+import io.fenceline.cluster.blob.BlobBatches;
+import io.fenceline.cluster.blob.BlobClient;
+import io.fenceline.core.BlobRef;
+import io.fenceline.core.FencelineException;
+import io.fenceline.protocol.blob.FencingProtocol;
+import java.io.IOException;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Gatherers;
+
+/** Copies blobs from the stores into a backup's packs. Not thread-safe. */
+record BlobCopier(NodeContext context, BlobClient blobs, BackupBlobs stored) {
+  private static final int CONCURRENT_BATCH_COUNT = 4;
+
+  /**
+   * Marks each of one group's blobs as used once, and fetches those that the backup lacks.
+   *
+   * @return the blobs that it has skipped, because they are retired and deleted. Any other missing
+   *     blob is a failure
+   */
+  List<BlobRef> copyBlobs(List<BlobRef> references) throws IOException {
+    List<BlobRef> missing = references.stream().filter(blob -> !stored.markUsed(blob)).toList();
+    Iterator<Map<BlobRef, byte[]>> batches =
+        BlobBatches.splitBlobs(missing, BlobRef::byteCount).stream()
+            .gather(Gatherers.mapConcurrent(CONCURRENT_BATCH_COUNT, this::readBlobs))
+            .iterator();
+    Set<BlobRef> skipped = new LinkedHashSet<>(missing);
+    while (batches.hasNext()) {
+      for (Map.Entry<BlobRef, byte[]> blob : batches.next().entrySet()) {
+        stored.addBlob(blob.getKey(), blob.getValue());
+        skipped.remove(blob.getKey());
+      }
+    }
+    return List.copyOf(skipped);
+  }
+
+  private Map<BlobRef, byte[]> readBlobs(List<BlobRef> batch) {
+    try {
+      Iterator<byte[]> contents = blobs.readAll(batch).iterator();
+      Map<BlobRef, byte[]> blobContents = new LinkedHashMap<>();
+      batch.forEach(blob -> blobContents.put(blob, contents.next()));
+      return blobContents;
+    } catch (FencelineException e) {
+      if (!e.getErrorCode().isMissingBlob()) {
+        throw e;
+      }
+      List<BlobRef> committed =
+          context
+              .getGroupClient()
+              .call(
+                  new FencingProtocol.FindCommittedBlobs(
+                      batch.getFirst().blobId().groupId(),
+                      batch.stream().map(BlobRef::blobId).toList()));
+      if (committed.size() == batch.size()) {
+        throw e;
+      }
+      return committed.isEmpty() ? Map.of() : readBlobs(committed);
+    }
+  }
+}
