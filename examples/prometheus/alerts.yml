@@ -39,6 +39,11 @@ groups:
         for: 1m
         labels: {severity: warning}
         annotations: {summary: "Store {{ $labels.node }} has at most 20% of its space free"}
+      - alert: FencelineStoreIndexNearlyFull
+        expr: fenceline_node_index_used_percent >= 70
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "The index of store {{ $labels.node }} is at least 70% full"}
       - alert: FencelineStoresFull
         expr: fenceline_usable_bytes{priority="bulk"} < 64 * 1024 * 1024
         for: 1m

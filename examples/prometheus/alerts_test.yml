@@ -123,6 +123,16 @@ tests:
       - {eval_time: 8m, alertname: FencelineStoreNearlyFull, exp_alerts: []}
   - interval: 1m
     input_series:
+      - {series: 'fenceline_node_index_used_percent{node="store-1"}', values: 70x9}
+      - {series: 'fenceline_node_index_used_percent{node="store-2"}', values: 69x9}
+    alert_rule_test:
+      - eval_time: 8m
+        alertname: FencelineStoreIndexNearlyFull
+        exp_alerts:
+          - exp_labels: {node: store-1, severity: warning}
+            exp_annotations: {summary: "The index of store store-1 is at least 70% full"}
+  - interval: 1m
+    input_series:
       - {series: 'fenceline_usable_bytes{priority="bulk"}', values: 0x9}
     alert_rule_test:
       - eval_time: 8m

@@ -14,6 +14,7 @@ import io.fenceline.protocol.cluster.MembershipProtocol.NodeStatus;
 import io.fenceline.protocol.cluster.NodeInfo;
 import io.fenceline.protocol.cluster.NodeRole;
 import io.fenceline.store.disk.BlobDisk;
+import io.fenceline.store.disk.SettledPacks;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -24,6 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -108,7 +110,13 @@ final class CopyVerifier {
   }
 
   private OtherCopies verifyAllBlobs() {
-    return inventory.listCommittedBlobs().stream()
+    SettledPacks.Cursor settledBlobs = disk.getSettledPacks().openCursor();
+    return Stream.concat(
+                inventory.listCommittedBlobs().stream(),
+                Stream.generate(settledBlobs::readBlobIds)
+                    .takeWhile(blobIds -> !blobIds.isEmpty())
+                    .flatMap(List::stream)
+                    .filter(inventory::isCommitted))
             .gather(Gatherers.windowFixed(BATCH_SIZE))
             .anyMatch(batch -> isAnyReferenced(findSoleCopies(batch)))
         ? OtherCopies.UNVERIFIED

@@ -8,6 +8,7 @@ import io.fenceline.core.Urgency;
 import io.fenceline.protocol.blob.FencingProtocol.GroupStatus;
 import io.fenceline.protocol.blob.FencingProtocol.Verdict;
 import io.fenceline.store.disk.BlobDisk;
+import io.fenceline.store.disk.SettledPacks;
 import io.fenceline.transport.Ack;
 import io.fenceline.transport.Payload;
 import java.util.ArrayList;
@@ -16,22 +17,23 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
-import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.PriorityBlockingQueue;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
  * Tracks each stored blob's last verdict and when to ask again. A blob without a verdict counts as
- * staged. Age sets only how often a committed blob is asked about, never whether it is kept.
- * Thread-safe.
+ * staged. Age sets only how often a committed blob is asked about, never whether it is kept. A
+ * settled blob is committed, and is tracked only while it awaits a recheck. Thread-safe.
  */
-final class Inventory {
+final class Inventory implements SettledPacks.Listener {
   private static final long MIN_RECHECK_NANOS = 10 * Times.SECOND;
   private static final long MAX_RECHECK_NANOS = 10 * Times.MINUTE;
 
@@ -45,11 +47,12 @@ final class Inventory {
 
   private record Recheck(BlobId blobId, long dueNanos, long ageNanos) {}
 
-  /** The queues are confined to the thread that collects the group's garbage. */
+  /** {@code deadBlobs} is confined to the thread that collects the group's garbage. */
   private record GroupBlobs(
       NavigableMap<BlobId, Integer> stagedByteCounts,
       Set<BlobId> committed,
       Queue<Recheck> rechecks,
+      Queue<BlobId> settledRechecks,
       DeadBlobQueue deadBlobs) {}
 
   private final BlobDisk disk;
@@ -59,13 +62,52 @@ final class Inventory {
   private final Consumer<BlobId> removalListener;
   private final Set<BlobId> deadBlobIds = ConcurrentHashMap.newKeySet();
   private final Set<GroupId> groupsWithAbsentVoter = ConcurrentHashMap.newKeySet();
+  private volatile Consumer<BlobId> loadListener = _ -> {};
 
   /** {@code removalListener} is told of each blob that is deleted or retired. */
   Inventory(BlobDisk disk, TimeSource timeSource, Consumer<BlobId> removalListener) {
     this.removalListener = removalListener;
     this.disk = disk;
     this.timeSource = timeSource;
-    disk.getBlobIds().forEach(blobId -> markStaged(blobId, disk.getByteCount(blobId)));
+    disk.getLoadedBlobIds().forEach(blobId -> markStaged(blobId, disk.getByteCount(blobId)));
+    disk.getSettledPacks().setListener(this);
+  }
+
+  /** {@code listener} is told of each blob of a settled pack that is loaded. */
+  void setLoadListener(Consumer<BlobId> listener) {
+    loadListener = listener;
+  }
+
+  /**
+   * Settles packs whose blobs are all committed, until at most {@code maxLoadedCount} are loaded.
+   */
+  void settlePacks(long maxLoadedCount) {
+    disk.getSettledPacks()
+        .settlePacks(
+            maxLoadedCount,
+            blobId ->
+                getGroup(blobId.groupId()).committed().contains(blobId)
+                    && !deadBlobIds.contains(blobId));
+  }
+
+  @Override
+  public void onSettled(List<BlobId> blobIds) {
+    blobIds.forEach(blobId -> getGroup(blobId.groupId()).committed().remove(blobId));
+  }
+
+  @Override
+  public void onLoaded(List<BlobId> blobIds) {
+    blobIds.forEach(this::markCommitted);
+    blobIds.forEach(loadListener);
+  }
+
+  /** Makes settled blobs due for a recheck. */
+  void scheduleRechecks(List<BlobId> blobIds) {
+    blobIds.forEach(blobId -> getGroup(blobId.groupId()).settledRechecks().add(blobId));
+  }
+
+  long countScheduledRechecks() {
+    return groups.values().stream().mapToLong(group -> group.settledRechecks().size()).sum();
   }
 
   CompletableFuture<Ack> addBlob(BlobId blobId, Payload content, Urgency urgency) {
@@ -96,7 +138,7 @@ final class Inventory {
     }
     for (BlobId blobId : deadBlobs.pollOutdatedBlobs(status)) {
       deadBlobIds.remove(blobId);
-      if (disk.getBlobIds().contains(blobId)) {
+      if (disk.containsBlob(blobId)) {
         markStaged(blobId, disk.getByteCount(blobId));
       }
     }
@@ -125,7 +167,11 @@ final class Inventory {
   }
 
   boolean isCommitted(BlobId blobId) {
-    return getGroup(blobId.groupId()).committed().contains(blobId);
+    Set<BlobId> committed = getGroup(blobId.groupId()).committed();
+    // The last lookup finds a blob that was loaded between the first two.
+    return committed.contains(blobId)
+        || disk.getSettledPacks().isSettled(blobId)
+        || committed.contains(blobId);
   }
 
   /** Returns a live view of the group's staged blobs, ordered by fence token and part. */
@@ -153,6 +199,12 @@ final class Inventory {
             new Recheck(recheck.blobId(), nowNanos + delayNanos, recheck.ageNanos() + delayNanos));
       }
     }
+    while (blobIds.size() < maxCount && !group.settledRechecks().isEmpty()) {
+      BlobId blobId = group.settledRechecks().remove();
+      if (disk.getSettledPacks().isSettled(blobId)) {
+        blobIds.add(blobId);
+      }
+    }
     return blobIds;
   }
 
@@ -164,17 +216,23 @@ final class Inventory {
     return switch (verdict) {
       case PENDING -> false;
       case DEAD -> {
-        discardBlob(blobId);
+        disk.getSettledPacks().changeBlob(blobId, () -> discardBlob(blobId));
         yield false;
       }
       case MOVED -> {
         deleteBlob(blobId, /* isOrphan= */ false);
         yield false;
       }
-      case COMMITTED, UNKNOWN -> retainBlob(blobId);
+      case COMMITTED, UNKNOWN -> {
+        if (!disk.getSettledPacks().isSettled(blobId)) {
+          markCommitted(blobId);
+        }
+        yield unmarkStaged(blobId);
+      }
     };
   }
 
+  /** Omits settled blobs. */
   List<BlobId> listCommittedBlobs() {
     return groups.values().stream().flatMap(group -> group.committed().stream()).toList();
   }
@@ -188,11 +246,23 @@ final class Inventory {
   }
 
   private void deleteBlob(BlobId blobId, boolean isOrphan) {
-    // This order leaves a concurrently added blob tracked.
+    disk.getSettledPacks()
+        .changeBlob(
+            blobId,
+            () -> {
+              // This order leaves a concurrently added blob tracked.
+              untrackBlob(blobId);
+              disk.deleteBlob(blobId, isOrphan);
+              return true;
+            });
+  }
+
+  /** Returns whether the blob was committed. */
+  private boolean untrackBlob(BlobId blobId) {
+    boolean wasCommitted = getGroup(blobId.groupId()).committed().remove(blobId);
     unmarkStaged(blobId);
-    getGroup(blobId.groupId()).committed().remove(blobId);
     removalListener.accept(blobId);
-    disk.deleteBlob(blobId, isOrphan);
+    return wasCommitted;
   }
 
   private void markStaged(BlobId blobId, int byteCount) {
@@ -209,23 +279,21 @@ final class Inventory {
     return byteCount != null;
   }
 
-  private void discardBlob(BlobId blobId) {
-    GroupBlobs group = getGroup(blobId.groupId());
+  /** Returns whether the blob is an orphan. */
+  private boolean discardBlob(BlobId blobId) {
     deadBlobIds.add(blobId);
-    boolean isOrphan = !group.committed().remove(blobId);
-    unmarkStaged(blobId);
-    removalListener.accept(blobId);
-    long delayNanos = isOrphan ? 0 : RETIREMENT_DELAY_NANOS;
-    group.deadBlobs().addBlob(blobId, isOrphan, timeSource.getMonotonicNanos() + delayNanos);
+    boolean isOrphan = !untrackBlob(blobId);
+    long dueNanos = timeSource.getMonotonicNanos() + (isOrphan ? 0 : RETIREMENT_DELAY_NANOS);
+    getGroup(blobId.groupId()).deadBlobs().addBlob(blobId, isOrphan, dueNanos);
+    return isOrphan;
   }
 
-  private boolean retainBlob(BlobId blobId) {
+  private void markCommitted(BlobId blobId) {
     GroupBlobs group = getGroup(blobId.groupId());
     if (group.committed().add(blobId)) {
       long dueNanos = timeSource.getMonotonicNanos() + MIN_RECHECK_NANOS;
       group.rechecks().add(new Recheck(blobId, dueNanos, MIN_RECHECK_NANOS));
     }
-    return unmarkStaged(blobId);
   }
 
   private GroupBlobs getGroup(GroupId groupId) {
@@ -235,7 +303,8 @@ final class Inventory {
             new GroupBlobs(
                 new ConcurrentSkipListMap<>(STAGING_ORDER),
                 ConcurrentHashMap.newKeySet(),
-                new PriorityQueue<>(Comparator.comparingLong(Recheck::dueNanos)),
+                new PriorityBlockingQueue<>(1, Comparator.comparingLong(Recheck::dueNanos)),
+                new LinkedBlockingQueue<>(),
                 new DeadBlobQueue()));
   }
 }

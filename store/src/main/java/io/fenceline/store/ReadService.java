@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Answers reads from the disk, and those of moved blobs from the bucket. Never blocks. */
@@ -26,6 +27,23 @@ record ReadService(PackReader disk, @Nullable MovedBlobReader bucket) {
   private static final Payload NO_CONTENT = Payload.of(new byte[0]);
 
   CompletableFuture<Payload> readRanges(ReadBlob request) {
+    return startLookup(List.of(request.blobId()), () -> findRanges(request));
+  }
+
+  CompletableFuture<List<Payload>> readContents(ReadBlobs request) {
+    return startLookup(request.blobIds(), () -> findContents(request));
+  }
+
+  /** The lookup of a settled blob waits for the disk. */
+  private <R> CompletableFuture<R> startLookup(
+      List<BlobId> blobIds, Supplier<CompletableFuture<R>> lookup) {
+    return blobIds.stream().anyMatch(disk::isSettled)
+        ? CompletableFuture.supplyAsync(lookup, Thread::startVirtualThread)
+            .thenCompose(reply -> reply)
+        : lookup.get();
+  }
+
+  private CompletableFuture<Payload> findRanges(ReadBlob request) {
     Optional<Payload> local = disk.findRanges(request.blobId(), request.ranges());
     CompletableFuture<Optional<Payload>> content =
         local.isPresent()
@@ -36,7 +54,7 @@ record ReadService(PackReader disk, @Nullable MovedBlobReader bucket) {
             () -> new FencelineException(ErrorCode.BLOB_NOT_FOUND, "The store has no copy")));
   }
 
-  CompletableFuture<List<Payload>> readContents(ReadBlobs request) {
+  private CompletableFuture<List<Payload>> findContents(ReadBlobs request) {
     List<Payload> contents = new ArrayList<>();
     // A moved payload can be sent only once, and the client asks again for one that is missing.
     Map<BlobId, Integer> missingIndexes = new HashMap<>();

@@ -19,6 +19,7 @@ import io.fenceline.protocol.cluster.NodeInfo;
 import io.fenceline.protocol.cluster.NodeRole;
 import io.fenceline.store.disk.BlobDisk;
 import io.fenceline.store.disk.RateLimiter;
+import io.fenceline.store.disk.SettledPacks;
 import io.fenceline.transport.Ack;
 import io.fenceline.transport.Payload;
 import java.util.ArrayDeque;
@@ -33,6 +34,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.stream.Gatherers;
@@ -69,6 +71,9 @@ final class Replicator {
   /** A store with many blobs raises that share, which bounds the duration of a repair. */
   private static final int MAX_BACKLOG_ROUND_COUNT = 300;
 
+  /** Settled blobs join the backlog in groups, within which holders work in different orders. */
+  private static final int SETTLED_BACKLOG_BLOB_COUNT = 70_000;
+
   private static final long MAX_COPY_BYTES_PER_SECOND = 128 << 20;
 
   /** A copy's fixed cost, as the number of bytes that cost as much. */
@@ -101,6 +106,14 @@ final class Replicator {
   /** The dead blobs that have been scheduled for a check under the last view. */
   private final Set<BlobId> scheduledRecoveryBlobIds = ConcurrentHashMap.newKeySet();
 
+  /** The settled blobs that have yet to join {@link #uncheckedBlobIds} under the last view. */
+  private SettledPacks.Cursor settledBlobs;
+
+  private volatile long unlistedBlobCount;
+
+  /** The blobs that were deferred under the last view and are settled, which only count. */
+  private final AtomicLong settledDeferredCount = new AtomicLong();
+
   private volatile Set<StoreState> lastView = Set.of();
   private volatile boolean isOutsideLastView;
   private boolean hasDroppedCopy;
@@ -116,6 +129,8 @@ final class Replicator {
     this.inventory = inventory;
     this.scrubber = scrubber;
     this.verifier = verifier;
+    settledBlobs = disk.getSettledPacks().openCursor();
+    unlistedBlobCount = settledBlobs.countRemainingBlobs();
     repairedBlobCount = context.getMetrics().getCounter("repaired_blob_count");
     staleDropCount = context.getMetrics().getCounter(STALE_DROP_METRIC);
   }
@@ -135,14 +150,17 @@ final class Replicator {
 
   /** Returns the blobs not known to be fully replicated. A draining store can be removed at 0. */
   long countPendingBlobs() {
+    // A blob passes through these counts in the order in which they are read.
     if (!context.isDraining()) {
-      return countOverdueBlobs();
+      return unlistedBlobCount + countOverdueBlobs() + settledDeferredCount.get();
     }
     return isOutsideLastView
         ? inventory.countStagedBlobs()
             + listUnscheduledRecoveryBlobs().size()
+            + unlistedBlobCount
             + uncheckedBlobIds.size()
-        : disk.getBlobIds().size();
+            + settledDeferredCount.get()
+        : disk.getBlobCount();
   }
 
   /** Returns whether its blobs have all their copies on the stores as they are now. Thread-safe. */
@@ -165,7 +183,7 @@ final class Replicator {
   /** Runs one round. Confined to one thread. */
   void repairBlobs() {
     List<NodeInfo> stores = refreshView();
-    deferredBlobIds.retainAll(disk.getBlobIds());
+    deferredBlobIds.removeIf(this::releaseDeferredBlob);
     Set<BlobId> newBlobIds = new HashSet<>(commitNanosByNewBlob.keySet());
     Set<BlobId> blobIds = new HashSet<>(newBlobIds);
     blobIds.addAll(pollBacklog());
@@ -189,12 +207,33 @@ final class Replicator {
         .count();
   }
 
+  /** Returns whether a deferred blob is gone, or is now counted as settled. */
+  private boolean releaseDeferredBlob(BlobId blobId) {
+    if (disk.getReader().isSettled(blobId)) {
+      settledDeferredCount.incrementAndGet();
+      uncheckedBlobIds.remove(blobId);
+      return true;
+    }
+    return !disk.containsBlob(blobId);
+  }
+
+  private void listSettledBlobs() {
+    while (unlistedBlobCount > 0
+        && uncheckedBlobIds.size() - deferredBlobIds.size() < SETTLED_BACKLOG_BLOB_COUNT) {
+      settledBlobs.readBlobIds().stream()
+          .filter(inventory::isCommitted)
+          .forEach(uncheckedBlobIds::add);
+      unlistedBlobCount = settledBlobs.countRemainingBlobs();
+    }
+  }
+
   private List<BlobId> pollBacklog() {
     if (backlog.isEmpty()) {
+      listSettledBlobs();
       backlog.addAll(shufflePendingBlobs(uncheckedBlobIds));
     }
     int maxCount =
-        Math.max(MIN_BACKLOG_BLOBS_PER_ROUND, disk.getBlobIds().size() / MAX_BACKLOG_ROUND_COUNT);
+        Math.max(MIN_BACKLOG_BLOBS_PER_ROUND, disk.getBlobCount() / MAX_BACKLOG_ROUND_COUNT);
     List<BlobId> blobIds = new ArrayList<>();
     while (blobIds.size() < maxCount && !backlog.isEmpty()) {
       blobIds.add(backlog.remove());
@@ -238,7 +277,10 @@ final class Replicator {
     boolean isDraining = context.isDraining();
     Set<StoreState> view = readView(isDraining);
     if (!view.equals(lastView)) {
+      settledBlobs = disk.getSettledPacks().openCursor();
       uncheckedBlobIds.addAll(inventory.listCommittedBlobs());
+      unlistedBlobCount = settledBlobs.countRemainingBlobs();
+      settledDeferredCount.set(0);
       deferredBlobIds.clear();
       scheduledRecoveryBlobIds.clear();
     }
@@ -271,7 +313,7 @@ final class Replicator {
     for (BlobId blobId : blobIds) {
       Set<NodeInfo> blobHolders = holders.getOrDefault(blobId, Set.of());
       boolean isReplicated = blobHolders.size() == copyCount;
-      if (isReplicated || !disk.getBlobIds().contains(blobId)) {
+      if (isReplicated || !disk.containsBlob(blobId)) {
         uncheckedBlobIds.remove(blobId);
       } else if (blobHolders.size() == domainCount) {
         deferredBlobIds.add(blobId);

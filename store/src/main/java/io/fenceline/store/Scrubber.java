@@ -8,10 +8,12 @@ import io.fenceline.core.TimeSource;
 import io.fenceline.core.Times;
 import io.fenceline.protocol.blob.FencingProtocol.FindCommittedBlobs;
 import io.fenceline.store.disk.BlobDisk;
+import io.fenceline.store.disk.SettledPacks;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,6 +34,7 @@ final class Scrubber {
   private final TimeSource timeSource;
   private final LongAdder corruptBlobCount;
   private final Deque<BlobId> remainingBlobIds = new ArrayDeque<>();
+  private SettledPacks.@Nullable Cursor settledBlobs;
   private long nextCycleNanos;
 
   Scrubber(BlobDisk disk, GroupClient groupClient, TimeSource timeSource, NodeMetrics metrics) {
@@ -44,16 +47,25 @@ final class Scrubber {
 
   /** Verifies the next 32 MiB of the current cycle. Confined to one thread. */
   void scrubNextBlobs() {
-    if (remainingBlobIds.isEmpty() && timeSource.getMonotonicNanos() - nextCycleNanos >= 0) {
+    corruptBlobCount.add(disk.getSettledPacks().takeLostBlobCount());
+    if (!hasRemainingBlobs() && timeSource.getMonotonicNanos() - nextCycleNanos >= 0) {
       nextCycleNanos = timeSource.getMonotonicNanos() + CYCLE_INTERVAL_NANOS;
-      remainingBlobIds.addAll(disk.getBlobIds());
+      settledBlobs = disk.getSettledPacks().openCursor();
+      remainingBlobIds.addAll(disk.getLoadedBlobIds());
     }
     long byteCount = 0;
-    while (byteCount < STEP_BYTE_COUNT && !remainingBlobIds.isEmpty()) {
+    while (byteCount < STEP_BYTE_COUNT && hasRemainingBlobs()) {
       BlobId blobId = remainingBlobIds.remove();
       byteCount += Math.max(MIN_READ_BYTE_COUNT, disk.getByteCount(blobId));
       scrubBlob(blobId);
     }
+  }
+
+  private boolean hasRemainingBlobs() {
+    if (remainingBlobIds.isEmpty() && settledBlobs != null) {
+      remainingBlobIds.addAll(settledBlobs.readBlobIds());
+    }
+    return !remainingBlobIds.isEmpty();
   }
 
   /** Verifies one blob. Thread-safe. */

@@ -32,7 +32,7 @@ final class SpaceGuard {
     int byteCount = content.getByteCount();
     long earlierByteCount = pendingByteCount.getAndAdd(byteCount);
     try {
-      if (!disk.getBlobIds().contains(blobId)) {
+      if (!disk.containsBlob(blobId)) {
         checkBlobCount(priority);
         checkSpace(byteCount, earlierByteCount, priority);
       }
@@ -49,6 +49,10 @@ final class SpaceGuard {
     return maxBlobCount;
   }
 
+  long getIndexPercent() {
+    return 100L * disk.getIndexWeight() / maxBlobCount;
+  }
+
   private FencelineException createRefusal(String message) {
     return new FencelineException(
         ErrorCode.DISK_FULL,
@@ -59,11 +63,10 @@ final class SpaceGuard {
   }
 
   private void checkBlobCount(SpacePriority priority) {
-    int blobCount = disk.getBlobIds().size();
-    if (blobCount >= priority.getUsableBlobCount(maxBlobCount)) {
+    if (disk.getIndexWeight() >= priority.getUsableBlobCount(maxBlobCount)) {
       throw createRefusal(
-          "The store has %d of the %d blobs that its heap can index. Raise -Xmx in FENCELINE_STORE_JAVA_OPTIONS or add a store"
-              .formatted(blobCount, maxBlobCount));
+          "The store's %d blobs take %d%% of the heap for its index. Raise -Xmx in FENCELINE_STORE_JAVA_OPTIONS or add a store"
+              .formatted(disk.getBlobCount(), getIndexPercent()));
     }
   }
 

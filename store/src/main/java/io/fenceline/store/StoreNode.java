@@ -45,7 +45,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Assembles a store: its disk, request handlers and background tasks. */
@@ -59,6 +58,7 @@ public final class StoreNode implements AutoCloseable {
   private static final Duration FULL_RECLAIM_INTERVAL = Duration.ofSeconds(10);
 
   private final NodeContext context;
+  private final StoreOptions options;
   private final BlobDisk disk;
   private final Inventory inventory;
   private final Scrubber scrubber;
@@ -75,12 +75,16 @@ public final class StoreNode implements AutoCloseable {
 
   private StoreNode(NodeContext context, StoreOptions options) throws IOException {
     this.context = context;
+    this.options = options;
     disk =
         BlobDisk.open(
             context.getDataDirectory().resolve("blobs"),
             options.capacityByteCount(),
             diskExecutor,
             context.getTimeSource());
+    Map<GroupId, Long> maxFenceTokens =
+        new HashMap<>(disk.getSettledPacks().getInitialFenceTokens());
+    loadPacksForTier();
     inventory = new Inventory(disk, context.getTimeSource(), this::onBlobRemoved);
     space = new SpaceGuard(disk, inventory, options.maxBlobCount());
     scrubber =
@@ -89,9 +93,11 @@ public final class StoreNode implements AutoCloseable {
     replicator = new Replicator(context, disk, inventory, scrubber, verifier);
     var copies = new StoreCopies(context.getGroupClient(), inventory, scrubber, space);
     tier = options.tier() == null ? null : new ObjectTier(context, options.tier(), disk, copies);
-    Map<GroupId, Long> maxFenceTokens =
-        disk.getBlobIds().stream()
-            .collect(Collectors.toMap(BlobId::groupId, BlobId::fenceToken, Math::max));
+    if (tier != null) {
+      inventory.setLoadListener(tier::addBlob);
+    }
+    disk.getLoadedBlobIds()
+        .forEach(blobId -> maxFenceTokens.merge(blobId.groupId(), blobId.fenceToken(), Math::max));
     for (GroupId groupId : context.getConfig().listGroupIds()) {
       // A group that has moved a blob has issued a token.
       long minToken = tier != null && tier.hasKnownNamespace(groupId) ? 1 : 0;
@@ -217,7 +223,9 @@ public final class StoreNode implements AutoCloseable {
     metrics.registerGauge("staged_bytes", inventory::countStagedBytes);
     metrics.registerGauge("stored_bytes", disk::getStoredByteCount);
     metrics.registerGauge("free_bytes", disk::getFreeByteCount);
-    metrics.registerGauge("blob_count", () -> disk.getBlobIds().size());
+    metrics.registerGauge("blob_count", disk::getBlobCount);
+    metrics.registerGauge("settled_blob_count", disk.getSettledPacks()::getBlobCount);
+    metrics.registerGauge("index_used_percent", space::getIndexPercent);
     metrics.registerGauge(
         "unverified_group_count",
         () -> bindings.keySet().stream().filter(groupId -> !isVerified(groupId)).count());
@@ -258,9 +266,30 @@ public final class StoreNode implements AutoCloseable {
 
     startTask("repair", TASK_INTERVAL, replicator::repairBlobs);
     startTask("scrub", TASK_INTERVAL, scrubber::scrubNextBlobs);
-    if (tier != null) {
+    var rechecker =
+        new SettledBlobRechecker(disk.getSettledPacks(), inventory, context.getTimeSource());
+    startTask(
+        "recheck",
+        TASK_INTERVAL,
+        () -> {
+          // Each dead blob keeps its pack loaded until it is deleted.
+          if (disk.getLoadedBlobIds().size() < options.maxBlobCount() / 4) {
+            rechecker.scheduleRechecks();
+          }
+        });
+    if (tier == null) {
+      startTask(
+          "settle", TASK_INTERVAL, () -> inventory.settlePacks(options.getSettlingThreshold()));
+    } else {
+      startTask("load", TASK_INTERVAL, this::loadPacksForTier);
       tier.startTasks();
     }
+  }
+
+  private void loadPacksForTier() {
+    disk.getSettledPacks()
+        .loadPacks(
+            options.getLoadingThreshold(disk.getIndexWeight() - disk.getLoadedBlobIds().size()));
   }
 
   /** Halts the process if the group has another history, under which no blob is safe. */

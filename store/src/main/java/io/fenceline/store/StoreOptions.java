@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param capacityByteCount the most blob bytes that the store holds, however large its disk is
  * @param tier null without an object store
- * @param maxBlobCount the most blobs that it accepts, because their index is on the heap
+ * @param maxBlobCount the most loaded blobs that its heap can index. Settled ones count less
  */
 public record StoreOptions(long capacityByteCount, @Nullable TierSettings tier, long maxBlobCount) {
   /** As measured after a start. */
@@ -19,5 +19,24 @@ public record StoreOptions(long capacityByteCount, @Nullable TierSettings tier, 
 
   public StoreOptions(long capacityByteCount, @Nullable TierSettings tier) {
     this(capacityByteCount, tier, MemoryUse.BLOB_INDEX.getLimit() / INDEX_BYTES_PER_BLOB);
+  }
+
+  /**
+   * Returns the number of loaded blobs beyond which packs settle. The property is for fault tests.
+   */
+  long getSettlingThreshold() {
+    return Long.getLong("fenceline.store.settlingThreshold", maxBlobCount / 20);
+  }
+
+  /**
+   * Returns the number of blobs up to which packs are loaded, because only loaded blobs move to a
+   * bucket. The index then fills just enough to make them due.
+   */
+  long getLoadingThreshold(long settledWeight) {
+    return tier == null
+        ? 0
+        : Math.max(
+            maxBlobCount / 20,
+            maxBlobCount * Math.min(80, tier.localPercent() + 5) / 100 - settledWeight);
   }
 }

@@ -37,11 +37,11 @@ class InventoryTest {
       inventory.applyVerdict(retiredId, Verdict.DEAD);
       inventory.applyVerdict(orphanId, Verdict.DEAD);
       inventory.deleteDeadBlobs(GroupId.CATALOG, createStatus(10, 10));
-      assertThat(disk.getBlobIds()).containsExactly(retiredId);
+      assertThat(disk.getLoadedBlobIds()).containsExactly(retiredId);
 
       clock.nowNanos().addAndGet(20 * Times.SECOND);
       inventory.deleteDeadBlobs(GroupId.CATALOG, createStatus(10, 10));
-      assertThat(disk.getBlobIds()).isEmpty();
+      assertThat(disk.getLoadedBlobIds()).isEmpty();
     }
   }
 
@@ -54,10 +54,10 @@ class InventoryTest {
       inventory.deleteDeadBlobs(GroupId.CATALOG, createStatus(10, 0));
       clock.nowNanos().addAndGet(Times.DAY);
       inventory.deleteDeadBlobs(GroupId.CATALOG, createStatus(50, 9));
-      assertThat(disk.getBlobIds()).hasSize(1);
+      assertThat(disk.getLoadedBlobIds()).hasSize(1);
 
       inventory.deleteDeadBlobs(GroupId.CATALOG, createStatus(60, 10));
-      assertThat(disk.getBlobIds()).isEmpty();
+      assertThat(disk.getLoadedBlobIds()).isEmpty();
     }
   }
 
@@ -72,7 +72,9 @@ class InventoryTest {
       inventory.deleteDeadBlobs(
           GroupId.CATALOG, new GroupStatus(history, 1, 9, 20, 20, 0, List.of()));
 
-      assertThat(inventory.getStagedBlobs(GroupId.CATALOG)).hasSize(1).isEqualTo(disk.getBlobIds());
+      assertThat(inventory.getStagedBlobs(GroupId.CATALOG))
+          .hasSize(1)
+          .isEqualTo(disk.getLoadedBlobIds());
     }
   }
 

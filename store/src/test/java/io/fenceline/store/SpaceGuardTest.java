@@ -38,7 +38,7 @@ class SpaceGuardTest {
       addBlob(guard, 0, priority);
       inventory.deleteBlob(createId(0));
       addBlob(guard, expectedCount, priority);
-      assertThat(disk.getBlobIds()).hasSize(expectedCount).contains(createId(expectedCount));
+      assertThat(disk.getLoadedBlobIds()).hasSize(expectedCount).contains(createId(expectedCount));
     }
   }
 
@@ -57,7 +57,7 @@ class SpaceGuardTest {
 
       inventory.deleteDeadBlobs(GroupId.CATALOG, InventoryTest.createStatus(12, 12));
       addBlob(guard, 1, SpacePriority.FEED);
-      assertThat(disk.getBlobIds()).containsExactly(createId(1));
+      assertThat(disk.getLoadedBlobIds()).containsExactly(createId(1));
     }
   }
 

@@ -188,7 +188,10 @@ final class StatusCollector {
     StoreSpace space = StoreSpace.ofDescribedNodes(described, context.getConfig());
     described.stream()
         .filter(node -> node.state() == ClusterStatus.State.UP)
-        .forEach(node -> StoreSpace.findWarning(node).ifPresent(warnings::add));
+        .forEach(node -> {
+          StoreSpace.findWarning(node).ifPresent(warnings::add);
+          StoreSpace.findIndexWarning(node).ifPresent(warnings::add);
+        });
     findCertificateWarning(described.stream().map(ClusterStatus.Node::metrics).toList())
         .ifPresent(warnings::add);
     List<OwnerChange> ownerChanges =

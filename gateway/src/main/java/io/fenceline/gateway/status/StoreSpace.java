@@ -16,6 +16,7 @@ import java.util.stream.Stream;
 /** The free space of the stores that take writes, from their metrics. */
 public record StoreSpace(List<Store> stores, ClusterConfig config) {
   private static final int MIN_FREE_PERCENT = 20;
+  private static final int MAX_INDEX_PERCENT = 70;
 
   /** One store that is up and not draining. */
   public record Store(String failureDomain, long storedByteCount, long freeByteCount) {
@@ -60,6 +61,15 @@ public record StoreSpace(List<Store> stores, ClusterConfig config) {
                         SpacePriority.BULK.getUsableByteCount(
                             store.storedByteCount(), store.freeByteCount()))))
         .findAny();
+  }
+
+  /** Warns of a store whose heap can index few more blobs. */
+  static Optional<String> findIndexWarning(ClusterStatus.Node node) {
+    return Optional.ofNullable(node.metrics().get("index_used_percent"))
+        .filter(percent -> percent >= MAX_INDEX_PERCENT)
+        .map(percent ->
+            "The index of store %s is %d%% full, and imports and batch runs stop at 90%%; raise -Xmx in FENCELINE_STORE_JAVA_OPTIONS or add a store"
+                .formatted(node.id(), percent));
   }
 
   /** Tells whether enough stores have reported for a write to succeed at all. */

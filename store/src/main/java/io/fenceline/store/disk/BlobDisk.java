@@ -49,6 +49,9 @@ public final class BlobDisk implements Closeable {
   static final long SHARED_PACK_BYTE_COUNT = 32 << 20;
   static final long LARGE_PACK_BYTE_COUNT = 1 << 30;
 
+  /** A settled blob takes 21 to 43 bytes of heap, and a loaded one 455. */
+  private static final int SETTLED_BLOBS_PER_LOADED_BLOB = 11;
+
   /** The large blobs of one urgency that are written at once. */
   private static final int MAX_LARGE_WRITE_COUNT = 8;
 
@@ -66,6 +69,7 @@ public final class BlobDisk implements Closeable {
   private final Executor bulkExecutor;
   private final FileStore fileStore;
   private final BlobIndex index;
+  private final SettledPacks settledPacks;
   private final StallTimer stallTimer;
   private final PackReader reader;
   private final PackRewriter rewriter;
@@ -88,8 +92,9 @@ public final class BlobDisk implements Closeable {
     fileStore = Files.getFileStore(disk.getDirectory());
     boolean canPunchHoles = LinuxCalls.canPunchHoles(disk.getDirectory());
     index = new BlobIndex(timeSource, canPunchHoles);
+    settledPacks = new SettledPacks(index);
     stallTimer = new StallTimer(timeSource);
-    directory = new PackDirectory(disk, index, stallTimer, new PackDeleter());
+    directory = new PackDirectory(disk, index, settledPacks, stallTimer, new PackDeleter());
     List<OpenPacks> writers = new ArrayList<>();
     foregroundQueue = createQueue(Urgency.LIVE, writers);
     backgroundQueue = createQueue(Urgency.BACKGROUND, writers);
@@ -127,7 +132,8 @@ public final class BlobDisk implements Closeable {
       throws IOException {
     Path directory = pacedDisk.getDirectory();
     var disk = new BlobDisk(pacedDisk, capacityByteCount, bulkExecutor, timeSource);
-    for (PackFile pack : PackFile.listPacks(directory)) {
+    PackIndexFile.deleteStrayFiles(directory);
+    for (PackFile pack : disk.settledPacks.restorePacks(PackFile.listPacks(directory))) {
       disk.indexPack(pack);
     }
     DurableFiles.syncPath(directory);
@@ -184,7 +190,7 @@ public final class BlobDisk implements Closeable {
    * @param isOrphan whether it was never committed, so that its bytes must be freed soon
    */
   public void deleteBlob(BlobId blobId, boolean isOrphan) {
-    index.removeBlob(blobId, isOrphan);
+    settledPacks.changeBlob(blobId, () -> index.removeBlob(blobId, isOrphan));
   }
 
   public PackReader getReader() {
@@ -195,14 +201,32 @@ public final class BlobDisk implements Closeable {
     return rewriter;
   }
 
-  /** Returns a live view of the stored blobs' ids. */
-  public Set<BlobId> getBlobIds() {
+  public SettledPacks getSettledPacks() {
+    return settledPacks;
+  }
+
+  /** Returns a live view of the ids of the blobs that are not settled. */
+  public Set<BlobId> getLoadedBlobIds() {
     return index.getBlobIds();
+  }
+
+  /** Reads no file. */
+  public boolean containsBlob(BlobId blobId) {
+    return settledPacks.containsBlob(blobId);
+  }
+
+  public int getBlobCount() {
+    return index.getBlobIds().size() + settledPacks.getBlobCount();
+  }
+
+  /** Returns the number of loaded blobs that would take as much heap as all the stored ones. */
+  public int getIndexWeight() {
+    return index.getBlobIds().size() + settledPacks.getBlobCount() / SETTLED_BLOBS_PER_LOADED_BLOB;
   }
 
   /** Returns the blob's size, or 0 if it is absent. */
   public int getByteCount(BlobId blobId) {
-    PackRecord record = index.findRecord(blobId);
+    PackRecord record = settledPacks.findRecord(blobId);
     return record == null ? 0 : record.header().byteCount();
   }
 
@@ -218,7 +242,7 @@ public final class BlobDisk implements Closeable {
         - PackSelection.countGarbageBytes(PackSelection.selectGarbage(packs, true));
   }
 
-  /** Returns the stored blobs by the wall time at which their packs were last written. */
+  /** Returns the loaded blobs by the wall time at which their packs were last written. */
   public SortedMap<Long, List<BlobId>> listBlobsByWriteTime() throws IOException {
     SortedMap<Long, List<BlobId>> blobIds = new TreeMap<>();
     for (PackUsage usage : index.listPacks()) {
@@ -263,9 +287,9 @@ public final class BlobDisk implements Closeable {
     DurableFiles.syncPath(pack.path());
     PackFile.Scan scan = pack.scanRecords();
     for (PackRecord record : scan.records()) {
-      PackRecord duplicate = index.findRecord(record.header().blobId());
+      PackRecord duplicate = settledPacks.findRecord(record.header().blobId());
       if (duplicate == null || record.isIntact(directory.disk())) {
-        index.putRecord(record, null);
+        settledPacks.putRecord(record, null);
       } else {
         index.addGarbage(record);
       }
@@ -313,7 +337,7 @@ public final class BlobDisk implements Closeable {
   }
 
   private CompletableFuture<Boolean> checkForEqualCopy(PackAppender.Entry entry) {
-    return index.findRecord(entry.header().blobId()) == null
+    return !containsBlob(entry.header().blobId())
         ? CompletableFuture.completedFuture(false)
         : CompletableFuture.supplyAsync(() -> hasEqualCopy(entry), bulkExecutor);
   }

@@ -14,7 +14,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Locates each blob, and counts the garbage in each pack. It is rebuilt from the packs at start.
+ * Locates each loaded blob, and counts the garbage in each pack. It is rebuilt from the packs at
+ * start. Changes to a stored blob come through {@link SettledPacks#changeBlob}.
  *
  * <p>Invariant: every indexed record is durable, and no record is added to a sealed pack.
  * Thread-safe.
@@ -29,7 +30,7 @@ final class BlobIndex {
 
   private static final class PackState {
     /** In file order, including those that have been deleted or moved. */
-    final List<PackRecord> records = new ArrayList<>();
+    List<PackRecord> records = new ArrayList<>();
 
     final Set<DeletedRecord> punchableRecords = new LinkedHashSet<>();
 
@@ -40,6 +41,7 @@ final class BlobIndex {
     long orphanByteCount;
     long changeNanos;
     boolean isSealed;
+    boolean isSettled;
   }
 
   private final TimeSource timeSource;
@@ -63,18 +65,20 @@ final class BlobIndex {
 
   /**
    * Indexes {@code record}, and counts an earlier record of its blob as garbage. A copy of an
-   * {@code original} that has been deleted or replaced meanwhile is garbage itself.
+   * {@code original} that has been deleted or replaced meanwhile is garbage itself. Returns whether
+   * {@code record} is now current.
    */
-  synchronized void putRecord(PackRecord record, @Nullable PackRecord original) {
+  synchronized boolean putRecord(PackRecord record, @Nullable PackRecord original) {
     if (original != null && !isCurrent(original)) {
       addGarbage(record);
-      return;
+      return false;
     }
     countAsLive(record);
     PackRecord previous = records.put(record.header().blobId(), record);
     if (previous != null) {
       countAsGarbage(previous);
     }
+    return true;
   }
 
   /** Counts the bytes of a record that is not indexed, and may be a copy of an orphan. */
@@ -93,7 +97,8 @@ final class BlobIndex {
     return isCurrent;
   }
 
-  synchronized void removeBlob(BlobId blobId, boolean isOrphan) {
+  /** Returns whether the blob was present. */
+  synchronized boolean removeBlob(BlobId blobId, boolean isOrphan) {
     PackRecord record = records.remove(blobId);
     if (record != null) {
       countAsGarbage(record);
@@ -108,6 +113,7 @@ final class BlobIndex {
         state.orphanByteCount += byteCount;
       }
     }
+    return record != null;
   }
 
   /** Returns the punchable records of {@code pack}, in the order of their deletion. */
@@ -148,6 +154,60 @@ final class BlobIndex {
 
   synchronized boolean isSealed(PackFile pack) {
     return getState(pack).isSealed;
+  }
+
+  /** Also counts settled blobs, which {@link #listRecords} omits. */
+  synchronized boolean hasLiveBlobs(PackFile pack) {
+    return getState(pack).liveBlobCount > 0;
+  }
+
+  /**
+   * Returns whether the pack is sealed and loaded, and has the blobs and garbage of {@code usage}.
+   */
+  synchronized boolean isUnchangedAndLoaded(PackUsage usage) {
+    PackState state = packs.get(usage.pack());
+    return state != null
+        && state.isSealed
+        && !state.isSettled
+        && state.liveBlobCount == usage.liveBlobCount()
+        && state.liveByteCount == usage.liveByteCount()
+        && state.deadByteCount == usage.deadByteCount();
+  }
+
+  synchronized void addSettledPack(PackUsage usage) {
+    PackState state = getState(usage.pack());
+    state.liveBlobCount = usage.liveBlobCount();
+    state.liveByteCount = usage.liveByteCount();
+    state.deadByteCount = usage.deadByteCount();
+    state.orphanByteCount = usage.orphanByteCount();
+    state.isSealed = true;
+    state.isSettled = true;
+    storedByteCount += usage.getByteCount();
+  }
+
+  /** Forgets the current records of a pack, and keeps its usage. New writes do not wait for it. */
+  void unloadPack(PackFile pack, List<PackRecord> packRecords) {
+    synchronized (this) {
+      getState(pack).isSettled = true;
+      getState(pack).records = new ArrayList<>();
+    }
+    packRecords.forEach(record -> records.remove(record.header().blobId()));
+  }
+
+  /** If some of a settled pack's records are missing, it stays for the next start to scan. */
+  void loadPack(PackFile pack, List<PackRecord> packRecords) {
+    packRecords.forEach(record -> records.put(record.header().blobId(), record));
+    long byteCount = packRecords.stream().mapToLong(record -> record.header().byteCount()).sum();
+    synchronized (this) {
+      PackState state = getState(pack);
+      state.records = new ArrayList<>(packRecords);
+      state.isSettled = false;
+      state.isSealed = packRecords.size() == state.liveBlobCount;
+      state.deadByteCount += state.liveByteCount - byteCount;
+      state.liveBlobCount = packRecords.size();
+      state.liveByteCount = byteCount;
+      state.changeNanos = timeSource.getMonotonicNanos();
+    }
   }
 
   synchronized List<PackUsage> listPacks() {

@@ -66,7 +66,7 @@ final class PackAppender implements OpenPacks {
       }
       writer.syncRecords();
       for (int position = 0; position < entries.size(); position++) {
-        directory.index().putRecord(records.get(position), entries.get(position).original());
+        directory.settledPacks().putRecord(records.get(position), entries.get(position).original());
       }
       canAppend = writer.getByteCount() < packByteCount;
     } finally {

@@ -18,7 +18,7 @@ import org.slf4j.LoggerFactory;
 
 /** An append-only file of blob records, named by a random id and the format's version. */
 record PackFile(Path path, long packId) {
-  private static final String EXTENSION = ".pack1";
+  static final String EXTENSION = ".pack1";
   private static final SecureRandom RANDOM = new SecureRandom();
   private static final Logger LOGGER = LoggerFactory.getLogger(PackFile.class);
   private static final int SECTOR_BYTE_COUNT = 4_096;

@@ -29,6 +29,7 @@ public final class PackReader {
   private static final Logger LOGGER = LoggerFactory.getLogger(PackReader.class);
 
   private final BlobIndex index;
+  private final SettledPacks settledPacks;
   private final PackDeleter deleter;
   private final PacedDisk disk;
   private final PagePool pages;
@@ -40,6 +41,7 @@ public final class PackReader {
     this.pages = pages;
     disk = directory.disk();
     index = directory.index();
+    settledPacks = directory.settledPacks();
     deleter = directory.deleter();
   }
 
@@ -48,7 +50,7 @@ public final class PackReader {
    * absent or its last verification met an I/O error.
    */
   public long getFingerprint(BlobId blobId) {
-    PackRecord record = index.findRecord(blobId);
+    PackRecord record = settledPacks.findRecord(blobId);
     if (record == null || unreadableRecords.contains(record)) {
       return FindBlobs.NO_COPY;
     }
@@ -60,30 +62,30 @@ public final class PackReader {
    * Deletes an intact copy that does not have the hash of {@code blob}, and returns whether it did.
    */
   public boolean discardOtherContent(BlobRef blob) {
-    PackRecord record = index.findRecord(blob.blobId());
+    PackRecord record = settledPacks.findRecord(blob.blobId());
     return record != null
         && readVerifiedContent(blob.blobId())
             .filter(content -> !ContentHash.of(content).equals(blob.contentHash()))
             .isPresent()
-        && index.removeRecord(record);
+        && removeRecord(record);
   }
 
   /** Returns the blob's unverified content, which is read from disk only as it is sent. */
   public Optional<Payload> findContent(BlobId blobId) {
-    return Optional.ofNullable(index.findRecord(blobId))
+    return Optional.ofNullable(settledPacks.findRecord(blobId))
         .map(
             record -> streamRanges(record, List.of(new ByteRange(0, record.header().byteCount()))));
   }
 
   /** As {@link #findContent}, for the concatenation of {@code ranges}. */
   public Optional<Payload> findRanges(BlobId blobId, List<ByteRange> ranges) {
-    return Optional.ofNullable(index.findRecord(blobId))
+    return Optional.ofNullable(settledPacks.findRecord(blobId))
         .map(record -> streamRanges(record, ranges));
   }
 
   /** Returns the blob's content if it is present, is readable and matches its checksum. */
   public Optional<byte[]> readVerifiedContent(BlobId blobId) {
-    PackRecord record = index.findRecord(blobId);
+    PackRecord record = settledPacks.findRecord(blobId);
     if (record == null) {
       return Optional.empty();
     }
@@ -94,7 +96,7 @@ public final class PackReader {
           ? Optional.of(content)
           : Optional.empty();
     } catch (IOException _) {
-      boolean hasMoved = !record.equals(index.findRecord(blobId));
+      boolean hasMoved = !record.equals(settledPacks.findRecord(blobId));
       return hasMoved ? readVerifiedContent(blobId) : Optional.empty();
     }
   }
@@ -104,16 +106,16 @@ public final class PackReader {
    * whether it did either.
    */
   public boolean detectDamage(BlobId blobId) {
-    PackRecord record = index.findRecord(blobId);
+    PackRecord record = settledPacks.findRecord(blobId);
     if (record == null) {
       return false;
     }
     try (var _ = deleter.pinRecord(record)) {
       boolean isIntact = record.isIntact(disk);
       unreadableRecords.remove(record);
-      return !isIntact && index.removeRecord(record);
+      return !isIntact && removeRecord(record);
     } catch (IOException e) {
-      if (!record.equals(index.findRecord(blobId))) {
+      if (!record.equals(settledPacks.findRecord(blobId))) {
         return detectDamage(blobId);
       }
       LOGGER.warn("Cannot read {}: {}", record.pack().path(), e.toString());
@@ -121,8 +123,17 @@ public final class PackReader {
     }
   }
 
+  /** Returns whether finding the blob reads a file. */
+  public boolean isSettled(BlobId blobId) {
+    return index.findRecord(blobId) == null && settledPacks.isSettled(blobId);
+  }
+
+  private boolean removeRecord(PackRecord record) {
+    return settledPacks.changeBlob(record.header().blobId(), () -> index.removeRecord(record));
+  }
+
   PackRecord requireRecord(BlobId blobId) {
-    PackRecord record = index.findRecord(blobId);
+    PackRecord record = settledPacks.findRecord(blobId);
     if (record == null) {
       throw new FencelineException(
           ErrorCode.BLOB_NOT_FOUND, "The store has no copy of blob " + blobId);
@@ -165,7 +176,7 @@ public final class PackReader {
         FileChannel channel = record.pack().openForReading()) {
       record.copyRanges(channel::read, ranges, output);
     } catch (NoSuchFileException _) {
-      PackRecord current = index.findRecord(record.header().blobId());
+      PackRecord current = settledPacks.findRecord(record.header().blobId());
       if (current == null || current.equals(record) || !current.header().equals(record.header())) {
         for (ByteRange range : ranges) {
           output.write(new byte[range.byteCount()]);

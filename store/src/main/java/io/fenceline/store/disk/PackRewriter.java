@@ -138,6 +138,10 @@ public final class PackRewriter implements Closeable {
         }
         movedByteCount += moveSurvivors(pack, batch, target);
       }
+      if (index.hasLiveBlobs(pack)) {
+        // Appends diluted its garbage after its selection, and it has settled.
+        return movedByteCount;
+      }
       deleter.deletePack(pack, usage.getByteCount() + usage.punchableByteCount(), deletionLimiter);
       index.removePack(pack);
       return movedByteCount;

@@ -4,7 +4,7 @@ import io.fenceline.core.Times;
 import java.util.Comparator;
 import java.util.List;
 
-/** Chooses the packs to rewrite. */
+/** Chooses the packs to rewrite or to settle. */
 final class PackSelection {
 
   static final long MIN_DELETION_BYTES_PER_SECOND = 64 << 20;
@@ -55,6 +55,13 @@ final class PackSelection {
 
   static long countPunchableBytes(List<PackUsage> packs) {
     return packs.stream().mapToLong(PackUsage::punchableByteCount).sum();
+  }
+
+  /** Returns whether the pack has no garbage to reclaim, and has stopped changing. */
+  static boolean canSettle(PackUsage pack) {
+    return pack.punchableByteCount() == 0
+        && pack.idleNanos() >= MIN_QUICK_IDLE_NANOS
+        && !isWorthReclaiming(pack, true);
   }
 
   private static long computeRate(long byteCount, long ageNanos) {

@@ -93,7 +93,7 @@ final class MoveScheduler {
     long excessByteCount = disk.countRetainedBytes() - settings.localPercent() * percentByteCount;
     long dueSecond = getCurrentSecond() - settings.moveAfterSeconds();
     boolean hasExcessBlobs =
-        disk.getBlobIds().size() * 100L / settings.localPercent() > copies.getMaxBlobCount();
+        disk.getIndexWeight() * 100L / settings.localPercent() > copies.getMaxBlobCount();
     MoveQueue.Batch batch =
         queue.selectBatch(
             groupId,

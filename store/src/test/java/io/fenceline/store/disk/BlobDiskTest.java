@@ -88,7 +88,7 @@ class BlobDiskTest {
     try (BlobDisk disk = openDisk()) {
       assertThat(disk.getReader().detectDamage(createId(0))).isFalse();
       assertThat(disk.getReader().detectDamage(createId(2))).isTrue();
-      assertThat(disk.getBlobIds()).containsOnly(createId(0), createId(3));
+      assertThat(disk.getLoadedBlobIds()).containsOnly(createId(0), createId(3));
       assertContents(disk, IntStream.of(0, 3));
     }
   }
@@ -168,7 +168,7 @@ class BlobDiskTest {
     }
 
     try (BlobDisk disk = openDisk()) {
-      assertThat(disk.getBlobIds()).containsOnly(ids.apply(1), ids.apply(4), ids.apply(6));
+      assertThat(disk.getLoadedBlobIds()).containsOnly(ids.apply(1), ids.apply(4), ids.apply(6));
       for (int index : new int[] {1, 4, 6}) {
         assertThat(disk.getReader().readVerifiedContent(ids.apply(index)))
             .contains(createContent(index, LARGE_BYTE_COUNT));
