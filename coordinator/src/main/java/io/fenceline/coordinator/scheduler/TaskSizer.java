@@ -96,11 +96,11 @@ final class TaskSizer {
         maxThreadCount / countSliceThreads(windowCount));
   }
 
-  /** Gives a slice the threads with which its stages take no longer than the rest of it. */
+  /** Gives a slice the threads with which its stages take at most half as long as the rest. */
   private int countSliceThreads(long windowCount) {
     double stageNanos = cost.stageSetupNanos() + (double) cost.stageWindowNanos() * windowCount;
     double restNanos = cost.setupNanos() + (double) cost.windowNanos() * windowCount - stageNanos;
-    double threadNanos = Math.max(restNanos, MIN_STAGE_THREAD_NANOS / run.burst.costScale);
+    double threadNanos = Math.max(restNanos / 2, MIN_STAGE_THREAD_NANOS / run.burst.costScale);
     return Math.clamp((long) Math.ceil(stageNanos / threadNanos), 1, maxThreadCount);
   }
 

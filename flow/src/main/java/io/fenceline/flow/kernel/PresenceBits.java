@@ -76,11 +76,15 @@ public final class PresenceBits {
 
   /** Inverts {@link #compressRow}, with null in the other elements of {@code row}. */
   public void expandRow(double[] values, double[] row) {
-    expandValues(values, words, row, width);
+    expandValues(values, words, row, 0, width);
   }
 
-  /** Equals {@link #expandRow} with the bits {@code words}. {@code values} needs a spare vector. */
-  public static void expandValues(double[] values, long[] words, double[] row, int width) {
+  /**
+   * Equals {@link #expandRow} with the bits {@code words}, into {@code row} from {@code offset} on.
+   * {@code values} needs a spare vector.
+   */
+  public static void expandValues(
+      double[] values, long[] words, double[] row, int offset, int width) {
     int count = 0;
     if (CAN_COMPRESS) {
       DoubleVector nulls = DoubleVector.broadcast(SPECIES, Double.NaN);
@@ -89,12 +93,13 @@ public final class PresenceBits {
         VectorMask<Double> isPresent = VectorMask.fromLong(SPECIES, bits);
         nulls
             .blend(DoubleVector.fromArray(SPECIES, values, count).expand(isPresent), isPresent)
-            .intoArray(row, index);
+            .intoArray(row, offset + index);
         count += Long.bitCount(bits);
       }
     } else {
       for (int index = 0; index < width; index++) {
-        row[index] = ((words[index >>> 6] >>> index) & 1) == 0 ? Double.NaN : values[count++];
+        row[offset + index] =
+            ((words[index >>> 6] >>> index) & 1) == 0 ? Double.NaN : values[count++];
       }
     }
   }

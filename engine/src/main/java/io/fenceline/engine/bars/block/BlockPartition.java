@@ -8,7 +8,6 @@ import io.fenceline.core.segment.StringTable;
 import io.fenceline.engine.bars.BarSource.RevisionSink;
 import io.fenceline.engine.bars.TileSource.TileRevisionSink;
 import io.fenceline.engine.bars.fold.StringCodes;
-import io.fenceline.flow.kernel.Rows;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -139,25 +138,13 @@ final class BlockPartition {
     }
   }
 
-  /**
-   * Writes each key's stored cell or null to {@code target} from {@code offset} on, and returns the
-   * number of keys.
-   */
-  int copyRow(long bar, double[] target, int offset) {
-    int start = rowStarts.getInt((int) (bar - firstBar));
-    if (isDense(bar)) {
-      rows.readDoubles(start, target, offset, keyCount);
-      return keyCount;
-    }
-    Rows.fillValues(target, offset, offset + keyCount, Double.NaN);
-    int wordCount = getRowLength(bar) == 0 ? 0 : Math.ceilDiv(keyCount, Long.SIZE);
-    for (int wordIndex = 0, valueIndex = start + wordCount; wordIndex < wordCount; wordIndex++) {
-      for (long word = rows.getLong(start + wordIndex); word != 0; word &= word - 1) {
-        int key = wordIndex * Long.SIZE + Long.numberOfTrailingZeros(word);
-        target[offset + key] = rows.getDouble(valueIndex++);
-      }
-    }
+  int getKeyCount() {
     return keyCount;
+  }
+
+  /** Copies the values of a bar that {@link #isDense} to {@code target} from {@code offset} on. */
+  void copyDenseRow(long bar, double[] target, int offset) {
+    rows.readDoubles(rowStarts.getInt((int) (bar - firstBar)), target, offset, keyCount);
   }
 
   /** Returns one of the steps that have revisions, or {@link Long#MAX_VALUE} after the last. */

@@ -69,14 +69,14 @@ final class BlockSeries {
       mappedKeyCount = Stream.of(partitions).mapToInt(each -> each.map.slots.length).sum();
     }
 
-    /**
-     * Tells whether it has several partitions, most keys have slots, and {@code bar} has many
-     * cells.
-     */
+    /** Tells whether {@code bar} has many cells that have slots, and is not one dense row. */
     boolean benefitsFromJoin(long bar) {
-      return partitions.length > 1
-          && 2 * mappedKeyCount > partitions.length * partitions[0].map.slotsByKey.length
-          && 4L * partitions.length * block.getRowLength(bar) > mappedKeyCount;
+      int keyCount = partitions.length * block.getKeyCount();
+      return (partitions.length > 1 ? 2 * mappedKeyCount > keyCount : !block.isDense(bar))
+          && partitions[0].codes.isEmpty()
+          && 4L * partitions.length * block.getRowLength(bar)
+              > Math.max(mappedKeyCount, keyCount / 2)
+          && 8L * mappedKeyCount > keyCount;
     }
 
     boolean isDense(long bar) {

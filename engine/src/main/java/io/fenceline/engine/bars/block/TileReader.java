@@ -131,7 +131,7 @@ final class TileReader {
         }
       } else {
         copyValues(partition, keys, bars[index]);
-        PresenceBits.expandValues(values, words, row, width);
+        PresenceBits.expandValues(values, words, row, 0, width);
       }
       if (isOnlyBucket) {
         gatherCells(keys.offsets, index);

@@ -17,6 +17,11 @@ public final class StringCodes {
     Arrays.fill(codes, -1);
   }
 
+  /** Tells whether the values are numbers, which need no translation. */
+  public boolean isEmpty() {
+    return codes.length == 0;
+  }
+
   /**
    * Returns the code for an index. NaN stays NaN, and with an empty table a number is unchanged.
    */
