@@ -40,6 +40,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -220,6 +221,8 @@ public final class StoreNode implements AutoCloseable {
   }
 
   private void registerMetrics(NodeMetrics metrics) {
+    disk.setLargeWriteListener((urgency, times) ->
+        metrics.getHistogram(urgency.name().toLowerCase(Locale.ROOT) + "_write").recordWait(times));
     metrics.registerGauge("staged_bytes", inventory::countStagedBytes);
     metrics.registerGauge("stored_bytes", disk::getStoredByteCount);
     metrics.registerGauge("free_bytes", disk::getFreeByteCount);

@@ -27,7 +27,7 @@ final class Connection {
   private final CompletableFuture<String> closeReason = new CompletableFuture<>();
 
   /** The reading side of an authenticated connection. */
-  record Inbound(DataInputStream input, NodeId clientId, boolean isLive) {}
+  record Inbound(DataInputStream input, NodeId clientId, Lane lane) {}
 
   Connection(Socket socket, NodeCredentials credentials) {
     this.socket = socket;
@@ -99,37 +99,36 @@ final class Connection {
   /** {@code clientLane} is null on the server. */
   private Inbound open(@Nullable Lane clientLane, Consumer<NodeId> successorListener)
       throws IOException {
-    boolean isClient = clientLane != null;
     socket.setTcpNoDelay(true);
     socket.setKeepAlive(true);
     setReadTimeout(HANDSHAKE_TIMEOUT_MILLIS);
-    Socket stream = applyTls(isClient);
+    Socket stream = applyTls(clientLane != null);
     var input =
         new DataInputStream(new BufferedInputStream(stream.getInputStream(), BUFFER_BYTE_COUNT));
     var output =
         new DataOutputStream(new BufferedOutputStream(stream.getOutputStream(), BUFFER_BYTE_COUNT));
     NodeId clientId = credentials.nodeId();
-    boolean isLive = clientLane == Lane.LIVE;
-    if (isClient) {
+    Lane lane = clientLane;
+    if (lane != null) {
       Handshake.authenticateAsClient(input, output, credentials);
-      output.writeBoolean(isLive);
+      output.writeUTF(lane.name());
       output.flush();
     } else {
       clientId = Handshake.authenticateAsServer(input, output, credentials, successorListener);
-      isLive = input.readBoolean();
+      lane = Lane.valueOf(input.readUTF());
     }
     setReadTimeout(0);
     int sendBufferByteCount = socket.getSendBufferSize();
     boolean isLocalPeer =
         socket.getInetAddress().isLoopbackAddress()
             || socket.getInetAddress().equals(socket.getLocalAddress());
-    Thread.Builder builder = isLive ? Thread.ofPlatform().daemon() : Thread.ofVirtual();
+    Thread.Builder builder = lane == Lane.LIVE ? Thread.ofPlatform().daemon() : Thread.ofVirtual();
     Thread writerThread =
         builder
             .name("rpc-writer")
             .start(() -> writer.writeQueuedFrames(output, sendBufferByteCount, isLocalPeer));
     closeReason.thenRun(writerThread::interrupt);
-    return new Inbound(input, clientId, isLive);
+    return new Inbound(input, clientId, lane);
   }
 
   private Socket applyTls(boolean isClient) throws IOException {

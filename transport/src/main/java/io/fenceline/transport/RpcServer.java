@@ -18,8 +18,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A node's listener for internal requests. Large requests in progress take at most a third of the
- * heap, and live ones the size of one frame besides; past that, the server stops reading and TCP
- * pushes back on the senders.
+ * heap, and background ones a sixth and live ones the size of one frame besides; past that, the
+ * server stops reading and TCP pushes back on the senders.
  */
 public final class RpcServer implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(RpcServer.class);
@@ -35,6 +35,8 @@ public final class RpcServer implements AutoCloseable {
       HeapAccount.PROCESS.openBudget(MemoryUse.RPC_REQUESTS, Long.MAX_VALUE);
   private final HeapAccount.Budget liveMemoryBudget =
       HeapAccount.PROCESS.openBudget(MemoryUse.RPC_REQUESTS, Frame.MAX_BYTE_COUNT);
+  private final HeapAccount.Budget backgroundMemoryBudget =
+      HeapAccount.PROCESS.openBudget(MemoryUse.RPC_REQUESTS, memoryBudget.getLimit() / 2);
 
   private RpcServer(ServerSocket listener, NodeCredentials credentials) {
     this.listener = listener;
@@ -93,6 +95,15 @@ public final class RpcServer implements AutoCloseable {
     }
   }
 
+  /** A request never waits for the memory of less urgent ones, which wait for the disk. */
+  private HeapAccount.Budget getMemoryBudget(Lane lane) {
+    return switch (lane) {
+      case CONTROL, BULK -> memoryBudget;
+      case LIVE -> liveMemoryBudget;
+      case BACKGROUND -> backgroundMemoryBudget;
+    };
+  }
+
   private void serveConnection(Connection connection) {
     connections.add(connection);
     connection.getCloseReason().thenRun(() -> connections.remove(connection));
@@ -100,7 +111,7 @@ public final class RpcServer implements AutoCloseable {
       connection.close("the server takes no more connections");
       return;
     }
-    new ServerConnection(connection, router, memoryBudget, liveMemoryBudget)
+    new ServerConnection(connection, router, this::getMemoryBudget)
         .startReader(successor::complete);
   }
 }

@@ -5,6 +5,7 @@ import io.fenceline.core.memory.HeapAccount;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /** Serves the requests of one accepted socket. Confined to that socket's {@link ReaderLoop}. */
 final class ServerConnection implements Frame.Admission {
@@ -15,19 +16,18 @@ final class ServerConnection implements Frame.Admission {
 
   private final Connection connection;
   private final RequestRouter router;
-  private final HeapAccount.Budget liveMemoryBudget;
+  private final Function<Lane, HeapAccount.Budget> memoryBudgets;
   private HeapAccount.Budget memoryBudget;
   private int reservedByteCount;
 
   ServerConnection(
       Connection connection,
       RequestRouter router,
-      HeapAccount.Budget memoryBudget,
-      HeapAccount.Budget liveMemoryBudget) {
-    this.liveMemoryBudget = liveMemoryBudget;
+      Function<Lane, HeapAccount.Budget> memoryBudgets) {
+    this.memoryBudgets = memoryBudgets;
     this.connection = connection;
     this.router = router;
-    this.memoryBudget = memoryBudget;
+    memoryBudget = memoryBudgets.apply(Lane.CONTROL);
   }
 
   void startReader(Consumer<NodeId> successorListener) {
@@ -37,9 +37,7 @@ final class ServerConnection implements Frame.Admission {
   private ReaderLoop.FrameSource openConnection(Consumer<NodeId> successorListener)
       throws IOException {
     Connection.Inbound inbound = connection.openAsServer(successorListener);
-    if (inbound.isLive()) {
-      memoryBudget = liveMemoryBudget;
-    }
+    memoryBudget = memoryBudgets.apply(inbound.lane());
     var caller = new Caller(inbound.clientId(), connection.getCloseReason());
     return () -> serveRequest(connection.readFrame(inbound.input(), this), caller);
   }

@@ -26,7 +26,8 @@ import java.util.regex.Pattern;
  */
 final class WaitReport {
   private static final int SCRAPE_INTERVAL_SECONDS = 5;
-  private static final List<String> SUMMARY_NAMES = List.of("live_window", "feed_batch");
+  private static final List<String> SUMMARY_NAMES =
+      List.of("live_window", "feed_batch", "short_write");
   private static final Pattern SAMPLE =
       Pattern.compile(
           "fenceline_(\\w+)_seconds_(?:bucket|sum)\\{node=\"(.*?)\",phase=\"(\\w+)\",role=\"\\w+\"(?:,le=\"(.*?)\")?} (\\S+)");

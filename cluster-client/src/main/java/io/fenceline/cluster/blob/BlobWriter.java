@@ -26,6 +26,9 @@ import java.util.function.Function;
 public final class BlobWriter {
   private static final int MAX_RESTAGE_COUNT = 3;
 
+  /** Three copies of more would keep other short runs from a disk for over 0.1 s. */
+  private static final long MAX_SHORT_BYTE_COUNT = 40 << 20;
+
   private final BlobClient blobs;
   private final SpacePriority priority;
   private final Urgency urgency;
@@ -64,7 +67,14 @@ public final class BlobWriter {
 
   /** Blocks until {@code content} is durable, and fails as {@link BlobClient#stage} does. */
   public StagedBlob stageBlob(byte[] content) {
-    return blobs.stage(idAllocator.apply(content), Payload.of(content), priority, urgency);
+    return stageBlob(content, content.length);
+  }
+
+  /** {@code totalByteCount} is the estimated size of the result of which this is a part. */
+  public StagedBlob stageBlob(byte[] content, double totalByteCount) {
+    boolean isLong = urgency == Urgency.SHORT && totalByteCount > MAX_SHORT_BYTE_COUNT;
+    return blobs.stage(
+        idAllocator.apply(content), Payload.of(content), priority, isLong ? Urgency.LONG : urgency);
   }
 
   /**

@@ -2,6 +2,8 @@ package io.fenceline.core.disk;
 
 import io.fenceline.core.Times;
 import io.fenceline.core.Urgency;
+import io.fenceline.core.trace.Phase;
+import io.fenceline.core.trace.Trace;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -49,12 +51,12 @@ final class DeviceQueue {
     }
   }
 
-  /** A live request never waits. */
+  /** A live request never waits, and a short one only for the short ones of its own process. */
   private final Map<Urgency, UrgencyQueue> queues =
       new EnumMap<>(
           Map.of(
               Urgency.LIVE, new UrgencyQueue(Integer.MAX_VALUE, 0),
-              Urgency.SHORT, new UrgencyQueue(4, 10),
+              Urgency.SHORT, new UrgencyQueue(4, 0),
               Urgency.LONG, new UrgencyQueue(3, 30),
               Urgency.BACKGROUND, new UrgencyQueue(2, 60)));
 
@@ -84,7 +86,9 @@ final class DeviceQueue {
     if (urgency == Urgency.LIVE) {
       queue.requestCount.incrementAndGet();
     } else {
-      awaitTurn(queue);
+      try (var _ = Trace.enterPhase(Phase.THROTTLE)) {
+        awaitTurn(queue);
+      }
     }
     return () -> {
       queue.requestCount.decrementAndGet();
@@ -97,9 +101,9 @@ final class DeviceQueue {
     try {
       queue.headThread = Thread.currentThread();
       long startNanos = System.nanoTime();
-      while (!hasTurn(queue)
-          && (System.nanoTime() - startNanos < queue.timeoutNanos
-              || queue.requestCount.get() >= MAX_OVERDUE_REQUEST_COUNT)) {
+      while ((System.nanoTime() - startNanos < queue.timeoutNanos
+              || queue.requestCount.get() >= MAX_OVERDUE_REQUEST_COUNT)
+          && !hasTurn(queue)) {
         LockSupport.parkNanos(POLL_INTERVAL_NANOS);
       }
       queue.requestCount.incrementAndGet();

@@ -66,6 +66,17 @@ class PacedDiskTest {
   }
 
   @Test
+  void startsShortRequestsAtOnceHoweverManyOthersAreInFlight() throws IOException {
+    var readCount = new AtomicInteger();
+    var queue = new DeviceQueue(() -> 100 + readCount.incrementAndGet());
+
+    try (var _ = queue.startRequest(Urgency.SHORT);
+        var _ = queue.startRequest(Urgency.SHORT)) {
+      assertThat(readCount).hasValue(0);
+    }
+  }
+
+  @Test
   void boundsTheRequestsThatTimeoutsStartOnABusyDevice() throws Exception {
     var queue = new DeviceQueue(() -> 100);
     List<Closeable> requests = new ArrayList<>();

@@ -13,6 +13,9 @@ import io.fenceline.core.disk.LinuxCalls;
 import io.fenceline.core.disk.PacedDisk;
 import io.fenceline.core.disk.PacedDisk.Caching;
 import io.fenceline.core.memory.MemoryUse;
+import io.fenceline.core.trace.Phase;
+import io.fenceline.core.trace.PhaseTimes;
+import io.fenceline.core.trace.Trace;
 import io.fenceline.protocol.blob.StoreProtocol.DiskStall;
 import io.fenceline.transport.Ack;
 import io.fenceline.transport.Payload;
@@ -37,6 +40,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.BiConsumer;
 
 /**
  * The blobs in one directory of pack files.
@@ -83,6 +87,7 @@ public final class BlobDisk implements Closeable {
   private final Map<Urgency, LargeWrites> largeWrites = new EnumMap<>(Urgency.class);
   private final PagePool pages = new PagePool(MemoryUse.RECENT_BLOBS.getLimit());
   private final Map<BlobId, CompletableFuture<Ack>> activeWrites = new ConcurrentHashMap<>();
+  private volatile BiConsumer<Urgency, PhaseTimes> largeWriteListener = (_, _) -> {};
 
   private BlobDisk(
       PacedDisk disk, long capacityByteCount, Executor bulkExecutor, TimeSource timeSource)
@@ -162,6 +167,11 @@ public final class BlobDisk implements Closeable {
         pages.cacheBlob(header, paged);
       }
     }
+  }
+
+  /** {@code listener} gets the times of each large blob's write. */
+  public void setLargeWriteListener(BiConsumer<Urgency, PhaseTimes> listener) {
+    largeWriteListener = listener;
   }
 
   /** Receives payloads so that {@link #writeBlob} need not copy them. */
@@ -306,9 +316,15 @@ public final class BlobDisk implements Closeable {
       return (urgency == Urgency.BACKGROUND ? backgroundQueue : foregroundQueue).submitEntry(entry);
     }
     LargeWrites writes = requireNonNull(largeWrites.get(urgency));
+    long arrivalNanos = System.nanoTime();
     return CompletableFuture.supplyAsync(
         () -> {
-          runWrite(entry.header().byteCount(), () -> writes.writer().appendBlob(entry));
+          var queueTime = new PhaseTimes(Map.of(Phase.QUEUE, System.nanoTime() - arrivalNanos));
+          try (var _ = Trace.start();
+              var _ = Trace.enterPhase(Phase.FSYNC)) {
+            runWrite(entry.header().byteCount(), () -> writes.writer().appendBlob(entry));
+            largeWriteListener.accept(urgency, queueTime.addTimes(Trace.readTimes()));
+          }
           return Ack.INSTANCE;
         },
         writes.executor());

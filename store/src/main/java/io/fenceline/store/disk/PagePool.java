@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
  * The native memory of large blobs, which is reused and never freed. Pages that no request needs
  * keep the newest results, because most are read within a second of their commit.
  *
- * <p>Invariant: the pool grows beyond {@code cacheByteCount} only while its cache is empty, so the
- * server's budget for requests in progress bounds it. Thread-safe.
+ * <p>Invariant: the pool grows beyond {@code cacheByteCount} only while the cache has at most a
+ * quarter of that, so the server's budget for requests in progress bounds it. Thread-safe.
  */
 final class PagePool implements Payload.Reader {
   static final int PAGE_BYTE_COUNT = 256 << 10;
@@ -30,6 +30,7 @@ final class PagePool implements Payload.Reader {
   private final SequencedMap<RecordHeader, PagedContent> cachedBlobs = new LinkedHashMap<>();
 
   private long allocatedByteCount;
+  private long cachedByteCount;
 
   PagePool(long cacheByteCount) {
     this.cacheByteCount = cacheByteCount;
@@ -65,9 +66,15 @@ final class PagePool implements Payload.Reader {
 
   synchronized void cacheBlob(RecordHeader header, PagedContent content) {
     PagedContent previous = cachedBlobs.putLast(header, content.retainMemory());
+    cachedByteCount += content.getByteCount();
     if (previous != null) {
-      previous.releaseMemory();
+      evictContent(previous);
     }
+  }
+
+  private synchronized void evictContent(PagedContent content) {
+    cachedByteCount -= content.getByteCount();
+    content.releaseMemory();
   }
 
   /** Returns a reference that the caller must release, or null if the blob is not cached. */
@@ -101,8 +108,10 @@ final class PagePool implements Payload.Reader {
   }
 
   private synchronized @Nullable ByteBuffer pollPage() {
-    while (freePages.isEmpty() && allocatedByteCount >= cacheByteCount && !cachedBlobs.isEmpty()) {
-      cachedBlobs.pollFirstEntry().getValue().releaseMemory();
+    while (freePages.isEmpty()
+        && allocatedByteCount >= cacheByteCount
+        && cachedByteCount > cacheByteCount / 4) {
+      evictContent(cachedBlobs.pollFirstEntry().getValue());
     }
     return freePages.pollFirst();
   }
