@@ -39,18 +39,18 @@ One gateway, one worker and the client shared 16 vCPUs at a load average of abou
 
 ## The view's merge
 
-The merge allocated an object for each row, compared keys as strings, and took each row through the priority queue. Now a cursor leaves the queue for a whole run of rows, and runs are copied by column. These are the last three of four alternating trials with 3.8 million records and five value columns, in seconds:
+The merge allocated an object for each row, compared keys as strings, and took each row through the priority queue. Now a cursor leaves the queue for a whole run of rows, and runs are copied by column. These are the last three of four alternating trials with 3.8 million records and five value columns, on 16 vCPUs that ran nothing else, in seconds:
 
 | | 0.5.0 | Now |
 |---|---|---|
-| `import_frame` | 1.3, 2.0, 2.3 | 2.0, 1.7, 2.2 |
-| `read_dataset(...).to_pandas()` | 3.3, 4.3, 4.8 | 1.5, 1.3, 1.0 |
-| the gateway's CPU time for that read | 3.3, 4.1, 4.5 | 1.3, 1.2, 0.9 |
+| `import_frame` | 1.04, 0.82, 0.97 | 0.92, 0.94, 0.83 |
+| `read_dataset(...).to_pandas()` | 2.97, 3.40, 3.14 | 0.76, 0.82, 0.80 |
+| the gateway's CPU time for that read | 3.1, 3.6, 3.4 | 1.0, 1.0, 0.9 |
 
-In the first trial, with a cold gateway, the read took 5.0 and 2.3 s, and the import 4.9 and 4.1 s.
+In the first trial, with a cold gateway, the read took 3.5 and 1.3 s, and the import 3.0 and 2.8 s. On shared cores the read took 1.0 to 1.5 s and the import 1.7 to 2.2 s. With TLS on shared cores the read took 2 s.
 
 ## What is left
 
 - DuckDB's `httpfs` is untested. conda-forge's build of it is unsigned, and DuckDB refuses to load it by default.
 - The gateway reads all outputs to send one, because a stored chunk's checksum covers all its columns.
-- The view's merge uses one thread. Ranges of keys could be merged in parallel.
+- The view's merge uses one thread. The same thread encodes and sends, and no method has over 15% of its profile, so the next step is to merge ranges of keys in parallel.

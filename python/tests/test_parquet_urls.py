@@ -28,7 +28,7 @@ FLOW = """
 
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
-    """Has no TLS, because Polars trusts only the system's certificate authorities."""
+    """Has no TLS, which Polars would trust only through a variable of the whole process."""
     with start_cluster(tmp_path_factory.mktemp("urls"), "--gateways=2", "--workers=1") as started:
         yield started
 
@@ -174,6 +174,20 @@ def test_bytes_survive_new_columns_compaction_and_revert(cluster, client):
         assert [fetch(each).data for each in list_gateway_urls(cluster, url)] == [content] * 2
     assert pl.read_parquet(expected[0])["price"].to_list() == [1]
     assert pl.read_parquet(expected[1])["x"].to_list() == [1]
+
+
+def test_alias_file_has_each_windows_version(client, runs):
+    client.set_alias("wide@1", "production", start="2024-01-01")
+    client.set_alias("wide@2", "production", start="2024-07-01")
+    results = client.get_results("wide@production")
+
+    actual = pl.read_parquet(results.create_parquet_url(start="2024-06-20", end="2024-07-10"))
+
+    assert actual.equals(results.select_rows(start="2024-06-20", end="2024-07-10").to_polars())
+    for run in runs:
+        assert not actual.equals(run.select_rows(start="2024-06-20", end="2024-07-10").to_polars())
+    with pytest.raises(fenceline.InvalidRequestError, match="include_params needs a run id"):
+        results.create_parquet_url(include_params=True)
 
 
 def test_damaged_cache_file_is_written_again(cluster, client, runs):

@@ -65,9 +65,12 @@ final class ArrowTableWriter implements TableWriter {
   }
 
   private static void copyBooleans(ValueColumn cells, int rowCount, BitVector vector) {
+    byte[] bits = new byte[Math.ceilDiv(rowCount, Byte.SIZE)];
     for (int row = 0; row < rowCount; row++) {
-      vector.setSafe(row, cells.isNull(row) ? 0 : 1, (int) cells.values()[row]);
+      bits[row / Byte.SIZE] |= (byte) ((cells.values()[row] == 0 ? 0 : 1) << (row % Byte.SIZE));
     }
+    vector.getDataBuffer().setBytes(0, bits);
+    vector.getValidityBuffer().setBytes(0, encodeValidity(cells, rowCount));
   }
 
   private void copyStrings(ValueColumn cells, int rowCount, int columnIndex) {

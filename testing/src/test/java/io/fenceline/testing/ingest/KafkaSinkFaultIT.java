@@ -55,7 +55,8 @@ class KafkaSinkFaultIT {
     sinks.awaitWindow("backlog", getDay(publishedDay));
 
     NodeProcess paused = pauseWriterInsideTransaction(1);
-    Recordings.waitUntil(() -> topics.readRecords("backlog").size() >= 1_000 * publishedDay);
+    Recordings.waitUntil(
+        () -> topics.readCursor("backlog").contains(getDay(publishedDay).toString()));
     paused.resume();
     sinks.awaitWindow("backlog", getDay(publishedDay));
     sinks.runFlow("backlog", 10, publishedDay, publishedDay + 1);

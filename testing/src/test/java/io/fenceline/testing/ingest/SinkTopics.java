@@ -61,6 +61,14 @@ record SinkTopics(String address, Admin admin) implements AutoCloseable {
     return records;
   }
 
+  /** Returns the committed cursor of the sink that is named after {@code topic}. */
+  String readCursor(String topic) {
+    String group = "fenceline-sink:%s:%1$s".formatted(topic);
+    return Futures.await(admin.listConsumerGroupOffsets(group).partitionsToOffsetAndMetadata())
+        .get(new TopicPartition(topic, 0))
+        .metadata();
+  }
+
   boolean hasOpenTransaction(String topic) {
     long endOffsetSum = sumEndOffsets(topic, IsolationLevel.READ_UNCOMMITTED);
     return sumEndOffsets(topic, IsolationLevel.READ_COMMITTED) < endOffsetSum;

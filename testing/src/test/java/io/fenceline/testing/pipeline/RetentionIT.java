@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.fenceline.client.FencelineClient;
+import io.fenceline.client.results.ParquetApi.ResultUrlRequest;
 import io.fenceline.client.results.Subscription;
 import io.fenceline.client.runs.Run;
 import io.fenceline.client.runs.RunRequest;
@@ -28,12 +29,16 @@ import io.fenceline.protocol.gate.RunId;
 import io.fenceline.protocol.lease.Lease;
 import io.fenceline.testing.cluster.FeedSeeder;
 import io.fenceline.testing.cluster.TestCluster;
+import java.io.IOException;
+import java.net.URI;
+import java.net.URL;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
+import org.apache.commons.io.IOUtils;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -55,6 +60,19 @@ class RetentionIT {
   static void importQuotes() {
     CLUSTER.startAllNodes();
     importRows("quotes");
+  }
+
+  @Test
+  void parquetUrlKeepsItsBytesAfterAnEviction() throws IOException {
+    FencelineClient client = CLUSTER.getClient();
+    Run run = client.runFlow(createRequest("linked", 101).build());
+    URL url = URI.create(client.createParquetUrl(ResultUrlRequest.of(run.runId()))).toURL();
+    ContentHash expected = ContentHash.of(IOUtils.toByteArray(url));
+
+    awaitEviction(CLUSTER, run);
+    CLUSTER.listNodes(NodeRole.GATEWAY).forEach(CLUSTER::restartNode);
+
+    assertThat(ContentHash.of(IOUtils.toByteArray(url))).isEqualTo(expected);
   }
 
   @Test
