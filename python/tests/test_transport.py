@@ -4,6 +4,7 @@ import subprocess
 import sys
 import threading
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from types import SimpleNamespace
 
 import pyarrow as pa
 import pytest
@@ -35,6 +36,43 @@ def test_truncated_download_is_an_error():
 
         with pytest.raises(fenceline.UnavailableError):
             Transport(config, retry_timeout_seconds=0).fetch_table(Request("/"))
+
+
+class RefusingHandler(BaseHTTPRequestHandler):
+    """Refuses the first three requests, as a gateway does while the user's queue is full."""
+
+    request_count = 0
+
+    def do_GET(self):
+        RefusingHandler.request_count += 1
+        is_refused = RefusingHandler.request_count <= 3
+        error = {"code": "OVERLOADED", "message": "The queue is full", "retryable": True}
+        body = json.dumps(error if is_refused else {}).encode()
+        self.send_response(429 if is_refused else 200)
+        self.send_header("Retry-After", "40")
+        self.send_header("Content-Length", str(len(body)))
+        self.end_headers()
+        self.wfile.write(body)
+
+
+def test_waits_for_retry_after_unless_retries_are_disabled(monkeypatch, caplog):
+    delays = []
+    monkeypatch.setattr(
+        "fenceline.transport.time",
+        SimpleNamespace(sleep=delays.append, monotonic=lambda: sum(delays)),
+    )
+    with ThreadingHTTPServer(("127.0.0.1", 0), RefusingHandler) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        config = ClientConfig([f"http://127.0.0.1:{server.server_port}"], "token", None)
+
+        with pytest.raises(fenceline.UnavailableError) as refusal:
+            Transport(config, retry_timeout_seconds=0).fetch_json(Request("/"))
+        reply = Transport(config, retry_timeout_seconds=30).fetch_json(Request("/"))
+        server.shutdown()
+
+    assert refusal.value.retry_after_seconds == 40
+    assert (reply, delays) == ({}, [40, 40])
+    assert "The queue is full. Trying again in 40 s" in caplog.text
 
 
 def test_connecting_has_a_short_timeout_even_for_a_long_post():

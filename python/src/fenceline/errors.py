@@ -39,6 +39,9 @@ class ConflictError(FencelineError):
 class UnavailableError(FencelineError):
     """A transient condition outlasted the retries. The same call can succeed later."""
 
+    retry_after_seconds: int | None = None
+    """When the cluster expects to have room in the user's queue, if that was the cause."""
+
 
 class RunFailedError(FencelineError):
     """A run failed or was cancelled. `code` is that of its cause."""

@@ -1,6 +1,7 @@
 """HTTP calls that fail over between gateways."""
 
 import json
+import logging
 import os
 import random
 import time
@@ -25,6 +26,7 @@ from fenceline.read_watchdog import watch_reads
 
 T = TypeVar("T")
 
+_LOGGER = logging.getLogger("fenceline")
 _MAX_BACKOFF_SECONDS = 0.5
 _WRITE_TIMEOUT_SECONDS = 120
 _PING_INTERVAL_SECONDS = 10
@@ -119,6 +121,19 @@ class Transport:
         return self._pool
 
     def _call_with_failover(self, request: Request, consume: Callable[[BaseHTTPResponse], T]) -> T:
+        """A cluster that states a delay is working off its queue, so no timeout applies."""
+        while True:
+            try:
+                return self._call_until_answered(request, consume)
+            except UnavailableError as error:
+                if error.retry_after_seconds is None or self._retry_timeout_seconds == 0:
+                    raise
+                _LOGGER.warning(
+                    "%s. Trying again in %d s", error.message, error.retry_after_seconds
+                )
+                time.sleep(error.retry_after_seconds)
+
+    def _call_until_answered(self, request: Request, consume: Callable[[BaseHTTPResponse], T]) -> T:
         outage_start_time = time.monotonic()
         first_index = self._gateway_index
         attempt_count = 0
@@ -139,7 +154,7 @@ class Transport:
                 # Before the first contact, a stopped cluster is reported after one round.
                 has_time_left = self._has_connected and time.monotonic() < deadline
                 is_exhausted = attempt_count >= len(self._gateways) and not has_time_left
-                if is_exhausted or error.code == "QUOTA_EXCEEDED":
+                if is_exhausted or error.code == "QUOTA_EXCEEDED" or error.retry_after_seconds:
                     raise
             if attempt_count % len(self._gateways) == 0:
                 time.sleep(min(_MAX_BACKOFF_SECONDS, 0.02 * attempt_count))
@@ -195,7 +210,11 @@ class Transport:
 
 def _read_error(gateway: str, response: BaseHTTPResponse) -> FencelineError:
     try:
-        return create_error(json.loads(response.read()), response.status)
+        error = create_error(json.loads(response.read()), response.status)
+        delay = response.headers.get("Retry-After", "")
+        if isinstance(error, UnavailableError) and error.code == "OVERLOADED" and delay.isdecimal():
+            error.retry_after_seconds = int(delay) or None
+        return error
     except (ValueError, KeyError, TypeError):
         message = f"Gateway {gateway} answered with HTTP status {response.status}"
         is_retryable = response.status >= 500

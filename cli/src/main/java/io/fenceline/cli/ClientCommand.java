@@ -38,6 +38,12 @@ public abstract class ClientCommand implements Callable<Integer> {
   protected final FencelineClient createClient() {
     if (client == null) {
       client = new FencelineClient(readConfig());
+      client
+          .getConnection()
+          .setDelayListener(refusal ->
+              printStatus(
+                  "%s. Trying again in %d s"
+                      .formatted(refusal.getMessage(), refusal.getDelay().toSeconds())));
     }
     return client;
   }

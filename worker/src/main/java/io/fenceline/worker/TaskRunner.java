@@ -39,6 +39,7 @@ record TaskRunner(
 
   void runAttempt(TaskAttempt attempt) {
     try (var _ = Trace.start()) {
+      attempt.setRunQueueReader(Trace.getRunQueueReader());
       RunSpec run = attempt.getAssignment().run();
       MemoryPool.Use use =
           switch (run.mode()) {

@@ -82,13 +82,20 @@ public final class UserCommands {
         description = "Limit the user's datasets and results, such as to 500GB.")
     private @Nullable String maxStoredSize;
 
+    @Option(
+        names = "--max-queue-seconds",
+        paramLabel = "N",
+        description = "Delay submissions while the user's waiting runs need longer.")
+    private @Nullable Integer maxQueueSeconds;
+
     Quota getQuota() {
       return new Quota(
           maxActiveRuns,
           maxLiveStreams,
           maxRequestsPerSecond,
           maxConcurrentRequests,
-          maxStoredSize == null ? null : ByteSizes.parse(maxStoredSize));
+          maxStoredSize == null ? null : ByteSizes.parse(maxStoredSize),
+          maxQueueSeconds);
     }
   }
 

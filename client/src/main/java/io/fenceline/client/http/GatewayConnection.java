@@ -6,6 +6,7 @@ import io.fenceline.core.Codec;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Futures;
+import io.fenceline.core.RetryAfterException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.SocketTimeoutException;
@@ -13,6 +14,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import tools.jackson.core.JacksonException;
 
 /**
@@ -35,6 +37,7 @@ public final class GatewayConnection {
   private final Duration retryTimeout;
   private final AtomicInteger gatewayIndex;
   private volatile boolean hasConnected;
+  private volatile Consumer<RetryAfterException> delayListener = _ -> {};
 
   /** Whether the last large body outlasted its endpoint's timeout. */
   private volatile boolean isLinkSlow;
@@ -95,6 +98,11 @@ public final class GatewayConnection {
                 () -> avoidGateway(gateway)));
   }
 
+  /** Makes {@code listener} run before each wait that the cluster has asked for. */
+  public void setDelayListener(Consumer<RetryAfterException> listener) {
+    delayListener = listener;
+  }
+
   /** Returns the base URL of the gateway that the next call tries first. */
   public String getCurrentGateway() {
     return gateways.get(gatewayIndex.get());
@@ -131,12 +139,31 @@ public final class GatewayConnection {
     }
   }
 
+  /**
+   * A cluster that states a delay is working off its queue, so the retry timeout does not apply.
+   */
   private <T> T runWithFailover(Endpoint<?, ?> endpoint, Attempt<T> attempt) {
+    while (true) {
+      try {
+        return runUntilAnswered(endpoint, attempt);
+      } catch (RetryAfterException e) {
+        if (retryTimeout.isZero()) {
+          throw e;
+        }
+        delayListener.accept(e);
+        Futures.sleep(e.getDelay());
+      }
+    }
+  }
+
+  private <T> T runUntilAnswered(Endpoint<?, ?> endpoint, Attempt<T> attempt) {
     long outageStartNanos = System.nanoTime();
     for (int attemptCount = 1; ; attemptCount++) {
       String gateway = getCurrentGateway();
       try {
         return runAttempt(attempt, gateway);
+      } catch (RetryAfterException e) {
+        throw e;
       } catch (FencelineException e) {
         if (attemptCount == 1) {
           // The time that the first attempt spent in a transfer is no part of the outage.

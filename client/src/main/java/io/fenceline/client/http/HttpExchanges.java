@@ -9,6 +9,7 @@ import io.fenceline.client.results.PackedWindowWriter;
 import io.fenceline.core.Codec;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
+import io.fenceline.core.RetryAfterException;
 import java.io.BufferedOutputStream;
 import java.io.ByteArrayInputStream;
 import java.io.FilterInputStream;
@@ -211,7 +212,10 @@ final class HttpExchanges {
       if (body != null) {
         ErrorResponse error =
             Codec.getJsonMapper().readValue(body.readNBytes(MAX_ERROR_BYTES), ErrorResponse.class);
-        throw error.toException();
+        int delaySeconds = connection.getHeaderFieldInt(RetryAfterException.HEADER_NAME, 0);
+        throw delaySeconds > 0 && error.code().equals(ErrorCode.OVERLOADED.name())
+            ? new RetryAfterException(error.message(), Duration.ofSeconds(delaySeconds))
+            : error.toException();
       }
     } catch (JacksonException e) {
       throw new IOException("HTTP status " + status, e);

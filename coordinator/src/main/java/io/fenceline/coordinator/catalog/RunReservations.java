@@ -8,7 +8,6 @@ import io.fenceline.protocol.catalog.ReservationRequest.RemoveReservation;
 import io.fenceline.protocol.catalog.ReservationRequest.Reservations;
 import io.fenceline.raft.state.GroupListener;
 import io.fenceline.raft.state.LogTime;
-import io.fenceline.transport.Ack;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -41,10 +40,8 @@ final class RunReservations implements GroupListener<CatalogMachine> {
             account.reservationsById.values().stream().map(Reservation::value).toList());
       }
       case AddReservation addition -> addReservation(addition, now);
-      case RemoveReservation(String user, long requestId) -> {
-        getAccount(user, now).reservationsById.remove(requestId);
-        yield Ack.INSTANCE;
-      }
+      case RemoveReservation(String user, long requestId) ->
+          getAccount(user, now).reservationsById.remove(requestId) != null;
     };
   }
 

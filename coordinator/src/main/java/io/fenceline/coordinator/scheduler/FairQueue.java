@@ -114,13 +114,16 @@ final class FairQueue {
     return slotCount / index.countOwners() / index.countBursts(burst.owner);
   }
 
-  /** Estimates the CPU time of the windows that have no task yet. */
-  double estimateQueuedNanos() {
-    return competingOwners.stream()
-        .flatMap(owner -> owner.bursts.stream())
-        .flatMap(burst -> burst.runs.stream())
-        .mapToDouble(run -> run.countUnreservedWindows() * run.getWindowNanos())
-        .sum();
+  QueueForecast createForecast(int coreCount) {
+    return new QueueForecast(competingOwners, coreCount);
+  }
+
+  /** Omits the owners whose runs need under a second. */
+  Map<String, Long> estimateQueueSeconds(QueueForecast forecast) {
+    Map<String, Long> secondsByOwner = new TreeMap<>();
+    owners.forEach((name, owner) -> secondsByOwner.put(name, forecast.estimateQueueSeconds(owner)));
+    secondsByOwner.values().removeIf(seconds -> seconds == 0);
+    return secondsByOwner;
   }
 
   Map<String, Integer> countRunsByOwner() {

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 final class LeaseRevoker {
   private static final long SILENCE_TIMEOUT_NANOS = 2 * Times.SECOND;
   private static final long STALL_TIMEOUT_NANOS = 10 * Times.SECOND;
+  private static final long OVER_BUDGET_DELAY_NANOS = 20 * Times.SECOND;
   private static final int MAX_BACKOFF_EXPONENT = 3;
 
   /** While workers are still finding a new scheduler, the missing ones do not count as failed. */
@@ -24,10 +25,12 @@ final class LeaseRevoker {
   private static final long STANDBY_WAIT_NANOS = 10 * Times.SECOND;
 
   private final WorkerPool workers;
+  private final RepeatBudget budget;
   private final BiConsumer<Placement, String> revoker;
 
-  LeaseRevoker(WorkerPool workers, BiConsumer<Placement, String> revoker) {
+  LeaseRevoker(WorkerPool workers, RepeatBudget budget, BiConsumer<Placement, String> revoker) {
     this.workers = workers;
+    this.budget = budget;
     this.revoker = revoker;
   }
 
@@ -60,10 +63,22 @@ final class LeaseRevoker {
       return "the worker sent no report for %d ms"
           .formatted(worker.health.getSilenceNanos(nowNanos) / Times.MILLISECOND);
     }
-    long stallNanos = attempt.lastReportNanos - attempt.lastProgressNanos;
-    return attempt.usesSlot() && stallNanos > extendForRetry(STALL_TIMEOUT_NANOS, attempt)
-        ? "the task made no progress for %d ms".formatted(stallNanos / Times.MILLISECOND)
-        : null;
+    if (!isStalled(attempt)) {
+      return null;
+    }
+    budget.recordRepeat(attempt.run.estimateTaskNanos(attempt.windows));
+    return "the task made no progress for %d ms".formatted(attempt.stallNanos / Times.MILLISECOND);
+  }
+
+  /** When many tasks stall, they wait for something that their retries would need too. */
+  private boolean isStalled(Placement attempt) {
+    long timeoutNanos = extendForRetry(STALL_TIMEOUT_NANOS, attempt);
+    // A retry has a deadline.
+    return attempt.usesSlot()
+        && attempt.stallNanos > timeoutNanos
+        && (budget.allowsRepeat()
+            || attempt.attemptIndex > 0
+            || attempt.stallNanos > timeoutNanos + OVER_BUDGET_DELAY_NANOS);
   }
 
   private static boolean isSilent(Placement attempt, long nowNanos) {

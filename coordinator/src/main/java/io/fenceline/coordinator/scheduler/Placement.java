@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.fenceline.coordinator.gate.Task;
 import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.protocol.gate.Assignment;
+import io.fenceline.protocol.gate.SchedulerRequest.AttemptProgress;
 import io.fenceline.protocol.gate.TaskKind;
 import org.jspecify.annotations.Nullable;
 
@@ -24,9 +25,13 @@ final class Placement {
   /** One for each thread, as far as the worker has them free. */
   final int slotCount;
 
-  long lastReportNanos;
-  long lastProgressNanos;
-  long workUnitCount;
+  private long lastReportNanos;
+  private long workUnitCount;
+  private long runQueueNanos;
+
+  /** The time from its last progress until its last report, without the waits for a core. */
+  long stallNanos;
+
   boolean isRevoking;
   boolean isReleasing;
   int hedgeCount;
@@ -57,7 +62,6 @@ final class Placement {
             1,
             parallelism.threadCount());
     lastReportNanos = startNanos;
-    lastProgressNanos = startNanos;
   }
 
   /** Starts counting against the worker's capacity and the owner's share. */
@@ -102,12 +106,16 @@ final class Placement {
         parallelism.threadCount());
   }
 
-  void recordProgress(long newWorkUnitCount, long nowNanos) {
+  void recordProgress(AttemptProgress progress, long nowNanos) {
+    stallNanos =
+        progress.workUnitCount() == workUnitCount
+            ? stallNanos + (nowNanos - lastReportNanos) - (progress.runQueueNanos() - runQueueNanos)
+            : 0;
+    // The first report of an adopted attempt has the waits of its whole life.
+    stallNanos = Math.max(0, stallNanos);
     lastReportNanos = nowNanos;
-    if (newWorkUnitCount != workUnitCount) {
-      workUnitCount = newWorkUnitCount;
-      lastProgressNanos = nowNanos;
-    }
+    workUnitCount = progress.workUnitCount();
+    runQueueNanos = progress.runQueueNanos();
   }
 
   private void addUsage(int count) {

@@ -125,6 +125,11 @@ final class RunDemand {
     return null;
   }
 
+  /** Estimates the CPU time of the windows that have no task yet. */
+  double getQueuedNanos() {
+    return countUnreservedWindows() * getWindowNanos();
+  }
+
   double getWindowNanos() {
     return Math.max(1, spec.flow().cost().windowNanos()) * burst.costScale;
   }
@@ -137,7 +142,7 @@ final class RunDemand {
    * Orders runs by remaining work, shortest first; the start time keeps a long one from starving.
    */
   double getVirtualFinishNanos() {
-    return startNanos + countUnreservedWindows() * getWindowNanos();
+    return startNanos + getQueuedNanos();
   }
 
   void addPlacement(Placement placement) {

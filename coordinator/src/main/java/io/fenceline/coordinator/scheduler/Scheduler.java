@@ -42,6 +42,7 @@ import org.jspecify.annotations.Nullable;
 public final class Scheduler {
   private static final long RETRY_BACKOFF_NANOS = 100 * Times.MILLISECOND;
   private static final int MAX_BACKOFF_EXPONENT = 5;
+  private static final long FORECAST_INTERVAL_NANOS = 100 * Times.MILLISECOND;
 
   /** Streams that started together roll up together; this leaves most slots to analysts. */
   private static final int SLOTS_PER_ROLL_UP = 4;
@@ -50,11 +51,13 @@ public final class Scheduler {
   private final FairQueue queue = new FairQueue();
   private final WorkerPool workers;
   private final GrantLatency grantLatency = new GrantLatency();
-  private final HedgeBudget hedgeBudget = new HedgeBudget();
+  private final RepeatBudget repeatBudget = new RepeatBudget();
   private final Set<NodeId> notifiedWorkerIds = new LinkedHashSet<>();
   private final List<ShardView> shards;
   private final LeaseRevoker revoker;
   private final StandbyPlanner standbyPlanner;
+  private @Nullable QueueForecast forecast;
+  private long forecastNanos;
 
   /** Creates a scheduler whose {@code clock} returns monotonic nanoseconds. */
   public Scheduler(int shardCount, LongSupplier clock) {
@@ -69,7 +72,9 @@ public final class Scheduler {
             .toList();
     revoker =
         new LeaseRevoker(
-            workers, (attempt, reason) -> getShard(attempt.run).addRevocation(attempt, reason));
+            workers,
+            repeatBudget,
+            (attempt, reason) -> getShard(attempt.run).addRevocation(attempt, reason));
   }
 
   public WatchWork createWatch(GroupId groupId) {
@@ -174,12 +179,13 @@ public final class Scheduler {
         available.stream().mapToInt(WorkerState::getUsedSlotCount).sum(),
         available.stream().mapToInt(WorkerState::getStreamCount).sum(),
         capacities.stream().mapToLong(WorkerCapacity::memoryBytes).max().orElse(0),
-        queue.countRunsByOwner());
+        queue.countRunsByOwner(),
+        queue.estimateQueueSeconds(getForecast()));
   }
 
   /** Estimates the CPU time of the batch runs' and replays' windows that wait for a slot. */
   public long estimateQueuedMillis() {
-    return Math.round(queue.estimateQueuedNanos() / Times.MILLISECOND);
+    return Math.round(getForecast().getQueuedNanos() / Times.MILLISECOND);
   }
 
   /** Returns why no worker computes each of those {@code runIds} that are running and wait. */
@@ -191,10 +197,21 @@ public final class Scheduler {
           .findRun(runId)
           .filter(
               run -> run.listPlacements().stream().allMatch(task -> task.kind == TaskKind.ROLL_UP))
-          .map(run -> WaitReasons.describeWait(run, shard.findWaitingTask(run), workers))
+          .map(run ->
+              WaitReasons.describeWait(run, shard.findWaitingTask(run), workers, getForecast()))
           .ifPresent(reason -> reasons.put(runId, reason));
     }
     return reasons;
+  }
+
+  /** A forecast visits every waiting run, so it serves all requests for a while. */
+  private QueueForecast getForecast() {
+    long nowNanos = clock.getAsLong();
+    if (forecast == null || nowNanos - forecastNanos >= FORECAST_INTERVAL_NANOS) {
+      forecastNanos = nowNanos;
+      forecast = queue.createForecast(countSlots(WorkerTier::getSlotCount));
+    }
+    return forecast;
   }
 
   private void placeWaitingTasks(TaskKind kind, int maxCount, long nowNanos) {
@@ -252,7 +269,7 @@ public final class Scheduler {
             grantLatency.getNanos());
     boolean isPlaced = placeTask(run, run.createTask(windows), usesReservedSlot, nowNanos);
     if (isPlaced) {
-      hedgeBudget.recordFirstAttempt(run.estimateTaskNanos(windows));
+      repeatBudget.recordFirstAttempt(run.estimateTaskNanos(windows));
     }
     return isPlaced;
   }
@@ -270,7 +287,7 @@ public final class Scheduler {
     // The copy of a failed worker's task replaces it, and so adds no load.
     boolean isSpeculative = !attempt.worker.health.isFailed(nowNanos);
     if (!getShard(run).isReachable()
-        || (isSpeculative && !hedgeBudget.allowsHedge())
+        || (isSpeculative && !repeatBudget.allowsRepeat())
         || (attempt.worker.isSlow() && Hedges.hasHealthyCopy(run, attempt.windows.end()))) {
       return;
     }
@@ -279,7 +296,7 @@ public final class Scheduler {
     WorkerState worker = workers.chooseHedgeWorker(attempt, copy, usesReservedSlot);
     if (worker != null) {
       attempt.hedgeCount++;
-      hedgeBudget.recordHedge(isSpeculative ? run.estimateTaskNanos(attempt.windows) : 0);
+      repeatBudget.recordRepeat(isSpeculative ? run.estimateTaskNanos(attempt.windows) : 0);
       getShard(run).addGrant(new Placement(run, worker, copy, nowNanos), true);
     }
   }

@@ -9,10 +9,14 @@ import java.util.Optional;
 final class WaitReasons {
   private static final double MEGABYTE = 1e6;
 
+  /** The estimate of a shorter wait is mostly error. */
+  private static final long MIN_STATED_SECONDS = 3;
+
   private WaitReasons() {}
 
   /** {@code waitingTask} is one of the run's tasks that has no lease. */
-  static String describeWait(RunDemand run, Optional<Task> waitingTask, WorkerPool pool) {
+  static String describeWait(
+      RunDemand run, Optional<Task> waitingTask, WorkerPool pool, QueueForecast forecast) {
     if (waitingTask.isEmpty() && run.countUnreservedWindows() == 0) {
       return "Another run of the same flow is computing its windows";
     }
@@ -36,7 +40,7 @@ final class WaitReasons {
         .map(Task::recovery)
         .map(recovery -> "It will be retried. Last cause: " + recovery.lastMessage())
         .orElseGet(() ->
-            "It needs a slot, and other runs use %d of %d"
+            "It needs a slot, and other runs use %d of %d%s"
                 .formatted(
                     workers.stream()
                         .mapToInt(worker -> worker.usedSlots.getCount(run.burst.getSlotClass()))
@@ -44,6 +48,16 @@ final class WaitReasons {
                     workers.stream()
                         .filter(worker -> !worker.isSpare())
                         .mapToInt(WorkerState::getSlotCount)
-                        .sum()));
+                        .sum(),
+                    describeStart(forecast.estimateStartSeconds(run))));
+  }
+
+  private static String describeStart(long seconds) {
+    if (seconds < MIN_STATED_SECONDS) {
+      return "";
+    }
+    return seconds < 120
+        ? ". It should start in about %d s".formatted(seconds)
+        : ". It should start in about %d minutes".formatted(Math.round(seconds / 60.0));
   }
 }

@@ -127,7 +127,7 @@ final class WorkerState {
     for (AttemptProgress progress : report.attempts()) {
       Placement placement = attempts.get(progress.lease());
       if (placement != null) {
-        placement.recordProgress(progress.workUnitCount(), nowNanos);
+        placement.recordProgress(progress, nowNanos);
       }
     }
   }

@@ -2,6 +2,7 @@ package io.fenceline.coordinator.scheduler;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fenceline.core.Times;
 import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.protocol.gate.Assignment;
 import io.fenceline.protocol.lease.Lease;
@@ -66,6 +67,33 @@ class RevocationTest {
     cluster.advanceMillis(11_000);
 
     assertThat(cluster.countRevocations()).isEqualTo(1);
+  }
+
+  @Test
+  void waitForACoreIsNoStall() {
+    victim.workUnitsPerTick = 0;
+
+    for (int second = 0; second < 90; second++) {
+      victim.runQueueNanos += 900 * Times.MILLISECOND;
+      cluster.advanceMillis(1_000);
+    }
+    assertThat(cluster.countRevocations()).isZero();
+
+    cluster.advanceMillis(2_000);
+    assertThat(cluster.countRevocations()).isOne();
+  }
+
+  @Test
+  void stallOfAllTasksRevokesFewAtFirst() {
+    cluster.addWorkers(4, 10);
+    cluster.workers.forEach(worker -> worker.workUnitsPerTick = 0);
+    int taskCount = cluster.listAssignments().size();
+
+    cluster.advanceMillis(25_000);
+    assertThat(cluster.countRevocations()).isBetween(1L, taskCount / 3L);
+
+    cluster.advanceMillis(6_000);
+    assertThat(cluster.countRevocations()).isGreaterThan(taskCount / 3L);
   }
 
   @Test

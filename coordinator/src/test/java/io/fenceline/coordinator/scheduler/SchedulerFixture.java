@@ -59,6 +59,7 @@ final class SchedulerFixture {
     Boolean isSpare;
     boolean wasActive;
     long workUnitsPerTick = 1_000;
+    long runQueueNanos;
     private final Map<Lease, Long> workUnitCounts = new HashMap<>();
 
     Worker(NodeId workerId, WorkerCapacity capacity) {
@@ -239,7 +240,9 @@ final class SchedulerFixture {
       }
       progress.add(
           new AttemptProgress(
-              lease, worker.workUnitCounts.merge(lease, worker.workUnitsPerTick, Long::sum)));
+              lease,
+              worker.workUnitCounts.merge(lease, worker.workUnitsPerTick, Long::sum),
+              worker.runQueueNanos));
     }
     scheduler.recordProgress(
         new ReportProgress(worker.workerId, progress, List.copyOf(worker.standbyRunIds)));

@@ -2,6 +2,7 @@ package io.fenceline.core.trace;
 
 import java.util.Arrays;
 import java.util.EnumMap;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -126,6 +127,12 @@ public final class Trace implements AutoCloseable {
   public static long readWorkNanos() {
     Trace trace = CURRENT.get();
     return trace == null ? 0 : readTimes().getWorkNanos() + trace.parallelWorkNanos;
+  }
+
+  /** Returns what reads the calling thread's time in the run queue, from any thread. */
+  public static LongSupplier getRunQueueReader() {
+    Trace trace = CURRENT.get();
+    return trace == null ? () -> 0 : trace.clock::readRunQueueNanos;
   }
 
   /** Counts CPU time that helper threads spent for the calling one, and that no phase has. */

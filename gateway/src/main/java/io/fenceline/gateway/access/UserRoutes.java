@@ -46,7 +46,7 @@ public final class UserRoutes implements RouteGroup {
   private static final Logger LOGGER = LoggerFactory.getLogger(UserRoutes.class);
   private static final String NAMESPACE = "users";
   private static final Pattern NAME = Pattern.compile("[a-z][a-z0-9_.-]{0,63}");
-  private static final Quota DEFAULT_QUOTA = new Quota(1_000, 100, 1_000, 256);
+  private static final Quota DEFAULT_QUOTA = new Quota(1_000, 100, 1_000, 256, null, 600);
 
   private final CatalogClient catalog;
   private final GateClient gate;
@@ -289,7 +289,12 @@ public final class UserRoutes implements RouteGroup {
                 "max_stored_bytes",
                 current.maxStoredBytes(),
                 update.maxStoredBytes(),
-                Long.MAX_VALUE));
+                Long.MAX_VALUE),
+            mergeLimit(
+                "max_queue_seconds",
+                current.maxQueueSeconds(),
+                update.maxQueueSeconds(),
+                Integer.MAX_VALUE));
   }
 
   private static <N extends Number> @Nullable N mergeLimit(

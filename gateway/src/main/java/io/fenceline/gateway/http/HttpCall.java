@@ -6,6 +6,7 @@ import io.fenceline.core.Codec;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Futures;
+import io.fenceline.core.RetryAfterException;
 import io.fenceline.core.Times;
 import io.javalin.http.Context;
 import java.io.IOException;
@@ -308,6 +309,10 @@ public final class HttpCall implements Caller {
       context.status(getHttpStatus(failure.getErrorCode()));
       if (failure.getErrorCode() == ErrorCode.UNAUTHENTICATED) {
         context.header("WWW-Authenticate", "Bearer");
+      }
+      if (failure instanceof RetryAfterException refusal) {
+        context.header(
+            RetryAfterException.HEADER_NAME, Long.toString(refusal.getDelay().toSeconds()));
       }
       sendJson(ErrorResponse.of(failure.getErrorCode(), failure.getMessage()));
     } catch (IOException e) {

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -28,8 +29,8 @@ import org.slf4j.LoggerFactory;
  * Enforces each user's run quotas across gateways and shards. Thread-safe.
  *
  * <p>Invariant: a request reserves its runs at the catalog's leader until it has submitted them.
- * The next request reads the reservations before it lists the running runs, so it misses none,
- * unless the leader has changed during that submission.
+ * The next request reads the reservations before it lists the running runs, so it misses none. A
+ * request whose reservation a change of the leader has ended counts the runs again afterwards.
  */
 final class RunQuotas {
   private static final Logger LOGGER = LoggerFactory.getLogger(RunQuotas.class);
@@ -39,7 +40,11 @@ final class RunQuotas {
   /**
    * What counts toward a user's quotas. It is complete for as long as {@code version} is current.
    */
-  record Usage(long version, List<Reservation> reservations, List<RunStatus> runningRuns) {}
+  record Usage(long version, List<Reservation> reservations, List<RunStatus> runningRuns) {
+    List<Reservation> listReservations(Reservation added) {
+      return Stream.concat(reservations.stream(), Stream.of(added)).toList();
+    }
+  }
 
   private final ClusterClients cluster;
   private final OutputAdmission admission;
@@ -86,38 +91,69 @@ final class RunQuotas {
       return submitter.get();
     }
     boolean isUpstream = RunLinks.decode(specs.getFirst().metadata()).origin() != null;
+    long requestId =
+        addReservation(
+            user,
+            reservation,
+            firstUsage,
+            usage -> checkUsage(user, quota, usage, reservation, isUpstream));
+    R result;
+    boolean wasReserved;
+    try {
+      result = submitter.get();
+    } finally {
+      wasReserved = releaseReservation(user, requestId);
+    }
+    if (!wasReserved
+        && (quota.maxActiveRuns() != null || getMaxLiveStreams(quota, reservation) != null)) {
+      recheckRunCounts(user, quota, specs, reservation);
+    }
+    return result;
+  }
+
+  /** Returns the id of the reservation, which is added only if the checked usage is current. */
+  private long addReservation(
+      String user, Reservation reservation, Supplier<Usage> firstUsage, Consumer<Usage> check) {
     long requestId = CatalogClient.createRequestId();
     byte[] value = VersionedRecords.encode(reservation);
     synchronized (locksByUser.computeIfAbsent(user, _ -> new Object())) {
       for (Usage usage = firstUsage.get(); ; usage = readUsage(user)) {
-        checkUsage(user, quota, usage, reservation, isUpstream);
+        check.accept(usage);
         if (cluster.catalog().call(new AddReservation(user, usage.version(), requestId, value))) {
-          break;
+          return requestId;
         }
       }
     }
+  }
+
+  /**
+   * Cancels runs whose reservation was lost, if others have taken their quota meanwhile. The new
+   * reservation makes every request that has missed these runs read the usage again.
+   */
+  private void recheckRunCounts(String user, Quota quota, List<RunSpec> specs, Reservation lost) {
     try {
-      return submitter.get();
-    } finally {
+      long requestId =
+          addReservation(
+              user, lost, () -> readUsage(user), usage -> checkQuotas(user, quota, usage, lost));
       releaseReservation(user, requestId);
+    } catch (FencelineException e) {
+      if (e.getErrorCode() != ErrorCode.QUOTA_EXCEEDED) {
+        LOGGER.warn("Cannot check the run quotas of user {} again: {}", user, e.getMessage());
+        return;
+      }
+      specs.forEach(spec -> cluster.gate().cancelRun(spec.runId()));
+      throw e;
     }
   }
 
   private void checkUsage(
       String user, Quota quota, Usage usage, Reservation added, boolean isUpstream) {
-    List<Reservation> reservations =
-        Stream.concat(usage.reservations().stream(), Stream.of(added)).toList();
-    checkQuotas(
-        user,
-        reservations,
-        usage.runningRuns(),
-        quota.maxActiveRuns(),
-        getMaxLiveStreams(quota, added));
+    checkQuotas(user, quota, usage, added);
     List<RunOutput> outputs = added.outputs();
     if (!outputs.isEmpty()) {
       // Readers wait for an upstream run, so their estimates must not refuse it.
       List<RunOutput> pendingOutputs =
-          collectOutputs(reservations, usage.runningRuns()).stream()
+          collectOutputs(usage.listReservations(added), usage.runningRuns()).stream()
               .filter(output ->
                   !isUpstream
                       || !output.hasUpstreams()
@@ -143,21 +179,17 @@ final class RunQuotas {
   }
 
   /** Counts distinct ids, so that the repeat of an admitted request is admitted again. */
-  private void checkQuotas(
-      String user,
-      List<Reservation> reservations,
-      List<RunStatus> runningRuns,
-      @Nullable Integer maxActiveRuns,
-      @Nullable Integer maxLiveStreams) {
+  private void checkQuotas(String user, Quota quota, Usage usage, Reservation added) {
     Set<String> runIds = new HashSet<>();
     Set<String> streamIds = new HashSet<>();
-    for (Reservation reservation : reservations) {
+    for (Reservation reservation : usage.listReservations(added)) {
       (reservation.isLive() ? streamIds : runIds).addAll(reservation.runIds());
     }
-    runningRuns.forEach(
-        run -> (run.mode() == RunMode.LIVE ? streamIds : runIds).add(run.runId().text()));
-    checkQuota(user, "max_active_runs", maxActiveRuns, runIds.size() + streamIds.size());
-    checkQuota(user, "max_live_streams", maxLiveStreams, streamIds.size());
+    usage
+        .runningRuns()
+        .forEach(run -> (run.mode() == RunMode.LIVE ? streamIds : runIds).add(run.runId().text()));
+    checkQuota(user, "max_active_runs", quota.maxActiveRuns(), runIds.size() + streamIds.size());
+    checkQuota(user, "max_live_streams", getMaxLiveStreams(quota, added), streamIds.size());
   }
 
   private static void checkQuota(
@@ -170,11 +202,13 @@ final class RunQuotas {
     }
   }
 
-  private void releaseReservation(String user, long requestId) {
+  /** Returns whether the reservation is known to have lasted until now. */
+  private boolean releaseReservation(String user, long requestId) {
     try {
-      cluster.catalog().call(new RemoveReservation(user, requestId));
+      return cluster.catalog().call(new RemoveReservation(user, requestId));
     } catch (FencelineException e) {
       LOGGER.warn("A run reservation of user {} stays until it expires: {}", user, e.getMessage());
+      return false;
     }
   }
 }

@@ -5,17 +5,23 @@ import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Futures;
+import io.fenceline.core.RetryAfterException;
 import io.fenceline.gateway.ClusterClients;
 import io.fenceline.gateway.http.Principal;
 import io.fenceline.protocol.gate.RunSpec;
 import io.fenceline.protocol.gate.RunStatus;
 import io.fenceline.protocol.gate.SchedulerRequest.ClusterLoad;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Future;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
 
 /** Admits planned runs against capacity and quotas, and submits each at most once. Thread-safe. */
 final class RunSubmitter {
+  /** The queue can shrink faster than estimated, such as when workers are added. */
+  private static final long MAX_DELAY_SECONDS = 15;
+
   private final GateClient gate;
   private final OutputAdmission output;
   private final RunQuotas quotas;
@@ -52,6 +58,9 @@ final class RunSubmitter {
           "The flow needs an estimated %d MiB of memory, but the largest worker offers %d MiB. Shorten its lookback, use longer bars or narrow its keys"
               .formatted(memoryBytes >> 20, load.maxWorkerMemoryBytes() >> 20));
     }
+    if (!specs.getFirst().isStream()) {
+      checkQueueTime(user, load.queueSecondsByOwner().getOrDefault(user.name(), 0L));
+    }
     output.checkOutput(user.name(), user.quota(), specs);
     return quotas.submitWithinQuota(user.name(), user.quota(), specs, state.usage(), submitter);
   }
@@ -72,6 +81,18 @@ final class RunSubmitter {
           RunMetadata.decode(spec.metadata()).requestHash(),
           RunLinks.decode(spec.metadata()).previewWindows() != null);
       return existing;
+    }
+  }
+
+  private static void checkQueueTime(Principal user, long queueSeconds) {
+    Integer maxSeconds = user.quota().maxQueueSeconds();
+    if (maxSeconds != null && queueSeconds > maxSeconds) {
+      // The random part keeps a user's refused requests from returning all at once.
+      long delaySeconds = Math.min(queueSeconds - maxSeconds, MAX_DELAY_SECONDS);
+      throw new RetryAfterException(
+          "The waiting runs of user %s need about %d s, which exceeds max_queue_seconds=%d"
+              .formatted(user.name(), queueSeconds, maxSeconds),
+          Duration.ofSeconds(delaySeconds + ThreadLocalRandom.current().nextLong(delaySeconds)));
     }
   }
 

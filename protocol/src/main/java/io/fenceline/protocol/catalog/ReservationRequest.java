@@ -1,6 +1,5 @@
 package io.fenceline.protocol.catalog;
 
-import io.fenceline.transport.Ack;
 import java.util.List;
 
 /**
@@ -21,6 +20,7 @@ public sealed interface ReservationRequest {
   record AddReservation(String user, long expectedVersion, long requestId, byte[] value)
       implements ReservationRequest, CatalogRequest<Boolean> {}
 
+  /** Replies false if the reservation has expired, or was made at an earlier leader. */
   record RemoveReservation(String user, long requestId)
-      implements ReservationRequest, CatalogRequest<Ack> {}
+      implements ReservationRequest, CatalogRequest<Boolean> {}
 }

@@ -84,8 +84,12 @@ public sealed interface SchedulerRequest<R> extends GroupRequest<R> {
     public static final long MIN_NANOS = 60 * Times.MILLISECOND;
   }
 
-  /** The work that an attempt has done, in units that are comparable within one run. */
-  record AttemptProgress(Lease lease, long workUnitCount) {}
+  /**
+   * The work that an attempt has done, in units that are comparable within one run.
+   *
+   * @param runQueueNanos the time that its thread has waited for a core
+   */
+  record AttemptProgress(Lease lease, long workUnitCount, long runQueueNanos) {}
 
   /** Asks why no worker computes each of these runs. The reply omits those that one does. */
   record ListWaitReasons(List<RunId> runIds) implements SchedulerRequest<Map<RunId, String>> {}
@@ -97,6 +101,8 @@ public sealed interface SchedulerRequest<R> extends GroupRequest<R> {
    * Capacity and demand over all shards.
    *
    * @param maxWorkerMemoryBytes the largest memory estimate that a known worker accepts
+   * @param queueSecondsByOwner the time until each user's runs, apart from the largest burst, will
+   *     have their slots; absent if under a second
    */
   record ClusterLoad(
       int workerCount,
@@ -104,5 +110,6 @@ public sealed interface SchedulerRequest<R> extends GroupRequest<R> {
       int busySlotCount,
       int streamCount,
       long maxWorkerMemoryBytes,
-      Map<String, Integer> activeRunCountByOwner) {}
+      Map<String, Integer> activeRunCountByOwner,
+      Map<String, Long> queueSecondsByOwner) {}
 }

@@ -11,6 +11,7 @@ import io.fenceline.protocol.lease.Lease;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,6 +30,7 @@ final class AttemptLease {
   private final CompletableFuture<@Nullable Void> revocation = new CompletableFuture<>();
   private final CompletableFuture<@Nullable Void> end = new CompletableFuture<>();
   private final LongAdder workUnitCount = new LongAdder();
+  private volatile LongSupplier runQueueReader = () -> 0;
 
   AttemptLease(Lease lease, GroupClient groupClient) {
     this.lease = lease;
@@ -44,8 +46,12 @@ final class AttemptLease {
     workUnitCount.add(unitCount);
   }
 
+  void setRunQueueReader(LongSupplier reader) {
+    runQueueReader = reader;
+  }
+
   AttemptProgress getProgress() {
-    return new AttemptProgress(lease, workUnitCount.sum());
+    return new AttemptProgress(lease, workUnitCount.sum(), runQueueReader.getAsLong());
   }
 
   boolean isRevoked() {

@@ -9,6 +9,7 @@ import io.fenceline.protocol.gate.GateCommand.ConfirmCaughtUp;
 import io.fenceline.protocol.gate.InputState;
 import io.fenceline.protocol.gate.RunMode;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.LongSupplier;
 
 /** An attempt that holds its task's lease. */
 final class LeasedAttempt implements TaskAttempt {
@@ -72,6 +73,11 @@ final class LeasedAttempt implements TaskAttempt {
         }
       });
     }
+  }
+
+  @Override
+  public void setRunQueueReader(LongSupplier runQueueNanos) {
+    lease.setRunQueueReader(runQueueNanos);
   }
 
   @Override

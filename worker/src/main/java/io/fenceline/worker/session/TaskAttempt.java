@@ -8,6 +8,7 @@ import io.fenceline.protocol.gate.DatasetReads;
 import io.fenceline.protocol.gate.InputState;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 
 /**
  * One attempt at a range or stream task: stages, commits and verifies its output.
@@ -69,6 +70,9 @@ public interface TaskAttempt {
    * whose count stops for 10 seconds, or grows far more slowly than those of its run's other tasks.
    */
   void addProgress(long workUnitCount);
+
+  /** The time that the attempt's thread waits for a core then does not count as a stall. */
+  default void setRunQueueReader(LongSupplier runQueueNanos) {}
 
   /** Returns whether the lease is known to have ended, so that further work is wasted. */
   boolean isRevoked();

@@ -1,0 +1,120 @@
+package io.fenceline.gateway.runs;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import io.fenceline.client.ClientConfig;
+import io.fenceline.client.FencelineClient;
+import io.fenceline.client.runs.Run;
+import io.fenceline.client.runs.RunRequest;
+import io.fenceline.client.users.Quota;
+import io.fenceline.core.RetryAfterException;
+import io.fenceline.gateway.ClusterClients;
+import io.fenceline.node.launcher.NodeProcess;
+import io.fenceline.protocol.cluster.NodeRole;
+import io.fenceline.protocol.gate.RunId;
+import io.fenceline.protocol.gate.RunStatus;
+import io.fenceline.testing.cluster.TestCluster;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** Without a worker, no run finishes. */
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class AdmissionIT {
+  @AutoClose private static TestCluster cluster;
+  private static ClusterClients clients;
+  private final AtomicInteger flowCount = new AtomicInteger();
+
+  @BeforeAll
+  static void startCluster() {
+    cluster = TestCluster.builder().coordinators(1).stores(1).workers(1).gateways(1).start();
+    clients = ClusterClients.create(cluster.getContext());
+    String rows =
+        IntStream.range(0, 2_000)
+            .mapToObj(key -> "K%d,2024-01-0%dT00:00Z,1\n".formatted(key, 1 + key % 8))
+            .collect(Collectors.joining());
+    Path file = cluster.writeFile("prices.csv", "symbol,event_time,price\n" + rows);
+    cluster.runCli("import", "prices", file, "--known-delay", "0s").requireOutput();
+    cluster.runCli("snapshot", "seal", "prices").requireOutput();
+    cluster.listNodes(NodeRole.WORKER).forEach(NodeProcess::kill);
+  }
+
+  @Test
+  void submissionWaitsWhileItsOwnersQueueIsFull() {
+    ClientConfig config = addUser("alice", "--max-queue-seconds=1");
+    var client = new FencelineClient(config);
+    var nonRetryingClient = new FencelineClient(config, Duration.ZERO);
+    await()
+        .pollInterval(Duration.ofMillis(600))
+        .atMost(Duration.ofMinutes(1))
+        .untilAsserted(() ->
+            assertThatThrownBy(() -> submitRun(nonRetryingClient))
+                .isInstanceOf(RetryAfterException.class)
+                .hasMessageContaining("max_queue_seconds=1"));
+    submitRun(new FencelineClient(addUser("bob", "--max-queue-seconds=1"), Duration.ZERO));
+
+    var delayCount = new AtomicInteger();
+    client
+        .getConnection()
+        .setDelayListener(_ -> {
+          delayCount.incrementAndGet();
+          listRunIds("alice").forEach(clients.gate()::cancelRun);
+        });
+    RunId runId = submitRun(client);
+
+    assertThat(delayCount).hasValue(1);
+    assertThat(listRunIds("alice")).containsExactly(runId);
+  }
+
+  @Test
+  void runIsCancelledIfItsQuotaWasTakenWhileTheCatalogChangedItsLeader() {
+    var client = new FencelineClient(addUser("carol", "--max-active-runs=1"));
+    RunId runId = submitRun(client);
+    clients.gate().cancelRun(runId);
+    var quotas = new RunQuotas(clients, null);
+
+    assertThatThrownBy(() ->
+            quotas.submitWithinQuota(
+                "carol",
+                new Quota(1, null, null, null),
+                List.of(clients.gate().getRunSpec(runId)),
+                () -> quotas.readUsage("carol"),
+                () -> {
+                  cluster.listNodes(NodeRole.COORDINATOR).forEach(cluster::restartNode);
+                  submitRun(client);
+                  return clients.gate().retryRun(runId);
+                }))
+        .hasMessageContaining("max_active_runs=1");
+
+    assertThat(listRunIds("carol")).hasSize(1).doesNotContain(runId);
+  }
+
+  private RunId submitRun(FencelineClient client) {
+    String flow =
+        "input prices\nbar 1s\noutput x = cs_sum(ts_std(%d * last(prices.price), 10))"
+            .formatted(flowCount.incrementAndGet());
+    Run run = client.submitRun(RunRequest.builder(flow).build());
+    return RunId.parse(run.runId());
+  }
+
+  private static List<RunId> listRunIds(String owner) {
+    return clients.gate().listRunningRuns(owner).stream().map(RunStatus::runId).toList();
+  }
+
+  private static ClientConfig addUser(String name, String quotaOption) {
+    Path file = cluster.writeFile(name + ".json", "");
+    cluster
+        .runCli("user", "add", name, "--role=analyst", quotaOption, "--output", file)
+        .requireOutput();
+    return ClientConfig.read(file);
+  }
+}
