@@ -209,6 +209,9 @@
             <junit.jupiter.execution.timeout.threaddump.enabled>true</junit.jupiter.execution.timeout.threaddump.enabled>
             <fenceline.root>${maven.multiModuleProjectDirectory}</fenceline.root>
           </systemPropertyVariables>
+          <environmentVariables>
+            <FENCELINE_PYTHON_ENVIRONMENT>${maven.multiModuleProjectDirectory}/.env</FENCELINE_PYTHON_ENVIRONMENT>
+          </environmentVariables>
         </configuration>
       </plugin>
       <plugin>

@@ -67,6 +67,7 @@ The manual in `docs/` describes the current design, and has the current figures.
 - [Lookups of other keys, and rows by group](lookups-and-row-keys.md)
 - [Fixed effects and the portfolio optimizer](portfolio-optimizer.md)
 - [ONNX networks, and training sets with receipts](neural-models.md)
+- [Python functions in a flow](python-stage.md)
 
 ## Imports
 

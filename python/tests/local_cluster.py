@@ -9,6 +9,7 @@ from contextlib import contextmanager
 from pathlib import Path
 
 ROOT = Path(__file__).parents[2]
+os.environ.setdefault("FENCELINE_PYTHON_ENVIRONMENT", str(ROOT / ".env"))
 
 
 class LocalCluster:

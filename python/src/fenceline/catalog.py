@@ -75,6 +75,10 @@ class CatalogClient:
             Request(build_path("models", name), query, lambda: content)
         )
 
+    def add_plugin(self, name: str, file: str | os.PathLike[str]) -> Json:
+        """Add or replace the jar or Python file that flows load with `plugin NAME`."""
+        return self._upload_file(build_path("plugins", name), file, {})
+
     def add_calendar(
         self, name: str, file: str | os.PathLike[str], *, timezone: str | None = None
     ) -> Json:

@@ -6,8 +6,8 @@ import io.fenceline.core.FencelineException;
 import io.fenceline.flow.operator.LanguageVersion;
 import io.fenceline.flow.operator.OperatorCatalog;
 import io.fenceline.flow.operator.OperatorDefinition;
-import io.fenceline.flow.operator.Plugin;
 import java.io.ByteArrayInputStream;
+import java.io.DataOutputStream;
 import java.io.IOException;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassModel;
@@ -19,7 +19,7 @@ import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 
 /** A jar of users' operators whose bytecode has been verified. None of it runs here. Immutable. */
-public final class PluginJar implements Plugin {
+public final class PluginJar implements PluginCode {
   /** A jar is part of each flow definition that uses it, and so of the gate's log. */
   public static final int MAX_JAR_BYTES = 256 * 1024;
 
@@ -111,6 +111,20 @@ public final class PluginJar implements Plugin {
   @Override
   public List<OperatorDefinition> createDefinitions() {
     return operators.stream().map(operator -> operator.createDefinition(this)).toList();
+  }
+
+  @Override
+  public Process startProcess() throws IOException {
+    return PluginProcess.startHost();
+  }
+
+  @Override
+  public void writeCode(DataOutputStream output) throws IOException {
+    output.writeInt(classes.size());
+    for (var entry : classes.entrySet()) {
+      output.writeUTF(entry.getKey());
+      CallBatch.writeBytes(output, entry.getValue());
+    }
   }
 
   /** Returns the rewritten class files, sorted by internal name. */

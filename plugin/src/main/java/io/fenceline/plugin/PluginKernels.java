@@ -103,6 +103,6 @@ final class PluginKernels {
 
   private double[] executeBatch(double[][] columns, int callLength) {
     return PluginProcessPool.SHARED.executeBatch(
-        jar, new CallBatch(className, optionValues, columns, callLength));
+        jar, new JarCall(new CallBatch(className, optionValues, columns, callLength)));
   }
 }

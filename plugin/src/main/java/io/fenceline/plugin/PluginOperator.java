@@ -32,6 +32,12 @@ record PluginOperator(
       Set.of("n", "min_count", "scope", "by", "and", "or", "not", "null");
 
   PluginOperator {
+    checkSignature(className, name, arguments, options);
+  }
+
+  /** {@code className} names the declaration in a refusal. */
+  static void checkSignature(
+      String className, String name, List<String> arguments, List<String> options) {
     List<String> names =
         Stream.of(List.of(name), arguments, options).flatMap(List::stream).toList();
     Set<String> usedNames = new HashSet<>(RESERVED_NAMES);
@@ -114,8 +120,15 @@ record PluginOperator(
     } else {
       builder.parameters(Parameter.BY).typing(TypingRule.KEY_BOUND);
     }
+    return addOptions(builder, options)
+        .kernel(values -> PluginKernels.createKernel(jar, this, values))
+        .build();
+  }
+
+  static OperatorDefinition.Builder addOptions(
+      OperatorDefinition.Builder builder, List<String> options) {
     options.forEach(option ->
         builder.parameters(Parameter.number(option, -Double.MAX_VALUE, Double.MAX_VALUE)));
-    return builder.kernel(values -> PluginKernels.createKernel(jar, this, values)).build();
+    return builder;
   }
 }

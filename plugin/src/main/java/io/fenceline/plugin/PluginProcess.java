@@ -1,6 +1,5 @@
 package io.fenceline.plugin;
 
-import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.flow.kernel.FailureKernels;
@@ -12,14 +11,13 @@ import java.io.IOException;
 import java.net.URISyntaxException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
-import org.jspecify.annotations.Nullable;
 
 /**
- * The parent's end of a {@link PluginHost} process. One thread uses it at a time. Pipe I/O cannot
- * be interrupted, so a watchdog thread kills a process that sends no heartbeat during a batch.
+ * The parent's end of a {@link PluginHost} or {@link PythonSandbox}. One thread uses it at a time.
+ * Pipe I/O cannot be interrupted, so a watchdog thread kills a process that sends no heartbeat
+ * during a batch.
  */
 final class PluginProcess implements AutoCloseable {
   private static final int HEAP_MEBIBYTES = 256;
@@ -32,21 +30,20 @@ final class PluginProcess implements AutoCloseable {
   /** The timeout counts checks, so that a pause of both processes uses only one. */
   private static final int CHECKS_PER_TIMEOUT = 60;
 
-  private final ContentHash jarId;
+  private final PluginCode code;
   private final Process process;
   private final DataOutputStream output;
   private final DataInputStream input;
   private final AtomicInteger checkCountSinceHeartbeat = new AtomicInteger();
-  private @Nullable Map<String, byte[]> unsentClasses;
+  private boolean hasSentCode;
   private volatile boolean isExecuting;
 
-  PluginProcess(PluginJar jar) throws IOException {
-    this(jar, startHost(), HEARTBEAT_TIMEOUT);
+  PluginProcess(PluginCode code, Process process) {
+    this(code, process, HEARTBEAT_TIMEOUT);
   }
 
-  PluginProcess(PluginJar jar, Process process, Duration heartbeatTimeout) {
-    jarId = jar.getId();
-    unsentClasses = jar.getClasses();
+  PluginProcess(PluginCode code, Process process, Duration heartbeatTimeout) {
+    this.code = code;
     this.process = process;
     output = new DataOutputStream(process.getOutputStream());
     input = new DataInputStream(process.getInputStream());
@@ -86,8 +83,8 @@ final class PluginProcess implements AutoCloseable {
     }
   }
 
-  boolean canRun(PluginJar jar) {
-    return jarId.equals(jar.getId()) && process.isAlive();
+  boolean canRun(PluginCode other) {
+    return code.getId().equals(other.getId()) && process.isAlive();
   }
 
   /**
@@ -96,7 +93,7 @@ final class PluginProcess implements AutoCloseable {
    *
    * @throws IOException if the process ended for a reason other than the operator
    */
-  double[] executeBatch(CallBatch batch) throws IOException, InterruptedException {
+  <R> R executeBatch(PluginCall<R> batch) throws IOException, InterruptedException {
     checkCountSinceHeartbeat.set(0);
     isExecuting = true;
     try {
@@ -119,9 +116,9 @@ final class PluginProcess implements AutoCloseable {
     }
   }
 
-  private double[] exchangeMessages(CallBatch batch) throws IOException, InterruptedException {
+  private <R> R exchangeMessages(PluginCall<R> batch) throws IOException, InterruptedException {
     try {
-      sendBatch(batch);
+      sendCall(batch);
     } catch (IOException _) {
       // The process has exited. Its last message or its exit status says why.
     }
@@ -133,7 +130,7 @@ final class PluginProcess implements AutoCloseable {
       }
     }
     if (tag == PluginHost.RESULT) {
-      return encodeFailures(batch, CallResults.readFrom(input));
+      return batch.readResult(input);
     }
     if (tag != PluginHost.FAILURE && process.waitFor() != OUT_OF_MEMORY_STATUS) {
       throw new IOException("exit status " + process.exitValue());
@@ -142,39 +139,15 @@ final class PluginProcess implements AutoCloseable {
         tag == PluginHost.FAILURE
             ? input.readUTF()
             : "exhausted its heap of %s MiB".formatted(HEAP_MEBIBYTES);
-    throw new FencelineException(ErrorCode.OPERATOR_FAILED, describeFailure(batch, reason));
+    throw new FencelineException(ErrorCode.OPERATOR_FAILED, batch.describeFailure(reason));
   }
 
-  private static double[] encodeFailures(CallBatch batch, CallResults results) {
-    double[] values = results.values();
-    for (int index = 0; index < values.length; index++) {
-      if (FailureKernels.isFailure(values[index])) {
-        results.addFailure("returned the reserved value " + values[index], index, 1);
-      }
+  private void sendCall(PluginCall<?> call) throws IOException {
+    if (!hasSentCode) {
+      code.writeCode(output);
+      hasSentCode = true;
     }
-    results
-        .failedIndexes()
-        .forEach((reason, indexes) -> {
-          double failure = FailureKernels.encodeFailure(describeFailure(batch, reason));
-          indexes.forEach(index -> values[index] = failure);
-        });
-    return values;
-  }
-
-  private static String describeFailure(CallBatch batch, String reason) {
-    return "Operator %s %s".formatted(batch.className(), reason);
-  }
-
-  private void sendBatch(CallBatch batch) throws IOException {
-    if (unsentClasses != null) {
-      output.writeInt(unsentClasses.size());
-      for (var entry : unsentClasses.entrySet()) {
-        output.writeUTF(entry.getKey());
-        CallBatch.writeBytes(output, entry.getValue());
-      }
-      unsentClasses = null;
-    }
-    batch.writeTo(output);
+    call.writeTo(output);
     output.flush();
   }
 

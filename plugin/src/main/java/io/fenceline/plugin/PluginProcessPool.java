@@ -6,7 +6,9 @@ import io.fenceline.core.trace.Phase;
 import io.fenceline.core.trace.Trace;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -29,34 +31,39 @@ final class PluginProcessPool {
 
   private PluginProcessPool() {}
 
-  double[] executeBatch(PluginJar jar, CallBatch batch) {
-    PluginProcess process = takeIdleProcess(jar);
-    boolean succeeded = false;
+  <R> R executeBatch(PluginCode code, PluginCall<R> batch) {
+    return executeInDistinctProcesses(code, batch, 1).getFirst();
+  }
+
+  /** Returns the result of {@code batch} in each of {@code processCount} processes. */
+  <R> List<R> executeInDistinctProcesses(PluginCode code, PluginCall<R> batch, int processCount) {
+    List<PluginProcess> processes = new ArrayList<>();
+    List<R> results = new ArrayList<>();
     try (var _ = Trace.enterPhase(Phase.PLUGIN)) {
-      process = process != null ? process : new PluginProcess(jar);
-      double[] results = process.executeBatch(batch);
-      succeeded = true;
-      addIdleProcess(process);
+      while (results.size() < processCount) {
+        PluginProcess idle = takeIdleProcess(code);
+        processes.add(idle != null ? idle : new PluginProcess(code, code.startProcess()));
+        results.add(processes.getLast().executeBatch(batch));
+      }
       return results;
     } catch (IOException e) {
       throw new FencelineException(
           ErrorCode.UNAVAILABLE,
-          "The process of operator %s is unavailable: %s".formatted(batch.className(), e),
+          "The process of operator %s is unavailable: %s".formatted(batch.getOperatorName(), e),
           e);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new FencelineException(
-          ErrorCode.CANCELLED, "Interrupted in operator " + batch.className(), e);
+          ErrorCode.CANCELLED, "Interrupted in operator " + batch.getOperatorName(), e);
     } finally {
-      if (process != null && !succeeded) {
-        process.close();
-      }
+      processes.subList(0, results.size()).forEach(this::addIdleProcess);
+      processes.subList(results.size(), processes.size()).forEach(PluginProcess::close);
     }
   }
 
-  private synchronized @Nullable PluginProcess takeIdleProcess(PluginJar jar) {
+  private synchronized @Nullable PluginProcess takeIdleProcess(PluginCode code) {
     IdleProcess idle =
-        idleProcesses.stream().filter(each -> each.process().canRun(jar)).findFirst().orElse(null);
+        idleProcesses.stream().filter(each -> each.process().canRun(code)).findFirst().orElse(null);
     if (idle == null) {
       return null;
     }

@@ -182,7 +182,8 @@ class PluginProcessTest {
     return PluginProcessPool.SHARED.executeBatch(jar, createBatch(values));
   }
 
-  private static CallBatch createBatch(double[] values) {
-    return new CallBatch(TestPlugins.CLASS_NAME, new double[] {5}, new double[][] {values}, 1);
+  private static JarCall createBatch(double[] values) {
+    return new JarCall(
+        new CallBatch(TestPlugins.CLASS_NAME, new double[] {5}, new double[][] {values}, 1));
   }
 }

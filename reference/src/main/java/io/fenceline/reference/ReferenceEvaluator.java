@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.fenceline.core.schedule.Schedule;
 import io.fenceline.core.schedule.WindowRange;
+import io.fenceline.flow.kernel.panel.TableKernel;
 import io.fenceline.flow.operator.OperatorCatalog;
 import io.fenceline.flow.operator.Options;
 import io.fenceline.flow.operator.Scope;
@@ -200,6 +201,7 @@ public final class ReferenceEvaluator {
             mapKeys(key ->
                 ReferenceTimeSeries.evaluateCall(call, getHistory(node, call.options(), key, bar)));
         case Node.Panel call -> computePanel(call, bar);
+        case Node.TableCall call -> computeTableCall(call, bar);
         case Node.CrossSection call -> {
           List<double[]> arguments =
               IntStream.range(0, keys.size())
@@ -245,6 +247,34 @@ public final class ReferenceEvaluator {
                       Arrays.copyOfRange(arguments, 1, arguments.length));
             });
       };
+    }
+
+    /** The user's function is the definition, so only its table is derived here. */
+    private double[] computeTableCall(Node.TableCall call, long lastTableBar) {
+      List<Long> bars =
+          LongStream.rangeClosed(lastTableBar - call.options().getInt("n") + 1, lastTableBar)
+              .filter(bar -> bar >= schedule.getFirstBar())
+              .boxed()
+              .toList();
+      List<Integer> members =
+          IntStream.range(0, keys.size())
+              .filter(key ->
+                  bars.stream().anyMatch(bar -> !Double.isNaN(getArguments(call, key, bar)[0])))
+              .boxed()
+              .toList();
+      var table =
+          new TableKernel.Table(
+              bars.stream().map(schedule::getBarEnd).toList(),
+              members.stream().map(keys::get).toList(),
+              (argument, bar, member) ->
+                  getArguments(call, members.get(member), bars.get(bar))[argument]);
+      double[] values =
+          members.isEmpty()
+              ? new double[0]
+              : call.operator()
+                  .createKernel(call.options(), TableKernel.class)
+                  .computeValues(table);
+      return mapKeys(key -> members.contains(key) ? values[members.indexOf(key)] : Double.NaN);
     }
 
     private double[] computePanel(Node.Panel call, long bar) {

@@ -12,9 +12,14 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 
-/** Datasets and calendars in memory. A dataset's id is the hash of its name. */
-public record TestCatalog(List<TestDataset> datasets, Map<String, Calendar> calendars)
+/** Datasets, calendars and plug-ins in memory. A dataset's id is the hash of its name. */
+public record TestCatalog(
+    List<TestDataset> datasets, Map<String, Calendar> calendars, Map<String, byte[]> plugins)
     implements FlowEnvironment {
+  public TestCatalog(List<TestDataset> datasets, Map<String, Calendar> calendars) {
+    this(datasets, calendars, Map.of());
+  }
+
   public static TestCatalog of(TestDataset... datasets) {
     return new TestCatalog(List.of(datasets), Map.of());
   }
@@ -33,7 +38,8 @@ public record TestCatalog(List<TestDataset> datasets, Map<String, Calendar> cale
   public TestCatalog mapVersions(Function<TestDataset, List<RecordVersion>> mapper) {
     return new TestCatalog(
         datasets.stream().map(dataset -> dataset.withVersions(mapper.apply(dataset))).toList(),
-        calendars);
+        calendars,
+        plugins);
   }
 
   @Override
@@ -45,6 +51,11 @@ public record TestCatalog(List<TestDataset> datasets, Map<String, Calendar> cale
   @Override
   public Optional<Calendar> findCalendar(String name) {
     return Optional.ofNullable(calendars.get(name));
+  }
+
+  @Override
+  public Optional<byte[]> findPlugin(String name) {
+    return Optional.ofNullable(plugins.get(name));
   }
 
   private Optional<TestDataset> findByName(String name) {

@@ -14,7 +14,7 @@ public final class ExtensionApi {
       Endpoint.post(
               "/v1/plugins/{name}",
               Permission.UPLOAD_OPERATORS,
-              "Verify a jar of operators, and add or replace it under a name",
+              "Verify a jar or Python file of operators, and add or replace it under a name",
               PluginName.class,
               PluginSummary.class)
           .withUpload();

@@ -19,12 +19,13 @@ import picocli.CommandLine.Parameters;
 public final class PluginCommands {
   private PluginCommands() {}
 
-  @Command(description = "Verify a jar of operators, and add or replace it under a name.")
+  @Command(
+      description = "Verify a jar or Python file of operators, and add or replace it under a name.")
   public static final class Add extends ClientCommand {
     @Parameters(index = "0", paramLabel = "NAME", description = "The name that flows use.")
     private String name;
 
-    @Parameters(index = "1", paramLabel = "JAR", description = "The compiled operators.")
+    @Parameters(index = "1", paramLabel = "FILE", description = "A jar or a Python file.")
     private Path file;
 
     @Mixin private JsonOption json;

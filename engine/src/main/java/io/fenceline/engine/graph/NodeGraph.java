@@ -191,6 +191,7 @@ public final class NodeGraph {
       case Node.AtKey atKey -> ScalarState.createAtKey(spec, atKey.key());
       case Node.Key _ -> new KeyState(spec);
       case Node.Lookup _ -> new LookupState(spec);
+      case Node.TableCall call -> new TableState(spec, call);
       case Node.StringCall call ->
           new ElementwiseState(
               spec,

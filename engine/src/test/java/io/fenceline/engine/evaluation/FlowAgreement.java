@@ -14,6 +14,7 @@ import io.fenceline.reference.generator.DataGenerator;
 import io.fenceline.reference.generator.Precision;
 import io.fenceline.reference.generator.TestSegments;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 
 /** Checks one flow against the reference evaluator, in every mode, and with random cuts. */
@@ -56,10 +57,16 @@ final class FlowAgreement {
 
   /** Checks the flow over random data of {@code keys}, in which some window must have a value. */
   static void assertAgreementOnRandomData(String text, List<String> keys) {
+    assertAgreementOnRandomData(text, keys, Map.of());
+  }
+
+  static void assertAgreementOnRandomData(
+      String text, List<String> keys, Map<String, byte[]> plugins) {
     long valueCount = 0;
     for (long seed = 0; seed < Long.getLong("fenceline.seedCount", 2); seed++) {
       var random = new SplittableRandom(seed + text.hashCode());
-      TestCatalog catalog = new DataGenerator(random, Precision.QUANTIZED).generateCatalog(keys);
+      TestCatalog data = new DataGenerator(random, Precision.QUANTIZED).generateCatalog(keys);
+      var catalog = new TestCatalog(data.datasets(), data.calendars(), plugins);
       String header =
           "input trades\ninput quotes\ninput listing\ninput splits\nbar 1m\nwindow %dm\n"
               .formatted(1 + 2 * (seed % 2));

@@ -105,7 +105,8 @@ final class CallLowering {
               RecordLowering.lowerAggregate(
                   call, call.getOperator(), builder, declarations.getVersion()));
       case TIME_SERIES -> new Value.Bars(lowerTimeSeries(call));
-      case PANEL -> new Value.Bars(lowerPanel(call));
+      case PANEL ->
+          new Value.Bars(call.getOperator().isFallible() ? lowerTableCall(call) : lowerPanel(call));
       case CROSS_SECTION -> new Value.Bars(new CrossSectionLowering(builder, this).lowerCall(call));
       case SPECIAL ->
           switch (call.getOperator().getName()) {
@@ -148,6 +149,13 @@ final class CallLowering {
   private Term lowerTimeSeries(BoundCall call) {
     call.findArgument("scope").ifPresent(scope -> requireCalendar(scope.position(), "scope"));
     return createTerm(call, ids -> new Node.TimeSeries(call.getOperator(), ids, call.getOptions()));
+  }
+
+  private Term lowerTableCall(BoundCall call) {
+    call.getOperands()
+        .getFirst()
+        .requireKeyBoundTerm("The first argument of '%s'".formatted(call.getOperator()));
+    return createTerm(call, ids -> new Node.TableCall(call.getOperator(), ids, call.getOptions()));
   }
 
   private Term lowerPanel(BoundCall call) {

@@ -132,8 +132,8 @@ public final class KeyDemand {
     if (node instanceof Node.AtKey atKey) {
       return leaves.findNamedKeys(List.of(atKey.key()));
     }
-    if (node instanceof Node.Lookup lookup) {
-      return supports.get(lookup.value());
+    if (node instanceof Node.Lookup || node instanceof Node.TableCall) {
+      return supports.get(node.arguments().getFirst());
     }
     return node.readsOtherKeys() ? intersectSupports(node.arguments()) : new BitSet();
   }
@@ -157,6 +157,7 @@ public final class KeyDemand {
       case Node.CrossSection call -> supports.get(call.by().orElseThrow());
       case Node.FirstRelease(int argument) -> supports.get(argument);
       case Node.Lookup lookup -> supports.get(lookup.key());
+      case Node.TableCall call -> supports.get(call.arguments().getFirst());
       case Node.StringCall call -> intersectSupports(call.arguments());
       default -> allKeys;
     };

@@ -109,6 +109,7 @@ final class CanonicalHasher {
       case Node.Elementwise call -> addCall(call.operator(), Options.NONE);
       case Node.TimeSeries call -> addCall(call.operator(), call.options());
       case Node.Panel call -> addCall(call.operator(), call.options());
+      case Node.TableCall call -> addCall(call.operator(), call.options());
       case Node.CrossSection call ->
           addCall(call.operator(), call.options()).addLong(call.values().size());
       case Node.AtKey atKey -> addText("at_key").addText(atKey.key());

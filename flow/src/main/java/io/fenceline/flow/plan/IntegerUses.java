@@ -63,7 +63,7 @@ final class IntegerUses {
               ? Use.EXACT
               : classifyOperand(call.operator(), index, false);
       case Node.AtKey _, Node.Lookup _, Node.FirstRelease _ -> Use.UNCHANGED;
-      case Node.State _ -> Use.EXACT;
+      case Node.State _, Node.TableCall _ -> Use.EXACT;
       default -> Use.APPROXIMATE;
     };
   }

@@ -58,6 +58,7 @@ public record KeyRequirements(Map<String, Set<Input>> namedKeys, Set<List<Input>
     return switch (node) {
       case Node.Aggregate aggregate -> 1L << plan.getInputs().indexOf(aggregate.input());
       case Node.Lookup lookup -> needed[lookup.key()];
+      case Node.TableCall call -> needed[call.arguments().getFirst()];
       case Node.Elementwise call when call.operator().getTypingRule() == TypingRule.CONDITIONAL ->
           needed[call.arguments().getFirst()]
               | intersectBranches(plan, call.arguments().subList(1, 3), needed);

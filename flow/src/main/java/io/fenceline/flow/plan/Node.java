@@ -23,6 +23,7 @@ public sealed interface Node {
   default boolean readsOtherKeys() {
     return this instanceof CrossSection
         || this instanceof Panel
+        || this instanceof TableCall
         || this instanceof AtKey
         || this instanceof Lookup;
   }
@@ -101,6 +102,10 @@ public sealed interface Node {
       return arguments.subList(0, arguments.size() - (options.contains("weight") ? 1 : 0));
     }
   }
+
+  /** A plug-in's function of the last bars of all keys, whose kernel is a {@code TableKernel}. */
+  record TableCall(OperatorDefinition operator, List<Integer> arguments, Options options)
+      implements Node {}
 
   /** An operator over the keys of one bar, within each value of {@code by} if that is present. */
   record CrossSection(

@@ -32,6 +32,11 @@ record NodeDemand(
   private static final double PANEL_ARGUMENT_NANOS = 1.6;
   private static final double PANEL_REVISION_NANOS = 0.4;
 
+  /** A key's share of a call in a child process, and the cost of each cell that it is sent. */
+  private static final double TABLE_KEY_NANOS = 5_000;
+
+  private static final double TABLE_CELL_NANOS = 100;
+
   /** Merging one component of a reduction's state, for each level of its blocks. */
   private static final double MERGE_NANOS = 0.35;
 
@@ -45,6 +50,10 @@ record NodeDemand(
       case Node.TimeSeries call -> estimateTimeSeries(call, retention);
       case Node.CrossSection call -> estimateCrossSection(call, retention);
       case Node.Panel panel -> estimatePanel(panel);
+      case Node.TableCall call -> {
+        long rowCount = (long) call.options().getInt("n") * argumentCount;
+        yield new NodeDemand(0, rowCount, TABLE_KEY_NANOS + TABLE_CELL_NANOS * rowCount);
+      }
       case Node.Aggregate _, Node.Column _ -> new NodeDemand(0, 0, 3 * CELL_NANOS);
       default -> new NodeDemand(0, argumentCount, CELL_NANOS);
     };

@@ -31,6 +31,7 @@ final class NodeText {
       case Node.Elementwise call -> formatCall(call.operator(), arguments);
       case Node.TimeSeries call -> formatCall(call.operator(), arguments);
       case Node.Panel call -> formatCall(call.operator(), arguments);
+      case Node.TableCall call -> formatCall(call.operator(), arguments);
       case Node.CrossSection call -> formatCall(call.operator(), arguments);
       case Node.Aggregate aggregate ->
           formatCall(aggregate.operator(), List.of(aggregate.input().name()));

@@ -48,6 +48,7 @@ final class PluginChecks {
             switch (node) {
               case Node.TimeSeries call -> call.operator();
               case Node.CrossSection call -> call.operator();
+              case Node.TableCall call -> call.operator();
               default -> null;
             })
         .filter(OperatorDefinition::isFallible);
@@ -116,6 +117,7 @@ final class PluginChecks {
             : keepIfAllPresent(terms.merge(fitFlag, mergeFlags(regressors)), regressors);
       }
       case Node.CrossSection call -> deriveCrossSectionFlag(call, arguments);
+      case Node.TableCall _ -> deriveTableFlag(Math.toIntExact(value.getReach()), arguments);
       case Node.Lookup _ ->
           terms.merge(arguments.getLast().flag, terms.lookUp(firstFlag, arguments.getLast().value));
       case Node.AtKey _, Node.FirstRelease _ -> value.applyTo(firstFlag, plan.getSchedule());
@@ -186,6 +188,14 @@ final class PluginChecks {
       }
     }
     return flag;
+  }
+
+  /** Each cell of a row of the table counts for each key that can have a row. */
+  private Term deriveTableFlag(int reach, List<Flagged> arguments) {
+    Term hasRow = getPresence(arguments.getFirst());
+    Term barFlag = terms.mergeKeys(terms.keepIfPresent(mergeFlags(arguments), hasRow), null);
+    return terms.keepIfPresent(
+        terms.extend(barFlag, reach, Scope.ALL), terms.extend(hasRow, reach, Scope.ALL));
   }
 
   private Term deriveCrossSectionFlag(Node.CrossSection call, List<Flagged> arguments) {

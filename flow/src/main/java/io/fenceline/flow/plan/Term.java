@@ -55,6 +55,7 @@ public final class Term {
           case Node.Panel call ->
               (long) call.operator().getReach(call.options())
                   + call.options().getMaxFitAge(schedule);
+          case Node.TableCall call -> call.operator().getReach(call.options());
           default -> 0;
         };
     revisions = Revisions.derive(prototype, typing, arguments);

@@ -3,20 +3,24 @@ package io.fenceline.gateway.extensions;
 import io.fenceline.client.extensions.ExtensionApi;
 import io.fenceline.client.extensions.ExtensionApi.PluginSummary;
 import io.fenceline.cluster.catalog.CatalogClient;
+import io.fenceline.flow.operator.LanguageVersion;
 import io.fenceline.flow.operator.Parameter;
+import io.fenceline.flow.operator.Plugin;
 import io.fenceline.gateway.VersionedRecords;
 import io.fenceline.gateway.http.Arguments;
 import io.fenceline.gateway.http.Principal;
 import io.fenceline.gateway.http.RouteGroup;
 import io.fenceline.gateway.http.Router;
+import io.fenceline.plugin.JarVerifier;
 import io.fenceline.plugin.PluginJar;
+import io.fenceline.plugin.PythonPlugin;
 import io.fenceline.protocol.catalog.RegistryEntry;
 import java.util.List;
 import java.util.Optional;
 
 /**
- * The operator jars by name. A name's owner can replace its jar, which changes no existing run:
- * each flow definition holds its own copy. Thread-safe.
+ * The jars and Python files by name. A name's owner can replace its file, which changes no existing
+ * run: each flow definition holds its own copy. Thread-safe.
  */
 public final class PluginRegistry implements RouteGroup {
   private static final String NAMESPACE = "plugins";
@@ -53,7 +57,8 @@ public final class PluginRegistry implements RouteGroup {
     Optional<RegistryEntry> existing = catalog.findEntry(NAMESPACE, name);
     String owner = existing.map(entry -> decodePlugin(entry).summary().owner()).orElse(user.name());
     user.checkOwnerOrAdmin(owner, "Plug-in " + name);
-    PluginJar jar = PluginJar.verifyJar(content);
+    byte[] stored = PythonPlugin.isSource(content) ? PythonPlugin.pinEnvironment(content) : content;
+    Plugin jar = new JarVerifier().verifyJar(stored, LanguageVersion.CURRENT);
     List<String> signatures =
         jar.createDefinitions().stream()
             .map(
@@ -63,7 +68,7 @@ public final class PluginRegistry implements RouteGroup {
     catalog.putEntry(
         NAMESPACE,
         name,
-        VersionedRecords.encode(new StoredPlugin(summary, content)),
+        VersionedRecords.encode(new StoredPlugin(summary, stored)),
         existing.map(RegistryEntry::version).orElse(RegistryEntry.ABSENT));
     return summary;
   }

@@ -140,6 +140,7 @@ final class ValueExplainer {
             .anyMatch(node ->
                 node instanceof Node.CrossSection
                     || node instanceof Node.Panel
+                    || node instanceof Node.TableCall
                     || node instanceof Node.Lookup
                     || (node instanceof Node.AtKey atKey
                         && !atKey.key().equals(Upstream.WINDOW_KEY))),

@@ -3,6 +3,7 @@ package io.fenceline.testing.language;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.fenceline.client.extensions.ExtensionApi;
 import io.fenceline.core.Times;
@@ -98,6 +99,18 @@ class ExamplesIT {
     assertThat(windows.stream().flatMap(window -> window.rows().values().stream()))
         .filteredOn(row -> Arrays.stream(row).allMatch(Double::isFinite))
         .isNotEmpty();
+  }
+
+  @Test
+  void principalComponentsHaveUnitLength() {
+    assumeTrue(Files.isExecutable(Path.of("/usr/bin/bwrap")));
+    cluster.runCli("plugin", "add", "pca", EXAMPLES.resolve("operators/pca.py")).requireOutput();
+
+    WindowRows last =
+        runs.readResults(runs.runFlow(EXAMPLES.resolve("principal_components.flow"))).getLast();
+
+    assertThat(last.rows().values().stream().mapToDouble(row -> row[0] * row[0]).sum())
+        .isCloseTo(1, within(1e-9));
   }
 
   @Test

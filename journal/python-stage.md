@@ -1,0 +1,29 @@
+# Python functions in a flow
+
+## Problem
+
+A PCA or a library's estimator could not be written with the built-in operators. Researchers downloaded the results and computed outside, where nothing keeps later data from an earlier window.
+
+## Design
+
+The function is an operator of a plug-in, and not a second kind of run. So leases, the fenced commit, replay, masks and the flow id apply to it unchanged, and the flow language can prepare its arguments and use its outputs. One node, `TableCall`, builds the table. Each output is its own node, and they share a call through a small cache keyed by the request's hash.
+
+| choice | alternative | why |
+|---|---|---|
+| A parent that has loaded NumPy, PyArrow and pandas forks each call | A new interpreter for each call | A start takes about 600 ms, and an empty call 13 to 26 ms |
+| The child reads its request from the pipe, and the parent forwards the reply with `sendfile` | The parent decodes both | A child inherits the parent's memory, which would then hold other windows |
+| bubblewrap and a seccomp allowlist | Namespaces alone | A child could leave a process or a System V segment for the next call |
+| The environment's id is the package builds and the glibc release | A hash of its files | A security update of glibc would have made every Python flow a new one |
+| The first and every 16th call of a task is repeated in a second sandbox | Repeating it on another worker | The worker has no way to ask another for a call. So the check cannot see a difference between processors |
+
+A table of 3,000 keys and 60 bars takes 26 to 42 ms through a function that does nothing, and 93 to 140 ms through the example's PCA. These are the extremes of nine calls, in elapsed time on a busy machine, without the worker's encoding.
+
+Two things needed care. bubblewrap's `--die-with-parent` fires when the starting thread ends, so one permanent thread starts all sandboxes. A child that the host kills must not fail the run, so SIGKILL and SIGTERM retry the task unless the CPU limit was reached.
+
+## What is left
+
+- The pinning of CPU features has been run on one processor model only.
+- Outputs are numbers for keys of the table. A function cannot return strings, new keys or a state.
+- A function that imports a large library pays for that import in each call. The header could name modules for the parent to load.
+- A worker's memory account does not include the children, each of which can take 2 GiB.
+- The planner assumes 5 µs a key and 100 ns a cell, whatever the function does.

@@ -1,0 +1,106 @@
+package io.fenceline.plugin;
+
+import io.fenceline.core.ContentHash;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
+import io.fenceline.flow.kernel.FailureKernels;
+import io.fenceline.flow.kernel.panel.TableKernel;
+import io.fenceline.flow.operator.Options;
+import java.nio.DoubleBuffer;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
+
+/**
+ * Computes one output of a Python function, and checks that a sample of its calls is repeatable.
+ */
+final class PythonKernel implements TableKernel {
+  private static final long MAX_CELL_COUNT = 1 << 23;
+
+  /** Of this many calls, the first is repeated in another sandbox. */
+  private static final int CHECK_INTERVAL = 16;
+
+  private static final int MAX_CACHED_VALUE_COUNT = 1 << 20;
+  private static final int MIN_ENTRY_WEIGHT = 256;
+
+  private record CallId(ContentHash pluginId, ContentHash requestHash) {}
+
+  /** The newest results, so that the outputs of a function share one call. Guarded by itself. */
+  private static final SequencedMap<CallId, PythonCall.Result> RESULTS = new LinkedHashMap<>();
+
+  private static long cachedWeight;
+
+  private final PythonPlugin plugin;
+  private final int outputIndex;
+  private final double[] options;
+  private long callCount;
+
+  PythonKernel(PythonPlugin plugin, int outputIndex, Options options) {
+    this.plugin = plugin;
+    this.outputIndex = outputIndex;
+    this.options =
+        plugin.getDeclaration().options().stream().mapToDouble(options::getDouble).toArray();
+  }
+
+  @Override
+  public double[] computeValues(Table table) {
+    PythonPlugin.Declaration declaration = plugin.getDeclaration();
+    double[] values = new double[table.keys().size()];
+    long cellCount =
+        values.length
+            * ((long) table.barEnds().size() * declaration.arguments().size()
+                + declaration.outputs().size());
+    PythonCall.Result result =
+        cellCount > MAX_CELL_COUNT
+            ? new PythonCall.Result(
+                DoubleBuffer.allocate(0),
+                "needs %s cells for %s keys, and the limit is %s. Lower n, or make the first argument null for more keys"
+                    .formatted(cellCount, values.length, MAX_CELL_COUNT))
+            : findOrExecute(new PythonCall(declaration, options, table));
+    if (result.failure() == null) {
+      result.values().get(outputIndex * values.length, values);
+    } else {
+      Arrays.fill(
+          values,
+          FailureKernels.encodeFailure(
+              "Operator %s %s".formatted(declaration.name(), result.failure())));
+    }
+    return values;
+  }
+
+  private PythonCall.Result findOrExecute(PythonCall call) {
+    var id = new CallId(plugin.getId(), call.hashRequest());
+    synchronized (RESULTS) {
+      PythonCall.Result cached = RESULTS.get(id);
+      if (cached != null) {
+        return cached;
+      }
+    }
+    List<PythonCall.Result> results =
+        PluginProcessPool.SHARED.executeInDistinctProcesses(
+            plugin, call, callCount++ % CHECK_INTERVAL == 0 ? 2 : 1);
+    // Two messages can differ in an address, and both fail the same windows.
+    if (!results.getFirst().values().equals(results.getLast().values())) {
+      throw new FencelineException(
+          ErrorCode.OPERATOR_FAILED,
+          call.describeFailure(
+              "is not deterministic: two processes returned different values for one table. It must not depend on addresses, threads or the system's clock or random device"));
+    }
+    addResult(id, results.getFirst());
+    return results.getFirst();
+  }
+
+  private static void addResult(CallId id, PythonCall.Result result) {
+    synchronized (RESULTS) {
+      cachedWeight += RESULTS.putIfAbsent(id, result) == null ? getWeight(result) : 0;
+      while (cachedWeight > MAX_CACHED_VALUE_COUNT && RESULTS.size() > 1) {
+        cachedWeight -= getWeight(RESULTS.pollFirstEntry().getValue());
+      }
+    }
+  }
+
+  private static int getWeight(PythonCall.Result result) {
+    return MIN_ENTRY_WEIGHT + result.values().capacity();
+  }
+}
