@@ -43,6 +43,9 @@ public final class FeedProducer implements AutoCloseable {
   /** In order of their sequences. Confined to the sender's thread. */
   private final Queue<EarlySlices> earlyBatches = new ArrayDeque<>();
 
+  /** The rate of the last batch. Confined to the sender's thread. */
+  private long rowsPerSecond;
+
   private final RowQueue unacknowledgedRows = new RowQueue();
   private final CallbackDispatcher callbacks = new CallbackDispatcher();
   private final CompletableFuture<?> sender;
@@ -133,7 +136,6 @@ public final class FeedProducer implements AutoCloseable {
 
   private void runSender() {
     try {
-      long rowsPerSecond = 0;
       while (true) {
         EarlySlices early = earlyBatches.poll();
         List<Slice> slices = early == null ? awaitSlices() : early.slices();
@@ -145,7 +147,7 @@ public final class FeedProducer implements AutoCloseable {
           continue;
         }
         long startNanos = System.nanoTime();
-        startEarlyBatches(slices, rowsPerSecond);
+        startEarlyBatches(slices);
         if (early == null) {
           sendSlices(slices);
         } else {
@@ -175,7 +177,19 @@ public final class FeedProducer implements AutoCloseable {
     }
     return unacknowledgedRows.isEmpty() && isClosed
         ? null
-        : unacknowledgedRows.peekSlices(FULL_BATCH_ROW_COUNT);
+        : unacknowledgedRows.peekSlices(chooseRowLimit());
+  }
+
+  private synchronized long chooseRowLimit() {
+    return chooseRowLimit(appendedRowCount - acknowledgedRowCount, rowsPerSecond);
+  }
+
+  /**
+   * Batches commit one at a time, so they grow until the whole backlog is in flight. Over a slow
+   * link they stay small.
+   */
+  static long chooseRowLimit(long backlogRowCount, long rowsPerSecond) {
+    return Math.max(FULL_BATCH_ROW_COUNT, Math.min(backlogRowCount / (1 + MAX_EARLY_BATCH_COUNT), rowsPerSecond / 2));
   }
 
   /** Waits for the pacer's time, but only while the caller keeps appending. */
@@ -205,7 +219,7 @@ public final class FeedProducer implements AutoCloseable {
    * Starts the batches of a backlog behind {@code slices}. All that are in flight must take under a
    * second at {@code rowsPerSecond}, because they share the connection's bandwidth.
    */
-  private void startEarlyBatches(List<Slice> slices, long rowsPerSecond) {
+  private void startEarlyBatches(List<Slice> slices) {
     int firstRowCount = RowQueue.countRows(slices);
     long rowCount =
         firstRowCount
@@ -216,7 +230,7 @@ public final class FeedProducer implements AutoCloseable {
                 FeedApi.getMaxBatchRowCount(slices.getFirst().batch().schema()))
             / 2;
     while (earlyBatches.size() < MAX_EARLY_BATCH_COUNT) {
-      List<Slice> next = peekSlices(rowCount, FULL_BATCH_ROW_COUNT);
+      List<Slice> next = peekSlices(rowCount, chooseRowLimit());
       int nextRowCount = RowQueue.countRows(next);
       rowCount += nextRowCount;
       // A batch that is sent in halves would take the next one's sequence.
@@ -260,7 +274,7 @@ public final class FeedProducer implements AutoCloseable {
         .forEach(slice -> slice.acknowledgement().complete(totalRowCount));
   }
 
-  private synchronized List<Slice> peekSlices(long skippedRowCount, int rowLimit) {
+  private synchronized List<Slice> peekSlices(long skippedRowCount, long rowLimit) {
     return unacknowledgedRows.peekSlices(skippedRowCount, rowLimit);
   }
 

@@ -1,7 +1,9 @@
 package io.fenceline.gateway.http;
 
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 import io.fenceline.gateway.http.MemoryBudget.Priority;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 
@@ -47,21 +49,25 @@ public final class RequestMemory implements AutoCloseable {
    * client holds only what it has sent. It does not wait, because all waiters would hold memory.
    */
   byte[] readBody(InputStream body, int maxByteCount, Priority priority) throws IOException {
-    var bytes = new ByteArrayOutputStream();
+    List<byte[]> blocks = new ArrayList<>();
+    int byteCount = 0;
     while (true) {
-      byte[] block = body.readNBytes(Math.min(BLOCK_BYTE_COUNT, maxByteCount - bytes.size()));
+      byte[] block = body.readNBytes(Math.min(BLOCK_BYTE_COUNT, maxByteCount - byteCount));
       if (block.length == 0) {
-        return bytes.toByteArray();
+        var bytes = ByteBuffer.allocate(byteCount);
+        blocks.forEach(bytes::put);
+        return bytes.array();
       }
       // A body of one block is covered by the limit on open requests, so a stop always gets
       // through.
-      if (bytes.size() > 0) {
+      if (byteCount > 0) {
         if (!budget.tryAcquireBytes((long) BODY_EXPANSION * block.length, priority)) {
           throw MemoryBudget.createOverloadError();
         }
         otherByteCount += (long) BODY_EXPANSION * block.length;
       }
-      bytes.writeBytes(block);
+      blocks.add(block);
+      byteCount += block.length;
     }
   }
 
