@@ -115,3 +115,21 @@ the release archive, and 0.3.0 ran from a checkout. Other changes of the release
 Runs without cached bars are no faster than in the trials of 63de140 above, and about level with 0.3.0. The command's own time is 0.17
 to 0.23 s, against 0.26 to 0.31 s. Imports were slower on this machine for both releases, and still take a fifth longer than in 0.3.0.
 Two cold runs took two to four times as long as the best. I suspect the two clusters' writes to one disk, but did not trace them.
+
+## Method profiles, trained on the desk
+
+To find the most that JDK 25's ahead-of-time cache can gain, each role's cache was trained on half of the desk's load itself. The caches had 42 to 66 MB. Coordinators and stores
+also had linked classes. Workers and gateways replay profiles without them, because the Vector API is an incubator module. Loading that module at run time instead makes the cache's creation fail.
+
+A cluster with the caches and one without started at the same time on the same 16 shared vCPUs, imported daily bars of 3,000 instruments, and took their load at once. Figures are each
+role's CPU-seconds since its start, and in parentheses those of its compilers.
+
+| load | cache | coordinators | gateway | workers | interactive p50; slowest, s |
+|---|---|---|---|---|---|
+| interactive runs and 100 streams for 45 s | no | 70 (24) | 63 (27) | 195 (75) | 0.14; 1.6 |
+| | yes | 72 (32) | 64 (28) | 192 (75) | 0.14; 1.8 |
+| interactive runs for 20 s, three seeds | no | 35 (14), 43 (17), 45 (17) | 40 (19), 44 (20), 46 (21) | 109 (55), 127 (60), 131 (64) | 0.37, 0.44, 0.33; 3.0, 6.0, 4.1 |
+| | yes | 34 (16), 41 (20), 41 (20) | 37 (18), 42 (20), 43 (20) | 107 (54), 123 (60), 127 (62) | 0.36, 0.52, 0.34; 3.1, 5.2, 3.1 |
+
+**Profiles make the compilers start sooner, not work less.** The total fell by about 3%, and the coordinators compiled more. The streams' first window came 1 s sooner, in one trial. A
+cache that users could record without a real load would gain less, so none was added. Only a JDK that caches compiled code can remove this cost.
