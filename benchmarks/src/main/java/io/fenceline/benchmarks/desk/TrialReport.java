@@ -105,6 +105,7 @@ record TrialReport(
           formatRow("lag, burst", selectLags(_ -> true, this::isNearBurst))
               + "; p99 under 0.25 s again %.1f s after it".formatted(measureRecoverySeconds()));
     }
+    lines.add("  late seconds   " + formatLateSeconds());
     lines.add(
         formatRow("first window", streams.stream().mapToDouble(DeskStream::getFirstWindowSeconds)));
     return lines;
@@ -175,6 +176,16 @@ record TrialReport(
               + formatSummary(streams.stream().mapToDouble(DeskStream::getFirstWindowSeconds)));
     }
     return lines;
+  }
+
+  /** Lists each second whose windows miss the target, and their p99. */
+  private String formatLateSeconds() {
+    var text = new StringBuilder();
+    for (int second : IntStream.range(0, durationSeconds).toArray()) {
+      double lag = getPercentile(selectLags(_ -> true, time -> time == second), 99);
+      text.append(lag > RECOVERED_LAG_SECONDS ? " %d:%.2f".formatted(second, lag) : "");
+    }
+    return text.toString();
   }
 
   private double measureRecoverySeconds() {

@@ -189,7 +189,9 @@ public final class FeedProducer implements AutoCloseable {
    * link they stay small.
    */
   static long chooseRowLimit(long backlogRowCount, long rowsPerSecond) {
-    return Math.max(FULL_BATCH_ROW_COUNT, Math.min(backlogRowCount / (1 + MAX_EARLY_BATCH_COUNT), rowsPerSecond / 2));
+    return Math.max(
+        FULL_BATCH_ROW_COUNT,
+        Math.min(backlogRowCount / (1 + MAX_EARLY_BATCH_COUNT), rowsPerSecond / 2));
   }
 
   /** Waits for the pacer's time, but only while the caller keeps appending. */

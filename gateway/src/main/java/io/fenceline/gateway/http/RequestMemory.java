@@ -1,11 +1,11 @@
 package io.fenceline.gateway.http;
 
-import java.nio.ByteBuffer;
-import java.util.ArrayList;
-import java.util.List;
 import io.fenceline.gateway.http.MemoryBudget.Priority;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 
 /** One request's share of the {@link MemoryBudget}, released when it ends. Not thread-safe. */
 public final class RequestMemory implements AutoCloseable {

@@ -75,7 +75,8 @@ public record LiveDriver(LiveInputs liveInputs, BatchDriver batchDriver, ReplayD
       if (supply == BarSupply.PARTITIONS) {
         if (task.isStandby() && task.getRun().flow().cost().hasSmallState()) {
           awaitPromotion(task, subscription);
-          if (subscription.countStepsAfter(getNextWindowBar(task)) > MAX_JOIN_LAG_BARS) {
+          if (subscription.countStepsAfter(getNextWindowBar(task)) > MAX_JOIN_LAG_BARS
+              || task.getOutput().isComplete()) {
             return;
           }
         }
@@ -137,19 +138,43 @@ public record LiveDriver(LiveInputs liveInputs, BatchDriver batchDriver, ReplayD
     return task.getPlan().getSchedule().getLastBarOfWindow(task.getOutput().getNextWindow());
   }
 
-  private static void followPartitions(TaskContext task, StepSubscription subscription) {
+  private void followPartitions(TaskContext task, StepSubscription subscription) {
     Plan plan = task.getPlan();
-    long windowBar = getNextWindowBar(task);
-    subscription.retainLookback(windowBar);
+    long window = chooseFirstWindow(task, subscription);
+    long windowBar = plan.getSchedule().getLastBarOfWindow(window);
     var source = new LiveBarSource(plan);
-    followSteps(
-        task,
+    try (var evaluator =
         new StepEvaluator(
             plan,
             source,
             task.getStates(),
             windowBar - plan.getLookbackBars(),
-            (step, bar) -> subscription.addStep(source, step, bar, true)));
+            (step, bar) -> subscription.addStep(source, step, bar, true))) {
+      checkCalendar(task);
+      subscription.awaitLookback(windowBar);
+      WindowResult result =
+          liveInputs.callWithBuildPermit(
+              () -> evaluator.evaluateWindow(window, task::reserveState));
+      if (window == task.getOutput().getNextWindow()) {
+        task.getOutput().appendWindow(result);
+      }
+      followSteps(task, evaluator);
+    }
+  }
+
+  /**
+   * A stream that has moved here builds its state on its last published window if the next one is
+   * not due yet, so that the lookback does not delay that one.
+   */
+  private static long chooseFirstWindow(TaskContext task, StepSubscription subscription) {
+    long window = task.getOutput().getNextWindow();
+    long previousBar = getNextWindowBar(task) - 1;
+    return window > task.getRun().windows().start()
+            && !task.getPlan().hasStates()
+            && task.getPlan().getSchedule().getLastBarOfWindow(window - 1) == previousBar
+            && subscription.countStepsAfter(previousBar) <= 0
+        ? window - 1
+        : window;
   }
 
   /**
@@ -193,16 +218,16 @@ public record LiveDriver(LiveInputs liveInputs, BatchDriver batchDriver, ReplayD
         output.appendWindow(result);
       }
     }
-    followSteps(task, evaluator);
+    try (evaluator) {
+      followSteps(task, evaluator);
+    }
   }
 
   private static void followSteps(TaskContext task, StepEvaluator evaluator) {
     TaskOutput output = task.getOutput();
-    try (evaluator) {
-      while (!output.isComplete()) {
-        checkCalendar(task);
-        output.appendWindow(evaluator.evaluateWindow(output.getNextWindow(), task::reserveState));
-      }
+    while (!output.isComplete()) {
+      checkCalendar(task);
+      output.appendWindow(evaluator.evaluateWindow(output.getNextWindow(), task::reserveState));
     }
   }
 

@@ -24,6 +24,7 @@ import java.util.concurrent.CompletableFuture;
  */
 final class FeedMirror {
   private final FlowDescriptor flow;
+  private final List<String> datasetNames;
   private final StepBudget budget;
   private final WaitHistogram lags;
   private final AggregatorKeys keys = new AggregatorKeys(KeyPartition.ALL);
@@ -41,11 +42,13 @@ final class FeedMirror {
       ContentHash feedId,
       int partitionCount,
       FlowDescriptor flow,
+      List<String> datasetNames,
       Peers peers,
       HostServices services) {
     budget = services.stepBudget();
     lags = services.lags().mirror();
     this.flow = flow;
+    this.datasetNames = datasetNames.stream().sorted().toList();
     times = new long[partitionCount];
     Arrays.fill(times, Long.MIN_VALUE);
     for (int index = 0; index < partitionCount; index++) {
@@ -68,6 +71,11 @@ final class FeedMirror {
 
   FlowDescriptor getFlow() {
     return flow;
+  }
+
+  /** Returns the same index on every worker. */
+  int getDatasetIndex(String name) {
+    return datasetNames.indexOf(name);
   }
 
   AggregatorKeys getKeys() {

@@ -3,9 +3,13 @@ package io.fenceline.worker.live;
 import io.fenceline.cluster.NodeContext;
 import io.fenceline.cluster.PeriodicTask;
 import io.fenceline.core.ContentHash;
+import io.fenceline.core.Futures;
+import io.fenceline.core.trace.Phase;
+import io.fenceline.core.trace.Trace;
 import io.fenceline.engine.bars.block.SegmentSource;
 import io.fenceline.engine.bars.live.Demand;
 import io.fenceline.engine.bars.live.Series;
+import io.fenceline.flow.plan.Input;
 import io.fenceline.flow.plan.Plan;
 import io.fenceline.protocol.catalog.DatasetInfo;
 import io.fenceline.protocol.catalog.Manifest;
@@ -30,6 +34,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -50,6 +55,10 @@ public final class LiveInputs implements AutoCloseable {
   private static final Executor AFTER_LINGER_TIME =
       CompletableFuture.delayedExecutor(15, TimeUnit.SECONDS, Thread::startVirtualThread);
 
+  private static final Duration MAX_BUILD_WAIT = Duration.ofSeconds(1);
+
+  private final Semaphore buildPermits =
+      new Semaphore(Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 2), true);
   private final Peers peers;
   private final HostServices services;
   private final PartitionService partitions;
@@ -120,6 +129,24 @@ public final class LiveInputs implements AutoCloseable {
         .toList();
   }
 
+  /**
+   * Lets few streams build their states at once. A failover moves hundreds, whose threads would
+   * delay the hosts and the worker's reports. A holder can wait for memory, so the wait is bounded.
+   */
+  public <T> T callWithBuildPermit(Supplier<T> builder) {
+    boolean hasPermit;
+    try (var _ = Trace.enterPhase(Phase.QUEUE)) {
+      hasPermit = buildPermits.tryAcquire(MAX_BUILD_WAIT.toNanos(), TimeUnit.NANOSECONDS);
+    } catch (InterruptedException e) {
+      throw Futures.toCancellation(e);
+    }
+    try {
+      return builder.get();
+    } finally {
+      buildPermits.release(hasPermit ? 1 : 0);
+    }
+  }
+
   /** Returns the heap that the feed's steps take, whichever streams this worker runs. */
   public long getReservedByteCount() {
     return reservedByteCount;
@@ -138,7 +165,15 @@ public final class LiveInputs implements AutoCloseable {
     ContentHash feedId = FeedIds.computeFeedId(plan, isShared);
     FeedMirror mirror =
         mirrors.computeIfAbsent(
-            feedId, _ -> new FeedMirror(feedId, PARTITION_COUNT, flow, peers, services));
+            feedId,
+            _ ->
+                new FeedMirror(
+                    feedId,
+                    PARTITION_COUNT,
+                    flow,
+                    plan.getInputs().stream().map(Input::name).distinct().toList(),
+                    peers,
+                    services));
     List<Reader> readers = new ArrayList<>();
     for (Demand demand : Demand.listDemands(plan)) {
       int index = readers.size();

@@ -113,9 +113,9 @@ final class PartitionClient {
    * that has long been current.
    */
   private HostLink chooseComputer(MirroredSeries series, List<HostLink> candidates) {
-    int hash = series.series.aggregate().input().name().hashCode();
+    int index = mirror.getDatasetIndex(series.series.aggregate().input().name());
     HostLink preferred =
-        candidates.get(Math.floorMod(hash, Math.min(HOST_COUNT, candidates.size())));
+        candidates.get(Math.floorMod(index, Math.min(HOST_COUNT, candidates.size())));
     return preferred.isCurrent
         ? preferred
         : candidates.stream().filter(PartitionClient::isSettled).findFirst().orElse(preferred);

@@ -184,6 +184,9 @@ final class RunningAggregator {
         LagHistograms.recordLag(lags.input(), asOfTime);
         aggregator.advanceTo(asOfTime);
         LagHistograms.recordLag(lags.fold(), asOfTime);
+      } else if (hasQueuedAdvance()) {
+        // Folding ahead shortens a step's delay, but costs a host that is behind a quarter more.
+        return;
       } else {
         aggregator.advanceTo(frontier);
       }
@@ -199,6 +202,10 @@ final class RunningAggregator {
         aggregator.trimMemory();
       }
     } while (aggregator.getTime() < frontier);
+  }
+
+  private boolean hasQueuedAdvance() {
+    return advancePermits.availablePermits() < MAX_QUEUED_ADVANCE_COUNT - 1;
   }
 
   private void refreshRecordings() {

@@ -190,6 +190,11 @@ record StepServer(PartitionHost host, Interest interest) {
         }
       }
     }
+    LOGGER.info(
+        "Partition {} lacks {} of an aggregate of '{}'",
+        host.id,
+        range,
+        hosted.series.aggregate().input().name());
     var loader = new RecordingLoader(host.services, host.id, host.registry.getInputs(), demands);
     var computation = new CompletableFuture<Boolean>();
     group.forEach(member -> member.pastSteps = computation.exceptionally(_ -> true));

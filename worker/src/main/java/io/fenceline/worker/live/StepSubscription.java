@@ -60,7 +60,7 @@ public final class StepSubscription implements AutoCloseable {
   /**
    * Keeps the steps that the window that ends with {@code windowBar} reads, here and on the hosts.
    */
-  public void retainLookback(long windowBar) {
+  private void retainLookback(long windowBar) {
     readers.forEach(reader -> reader.unreadStep = windowBar - reader.demand.horizon());
   }
 
@@ -113,13 +113,24 @@ public final class StepSubscription implements AutoCloseable {
   public void fetchLookback() {
     awaitTime(Long.MIN_VALUE + 1);
     long windowBar = findNextStep();
-    retainLookback(windowBar);
-    for (long step = windowBar - task.getPlan().getLookbackBars(); step < windowBar; step++) {
-      if (step >= task.getPlan().getSchedule().getFirstBar()) {
-        readEntries(step, windowBar, true, (_, _) -> {});
-      }
-    }
+    awaitSteps(windowBar, windowBar - 1);
     readers.forEach(reader -> reader.unreadStep = Long.MAX_VALUE);
+  }
+
+  /** Waits until the mirror has every step of the window that ends with {@code windowBar}. */
+  public void awaitLookback(long windowBar) {
+    awaitSteps(windowBar, windowBar);
+  }
+
+  private void awaitSteps(long windowBar, long lastStep) {
+    Schedule schedule = task.getPlan().getSchedule();
+    retainLookback(windowBar);
+    for (long step = Math.max(schedule.getFirstBar(), windowBar - task.getPlan().getLookbackBars());
+        step <= lastStep;
+        step++) {
+      awaitTime(schedule.getBarEnd(step) + schedule.getDelay());
+      readEntries(step, windowBar, true, (_, _) -> {});
+    }
   }
 
   /** Returns how many steps after {@code step} all partitions have published. */
