@@ -48,6 +48,7 @@ class RunStatus:
     waiting_for: str | None
     shared_columns: list[str]
     task_times: dict[str, int] | None
+    executor: Literal["rows", "staged"] | None
     on_seal: bool
     preview: bool
     sweep_id: str | None

@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  * @param notes what the submission found about the inputs, such as unsealed rows
  * @param waitingFor an input flow that lacks a window which the run needs, or for an on-seal run,
  *     the input that must be sealed further
+ * @param executor what evaluated its tasks; null for a live run, and until a task has committed
  * @param onSeal whether it publishes new windows at each seal, until it is cancelled
  * @param preview whether it publishes nothing, so that each read of its results computes them
  * @param sweepId equal for the runs of one sweep; null for any other run
@@ -57,6 +58,7 @@ public record Run(
     @Nullable String waitingFor,
     List<String> sharedColumns,
     @Nullable TaskTimes taskTimes,
+    @Nullable Executor executor,
     boolean onSeal,
     boolean preview,
     @Nullable ContentHash sweepId,
@@ -69,6 +71,14 @@ public record Run(
    * @param stagingMillis waiting for stores
    */
   public record TaskTimes(long inputMillis, long evaluationMillis, long stagingMillis) {}
+
+  /** The order in which tasks evaluate a plan. Both give identical bytes. */
+  public enum Executor {
+    /** All keys, one bar after another. */
+    ROWS,
+    /** Long lookbacks for a few keys at a time, and the rest by rows. */
+    STAGED
+  }
 
   /** The driver that evaluates the windows. All three publish identical bytes. */
   public enum Mode {

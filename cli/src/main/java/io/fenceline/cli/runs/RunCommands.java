@@ -113,6 +113,7 @@ public final class RunCommands {
         table.addRow("shared columns", run.sharedColumns());
       }
       if (run.taskTimes() != null) {
+        table.addRow("executor", run.executor());
         table.addRow(
             "task time (ms)",
             "%d inputs, %d evaluation, %d staging"

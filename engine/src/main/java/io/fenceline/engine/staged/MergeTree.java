@@ -25,6 +25,16 @@ final class MergeTree {
   /** By the inputs' bar, the block that it is a part of. */
   final int[] smallestBlocks;
 
+  /** The merges that compute each block once, and each bar after its blocks. */
+  final int[] schedule;
+
+  // By bar, the numbers of merges and of blocks in the schedule before that bar's.
+  final int[] scheduleStarts;
+  final int[] blockStarts;
+
+  /** By block, the last merge of the schedule that reads it. */
+  final int[] lastUses;
+
   private final Lookback lookback;
   private final long[] bars;
   private final int[] observedBars;
@@ -34,6 +44,8 @@ final class MergeTree {
   private final int[][] blocksByLevel;
 
   private final IntArrayList blockMergeList = new IntArrayList();
+  private final IntArrayList scheduleList = new IntArrayList();
+  private final IntArrayList lastUseList = new IntArrayList();
   private final IntArrayList childList = new IntArrayList();
   private final IntArrayList parentList = new IntArrayList();
 
@@ -60,14 +72,21 @@ final class MergeTree {
       parts.addPart(observedBar, 0);
     }
     var barMergeList = new IntArrayList();
+    scheduleStarts = new int[observations.starts.length + 1];
+    blockStarts = new int[scheduleStarts.length];
     for (int bar = 0; bar < observations.starts.length; bar++) {
       int maxLevel = lookback.scope() == Scope.TIME_OF_DAY ? 0 : Integer.SIZE;
       addMerge(observations.starts[bar], observations.ends[bar], maxLevel, barMergeList);
+      scheduleMerge(barMergeList, ~bar);
+      scheduleStarts[bar + 1] = scheduleList.size() / TileParts.MERGE_LENGTH;
+      blockStarts[bar + 1] = parentList.size();
     }
     barMerges = barMergeList.toIntArray();
     blockMerges = blockMergeList.toIntArray();
     children = childList.toIntArray();
     parents = parentList.toIntArray();
+    schedule = scheduleList.toIntArray();
+    lastUses = lastUseList.toIntArray();
   }
 
   int getBlockCount() {
@@ -100,6 +119,17 @@ final class MergeTree {
     merges.add(childList.size());
   }
 
+  /** Schedules the last of {@code merges}. */
+  private void scheduleMerge(IntArrayList merges, int target) {
+    for (int child = merges.peekInt(1); child < merges.peekInt(0); child++) {
+      lastUseList.set(childList.getInt(child), scheduleList.size() / TileParts.MERGE_LENGTH);
+    }
+    scheduleList.add(merges.peekInt(3));
+    scheduleList.add(merges.peekInt(2));
+    scheduleList.add(target);
+    scheduleList.add(0);
+  }
+
   private int findLevel(int position, int end, int maxLevel) {
     return lookback.findLevel(bars[position], bars[position] + end - position, maxLevel);
   }
@@ -112,6 +142,8 @@ final class MergeTree {
     addMerge(start, start + (1 << level), level - 1, blockMergeList);
     int block = parentList.size();
     parentList.add(NO_BLOCK);
+    lastUseList.add(0);
+    scheduleMerge(blockMergeList, OutputBatch.CAPACITY + block);
     blocksByLevel[level][start >> level] = block;
     if (level > lookback.getMinBlockLevel()) {
       parentList.set(childList.peekInt(0), block);

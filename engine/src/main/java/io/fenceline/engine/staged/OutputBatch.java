@@ -19,14 +19,31 @@ final class OutputBatch implements Workspace {
   private int vectorCount;
   private int usedRowCount;
 
+  /** Without revisions, the bars are consecutive. */
+  private boolean hasRevisions;
+
   static double[] createRow() {
     return new double[CAPACITY * Tiles.WIDTH];
   }
 
   /** Returns the position of the new output in the batch, which must not be full. */
   int addOutput(int target) {
+    hasRevisions |= target < 0;
     targets[vectorCount] = target;
     return vectorCount++;
+  }
+
+  /** Adds the base values of {@code count} consecutive bars, and returns the first position. */
+  int addOutputs(int firstBar, int count) {
+    for (int index = 0; index < count; index++) {
+      targets[vectorCount + index] = firstBar + index;
+    }
+    vectorCount += count;
+    return vectorCount - count;
+  }
+
+  int countFreePositions() {
+    return CAPACITY - vectorCount;
   }
 
   boolean isFull() {
@@ -35,9 +52,14 @@ final class OutputBatch implements Workspace {
 
   /** Copies the outputs' {@code values} to {@code series}, and empties the batch. */
   void storeValues(double[] values, TileSeries series) {
-    for (int position = 0; position < vectorCount; position++) {
-      series.storeVector(values, position, targets[position]);
+    if (!hasRevisions && vectorCount > 0) {
+      Tiles.copyVectors(values, 0, series.values, targets[0], vectorCount);
+    } else {
+      for (int position = 0; position < vectorCount; position++) {
+        series.storeVector(values, position, targets[position]);
+      }
     }
+    hasRevisions = false;
     vectorCount = 0;
     usedRowCount = 0;
   }

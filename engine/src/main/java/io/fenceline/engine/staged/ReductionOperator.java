@@ -4,11 +4,12 @@ import io.fenceline.flow.kernel.Tiles;
 import io.fenceline.flow.kernel.series.History;
 import io.fenceline.flow.kernel.series.ReductionKernel;
 import io.fenceline.flow.kernel.series.TileParts;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 
 /**
- * Merges the same parts in the same order as the row graph. A block is computed when a bar needs
- * it, and a revision only marks the blocks around it stale.
+ * Merges the same parts in the same order as the row graph. The base values follow a fixed
+ * schedule. A revision marks the blocks around it stale, until a bar needs them.
  */
 final class ReductionOperator extends LookbackOperator implements History {
   private final ReductionKernel kernel;
@@ -22,6 +23,11 @@ final class ReductionOperator extends LookbackOperator implements History {
 
   /** Invariant: a current block's parts are current. */
   private final boolean[] isCurrent;
+
+  /** The stale blocks that the rest of the schedule reads. */
+  private final IntArrayList staleBlocks = new IntArrayList();
+
+  private int scheduledCount;
 
   /** For the batch, the arguments at its own bars. Only a forecast has them. */
   private final double[][] currentArguments;
@@ -52,6 +58,37 @@ final class ReductionOperator extends LookbackOperator implements History {
     }
     parts.setRows(replay.values, state);
     Arrays.fill(isCurrent, false);
+    staleBlocks.clear();
+    scheduledCount = 0;
+  }
+
+  @Override
+  void computeBars(int start, int end) {
+    if (currentArguments.length > 0 || start == end) {
+      super.computeBars(start, end);
+      return;
+    }
+    for (int index = 0; index < staleBlocks.size(); index++) {
+      refreshBlock(staleBlocks.getInt(index));
+    }
+    staleBlocks.clear();
+    parts.runMerges();
+    for (int bar = start, count; bar < end; bar += count) {
+      count = Math.min(end - bar, batch.countFreePositions());
+      int position = batch.addOutputs(bar, count);
+      parts.runMerges(
+          tree.schedule,
+          tree.scheduleStarts[bar],
+          tree.scheduleStarts[bar + count],
+          position - bar);
+      if (batch.isFull()) {
+        finishTile();
+      }
+    }
+    for (int block = tree.blockStarts[start]; block < tree.blockStarts[end]; block++) {
+      isCurrent[block] = true;
+    }
+    scheduledCount = tree.scheduleStarts[end];
   }
 
   @Override
@@ -73,13 +110,16 @@ final class ReductionOperator extends LookbackOperator implements History {
   private void queueMerge(int[] merges, int index, int target) {
     int position = index * MergeTree.MERGE_LENGTH;
     for (int child = merges[position + 2], end = merges[position + 3]; child < end; child++) {
-      int block = tree.children[child];
-      if (!isCurrent[block]) {
-        isCurrent[block] = true;
-        queueMerge(tree.blockMerges, block, OutputBatch.CAPACITY + block);
-      }
+      refreshBlock(tree.children[child]);
     }
     parts.queueMerge(merges[position], merges[position + 1], target);
+  }
+
+  private void refreshBlock(int block) {
+    if (!isCurrent[block]) {
+      isCurrent[block] = true;
+      queueMerge(tree.blockMerges, block, OutputBatch.CAPACITY + block);
+    }
   }
 
   @Override
@@ -93,6 +133,9 @@ final class ReductionOperator extends LookbackOperator implements History {
         block != MergeTree.NO_BLOCK && isCurrent[block];
         block = tree.parents[block]) {
       isCurrent[block] = false;
+      if (tree.lastUses[block] >= scheduledCount && currentArguments.length == 0) {
+        staleBlocks.add(block);
+      }
     }
     super.reviseInput(inputBar);
   }

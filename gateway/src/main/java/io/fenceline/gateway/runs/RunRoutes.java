@@ -232,10 +232,15 @@ public final class RunRoutes implements RouteGroup {
         supervisor.findAwaitedInput(run, schedule),
         Objects.requireNonNullElse(metadata.sharedColumns(), List.of()),
         describeTimes(run.taskTimes()),
+        describeExecutor(run.taskTimes()),
         SealFollower.isOnSeal(run),
         previewWindows != null,
         metadata.sweepId(),
         run.expireTime() == null ? null : Times.toInstant(run.expireTime()));
+  }
+
+  private static Run.@Nullable Executor describeExecutor(@Nullable TaskTimes times) {
+    return times == null ? null : times.hasStages() ? Run.Executor.STAGED : Run.Executor.ROWS;
   }
 
   private static Run.@Nullable TaskTimes describeTimes(@Nullable TaskTimes times) {

@@ -85,6 +85,7 @@ function createRunFacts(run, path) {
       ["input", "evaluation", "staging"]
         .map((phase) => `${phase} ${formatDuration(times[`${phase}_millis`])}`)
         .join(", "),
+    Executor: run.executor,
     "Shared columns": run.shared_columns.join(", ") || null,
     "Waiting for": run.waiting_for,
     Waiting: run.wait_reason,

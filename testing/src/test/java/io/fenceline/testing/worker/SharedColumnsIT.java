@@ -111,6 +111,29 @@ class SharedColumnsIT {
     assertRecomputationMatches(28, afterRestart);
   }
 
+  @Test
+  void evaluatesLongLookbacksInStagesAndSaysSo() {
+    String flow =
+        """
+        input prices
+        bar 6h
+        window 2d
+        delay 0s
+        let close = ffill(last(prices.close), 8)
+        output score = cs_rank(ts_corr(close, lag(close, 4), 12000, min_count = 10))
+        """;
+
+    Run run = client.runFlow(RunRequest.builder(flow).build()).checkNotFailed();
+    Run recomputed =
+        client.runFlow(RunRequest.builder(flow).setRecompute(true).build()).checkNotFailed();
+
+    assertThat(run.executor()).isEqualTo(Run.Executor.STAGED);
+    assertThat(cluster.runCli("runs", "show", run.runId()).requireOutput())
+        .containsPattern("executor +staged");
+    assertThat(recomputed.executor()).isEqualTo(Run.Executor.ROWS);
+    assertThat(recomputed.computedWindowCount()).isPositive().isEqualTo(run.publishedWindowCount());
+  }
+
   private static Run runFlow(int n, boolean isRecomputed) {
     return client
         .runFlow(RunRequest.builder(FLOW).setParam("n", n).setRecompute(isRecomputed).build())

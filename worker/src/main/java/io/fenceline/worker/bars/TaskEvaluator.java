@@ -67,6 +67,9 @@ public final class TaskEvaluator implements AutoCloseable {
       reservedStringByteCount = stringByteCount;
       plan = fragment.plan();
       stagedPlan = staged;
+      if (staged.hasStages()) {
+        task.recordStages();
+      }
       slices =
           task.getPlan().hasStates()
               ? List.of(windows)

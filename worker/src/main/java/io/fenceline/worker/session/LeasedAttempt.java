@@ -91,6 +91,11 @@ final class LeasedAttempt implements TaskAttempt {
   }
 
   @Override
+  public void recordStages() {
+    committer.recordStages();
+  }
+
+  @Override
   public boolean isRevoked() {
     return lease.isRevoked();
   }

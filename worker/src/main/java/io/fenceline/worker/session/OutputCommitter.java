@@ -50,6 +50,7 @@ final class OutputCommitter {
   // The times since the previous commit.
   private long startNanos = System.nanoTime();
   private long inputNanos;
+  private boolean hasStages;
 
   OutputCommitter(Assignment assignment, AttemptLease lease, SessionServices services) {
     this.assignment = assignment;
@@ -77,6 +78,10 @@ final class OutputCommitter {
 
   void addInputTime(long nanos) {
     inputNanos += nanos;
+  }
+
+  void recordStages() {
+    hasStages = true;
   }
 
   boolean isEmpty() {
@@ -197,7 +202,8 @@ final class OutputCommitter {
             : new TaskTimes(
                 inputNanos,
                 evaluatedNanos - startNanos - inputNanos,
-                System.nanoTime() - evaluatedNanos);
+                System.nanoTime() - evaluatedNanos,
+                hasStages);
     try {
       var commit = new CommitOutput(assignment.lease(), outputParts, times, readTrace(), false);
       return services.commitLatencies().measureCall(() -> lease.callGate(commit)).overlaps();

@@ -80,6 +80,9 @@ public interface TaskAttempt {
   /** Counts time that the attempt spent on its inputs, for the run's report. */
   default void addInputTime(long nanos) {}
 
+  /** Reports that the staged executor evaluates a part of the plan. */
+  default void recordStages() {}
+
   /** Runs {@code callback}, which must not block, once {@link #isRevoked} is true. */
   void onRevoked(Runnable callback);
 

@@ -107,6 +107,10 @@ public final class TaskContext {
     attempt.addInputTime(nanos);
   }
 
+  public void recordStages() {
+    attempt.recordStages();
+  }
+
   /** Any thread may call it. */
   public void addProgress(long byteCount) {
     attempt.addProgress(byteCount);

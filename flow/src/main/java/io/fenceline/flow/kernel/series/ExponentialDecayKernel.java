@@ -6,7 +6,6 @@ import io.fenceline.flow.kernel.Rows;
 import io.fenceline.flow.kernel.Workspace;
 import jdk.incubator.vector.DoubleVector;
 import jdk.incubator.vector.VectorMask;
-import jdk.incubator.vector.VectorOperators;
 
 /**
  * The mean with weights 0.5^(age / half_life). Weights are relative to the newest observation, so
@@ -37,7 +36,7 @@ public final class ExponentialDecayKernel implements ReductionKernel {
 
   @Override
   public void mergeParts(Parts parts, boolean skipsNulls, double[][] state, int start, int end) {
-    VectorMask<Double> skipped = SPECIES.maskAll(skipsNulls);
+    VectorMask<Double> kept = SPECIES.maskAll(!skipsNulls);
     DoubleVector zero = DoubleVector.zero(SPECIES);
     DoubleVector one = DoubleVector.broadcast(SPECIES, 1.0);
     DoubleVector barDecays = DoubleVector.broadcast(SPECIES, barDecay);
@@ -54,15 +53,13 @@ public final class ExponentialDecayKernel implements ReductionKernel {
         // The decay is that from the older parts' newest observation to that of all parts.
         if (parts.isBar(part)) {
           DoubleVector x = DoubleVector.fromArray(SPECIES, parts.getBarRow(part, 0), source);
-          VectorMask<Double> isNull = x.compare(VectorOperators.NE, x).and(skipped);
-          DoubleVector extended = trailing.mul(barDecays);
-          DoubleVector decay = extended.blend(one, isNull);
-          DoubleVector weight = one.blend(zero, isNull);
-          trailing = one.blend(extended, isNull);
-          leading = leading.mul(decay);
-          sums = decay.mul(sums).add(x.blend(zero, isNull));
-          weights = decay.mul(weights).add(weight);
-          counts = counts.add(weight);
+          VectorMask<Double> isObserved = x.eq(x).or(kept);
+          DoubleVector decay = trailing.mul(barDecays);
+          trailing = decay.blend(one, isObserved);
+          leading = leading.mul(decay, isObserved);
+          sums = sums.mul(decay, isObserved).add(x, isObserved);
+          weights = weights.mul(decay, isObserved).add(one, isObserved);
+          counts = counts.add(one, isObserved);
         } else {
           DoubleVector newerCounts =
               DoubleVector.fromArray(SPECIES, parts.getBlockRow(part, 0), source);

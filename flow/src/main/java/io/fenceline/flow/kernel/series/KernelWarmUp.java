@@ -68,10 +68,11 @@ public final class KernelWarmUp {
     List<SimpleReduction> simpleKernels = List.of(SimpleReduction.values());
     MomentKernel moments = MomentKernel.forStatistic(MomentStatistic.VARIANCE);
     List<TileParts> tileParts = new ArrayList<>();
-    kernels.forEach(kernel -> tileParts.add(createTileParts(1, kernel, row)));
-    simpleKernels.forEach(kernel -> tileParts.add(createTileParts(1, kernel, row)));
+    kernels.forEach(kernel -> tileParts.add(createTileParts(1, kernel, true, row)));
+    simpleKernels.forEach(kernel -> tileParts.add(createTileParts(1, kernel, true, row)));
     IntStream.rangeClosed(1, 3)
-        .forEach(count -> tileParts.add(createTileParts(count, moments, row)));
+        .forEach(count -> tileParts.add(createTileParts(count, moments, true, row)));
+    tileParts.add(createTileParts(2, moments, false, row));
     var presence = new PresenceBits();
     var barMoments = new BarMoments(arguments.length);
     var summarizer = new BarSummarizer(arguments.length);
@@ -140,8 +141,8 @@ public final class KernelWarmUp {
   }
 
   private static TileParts createTileParts(
-      int argumentCount, ReductionKernel kernel, double[] tile) {
-    var parts = new TileParts(argumentCount, kernel, /* skipsNulls= */ true);
+      int argumentCount, ReductionKernel kernel, boolean skipsNulls, double[] tile) {
+    var parts = new TileParts(argumentCount, kernel, skipsNulls);
     Arrays.stream(LEVELS).forEach(level -> parts.addPart(1, level));
     parts.setRows(new double[][] {tile, tile, tile, tile}, new double[MAX_COMPONENT_COUNT][WIDTH]);
     return parts;

@@ -35,7 +35,7 @@ final class MomentMerger implements PartMerger {
 
   private static void mergeVariable(
       Parts parts, boolean skipsNulls, double[][] state, int start, int end) {
-    VectorMask<Double> skipped = SPECIES.maskAll(skipsNulls);
+    VectorMask<Double> kept = SPECIES.maskAll(!skipsNulls);
     DoubleVector zero = DoubleVector.zero(SPECIES);
     DoubleVector one = DoubleVector.broadcast(SPECIES, 1.0);
     for (int index = start; index < end; index += SPECIES.length()) {
@@ -51,14 +51,12 @@ final class MomentMerger implements PartMerger {
           int offset = parts.getOffset(part);
           DoubleVector x =
               DoubleVector.fromArray(SPECIES, parts.getBarRow(part, 0), offset + barLane);
-          VectorMask<Double> isNull = x.compare(VectorOperators.NE, x).and(skipped);
-          DoubleVector weight = one.blend(zero, isNull);
-          x = x.blend(zero, isNull);
-          pivots = pivots.blend(x, counts.eq(zero));
-          DoubleVector deviation = x.sub(pivots).mul(weight);
-          sums = sums.add(deviation);
-          squares = squares.add(deviation.mul(deviation));
-          counts = counts.add(weight);
+          VectorMask<Double> isObserved = x.eq(x).or(kept);
+          pivots = pivots.blend(x, counts.compare(VectorOperators.EQ, zero, isObserved));
+          DoubleVector deviation = x.sub(pivots);
+          sums = sums.add(deviation, isObserved);
+          squares = squares.add(deviation.mul(deviation), isObserved);
+          counts = counts.add(one, isObserved);
         }
         if (part < endPart) {
           int source = parts.getOffset(part) + lane;
@@ -107,7 +105,7 @@ final class MomentMerger implements PartMerger {
 
   private static void mergePair(
       Parts parts, boolean skipsNulls, Pair pair, double[][] state, int start, int end) {
-    VectorMask<Double> skipped = SPECIES.maskAll(skipsNulls);
+
     DoubleVector zero = DoubleVector.zero(SPECIES);
     DoubleVector one = DoubleVector.broadcast(SPECIES, 1.0);
     boolean hasNullRows = parts.getArgumentCount() > 2;
@@ -133,22 +131,29 @@ final class MomentMerger implements PartMerger {
           DoubleVector y =
               DoubleVector.fromArray(
                   SPECIES, parts.getBarRow(part, pair.y().argument()), offset + yLane);
-          VectorMask<Double> isXNull = x.compare(VectorOperators.NE, x).and(skipped);
-          VectorMask<Double> isYNull = y.compare(VectorOperators.NE, y).and(skipped);
-          DoubleVector weight = one.blend(zero, isXNull.or(isYNull));
-          if (hasNullRows) {
-            DoubleVector other =
-                DoubleVector.fromArray(
-                    SPECIES, parts.getBarRow(part, parts.getArgumentCount()), offset + lane);
-            weight = weight.blend(zero, other.compare(VectorOperators.NE, other).and(skipped));
+          DoubleVector weight = one;
+          if (skipsNulls) {
+            VectorMask<Double> isXNull = x.compare(VectorOperators.NE, x);
+            VectorMask<Double> isYNull = y.compare(VectorOperators.NE, y);
+            weight = one.blend(zero, isXNull.or(isYNull));
+            if (hasNullRows) {
+              DoubleVector other =
+                  DoubleVector.fromArray(
+                      SPECIES, parts.getBarRow(part, parts.getArgumentCount()), offset + lane);
+              weight = weight.blend(zero, other.compare(VectorOperators.NE, other));
+            }
+            x = x.blend(zero, isXNull);
+            y = y.blend(zero, isYNull);
           }
-          x = x.blend(zero, isXNull);
-          y = y.blend(zero, isYNull);
           VectorMask<Double> isEmpty = counts.eq(zero);
           xPivots = xPivots.blend(x, isEmpty);
           yPivots = yPivots.blend(y, isEmpty);
-          x = x.sub(xPivots).mul(weight);
-          y = y.sub(yPivots).mul(weight);
+          x = x.sub(xPivots);
+          y = y.sub(yPivots);
+          if (skipsNulls) {
+            x = x.mul(weight);
+            y = y.mul(weight);
+          }
           xSums = xSums.add(x);
           ySums = ySums.add(y);
           xSquares = xSquares.add(x.mul(x));

@@ -4,7 +4,6 @@ import static io.fenceline.flow.kernel.Lanes.SPECIES;
 
 import jdk.incubator.vector.DoubleVector;
 import jdk.incubator.vector.VectorMask;
-import jdk.incubator.vector.VectorOperators;
 
 /** Merges a count and one accumulated value. */
 final class SimpleMerger implements PartMerger {
@@ -16,7 +15,7 @@ final class SimpleMerger implements PartMerger {
 
   @Override
   public void mergeParts(Parts parts, boolean skipsNulls, double[][] state, int start, int end) {
-    VectorMask<Double> skipped = SPECIES.maskAll(skipsNulls);
+    VectorMask<Double> kept = SPECIES.maskAll(!skipsNulls);
     DoubleVector zero = DoubleVector.zero(SPECIES);
     DoubleVector one = DoubleVector.broadcast(SPECIES, 1.0);
     DoubleVector identities = DoubleVector.broadcast(SPECIES, reduction.identity);
@@ -31,9 +30,9 @@ final class SimpleMerger implements PartMerger {
         DoubleVector x;
         if (parts.isBar(part)) {
           x = DoubleVector.fromArray(SPECIES, parts.getBarRow(part, 0), source);
-          VectorMask<Double> isNull = x.compare(VectorOperators.NE, x).and(skipped);
-          counts = counts.add(one.blend(zero, isNull));
-          x = x.add(zero).blend(identities, isNull);
+          VectorMask<Double> isObserved = x.eq(x).or(kept);
+          counts = counts.add(one, isObserved);
+          x = identities.blend(x.add(zero), isObserved);
         } else {
           counts = counts.add(DoubleVector.fromArray(SPECIES, parts.getBlockRow(part, 0), source));
           x = DoubleVector.fromArray(SPECIES, parts.getBlockRow(part, 1), source);

@@ -13,16 +13,16 @@ public final class TileParts extends Parts {
   private static final int LEVEL_BIT_COUNT = 5;
   private static final int LANE_MASK = Lanes.MAX_COUNT - 1;
 
-  /**
-   * A merge is its first part, its end part and its target. It is padded to a vector of indexes.
-   */
-  private static final int MERGE_LENGTH = Lanes.MAX_COUNT;
+  /** A merge is its first part, its end part, its target and one unused element. */
+  public static final int MERGE_LENGTH = 4;
 
   private static final int MAX_QUEUED_COUNT = 256;
 
   private final PartMerger merger;
   private final boolean skipsNulls;
-  private final int[] merges = new int[MERGE_LENGTH * MAX_QUEUED_COUNT];
+  private final int[] queue = new int[MERGE_LENGTH * MAX_QUEUED_COUNT];
+  private int[] merges = queue;
+  private int targetShift;
 
   /** For each part, its offset and then its level. */
   private int[] codes = {};
@@ -63,31 +63,50 @@ public final class TileParts extends Parts {
       runMerges();
     }
     int position = MERGE_LENGTH * queuedCount++;
-    merges[position] = firstPart;
-    merges[position + 1] = endPart;
-    merges[position + 2] = target * Lanes.MAX_COUNT;
+    queue[position] = firstPart;
+    queue[position + 1] = endPart;
+    queue[position + 2] = target;
   }
 
   public void runMerges() {
     if (queuedCount > 0) {
-      merger.mergeParts(this, skipsNulls, blockRows, 0, queuedCount * Lanes.MAX_COUNT);
+      runMerges(queue, 0, queuedCount, 0);
       queuedCount = 0;
     }
   }
 
+  /**
+   * Runs the merges [start, end) of {@code schedule}, which saves queueing them. A negative target
+   * stands for its complement plus {@code shift}.
+   */
+  public void runMerges(int[] schedule, int start, int end, int shift) {
+    // A store of a reference costs the garbage collector's barrier.
+    if (merges != schedule) {
+      merges = schedule;
+    }
+    targetShift = shift;
+    merger.mergeParts(this, skipsNulls, blockRows, start * Lanes.MAX_COUNT, end * Lanes.MAX_COUNT);
+  }
+
+  private static int findMerge(int index) {
+    return (index >> 1) & -MERGE_LENGTH;
+  }
+
   @Override
   int getFirstPart(int index) {
-    return merges[index & ~LANE_MASK];
+    return merges[findMerge(index)];
   }
 
   @Override
   int getEndPart(int index) {
-    return merges[(index & ~LANE_MASK) + 1];
+    return merges[findMerge(index) + 1];
   }
 
   @Override
   int getTarget(int index) {
-    return merges[(index & ~LANE_MASK) + 2] + getLane(index);
+    int target = merges[findMerge(index) + 2];
+    int sign = target >> 31;
+    return ((target ^ sign) + (targetShift & sign)) * Lanes.MAX_COUNT + getLane(index);
   }
 
   @Override
