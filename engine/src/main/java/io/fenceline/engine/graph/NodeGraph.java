@@ -182,7 +182,7 @@ public final class NodeGraph {
       int sourceIndex,
       boolean isKeyBound) {
     return switch (node) {
-      case Node.Constant constant -> new ScalarState(spec, _ -> constant.value());
+      case Node.Constant constant -> new ConstantState(spec, constant.value());
       case Node.Text text -> new ScalarState(spec, _ -> context.source.internString(text.value()));
       case Node.BarIndex _ -> new ScalarState(spec, bar -> (double) bar);
       case Node.BarOfSession _ -> new ScalarState(spec, context.schedule::getBarOfSession);

@@ -90,7 +90,7 @@ final class ReleasedRankState extends FirstReleaseState {
       double[][] rows = new double[call.constants.size()][];
       for (int index = 0; index < rows.length; index++) {
         Double constant = call.constants.get(index);
-        rows[index] = constant == null ? values : selection.allocateFilledRow(constant);
+        rows[index] = constant == null ? values : selection.getConstantRow(constant);
       }
       values = selection.allocateRow();
       call.kernel.apply(rows, values, selection.getCount());

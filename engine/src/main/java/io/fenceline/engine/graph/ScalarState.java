@@ -4,7 +4,7 @@ import io.fenceline.engine.bars.BarSource;
 import java.util.function.LongToDoubleFunction;
 
 /** A node that has one value for all keys: a literal, a bar's number or {@code at_key}. */
-final class ScalarState extends DerivedState {
+class ScalarState extends DerivedState {
   private final LongToDoubleFunction valueOfBar;
 
   ScalarState(NodeSpec spec, LongToDoubleFunction valueOfBar) {

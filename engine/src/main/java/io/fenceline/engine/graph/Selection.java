@@ -5,7 +5,8 @@ import io.fenceline.flow.kernel.Rows;
 import io.fenceline.flow.kernel.Workspace;
 import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.doubles.Double2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.doubles.Double2ObjectMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -16,7 +17,7 @@ import java.util.List;
  */
 final class Selection implements Workspace {
   /** A lookback within a session has another bar count at each of the session's first bars. */
-  private static final int MAX_CONSTANT_ROW_COUNT = 16;
+  private static final int MAX_CONSTANT_ROW_COUNT = 32;
 
   private final Int2ObjectMap<RowPool.Lease> leasesByWidth = new Int2ObjectArrayMap<>();
 
@@ -27,7 +28,7 @@ final class Selection implements Workspace {
 
   private final List<double[]> denseRows = new ArrayList<>();
   private final List<double[]> sparseRows = new ArrayList<>();
-  private final Int2ObjectMap<double[]> constantRows = new Int2ObjectOpenHashMap<>();
+  private final Double2ObjectMap<double[]> constantRows = new Double2ObjectOpenHashMap<>();
 
   private double[] nullRow = {};
   private int[] slots = {};
@@ -86,7 +87,7 @@ final class Selection implements Workspace {
   }
 
   @Override
-  public double[] getConstantRow(int value) {
+  public double[] getConstantRow(double value) {
     double[] row = constantRows.get(value);
     if (row == null && constantRows.size() == MAX_CONSTANT_ROW_COUNT) {
       return allocateFilledRow(value);

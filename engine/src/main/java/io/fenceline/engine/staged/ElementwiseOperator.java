@@ -39,7 +39,7 @@ final class ElementwiseOperator extends TileOperator {
   private void reviseStep(int step) {
     revised.startStep(output, step);
     for (int index = 0, count = replay.applyStep(); index < count; index++) {
-      int bar = replay.getChangedBar(index);
+      int bar = replay.getChangedBars()[index];
       if (!revised.addBar(output, bar)) {
         continue;
       }

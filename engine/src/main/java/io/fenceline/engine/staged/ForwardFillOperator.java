@@ -70,7 +70,13 @@ final class ForwardFillOperator extends LookbackOperator {
   }
 
   @Override
-  void reviseInput(int inputBar) {
+  void reviseInputs(int[] inputBars, int count) {
+    for (int index = 0; index < count; index++) {
+      refillBars(inputBars[index]);
+    }
+  }
+
+  private void refillBars(int inputBar) {
     for (int bar = inputBar; bar < filledCount; bar++) {
       Tiles.copyVector(filled, bar, previous, 0);
       Tiles.copyVector(sources, bar, previous, 1);

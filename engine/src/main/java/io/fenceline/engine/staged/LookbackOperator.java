@@ -104,11 +104,14 @@ abstract class LookbackOperator extends TileOperator {
   /** Runs before the replay's values change. */
   void finishReads() {}
 
-  /** Updates what it derived from a bar of the inputs that has changed, and marks its readers. */
-  void reviseInput(int inputBar) {
-    if (oldestBar >= computedCount) {
-      return;
+  /** Updates what it derived from the changed bars of the inputs, and marks their readers. */
+  void reviseInputs(int[] inputBars, int count) {
+    for (int index = 0; index < count && oldestBar < computedCount; index++) {
+      markReaders(inputBars[index]);
     }
+  }
+
+  private void markReaders(int inputBar) {
     int[] order = observations.order;
     int first = firstReaders[inputBar];
     for (int rank = lookback.scope() == Scope.TIME_OF_DAY ? first : Math.max(first, oldestBar);
@@ -157,9 +160,8 @@ abstract class LookbackOperator extends TileOperator {
     oldestBar = oldestBars[step];
     if (step == replay.getNextStep()) {
       finishReads();
-      for (int index = 0, count = replay.applyStep(); index < count; index++) {
-        reviseInput(replay.getChangedBar(index));
-      }
+      int count = replay.applyStep();
+      reviseInputs(replay.getChangedBars(), count);
     }
     IntArrayList staleBars = staleBarsByGroup[groupsByStep[step]];
     if (staleBars.isEmpty()) {

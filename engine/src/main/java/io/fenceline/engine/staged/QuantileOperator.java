@@ -42,12 +42,14 @@ final class QuantileOperator extends LookbackOperator {
   }
 
   @Override
-  void reviseInput(int inputBar) {
-    int position = positionsByInputBar[inputBar];
-    if (position >= start && position < end) {
-      replaceRow(position, inputBar);
+  void reviseInputs(int[] inputBars, int count) {
+    for (int index = 0; index < count; index++) {
+      int position = positionsByInputBar[inputBars[index]];
+      if (position >= start && position < end) {
+        replaceRow(position, inputBars[index]);
+      }
     }
-    super.reviseInput(inputBar);
+    super.reviseInputs(inputBars, count);
   }
 
   @Override

@@ -4,7 +4,7 @@ import io.fenceline.flow.kernel.Tiles;
 import io.fenceline.flow.kernel.series.History;
 import io.fenceline.flow.kernel.series.ReductionKernel;
 import io.fenceline.flow.kernel.series.TileParts;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 
 /**
@@ -21,13 +21,16 @@ final class ReductionOperator extends LookbackOperator implements History {
   /** The states of the batch, and then those of the blocks. */
   private final double[][] state;
 
-  /** Invariant: a current block's parts are current. */
-  private final boolean[] isCurrent;
+  /**
+   * By block plus 1, 1 if it is current and otherwise 0, as for {@link MergeTree#NO_BLOCK}. A current
+   * block's parts are current.
+   */
+  private final byte[] currentFlags;
 
-  /** The stale blocks that the rest of the schedule reads. */
-  private final IntArrayList staleBlocks = new IntArrayList();
+  /** The blocks that have become stale since the schedule last ran. */
+  private int[] staleBlocks = {};
 
-  private int scheduledCount;
+  private int staleCount;
 
   /** For the batch, the arguments at its own bars. Only a forecast has them. */
   private final double[][] currentArguments;
@@ -44,7 +47,7 @@ final class ReductionOperator extends LookbackOperator implements History {
     tree =
         new MergeTree(lookback, observations, observedBars, inputs[0].layout.getBarCount(), parts);
     state = new double[kernel.getComponentCount(argumentCount)][];
-    isCurrent = new boolean[tree.getBlockCount()];
+    currentFlags = new byte[tree.getBlockCount() + 1];
     currentArguments = new double[readsHistory ? argumentCount : 0][];
     Arrays.setAll(currentArguments, _ -> OutputBatch.createRow());
   }
@@ -54,12 +57,11 @@ final class ReductionOperator extends LookbackOperator implements History {
     for (int component = 0; component < state.length; component++) {
       state[component] =
           buffers.getScratchTile(
-              inputs.length + component, OutputBatch.CAPACITY + isCurrent.length);
+              inputs.length + component, OutputBatch.CAPACITY + tree.getBlockCount());
     }
     parts.setRows(replay.values, state);
-    Arrays.fill(isCurrent, false);
-    staleBlocks.clear();
-    scheduledCount = 0;
+    Arrays.fill(currentFlags, (byte) 0);
+ staleCount = 0;
   }
 
   @Override
@@ -68,10 +70,12 @@ final class ReductionOperator extends LookbackOperator implements History {
       super.computeBars(start, end);
       return;
     }
-    for (int index = 0; index < staleBlocks.size(); index++) {
-      refreshBlock(staleBlocks.getInt(index));
+    for (int index = 0; index < staleCount; index++) {
+      if (tree.lastUses[staleBlocks[index]] >= tree.scheduleStarts[start]) {
+        refreshBlock(staleBlocks[index]);
+      }
     }
-    staleBlocks.clear();
+    staleCount = 0;
     parts.runMerges();
     for (int bar = start, count; bar < end; bar += count) {
       count = Math.min(end - bar, batch.countFreePositions());
@@ -86,9 +90,8 @@ final class ReductionOperator extends LookbackOperator implements History {
       }
     }
     for (int block = tree.blockStarts[start]; block < tree.blockStarts[end]; block++) {
-      isCurrent[block] = true;
-    }
-    scheduledCount = tree.scheduleStarts[end];
+      currentFlags[block + 1] = 1;
+ }
   }
 
   @Override
@@ -116,8 +119,8 @@ final class ReductionOperator extends LookbackOperator implements History {
   }
 
   private void refreshBlock(int block) {
-    if (!isCurrent[block]) {
-      isCurrent[block] = true;
+    if (currentFlags[block + 1] == 0) {
+ currentFlags[block + 1] = 1;
       queueMerge(tree.blockMerges, block, OutputBatch.CAPACITY + block);
     }
   }
@@ -128,16 +131,24 @@ final class ReductionOperator extends LookbackOperator implements History {
   }
 
   @Override
-  void reviseInput(int inputBar) {
-    for (int block = tree.smallestBlocks[inputBar];
-        block != MergeTree.NO_BLOCK && isCurrent[block];
-        block = tree.parents[block]) {
-      isCurrent[block] = false;
-      if (tree.lastUses[block] >= scheduledCount && currentArguments.length == 0) {
-        staleBlocks.add(block);
-      }
+  void reviseInputs(int[] inputBars, int count) {
+    int start = currentArguments.length > 0 ? 0 : staleCount;
+ staleCount = start;
+ staleBlocks = IntArrays.grow(staleBlocks, start + currentFlags.length);
+    for (int index = 0; index < count; index++) {
+      markBlock(tree.smallestBlocks[inputBars[index]]);
     }
-    super.reviseInput(inputBar);
+    for (int index = start; index < staleCount; index++) {
+      markBlock(tree.parents[staleBlocks[index]]);
+    }
+    super.reviseInputs(inputBars, count);
+  }
+
+  /** Has no branch, because whether a block is stale already is unpredictable. */
+  private void markBlock(int block) {
+    staleBlocks[staleCount] = block;
+    staleCount += currentFlags[block + 1];
+    currentFlags[block + 1] = 0;
   }
 
   @Override

@@ -99,7 +99,8 @@ final class RevisionReplay {
     return count;
   }
 
-  int getChangedBar(int index) {
-    return changedBars[index];
+  /** Returns the bars that {@link #applyStep} has counted, in an array that it reuses. */
+  int[] getChangedBars() {
+    return changedBars;
   }
 }

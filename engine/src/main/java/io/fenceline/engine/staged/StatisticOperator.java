@@ -68,7 +68,7 @@ final class StatisticOperator extends TileOperator {
     for (int index = 0, count = step == replay.getNextStep() ? replay.applyStep() : 0;
         index < count;
         index++) {
-      int bar = replay.getChangedBar(index);
+      int bar = replay.getChangedBars()[index];
       for (int cell = bar * Tiles.WIDTH; cell < (bar + 1) * Tiles.WIDTH; cell++) {
         current[cell] = table.findValue(bar, codes[cell], step);
       }

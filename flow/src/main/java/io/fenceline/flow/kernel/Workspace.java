@@ -44,7 +44,7 @@ public interface Workspace {
   }
 
   /** Returns a read-only row whose elements equal {@code value}. */
-  default double[] getConstantRow(int value) {
+  default double[] getConstantRow(double value) {
     return allocateFilledRow(value);
   }
 

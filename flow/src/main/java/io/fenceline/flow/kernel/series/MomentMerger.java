@@ -45,6 +45,7 @@ final class MomentMerger implements PartMerger {
       DoubleVector squares = zero;
       int barLane = parts.getBarLane(0, index);
       int lane = parts.getLane(index);
+      int target = parts.getTarget(index);
       int endPart = parts.getEndPart(index);
       for (int part = parts.getFirstPart(index); part < endPart; part++) {
         for (; part < endPart && parts.isBar(part); part++) {
@@ -75,7 +76,6 @@ final class MomentMerger implements PartMerger {
           counts = counts.add(x);
         }
       }
-      int target = parts.getTarget(index);
       counts.intoArray(state[0], target);
       pivots.intoArray(state[1], target);
       sums.intoArray(state[2], target);
@@ -121,6 +121,8 @@ final class MomentMerger implements PartMerger {
       int xLane = parts.getBarLane(pair.x().argument(), index);
       int yLane = parts.getBarLane(pair.y().argument(), index);
       int lane = parts.getLane(index);
+      // The JIT has exhausted its budget for inlining by the end of this method.
+      int target = parts.getTarget(index);
       int endPart = parts.getEndPart(index);
       for (int part = parts.getFirstPart(index); part < endPart; part++) {
         for (; part < endPart && parts.isBar(part); part++) {
@@ -194,7 +196,6 @@ final class MomentMerger implements PartMerger {
           counts = counts.add(newerCounts);
         }
       }
-      int target = parts.getTarget(index);
       counts.intoArray(state[0], target);
       xPivots.intoArray(state[pair.x().pivot()], target);
       yPivots.intoArray(state[pair.y().pivot()], target);

@@ -80,10 +80,7 @@ public final class TileParts extends Parts {
    * stands for its complement plus {@code shift}.
    */
   public void runMerges(int[] schedule, int start, int end, int shift) {
-    // A store of a reference costs the garbage collector's barrier.
-    if (merges != schedule) {
-      merges = schedule;
-    }
+    merges = schedule;
     targetShift = shift;
     merger.mergeParts(this, skipsNulls, blockRows, start * Lanes.MAX_COUNT, end * Lanes.MAX_COUNT);
   }
