@@ -27,7 +27,8 @@ import org.jspecify.annotations.Nullable;
  * @param notes what the submission found about the inputs, such as unsealed rows
  * @param waitingFor an input flow that lacks a window which the run needs, or for an on-seal run,
  *     the input that must be sealed further
- * @param executor what evaluated its tasks; null for a live run, and until a task has published a window
+ * @param executor what evaluated its tasks; null for a live run, and until a task has published a
+ *     window
  * @param onSeal whether it publishes new windows at each seal, until it is cancelled
  * @param preview whether it publishes nothing, so that each read of its results computes them
  * @param sweepId equal for the runs of one sweep; null for any other run

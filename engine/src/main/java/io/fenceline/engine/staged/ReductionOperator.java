@@ -22,8 +22,8 @@ final class ReductionOperator extends LookbackOperator implements History {
   private final double[][] state;
 
   /**
-   * By block plus 1, 1 if it is current and otherwise 0, as for {@link MergeTree#NO_BLOCK}. A current
-   * block's parts are current.
+   * By block plus 1, 1 if it is current and otherwise 0, as for {@link MergeTree#NO_BLOCK}. A
+   * current block's parts are current.
    */
   private final byte[] currentFlags;
 
@@ -61,7 +61,7 @@ final class ReductionOperator extends LookbackOperator implements History {
     }
     parts.setRows(replay.values, state);
     Arrays.fill(currentFlags, (byte) 0);
- staleCount = 0;
+    staleCount = 0;
   }
 
   @Override
@@ -91,7 +91,7 @@ final class ReductionOperator extends LookbackOperator implements History {
     }
     for (int block = tree.blockStarts[start]; block < tree.blockStarts[end]; block++) {
       currentFlags[block + 1] = 1;
- }
+    }
   }
 
   @Override
@@ -120,7 +120,7 @@ final class ReductionOperator extends LookbackOperator implements History {
 
   private void refreshBlock(int block) {
     if (currentFlags[block + 1] == 0) {
- currentFlags[block + 1] = 1;
+      currentFlags[block + 1] = 1;
       queueMerge(tree.blockMerges, block, OutputBatch.CAPACITY + block);
     }
   }
@@ -133,8 +133,8 @@ final class ReductionOperator extends LookbackOperator implements History {
   @Override
   void reviseInputs(int[] inputBars, int count) {
     int start = currentArguments.length > 0 ? 0 : staleCount;
- staleCount = start;
- staleBlocks = IntArrays.grow(staleBlocks, start + currentFlags.length);
+    staleCount = start;
+    staleBlocks = IntArrays.grow(staleBlocks, start + currentFlags.length);
     for (int index = 0; index < count; index++) {
       markBlock(tree.smallestBlocks[inputBars[index]]);
     }

@@ -130,7 +130,11 @@ class SharedColumnsIT {
     assertThat(run.executor()).isEqualTo(Run.Executor.STAGED);
     assertThat(cluster.runCli("runs", "show", run.runId()).requireOutput())
         .containsPattern("executor +staged");
-    assertThat(client.runFlow(RunRequest.builder(flow + "param unused = 1").setRecompute(true).build()).executor()).isEqualTo(Run.Executor.ROWS);
+    assertThat(
+            client
+                .runFlow(RunRequest.builder(flow + "param unused = 1").setRecompute(true).build())
+                .executor())
+        .isEqualTo(Run.Executor.ROWS);
     assertThat(recomputed.computedWindowCount()).isPositive().isEqualTo(run.publishedWindowCount());
   }
 
