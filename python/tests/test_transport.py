@@ -75,6 +75,29 @@ def test_waits_for_retry_after_unless_retries_are_disabled(monkeypatch, caplog):
     assert "The queue is full. Trying again in 40 s" in caplog.text
 
 
+class SlowHostHandler(BaseHTTPRequestHandler):
+    """Answers with the path, and says that its host is slow."""
+
+    def do_GET(self):
+        self.send_response(200)
+        self.send_header("Fenceline-Slow-Host", "1")
+        self.send_header("Content-Length", str(len(self.path)))
+        self.end_headers()
+        self.wfile.write(self.path.encode())
+
+
+def test_leaves_a_gateway_on_a_slow_host_but_not_at_every_request():
+    with ThreadingHTTPServer(("127.0.0.1", 0), SlowHostHandler) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        urls = [f"http://127.0.0.1:{server.server_port}/{name}" for name in "ab"]
+        transport = Transport(ClientConfig(urls, "token", None), retry_timeout_seconds=0)
+
+        paths = [transport.fetch_text(Request("/")) for _ in range(3)]
+        server.shutdown()
+
+    assert paths[0] != paths[1] == paths[2]
+
+
 def test_connecting_has_a_short_timeout_even_for_a_long_post():
     """A socket whose accept queue is full drops packets, like a host that is powered off."""
     with (

@@ -30,6 +30,7 @@ _LOGGER = logging.getLogger("fenceline")
 _MAX_BACKOFF_SECONDS = 0.5
 _WRITE_TIMEOUT_SECONDS = 120
 _PING_INTERVAL_SECONDS = 10
+_SLOW_MOVE_INTERVAL_SECONDS = 10
 
 
 @dataclass(frozen=True)
@@ -62,6 +63,7 @@ class Transport:
         self._gateway_index = random.randrange(len(config.gateways))
         self._retry_timeout_seconds = retry_timeout_seconds
         self._has_connected = False
+        self._next_slow_move_time = time.monotonic()
         self._config = config
         self._pool = create_pool(config)
         self._pool_process_id = os.getpid()
@@ -112,6 +114,13 @@ class Transport:
 
     def select_next_gateway(self) -> None:
         self._gateway_index = (self._gateway_index + 1) % len(self._gateways)
+
+    def _leave_slow_gateway(self, gateway: str) -> None:
+        """If all hosts are slow, frequent moves would only lose connections and caches."""
+        is_current = gateway == self._gateways[self._gateway_index]
+        if is_current and time.monotonic() >= self._next_slow_move_time:
+            self._next_slow_move_time = time.monotonic() + _SLOW_MOVE_INTERVAL_SECONDS
+            self.select_next_gateway()
 
     def _get_pool(self) -> urllib3.PoolManager:
         """Return this process's pool. Inherited sockets carry other processes' responses."""
@@ -201,6 +210,8 @@ class Transport:
                 )
             if response.status != 200:
                 raise _read_error(gateway, response)
+            if "Fenceline-Slow-Host" in response.headers:
+                self._leave_slow_gateway(gateway)
             return consume(response)
         except HTTPError as error:
             self._has_connected |= isinstance(error, ReadTimeoutError)

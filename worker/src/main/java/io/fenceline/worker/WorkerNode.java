@@ -1,5 +1,6 @@
 package io.fenceline.worker;
 
+import io.fenceline.cluster.HostMonitor;
 import io.fenceline.cluster.NodeContext;
 import io.fenceline.cluster.PeriodicTask;
 import io.fenceline.cluster.blob.BlobClient;
@@ -35,7 +36,6 @@ import io.fenceline.worker.memory.WorkerMemory;
 import io.fenceline.worker.session.TaskAttempt;
 import io.fenceline.worker.session.WorkerSession;
 import io.fenceline.worker.task.BatchThreads;
-import io.fenceline.worker.task.CpuMeter;
 import io.fenceline.worker.task.SharedThreads;
 import io.fenceline.worker.task.TaskThreads;
 import io.fenceline.worker.task.ThreadPools;
@@ -58,13 +58,13 @@ public final class WorkerNode implements AutoCloseable {
   private final LiveInputs liveInputs;
   private final TaskRunner runner;
   private final WorkerSession session;
-  private final HostMonitor hostMonitor;
+
   private final List<PeriodicTask> maintenanceTasks = new ArrayList<>();
   private boolean isClosed;
 
   private WorkerNode(NodeContext context, WorkerOptions options) {
     warmUp = new WorkerWarmUp(new ScratchMemory(context.getDataDirectory()));
-    hostMonitor = new HostMonitor(new CpuMeter(options.host().coreCount())::measureUsage);
+    HostMonitor hostMonitor = HostMonitor.register(context.getMetrics());
     var plans =
         new PlanCache(
             new TreeScorers(
@@ -120,9 +120,7 @@ public final class WorkerNode implements AutoCloseable {
             NodeStatus.SPARE_METRIC, () -> session.isSpare().orElse(options.hasSpares()) ? 1 : 0);
     context.getMetrics().registerGauge(NodeContext.HOST_CORES_METRIC, options.host()::coreCount);
     context.getMetrics().registerGauge("started_attempt_count", session::getStartedAttemptCount);
-    context
-        .getMetrics()
-        .registerGauge(NodeContext.SLOW_HOST_METRIC, () -> hostMonitor.isHostSlow() ? 1 : 0);
+
     context.getMetrics().registerGauge("attempt_count", session::getAttemptCount);
     context
         .getMetrics()
@@ -168,8 +166,7 @@ public final class WorkerNode implements AutoCloseable {
         PeriodicTask.startOnPlatformThread(
             "disk-cache", WorkerMemory.CACHE_CHECK_INTERVAL, memory.getDiskCache()::adjustLimit),
         PeriodicTask.startOnPlatformThread(
-            "idle-heap", IdleHeap.CHECK_INTERVAL, idleHeap::checkHeap),
-        PeriodicTask.start("host-monitor", HostMonitor.SAMPLE_INTERVAL, hostMonitor::takeSample));
+            "idle-heap", IdleHeap.CHECK_INTERVAL, idleHeap::checkHeap));
   }
 
   private synchronized void stopMaintenance() {

@@ -32,6 +32,9 @@ public record Endpoint<Q extends Record, R>(
   /** The response header with a warning about a download, for the client to show. */
   public static final String NOTE_HEADER = "Fenceline-Note";
 
+  /** The response header by which a gateway on a slow host advises a client to use another. */
+  public static final String SLOW_HOST_HEADER = "Fenceline-Slow-Host";
+
   public static final String JSON_MEDIA_TYPE = "application/json";
   public static final String BINARY_MEDIA_TYPE = "application/octet-stream";
 

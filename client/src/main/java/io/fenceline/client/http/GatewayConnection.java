@@ -26,6 +26,7 @@ public final class GatewayConnection {
   public static final Duration DEFAULT_RETRY_TIMEOUT = Duration.ofSeconds(30);
 
   private static final long MAX_BACKOFF_MILLIS = 500;
+  private static final Duration SLOW_MOVE_INTERVAL = Duration.ofSeconds(10);
 
   /** A socket can hold this much of a body after the last write, while the read timeout runs. */
   private static final int MAX_UNSENT_BYTE_COUNT = 4 << 20;
@@ -36,6 +37,7 @@ public final class GatewayConnection {
   private final HttpExchanges exchanges;
   private final Duration retryTimeout;
   private final AtomicInteger gatewayIndex;
+  private long nextSlowMoveNanos = System.nanoTime();
   private volatile boolean hasConnected;
   private volatile Consumer<RetryAfterException> delayListener = _ -> {};
 
@@ -58,6 +60,7 @@ public final class GatewayConnection {
     this.exchanges = new HttpExchanges(config);
     this.retryTimeout = retryTimeout;
     this.gatewayIndex = new AtomicInteger(ThreadLocalRandom.current().nextInt(gateways.size()));
+    exchanges.setSlowHostListener(this::leaveSlowGateway);
   }
 
   /** Calls an endpoint with a JSON response. */
@@ -112,6 +115,15 @@ public final class GatewayConnection {
   private void avoidGateway(String gateway) {
     int index = gateways.indexOf(gateway);
     gatewayIndex.compareAndSet(index, (index + 1) % gateways.size());
+  }
+
+  /** If all hosts are slow, frequent moves would only lose the gateways' connections and caches. */
+  private synchronized void leaveSlowGateway(String url) {
+    String gateway = getCurrentGateway();
+    if (url.startsWith(gateway + "/") && System.nanoTime() - nextSlowMoveNanos >= 0) {
+      nextSlowMoveNanos = System.nanoTime() + SLOW_MOVE_INTERVAL.toNanos();
+      avoidGateway(gateway);
+    }
   }
 
   private <R> R sendBytes(Endpoint<?, R> endpoint, String target, byte[] body) {

@@ -26,6 +26,7 @@ import java.security.cert.CertificateFactory;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLContext;
@@ -50,6 +51,7 @@ final class HttpExchanges {
 
   private static final Duration PING_INTERVAL = Duration.ofSeconds(10);
 
+  private volatile Consumer<String> slowHostListener = _ -> {};
   private final List<String> gateways;
   private final String token;
   private final Endpoint<?, ?> ping;
@@ -178,6 +180,11 @@ final class HttpExchanges {
         : watchdog.runRead(() -> readResponse(connection, watchdog::guardStream));
   }
 
+  /** {@code listener} gets the URL of each request whose gateway says that its host is slow. */
+  void setSlowHostListener(Consumer<String> listener) {
+    slowHostListener = listener;
+  }
+
   private boolean isPingUnanswered(String gateway) {
     try {
       HttpURLConnection connection = openConnection(gateway + ping.path(), ping);
@@ -190,10 +197,13 @@ final class HttpExchanges {
     }
   }
 
-  private static Response readResponse(
-      HttpURLConnection connection, UnaryOperator<InputStream> guardBody) throws IOException {
+  private Response readResponse(HttpURLConnection connection, UnaryOperator<InputStream> guardBody)
+      throws IOException {
     int status = connection.getResponseCode();
     if (status == HttpURLConnection.HTTP_OK) {
+      if (connection.getHeaderField(Endpoint.SLOW_HOST_HEADER) != null) {
+        slowHostListener.accept(connection.getURL().toString());
+      }
       // The JDK takes the end of the stream for the end of the headers.
       if (connection.getContentLengthLong() < 0
           && !"chunked".equalsIgnoreCase(connection.getHeaderField("Transfer-Encoding"))) {

@@ -16,6 +16,7 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
@@ -53,6 +54,36 @@ class GatewayConnectionTest {
 
       assertThat(delays).containsExactly(Duration.ofSeconds(1));
       assertThat(requestCount).hasValue(3);
+    } finally {
+      server.stop(0);
+    }
+  }
+
+  @Test
+  void leavesAGatewayOnASlowHostButNotAtEveryRequest() throws IOException {
+    List<String> paths = new CopyOnWriteArrayList<>();
+    var server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    server.createContext(
+        "/",
+        exchange -> {
+          try (exchange) {
+            paths.add(exchange.getRequestURI().getPath());
+            exchange.getResponseHeaders().add(Endpoint.SLOW_HOST_HEADER, "1");
+            exchange.sendResponseHeaders(200, 2);
+            exchange.getResponseBody().write("{}".getBytes(UTF_8));
+          }
+        });
+    server.start();
+    try {
+      String url = "http://127.0.0.1:" + server.getAddress().getPort();
+      var config = new ClientConfig(1, List.of(url + "/a", url + "/b"), "token", null);
+      var connection = new GatewayConnection(config, Duration.ZERO);
+
+      for (int index = 0; index < 3; index++) {
+        connection.call(ClusterApi.PING, new Empty());
+      }
+
+      assertThat(paths.get(1)).isNotEqualTo(paths.get(0)).isEqualTo(paths.get(2));
     } finally {
       server.stop(0);
     }

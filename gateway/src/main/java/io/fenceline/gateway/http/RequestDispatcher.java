@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.fenceline.client.http.Endpoint;
 import io.fenceline.client.http.Permission;
+import io.fenceline.cluster.HostMonitor;
 import io.fenceline.cluster.NodeMetrics;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
@@ -38,6 +39,7 @@ public final class RequestDispatcher {
 
   private final RequestLimiter limiter;
   private final MemoryBudget memory;
+  private final HostMonitor hostMonitor;
 
   public RequestDispatcher(
       Authenticator authenticator,
@@ -46,6 +48,7 @@ public final class RequestDispatcher {
       MemoryBudget memory,
       TimeSource timeSource) {
     this.memory = memory;
+    hostMonitor = HostMonitor.register(metrics);
     metrics.registerGauge("buffered_bytes", memory::getUsedByteCount);
     this.limiter = new RequestLimiter(timeSource);
     this.authenticator = authenticator;
@@ -56,6 +59,9 @@ public final class RequestDispatcher {
   <Q extends Record> void dispatchRequest(Router.Route<Q> route, Context context) {
     Endpoint<Q, ?> endpoint = route.endpoint();
     metrics.getCounter("http_requests_total").increment();
+    if (hostMonitor.isHostSlow()) {
+      context.header(Endpoint.SLOW_HOST_HEADER, "1");
+    }
     var call = new HttpCall(context, memory, () -> Principal.ANONYMOUS);
     try {
       if (endpoint.isSigned()) {

@@ -1,5 +1,6 @@
 package io.fenceline.worker.bars;
 
+import io.fenceline.cluster.CpuMeter;
 import io.fenceline.cluster.NodeContext;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
@@ -27,7 +28,6 @@ import io.fenceline.worker.memory.MemoryPool;
 import io.fenceline.worker.memory.WorkerMemory;
 import io.fenceline.worker.task.CoreJobs;
 import io.fenceline.worker.task.CorePool;
-import io.fenceline.worker.task.CpuMeter;
 import java.util.EnumMap;
 import java.util.EnumSet;
 import java.util.List;

@@ -1,5 +1,6 @@
 package io.fenceline.worker.task;
 
+import io.fenceline.cluster.CpuMeter;
 import io.fenceline.core.Times;
 import io.fenceline.core.trace.Phase;
 import io.fenceline.core.trace.PhaseTimes;

@@ -2,6 +2,7 @@ package io.fenceline.worker.task;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fenceline.cluster.CpuMeter;
 import io.fenceline.core.Times;
 import io.fenceline.core.trace.Phase;
 import io.fenceline.core.trace.PhaseTimes;

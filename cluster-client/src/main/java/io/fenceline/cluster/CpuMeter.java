@@ -1,4 +1,4 @@
-package io.fenceline.worker.task;
+package io.fenceline.cluster;
 
 import java.io.IOException;
 import java.nio.file.Files;

@@ -1,4 +1,4 @@
-package io.fenceline.worker.task;
+package io.fenceline.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
