@@ -53,6 +53,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class StoreNodeTest {
@@ -121,6 +122,19 @@ class StoreNodeTest {
             fixture.callStore(holder.nodeId().name(), new ReadBlob(blobId, content.length)))
         .filteredOn(copy -> Arrays.equals(copy.getBytes(), content))
         .hasSize(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"30e6, short_write", "60e6, long_write"})
+  void writesThePartsOfALargeResultAsLongWork(double totalByteCount, String expectedName) {
+    StagedBlob blob =
+        BlobWriter.forLease(client, LEASE, SpacePriority.BULK, Urgency.SHORT)
+            .stageBlob(new byte[1 << 20], totalByteCount);
+
+    String holder = blob.receipts().getFirst().storeId().name();
+    assertThat(fixture.getContext(holder).getMetrics().listWaitSeries())
+        .extracting(series -> series.name())
+        .containsOnly(expectedName);
   }
 
   @Test

@@ -145,8 +145,12 @@ final class OutputCommitter {
   }
 
   private Timed<StagedBlob> stagePart(ResultPart part) {
+    double runByteCount =
+        (double) part.content().length
+            / part.windows().getWindowCount()
+            * assignment.run().windows().getWindowCount();
     Timed<StagedBlob> blob =
-        Trace.measureCall(Phase.STAGING, () -> writer.stageBlob(part.content()));
+        Trace.measureCall(Phase.STAGING, () -> writer.stageBlob(part.content(), runByteCount));
     lease.addProgress(blob.value().byteCount());
     return blob;
   }
