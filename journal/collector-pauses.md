@@ -39,3 +39,6 @@ started at 16 MB, and grew to its limit within seconds of any load, because G1 w
 
 Gateways shrank their heaps at each marking cycle and grew them again a second later. They, stores and coordinators now shrink only when 85% is free, and have that thread too.
 A worker that may be a spare still starts with 16 MB.
+
+At first the thread mapped the whole committed heap, as in the table. An idle worker then held a third of its heap, and a restarted one spent 4.6 CPU-seconds on it. Now the
+thread starts once 96 MB have survived a collection, and maps six times what has survived.

@@ -4,7 +4,10 @@ import io.fenceline.cluster.PeriodicTask;
 import io.fenceline.core.disk.LinuxCalls;
 import java.lang.foreign.MemorySegment;
 import java.lang.management.ManagementFactory;
+import java.lang.management.MemoryPoolMXBean;
+import java.lang.management.MemoryType;
 import java.time.Duration;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -13,18 +16,26 @@ import javax.management.ObjectName;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Maps the pages by which G1 has grown the heap, before a collection copies objects into them. On a
- * virtual machine, those page faults take up to 2 ms a megabyte, and caused all the longest pauses:
+ * Maps the pages of a growing heap before a collection copies objects into them. On a virtual
+ * machine, those page faults take up to 2 ms a megabyte, and caused all the longest pauses:
  * journal/collector-pauses.md. Not thread-safe.
  */
 final class HeapPrefaulter {
-  private static final Duration CHECK_INTERVAL = Duration.ofMillis(100);
+  private static final Duration CHECK_INTERVAL = Duration.ofMillis(200);
 
   /** A node that has had little work stays small. */
-  private static final long MIN_HEAP_BYTE_COUNT = 256 << 20;
+  private static final long MIN_SURVIVING_BYTE_COUNT = 96 << 20;
+
+  /** Under a rising load, each collection can double what has survived. */
+  private static final int GROWTH_FACTOR = 6;
 
   private static final Pattern G1_HEAP_START =
       Pattern.compile("garbage-first heap .*\\[0x(\\p{XDigit}+),");
+
+  private final List<MemoryPoolMXBean> survivorPools =
+      ManagementFactory.getMemoryPoolMXBeans().stream()
+          .filter(pool -> pool.getType() == MemoryType.HEAP && !pool.getName().contains("Eden"))
+          .toList();
 
   private @Nullable OptionalLong heapAddress;
   private long populatedByteCount;
@@ -55,15 +66,26 @@ final class HeapPrefaulter {
     }
   }
 
-  /** G1 commits the lowest regions. A call blocks the process's mmap calls, so each is short. */
+  static long chooseByteCount(long survivingByteCount, long committedByteCount) {
+    return survivingByteCount < MIN_SURVIVING_BYTE_COUNT
+        ? 0
+        : Math.min(committedByteCount, GROWTH_FACTOR * survivingByteCount);
+  }
+
+  /**
+   * G1 promotes into its lowest regions. A call blocks the process's mmap calls, so it is short.
+   */
   private void populateHeap() {
-    long byteCount = Runtime.getRuntime().totalMemory();
-    if (byteCount < MIN_HEAP_BYTE_COUNT) {
-      populatedByteCount = 0;
+    long committedByteCount = Runtime.getRuntime().totalMemory();
+    long byteCount =
+        chooseByteCount(
+            survivorPools.stream().mapToLong(pool -> pool.getUsage().getUsed()).sum(),
+            committedByteCount);
+    populatedByteCount = Math.min(populatedByteCount, committedByteCount);
+    if (populatedByteCount >= byteCount) {
       return;
     }
     heapAddress = heapAddress == null ? findHeapAddress() : heapAddress;
-    populatedByteCount = Math.min(populatedByteCount, byteCount);
     while (heapAddress.isPresent() && populatedByteCount < byteCount) {
       LinuxCalls.populateHugePage(
           MemorySegment.ofAddress(heapAddress.getAsLong() + populatedByteCount));

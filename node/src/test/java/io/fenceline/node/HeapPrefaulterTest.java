@@ -11,6 +11,13 @@ import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 
 class HeapPrefaulterTest {
+  @Test
+  void mapsOnlyAheadOfWhatHasSurvived() {
+    assertThat(HeapPrefaulter.chooseByteCount(40 << 20, 2L << 30)).isZero();
+    assertThat(HeapPrefaulter.chooseByteCount(200 << 20, 2L << 30)).isEqualTo(1_200 << 20);
+    assertThat(HeapPrefaulter.chooseByteCount(1 << 30, 2L << 30)).isEqualTo(2L << 30);
+  }
+
   /** A JDK that describes its heap differently would silently disable the prefaulter. */
   @Test
   @EnabledOnOs(OS.LINUX)

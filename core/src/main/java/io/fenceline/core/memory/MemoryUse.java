@@ -34,6 +34,8 @@ public enum MemoryUse {
   SEALED_SCHEMAS(2),
   STORED_FLOWS(2),
   INPUT_TIMES(1),
+  /** The newest windows of streams, which their subscribers share. */
+  LIVE_WINDOWS(2),
   /** The footers of Parquet files of results, and separately those of datasets. */
   PARQUET_FOOTERS(3),
   PARQUET_ROW_GROUPS(8),

@@ -4,9 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import com.github.benmanes.caffeine.cache.AsyncCache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import io.fenceline.cluster.HeapCaches;
 import io.fenceline.cluster.blob.BlobBatches;
 import io.fenceline.core.BlobRef;
 import io.fenceline.core.FencelineException;
+import io.fenceline.core.memory.MemoryUse;
 import io.fenceline.core.result.ResultBlob;
 import io.fenceline.core.result.ResultIndex;
 import io.fenceline.core.schedule.WindowRange;
@@ -25,18 +27,16 @@ final class ResultFetcher {
   /** Most live windows are smaller. */
   static final int MAX_SHARED_BLOB_BYTES = 1 << 20;
 
-  private static final int MAX_CACHED_BYTES = 64 << 20;
-
   private final ResultStorage storage;
 
   /** Lets all the subscribers of a stream share one read of each new window. */
   private final AsyncCache<BlobRef, List<ResultBlob>> recentBlobs =
-      Caffeine.newBuilder()
-          .executor(Runnable::run)
-          .expireAfterWrite(Duration.ofSeconds(2))
-          .maximumWeight(MAX_CACHED_BYTES)
-          .weigher((BlobRef blob, List<ResultBlob> _) -> blob.byteCount())
-          .buildAsync();
+      HeapCaches.buildAsyncCache(
+          MemoryUse.LIVE_WINDOWS,
+          Caffeine.newBuilder()
+              .executor(Runnable::run)
+              .expireAfterWrite(Duration.ofSeconds(2))
+              .weigher((BlobRef blob, List<ResultBlob> _) -> blob.byteCount()));
 
   ResultFetcher(ResultStorage storage) {
     this.storage = storage;

@@ -63,6 +63,9 @@ public final class JvmOptions {
   private static final Predicate<String> SELECTS_COLLECTOR =
       Pattern.compile("-XX:\\+Use(Serial|Parallel|G1|Z|Shenandoah)GC").asMatchPredicate();
 
+  private static final Predicate<String> LIMITS_HEAP =
+      Pattern.compile("-Xmx.*|-XX:MaxHeapSize=.*").asMatchPredicate();
+
   /** {@code ActiveProcessorCount} hides the host's cores from a node. */
   private static final String HOST_CORES_PROPERTY = "fenceline.hostCoreCount";
 
@@ -89,6 +92,10 @@ public final class JvmOptions {
     List<String> options = listDefaults(node, topology);
     if (overrides.stream().anyMatch(SELECTS_COLLECTOR)) {
       options.removeIf(SELECTS_COLLECTOR);
+    }
+    // The JVM refuses an initial heap above the user's limit.
+    if (node.role() == NodeRole.WORKER && overrides.stream().anyMatch(LIMITS_HEAP)) {
+      options.add("-Xms16m");
     }
     options.addAll(overrides);
     return options;
@@ -194,9 +201,7 @@ public final class JvmOptions {
         ? List.of(
             "-XX:+UseG1GC",
             PREFAULT_OPTION,
-            // Unlike -Xms, this yields to a smaller -Xmx of the user's.
-            "-XX:InitialRAMPercentage=100",
-            "-XX:MaxRAM=" + (mayBeSpare ? 16 : heapMegabytes / 3) + "m",
+            "-Xms" + (mayBeSpare ? 16 : heapMegabytes / 3) + "m",
             maxHeap,
             "-XX:MaxNewSize=" + heapMegabytes / 8 + "m",
             "-XX:GCTimeRatio=4",

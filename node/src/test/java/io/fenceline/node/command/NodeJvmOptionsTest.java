@@ -8,6 +8,7 @@ import io.fenceline.node.config.NodeSpec;
 import io.fenceline.node.config.Topology;
 import io.fenceline.node.launcher.JvmOptions;
 import io.fenceline.node.launcher.LocalCluster;
+import io.fenceline.protocol.cluster.NodeRole;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -21,7 +22,7 @@ class NodeJvmOptionsTest {
   @BeforeEach
   void initializeCluster(@TempDir Path path) throws IOException {
     directory = new ClusterDirectory(path);
-    LocalCluster.initialize(directory, new NodeCounts(1, 1, 1, 0), 1);
+    LocalCluster.initialize(directory, new NodeCounts(1, 1, 1, 1), 1);
     directory.writeTopology(directory.readTopology().withWorkerSettings(null, 700));
   }
 
@@ -31,6 +32,15 @@ class NodeJvmOptionsTest {
             NodeJvmOptions.listOptions(
                 "worker", "--id=extra", "--address=127.0.0.1:1", "--dir=" + directory.path()))
         .contains("-Xmx700m", "-XX:+ExitOnOutOfMemoryError");
+  }
+
+  @Test
+  void startsAWorkerWithinTheUsersSmallerHeap() {
+    Topology topology = directory.readTopology();
+    NodeSpec worker = topology.listNodes(NodeRole.WORKER).getFirst();
+
+    assertThat(JvmOptions.listOptions(worker, topology, List.of("-Xmx64m")))
+        .endsWith("-Xms16m", "-Xmx64m");
   }
 
   @Test
