@@ -118,8 +118,10 @@ final class TaskSizer {
     double overheadNanos = run.getSetupNanos() + PROTOCOL_NANOS;
     double workNanos = run.spec.windows().getWindowCount() * serialWindowNanos;
     double weight = run.burst.getSlotClass() == SlotClass.LONG ? LONG_CPU_WEIGHT : SHORT_CPU_WEIGHT;
+    // A repeated warm-up of stages also occupies the threads that would shorten the others.
+    double stageNanos = cost.stageSetupNanos() * run.burst.costScale;
     return Math.clamp(
-        Math.sqrt(weight * workNanos * overheadNanos),
+        Math.sqrt(workNanos * (weight * (overheadNanos - stageNanos) + stageNanos)),
         PROTOCOL_NANOS,
         EFFICIENT_OVERHEAD_RATIO * overheadNanos);
   }

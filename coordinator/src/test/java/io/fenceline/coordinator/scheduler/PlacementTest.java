@@ -130,7 +130,7 @@ class PlacementTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"700, 100, 1, 8", "4000, 1000, 2, 7", "24000, 12000, 3, 3"})
+  @CsvSource({"700, 100, 1, 8", "4000, 1000, 1, 7", "24000, 12000, 3, 3"})
   void stagesGetThreadsInsteadOfFurtherWarmUps(
       long workMillis, long rowMillis, int taskCount, int threadCount) {
     cluster.addWorkers(4, 8);

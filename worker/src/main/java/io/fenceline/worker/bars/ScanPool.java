@@ -35,6 +35,8 @@ final class ScanPool implements AutoCloseable {
   /** The buffers of a scan whose keys have ordinary numbers of rows. */
   private static final long BUFFER_BYTE_COUNT = 16 << 20;
 
+  private static final long MIN_CPU_READ_INTERVAL_NANOS = 100 * Times.MILLISECOND;
+
   private static final Object TRIMMED_SCAN_LOCK = new Object();
 
   private final SegmentCache segments;
@@ -46,6 +48,8 @@ final class ScanPool implements AutoCloseable {
   private final List<Thread> startedThreads = new CopyOnWriteArrayList<>();
   private final LongAdder computedBlockCount;
   private final WaitHistogram waits;
+  private long lastCpuReadNanos = System.nanoTime();
+  private long lastCpuMillis;
 
   ScanPool(
       SegmentCache segments,
@@ -94,12 +98,19 @@ final class ScanPool implements AutoCloseable {
   }
 
   /** Returns the CPU time of all scans, which shows progress before a slow one has finished. */
-  long getCpuMillis() {
+  synchronized long getCpuMillis() {
+    // Every waiting task asks, and each thread takes a system call.
+    if (System.nanoTime() - lastCpuReadNanos < MIN_CPU_READ_INTERVAL_NANOS) {
+      return lastCpuMillis;
+    }
+    lastCpuReadNanos = System.nanoTime();
     ThreadMXBean threadBean = ManagementFactory.getThreadMXBean();
-    return startedThreads.stream()
-            .mapToLong(thread -> threadBean.getThreadCpuTime(thread.threadId()))
-            .sum()
-        / Times.MILLISECOND;
+    lastCpuMillis =
+        startedThreads.stream()
+                .mapToLong(thread -> threadBean.getThreadCpuTime(thread.threadId()))
+                .sum()
+            / Times.MILLISECOND;
+    return lastCpuMillis;
   }
 
   static List<SegmentRef> listSegments(BarBlockGroup group) {

@@ -89,21 +89,25 @@ final class BarBlockBuilder implements CellSink {
     storeNullAfterLastCell();
     int[][] rowStarts = rows.computeRowStarts();
     StringTable strings = StringTable.encode(usedStrings.toArray());
-    List<BlockContent.Encoding> encodings =
+    List<BlockContent> parts =
         IntStream.range(0, partitions.getCount())
             .mapToObj(index ->
                 new BlockContent(
-                        range.getFirstBar(),
-                        isCumulative,
-                        partitions.getKeys(index),
-                        strings,
-                        rowStarts[index],
-                        revisions.get(index),
-                        new long[0])
-                    .startEncoding())
+                    range.getFirstBar(),
+                    isCumulative,
+                    partitions.getKeys(index),
+                    strings,
+                    rowStarts[index],
+                    revisions.get(index),
+                    new long[0]))
             .toList();
+    List<BlockContent.Encoding> encodings =
+        parts.stream().map(BlockContent::startEncoding).toList();
     rows.writeRows(rowStarts, encodings.stream().map(BlockContent.Encoding::rows).toList());
-    List<MemorySegment> contents = encodings.stream().map(BlockContent.Encoding::memory).toList();
+    List<MemorySegment> contents =
+        IntStream.range(0, parts.size())
+            .mapToObj(index -> parts.get(index).packValues(encodings.get(index)))
+            .toList();
     return BarBlock.fromMemory(
         contents.size() == 1
             ? contents.getFirst()

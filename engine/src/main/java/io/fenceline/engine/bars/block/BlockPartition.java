@@ -36,7 +36,7 @@ final class BlockPartition {
   private final BlockSection rowStarts;
   private final BlockSection steps;
   private final BlockSection stepStarts;
-  private final BlockSection rows;
+  private final RowSection rows;
   private final BlockSection revisedPositions;
   private final BlockSection revisedValues;
 
@@ -58,7 +58,8 @@ final class BlockPartition {
     rowStarts = new BlockSection(sections.next());
     steps = new BlockSection(sections.next());
     stepStarts = new BlockSection(sections.next());
-    rows = new BlockSection(sections.next());
+    MemorySegment bitmaps = sections.next();
+    rows = new RowSection(sections.next(), bitmaps, header.getLong(4), keyCount);
     revisedPositions = new BlockSection(sections.next());
     revisedValues = new BlockSection(sections.next());
     lastBar = firstBar + rowStarts.getIntCount() - 2;
@@ -119,17 +120,17 @@ final class BlockPartition {
     }
     int start = rowStarts.getInt((int) (bar - firstBar));
     if (!isDense(bar)) {
-      readSparseCells(start, map, codes, row);
+      readSparseCells((int) (bar - firstBar), start, map, codes, row);
       return;
     }
     if (map.hasLongRuns()) {
       for (int run = 0; run + 1 < map.runStarts.length; run++) {
         int first = map.runStarts[run];
-        rows.readDoubles(
+        rows.readValues(
             start + map.keys[first], row, map.slots[first], map.runStarts[run + 1] - first);
       }
     } else {
-      rows.gatherDoubles(start, map.keys, row, map.slots);
+      rows.gatherValues(start, map.keys, row, map.slots);
     }
     for (int index = 0, count = strings.size() == 0 ? 0 : map.slots.length;
         index < count;
@@ -144,7 +145,7 @@ final class BlockPartition {
 
   /** Copies the values of a bar that {@link #isDense} to {@code target} from {@code offset} on. */
   void copyDenseRow(long bar, double[] target, int offset) {
-    rows.readDoubles(rowStarts.getInt((int) (bar - firstBar)), target, offset, keyCount);
+    rows.readValues(rowStarts.getInt((int) (bar - firstBar)), target, offset, keyCount);
   }
 
   /** Returns one of the steps that have revisions, or {@link Long#MAX_VALUE} after the last. */
@@ -194,7 +195,8 @@ final class BlockPartition {
    * firstWord + wordCount), and those words. Returns the number of values.
    */
   int copyWords(long bar, int firstWord, int wordCount, long[] words, double[] values) {
-    int start = rowStarts.getInt((int) (bar - firstBar));
+    int rowIndex = (int) (bar - firstBar);
+    int start = rowStarts.getInt(rowIndex);
     int count = 0;
     if (isDense(bar)) {
       Arrays.fill(words, 0, wordCount, -1);
@@ -205,15 +207,15 @@ final class BlockPartition {
     } else {
       int skippedCount = 0;
       for (int index = 0; index < firstWord; index++) {
-        skippedCount += Long.bitCount(rows.getLong(start + index));
+        skippedCount += Long.bitCount(rows.getBitmapWord(rowIndex, start, index));
       }
       for (int index = 0; index < wordCount; index++) {
-        words[index] = rows.getLong(start + firstWord + index);
+        words[index] = rows.getBitmapWord(rowIndex, start, firstWord + index);
         count += Long.bitCount(words[index]);
       }
       start += Math.ceilDiv(keyCount, Long.SIZE) + skippedCount;
     }
-    rows.readDoubles(start, values, 0, count);
+    rows.readValues(start, values, 0, count);
     return count;
   }
 
@@ -250,14 +252,15 @@ final class BlockPartition {
     return rowStarts.getInt(index + 1) - rowStarts.getInt(index);
   }
 
-  private void readSparseCells(int start, SlotMap map, StringCodes codes, double[] row) {
+  private void readSparseCells(
+      int rowIndex, int start, SlotMap map, StringCodes codes, double[] row) {
     int valueIndex = start + map.keyWords.length;
     for (int wordIndex = 0; wordIndex < map.keyWords.length; wordIndex++) {
-      long stored = rows.getLong(start + wordIndex);
+      long stored = rows.getBitmapWord(rowIndex, start, wordIndex);
       for (long word = stored & map.keyWords[wordIndex]; word != 0; word &= word - 1) {
         int key = wordIndex * Long.SIZE + Long.numberOfTrailingZeros(word);
         int rank = Long.bitCount(stored & (Long.lowestOneBit(word) - 1));
-        row[map.slotsByKey[key]] = codes.translate(rows.getDouble(valueIndex + rank));
+        row[map.slotsByKey[key]] = codes.translate(rows.getValue(valueIndex + rank));
       }
       valueIndex += Long.bitCount(stored);
     }

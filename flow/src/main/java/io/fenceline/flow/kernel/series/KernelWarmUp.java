@@ -1,5 +1,6 @@
 package io.fenceline.flow.kernel.series;
 
+import io.fenceline.flow.kernel.Decimals;
 import io.fenceline.flow.kernel.Lanes;
 import io.fenceline.flow.kernel.LogarithmKernel;
 import io.fenceline.flow.kernel.LogicKernels;
@@ -74,6 +75,7 @@ public final class KernelWarmUp {
         .forEach(count -> tileParts.add(createTileParts(count, moments, true, row)));
     tileParts.add(createTileParts(2, moments, false, row));
     var presence = new PresenceBits();
+    int[] codes = new int[WIDTH];
     var barMoments = new BarMoments(arguments.length);
     var summarizer = new BarSummarizer(arguments.length);
     var network = new SortingNetwork(11);
@@ -117,6 +119,8 @@ public final class KernelWarmUp {
         Rows.findAscending(row, WIDTH - 4, WIDTH);
         ForwardFillKernel.foldBar(row, 1, 0, state[0], state[1], state[2]);
         Rows.findValue(row, count % 2, count);
+        Decimals.encodeValues(row, 1 + round % 2 / 4.0, codes, count);
+        Decimals.decodeValues(codes, 100, state[0], 0, count);
         sorted.replaceValues(row, row);
         bands.countOutsideBands(row, row, 0, WIDTH);
         presence.findValues(arguments);
