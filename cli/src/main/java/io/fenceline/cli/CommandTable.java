@@ -1,5 +1,8 @@
 package io.fenceline.cli;
 
+import io.fenceline.node.command.ClusterRestartCommand;
+import io.fenceline.node.command.ClusterUpgradeCommand;
+
 import static java.util.Map.entry;
 
 import io.fenceline.cli.cluster.ClusterStatusCommand;
@@ -80,6 +83,8 @@ final class CommandTable {
     COMMANDS.put("node", NodeCommand.class);
     COMMANDS.put("cluster up", ClusterUpCommand.class);
     COMMANDS.put("cluster down", ClusterDownCommand.class);
+    COMMANDS.put("cluster restart", ClusterRestartCommand.class);
+    COMMANDS.put("cluster upgrade", ClusterUpgradeCommand.class);
     COMMANDS.put("cluster init", ClusterInitCommand.class);
     COMMANDS.put("cluster certificates", ClusterCertificatesCommand.class);
 

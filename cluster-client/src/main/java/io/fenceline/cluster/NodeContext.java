@@ -1,5 +1,8 @@
 package io.fenceline.cluster;
 
+import io.fenceline.core.FencelineException;
+import io.fenceline.core.ErrorCode;
+
 import io.fenceline.core.NodeId;
 import io.fenceline.core.TimeSource;
 import io.fenceline.core.Times;
@@ -43,6 +46,7 @@ public final class NodeContext implements AutoCloseable {
   private final GroupClient groupClient;
   private final NodeDirectory nodeDirectory;
   private final NodeMetrics metrics = new NodeMetrics();
+  private final CompletableFuture<FencelineException> releaseRefusal = new CompletableFuture<>();
   private volatile @Nullable PeriodicTask heartbeats;
   private volatile boolean isDraining;
   private volatile boolean isRegistered;
@@ -141,6 +145,11 @@ public final class NodeContext implements AutoCloseable {
     return metrics;
   }
 
+  /** Completes if the catalog refuses this node, because its release does not fit the cluster's. */
+  public CompletableFuture<FencelineException> getReleaseRefusal() {
+    return releaseRefusal;
+  }
+
   /** Returns whether the catalog has answered the last heartbeat. */
   public boolean isRegistered() {
     return isRegistered;
@@ -167,7 +176,15 @@ public final class NodeContext implements AutoCloseable {
     }
     isRegistered = false;
     long sendNanos = timeSource.getMonotonicNanos();
-    HeartbeatReply reply = groupClient.call(new Heartbeat(nodeInfo, metrics.readValues()));
+    HeartbeatReply reply;
+    try {
+      reply = groupClient.call(new Heartbeat(nodeInfo, metrics.readValues()));
+    } catch (FencelineException e) {
+      if (e.getErrorCode() == ErrorCode.UNSUPPORTED_FORMAT) {
+        releaseRefusal.complete(e);
+      }
+      throw e;
+    }
     isRegistered = true;
     timeSource.recordSample(reply.wallNanos(), sendNanos);
     isDraining = reply.isDraining();

@@ -1,5 +1,7 @@
 package io.fenceline.coordinator;
 
+import io.fenceline.coordinator.admin.FeatureLevels;
+
 import io.fenceline.cluster.NodeContext;
 import io.fenceline.coordinator.admin.GroupStatuses;
 import io.fenceline.coordinator.admin.MembershipChanges;
@@ -58,6 +60,7 @@ public final class CoordinatorNode implements AutoCloseable {
     GroupStatuses.registerRoutes(
         context.getRouter(), host, fencedGroups, StateExports.registerRoutes(context, host));
     QuorumRecovery.registerRoutes(context, host);
+    FeatureLevels.registerRoutes(context, host, fencedGroups);
   }
 
   public static CoordinatorNode start(NodeContext context, RaftSettings settings) {

@@ -1,5 +1,8 @@
 package io.fenceline.node;
 
+import io.fenceline.protocol.cluster.MembershipProtocol.NodeStatus;
+import io.fenceline.raft.state.FeatureLevel;
+
 import io.fenceline.cluster.NodeContext;
 import io.fenceline.core.DurableFiles;
 import io.fenceline.core.ErrorCode;
@@ -62,10 +65,11 @@ public record NodeRunner(
       NodeContext context = openContext();
       AutoCloseable role = roleStarter.apply(context);
       Runtime.getRuntime().addShutdownHook(new Thread(() -> stopNode(role, context), "shutdown"));
+      context.getMetrics().registerGauge(NodeStatus.FEATURE_LEVEL_METRIC, () -> FeatureLevel.CURRENT);
       context.startHeartbeats();
       HeapPrefaulter.startIfEnabled();
       LOGGER.info("Node {} listens on {}", spec.nodeId(), listenAddress);
-      Futures.await(new CompletableFuture<>());
+      throw Futures.await(context.getReleaseRefusal());
     }
   }
 

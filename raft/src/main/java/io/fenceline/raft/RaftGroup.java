@@ -106,6 +106,16 @@ public final class RaftGroup<C, M extends StateMachine<C>> implements Replicated
     return Objects.requireNonNullElse(replica.getLineage().restoreId(), 0L);
   }
 
+  /** Returns the level of the commands that it would log now. */
+  public int getFeatureLevel() {
+    return replica.getCurrentTime().policy().featureLevel();
+  }
+
+  /** Raises the group to this release's level with the command that {@code proposal} commits. */
+  public void raiseFeatureLevel(Runnable proposal) {
+    replica.getPolicySelector().raiseLevel(proposal);
+  }
+
   public List<Long> getBranchIds() {
     return replica.getLineage().branchIds();
   }

@@ -85,6 +85,9 @@ final class NodeLiveness implements GroupListener<CatalogMachine> {
   CompletableFuture<?> receiveHeartbeat(Heartbeat heartbeat, Caller caller) {
     NodeInfo node = heartbeat.node();
     return group.readLocal((machine, now) -> {
+      if (group.isLeader()) {
+        checkFeatureLevel(heartbeat, now.policy().featureLevel());
+      }
       Contact contact = contacts.get(node.nodeId());
       if (group.isLeader() && contact != null && contact.isUp(now)) {
         machine
@@ -142,6 +145,17 @@ final class NodeLiveness implements GroupListener<CatalogMachine> {
         })
         .map(registration -> registration.node().nodeId())
         .findFirst();
+  }
+
+  /** Throws {@code UNSUPPORTED_FORMAT} unless the sender has {@code activeLevel}, or the next one. */
+  private static void checkFeatureLevel(Heartbeat heartbeat, int activeLevel) {
+    long level = heartbeat.metrics().getOrDefault(NodeStatus.FEATURE_LEVEL_METRIC, (long) activeLevel);
+    if (level < activeLevel || level > activeLevel + 1) {
+      throw new FencelineException(
+          ErrorCode.UNSUPPORTED_FORMAT,
+          "The release of %s has feature_level=%d, but the cluster runs at %d. Install the cluster's release, or the next one"
+              .formatted(heartbeat.node().nodeId(), level, activeLevel));
+    }
   }
 
   private static NodeStatus selectMetrics(NodeStatus status, Set<String> names) {

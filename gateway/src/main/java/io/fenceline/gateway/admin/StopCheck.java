@@ -23,14 +23,14 @@ import java.util.Optional;
 import java.util.Set;
 
 /** Decides whether a node is safe to stop, from its peers' current answers. Thread-safe. */
-final class StopCheck {
+public final class StopCheck {
   private final NodeContext context;
 
-  StopCheck(NodeContext context) {
+  public StopCheck(NodeContext context) {
     this.context = context;
   }
 
-  StopSafety checkNode(NodeInfo node) {
+  public StopSafety checkNode(NodeInfo node) {
     List<NodeStatus> peers =
         context.getGroupClient().call(new ListNodes(node.role())).stream()
             .filter(peer -> !peer.node().nodeId().equals(node.nodeId()))

@@ -132,6 +132,13 @@ final class StatusCollector {
     return seriesByNode;
   }
 
+  private static Optional<String> findUpgradeWarning(List<NodeStatus> nodes) {
+    long newestLevel = nodes.stream().mapToLong(node -> node.metrics().getOrDefault(NodeStatus.FEATURE_LEVEL_METRIC, 0L)).max().orElse(0);
+    return nodes.stream().anyMatch(node -> node.isUp() && node.metrics().getOrDefault(NodeStatus.ACTIVE_LEVEL_METRIC, newestLevel) < newestLevel)
+        ? Optional.of("An upgrade is unfinished; run `cluster upgrade` once every node has the new release")
+        : Optional.empty();
+  }
+
   Report collectNodeReport() {
     var warnings = new ArrayList<String>();
     var shardReplies = new LinkedHashMap<GroupId, Future<Optional<GateStatistics>>>();
@@ -172,6 +179,7 @@ final class StatusCollector {
       warnings.add(
           "A restore is unfinished, so runs wait; repeat `cluster restore` if it has ended");
     }
+    findUpgradeWarning(nodes).ifPresent(warnings::add);
     boolean hasEnoughStores =
         NodeStatus.countFailureDomains(selectRole(nodes, NodeRole.STORE))
             >= context.getConfig().getMinCopyCount();

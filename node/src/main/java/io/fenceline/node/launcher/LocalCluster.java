@@ -144,7 +144,12 @@ public final class LocalCluster {
 
   /** Sends SIGTERM to the nodes, and SIGKILL to those that still run after a timeout. */
   public void stop() {
-    List<NodeProcess> nodes = listNodes();
+    stopNodes(listNodes());
+    deleteHostCache();
+  }
+
+  /** As {@link #stop}, for some of the nodes. */
+  public void stopNodes(List<NodeProcess> nodes) {
     nodes.forEach(node -> node.findProcess().ifPresent(ProcessHandle::destroy));
     long deadlineNanos = System.nanoTime() + STOP_TIMEOUT.toNanos();
     for (NodeProcess node : nodes) {
@@ -152,7 +157,6 @@ public final class LocalCluster {
         node.kill();
       }
     }
-    deleteHostCache();
   }
 
   /** Sends SIGKILL to all nodes at once, and waits for them to end. */

@@ -25,6 +25,12 @@ public final class AdminProtocol {
   public record ForgetNode(NodeId nodeId, FencedCatalogCommand claim)
       implements CatalogRequest<Ack> {}
 
+  /**
+   * Makes a group log at {@code featureLevel} from now on. Fails unless that is the level of every
+   * registered node, and all are up.
+   */
+  public record RaiseFeatureLevel(GroupId groupId, int featureLevel) implements GroupRequest<Ack> {}
+
   /** Asks a group's leader for the addresses that vote. */
   public record ListVoters(GroupId groupId) implements GroupRequest<List<Address>> {}
 

@@ -80,6 +80,12 @@ public final class MembershipProtocol {
     /** 1 for a worker that gets no tasks, because others cover its host's cores. */
     public static final String SPARE_METRIC = "is_spare";
 
+    /** The greatest feature level that a node's release has. */
+    public static final String FEATURE_LEVEL_METRIC = "feature_level";
+
+    /** The least feature level at which a coordinator's groups log. */
+    public static final String ACTIVE_LEVEL_METRIC = "active_feature_level";
+
     /** Counts the failure domains of those {@code nodes} that are in service. */
     public static long countFailureDomains(List<NodeStatus> nodes) {
       return nodes.stream()

@@ -14,8 +14,10 @@ public final class FeatureLevel {
 
   public static final int RELEASE_0_6 = 3;
 
-  /** The level that this release logs, and the greatest that it can apply. */
+  /** The greatest level that this release can apply. Each release has one more than the last. */
   public static final int CURRENT = RELEASE_0_6;
+
+  
 
   private FeatureLevel() {}
 }

@@ -30,7 +30,7 @@ public record LogPolicy(
           new GateLimits(10_000, 32 << 20, 4, 4_096),
           new CatalogLimits(10_000, 4_096, 4 << 20, 16, 256, Times.DAY));
 
-  /** What this release logs. */
+  /** What this release logs in a new cluster, and after {@code cluster upgrade}. */
   public static final LogPolicy CURRENT =
       new LogPolicy(
           FeatureLevel.CURRENT,
@@ -39,6 +39,12 @@ public record LogPolicy(
           new RollUps(128, 16 << 20, 8, 16, 32),
           RELEASE_0_3.gate,
           new CatalogLimits(10_000, 4_096, RegistryEntry.MAX_VALUE_BYTE_COUNT, 16, 256, Times.DAY));
+
+  /**
+   * What this release logs until then, so that the previous one can apply it. Release 0.6.0 never
+   * runs beside an earlier one.
+   */
+  public static final LogPolicy PREVIOUS = CURRENT;
 
   /**
    * When an interrupted task fails.
@@ -105,6 +111,11 @@ public record LogPolicy(
 
   /** Whether a dataset that only streams had made live keeps its target's frontier in a revert. */
   public boolean endsHoldAtRevert() {
+    return isAtLeast(FeatureLevel.RELEASE_0_6);
+  }
+
+  /** Whether a later command of a lower level is applied under this policy instead. */
+  public boolean keepsFeatureLevel() {
     return isAtLeast(FeatureLevel.RELEASE_0_6);
   }
 

@@ -22,6 +22,7 @@ public final class Replica<C, M extends StateMachine<C>> {
   private final Function<KeyValueStore, M> machineFactory;
   private final TimeSource timeSource;
   private final List<GroupListener<M>> listeners = new ArrayList<>();
+  private final PolicySelector policies = new PolicySelector(LogPolicy.PREVIOUS, LogPolicy.CURRENT);
   private RecordStore records;
   private volatile M machine;
   private volatile Lineage lineage;
@@ -61,9 +62,13 @@ public final class Replica<C, M extends StateMachine<C>> {
 
   /** Returns the time with which to stamp an entry that is proposed now. */
   public LogTime getCurrentTime() {
-    return appliedTime.advanceTo(
-        new LogTime(
-            timeSource.getMonotonicNanos() + elapsedOffsetNanos, timeSource.getWallNanos()));
+    LogTime applied = appliedTime;
+    return applied.advanceTo(new LogTime(timeSource.getMonotonicNanos() + elapsedOffsetNanos, timeSource.getWallNanos(), policies.selectPolicy(applied)));
+  }
+
+  /** Thread-safe. */
+  public PolicySelector getPolicySelector() {
+    return policies;
   }
 
   /**
@@ -86,7 +91,7 @@ public final class Replica<C, M extends StateMachine<C>> {
   /** Applies a committed entry, and returns its reply or throws its rejection. */
   public Object applyEntry(LoggedCommand<C> entry) {
     long previousWallNanos = appliedTime.wallNanos();
-    LogTime time = appliedTime.advanceTo(entry.time());
+    LogTime time = PolicySelector.advanceTime(appliedTime, entry.time());
     appliedTime = time;
     advanceElapsedTime(time.elapsedNanos());
     if (lineage.historyIds().isEmpty() && time.policy().assignsHistoryId()) {

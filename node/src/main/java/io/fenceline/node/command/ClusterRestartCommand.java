@@ -1,0 +1,40 @@
+package io.fenceline.node.command;
+
+import io.fenceline.node.launcher.LocalCluster.ExtraOptions;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import java.util.concurrent.Callable;
+import java.io.IOException;
+import picocli.CommandLine.Mixin;
+import io.fenceline.cluster.NodeContext;
+import picocli.CommandLine.Command;
+import io.fenceline.store.tier.BucketCredentials;
+import picocli.CommandLine.Spec;
+import io.fenceline.protocol.cluster.NodeRole;
+import io.fenceline.store.tier.TierSettings;
+import io.fenceline.node.launcher.LocalCluster;
+
+/** {@code fenceline cluster restart}. */
+@Command(name = "restart", description = {"Restart this machine's nodes with this release, one at a time, while the cluster serves.", "Run it on one host at a time."})
+public final class ClusterRestartCommand implements Callable<Integer> {
+  @Mixin private DirectoryOption directoryOption;
+  @Spec private CommandSpec command;
+
+  @Option(names = "--host", description = "This machine's name in a topology of several hosts.")
+  private @Nullable String host;
+
+  @Override
+  public Integer call() throws IOException {
+    var cluster = new LocalCluster(directoryOption.getDirectory(), host, _ -> ExtraOptions.NONE);
+    TierSettings tier = cluster.getDirectory().readTierSettings();
+    if (tier != null && !cluster.listNodes(NodeRole.STORE).isEmpty()) {
+      BucketCredentials.read(tier);
+    }
+    try (var _ = directoryOption.lockDirectory();
+        NodeContext context = OperatorContext.open(cluster.getDirectory())) {
+      new RollingRestart(cluster, context, command.commandLine().getErr()::println).restartNodes();
+    }
+    return 0;
+  }
+}
