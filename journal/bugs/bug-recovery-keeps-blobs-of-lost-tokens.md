@@ -1,7 +1,8 @@
-# Blobs whose tokens a forced recovery has lost are never freed
+# Blobs whose tokens a forced recovery had lost were never freed
 
-Open. Found by the journal and the manual. It costs the space of what was written after the survivors stopped. A restore has new stores, and is not affected.
-
-A group answers `UNKNOWN` for a token that it has not issued. Answering `DEAD` for the tokens that a new epoch skipped would be a small change, and was rejected. These blobs include the only copies of acknowledged imports, feed batches and windows, and no survivor can tell those from orphans. Deleting them would make the loss final even if a coordinator's disk is found again.
-
-A backup omits them, so restoring one into a new cluster frees the space. `known-bugs/recovery-keeps-blobs-of-lost-tokens/repro.py` shows it.
+- **Found by:** the journal and the manual.
+- **Symptom:** Stores kept all that was written after the survivors had stopped.
+- **Cause:** A group answers `UNKNOWN` for a token that it has not issued.
+- **Rejected:** Answering `DEAD` for the tokens that a new epoch skipped. These blobs include the only copies of acknowledged imports, feed batches and windows, so the loss would be final even if a coordinator's disk were found again.
+- **Fix:** The operator decides, with `cluster discard-lost-blobs`. It covers only the recoveries before it. Objects in a bucket are not affected.
+- **Test:** `DisasterRecoveryIT.freesTheBlobsOfLostWritesOnlyOnRequest`.

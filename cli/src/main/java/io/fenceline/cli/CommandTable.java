@@ -1,5 +1,7 @@
 package io.fenceline.cli;
 
+import io.fenceline.node.command.ClusterDiscardLostBlobsCommand;
+
 import io.fenceline.node.command.ClusterRestartCommand;
 import io.fenceline.node.command.ClusterUpgradeCommand;
 
@@ -96,6 +98,7 @@ final class CommandTable {
     COMMANDS.put("cluster backup", ClusterBackupCommand.class);
     COMMANDS.put("cluster restore", ClusterRestoreCommand.class);
     COMMANDS.put("cluster recover", ClusterRecoverCommand.class);
+    COMMANDS.put("cluster discard-lost-blobs", ClusterDiscardLostBlobsCommand.class);
     COMMANDS.put("cluster renew-identity", ClusterRenewIdentityCommand.class);
     COMMANDS.put("cluster reclaim-bucket", ClusterReclaimBucketCommand.class);
 

@@ -30,6 +30,10 @@ public sealed interface CatalogEntry {
   @TypeTag(3)
   record StoreStart(RaiseStoreEpoch request) implements CatalogEntry {}
 
+  /** An operator's consent to delete the blobs of lost tokens. */
+  @TypeTag(111)
+  record LostBlobDiscard() implements CatalogEntry {}
+
   /** Only carries time, which advances live frontiers and expires leases. */
   @TypeTag(4)
   record ClockTick() implements CatalogEntry {}

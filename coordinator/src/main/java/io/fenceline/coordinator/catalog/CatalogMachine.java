@@ -140,6 +140,7 @@ public final class CatalogMachine implements StateMachine<CatalogEntry> {
           fences.applyChange(token, FenceTargets.of(command), () -> applyRequest(command, time));
       case CatalogEntry.Renewal(RenewLeases request) -> leases.renewLeases(request, time);
       case CatalogEntry.StoreStart(RaiseStoreEpoch request) -> blobs.raiseStoreEpoch(request);
+      case CatalogEntry.LostBlobDiscard _ -> blobs.discardLostBlobs();
       case CatalogEntry.Tier(TierCommand command) -> blobs.getTier().applyCommand(command, time);
       case CatalogEntry.ClockTick _ -> Ack.INSTANCE;
       case CatalogEntry.PackSegments command -> datasets.getSegmentTable().packSegments(command);

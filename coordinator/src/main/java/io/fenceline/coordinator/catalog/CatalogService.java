@@ -105,6 +105,11 @@ public final class CatalogService implements FencedGroup, AutoCloseable {
   }
 
   @Override
+  public CompletableFuture<?> discardLostBlobs() {
+    return group.propose(new CatalogEntry.LostBlobDiscard());
+  }
+
+  @Override
   public CompletableFuture<?> checkTokens(CheckTokens request) {
     return group.read(
         (machine, now) -> machine.getLeaseTable().checkTokens(request.blobIds(), now));

@@ -31,6 +31,10 @@ public sealed interface GateEntry {
   @TypeTag(4)
   record StoreStart(RaiseStoreEpoch request) implements GateEntry {}
 
+  /** An operator's consent to delete the blobs of lost tokens. */
+  @TypeTag(111)
+  record LostBlobDiscard() implements GateEntry {}
+
   /** The scheduler's decisions. */
   @TypeTag(5)
   record Dispatch(List<Grant> grants, List<Revocation> revocations, List<Long> releasedTokens)

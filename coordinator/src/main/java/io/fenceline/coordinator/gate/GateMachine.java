@@ -93,6 +93,7 @@ public final class GateMachine implements StateMachine<GateEntry> {
           commitCommands.commitOutput(commit, /* isVerified= */ true, time);
       case GateEntry.Renewal(RenewLeases request) -> renewLeases(request, time);
       case GateEntry.StoreStart(RaiseStoreEpoch request) -> state.blobs.raiseStoreEpoch(request);
+      case GateEntry.LostBlobDiscard _ -> state.blobs.discardLostBlobs();
       case GateEntry.Dispatch dispatch -> applyDispatch(dispatch, time);
       case GateEntry.StageRejections(var tokens) ->
           recordRejections(AttemptEvent.Type.STAGE_REJECTED, tokens, time);

@@ -131,6 +131,11 @@ public final class GateShard implements FencedGroup {
   }
 
   @Override
+  public CompletableFuture<?> discardLostBlobs() {
+    return group.propose(new GateEntry.LostBlobDiscard());
+  }
+
+  @Override
   public CompletableFuture<?> checkTokens(CheckTokens request) {
     return group.read((machine, now) -> {
       GateState state = machine.getState();

@@ -1,5 +1,7 @@
 package io.fenceline.coordinator.lease;
 
+import io.fenceline.transport.Ack;
+
 import static java.util.Objects.requireNonNull;
 
 import io.fenceline.core.BlobId;
@@ -34,9 +36,13 @@ public final class BlobLedger {
   private static final Key BLOBS = Key.of(4);
 
   private static final Key SHARED_BLOBS = Key.of(12);
+  private static final Key DISCARDED_TOKENS = Key.of(0).add("discarded");
 
   /** The offsets of a shared blob's slices that the state references. There is at least one. */
   private record Slices(List<Integer> offsets) {}
+
+  /** The unreferenced blobs of all tokens below {@code end} are dead, also those of lost tokens. */
+  private record DiscardedTokens(long end) {}
 
   /** Follows the blobs that the state references. */
   public interface Listener {
@@ -164,6 +170,15 @@ public final class BlobLedger {
     }
   }
 
+  /** Makes the blobs of the tokens that earlier token epochs have skipped dead. */
+  public Ack discardLostBlobs() {
+    List<Long> firstTokens = getHistory().firstTokens();
+    if (!firstTokens.isEmpty()) {
+      records.put(DISCARDED_TOKENS, new DiscardedTokens(firstTokens.getLast()));
+    }
+    return Ack.INSTANCE;
+  }
+
   /** Answers a store's collector. The read must be linearizable. */
   public List<Verdict> getVerdicts(List<BlobId> blobIds) {
     return blobIds.stream().map(this::getVerdict).toList();
@@ -212,7 +227,11 @@ public final class BlobLedger {
     if (blob.isPresent()) {
       return tier.isMoved(blob.get()) ? Verdict.MOVED : Verdict.COMMITTED;
     }
-    return leases.wasIssued(fenceToken) ? Verdict.DEAD : Verdict.UNKNOWN;
+    return leases.wasIssued(fenceToken) || isDiscarded(fenceToken) ? Verdict.DEAD : Verdict.UNKNOWN;
+  }
+
+  private boolean isDiscarded(long fenceToken) {
+    return records.find(DISCARDED_TOKENS, DiscardedTokens.class).filter(tokens -> fenceToken < tokens.end()).isPresent();
   }
 
   private static void verifyBlobId(Lease lease, BlobId blobId, long nextPart) {

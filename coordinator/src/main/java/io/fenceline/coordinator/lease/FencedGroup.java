@@ -1,5 +1,7 @@
 package io.fenceline.coordinator.lease;
 
+import io.fenceline.protocol.blob.FencingProtocol;
+
 import io.fenceline.protocol.blob.FencingProtocol.CheckTokens;
 import io.fenceline.protocol.blob.FencingProtocol.FindCommittedBlobs;
 import io.fenceline.protocol.blob.FencingProtocol.GetStoreEpoch;
@@ -20,6 +22,8 @@ public interface FencedGroup {
   CompletableFuture<?> renewLeases(RenewLeases request);
 
   CompletableFuture<?> raiseStoreEpoch(RaiseStoreEpoch request);
+
+  CompletableFuture<?> discardLostBlobs();
 
   CompletableFuture<?> checkTokens(CheckTokens request);
 
@@ -42,6 +46,7 @@ public interface FencedGroup {
         (group, request) ->
             group.readLedger((ledger, _) -> ledger.getStoreEpoch(request.storeId())));
     registerRoute(router, groups, CheckTokens.class, FencedGroup::checkTokens);
+    registerRoute(router, groups, FencingProtocol.DiscardLostBlobs.class, (group, _) -> group.discardLostBlobs());
     registerRoute(router, groups, GetVerdicts.class, FencedGroup::getVerdicts);
     registerRoute(
         router,

@@ -1,5 +1,7 @@
 package io.fenceline.coordinator.gate;
 
+import io.fenceline.core.Futures;
+
 import static io.fenceline.coordinator.gate.GateFixture.GROUP_ID;
 import static io.fenceline.coordinator.gate.GateFixture.WORKER_A;
 import static io.fenceline.coordinator.gate.GateFixture.WORKER_B;
@@ -207,12 +209,37 @@ class FencedCommitTest {
   }
 
   @Test
-  void tokenEpochFencesAllLeasesAndSkipsLostTokens() {
+  void discardKillsOnlyTheBlobsOfTokensThatWereLostBeforeIt() {
+    gate.commitWindows(lease, 0, 2);
+    var firstLostBlob = new BlobId(GROUP_ID, "task-9", 99, 0);
+    discardLostBlobs();
+    assertThat(gate.getVerdict(firstLostBlob)).isEqualTo(Verdict.UNKNOWN);
+    startTokenEpoch();
+    discardLostBlobs();
+    Lease next = gate.grantWaitingTask(WORKER_A);
+    assertThat(gate.getVerdict(next.getBlobId(2))).isEqualTo(Verdict.PENDING);
+    startTokenEpoch();
+
+    assertThat(gate.getVerdict(firstLostBlob)).isEqualTo(Verdict.DEAD);
+    assertThat(gate.getVerdict(lease.getBlobId(0))).isEqualTo(Verdict.COMMITTED);
+    assertThat(gate.getVerdict(new BlobId(GROUP_ID, "task-9", next.fenceToken() + 99, 0))).isEqualTo(Verdict.UNKNOWN);
+  }
+
+  private void discardLostBlobs() {
+    Futures.await(gate.group.propose(new GateEntry.LostBlobDiscard()));
+  }
+
+  private void startTokenEpoch() {
     gate.group.readLocal((machine, now) -> {
       machine.startTokenEpoch(now);
       return now;
     });
     gate.group.restartReplica();
+  }
+
+  @Test
+  void tokenEpochFencesAllLeasesAndSkipsLostTokens() {
+    startTokenEpoch();
 
     gate.assertRejected(createCommit(lease, 0, 10, "x"), ErrorCode.STALE_FENCE_TOKEN);
     assertThat(gate.grantWaitingTask(WORKER_A).fenceToken()).isGreaterThan(1L << 36);
