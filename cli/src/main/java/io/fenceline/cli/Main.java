@@ -84,6 +84,7 @@ public final class Main {
     return root.registerConverter(
             Instant.class, text -> Times.toInstant(convertArgument(text, Times::parse)))
         .registerConverter(ContentHash.class, text -> convertArgument(text, ContentHash::parse))
+        .registerConverter(Duration.class, Main::parseDuration)
         .registerConverter(BigDecimal.class, Main::parseNumber)
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setExpandAtFiles(false)
@@ -100,6 +101,10 @@ public final class Main {
 
   Terminal getTerminal() {
     return terminal;
+  }
+
+  private static Duration parseDuration(String text) {
+    return Duration.ofNanos(Times.parseDuration(text).orElseThrow(() -> new TypeConversionException("'%s' is not a duration such as 30m or 7d".formatted(text))));
   }
 
   private static BigDecimal parseNumber(String text) {

@@ -12,20 +12,9 @@ public final class ValidityOption {
   @Option(
       names = "--valid-for",
       paramLabel = "DURATION",
-      converter = Converter.class,
+      
       description = "How long anyone who has the URL can read it, such as 30m or 7d. Default: 1d.")
   private @Nullable Duration validity;
-
-  static final class Converter implements ITypeConverter<Duration> {
-    @Override
-    public Duration convert(String text) {
-      return Duration.ofNanos(
-          Times.parseDuration(text)
-              .orElseThrow(() ->
-                  new TypeConversionException(
-                      "'%s' is not a duration such as 30m or 7d".formatted(text))));
-    }
-  }
 
   public @Nullable Duration getValidity() {
     return validity;
