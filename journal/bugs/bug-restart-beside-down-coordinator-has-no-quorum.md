@@ -8,6 +8,7 @@ No fix is safe while a node may return with an old disk. Suppose that A runs, B 
 |---|---|
 | A marker of a clean shutdown, the directory's inode, file times or the machine's id | A volume that is rolled back on the same machine has them too |
 | The positions that stores witness | They are polled each second, so they lack the newest commits |
+| At a clean stop, B leaves its term and position in the memory of A alone, which hands them to the next B that asks | Not built. Every other start of B hears from A and so voids the record, except one with `--trust-disk`. After such a start and a rollback, the record would vouch for an old disk |
 | Stores acknowledge every commit as witnesses | That makes them voters, which five coordinators already are |
 | Commit only on all three | Then one coordinator that is down stops all writes |
 

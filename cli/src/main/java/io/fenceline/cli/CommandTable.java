@@ -1,10 +1,5 @@
 package io.fenceline.cli;
 
-import io.fenceline.node.command.ClusterDiscardLostBlobsCommand;
-
-import io.fenceline.node.command.ClusterRestartCommand;
-import io.fenceline.node.command.ClusterUpgradeCommand;
-
 import static java.util.Map.entry;
 
 import io.fenceline.cli.cluster.ClusterStatusCommand;
@@ -38,13 +33,16 @@ import io.fenceline.cli.users.AuditCommand;
 import io.fenceline.cli.users.UserCommands;
 import io.fenceline.node.command.ClusterBackupCommand;
 import io.fenceline.node.command.ClusterCertificatesCommand;
+import io.fenceline.node.command.ClusterDiscardLostBlobsCommand;
 import io.fenceline.node.command.ClusterDownCommand;
 import io.fenceline.node.command.ClusterInitCommand;
 import io.fenceline.node.command.ClusterReclaimBucketCommand;
 import io.fenceline.node.command.ClusterRecoverCommand;
 import io.fenceline.node.command.ClusterRenewIdentityCommand;
+import io.fenceline.node.command.ClusterRestartCommand;
 import io.fenceline.node.command.ClusterRestoreCommand;
 import io.fenceline.node.command.ClusterUpCommand;
+import io.fenceline.node.command.ClusterUpgradeCommand;
 import io.fenceline.node.command.NodeCommand;
 import java.util.ArrayList;
 import java.util.List;

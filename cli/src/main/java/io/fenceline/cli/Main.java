@@ -14,6 +14,7 @@ import java.math.BigDecimal;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
@@ -24,6 +25,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ScopeType;
+import picocli.CommandLine.TypeConversionException;
 
 /** The {@code fenceline} command. */
 @Command(
@@ -104,7 +106,11 @@ public final class Main {
   }
 
   private static Duration parseDuration(String text) {
-    return Duration.ofNanos(Times.parseDuration(text).orElseThrow(() -> new TypeConversionException("'%s' is not a duration such as 30m or 7d".formatted(text))));
+    return Duration.ofNanos(
+        Times.parseDuration(text)
+            .orElseThrow(() ->
+                new TypeConversionException(
+                    "'%s' is not a duration such as 30m or 7d".formatted(text))));
   }
 
   private static BigDecimal parseNumber(String text) {

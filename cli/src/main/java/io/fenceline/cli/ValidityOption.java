@@ -1,18 +1,14 @@
 package io.fenceline.cli;
 
-import io.fenceline.core.Times;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
-import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.TypeConversionException;
 
 /** How long a signed URL works. */
 public final class ValidityOption {
   @Option(
       names = "--valid-for",
       paramLabel = "DURATION",
-      
       description = "How long anyone who has the URL can read it, such as 30m or 7d. Default: 1d.")
   private @Nullable Duration validity;
 

@@ -1,8 +1,7 @@
 package io.fenceline.cluster;
 
-import io.fenceline.core.FencelineException;
 import io.fenceline.core.ErrorCode;
-
+import io.fenceline.core.FencelineException;
 import io.fenceline.core.NodeId;
 import io.fenceline.core.TimeSource;
 import io.fenceline.core.Times;

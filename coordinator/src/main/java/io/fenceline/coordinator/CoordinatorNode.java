@@ -1,8 +1,7 @@
 package io.fenceline.coordinator;
 
-import io.fenceline.coordinator.admin.FeatureLevels;
-
 import io.fenceline.cluster.NodeContext;
+import io.fenceline.coordinator.admin.FeatureLevels;
 import io.fenceline.coordinator.admin.GroupStatuses;
 import io.fenceline.coordinator.admin.MembershipChanges;
 import io.fenceline.coordinator.admin.QuorumRecovery;

@@ -1,8 +1,5 @@
 package io.fenceline.node;
 
-import io.fenceline.protocol.cluster.MembershipProtocol.NodeStatus;
-import io.fenceline.raft.state.FeatureLevel;
-
 import io.fenceline.cluster.NodeContext;
 import io.fenceline.core.DurableFiles;
 import io.fenceline.core.ErrorCode;
@@ -12,8 +9,10 @@ import io.fenceline.core.TimeSource;
 import io.fenceline.node.config.ClusterDirectory;
 import io.fenceline.node.config.NodeSpec;
 import io.fenceline.protocol.cluster.ClusterConfig;
+import io.fenceline.protocol.cluster.MembershipProtocol.NodeStatus;
 import io.fenceline.protocol.cluster.NodeInfo;
 import io.fenceline.protocol.cluster.NodeRole;
+import io.fenceline.raft.state.FeatureLevel;
 import io.fenceline.transport.Address;
 import io.fenceline.transport.NodeCredentials;
 import io.fenceline.transport.RpcServer;
@@ -25,7 +24,6 @@ import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ServiceLoader;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -65,7 +63,9 @@ public record NodeRunner(
       NodeContext context = openContext();
       AutoCloseable role = roleStarter.apply(context);
       Runtime.getRuntime().addShutdownHook(new Thread(() -> stopNode(role, context), "shutdown"));
-      context.getMetrics().registerGauge(NodeStatus.FEATURE_LEVEL_METRIC, () -> FeatureLevel.CURRENT);
+      context
+          .getMetrics()
+          .registerGauge(NodeStatus.FEATURE_LEVEL_METRIC, () -> FeatureLevel.CURRENT);
       context.startHeartbeats();
       HeapPrefaulter.startIfEnabled();
       LOGGER.info("Node {} listens on {}", spec.nodeId(), listenAddress);

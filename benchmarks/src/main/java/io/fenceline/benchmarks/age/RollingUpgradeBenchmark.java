@@ -1,27 +1,31 @@
 package io.fenceline.benchmarks.age;
 
+import io.fenceline.benchmarks.desk.cluster.DeskCluster;
+import io.fenceline.client.FencelineClient;
+import io.fenceline.core.Futures;
+import io.fenceline.testing.cluster.SteadyLoad;
 import java.io.BufferedReader;
 import java.io.IOException;
-import picocli.CommandLine.Option;
 import java.nio.charset.StandardCharsets;
-import java.util.concurrent.Callable;
-import io.fenceline.testing.cluster.SteadyLoad;
-import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Command;
-import io.fenceline.benchmarks.desk.cluster.DeskCluster;
-import java.util.ArrayList;
-import picocli.CommandLine;
-import java.util.List;
-import io.fenceline.core.Futures;
-import java.time.Duration;
-import io.fenceline.client.FencelineClient;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 
 /**
- * Upgrades a cluster from the build of {@code --launcher} to that of {@code --new-launcher}, beside a
- * feed, streams and batch runs. Fails if a run or a feed batch does, or if a recomputed hash differs.
+ * Upgrades a cluster from the build of {@code --launcher} to that of {@code --new-launcher}, beside
+ * a feed, streams and batch runs. Fails if a run or a feed batch does, or if a recomputed hash
+ * differs.
  */
-@Command(name = "RollingUpgradeBenchmark", mixinStandardHelpOptions = true, showDefaultValues = true)
+@Command(
+    name = "RollingUpgradeBenchmark",
+    mixinStandardHelpOptions = true,
+    showDefaultValues = true)
 public final class RollingUpgradeBenchmark implements Callable<Integer> {
   @Mixin private DeskCluster cluster = new DeskCluster();
 
@@ -51,7 +55,8 @@ public final class RollingUpgradeBenchmark implements Callable<Integer> {
       }
       Futures.sleep(Duration.ofSeconds(20));
       System.out.println("After: " + load.takeSummary());
-      String config = "--config=" + cluster.findLocalNodes().orElseThrow().getDirectory().getClientConfigFile();
+      String config =
+          "--config=" + cluster.findLocalNodes().orElseThrow().getDirectory().getClientConfigFile();
       return runCommand(load, "results", "verify", load.getFirstStreamId(), config);
     }
   }

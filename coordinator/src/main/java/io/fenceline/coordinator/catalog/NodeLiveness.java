@@ -147,9 +147,12 @@ final class NodeLiveness implements GroupListener<CatalogMachine> {
         .findFirst();
   }
 
-  /** Throws {@code UNSUPPORTED_FORMAT} unless the sender has {@code activeLevel}, or the next one. */
+  /**
+   * Throws {@code UNSUPPORTED_FORMAT} unless the sender has {@code activeLevel}, or the next one.
+   */
   private static void checkFeatureLevel(Heartbeat heartbeat, int activeLevel) {
-    long level = heartbeat.metrics().getOrDefault(NodeStatus.FEATURE_LEVEL_METRIC, (long) activeLevel);
+    long level =
+        heartbeat.metrics().getOrDefault(NodeStatus.FEATURE_LEVEL_METRIC, (long) activeLevel);
     if (level < activeLevel || level > activeLevel + 1) {
       throw new FencelineException(
           ErrorCode.UNSUPPORTED_FORMAT,

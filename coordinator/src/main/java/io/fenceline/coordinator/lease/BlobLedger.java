@@ -1,7 +1,5 @@
 package io.fenceline.coordinator.lease;
 
-import io.fenceline.transport.Ack;
-
 import static java.util.Objects.requireNonNull;
 
 import io.fenceline.core.BlobId;
@@ -19,6 +17,7 @@ import io.fenceline.raft.state.Key;
 import io.fenceline.raft.state.KeyValueStore;
 import io.fenceline.raft.state.LogTime;
 import io.fenceline.raft.state.RecordStore;
+import io.fenceline.transport.Ack;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -231,7 +230,10 @@ public final class BlobLedger {
   }
 
   private boolean isDiscarded(long fenceToken) {
-    return records.find(DISCARDED_TOKENS, DiscardedTokens.class).filter(tokens -> fenceToken < tokens.end()).isPresent();
+    return records
+        .find(DISCARDED_TOKENS, DiscardedTokens.class)
+        .filter(tokens -> fenceToken < tokens.end())
+        .isPresent();
   }
 
   private static void verifyBlobId(Lease lease, BlobId blobId, long nextPart) {

@@ -1,7 +1,6 @@
 package io.fenceline.coordinator.lease;
 
 import io.fenceline.protocol.blob.FencingProtocol;
-
 import io.fenceline.protocol.blob.FencingProtocol.CheckTokens;
 import io.fenceline.protocol.blob.FencingProtocol.FindCommittedBlobs;
 import io.fenceline.protocol.blob.FencingProtocol.GetStoreEpoch;
@@ -46,7 +45,11 @@ public interface FencedGroup {
         (group, request) ->
             group.readLedger((ledger, _) -> ledger.getStoreEpoch(request.storeId())));
     registerRoute(router, groups, CheckTokens.class, FencedGroup::checkTokens);
-    registerRoute(router, groups, FencingProtocol.DiscardLostBlobs.class, (group, _) -> group.discardLostBlobs());
+    registerRoute(
+        router,
+        groups,
+        FencingProtocol.DiscardLostBlobs.class,
+        (group, _) -> group.discardLostBlobs());
     registerRoute(router, groups, GetVerdicts.class, FencedGroup::getVerdicts);
     registerRoute(
         router,

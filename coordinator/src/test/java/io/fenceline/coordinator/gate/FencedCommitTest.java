@@ -1,7 +1,5 @@
 package io.fenceline.coordinator.gate;
 
-import io.fenceline.core.Futures;
-
 import static io.fenceline.coordinator.gate.GateFixture.GROUP_ID;
 import static io.fenceline.coordinator.gate.GateFixture.WORKER_A;
 import static io.fenceline.coordinator.gate.GateFixture.WORKER_B;
@@ -12,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.fenceline.core.BlobId;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
+import io.fenceline.core.Futures;
 import io.fenceline.core.NodeId;
 import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.protocol.blob.FencingProtocol.CheckTokens;
@@ -222,7 +221,8 @@ class FencedCommitTest {
 
     assertThat(gate.getVerdict(firstLostBlob)).isEqualTo(Verdict.DEAD);
     assertThat(gate.getVerdict(lease.getBlobId(0))).isEqualTo(Verdict.COMMITTED);
-    assertThat(gate.getVerdict(new BlobId(GROUP_ID, "task-9", next.fenceToken() + 99, 0))).isEqualTo(Verdict.UNKNOWN);
+    assertThat(gate.getVerdict(new BlobId(GROUP_ID, "task-9", next.fenceToken() + 99, 0)))
+        .isEqualTo(Verdict.UNKNOWN);
   }
 
   private void discardLostBlobs() {

@@ -133,9 +133,18 @@ final class StatusCollector {
   }
 
   private static Optional<String> findUpgradeWarning(List<NodeStatus> nodes) {
-    long newestLevel = nodes.stream().mapToLong(node -> node.metrics().getOrDefault(NodeStatus.FEATURE_LEVEL_METRIC, 0L)).max().orElse(0);
-    return nodes.stream().anyMatch(node -> node.isUp() && node.metrics().getOrDefault(NodeStatus.ACTIVE_LEVEL_METRIC, newestLevel) < newestLevel)
-        ? Optional.of("An upgrade is unfinished; run `cluster upgrade` once every node has the new release")
+    long newestLevel =
+        nodes.stream()
+            .mapToLong(node -> node.metrics().getOrDefault(NodeStatus.FEATURE_LEVEL_METRIC, 0L))
+            .max()
+            .orElse(0);
+    return nodes.stream()
+            .anyMatch(node ->
+                node.isUp()
+                    && node.metrics().getOrDefault(NodeStatus.ACTIVE_LEVEL_METRIC, newestLevel)
+                        < newestLevel)
+        ? Optional.of(
+            "An upgrade is unfinished; run `cluster upgrade` once every node has the new release")
         : Optional.empty();
   }
 

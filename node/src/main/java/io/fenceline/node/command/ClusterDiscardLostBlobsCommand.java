@@ -1,23 +1,31 @@
 package io.fenceline.node.command;
 
-import picocli.CommandLine.Command;
 import io.fenceline.cluster.NodeContext;
-import io.fenceline.protocol.blob.FencingProtocol;
-import picocli.CommandLine.Spec;
 import io.fenceline.core.ErrorCode;
-import picocli.CommandLine.Mixin;
 import io.fenceline.core.FencelineException;
+import io.fenceline.core.GroupId;
+import io.fenceline.protocol.blob.FencingProtocol;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
-import io.fenceline.core.GroupId;
+import picocli.CommandLine.Spec;
 
 /** {@code fenceline cluster discard-lost-blobs}. */
-@Command(name = "discard-lost-blobs", description = {"Let the stores delete the blobs of the writes that a forced recovery has lost.", "They are the only copies, and a lost coordinator's disk is useless without them."})
+@Command(
+    name = "discard-lost-blobs",
+    description = {
+      "Let the stores delete the blobs of the writes that a forced recovery has lost.",
+      "They are the only copies, and a lost coordinator's disk is useless without them."
+    })
 public final class ClusterDiscardLostBlobsCommand implements Runnable {
   @Mixin private DirectoryOption directoryOption;
   @Spec private CommandSpec command;
 
-  @Option(names = "--accept-data-loss", required = true, description = "Confirm that the loss is final.")
+  @Option(
+      names = "--accept-data-loss",
+      required = true,
+      description = "Confirm that the loss is final.")
   private boolean isConfirmed;
 
   @Override
@@ -30,6 +38,9 @@ public final class ClusterDiscardLostBlobsCommand implements Runnable {
         context.getGroupClient().call(new FencingProtocol.DiscardLostBlobs(groupId));
       }
     }
-    command.commandLine().getErr().println("The stores delete the lost blobs as they check them again.");
+    command
+        .commandLine()
+        .getErr()
+        .println("The stores delete the lost blobs as they check them again.");
   }
 }

@@ -1,22 +1,27 @@
 package io.fenceline.node.command;
 
+import io.fenceline.cluster.NodeContext;
+import io.fenceline.node.launcher.LocalCluster;
 import io.fenceline.node.launcher.LocalCluster.ExtraOptions;
+import io.fenceline.protocol.cluster.NodeRole;
+import io.fenceline.store.tier.BucketCredentials;
+import io.fenceline.store.tier.TierSettings;
+import java.io.IOException;
+import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
-import java.util.concurrent.Callable;
-import java.io.IOException;
-import picocli.CommandLine.Mixin;
-import io.fenceline.cluster.NodeContext;
-import picocli.CommandLine.Command;
-import io.fenceline.store.tier.BucketCredentials;
 import picocli.CommandLine.Spec;
-import io.fenceline.protocol.cluster.NodeRole;
-import io.fenceline.store.tier.TierSettings;
-import io.fenceline.node.launcher.LocalCluster;
 
 /** {@code fenceline cluster restart}. */
-@Command(name = "restart", description = {"Restart this machine's nodes with this release, one at a time, while the cluster serves.", "Run it on one host at a time."})
+@Command(
+    name = "restart",
+    description = {
+      "Restart this machine's nodes with this release, one at a time, while the cluster serves.",
+      "Run it on one host at a time."
+    })
 public final class ClusterRestartCommand implements Callable<Integer> {
   @Mixin private DirectoryOption directoryOption;
   @Spec private CommandSpec command;

@@ -1,16 +1,21 @@
 package io.fenceline.node.command;
 
-import picocli.CommandLine.Model.CommandSpec;
 import io.fenceline.cluster.NodeContext;
 import io.fenceline.core.GroupId;
-import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Command;
 import io.fenceline.protocol.admin.AdminProtocol;
 import io.fenceline.raft.state.FeatureLevel;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Spec;
 
 /** {@code fenceline cluster upgrade}. */
-@Command(name = "upgrade", description = {"End a rolling upgrade: turn on this release's features once every node runs it.", "The previous release can no longer join."})
+@Command(
+    name = "upgrade",
+    description = {
+      "End a rolling upgrade: turn on this release's features once every node runs it.",
+      "The previous release can no longer join."
+    })
 public final class ClusterUpgradeCommand implements Runnable {
   @Mixin private DirectoryOption directoryOption;
   @Spec private CommandSpec command;
@@ -20,9 +25,14 @@ public final class ClusterUpgradeCommand implements Runnable {
     try (NodeContext context = OperatorContext.open(directoryOption.getDirectory())) {
       // The catalog is first, so that it refuses the previous release's nodes from then on.
       for (GroupId groupId : context.getConfig().listGroupIds()) {
-        context.getGroupClient().call(new AdminProtocol.RaiseFeatureLevel(groupId, FeatureLevel.CURRENT));
+        context
+            .getGroupClient()
+            .call(new AdminProtocol.RaiseFeatureLevel(groupId, FeatureLevel.CURRENT));
       }
     }
-    command.commandLine().getErr().printf("The cluster runs at feature level %d.%n", FeatureLevel.CURRENT);
+    command
+        .commandLine()
+        .getErr()
+        .printf("The cluster runs at feature level %d.%n", FeatureLevel.CURRENT);
   }
 }

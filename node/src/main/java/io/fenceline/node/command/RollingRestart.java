@@ -1,28 +1,29 @@
 package io.fenceline.node.command;
 
-import io.fenceline.core.FencelineException;
 import io.fenceline.client.cluster.StopSafety;
-import io.fenceline.core.Futures;
-import io.fenceline.protocol.cluster.MembershipProtocol.ListNodes;
-import io.fenceline.protocol.cluster.NodeInfo;
-import io.fenceline.core.GroupId;
-import io.fenceline.protocol.cluster.MembershipProtocol.NodeStatus;
-import java.util.List;
-import io.fenceline.gateway.admin.StopCheck;
-import io.fenceline.protocol.admin.AdminProtocol.ListVoters;
-import java.time.Duration;
-import java.util.function.Consumer;
 import io.fenceline.cluster.NodeContext;
-import io.fenceline.protocol.admin.AdminProtocol.DrainNode;
 import io.fenceline.core.ErrorCode;
-import io.fenceline.node.launcher.NodeProcess;
-import io.fenceline.protocol.cluster.NodeRole;
-import io.fenceline.protocol.cluster.MembershipProtocol.GetMetrics;
+import io.fenceline.core.FencelineException;
+import io.fenceline.core.Futures;
+import io.fenceline.core.GroupId;
+import io.fenceline.gateway.admin.StopCheck;
 import io.fenceline.node.launcher.LocalCluster;
+import io.fenceline.node.launcher.NodeProcess;
+import io.fenceline.protocol.admin.AdminProtocol.DrainNode;
+import io.fenceline.protocol.admin.AdminProtocol.ListVoters;
+import io.fenceline.protocol.cluster.MembershipProtocol.GetMetrics;
+import io.fenceline.protocol.cluster.MembershipProtocol.ListNodes;
+import io.fenceline.protocol.cluster.MembershipProtocol.NodeStatus;
+import io.fenceline.protocol.cluster.NodeInfo;
+import io.fenceline.protocol.cluster.NodeRole;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
 
 /** Restarts a host's nodes with this release, one at a time, while the cluster serves. */
 public final class RollingRestart {
-  private static final List<NodeRole> ROLE_ORDER = List.of(NodeRole.COORDINATOR, NodeRole.STORE, NodeRole.WORKER, NodeRole.GATEWAY);
+  private static final List<NodeRole> ROLE_ORDER =
+      List.of(NodeRole.COORDINATOR, NodeRole.STORE, NodeRole.WORKER, NodeRole.GATEWAY);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
 
   /** The tasks that a worker still has after this time are repeated elsewhere. */
@@ -40,12 +41,16 @@ public final class RollingRestart {
 
   /** Waits for as long as a coordinator or store is not safe to stop. Skips stopped nodes. */
   public void restartNodes() {
-    if (context.getGroupClient().call(new ListVoters(GroupId.CATALOG)).size() < 3 || context.getConfig().copyCount() < 2) {
+    if (context.getGroupClient().call(new ListVoters(GroupId.CATALOG)).size() < 3
+        || context.getConfig().copyCount() < 2) {
       throw new FencelineException(
           ErrorCode.INVALID_STATE,
           "A rolling restart needs 3 coordinators and 2 copies of each blob. Use 'cluster down' and 'cluster up'");
     }
-    ROLE_ORDER.stream().flatMap(role -> cluster.listNodes(role).stream()).filter(NodeProcess::isRunning).forEach(this::restartNode);
+    ROLE_ORDER.stream()
+        .flatMap(role -> cluster.listNodes(role).stream())
+        .filter(NodeProcess::isRunning)
+        .forEach(this::restartNode);
   }
 
   private void restartNode(NodeProcess node) {
@@ -54,7 +59,10 @@ public final class RollingRestart {
     if (role == NodeRole.COORDINATOR || role == NodeRole.STORE) {
       awaitSafety(status.node());
     }
-    boolean drains = role == NodeRole.WORKER && !status.isDraining() && new StopCheck(context).checkNode(status.node()).isSafe();
+    boolean drains =
+        role == NodeRole.WORKER
+            && !status.isDraining()
+            && new StopCheck(context).checkNode(status.node()).isSafe();
     try {
       if (drains) {
         drainWorker(status.node());
@@ -79,7 +87,8 @@ public final class RollingRestart {
       }
       if (!safety.reasons().equals(reportedReasons)) {
         reportedReasons = safety.reasons();
-        progress.accept("Waiting to stop %s: %s".formatted(node.nodeId(), String.join("; ", reportedReasons)));
+        progress.accept(
+            "Waiting to stop %s: %s".formatted(node.nodeId(), String.join("; ", reportedReasons)));
       }
       Futures.sleep(POLL_INTERVAL);
     }
@@ -89,7 +98,11 @@ public final class RollingRestart {
     progress.accept("Draining %s...".formatted(worker.nodeId()));
     context.getGroupClient().call(new DrainNode(worker.nodeId(), true, null));
     long startNanos = System.nanoTime();
-    while (context.getTransport().call(worker.address(), new GetMetrics()).getOrDefault("is_drained", 0L) == 0
+    while (context
+                .getTransport()
+                .call(worker.address(), new GetMetrics())
+                .getOrDefault("is_drained", 0L)
+            == 0
         && System.nanoTime() - startNanos < DRAIN_TIMEOUT.toNanos()) {
       Futures.sleep(POLL_INTERVAL);
     }

@@ -55,7 +55,9 @@ public final class FencingProtocol {
   public record ReportMissingBranch(GroupId groupId, long branchId, Address store)
       implements GroupRequest<Ack> {}
 
-  /** Declares dead the blobs of every token that a forced recovery or restore has skipped so far. */
+  /**
+   * Declares dead the blobs of every token that a forced recovery or restore has skipped so far.
+   */
   public record DiscardLostBlobs(GroupId groupId) implements GroupRequest<Ack> {}
 
   /** Asks for each blob's verdict. */

@@ -83,7 +83,7 @@ public final class MembershipProtocol {
     /** The greatest feature level that a node's release has. */
     public static final String FEATURE_LEVEL_METRIC = "feature_level";
 
-    /** The least feature level at which a coordinator's groups log. */
+    /** The least feature level of the groups that a coordinator leads, or its own. */
     public static final String ACTIVE_LEVEL_METRIC = "active_feature_level";
 
     /** Counts the failure domains of those {@code nodes} that are in service. */

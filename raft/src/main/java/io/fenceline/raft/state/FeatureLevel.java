@@ -17,7 +17,5 @@ public final class FeatureLevel {
   /** The greatest level that this release can apply. Each release has one more than the last. */
   public static final int CURRENT = RELEASE_0_6;
 
-  
-
   private FeatureLevel() {}
 }

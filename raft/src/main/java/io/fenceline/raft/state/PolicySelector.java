@@ -3,8 +3,8 @@ package io.fenceline.raft.state;
 /**
  * Chooses the policy of a group's commands during a rolling upgrade. Thread-safe.
  *
- * <p>Invariant: a group logs {@code current} only if it is new, or an operator has raised its level.
- * From release 0.6.0 on, the level of its applied commands never falls.
+ * <p>Invariant: a group logs {@code current} only if it is new, or an operator has raised its
+ * level. From release 0.6.0 on, the level of its applied commands never falls.
  */
 public final class PolicySelector {
   private final LogPolicy previous;
@@ -28,7 +28,9 @@ public final class PolicySelector {
 
   /** Returns the policy of the command after the one at {@code applied}. */
   LogPolicy selectPolicy(LogTime applied) {
-    return isRaising || isInitial(applied) || applied.policy().isAtLeast(current.featureLevel()) ? current : previous;
+    return isRaising || isInitial(applied) || applied.policy().isAtLeast(current.featureLevel())
+        ? current
+        : previous;
   }
 
   /**
@@ -37,7 +39,9 @@ public final class PolicySelector {
    */
   static LogTime advanceTime(LogTime applied, LogTime logged) {
     LogTime time = applied.advanceTo(logged);
-    return !isInitial(applied) && applied.policy().keepsFeatureLevel() && !logged.policy().isAtLeast(applied.policy().featureLevel())
+    return !isInitial(applied)
+            && applied.policy().keepsFeatureLevel()
+            && !logged.policy().isAtLeast(applied.policy().featureLevel())
         ? new LogTime(time.elapsedNanos(), time.wallNanos(), applied.policy())
         : time;
   }

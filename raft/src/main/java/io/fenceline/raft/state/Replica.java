@@ -63,7 +63,11 @@ public final class Replica<C, M extends StateMachine<C>> {
   /** Returns the time with which to stamp an entry that is proposed now. */
   public LogTime getCurrentTime() {
     LogTime applied = appliedTime;
-    return applied.advanceTo(new LogTime(timeSource.getMonotonicNanos() + elapsedOffsetNanos, timeSource.getWallNanos(), policies.selectPolicy(applied)));
+    return applied.advanceTo(
+        new LogTime(
+            timeSource.getMonotonicNanos() + elapsedOffsetNanos,
+            timeSource.getWallNanos(),
+            policies.selectPolicy(applied)));
   }
 
   /** Thread-safe. */

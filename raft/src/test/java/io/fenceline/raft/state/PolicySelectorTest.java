@@ -1,12 +1,19 @@
 package io.fenceline.raft.state;
 
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
 
 class PolicySelectorTest {
   private static final LogPolicy PREVIOUS = LogPolicy.CURRENT;
   private static final LogPolicy NEXT =
-      new LogPolicy(PREVIOUS.featureLevel() + 1, PREVIOUS.leaseNanos(), PREVIOUS.recovery(), PREVIOUS.rollUps(), PREVIOUS.gate(), PREVIOUS.catalog());
+      new LogPolicy(
+          PREVIOUS.featureLevel() + 1,
+          PREVIOUS.leaseNanos(),
+          PREVIOUS.recovery(),
+          PREVIOUS.rollUps(),
+          PREVIOUS.gate(),
+          PREVIOUS.catalog());
 
   private final PolicySelector selector = new PolicySelector(PREVIOUS, NEXT);
 
@@ -26,7 +33,8 @@ class PolicySelectorTest {
 
   @Test
   void commandThatWasStampedBeforeARaiseDoesNotUndoIt() {
-    assertThat(PolicySelector.advanceTime(new LogTime(2, 2, NEXT), new LogTime(1, 1, PREVIOUS))).isEqualTo(new LogTime(2, 3, NEXT));
+    assertThat(PolicySelector.advanceTime(new LogTime(2, 2, NEXT), new LogTime(1, 1, PREVIOUS)))
+        .isEqualTo(new LogTime(2, 3, NEXT));
   }
 
   @Test

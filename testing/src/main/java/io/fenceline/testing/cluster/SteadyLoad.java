@@ -1,24 +1,23 @@
 package io.fenceline.testing.cluster;
 
-import java.time.Duration;
-import io.fenceline.core.ContentHash;
-import io.fenceline.client.runs.RunRequest;
-import io.fenceline.client.runs.Run;
-import io.fenceline.client.results.Subscription;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.ArrayList;
-import io.fenceline.client.ingest.FeedProducer;
-import java.util.List;
-import io.fenceline.core.Futures;
-import java.time.Instant;
-import io.fenceline.core.TimeSource;
-import java.util.concurrent.atomic.AtomicReference;
 import io.fenceline.client.FencelineClient;
+import io.fenceline.client.ingest.FeedProducer;
+import io.fenceline.client.results.Subscription;
+import io.fenceline.client.runs.Run;
+import io.fenceline.client.runs.RunRequest;
+import io.fenceline.core.ContentHash;
+import io.fenceline.core.Futures;
+import io.fenceline.core.TimeSource;
 import io.fenceline.core.record.RecordBatchBuilder;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 
 /** A small feed, streams with subscribers, and batch runs one after another. Thread-safe. */
 public final class SteadyLoad implements AutoCloseable {
-  private static final String FLOW = "flow steady\ninput steady\nbar 200ms\ndelay 0s\noutput bid = ts_mean(last(steady.bid + %d), 10)\n";
 
   private final FencelineClient client;
   private final FeedProducer producer;
@@ -31,7 +30,9 @@ public final class SteadyLoad implements AutoCloseable {
   private final AtomicReference<RuntimeException> failure = new AtomicReference<>();
   private volatile boolean isClosed;
 
-  /** The work of an interval. A lag lasts from a window's as-of time until its subscriber has it. */
+  /**
+   * The work of an interval. A lag lasts from a window's as-of time until its subscriber has it.
+   */
   public record Summary(long windowCount, long maxLagMillis, long runCount) {}
 
   public SteadyLoad(FencelineClient client, int streamCount) {
@@ -66,23 +67,27 @@ public final class SteadyLoad implements AutoCloseable {
   }
 
   private void startLoop(Runnable step) {
-    threads.add(Thread.ofPlatform().daemon().start(() -> {
-      try {
-        while (!isClosed) {
-          step.run();
-          Futures.sleep(Duration.ofMillis(20));
-        }
-      } catch (RuntimeException e) {
-        failure.compareAndSet(null, e);
-      }
-    }));
+    threads.add(
+        Thread.ofPlatform()
+            .daemon()
+            .start(() -> {
+              try {
+                while (!isClosed) {
+                  step.run();
+                  Futures.sleep(Duration.ofMillis(20));
+                }
+              } catch (RuntimeException e) {
+                failure.compareAndSet(null, e);
+              }
+            }));
   }
 
   private void appendRows() {
     long time = TimeSource.SYSTEM.getWallNanos();
     var rows = new RecordBatchBuilder(FeedSeeder.SCHEMA);
     for (int key = 0; key < FeedSeeder.KEY_COUNT; key++) {
-      rows.addRow("K" + key, time, serialNumber.incrementAndGet(), 0, false).setDouble(0, (double) (time % 1_000));
+      rows.addRow("K" + key, time, serialNumber.incrementAndGet(), 0, false)
+          .setDouble(0, (double) (time % 1_000));
     }
     producer.appendBatch(rows.build()).join();
   }
@@ -99,12 +104,15 @@ public final class SteadyLoad implements AutoCloseable {
 
   private void runBatch() {
     ContentHash snapshotId = client.sealSnapshot(List.of("steady"), null).snapshotId();
-    client.runFlow(createRequest().setSnapshotId(snapshotId).setFrom(Instant.now().minusSeconds(10)).build());
+    client.runFlow(
+        createRequest().setSnapshotId(snapshotId).setFrom(Instant.now().minusSeconds(10)).build());
     runCount.incrementAndGet();
     Futures.sleep(Duration.ofMillis(200));
   }
 
   private RunRequest.Builder createRequest() {
-    return RunRequest.builder(FLOW.formatted(serialNumber.incrementAndGet()));
+    return RunRequest.builder(
+        "flow steady\ninput steady\nbar 200ms\ndelay 0s\noutput bid = ts_mean(last(steady.bid + %d), 10)\n"
+            .formatted(serialNumber.incrementAndGet()));
   }
 }

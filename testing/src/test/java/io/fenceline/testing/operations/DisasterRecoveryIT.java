@@ -90,18 +90,33 @@ class DisasterRecoveryIT {
       NodeProcess survivor = cluster.getNode("coordinator-3");
       NodeProcess store = cluster.getNode("store-1");
       survivor.kill();
-      cluster.runCli("import", "lost", cluster.writeFile("rows.csv", "symbol,event_time,x\nA,2024-01-02T00:00Z,1\n"), "--known-delay=0s").requireOutput();
+      cluster
+          .runCli(
+              "import",
+              "lost",
+              cluster.writeFile("rows.csv", "symbol,event_time,x\nA,2024-01-02T00:00Z,1\n"),
+              "--known-delay=0s")
+          .requireOutput();
       cluster.getNode("coordinator-1").kill();
       cluster.getNode("coordinator-2").kill();
       cluster.getLauncher().startNodes(List.of(survivor));
-      await().atMost(Duration.ofMinutes(1)).untilAsserted(() -> runOnDirectory(cluster, "recover", "--accept-data-loss").requireOutput());
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .untilAsserted(
+              () -> runOnDirectory(cluster, "recover", "--accept-data-loss").requireOutput());
       cluster.restartNode(store);
-      assertThat(runOnDirectory(cluster, "discard-lost-blobs").stderr()).contains("--accept-data-loss");
-      await().during(Duration.ofSeconds(3)).atMost(Duration.ofMinutes(1)).until(() -> cluster.readMetric(store, "blob_count") > 0);
+      assertThat(runOnDirectory(cluster, "discard-lost-blobs").stderr())
+          .contains("--accept-data-loss");
+      await()
+          .during(Duration.ofSeconds(3))
+          .atMost(Duration.ofMinutes(1))
+          .until(() -> cluster.readMetric(store, "blob_count") > 0);
 
       runOnDirectory(cluster, "discard-lost-blobs", "--accept-data-loss").requireOutput();
 
-      await().atMost(Duration.ofMinutes(2)).until(() -> cluster.readMetric(store, "blob_count") == 0);
+      await()
+          .atMost(Duration.ofMinutes(2))
+          .until(() -> cluster.readMetric(store, "blob_count") == 0);
       history.publishNextDay(cluster);
     }
   }

@@ -216,9 +216,16 @@ class RetentionIT {
   @Test
   void commandTakesADurationWithAUnit() {
     Path file = CLUSTER.writeFile("command.flow", FLOW.formatted("command", 7));
-    String runId = CLUSTER.runCli("run", file, "--from", END.minusSeconds(7_200), "--retain", "3s").requireOutput().lines().findFirst().orElseThrow();
+    String runId =
+        CLUSTER
+            .runCli("run", file, "--from", END.minusSeconds(7_200), "--retain", "3s")
+            .requireOutput()
+            .lines()
+            .findFirst()
+            .orElseThrow();
     awaitEviction(CLUSTER, CLUSTER.getClient().getRun(runId));
-    assertThat(CLUSTER.runCli("run", file, "--retain", "soon").stderr()).contains("'soon' is not a duration");
+    assertThat(CLUSTER.runCli("run", file, "--retain", "soon").stderr())
+        .contains("'soon' is not a duration");
   }
 
   private static RunRequest.Builder createRequest(String name, int divisor) {
