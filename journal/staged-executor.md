@@ -69,7 +69,8 @@ cell were missed.
 ## Checking
 
 `StagedFuzzTest` passed 1,500 seeds of random nested flows and 75 seeds of each of its expressions before the statistics were added.
-`ColumnSharingTest` reads real blocks in stages. The first run of `RowExpiryTest` with stages found blocks that differed in their bytes; see below.
+`ColumnSharingTest` reads real blocks in stages, and the tests that compare the drivers, with states, plug-ins and checks, have a staged one.
+The two executors can give a null another sign bit in a column's block. No result contains that bit.
 
 ## What is left
 

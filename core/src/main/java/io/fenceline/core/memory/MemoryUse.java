@@ -48,7 +48,7 @@ public enum MemoryUse {
   AGGREGATOR_STRINGS(25),
   /** The folded bars that one replay's evaluator has yet to read. */
   REPLAY_STEPS(0.8),
-  /** The rows that the stages of one evaluator hold. Its task reserves them. */
+  /** The rows of one evaluator's stages, and the series of each thread. Its task reserves both. */
   STAGE_ROWS(15),
   /** The versions of models that one task has loaded. */
   MODEL_VERSIONS(6.25),

@@ -5,6 +5,7 @@ import io.fenceline.flow.kernel.series.TileParts;
 import io.fenceline.flow.operator.Scope;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
+import java.util.List;
 
 /** The parts that each bar and each block of a reduction merges. */
 final class MergeTree {
@@ -87,6 +88,11 @@ final class MergeTree {
     parents = parentList.toIntArray();
     schedule = scheduleList.toIntArray();
     lastUses = lastUseList.toIntArray();
+    for (IntArrayList list :
+        List.of(blockMergeList, scheduleList, lastUseList, childList, parentList)) {
+      list.clear();
+      list.trim();
+    }
   }
 
   int getBlockCount() {

@@ -1,12 +1,13 @@
 package io.fenceline.engine.staged;
 
+import io.fenceline.core.memory.MemoryUse;
 import io.fenceline.flow.kernel.Tiles;
 import java.util.Arrays;
 
 /** The revisions of single cells, with the indexes of their steps and bars. Not thread-safe. */
 final class RevisedCells {
-  /** Bounds a list at 80 MiB. */
-  static final int MAX_COUNT = 1 << 22;
+  /** Each thread has a list for each leaf and result, with 20 bytes for a cell. */
+  static final int MAX_COUNT = Math.clamp(MemoryUse.STAGE_ROWS.getLimit() / 160, 1 << 16, 1 << 22);
 
   int count;
   int[] steps = {};

@@ -26,6 +26,9 @@ final class Stage {
   /** The leaves of a group of tiles are read together, which makes the reads sequential. */
   static final long GROUP_BYTE_COUNT = Math.min(24 << 20, MemoryUse.STAGE_ROWS.getLimit() / 4);
 
+  /** Bounds the sets of bars with which a chunk is planned. */
+  private static final int MAX_CHUNK_SPAN = 1 << 22;
+
   private static final int MAX_GROUP_TILE_COUNT = 64;
 
   final List<Cut> cuts;
@@ -72,8 +75,7 @@ final class Stage {
   void moveToStep(long step, long windowBar) {
     while (steps.findIndex(step) == BarAxis.NO_INDEX) {
       long window = schedule.findWindowAtOrBefore(schedule.getBarEnd(windowBar));
-      long[] newSteps =
-          listBars(window, stepHistory, step, step + StagedPlan.MAX_LOOKBACK_BARS, maxStepCount);
+      long[] newSteps = listBars(window, stepHistory, step, step + MAX_CHUNK_SPAN, maxStepCount);
       try {
         computeChunk(newSteps, window);
         steps = new BarAxis(newSteps);

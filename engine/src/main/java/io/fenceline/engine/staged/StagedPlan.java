@@ -10,10 +10,7 @@ import io.fenceline.engine.bars.TileSource;
 import io.fenceline.engine.graph.NodeGraph;
 import io.fenceline.engine.staged.StageCuts.Cut;
 import io.fenceline.flow.fragment.Fragment;
-import io.fenceline.flow.kernel.Tiles;
-import io.fenceline.flow.plan.Node;
 import io.fenceline.flow.plan.Plan;
-import io.fenceline.flow.plan.Retentions;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -35,28 +32,21 @@ public final class StagedPlan {
    */
   private static final long MIN_SAVED_BYTE_COUNT = 96 << 20;
 
-  /** The series, blocks and tables that a thread typically holds at once. */
-  private static final int SERIES_PER_THREAD = 12;
-
-  /** A chunk's series span its lookback and at most as many further bars. */
-  static final long MAX_LOOKBACK_BARS =
-      MemoryUse.STAGE_ROWS.getLimit() / (SERIES_PER_THREAD * Tiles.VECTOR_BYTE_COUNT);
-
   final Plan plan;
   final List<Cut> cuts;
   private final Plan rowPlan;
-  private final long maxRowCount;
+  private final StageSizes sizes;
   private final int segmentLength;
 
   private StagedPlan(Plan plan, long maxRowCount, int segmentLength) {
     this.segmentLength = segmentLength;
     this.plan = plan;
-    this.maxRowCount = maxRowCount;
     cuts =
-        maxRowCount == 0 || plan.getLookbackBars() > MAX_LOOKBACK_BARS
+        maxRowCount == 0
             ? List.of()
             : StageCuts.findCuts(plan, (int) Math.min(Integer.MAX_VALUE, maxRowCount * 2 / 3));
     rowPlan = plan.replaceWithColumns(cuts.stream().map(Cut::nodeId).toList());
+    sizes = new StageSizes(plan, cuts, findStagedIds(), maxRowCount);
   }
 
   /** Cuts a fragment that is evaluated for {@code keyCount} keys, if stages make it faster. */
@@ -68,17 +58,11 @@ public final class StagedPlan {
       StagedPlan staged = withLimits(plan, maxRowCount, Segmentation.USUAL_LENGTH);
       if (byteCount - staged.rowPlan.estimateMemoryBytes(fragment.keyCount())
               >= MIN_SAVED_BYTE_COUNT
-          && staged.hasLongChunks()) {
+          && staged.sizes.hasLongChunks()) {
         return staged;
       }
     }
     return withLimits(plan, 0, Segmentation.USUAL_LENGTH);
-  }
-
-  /** Each chunk repeats the warm-up, which a row graph does only once. */
-  private boolean hasLongChunks() {
-    return 2 * countChunkWindows() * plan.getSchedule().getMaxBarsPerWindow()
-        >= plan.getLookbackBars();
   }
 
   /** Cuts a plan whose stages hold about {@code maxRowCount} rows at most. */
@@ -121,7 +105,10 @@ public final class StagedPlan {
     int stepHistory = stageCuts.getFirst().isReleased() ? NodeGraph.findReleaseHistory(rowPlan) : 0;
     int stepsPerWindow = Math.min(stepHistory + 1, plan.getSchedule().getMaxBarsPerWindow());
     return new Stage(
-        context, stageCuts, stepHistory, Math.max(1, (int) (countChunkWindows() * stepsPerWindow)));
+        context,
+        stageCuts,
+        stepHistory,
+        Math.max(1, (int) (sizes.countChunkWindows() * stepsPerWindow)));
   }
 
   /** Returns the plan of a statistic, which reads the same columns as {@code plan}. */
@@ -156,49 +143,8 @@ public final class StagedPlan {
     return slots;
   }
 
-  /** One statistic's graph exists at a time. */
-  private long estimateStatisticBytes(int keyCount) {
-    int[] retentions = Retentions.computeRetentions(plan);
-    return findStagedIds().stream()
-        .filter(id -> plan.getNodes().get(id) instanceof Node.CrossSection)
-        .mapToLong(id -> extractStatistic(plan, id, retentions[id]).estimateMemoryBytes(keyCount))
-        .max()
-        .orElse(0);
-  }
-
   /** Estimates the heap of its stages, beside that of the row plan. */
   public long estimateStageBytes(int keyCount, long windowCount, int threadCount) {
-    if (cuts.isEmpty()) {
-      return 0;
-    }
-    double chunkWindowCount = Math.min((double) windowCount, countChunkWindows());
-    double rowCount =
-        cuts.stream().mapToLong(Cut::history).sum() + chunkWindowCount * countRowsPerWindow();
-    double seriesByteCount =
-        Tiles.VECTOR_BYTE_COUNT
-            * Math.min(
-                2.0 * MAX_LOOKBACK_BARS,
-                plan.getLookbackBars()
-                    + chunkWindowCount * plan.getSchedule().getMaxBarsPerWindow());
-    double groupByteCount =
-        Math.min(
-            (double) Stage.GROUP_BYTE_COUNT,
-            seriesByteCount * plan.getAggregates().size() * keyCount / Tiles.WIDTH);
-    return estimateStatisticBytes(keyCount)
-        + (long)
-            (Math.min((double) maxRowCount, rowCount) * Double.BYTES * keyCount
-                + threadCount * (groupByteCount + SERIES_PER_THREAD * seriesByteCount));
-  }
-
-  private long countRowsPerWindow() {
-    int barCount = plan.getSchedule().getMaxBarsPerWindow();
-    return cuts.stream().mapToLong(cut -> Math.min(barCount, cut.history() + 1L)).sum();
-  }
-
-  /** Returns the number of windows whose rows fit beside the retained ones. */
-  private double countChunkWindows() {
-    long retainedCount = cuts.stream().mapToLong(Cut::retention).sum();
-
-    return (double) Math.max(maxRowCount / 3, maxRowCount - retainedCount) / countRowsPerWindow();
+    return cuts.isEmpty() ? 0 : sizes.estimateBytes(keyCount, windowCount, threadCount);
   }
 }

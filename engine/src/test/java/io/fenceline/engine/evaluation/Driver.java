@@ -9,7 +9,9 @@ import io.fenceline.engine.bars.block.BlockBarSource;
 import io.fenceline.engine.bars.live.KeyPartition;
 import io.fenceline.engine.bars.live.PrivateAggregator;
 import io.fenceline.engine.bars.live.StepMemory;
+import io.fenceline.engine.fixture.ParallelJobs;
 import io.fenceline.engine.fixture.RandomRecordings;
+import io.fenceline.engine.staged.StagedPlan;
 import io.fenceline.engine.state.StateCursor;
 import io.fenceline.flow.plan.Plan;
 import io.fenceline.reference.TestCatalog;
@@ -23,6 +25,8 @@ import java.util.stream.LongStream;
 /** Runs the engine in this process, over randomly partitioned segments. */
 enum Driver {
   BATCH,
+  /** A batch task with stages wherever they are possible, in short chunks and segments. */
+  STAGED,
   REPLAY,
   /** A live stream that joins the feed after some of its windows are due. */
   LIVE;
@@ -50,12 +54,14 @@ enum Driver {
     TestSegments segments = TestSegments.partitionRandomly(catalog, random);
     long first = windows.start();
     LongFunction<WindowResult> evaluator =
-        this == BATCH
-            ? new Evaluator(
-                    plan,
+        this == BATCH || this == STAGED
+            ? Evaluator.createStaged(
+                    StagedPlan.withLimits(plan, this == BATCH ? 0 : 1 << random.nextInt(6, 13), 16),
                     BlockBarSource.compute(
                         plan, segments.getManifests(), segments, first, windows.end() - 1),
-                    states)
+                    states,
+                    windows.end() - 1,
+                    new ParallelJobs())
                 ::evaluateWindow
             : startStream(
                 plan,

@@ -4,9 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fenceline.core.result.WindowResult;
 import io.fenceline.engine.Evaluator;
-import io.fenceline.engine.JobRunner;
+import io.fenceline.engine.fixture.ParallelJobs;
 import io.fenceline.engine.staged.StagedPlan;
 import io.fenceline.engine.state.StateCursor;
+import io.fenceline.flow.plan.Plan;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
@@ -71,6 +72,40 @@ class StagedFuzzTest {
     assertThat(stagedCount).isPositive();
   }
 
+  /** A ratio at most steps revises all 1,200 retained bars, which exceeds a series' limit. */
+  @Test
+  void halvesAChunkThatHasTooManyRevisions() {
+    String text =
+        """
+        input trades
+        input splits
+        calendar TEST
+        bar 1m
+        output y = ts_sum(split_invariant(last(trades.price) / adjustment_factor(splits.ratio)), 1200, min_count = 1)
+        """;
+    Plan plan = NestedCase.generate(0, _ -> text).plan();
+    int chunkCount = 0;
+    for (int seed = 0; seed < 6; seed++) {
+      var bars = new RandomBars(plan, 8, 1_700, new SplittableRandom(seed));
+      var jobs = new ParallelJobs();
+      try (var rows = new Evaluator(plan, bars.createBatchSource());
+          var staged =
+              Evaluator.createStaged(
+                  StagedPlan.withLimits(plan, 10_000, 1_024),
+                  bars.createBatchSource(),
+                  new StateCursor(),
+                  1_699,
+                  jobs)) {
+        for (long window = 1_200; window < 1_700; window++) {
+          assertThat(rows.evaluateWindow(window).findDifference(staged.evaluateWindow(window)))
+              .isEmpty();
+        }
+      }
+      chunkCount = Math.max(chunkCount, jobs.getCallCount());
+    }
+    assertThat(chunkCount).isGreaterThan(1);
+  }
+
   /** Evaluates random tasks in random chunks, and returns whether any had a stage. */
   private static boolean assertStagesEqualRows(NestedCase test, long seed) {
     var random = new SplittableRandom(seed);
@@ -87,7 +122,7 @@ class StagedFuzzTest {
               test.bars().createBatchSource(),
               new StateCursor(),
               expected.get(end - 1).window(),
-              JobRunner.SERIAL)) {
+              new ParallelJobs())) {
         for (WindowResult result : expected.subList(start, end)) {
           assertThat(result.findDifference(evaluator.evaluateWindow(result.window()))).isEmpty();
         }

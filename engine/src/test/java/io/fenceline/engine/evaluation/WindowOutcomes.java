@@ -36,7 +36,7 @@ final class WindowOutcomes {
   static Outcome evaluateInAllModes(
       Plan plan, TestCatalog catalog, WindowRange windows, SplittableRandom random) {
     Outcome expected = evaluate(Driver.BATCH, plan, catalog, windows, random);
-    for (Driver driver : List.of(Driver.REPLAY, Driver.LIVE)) {
+    for (Driver driver : List.of(Driver.REPLAY, Driver.LIVE, Driver.STAGED)) {
       assertThat(evaluate(driver, plan, catalog, windows, random).summarize())
           .as("%s", driver)
           .isEqualTo(expected.summarize());
