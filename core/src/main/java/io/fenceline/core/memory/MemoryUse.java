@@ -23,7 +23,7 @@ public enum MemoryUse {
   // Caches. Each one has the limit, which shrinks while reservations need the heap.
 
   /** The rows of closed evaluators. */
-  REUSABLE_ROWS(25),
+  REUSABLE_ROWS(10),
   SMALL_SEGMENTS(8),
   FEED_SEGMENTS(2),
   SEGMENT_INDEXES(1),

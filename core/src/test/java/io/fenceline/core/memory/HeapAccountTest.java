@@ -16,21 +16,22 @@ class HeapAccountTest {
 
   @Test
   void cachesShareWhatReservationsLeave() {
-    AtomicLong rows = account.addCache(MemoryUse.REUSABLE_ROWS, new AtomicLong(), AtomicLong::set);
+    AtomicLong strings =
+        account.addCache(MemoryUse.AGGREGATOR_STRINGS, new AtomicLong(), AtomicLong::set);
     AtomicLong segments =
         account.addCache(MemoryUse.SMALL_SEGMENTS, new AtomicLong(), AtomicLong::set);
-    assertThat(rows).hasValue(2_000);
+    assertThat(strings).hasValue(2_000);
 
     account.addBytes(MemoryUse.COMPUTATIONS, 4_200);
-    assertThat(rows).hasValue(1_000);
+    assertThat(strings).hasValue(1_000);
     assertThat(segments).hasValue(320);
 
     buffers.acquireBytes(4_000);
-    assertThat(rows).hasValue(250);
+    assertThat(strings).hasValue(250);
 
     buffers.releaseBytes(4_000);
     account.addBytes(MemoryUse.COMPUTATIONS, -4_200);
-    assertThat(rows).hasValue(2_000);
+    assertThat(strings).hasValue(2_000);
   }
 
   @Test

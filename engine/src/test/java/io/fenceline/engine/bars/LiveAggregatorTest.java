@@ -244,6 +244,22 @@ class LiveAggregatorTest {
   }
 
   @Test
+  void completesASingleSnapshotWithOlderAndNewerOnes() {
+    var segments = new TestSegments();
+    for (long step = 60; step <= 3_600; step += 60) {
+      segments.addSegment(
+          "trades", SegmentWriter.write(createTrade(step * SECOND, step, 1).build()));
+    }
+    List<SegmentRef> all = listSegments(segments);
+
+    KeyTails tails =
+        KeyTails.computeLastTails(all.subList(0, 55), segments).addSegments(all, segments);
+
+    assertThat(tails.countMissingSegments(all)).isZero();
+    assertThat(tails.snapshots().getFirst().endTime()).isEqualTo(60 * SECOND);
+  }
+
+  @Test
   void revisesBarsAfterMoreChangesThanItTracks() {
     AggregatorFixture fixture = createFixture("lag(latest(trades.size, 10d), 1)");
     fixture.aggregator.advanceTo(SECOND);

@@ -211,7 +211,7 @@ public final class JvmOptions {
             "-XX:G1HeapRegionSize="
                 + Math.clamp(Integer.highestOneBit(heapMegabytes / MIN_REGION_COUNT), 1, 16)
                 + "m",
-            "-XX:MinHeapFreeRatio=50",
+            "-XX:MinHeapFreeRatio=35",
             "-XX:MaxHeapFreeRatio=100",
             "-XX:MaxTenuringThreshold=2",
             "-XX:CICompilerCount=" + Math.min(processorCount, MAX_COMPILER_THREAD_COUNT),

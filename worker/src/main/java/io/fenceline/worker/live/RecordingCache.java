@@ -4,7 +4,9 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.FencelineException;
+import io.fenceline.core.Times;
 import io.fenceline.core.segment.Segment;
+import io.fenceline.core.segment.SegmentLoader;
 import io.fenceline.core.segment.SegmentRef;
 import io.fenceline.engine.bars.live.KeyTails;
 import io.fenceline.protocol.cluster.NodeInfo;
@@ -33,11 +35,19 @@ final class RecordingCache {
 
   private static final int MAX_PEER_COUNT = 6;
 
+  /** A lookback of up to this many segments is searched until the tails are complete. */
+  private static final int MAX_SEARCHED_LOOKBACK_SEGMENT_COUNT = 256;
+
+  private static final long COMPLETION_DELAY_NANOS = 15 * Times.SECOND;
+
   private static final class Dataset {
 
     final Lock tailLock = new ReentrantLock();
 
     volatile KeyTails tails = KeyTails.NONE;
+
+    /** Until then, the first tails are not completed, because streams wait for their lookbacks. */
+    volatile long completionNanos = System.nanoTime();
   }
 
   private final InputServices inputs;
@@ -89,7 +99,8 @@ final class RecordingCache {
    * Makes the dataset's tails stand for all but a few of {@code segments}.
    *
    * @param cachedAfterTime older segments bypass the cache, because nothing else will read them
-   * @param mayWait otherwise it does nothing while another thread updates them
+   * @param mayWait true for a load, which gets only the tails that it needs at once. Otherwise it
+   *     does nothing while another thread updates them
    */
   void updateTails(
       PartitionId partition,
@@ -98,8 +109,10 @@ final class RecordingCache {
       long cachedAfterTime,
       boolean mayWait) {
     Dataset dataset = getDataset(datasetId);
-    // An update encodes every key's rows again, which costs more than searching a few segments.
-    if (dataset.tails.countMissingSegments(segments) <= KeyTails.MAX_SEARCHED_SEGMENT_COUNT) {
+    List<SegmentRef> required =
+        mayWait ? listRequiredSegments(segments, cachedAfterTime) : segments;
+    if (hasEnoughTails(dataset.tails, required)
+        || (!mayWait && System.nanoTime() - dataset.completionNanos < 0)) {
       return;
     }
     if (mayWait) {
@@ -108,22 +121,48 @@ final class RecordingCache {
       return;
     }
     try {
-      if (dataset.tails.countMissingSegments(segments) > MAX_MISSING_SEGMENT_COUNT) {
+      if (dataset.tails.countMissingSegments(required) > MAX_MISSING_SEGMENT_COUNT) {
         dataset.tails = copyTails(partition, datasetId, segments, dataset.tails);
       }
-      dataset.tails =
-          dataset.tails.addSegments(
-              segments,
-              inputs
-                  .segments()
-                  .withLoad(segment ->
-                      segment.statistics().maxEventTime() > cachedAfterTime
-                          ? inputs.segments().load(segment)
-                          : Segment.open(
-                              inputs.blobs().read(segment.blob()), segment.statistics())));
+      if (hasEnoughTails(dataset.tails, required)) {
+        return;
+      }
+      SegmentLoader loader = createTailLoader(cachedAfterTime);
+      if (dataset.tails.snapshots().isEmpty() && required.size() < segments.size()) {
+        dataset.tails = KeyTails.computeLastTails(required, loader);
+        dataset.completionNanos = System.nanoTime() + COMPLETION_DELAY_NANOS;
+      } else {
+        dataset.tails = dataset.tails.addSegments(segments, loader);
+      }
     } finally {
       dataset.tailLock.unlock();
     }
+  }
+
+  /**
+   * A load needs tails only for the segments before a short lookback, which it downloads anyway.
+   */
+  private static List<SegmentRef> listRequiredSegments(
+      List<SegmentRef> segments, long lookbackStart) {
+    List<SegmentRef> older =
+        segments.stream()
+            .filter(each -> each.statistics().maxEventTime() <= lookbackStart)
+            .toList();
+    return segments.size() - older.size() <= MAX_SEARCHED_LOOKBACK_SEGMENT_COUNT ? older : segments;
+  }
+
+  /** An update encodes every key's rows again, which costs more than searching a few segments. */
+  private static boolean hasEnoughTails(KeyTails tails, List<SegmentRef> segments) {
+    return tails.countMissingSegments(segments) <= KeyTails.MAX_SEARCHED_SEGMENT_COUNT;
+  }
+
+  private SegmentLoader createTailLoader(long cachedAfterTime) {
+    return inputs
+        .segments()
+        .withLoad(segment ->
+            segment.statistics().maxEventTime() > cachedAfterTime
+                ? inputs.segments().load(segment)
+                : Segment.open(inputs.blobs().read(segment.blob()), segment.statistics()));
   }
 
   /** Returns the tails of a worker that has hosted the partition, if they are more complete. */

@@ -1,7 +1,9 @@
 package io.fenceline.worker.live;
 
+import io.fenceline.core.Futures;
 import io.fenceline.core.Times;
 import io.fenceline.core.schedule.Schedule;
+import io.fenceline.core.segment.SegmentLoader;
 import io.fenceline.core.segment.SegmentRef;
 import io.fenceline.engine.bars.live.Demand;
 import io.fenceline.engine.bars.live.Recording;
@@ -13,9 +15,11 @@ import io.fenceline.worker.input.ManifestRanges;
 import io.fenceline.worker.live.PartitionProtocol.PartitionId;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Future;
 
 /** Prepares the recordings from which some series of a partition are folded. Thread-safe. */
 record RecordingLoader(
@@ -75,6 +79,7 @@ record RecordingLoader(
                     input.datasetId(), findExpiryTime(input.name(), viewTime, startTime), maxAge))
             .toList();
     Map<String, Recording> recordings = new HashMap<>();
+    List<Future<?>> downloads = new ArrayList<>();
     for (ManifestRanges.Range range : ranges) {
       Manifest manifest = range.manifest();
       DatasetInfo dataset = manifest.dataset();
@@ -83,7 +88,8 @@ record RecordingLoader(
         Recording recording =
             Recording.of(manifest.segments(), dataset.frontier(), range.afterTime());
         long lookbackStart = findLookbackStart(dataset.name(), dataset.frontier(), startTime);
-        download(recording.listArchivedSegments(lookbackStart));
+        downloads.add(
+            Futures.startAsync(() -> download(recording.listArchivedSegments(lookbackStart))));
         if (reach > 0) {
           // A revision deep in a long lookback finds its earlier records without tails.
           long firstTime =
@@ -95,6 +101,7 @@ record RecordingLoader(
         recordings.put(dataset.name(), recording.withTails(cache.getTails(dataset.datasetId())));
       }
     }
+    downloads.forEach(Futures::await);
     return new Loaded(ranges.stream().map(ManifestRanges.Range::manifest).toList(), recordings);
   }
 
@@ -126,7 +133,7 @@ record RecordingLoader(
   }
 
   /** Caches the newest of {@code segments}, which are in the order of a manifest. */
-  private void download(List<SegmentRef> segments) {
+  private SegmentLoader download(List<SegmentRef> segments) {
     List<SegmentRef> newest = new ArrayList<>();
     long byteCount = 0;
     for (SegmentRef segment : segments.reversed()) {
@@ -136,6 +143,8 @@ record RecordingLoader(
       }
       newest.add(segment);
     }
-    services.inputs().segments().loadAll(newest);
+    // A machine's hosts then mostly download different segments, and share them.
+    Collections.shuffle(newest);
+    return services.inputs().segments().loadAll(newest);
   }
 }

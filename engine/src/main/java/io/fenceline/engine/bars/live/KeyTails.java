@@ -48,7 +48,8 @@ public record KeyTails(List<TailSnapshot> snapshots) {
     NavigableSet<Long> candidateTimes = new TreeSet<>(existing.keySet());
     segments.stream()
         .map(segment -> segment.statistics().maxEventTime())
-        .filter(time -> existing.isEmpty() || time > existing.lastKey())
+        .filter(
+            time -> existing.isEmpty() || time > existing.lastKey() || time < existing.firstKey())
         .forEach(candidateTimes::add);
     List<TailSnapshot> updated = new ArrayList<>();
     for (long endTime : chooseEndTimes(candidateTimes)) {
