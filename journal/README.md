@@ -69,6 +69,7 @@ The manual in `docs/` describes the current design, and has the current figures.
 - [Fixed effects and the portfolio optimizer](portfolio-optimizer.md)
 - [ONNX networks, and training sets with receipts](neural-models.md)
 - [Python functions in a flow](python-stage.md)
+- [Flows from Python, tags and sweep tables](flows-from-python.md)
 
 ## Imports
 

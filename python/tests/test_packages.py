@@ -79,6 +79,14 @@ def test_archive_runs_the_main_job(release_directory, release_cluster, tmp_path)
     assert lines[0] == "window_end,as_of,key,volatility,rank"
     assert len(lines) > 4_000
 
+    summary = subprocess.check_output(
+        [sys.executable, release_directory / "examples/tutorial/sweep.py"],
+        env=os.environ | {"FENCELINE_CONFIG": str(release_cluster.config_file)},
+        text=True,
+    )
+    assert "correlation_n2" in summary
+    assert "NaN" not in summary
+
 
 @pytest.mark.parametrize("source", ["wheel", "git"])
 def test_installed_client_runs_the_tutorial(release_directory, release_cluster, tmp_path, source):

@@ -58,3 +58,25 @@ def test_report_trades_no_signal_before_its_as_of_time(cluster, scored_run):
     assert run.plot_report("score", "ret").windows["turnover"].tolist()[:5] == [0, 0, 0, 1, 0]
     with pytest.warns(UserWarning, match="lag=2 trades"):
         run.plot_report("score", "ret", lag=2)
+
+
+def test_summary_has_the_params_and_statistics_of_each_run(client, scored_run):
+    flow = "input scored\nbar 1d\nparam sign_ = 1\noutput score = sign_ * last(scored.score)\n"
+    runs = client.run_sweep(flow + "output ret = last(scored.ret)", {"sign_": [1, -1]})
+
+    table = fenceline.summarize_runs(
+        runs, "score", "ret", cost=0.001, other_signals={"base": (scored_run, "score")}
+    )
+
+    # The first run's profits are 0.029 and -0.012, and the second's -0.031 and 0.008.
+    assert table.index.tolist() == [run.run_id for run in runs]
+    assert table.to_dict("list") == {
+        "sign_": [1, -1],
+        "sharpe_ratio": pytest.approx(
+            [0.017 / 0.041 * 182.625**0.5, -0.023 / 0.039 * 182.625**0.5]
+        ),
+        "net_profit": pytest.approx([0.017, -0.023]),
+        "turnover": [1.5, 1.5],
+        "rank_ic": [0, 0],
+        "correlation_base": [1, -1],
+    }

@@ -1,5 +1,6 @@
 """Python client for Fenceline. Start with `connect()`."""
 
+from fenceline.builder import FlowBuilder
 from fenceline.client import Client, RunOptions, connect
 from fenceline.errors import (
     AccessError,
@@ -11,6 +12,7 @@ from fenceline.errors import (
     RunFailedError,
     UnavailableError,
 )
+from fenceline.expressions import Expression, ops
 from fenceline.frames import Rows
 from fenceline.latest_view import LatestWindowView
 from fenceline.producer import Producer
@@ -18,6 +20,7 @@ from fenceline.report import SignalReport
 from fenceline.results import Results
 from fenceline.run import CriticalPath, Run, RunStatus
 from fenceline.subscription import Window
+from fenceline.summary import summarize_runs
 from fenceline.training import TrainingReceipt, TrainingSet
 
 __all__ = [
@@ -26,7 +29,9 @@ __all__ = [
     "CompileError",
     "ConflictError",
     "CriticalPath",
+    "Expression",
     "FencelineError",
+    "FlowBuilder",
     "InvalidRequestError",
     "LatestWindowView",
     "NotFoundError",
@@ -43,4 +48,6 @@ __all__ = [
     "UnavailableError",
     "Window",
     "connect",
+    "ops",
+    "summarize_runs",
 ]

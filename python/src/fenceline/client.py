@@ -12,7 +12,7 @@ from typing import Literal, TypedDict, Unpack
 
 from fenceline.catalog import CatalogClient
 from fenceline.config import read_config
-from fenceline.encoding import Json, Time, build_path, format_duration
+from fenceline.encoding import Json, Time, build_path, format_duration, list_names
 from fenceline.flow_source import Flow, load_flow
 from fenceline.results import Results
 from fenceline.run import (
@@ -30,6 +30,7 @@ from fenceline.transport import Request, Transport
 
 _RUN_ID_PATTERN = re.compile("r[0-9]+-[0-9a-f]+")
 _URL_THREAD_COUNT = 8
+_MAX_RUN_PAGE_SIZE = 1_000
 _RUN_FIELD_NAMES = {"snapshot": "snapshot_id", "start": "from", "end": "to"}
 
 
@@ -46,6 +47,7 @@ class RunOptions(TypedDict, total=False):
     on_seal: bool
     preview: bool
     retain: timedelta | None
+    tags: Sequence[str]
 
 
 def connect(
@@ -96,10 +98,16 @@ class Client(CatalogClient, SinkClient):
         return self._execute_runs("sweeps", body, wait=wait, show_progress=show_progress)
 
     def start_live(
-        self, flow: Flow, *, params: Mapping[str, float] | None = None, start: Time | None = None
+        self,
+        flow: Flow,
+        *,
+        params: Mapping[str, float] | None = None,
+        start: Time | None = None,
+        tags: Sequence[str] = (),
     ) -> Run:
         """Start a stream, which first catches up from `start`. It runs until `Run.stop`."""
-        body = _encode_run(flow, {"params": params or {}, "start": start}) | {"mode": "live"}
+        body = _encode_run(flow, {"params": params or {}, "start": start, "tags": tags})
+        body["mode"] = "live"
         return self._execute_runs("runs", body, wait=False, show_progress=False)[0]
 
     def set_alias(self, flow: str, alias: str, *, start: Time | None = None) -> Json:
@@ -121,11 +129,31 @@ class Client(CatalogClient, SinkClient):
         return Run(self._transport, self._transport.fetch_json(Request(build_path("runs", run_id))))
 
     def list_runs(
-        self, *, owner: str | None = None, state: str | None = None, limit: int | None = None
+        self,
+        *,
+        owner: str | None = None,
+        state: str | None = None,
+        limit: int | None = None,
+        flow: str | None = None,
+        tags: Sequence[str] = (),
+        sweep_id: str | None = None,
+        after: Time | None = None,
+        before: Time | None = None,
     ) -> list[Run]:
-        """Return the newest runs first."""
-        request = Request(build_path("runs"), {"owner": owner, "state": state, "limit": limit})
-        return [Run(self._transport, run) for run in self._transport.fetch_json(request)["runs"]]
+        """Return the newest `limit` runs that have all `tags`, and match each other argument.
+
+        `flow` is a name or `[OWNER:]NAME@VERSION`. `after` and `before` bound the submission time.
+        """
+        query: Json = {"owner": owner, "state": state, "flow": flow, "sweep_id": sweep_id}
+        runs: list[Run] = []
+        while True:
+            page_size = limit and min(limit - len(runs), _MAX_RUN_PAGE_SIZE)
+            bounds = {"after": after, "before": before, "limit": page_size, "tag": list_names(tags)}
+            page = self._transport.fetch_json(Request(build_path("runs"), query | bounds))["runs"]
+            runs += [Run(self._transport, run) for run in page]
+            if limit is None or len(runs) >= limit or len(page) < _MAX_RUN_PAGE_SIZE:
+                return runs
+            before = runs[-1].status.submit_time
 
     def get_results(self, source: str) -> Results:
         """Select the results of a run id, or of a flow as `[OWNER:]NAME@VERSION`."""
@@ -268,6 +296,8 @@ def _encode_flow(flow: Flow, params: Mapping[str, float] | None) -> Json:
 
 def _encode_run(flow: Flow, options: RunOptions) -> Json:
     body = {_RUN_FIELD_NAMES.get(name, name): value for name, value in options.items()}
+    if body.pop("tags", None):
+        body["tags"] = list_names(options["tags"])
     if "retain" in options:
         body["retain"] = format_duration(options["retain"])
     return body | _encode_flow(flow, options.get("params")) | {"idempotency_key": str(uuid.uuid4())}

@@ -6,11 +6,12 @@ import re
 from pathlib import Path
 from typing import TypeAlias
 
+from fenceline.builder import FlowBuilder
 from fenceline.encoding import Json
 from fenceline.errors import InvalidRequestError
 
-Flow: TypeAlias = str | os.PathLike[str]
-"""A flow's text, which has several lines, or the path of its file."""
+Flow: TypeAlias = str | os.PathLike[str] | FlowBuilder
+"""A flow's text, which has several lines, the path of its file, or its builder."""
 
 # The paths that the compiler accepts. It resolves the includes again in the uploaded texts, so a
 # file that this pattern missed would be a compile error, and never a different flow.
@@ -21,8 +22,8 @@ _INCLUDE_PATTERN = re.compile(
 
 def load_flow(flow: Flow) -> Json:
     """Return the request form of `flow`. Text includes files from the working directory."""
-    if isinstance(flow, str) and "\n" in flow:
-        file, text = Path("flow"), flow
+    if isinstance(flow, FlowBuilder) or (isinstance(flow, str) and "\n" in flow):
+        file, text = Path("flow"), str(flow)
     else:
         file = Path(flow)
         text = _read_source(file)

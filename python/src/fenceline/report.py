@@ -29,7 +29,21 @@ def create_report(
     cost: float,
     quantile_count: int,
 ) -> SignalReport:
-    _check_arguments(rows, [signal, returns], lag, quantile_count)
+    if quantile_count < 1:
+        raise InvalidRequestError(
+            "INVALID_ARGUMENT", f"quantile_count={quantile_count} must be at least 1"
+        )
+    windows, ranks, realized = trade_signal(rows, signal, returns, lag=lag, cost=cost)
+    quantiles = ((ranks - 0.5) * quantile_count).floordiv(ranks.count(axis=1), axis=0) + 1
+    quantile_returns = _average_by_quantile(realized, quantiles, quantile_count)
+    return SignalReport(windows, quantile_returns, _plot_report(signal, windows, quantile_returns))
+
+
+def trade_signal(
+    rows: "pd.DataFrame", signal: str, returns: str, *, lag: int | None, cost: float
+) -> tuple["pd.DataFrame", "pd.DataFrame", "pd.DataFrame"]:
+    """Return each window's statistics, and by window and key, the held ranks and the returns."""
+    _check_arguments(rows, [signal, returns], lag)
     table = rows.pivot(index="window_end", columns="key", values=[signal, returns])
     signals, realized = _delay_signals(table[signal], rows, lag), table[returns]
     ranks = signals.rank(axis=1)
@@ -40,12 +54,10 @@ def create_report(
     net_profit = (positions * realized).sum(axis=1) - cost * turnover
 
     windows = turnover.to_frame("turnover")
-    windows["rank_ic"] = _correlate_ranks(signals, realized)
+    windows["rank_ic"] = correlate_ranks(signals, realized)
     windows["net_profit"] = net_profit
     windows["cumulative_profit"] = net_profit.cumsum()
-    quantiles = ((ranks - 0.5) * quantile_count).floordiv(ranks.count(axis=1), axis=0) + 1
-    quantile_returns = _average_by_quantile(realized, quantiles, quantile_count)
-    return SignalReport(windows, quantile_returns, _plot_report(signal, windows, quantile_returns))
+    return windows, ranks, realized
 
 
 def _delay_signals(
@@ -61,21 +73,17 @@ def _delay_signals(
     if any(known < index - lag for index, known in enumerate(newest_known_indices)):
         warnings.warn(
             f"lag={lag} trades signals before their as_of time. Omit lag to trade them after it",
-            stacklevel=4,
+            stacklevel=5,
         )
     return signals.shift(lag)
 
 
-def _check_arguments(
-    rows: "pd.DataFrame", columns: list[str], lag: int | None, quantile_count: int
-) -> None:
+def _check_arguments(rows: "pd.DataFrame", columns: list[str], lag: int | None) -> None:
     outputs = [name for name in rows.columns if name not in ("window_end", "as_of", "key")]
     if not set(columns) <= set(outputs) or columns[0] == columns[1]:
         problem = f"signal and returns are {columns}, but must be two of the outputs {outputs}"
     elif lag is not None and lag < 1:
         problem = f"lag={lag} must be at least 1, because a window's return precedes its signal"
-    elif quantile_count < 1:
-        problem = f"quantile_count={quantile_count} must be at least 1"
     elif rows.empty:
         problem = "The results have no rows"
     else:
@@ -83,7 +91,7 @@ def _check_arguments(
     raise InvalidRequestError("INVALID_ARGUMENT", problem)
 
 
-def _correlate_ranks(signals: "pd.DataFrame", realized: "pd.DataFrame") -> "pd.Series":
+def correlate_ranks(signals: "pd.DataFrame", realized: "pd.DataFrame") -> "pd.Series":
     """Return each row's Spearman correlation over the keys that have both values."""
     ranks = [
         each.where(signals.notna() & realized.notna()).rank(axis=1) for each in (signals, realized)

@@ -53,6 +53,9 @@ class RunStatus:
     preview: bool
     sweep_id: str | None
     expire_time: str | None
+    submit_time: str
+    finish_time: str | None
+    tags: list[str]
 
 
 @dataclass(frozen=True)
@@ -115,6 +118,16 @@ class Run(Results):
         """See `Results.get_hashes`. Warn if the run has not published all its windows."""
         self._warn_if_incomplete()
         return super().get_hashes()
+
+    def get_version(self) -> int | None:
+        """Return the N of `NAME@N` that names this run's flow. A preview may have none."""
+        response = self._transport.fetch_json(Request(build_path("runs", self.run_id, "version")))
+        version: int | None = response["version"]
+        return version
+
+    def get_flow(self) -> Json:
+        """Return the flow's source, params, inputs and columns."""
+        return self._transport.fetch_json(Request(build_path("runs", self.run_id, "flow")))
 
     def get_critical_path(self) -> CriticalPath:
         """Divide the wait for an ended run into phases. A stream has no critical path."""

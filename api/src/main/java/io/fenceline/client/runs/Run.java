@@ -63,7 +63,8 @@ public record Run(
     boolean onSeal,
     boolean preview,
     @Nullable ContentHash sweepId,
-    @Nullable Instant expireTime) {
+    @Nullable Instant expireTime,
+    List<String> tags) {
 
   /**
    * Where a run's tasks spent their time, summed over all of them.

@@ -3,6 +3,7 @@ package io.fenceline.client.runs;
 import io.fenceline.client.flows.FlowFiles;
 import io.fenceline.client.http.Endpoint;
 import io.fenceline.client.http.Permission;
+import io.fenceline.core.ContentHash;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -21,12 +22,36 @@ public final class RunApi {
   /** The response waits up to {@code waitMillis}, at most 30,000, for the run to end. */
   public record GetRunRequest(String runId, long waitMillis) {}
 
-  /** Selects the newest {@code limit} runs submitted before {@code before}. */
+  /**
+   * Selects the newest {@code limit} runs that were submitted before {@code before}, and match each
+   * other field that is set.
+   *
+   * @param after the exclusive lower bound of the submission time
+   * @param flow a flow's name, or {@code [OWNER:]NAME@VERSION}
+   * @param tag the tags that a run must all have
+   */
   public record ListRunsRequest(
       @Nullable String owner,
       Run.@Nullable State state,
       @Nullable Instant before,
-      @Nullable Integer limit) {}
+      @Nullable Integer limit,
+      @Nullable Instant after,
+      @Nullable String flow,
+      List<String> tag,
+      @Nullable ContentHash sweepId) {
+    public ListRunsRequest(
+        @Nullable String owner,
+        Run.@Nullable State state,
+        @Nullable Instant before,
+        @Nullable Integer limit) {
+      this(owner, state, before, limit, null, null, List.of(), null);
+    }
+  }
+
+  /**
+   * {@code version} is null if the run's definition has none under its name, as after a preview.
+   */
+  public record RunVersion(@Nullable Long version) {}
 
   /** Selects the run's finished windows that end in (from, to]. */
   public record VerifyRequest(
@@ -98,6 +123,14 @@ public final class RunApi {
           "Get a run's source and columns",
           RunReference.class,
           RunFlow.class);
+
+  public static final Endpoint<RunReference, RunVersion> GET_VERSION =
+      Endpoint.get(
+          "/v1/runs/{run_id}/version",
+          Permission.READ,
+          "Get the version number of a run's flow",
+          RunReference.class,
+          RunVersion.class);
 
   public static final Endpoint<RunReference, AttemptList> LIST_ATTEMPTS =
       Endpoint.get(

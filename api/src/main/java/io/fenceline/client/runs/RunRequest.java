@@ -6,7 +6,9 @@ import io.fenceline.client.http.IdempotencyKeys;
 import io.fenceline.core.ContentHash;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  *     them
  * @param retain how long after the run's end its rows stay stored; by default for ever. A later
  *     read recomputes them
+ * @param tags labels by which a listing finds the run
  */
 public record RunRequest(
     FlowFiles flow,
@@ -40,7 +43,8 @@ public record RunRequest(
     long waitMillis,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean onSeal,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean preview,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Duration retain) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Duration retain,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> tags) {
 
   public static Builder builder(String flowText) {
     return builder(FlowFiles.of(flowText));
@@ -65,13 +69,15 @@ public record RunRequest(
         wait.toMillis(),
         onSeal,
         preview,
-        retain);
+        retain,
+        List.copyOf(tags));
   }
 
   /** Sets the optional parts of a request. Null selects the default. */
   public static final class Builder {
     private final FlowFiles flow;
     private final Map<String, Double> params = new LinkedHashMap<>();
+    private final List<String> tags = new ArrayList<>();
     private @Nullable ContentHash snapshotId;
     private @Nullable Instant from;
     private @Nullable Instant to;
@@ -89,6 +95,11 @@ public record RunRequest(
 
     public Builder setParam(String name, double value) {
       params.put(name, value);
+      return this;
+    }
+
+    public Builder addTag(String tag) {
+      tags.add(tag);
       return this;
     }
 
@@ -156,7 +167,8 @@ public record RunRequest(
           0,
           onSeal,
           preview,
-          retain);
+          retain,
+          List.copyOf(tags));
     }
   }
 }

@@ -18,6 +18,7 @@ public final class LiveCommands {
   @Command(description = "Start a live stream, and print its run's id.")
   public static final class Start extends RunReportingCommand {
     @Mixin private FlowOptions flow;
+    @Mixin private TagOption tags;
 
     @Option(
         names = "--from",
@@ -27,7 +28,8 @@ public final class LiveCommands {
 
     @Override
     protected void execute() throws IOException {
-      RunRequest request = flow.createRequestBuilder().setMode(Run.Mode.LIVE).setFrom(from).build();
+      RunRequest request =
+          tags.addTags(flow.createRequestBuilder()).setMode(Run.Mode.LIVE).setFrom(from).build();
       Run run = createClient().submitRun(request);
       printNotes(List.of(run));
       printRun(run);

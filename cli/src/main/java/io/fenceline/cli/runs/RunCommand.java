@@ -28,6 +28,7 @@ import picocli.CommandLine.Option;
     })
 public final class RunCommand extends RunReportingCommand {
   @Mixin private FlowOptions flow;
+  @Mixin private TagOption tags;
   @Mixin private WindowOptions windows;
 
   @Option(
@@ -97,7 +98,7 @@ public final class RunCommand extends RunReportingCommand {
               : "--format and --output need --preview; read published rows with 'results get'");
     }
     RunRequest request =
-        flow.createRequestBuilder()
+        tags.addTags(flow.createRequestBuilder())
             .setSnapshotId(snapshotId)
             .setFrom(windows.getFrom())
             .setTo(windows.getTo())

@@ -11,10 +11,12 @@ import io.fenceline.client.runs.CriticalPath;
 import io.fenceline.client.runs.Run;
 import io.fenceline.client.runs.RunApi;
 import io.fenceline.client.runs.TaskAttempt;
+import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import java.io.IOException;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
@@ -62,6 +64,27 @@ public final class RunCommands {
         description = "Only runs submitted before this time.")
     private @Nullable Instant before;
 
+    @Option(
+        names = "--after",
+        paramLabel = "TIME",
+        description = "Only runs submitted after this time.")
+    private @Nullable Instant after;
+
+    @Option(
+        names = "--flow",
+        paramLabel = "FLOW",
+        description = "Only runs of this name, or of [OWNER:]NAME@VERSION.")
+    private @Nullable String flow;
+
+    @Option(
+        names = "--tag",
+        paramLabel = "TAG",
+        description = "Only runs with this tag. Repeatable.")
+    private List<String> tags = new ArrayList<>();
+
+    @Option(names = "--sweep", paramLabel = "ID", description = "Only the runs of this sweep.")
+    private @Nullable ContentHash sweepId;
+
     @Mixin private LimitOption limit;
     @Mixin private JsonOption json;
 
@@ -70,7 +93,8 @@ public final class RunCommands {
       List<Run> runs =
           callEndpoint(
                   RunApi.LIST_RUNS,
-                  new RunApi.ListRunsRequest(owner, state, before, limit.getValue()))
+                  new RunApi.ListRunsRequest(
+                      owner, state, before, limit.getValue(), after, flow, tags, sweepId))
               .runs();
       var table = new TextTable("RUN", "STATE", "MODE", "WINDOWS", "SUBMITTED", "OWNER", "FLOW");
       for (Run run : runs) {
@@ -101,6 +125,12 @@ public final class RunCommands {
               .addRow("owner", run.owner())
               .addRow("flow", describeFlow(run))
               .addRow("flow id", run.flowId())
+              .addRow(
+                  "version",
+                  client
+                      .getConnection()
+                      .call(RunApi.GET_VERSION, new RunApi.RunReference(runId))
+                      .version())
               .addRow("snapshot", run.snapshotId())
               .addRow("windows", run.windowCount())
               .addRow("published", run.publishedWindowCount())
@@ -109,6 +139,12 @@ public final class RunCommands {
               .addRow("lag (ms)", run.lagMillis())
               .addRow("submitted", run.submitTime())
               .addRow("finished", run.finishTime());
+      if (!run.tags().isEmpty()) {
+        table.addRow("tags", run.tags());
+      }
+      if (run.sweepId() != null) {
+        table.addRow("sweep", run.sweepId());
+      }
       if (!run.sharedColumns().isEmpty()) {
         table.addRow("shared columns", run.sharedColumns());
       }

@@ -223,16 +223,21 @@ public final class FlowRegistry {
     }
     NamedFlow flow = FlowReference.parseOrRefuse(reference, "").flow();
     // A lost version's number can belong to another definition by now.
-    return histories.get(flow).readVersions().entrySet().stream()
-        .filter(entry -> entry.getValue().flowId().equals(flowId))
-        .findAny()
-        .flatMap(entry -> findVersion(flow, entry.getKey()))
+    return findVersionNumber(flow, flowId)
+        .flatMap(number -> findVersion(flow, number))
         .orElseThrow(() ->
             new FencelineException(
                 ErrorCode.NOT_FOUND,
                 "A restore or forced recovery has lost every run of the input %s. Run that flow again"
                     .formatted(reference)))
         .runId();
+  }
+
+  public Optional<Long> findVersionNumber(NamedFlow flow, ContentHash flowId) {
+    return histories.get(flow).readVersions().entrySet().stream()
+        .filter(entry -> entry.getValue().flowId().equals(flowId))
+        .map(Map.Entry::getKey)
+        .findAny();
   }
 
   /** Falls back to the highest version if no recorded submission's version has a run. */

@@ -11,6 +11,7 @@ import io.fenceline.gateway.flows.BoundFlow;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeSet;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  * @param sweepId null outside a sweep, and in a run of release 0.3.0 or earlier
  * @param startTime the time after which the windows of a live or on-seal run must end. Null if the
  *     cluster started it, and in a run of release 0.4.0 or earlier
+ * @param tags sorted; null if the run has none
  */
 public record RunMetadata(
     String flowName,
@@ -43,7 +45,8 @@ public record RunMetadata(
     @Nullable List<String> sharedColumns,
     @Nullable ContentHash sweepId,
     @Nullable Long startTime,
-    boolean hasScheduledWeeks) {
+    boolean hasScheduledWeeks,
+    @Nullable List<String> tags) {
 
   private record ScheduleKey(
       @Nullable Calendar calendar,
@@ -69,7 +72,8 @@ public record RunMetadata(
       RunLinks links,
       List<String> sharedColumns,
       @Nullable ContentHash sweepId,
-      @Nullable Long startTime) {
+      @Nullable Long startTime,
+      List<String> tags) {
     Plan plan = flow.plan();
     Schedule schedule = plan.getSchedule();
     return new RunMetadata(
@@ -88,7 +92,8 @@ public record RunMetadata(
         sharedColumns,
         sweepId,
         startTime,
-        schedule.hasScheduledWeeks());
+        schedule.hasScheduledWeeks(),
+        tags.isEmpty() ? null : List.copyOf(new TreeSet<>(tags)));
   }
 
   RunMetadata withLinks(RunLinks newLinks) {
@@ -108,7 +113,12 @@ public record RunMetadata(
         List.of(),
         null,
         null,
-        hasScheduledWeeks);
+        hasScheduledWeeks,
+        null);
+  }
+
+  List<String> listTags() {
+    return tags == null ? List.of() : tags;
   }
 
   public static RunMetadata decode(byte[] bytes) {

@@ -37,6 +37,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -214,7 +215,8 @@ final class RunPlanner {
                     request.recompute(),
                     request.speed()))
             + (request.onSeal() ? " on seal" : "")
-            + (request.retain() == null ? "" : " retain " + request.retain()));
+            + (request.retain() == null ? "" : " retain " + request.retain())
+            + (request.tags().isEmpty() ? "" : " tags " + new TreeSet<>(request.tags())));
   }
 
   /** Maps index 0 first and on this thread: it fills the caches, and meets most errors. */
@@ -308,7 +310,8 @@ final class RunPlanner {
                 links,
                 planned.describeSharedColumns(),
                 sweepId,
-                checker.getStartTime())),
+                checker.getStartTime(),
+                request.tags())),
         null,
         request.onSeal() ? Supervision.HELD : links.getSupervision(mode),
         null,
@@ -318,6 +321,7 @@ final class RunPlanner {
   }
 
   private static void checkOptions(RunRequest request) {
+    RunSearch.checkTags(request.tags());
     Duration retain = request.retain();
     checkArgument(
         retain == null

@@ -49,6 +49,7 @@ public final class RunRoutes implements RouteGroup {
   private final RunSubmissionService submissions;
   private final RunSupervisor supervisor;
   private final StreamNotes streamNotes;
+  private final RunSearch search;
 
   public RunRoutes(
       ClusterClients cluster,
@@ -62,6 +63,7 @@ public final class RunRoutes implements RouteGroup {
     this.cluster = cluster;
     this.calendars = calendars;
     gate = cluster.gate();
+    search = new RunSearch(gate, flowRegistry);
     var admission = new OutputAdmission(cluster, usage);
     var sealReader = new SealReader(cluster.catalog());
     supervisor = new RunSupervisor(cluster, binder.getStoredFlows(), admission, sealReader);
@@ -89,7 +91,12 @@ public final class RunRoutes implements RouteGroup {
     router.add(
         RunApi.SUBMIT_SWEEP,
         (call, request) -> describeRuns(submissions.submitSweep(call, request)));
-    router.add(RunApi.LIST_RUNS, (_, request) -> explainRuns(listRuns(request), _ -> List.of()));
+    router.add(
+        RunApi.LIST_RUNS,
+        (call, request) ->
+            explainRuns(search.listRuns(request, call.getPrincipal().name()), _ -> List.of()));
+    router.add(
+        RunApi.GET_VERSION, (_, request) -> search.findVersion(RunId.parse(request.runId())));
     router.add(RunApi.GET_RUN, this::awaitRun);
     router.add(
         RunApi.GET_FLOW,
@@ -148,15 +155,6 @@ public final class RunRoutes implements RouteGroup {
             ? gate.getRun(runId)
             : call.awaitWhileConnected(Futures.startAsync(() -> gate.awaitRun(runId, wait)));
     return explainRuns(List.of(run), streamNotes::listNotes).runs().getFirst();
-  }
-
-  private List<RunStatus> listRuns(RunApi.ListRunsRequest request) {
-    RunState state = request.state() == null ? null : RunState.valueOf(request.state().name());
-    return gate.listRuns(
-        request.owner(),
-        state,
-        Arguments.toNanos(request.before(), Long.MAX_VALUE),
-        Arguments.resolveLimit(request.limit()));
   }
 
   private RunApi.AttemptList listAttempts(RunId runId) {
@@ -236,7 +234,8 @@ public final class RunRoutes implements RouteGroup {
         SealFollower.isOnSeal(run),
         previewWindows != null,
         metadata.sweepId(),
-        run.expireTime() == null ? null : Times.toInstant(run.expireTime()));
+        run.expireTime() == null ? null : Times.toInstant(run.expireTime()),
+        metadata.listTags());
   }
 
   private static Run.@Nullable Executor describeExecutor(@Nullable TaskTimes times) {

@@ -280,7 +280,8 @@ final class UpstreamRuns {
         recomputes,
         0,
         VersionedRecords.encode(
-            RunMetadata.of(flow, ContentHash.ZERO, List.of(note), links, List.of(), null, null)),
+            RunMetadata.of(
+                flow, ContentHash.ZERO, List.of(note), links, List.of(), null, null, List.of())),
         null,
         links.getSupervision(mode),
         null,
