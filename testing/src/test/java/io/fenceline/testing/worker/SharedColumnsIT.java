@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -138,6 +139,26 @@ class SharedColumnsIT {
     assertThat(recomputed.computedWindowCount()).isPositive().isEqualTo(run.publishedWindowCount());
   }
 
+  /** A replay has one thread and no slices, and fails if any byte differs. */
+  @Test
+  void slicesOfOneTaskPublishTheBytesOfAReplay() {
+    String flow =
+        "input prices\nbar 1d\ndelay 0s\nlet close = last(prices.close)\noutput score = cs_rank(%s)"
+            .formatted(
+                IntStream.range(40, 80)
+                    .mapToObj("ts_rank(close, %d, min_count = 5)"::formatted)
+                    .collect(Collectors.joining(" + ")));
+    long oldSliceCount = sumMetric("evaluated_slice_count");
+
+    Run run = client.runFlow(RunRequest.builder(flow).build()).checkNotFailed();
+    long sliceCount = sumMetric("evaluated_slice_count") - oldSliceCount;
+    Run replay =
+        client.runFlow(RunRequest.builder(flow).setMode(Run.Mode.REPLAY).build()).checkNotFailed();
+
+    assertThat(sliceCount).isGreaterThan(client.listAttempts(run.runId()).size());
+    assertThat(replay.computedWindowCount()).isPositive().isEqualTo(run.publishedWindowCount());
+  }
+
   private static Run runFlow(int n, boolean isRecomputed) {
     return client
         .runFlow(RunRequest.builder(FLOW).setParam("n", n).setRecompute(isRecomputed).build())
@@ -153,8 +174,12 @@ class SharedColumnsIT {
   }
 
   private static long countComputedColumnBlocks() {
+    return sumMetric("computed_column_block_count");
+  }
+
+  private static long sumMetric(String name) {
     return cluster.listNodes(NodeRole.WORKER).stream()
-        .mapToLong(worker -> cluster.readMetric(worker, "computed_column_block_count"))
+        .mapToLong(worker -> cluster.readMetric(worker, name))
         .sum();
   }
 }

@@ -44,7 +44,10 @@ final class BlockLocator {
   /** Returns a future for each block of {@code job}. Never blocks. */
   List<CompletableFuture<Entry>> getBlocks(BlockJob job, BlockPriority priority, Pins pins) {
     BlockPriority queuePriority = priority.getQueuePriority();
-    return priority == BlockPriority.LOCAL || job.findPlacementKey().isEmpty()
+    // An owner on this host only prevents duplicates, and a short run would wait for its pauses.
+    boolean skipsOwners =
+        priority == BlockPriority.LOCAL || (job.isHostLocal() && !priority.isLong());
+    return skipsOwners || job.findPlacementKey().isEmpty()
         ? getLocalBlocks(job, queuePriority, pins)
         : cache.getBlocks(
             job,

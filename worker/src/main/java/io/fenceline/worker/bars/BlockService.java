@@ -67,6 +67,7 @@ public final class BlockService implements AutoCloseable {
   private final Map<BlockPriority, ScanPool> scanPools = new EnumMap<>(BlockPriority.class);
   private final ColumnPool columns;
   private final LongAdder fetchedBlockCount;
+  private final LongAdder sliceCount;
 
   public BlockService(
       NodeContext context,
@@ -120,6 +121,7 @@ public final class BlockService implements AutoCloseable {
               priority.getHistogram(context.getMetrics(), "bar")));
     }
     fetchedBlockCount = context.getMetrics().getCounter("fetched_bar_block_count");
+    sliceCount = context.getMetrics().getCounter("evaluated_slice_count");
     locator = new BlockLocator(cache, owners, fetchedBlockCount);
     columns = new ColumnPool(this, inputs.manifests(), slotCount, context.getMetrics());
     context.getMetrics().registerGauge("bar_cache_bytes", cache.getMemory()::getPrivateByteCount);
@@ -173,6 +175,10 @@ public final class BlockService implements AutoCloseable {
   /** A task with several threads takes at most half of the free memory, so it delays no other. */
   long getAffordableByteCount() {
     return memoryPool.getFreeByteCount() / 2;
+  }
+
+  void countSlices(int count) {
+    sliceCount.add(count);
   }
 
   MemoryPool getMemoryPool() {

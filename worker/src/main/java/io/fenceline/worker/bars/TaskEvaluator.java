@@ -91,6 +91,7 @@ public final class TaskEvaluator implements AutoCloseable {
 
   /** Appends the windows of the current source to the task's output. */
   public void evaluateWindows() {
+    service.countSlices(slices.size());
     try (var _ = jobs) {
       if (evaluator != null) {
         evaluateSlice(evaluator, slices.getFirst(), jobs, task.getOutput()::appendWindow);
