@@ -188,5 +188,7 @@ public final class NodeContext implements AutoCloseable {
     timeSource.recordSample(reply.wallNanos(), sendNanos);
     isDraining = reply.isDraining();
     groupClient.addCoordinatorAddresses(reply.coordinatorAddresses());
+    // Otherwise all nodes would make their handshakes with a restarted coordinator when it leads.
+    reply.coordinatorAddresses().forEach(transport::connect);
   }
 }

@@ -36,6 +36,13 @@ final class Peer {
     return reply;
   }
 
+  void connect() {
+    ClientConnection connection = connections.get(Lane.CONTROL);
+    if (connection == null || connection.isClosed()) {
+      sendPing();
+    }
+  }
+
   boolean isResponsive() {
     if (getSilenceNanos() > MIN_PING_INTERVAL_NANOS) {
       sendPing();

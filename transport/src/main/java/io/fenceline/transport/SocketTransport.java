@@ -29,6 +29,13 @@ public final class SocketTransport implements Transport, AutoCloseable {
     }
   }
 
+  /** Starts the handshake with {@code address} now, unless it has a connection. Never blocks. */
+  public void connect(Address address) {
+    if (!isClosed) {
+      getPeer(address).connect();
+    }
+  }
+
   @Override
   public boolean isResponsive(Address address) {
     return !isClosed && getPeer(address).isResponsive();

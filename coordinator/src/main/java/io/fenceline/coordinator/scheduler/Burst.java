@@ -15,11 +15,21 @@ final class Burst {
   /** A small run does not take the rank of a large one that its owner submits beside it. */
   private static final double MAX_SIZE_RATIO = 4;
 
+  private static final int MIN_SWEEP_RUN_COUNT = 4;
+  private static final int MIN_SWEEP_HOST_COUNT = 4;
+
+  /** The CPU time that is worth sending a sweep's inputs to a further host. */
+  private static final double WORK_NANOS_PER_HOST = 20 * Times.SECOND;
+
+  /** A sweep's hosts double in this time, because they may be busy or lack the memory. */
+  private static final double HOST_DOUBLING_NANOS = 10 * Times.SECOND;
+
   final RunOwner owner;
   final Set<RunDemand> runs = new LinkedHashSet<>();
   private final long firstArrivalNanos;
   private final double firstRunNanos;
   long lastArrivalNanos;
+  int arrivalCount;
   int slotCount;
 
   /** The work that its runs were estimated to need, and the CPU time that their tasks used. */
@@ -42,6 +52,16 @@ final class Burst {
   /** Returns the CPU time by which its runs are ranked. It never falls. */
   double getWorkNanos() {
     return Math.max(estimatedNanos, usedNanos);
+  }
+
+  /** Returns whether it has had several runs, which usually read the same inputs. */
+  boolean isSweep() {
+    return arrivalCount >= MIN_SWEEP_RUN_COUNT;
+  }
+
+  long computeMaxHostCount(long nowNanos) {
+    double growth = Math.pow(2, (nowNanos - firstArrivalNanos) / HOST_DOUBLING_NANOS);
+    return (long) (growth * Math.max(MIN_SWEEP_HOST_COUNT, getWorkNanos() / WORK_NANOS_PER_HOST));
   }
 
   SlotClass getSlotClass() {

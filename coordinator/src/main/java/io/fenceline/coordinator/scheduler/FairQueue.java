@@ -88,6 +88,12 @@ final class FairQueue {
     changedRuns.add(run);
   }
 
+  /** Charges the owner of {@code run} for a new task with the estimate {@code workNanos}. */
+  void recordTask(RunDemand run, double workNanos) {
+    getIndex(run.burst.getSlotClass()).service.recordTask(run.burst.owner, workNanos);
+    changedRuns.add(run);
+  }
+
   /** Returns whether owners have recently competed for slots. */
   boolean isContended(long nowNanos) {
     return competingOwners.size() > 1 || nowNanos < contendedUntilNanos;
@@ -135,7 +141,12 @@ final class FairQueue {
 
   /** Offers runs to {@code placeTask} in order, until it has placed {@code maxTaskCount} tasks. */
   void drainRuns(SlotClass slotClass, int maxTaskCount, Predicate<RunDemand> placeTask) {
-    offerRuns(getIndex(slotClass)::findFirstPosition, maxTaskCount, placeTask);
+    RunIndex index = getIndex(slotClass);
+    offerRuns(index::findFirstPosition, maxTaskCount, placeTask);
+    updatePositions(Set.of());
+    if (index.findFirstPosition().isEmpty()) {
+      index.service.reset();
+    }
   }
 
   /**
@@ -244,6 +255,7 @@ final class FairQueue {
       getIndex(SlotClass.SHORT).addBursts(owner, 1);
     }
     burst.lastArrivalNanos = nowNanos;
+    burst.arrivalCount++;
     return burst;
   }
 }

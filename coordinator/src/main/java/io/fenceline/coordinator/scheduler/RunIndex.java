@@ -7,8 +7,8 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Orders waiting runs: the owner with the fewest slots and then the least recent use, that owner's
- * burst with the fewest slots, and that burst's shortest run.
+ * Orders waiting runs: the owner with the fewest slots and then the earliest virtual finish, that
+ * owner's burst with the fewest slots, and that burst's shortest run.
  *
  * <p>Each level sorts the first positions of the level below, so a change costs logarithmic time.
  */
@@ -16,6 +16,7 @@ final class RunIndex {
   /** The sort key of a run. The components of higher levels are 0. */
   record Position(
       int ownerSlotCount,
+      double ownerFinishNanos,
       double usageRank,
       int burstSlotCount,
       double finishNanos,
@@ -23,6 +24,7 @@ final class RunIndex {
 
   static final Comparator<Position> ORDER =
       Comparator.comparingInt(Position::ownerSlotCount)
+          .thenComparingDouble(Position::ownerFinishNanos)
           .thenComparingDouble(Position::usageRank)
           .thenComparingInt(Position::burstSlotCount)
           .thenComparingDouble(Position::finishNanos)
@@ -33,6 +35,7 @@ final class RunIndex {
   private final SortedIndex<RunOwner, Position> owners = new SortedIndex<>(ORDER);
 
   private final Map<RunOwner, Integer> burstCounts = new HashMap<>();
+  final ServiceClock service = new ServiceClock();
   private final SlotClass slotClass;
 
   /** Creates an index of the runs of {@code slotClass}, in which only such slots count. */
@@ -64,17 +67,18 @@ final class RunIndex {
     RunOwner owner = burst.owner;
     Position first =
         isWaiting && burst.getSlotClass() == slotClass
-            ? new Position(0, 0, 0, run.getVirtualFinishNanos(), run)
+            ? new Position(0, 0, 0, 0, run.getVirtualFinishNanos(), run)
             : null;
     first = setEntry(runsByBurst, burst, run, first);
     if (first != null) {
-      first = new Position(0, 0, burst.slotCount, first.finishNanos, first.run);
+      first = new Position(0, 0, 0, burst.slotCount, first.finishNanos, first.run);
     }
     first = setEntry(burstsByOwner, owner, burst, first);
     if (first != null) {
       first =
           new Position(
               owner.usedSlots.getCount(slotClass),
+              service.computeFinishNanos(owner, first.run),
               owner.getUsageRank(),
               first.burstSlotCount,
               first.finishNanos,

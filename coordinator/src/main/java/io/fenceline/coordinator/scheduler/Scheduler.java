@@ -143,7 +143,7 @@ public final class Scheduler {
   /** Places what can be placed, and returns the requests to send. */
   public List<DispatchWork> dispatchWork() {
     long nowNanos = clock.getAsLong();
-    workers.startDispatch(queue.isContended(nowNanos));
+    workers.startDispatch(queue.isContended(nowNanos), nowNanos);
     placeWaitingTasks(TaskKind.STREAM, Integer.MAX_VALUE, nowNanos);
     placeWaitingTasks(TaskKind.RANGE, Integer.MAX_VALUE, nowNanos);
     fillFreeSlots(nowNanos);
@@ -270,6 +270,7 @@ public final class Scheduler {
     boolean isPlaced = placeTask(run, run.createTask(windows), usesReservedSlot, nowNanos);
     if (isPlaced) {
       repeatBudget.recordFirstAttempt(run.estimateTaskNanos(windows));
+      queue.recordTask(run, run.estimateTaskNanos(windows));
     }
     return isPlaced;
   }

@@ -13,11 +13,14 @@ import io.fenceline.protocol.gate.TaskKind;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The known workers, and the choice of one for a task. */
@@ -59,6 +62,8 @@ final class WorkerPool {
   /** {@code hostCost} selects the hosts, and {@code cost}, which has the streams, their worker. */
   private record Candidate(WorkerState worker, double hostCost, double cost) {}
 
+  private record SweepKey(Burst burst, long affinityKey) {}
+
   private final Map<NodeId, WorkerState> workers = new LinkedHashMap<>();
 
   final SlowStart slowStart = new SlowStart();
@@ -68,6 +73,8 @@ final class WorkerPool {
 
   private boolean isSlownessCredible;
   private boolean reservesShortMemory;
+  private long dispatchNanos;
+  private final Map<SweepKey, Predicate<WorkerState>> hostFiltersBySweep = new HashMap<>();
 
   /**
    * Gets no further task in this dispatch, so that it frees the memory that an earlier one needs.
@@ -138,7 +145,9 @@ final class WorkerPool {
     return workers.values();
   }
 
-  void startDispatch(boolean isContended) {
+  void startDispatch(boolean isContended, long nowNanos) {
+    dispatchNanos = nowNanos;
+    hostFiltersBySweep.clear();
     reservesShortMemory = isContended;
     heldWorker = null;
   }
@@ -155,8 +164,12 @@ final class WorkerPool {
         !usesReservedSlot
             && task.taskId() == Grant.NEW_TASK
             && run.burst.getSlotClass() == SlotClass.SHORT;
+    Predicate<WorkerState> isOnSweepHost = selectSweepHosts(tiers, run, task);
     Predicate<WorkerState> isExcluded =
-        candidate -> isHeld(candidate, run) || (skipsNewcomers && slowStart.isRedundant(candidate));
+        candidate ->
+            isHeld(candidate, run)
+                || !isOnSweepHost.test(candidate)
+                || (skipsNewcomers && slowStart.isRedundant(candidate));
     WorkerState worker =
         task.kind() == TaskKind.STREAM
             ? chooseStreamWorker(flow, task)
@@ -178,6 +191,37 @@ final class WorkerPool {
                   <= heldWorker.memory.getIdleBytes() - heldWorker.memory.getShortPartBytes();
     }
     return worker;
+  }
+
+  /** Each host of a sweep must fetch all its inputs, so its new tasks wait for the slots of few. */
+  private Predicate<WorkerState> selectSweepHosts(
+      List<WorkerTier> tiers, RunDemand run, Task task) {
+    if (task.taskId() != Grant.NEW_TASK || !run.burst.isSweep()) {
+      return _ -> true;
+    }
+    long affinityKey = computeAffinityKey(run.spec.flow(), task);
+    return hostFiltersBySweep.computeIfAbsent(
+        new SweepKey(run.burst, affinityKey),
+        _ -> {
+          Set<String> hostNames =
+              tiers.stream()
+                  .flatMap(tier -> tier.listWorkers().stream())
+                  .filter(worker -> worker.getCapacity().host() != null)
+                  .sorted(
+                      Comparator.comparing(
+                              (WorkerState worker) -> worker.getCapacity().isHostSlow())
+                          .thenComparingDouble(worker -> worker.computeHostScore(affinityKey)))
+                  .map(WorkerState::getHostName)
+                  .distinct()
+                  .limit(run.burst.computeMaxHostCount(dispatchNanos))
+                  .collect(Collectors.toSet());
+          return worker ->
+              worker.getCapacity().host() == null || hostNames.contains(worker.getHostName());
+        });
+  }
+
+  private static long computeAffinityKey(FlowDescriptor flow, Task task) {
+    return flow.computePlacementKey(task.windows().start() + task.windows().getWindowCount() / 2);
   }
 
   private boolean isHeld(WorkerState worker, RunDemand run) {
@@ -208,9 +252,7 @@ final class WorkerPool {
       boolean usesReservedSlot,
       Predicate<WorkerState> isExcluded) {
     FlowDescriptor flow = run.spec.flow();
-    long affinityKey =
-        flow.computePlacementKey(task.windows().start() + task.windows().getWindowCount() / 2);
-
+    long affinityKey = computeAffinityKey(flow, task);
     double minCost = Double.POSITIVE_INFINITY;
     List<Candidate> candidates = new ArrayList<>();
     for (WorkerTier tier : tiers) {

@@ -13,6 +13,7 @@ import io.fenceline.protocol.gate.AttemptEvent;
 import io.fenceline.protocol.gate.CostEstimate;
 import io.fenceline.protocol.gate.RunId;
 import io.fenceline.protocol.gate.RunMode;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -38,6 +39,28 @@ class FairnessTest {
     cluster.listAssignments().forEach(cluster::finishTask);
 
     assertThat(listTasks("idle")).hasSize(1);
+  }
+
+  @Test
+  void lightUserGoesBeforeManyWhoHaveWaitedLongerButNotBeyondAnEqualShare() {
+    cluster.addWorkers(1, 1);
+    cluster.submitBatch("light", 10);
+    cluster.advanceMillis(100);
+    cluster.listAssignments().forEach(cluster::finishTask);
+    for (int index = 0; index < 50; index++) {
+      cluster.submitBatch("heavy-" + index, 35);
+    }
+
+    List<Boolean> wasNext = new ArrayList<>();
+    for (int index = 0; index < 4; index++) {
+      cluster.advanceMillis(600);
+      cluster.submitBatch("light", 10);
+      cluster.finishTask(cluster.listAssignments().getFirst());
+      wasNext.add(!listTasks("light").isEmpty());
+      listTasks("light").forEach(cluster::finishTask);
+    }
+
+    assertThat(wasNext).containsExactly(true, true, true, false);
   }
 
   @Test

@@ -10,6 +10,7 @@ import io.fenceline.protocol.gate.RunMode;
 import io.fenceline.protocol.gate.WorkerCapacity;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class HostSlotsTest {
@@ -195,6 +196,20 @@ class HostSlotsTest {
     cluster.submitBatch("alice", 5);
 
     assertThat(listHolders()).filteredOn(preferredIds::contains).hasSize(5);
+  }
+
+  @Test
+  void sweepStartsOnFewHostsAndGetsMoreWhileItLasts() {
+    IntStream.range(0, 12).forEach(index -> addHost("host-" + index, 4, 1, 4));
+    var cost = new CostEstimate(0, 100 * Times.MILLISECOND, 0);
+
+    for (int index = 0; index < 200; index++) {
+      cluster.submitRun("alice", RunMode.BATCH, new WindowRange(0, 1), "input", cost);
+    }
+    assertThat(Set.copyOf(listHolders())).hasSize(4);
+
+    cluster.advanceMillis(10_100);
+    assertThat(Set.copyOf(listHolders())).hasSize(8);
   }
 
   private List<NodeId> listHolders() {

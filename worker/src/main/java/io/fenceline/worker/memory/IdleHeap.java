@@ -4,7 +4,10 @@ import com.sun.management.HotSpotDiagnosticMXBean;
 import io.fenceline.core.memory.HeapAccount;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
+import javax.management.JMException;
+import javax.management.ObjectName;
 
 /**
  * Returns the heap of a worker that has become an idle spare to its host, which has memory only for
@@ -13,8 +16,8 @@ import java.util.function.BooleanSupplier;
 public final class IdleHeap {
   public static final Duration CHECK_INTERVAL = Duration.ofSeconds(5);
 
-  /** A concurrent collection frees only empty regions, and the next one compacts others. */
-  private static final int COLLECTION_COUNT = 4;
+  /** The second collection follows the expiry of the feed's mirrors and partitions. */
+  private static final Set<Integer> COLLECTING_CHECK_COUNTS = Set.of(2, 12);
 
   private static final String MIN_FREE_OPTION = "MinHeapFreeRatio";
   private static final String MAX_FREE_OPTION = "MaxHeapFreeRatio";
@@ -29,7 +32,7 @@ public final class IdleHeap {
   /** The first idle check does nothing, because the worker may be activated again at once. */
   public void checkHeap() {
     idleCheckCount = isIdleSpare.getAsBoolean() ? idleCheckCount + 1 : 0;
-    if (idleCheckCount > 1 && idleCheckCount <= 1 + COLLECTION_COUNT) {
+    if (COLLECTING_CHECK_COUNTS.contains(idleCheckCount)) {
       releaseHeap();
     }
   }
@@ -42,8 +45,19 @@ public final class IdleHeap {
     String maxFreePercent = options.getVMOption(MAX_FREE_OPTION).getValue();
     options.setVMOption(MIN_FREE_OPTION, "0");
     options.setVMOption(MAX_FREE_OPTION, "10");
-    System.gc();
-    options.setVMOption(MAX_FREE_OPTION, maxFreePercent);
-    options.setVMOption(MIN_FREE_OPTION, minFreePercent);
+    try {
+      // A histogram runs a full collection. That of System.gc is concurrent, and compacts nothing.
+      ManagementFactory.getPlatformMBeanServer()
+          .invoke(
+              new ObjectName("com.sun.management:type=DiagnosticCommand"),
+              "gcClassHistogram",
+              new Object[] {new String[0]},
+              new String[] {String[].class.getName()});
+    } catch (JMException e) {
+      throw new IllegalStateException("Cannot run a full collection", e);
+    } finally {
+      options.setVMOption(MAX_FREE_OPTION, maxFreePercent);
+      options.setVMOption(MIN_FREE_OPTION, minFreePercent);
+    }
   }
 }
