@@ -89,6 +89,7 @@ The manual in `docs/` describes the current design, and has the current figures.
 - [A growing cluster gets a new identity](cluster-identity.md)
 - [Logging the policy with each command](logged-policy.md)
 - [Rolling upgrades](rolling-upgrades.md)
+- [State that grows with ended runs](ended-runs.md)
 - [Commit throughput of the gate](gate-throughput.md)
 - [One budget for a host's cores](host-budget.md)
 - [One scheduler for eight shards](scheduler.md). *Partly superseded by [hedging-and-fair-shares](hedging-and-fair-shares.md).*

@@ -7,12 +7,13 @@
 Blobs go into packs of 256 MiB, each of which ends with its list. The index of those lists is a temporary RocksDB database, so no index can disagree with the packs after a crash.
 A persistent index would make a repeated backup faster, at the price of that guarantee.
 
-With 1.85 million blobs of 1 GB in all and a heap of 128 MB, on a busy machine:
+With 1.85 million blobs of 1 GB in all, on a busy machine. The backups had a heap of 128 MB.
 
 | Step | Time | Resident memory |
 |---|---|---|
 | The first backup | 40 s | 450 MB |
 | Two repeats without new blobs | 76 and 66 s | 515 MB |
+| A restore onto 3 coordinators and 3 stores | 332 s | 817 MB |
 
 With blobs this small, rebuilding the index takes longer than copying them. A repeat saves time only with blobs of a realistic size.
 
