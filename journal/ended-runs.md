@@ -20,7 +20,7 @@
 | Live heap after a restart | 24 MB |
 | From a kill until all shards answer | 26.7, 24.2 and 20.7 s |
 
-The first shard led after about 2 s and the last after 18. That spread points to the replay of up to 100,000 commands since each shard's snapshot, which does not grow with age, but it was not profiled.
+In the last restart, the first shard led 16 s before the last one. That spread points to the replay of up to 100,000 commands since each shard's snapshot, which does not grow with age, but it was not profiled.
 
 ## What is left
 
