@@ -1,5 +1,6 @@
 package io.fenceline.client.results;
 
+import io.fenceline.core.result.ResultBlob;
 import io.fenceline.core.result.KeyTable;
 import io.fenceline.core.result.ResultKeys;
 import io.fenceline.core.result.WindowResult;
@@ -24,40 +25,60 @@ public final class PackedWindowWriter {
   private static final int MIN_FRAME_BYTE_COUNT = 256 << 10;
   private static final int WINDOW_HEADER_BYTE_COUNT = 2 * Long.BYTES + 2 * Integer.BYTES;
 
+  private final List<String> outputNames;
   private final WritableByteChannel output;
   private ByteBuffer frame = allocateFrame(Integer.BYTES).putInt(0);
   private ResultKeys lastKeys = PackedRows.INITIAL_KEYS;
   private char[] codeScratch = {};
+  private double[][] valueScratch;
 
   public PackedWindowWriter(List<String> outputNames, WritableByteChannel output) {
+    this.outputNames = outputNames;
     this.output = output;
+    valueScratch = new double[outputNames.size()][0];
     byte[] texts = KeyTable.of(outputNames).copyTexts();
     reserveBytes(Integer.BYTES + texts.length).putInt(outputNames.size()).put(texts);
   }
 
   public void addWindow(WindowResult window) throws IOException {
-    int rowCount = window.getRowCount();
+    addRows(window.windowEnd(), window.asOfTime(), window.keys(), window.columns());
+  }
+
+  /** Adds all rows of a window, through arrays that stay in the processor's cache. */
+  public void addWindow(ResultBlob blob, long window) throws IOException {
+    ResultBlob.Entry entry = blob.getEntry(window);
+    if (valueScratch[0].length < entry.rowCount()) {
+      valueScratch = new double[outputNames.size()][entry.rowCount() + entry.rowCount() / 8];
+    }
+    blob.decodeValues(window, outputNames, valueScratch);
+    addRows(entry.windowEnd(), entry.asOfTime(), blob.readKeys(window), valueScratch);
+  }
+
+  /** The columns may be longer than {@code keys}. */
+  private void addRows(long windowEnd, long asOfTime, ResultKeys keys, double[][] columns)
+      throws IOException {
+    int rowCount = keys.getCount();
     if (rowCount == 0) {
       return;
     }
-    KeyTable table = window.keys().getTable();
+    KeyTable table = keys.getTable();
     boolean isNewTable = !table.hasSameKeys(lastKeys.getTable());
     byte[] texts = isNewTable ? table.copyTexts() : new byte[0];
-    int rowByteCount = Integer.BYTES + window.columns().length * Double.BYTES;
+    int rowByteCount = Integer.BYTES + columns.length * Double.BYTES;
     reserveBytes(
             WINDOW_HEADER_BYTE_COUNT + texts.length + Math.multiplyExact(rowCount, rowByteCount))
-        .putLong(window.windowEnd())
-        .putLong(window.asOfTime())
+        .putLong(windowEnd)
+        .putLong(asOfTime)
         .putInt(isNewTable ? table.getKeyCount() : UNCHANGED)
         .put(texts);
-    if (!isNewTable && Arrays.equals(window.keys().getCodes(), lastKeys.getCodes())) {
+    if (!isNewTable && Arrays.equals(keys.getCodes(), lastKeys.getCodes())) {
       frame.putInt(UNCHANGED);
     } else {
-      addCodes(window.keys());
+      addCodes(keys);
     }
-    lastKeys = window.keys();
-    for (double[] column : window.columns()) {
-      frame.asDoubleBuffer().put(column);
+    lastKeys = keys;
+    for (double[] column : columns) {
+      frame.asDoubleBuffer().put(column, 0, rowCount);
       frame.position(frame.position() + rowCount * Double.BYTES);
     }
     if (frame.position() >= MIN_FRAME_BYTE_COUNT) {

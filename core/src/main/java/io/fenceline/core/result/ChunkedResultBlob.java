@@ -106,14 +106,20 @@ final class ChunkedResultBlob implements ResultBlob {
     if (selectedCodes != null) {
       return readSelectedRows(window, indexed, selectedCodes, names);
     }
+    double[][] columns = new double[names.size()][indexed.entry().rowCount()];
+    decodeValues(window, names, columns);
+    return createResult(window, names, readKeys(window), columns);
+  }
+
+  @Override
+  public void decodeValues(long window, List<String> columnNames, double[][] columns) {
+    ResultIndex.Window indexed = index.getWindow(window);
     int rowCount = indexed.entry().rowCount();
     var codec = new ValueCodec(rowCount);
-    double[][] columns = new double[names.size()][rowCount];
-    double[][] targets = orderAsStored(names, columns);
+    double[][] targets = orderAsStored(columnNames, columns);
     for (int row = 0; row < rowCount; row += CHUNK_ROW_COUNT) {
       decodeChunk(codec, indexed, row, targets, row);
     }
-    return createResult(window, names, readKeys(window), columns);
   }
 
   private WindowResult readSelectedRows(

@@ -30,4 +30,15 @@ public sealed interface ResultBlob permits ChunkedResultBlob, Version1ResultBlob
 
   /** Decodes only {@code columnNames}, in that order, or all columns if the list is empty. */
   WindowResult readWindow(long window, List<String> columnNames);
+
+  /**
+   * Decodes the values for {@link #readKeys} into the start of {@code columns}, which the caller
+   * can reuse. All of the window's rows must have been fetched.
+   */
+  default void decodeValues(long window, List<String> columnNames, double[][] columns) {
+    double[][] values = readWindow(window, columnNames).columns();
+    for (int column = 0; column < values.length; column++) {
+      System.arraycopy(values[column], 0, columns[column], 0, values[column].length);
+    }
+  }
 }

@@ -216,8 +216,17 @@ public final class ResultRoutes implements RouteGroup {
       var writer =
           new PackedWindowWriter(
               outputNames, call.openResponseBody(TableFormat.ARROW.getMediaType()));
+      WindowReader.WindowConsumer wholeWindows =
+          (blob, window) -> {
+            long rowCount = blob.getEntry(window).rowCount();
+            memory.reserveAtLeast(BYTES_PER_CELL * rowCount * outputNames.size());
+            writer.addWindow(blob, window);
+          };
       scan.readWindows(
-          selection, selectCells(request.key(), outputNames, memory, writer::addWindow));
+          selection,
+          request.key().isEmpty()
+              ? wholeWindows
+              : selectCells(request.key(), outputNames, memory, writer::addWindow));
       writer.finishTable();
     } else if (request.format() == TableFormat.ARROW) {
       try (var writer =

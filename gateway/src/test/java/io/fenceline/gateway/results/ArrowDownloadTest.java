@@ -3,6 +3,8 @@ package io.fenceline.gateway.results;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.fenceline.core.result.ResultBlobWriter;
+import io.fenceline.core.result.ResultBlob;
 import io.fenceline.client.TableFormat;
 import io.fenceline.client.results.PackedArrowStream;
 import io.fenceline.client.results.PackedWindowWriter;
@@ -69,6 +71,38 @@ class ArrowDownloadTest {
     var decoded = new PackedArrowStream(new ByteArrayInputStream(packWindows(windows)));
 
     assertThat(decoded.readAllBytes()).isEqualTo(expected.toByteArray());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"x,y", "y", "y,x"})
+  void packsABlobAsItsDecodedWindows(String names) throws IOException {
+    List<String> outputs = List.of(names.split(","));
+    var random = new SplittableRandom(1);
+    var table = KeyTable.of(IntStream.range(1_000, 2_000).mapToObj(Integer::toString).toList());
+    var blobWriter = new ResultBlobWriter();
+    int[] rowCounts = {0, 300, 1_000, 7, 0, 257};
+    for (int window = 0; window < rowCounts.length; window++) {
+      double[][] columns = {
+        random.doubles(rowCounts[window]).map(value -> value < 0.2 ? Double.NaN : value).toArray(),
+        random.ints(rowCounts[window], 0, 3).asDoubleStream().toArray()
+      };
+      var keys = new ResultKeys(table, IntStream.range(0, rowCounts[window]).toArray());
+      blobWriter.append(new WindowResult(window, window, window + 1, OUTPUTS, keys, columns));
+    }
+    ResultBlob blob = ResultBlob.open(blobWriter.finish());
+    var expected = new ByteArrayOutputStream();
+    var actual = new ByteArrayOutputStream();
+    var windowPacker = new PackedWindowWriter(outputs, Channels.newChannel(expected));
+    var blobPacker = new PackedWindowWriter(outputs, Channels.newChannel(actual));
+
+    for (int window = 0; window < rowCounts.length; window++) {
+      windowPacker.addWindow(blob.readWindow(window, outputs));
+      blobPacker.addWindow(blob, window);
+    }
+    windowPacker.finishTable();
+    blobPacker.finishTable();
+
+    assertThat(actual.toByteArray()).isEqualTo(expected.toByteArray());
   }
 
   @ParameterizedTest
