@@ -1,5 +1,6 @@
 package io.fenceline.cluster.gate;
 
+import java.util.function.Consumer;
 import io.fenceline.cluster.GroupClient;
 import io.fenceline.cluster.NodeContext;
 import io.fenceline.cluster.RequestFence;
@@ -53,6 +54,7 @@ import org.jspecify.annotations.Nullable;
 public final class GateClient {
   private final GroupClient groupClient;
   private final int shardCount;
+  private volatile Consumer<RunStatus> awaitedRunListener = _ -> {};
 
   public GateClient(NodeContext context) {
     this(context.getGroupClient(), context.getConfig().gateShardCount());
@@ -143,7 +145,16 @@ public final class GateClient {
 
   /** Returns as soon as the run has ended, or after {@code wait} (at most 30 seconds). */
   public RunStatus awaitRun(RunId runId, Duration wait) {
-    return callShard(new GetRun(runId, wait.toMillis()));
+    RunStatus run = callShard(new GetRun(runId, wait.toMillis()));
+    if (wait.isPositive()) {
+      awaitedRunListener.accept(run);
+    }
+    return run;
+  }
+
+  /** {@code listener} gets the outcome of each wait for a run, and must not block. */
+  public void setAwaitedRunListener(Consumer<RunStatus> listener) {
+    awaitedRunListener = listener;
   }
 
   public RunTrace getRunTrace(RunId runId) {

@@ -2,6 +2,10 @@ package io.fenceline.gateway.results;
 
 import static java.util.Objects.requireNonNull;
 
+import com.github.benmanes.caffeine.cache.Ticker;
+import io.fenceline.core.Futures;
+import com.github.benmanes.caffeine.cache.Scheduler;
+import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.AsyncCache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.fenceline.cluster.HeapCaches;
@@ -27,6 +31,8 @@ final class ResultFetcher {
   /** Most live windows are smaller. */
   static final int MAX_SHARED_BLOB_BYTES = 1 << 20;
 
+  private static final int MAX_PREFETCHED_BYTES = 48 << 20;
+
   private final ResultStorage storage;
 
   /** Lets all the subscribers of a stream share one read of each new window. */
@@ -38,8 +44,22 @@ final class ResultFetcher {
               .expireAfterWrite(Duration.ofSeconds(2))
               .weigher((BlobRef blob, List<ResultBlob> _) -> blob.byteCount()));
 
+  /** Each is removed by the download that takes it. */
+  private final Cache<BlobRef, Future<List<ResultBlob>>> prefetchedBlobs;
+
   ResultFetcher(ResultStorage storage) {
+    this(storage, Ticker.systemTicker());
+  }
+
+  ResultFetcher(ResultStorage storage, Ticker ticker) {
     this.storage = storage;
+    prefetchedBlobs =
+        Caffeine.newBuilder()
+            .executor(Runnable::run)
+            .ticker(ticker)
+            .scheduler(Scheduler.systemScheduler())
+            .expireAfterWrite(Duration.ofSeconds(1))
+            .build();
   }
 
   /** Returns whether {@code publications} are one small window, which many may be reading. */
@@ -53,6 +73,13 @@ final class ResultFetcher {
   /** Completes with each publication's blob, or with none if any is missing. */
   Future<List<ResultBlob>> fetchBlobs(
       List<Publication> publications, RowSelection selection, Executor executor) {
+    Future<List<ResultBlob>> prefetched =
+        publications.size() == 1 && !isPartial(publications.getFirst(), selection)
+            ? prefetchedBlobs.asMap().remove(publications.getFirst().blob())
+            : null;
+    if (prefetched != null) {
+      return prefetched;
+    }
     var blobs = new CompletableFuture<List<ResultBlob>>();
     if (!isShared(publications)) {
       return blobs.completeAsync(
@@ -63,6 +90,29 @@ final class ResultFetcher {
     return sharedBlobs != null
         ? sharedBlobs
         : blobs.completeAsync(() -> readIfPresent(() -> readBlobs(List.of(blob))), executor);
+  }
+
+  /** Starts a fetch that a download of all rows would make alone. Returns whether it did. */
+  synchronized boolean prefetchBlob(Publication publication) {
+    BlobRef blob = publication.blob();
+    if (publication.isEvicted()
+        || !isFetchedAlone(publication)
+        || isPartial(publication, RowSelection.ALL_ROWS)
+        || prefetchedBlobs.asMap().containsKey(blob)
+        || prefetchedBlobs.asMap().keySet().stream().mapToLong(BlobRef::byteCount).sum() + blob.byteCount()
+            > MAX_PREFETCHED_BYTES) {
+      return false;
+    }
+    prefetchedBlobs.put(blob, Futures.startAsync(() -> readIfPresent(() -> readBlobs(List.of(blob)))));
+    return true;
+  }
+
+  /**
+   * A blob with an index is fetched alone, so that several are transferred and hashed at once, and
+   * the consumer starts after the first.
+   */
+  static boolean isFetchedAlone(Publication publication) {
+    return publication.index() != null && publication.windows().getWindowCount() > 1;
   }
 
   /** Reads those of {@code pages} that are shared windows together, and caches them. */

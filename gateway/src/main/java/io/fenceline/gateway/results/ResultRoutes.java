@@ -53,6 +53,7 @@ public final class ResultRoutes implements RouteGroup {
   private final SourceResolver sources;
   private final LatestWindows latestWindows;
   private final WindowReader reader;
+  private final ResultPrefetcher prefetcher;
   private final Subscriptions subscriptions;
   private final ValueExplainer explainer;
   private final DriftMeter driftMeter;
@@ -73,6 +74,8 @@ public final class ResultRoutes implements RouteGroup {
     sources = new SourceResolver(gate, calendars, flowRegistry, guard);
     latestWindows = new LatestWindows(gate, flows, sources);
     reader = new WindowReader(cluster);
+    prefetcher = new ResultPrefetcher(new ResultStorage.Cluster(cluster), reader.getFetcher());
+    gate.setAwaitedRunListener(prefetcher::handleAwaitedRun);
     subscriptions = new Subscriptions(cluster, flows, sources, reader);
     explainer = new ValueExplainer(cluster, reader, scanner, flowRegistry);
     driftMeter = new DriftMeter(cluster, reader);
@@ -196,6 +199,9 @@ public final class ResultRoutes implements RouteGroup {
         && run.finishTime() != null
         && run.owner().equals(call.getPrincipal().name())) {
       gate.reportDownload(run.runId(), System.nanoTime() - call.getArrivalNanos());
+      if (request.key().isEmpty() && request.from() == null) {
+        prefetcher.recordDownload(run.owner());
+      }
     }
   }
 

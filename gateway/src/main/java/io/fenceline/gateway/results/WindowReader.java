@@ -222,12 +222,8 @@ final class WindowReader {
     }
   }
 
-  /**
-   * A blob with an index is fetched alone, so that several are transferred and hashed at once, and
-   * the consumer starts after the first.
-   */
   private static int weighBlob(Publication publication) {
-    return publication.index() != null && publication.windows().getWindowCount() > 1
+    return ResultFetcher.isFetchedAlone(publication)
         ? Integer.MAX_VALUE
         : publication.blob().byteCount();
   }

@@ -3,6 +3,9 @@ package io.fenceline.gateway.results;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.fenceline.core.result.ResultIndex;
+import io.fenceline.core.result.ResultBlob;
+import io.fenceline.core.Futures;
 import io.fenceline.core.BlobId;
 import io.fenceline.core.BlobRef;
 import io.fenceline.core.ByteRange;
@@ -158,6 +161,23 @@ class WindowReaderTest {
         });
 
     assertThat(values).isEqualTo(LongStream.range(0, WINDOW_COUNT).boxed().toList());
+  }
+
+  @Test
+  void takesAPrefetchedBlobOnce() {
+    BlobRef blob = storage.publishWindows(0, 600);
+    var index = new ResultIndex.Reference(1, ContentHash.ZERO, 600);
+    var publication = new Publication(new WindowRange(0, 600), blob, null, null, index);
+    var fetcher = new ResultFetcher(storage, () -> 0);
+
+    assertThat(fetcher.prefetchBlob(publication.clipTo(new WindowRange(0, 9)))).isFalse();
+    assertThat(fetcher.prefetchBlob(publication)).isTrue();
+    for (int downloadCount = 1; downloadCount <= 2; downloadCount++) {
+      List<ResultBlob> blobs =
+          Futures.await(fetcher.fetchBlobs(List.of(publication), RowSelection.ALL_ROWS, Runnable::run));
+      assertThat(blobs.getFirst().getWindowCount()).isEqualTo(600);
+      assertThat(storage.servedBlobs).hasSize(downloadCount);
+    }
   }
 
   @Test
