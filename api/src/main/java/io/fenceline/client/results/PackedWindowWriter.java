@@ -1,7 +1,7 @@
 package io.fenceline.client.results;
 
-import io.fenceline.core.result.ResultBlob;
 import io.fenceline.core.result.KeyTable;
+import io.fenceline.core.result.ResultBlob;
 import io.fenceline.core.result.ResultKeys;
 import io.fenceline.core.result.WindowResult;
 import java.io.IOException;

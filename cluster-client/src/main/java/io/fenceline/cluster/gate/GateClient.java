@@ -1,6 +1,5 @@
 package io.fenceline.cluster.gate;
 
-import java.util.function.Consumer;
 import io.fenceline.cluster.GroupClient;
 import io.fenceline.cluster.NodeContext;
 import io.fenceline.cluster.RequestFence;
@@ -42,6 +41,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.function.ToLongFunction;

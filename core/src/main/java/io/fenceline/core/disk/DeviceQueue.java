@@ -26,17 +26,15 @@ import org.jspecify.annotations.Nullable;
  * that is paused or killed holds nothing that others wait for. Where the kernel gives no count,
  * only this instance's requests are ordered.
  *
- * <p>Invariant: however many threads wait and however slow the device is, a process has at most
- * {@link #MAX_OVERDUE_REQUEST_COUNT} requests of one urgency that started beyond its limit.
- * Thread-safe.
+ * <p>Invariant: however many threads wait and however slow the device is, a request starts beyond
+ * its limit only while its process has no other of that urgency in flight. Thread-safe.
  */
 final class DeviceQueue {
-  static final int MAX_OVERDUE_REQUEST_COUNT = 2;
   private static final long POLL_INTERVAL_NANOS = Times.MILLISECOND / 2;
 
   /**
    * The requests of one urgency. The first starts when fewer than {@code maxRequestCount} are in
-   * flight, or {@code timeoutNanos} after it became the first.
+   * flight, or once it has waited for {@code timeoutNanos} without one of its urgency in flight.
    */
   private static final class UrgencyQueue {
     final int maxRequestCount;
@@ -101,9 +99,12 @@ final class DeviceQueue {
     try {
       queue.headThread = Thread.currentThread();
       long startNanos = System.nanoTime();
-      while ((System.nanoTime() - startNanos < queue.timeoutNanos
-              || queue.requestCount.get() >= MAX_OVERDUE_REQUEST_COUNT)
-          && !hasTurn(queue)) {
+      while (true) {
+        boolean isIdle = queue.requestCount.get() == 0;
+        startNanos = isIdle ? startNanos : System.nanoTime();
+        if ((isIdle && System.nanoTime() - startNanos >= queue.timeoutNanos) || hasTurn(queue)) {
+          break;
+        }
         LockSupport.parkNanos(POLL_INTERVAL_NANOS);
       }
       queue.requestCount.incrementAndGet();

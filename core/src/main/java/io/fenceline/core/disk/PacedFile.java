@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
  * the kernel may have dropped the unsynced bytes. Not thread-safe.
  */
 public final class PacedFile implements Closeable {
+  /** Excludes the piece that is written with the sync. */
+  private static final long MAX_UNSYNCED_BYTE_COUNT = 3L * PacedDisk.PIECE_BYTE_COUNT;
+
   private static final MemorySegment ZEROS =
       MemorySegment.ofArray(new byte[PacedDisk.BLOCK_BYTE_COUNT]);
 
@@ -37,7 +40,7 @@ public final class PacedFile implements Closeable {
   public void appendBytes(MemorySegment bytes) throws IOException {
     for (long offset = 0, length; offset < bytes.byteSize(); offset += length) {
       if (piece != null && !piece.hasRemaining()) {
-        writePiece(List.of(), isPaced());
+        writePiece(List.of(), isSyncDue());
       }
       if (piece == null) {
         piece = disk.takeBuffer();
@@ -68,7 +71,7 @@ public final class PacedFile implements Closeable {
     if (isDirect) {
       pages.forEach(page -> page.limit((int) PacedDisk.alignUp(page.limit())));
     }
-    writePiece(pages, isLast || isPaced());
+    writePiece(pages, isLast || isSyncDue());
   }
 
   /** Makes all bytes durable. With direct I/O, it first pads them with zeros to a whole block. */
@@ -91,9 +94,13 @@ public final class PacedFile implements Closeable {
     channel.close();
   }
 
-  /** Even direct writes gather in the device's cache, which the next fsync must flush. */
-  private boolean isPaced() {
-    return urgency.compareTo(Urgency.LONG) >= 0;
+  /**
+   * Even direct writes gather in the device's cache, which the next fsync must flush. But a sync
+   * for each piece would cost a third of the throughput.
+   */
+  private boolean isSyncDue() {
+    return urgency.compareTo(Urgency.LONG) >= 0
+        && (!isDirect || writtenByteCount - syncedByteCount >= MAX_UNSYNCED_BYTE_COUNT);
   }
 
   private void writePiece(List<ByteBuffer> pages, boolean mustSync) throws IOException {

@@ -10,9 +10,7 @@ import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -66,12 +64,14 @@ class PacedDiskTest {
   }
 
   @Test
-  void startsShortRequestsAtOnceHoweverManyOthersAreInFlight() throws IOException {
+  void startsAShortRequestAtOnceHoweverManyOthersAreInFlight() throws IOException {
     var readCount = new AtomicInteger();
     var queue = new DeviceQueue(() -> 100 + readCount.incrementAndGet());
 
-    try (var _ = queue.startRequest(Urgency.SHORT);
-        var _ = queue.startRequest(Urgency.SHORT)) {
+    try (var _ = queue.startRequest(Urgency.LONG);
+        var _ = queue.startRequest(Urgency.LIVE)) {
+      readCount.set(0);
+      queue.startRequest(Urgency.SHORT).close();
       assertThat(readCount).hasValue(0);
     }
   }
@@ -79,16 +79,13 @@ class PacedDiskTest {
   @Test
   void boundsTheRequestsThatTimeoutsStartOnABusyDevice() throws Exception {
     var queue = new DeviceQueue(() -> 100);
-    List<Closeable> requests = new ArrayList<>();
-    for (int index = 0; index < DeviceQueue.MAX_OVERDUE_REQUEST_COUNT; index++) {
-      requests.add(queue.startRequest(Urgency.SHORT));
-    }
+    Closeable first = queue.startRequest(Urgency.SHORT);
     var next = CompletableFuture.supplyAsync(() -> queue.startRequest(Urgency.SHORT));
 
     // A less urgent request does not starve, and its timeout outlasts that of the waiting one.
     queue.startRequest(Urgency.BACKGROUND).close();
     assertThat(next).isNotDone();
-    requests.getFirst().close();
+    first.close();
     next.get().close();
   }
 }

@@ -2,16 +2,16 @@ package io.fenceline.gateway.results;
 
 import static java.util.Objects.requireNonNull;
 
-import com.github.benmanes.caffeine.cache.Ticker;
-import io.fenceline.core.Futures;
-import com.github.benmanes.caffeine.cache.Scheduler;
-import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.AsyncCache;
+import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.Scheduler;
+import com.github.benmanes.caffeine.cache.Ticker;
 import io.fenceline.cluster.HeapCaches;
 import io.fenceline.cluster.blob.BlobBatches;
 import io.fenceline.core.BlobRef;
 import io.fenceline.core.FencelineException;
+import io.fenceline.core.Futures;
 import io.fenceline.core.memory.MemoryUse;
 import io.fenceline.core.result.ResultBlob;
 import io.fenceline.core.result.ResultIndex;
@@ -99,11 +99,13 @@ final class ResultFetcher {
         || !isFetchedAlone(publication)
         || isPartial(publication, RowSelection.ALL_ROWS)
         || prefetchedBlobs.asMap().containsKey(blob)
-        || prefetchedBlobs.asMap().keySet().stream().mapToLong(BlobRef::byteCount).sum() + blob.byteCount()
+        || prefetchedBlobs.asMap().keySet().stream().mapToLong(BlobRef::byteCount).sum()
+                + blob.byteCount()
             > MAX_PREFETCHED_BYTES) {
       return false;
     }
-    prefetchedBlobs.put(blob, Futures.startAsync(() -> readIfPresent(() -> readBlobs(List.of(blob)))));
+    prefetchedBlobs.put(
+        blob, Futures.startAsync(() -> readIfPresent(() -> readBlobs(List.of(blob)))));
     return true;
   }
 

@@ -11,8 +11,8 @@ import io.fenceline.protocol.gate.RunStatus;
 import java.time.Duration;
 
 /**
- * Starts fetching an awaited run's first blobs when it succeeds, while its client gets the reply and
- * sends the download. It does so only for users who have recently downloaded. Thread-safe.
+ * Starts fetching an awaited run's first blobs when it succeeds, while its client gets the reply
+ * and sends the download. It does so only for users who have recently downloaded. Thread-safe.
  */
 final class ResultPrefetcher {
   private static final int MAX_BLOB_COUNT = 4;
@@ -37,7 +37,9 @@ final class ResultPrefetcher {
 
   /** Never blocks. */
   void handleAwaitedRun(RunStatus run) {
-    if (run.state() == RunState.SUCCEEDED && run.mode() == RunMode.BATCH && takeCredit(run.owner())) {
+    if (run.state() == RunState.SUCCEEDED
+        && run.mode() == RunMode.BATCH
+        && takeCredit(run.owner())) {
       var _ = Futures.startAsync(() -> prefetchBlobs(run.flowId(), run.windows()));
     }
   }

@@ -3,12 +3,12 @@ package io.fenceline.gateway.results;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.fenceline.core.result.ResultBlobWriter;
-import io.fenceline.core.result.ResultBlob;
 import io.fenceline.client.TableFormat;
 import io.fenceline.client.results.PackedArrowStream;
 import io.fenceline.client.results.PackedWindowWriter;
 import io.fenceline.core.result.KeyTable;
+import io.fenceline.core.result.ResultBlob;
+import io.fenceline.core.result.ResultBlobWriter;
 import io.fenceline.core.result.ResultKeys;
 import io.fenceline.core.result.WindowResult;
 import io.fenceline.gateway.table.ArrowWindowWriter;

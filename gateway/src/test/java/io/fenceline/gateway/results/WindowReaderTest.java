@@ -3,17 +3,17 @@ package io.fenceline.gateway.results;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.fenceline.core.result.ResultIndex;
-import io.fenceline.core.result.ResultBlob;
-import io.fenceline.core.Futures;
 import io.fenceline.core.BlobId;
 import io.fenceline.core.BlobRef;
 import io.fenceline.core.ByteRange;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
+import io.fenceline.core.Futures;
 import io.fenceline.core.GroupId;
+import io.fenceline.core.result.ResultBlob;
 import io.fenceline.core.result.ResultBlobWriter;
+import io.fenceline.core.result.ResultIndex;
 import io.fenceline.core.result.ResultKeys;
 import io.fenceline.core.result.WindowResult;
 import io.fenceline.core.schedule.WindowRange;
@@ -174,7 +174,8 @@ class WindowReaderTest {
     assertThat(fetcher.prefetchBlob(publication)).isTrue();
     for (int downloadCount = 1; downloadCount <= 2; downloadCount++) {
       List<ResultBlob> blobs =
-          Futures.await(fetcher.fetchBlobs(List.of(publication), RowSelection.ALL_ROWS, Runnable::run));
+          Futures.await(
+              fetcher.fetchBlobs(List.of(publication), RowSelection.ALL_ROWS, Runnable::run));
       assertThat(blobs.getFirst().getWindowCount()).isEqualTo(600);
       assertThat(storage.servedBlobs).hasSize(downloadCount);
     }
