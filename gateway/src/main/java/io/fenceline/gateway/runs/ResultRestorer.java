@@ -27,6 +27,8 @@ public final class ResultRestorer {
   /** Shorter than a client's read timeout, so that it gets the cause. The run continues. */
   private static final Duration MAX_WAIT = Duration.ofSeconds(45);
 
+  private static final String KEY_PREFIX = "restoration/";
+
   private final GateClient gate;
 
   public ResultRestorer(GateClient gate) {
@@ -47,36 +49,46 @@ public final class ResultRestorer {
     });
   }
 
+  /** Starts the restoration that readers share, or retries it if it has failed. */
   RunStatus startRestoration(Publication evicted) {
-    Publication.Eviction eviction = requireNonNull(evicted.eviction());
-    RunSpec source = gate.getRunSpec(eviction.sourceRunId());
-    String key = "restoration/%d/%s".formatted(eviction.time(), evicted.windows());
-    var links =
-        new RunLinks(List.of(), List.of(), false, new RunLinks.Origin(source.runId(), key), null);
-    RunStatus run =
-        gate.submitRun(
-            new RunSpec(
-                gate.createRunId(source.flow().flowId(), source.owner(), key),
-                source.owner(),
-                source.flow(),
-                source.snapshotId(),
-                source.mode(),
-                evicted.windows(),
-                false,
-                0,
-                VersionedRecords.encode(RunMetadata.decode(source.metadata()).withLinks(links)),
-                null,
-                null,
-                null,
-                // The windows stay visible after a revert of their inputs.
-                FlowDefinition.decode(source.flow().definition()).listSourceDatasets().stream()
-                    .map(SourceDataset::datasetId)
-                    .toList(),
-                source.retentionNanos(),
-                false));
+    RunStatus run = submitRestoration(evicted, "");
     return run.state() == RunState.FAILED || run.state() == RunState.CANCELLED
         ? gate.retryRun(run.runId())
         : run;
+  }
+
+  static boolean isRestoration(RunStatus run) {
+    RunLinks.Origin origin = RunLinks.of(run).origin();
+    return origin != null && origin.key().startsWith(KEY_PREFIX);
+  }
+
+  /** Starts a restoration, unless the one with {@code keySuffix} exists. */
+  RunStatus submitRestoration(Publication evicted, String keySuffix) {
+    Publication.Eviction eviction = requireNonNull(evicted.eviction());
+    RunSpec source = gate.getRunSpec(eviction.sourceRunId());
+    String key = KEY_PREFIX + eviction.time() + "/" + evicted.windows() + keySuffix;
+    var links =
+        new RunLinks(List.of(), List.of(), false, new RunLinks.Origin(source.runId(), key), null);
+    return gate.submitRun(
+        new RunSpec(
+            gate.createRunId(source.flow().flowId(), source.owner(), key),
+            source.owner(),
+            source.flow(),
+            source.snapshotId(),
+            source.mode(),
+            evicted.windows(),
+            false,
+            0,
+            VersionedRecords.encode(RunMetadata.decode(source.metadata()).withLinks(links)),
+            null,
+            null,
+            null,
+            // The windows stay visible after a revert of their inputs.
+            FlowDefinition.decode(source.flow().definition()).listSourceDatasets().stream()
+                .map(SourceDataset::datasetId)
+                .toList(),
+            source.retentionNanos(),
+            false));
   }
 
   private void awaitRestoration(RunStatus started) {

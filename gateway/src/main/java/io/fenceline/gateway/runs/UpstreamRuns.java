@@ -16,6 +16,7 @@ import io.fenceline.gateway.runs.RunLinks.UpstreamLink;
 import io.fenceline.protocol.catalog.DatasetInfo;
 import io.fenceline.protocol.gate.GateQuery.FlowState;
 import io.fenceline.protocol.gate.GateQuery.RunningRun;
+import io.fenceline.protocol.gate.Publication;
 import io.fenceline.protocol.gate.RunFailure;
 import io.fenceline.protocol.gate.RunId;
 import io.fenceline.protocol.gate.RunMode;
@@ -81,6 +82,10 @@ final class UpstreamRuns {
         && !(state.hasUncheckedWindows() && link.loadFlow(storedFlows).plan().checksIntegers())) {
       if (state.unstored().isEmpty()) {
         return Optional.empty();
+      }
+      Optional<RunId> restoration = restoreEvictedWindows(reader, link, state);
+      if (restoration.isPresent()) {
+        return restoration;
       }
       var missing =
           new WindowRange(state.unstored().getFirst().start(), state.unstored().getLast().end());
@@ -166,6 +171,29 @@ final class UpstreamRuns {
     return null;
   }
 
+  /**
+   * Returns the run that restores the link's first evicted windows. An ordinary run could not, if a
+   * revert has dropped their input.
+   */
+  private Optional<RunId> restoreEvictedWindows(
+      RunningRun reader, UpstreamLink link, FlowState state) {
+    return state.unstored().stream()
+        .flatMap(windows -> cluster.gate().streamPublications(link.flowId(), windows))
+        .filter(Publication::isEvicted)
+        .findFirst()
+        .map(evicted ->
+            state.runs().stream()
+                .map(RunningRun::status)
+                .filter(run ->
+                    ResultRestorer.isRestoration(run) && run.windows().contains(evicted.windows()))
+                .findFirst()
+                .orElseGet(() ->
+                    new ResultRestorer(cluster.gate())
+                        .submitRestoration(
+                            evicted, "/" + reader.status().runId() + "/" + reader.retryCount())))
+        .map(run -> checkNotFailed(run, link).runId());
+  }
+
   private static boolean isUnbounded(RunStatus run) {
     return run.windows().end() == WindowRange.UNBOUNDED_END;
   }
@@ -202,13 +230,17 @@ final class UpstreamRuns {
               : submitWithinQuota(spec, link, isContinuous);
       onStart.accept(run);
     }
+    return checkNotFailed(run, link);
+  }
+
+  private static RunStatus checkNotFailed(RunStatus run, UpstreamLink link) {
     RunFailure failure = run.failure();
     if (failure != null || run.state() == RunState.CANCELLED) {
       throw new UpstreamException(
           failure == null ? ErrorCode.RUN_FAILED : failure.errorCode(),
           "Run %s of '%s' %s"
               .formatted(
-                  runId,
+                  run.runId(),
                   link.reference(),
                   failure == null ? "was cancelled" : "failed: " + failure.message()));
     }

@@ -139,6 +139,37 @@ class RetentionIT {
   }
 
   @Test
+  void readerRestoresEvictedWindowsWhoseInputARevertHasDropped() {
+    FencelineClient client = CLUSTER.getClient();
+    var earlier =
+        new FeedSeeder(Times.toNanos(END.minusSeconds(7_200)), 10, Times.MINUTE, Times.SECOND);
+    earlier.importSegments(CLUSTER.getContext(), "dropped");
+    ContentHash snapshotId =
+        client.sealSnapshot(List.of("dropped"), END.minusSeconds(7_190)).snapshotId();
+    new FeedSeeder(Times.toNanos(END), 100, Times.MINUTE, Times.SECOND)
+        .importSegments(CLUSTER.getContext(), "dropped");
+    client.sealSnapshot(List.of("dropped"), END);
+    Run run =
+        client.runFlow(
+            RunRequest.builder(FLOW.formatted("dropped", 9).replace("quotes", "dropped"))
+                .setRetain(RETENTION)
+                .build());
+    awaitEviction(CLUSTER, run);
+    CLUSTER.runCli("dataset", "revert", "dropped", "--to", snapshotId).requireOutput();
+
+    String reader =
+        "flow late\ninput \"dropped@1\" as means\nbar 1s\ndelay 0s\noutput twice = 2 * last(means.mean)\n";
+    Run readerRun =
+        client.runFlow(
+            RunRequest.builder(reader)
+                .setFrom(END.minusSeconds(600))
+                .setTo(END.minusSeconds(60))
+                .build());
+
+    assertThat(client.readHashes(readerRun.runId())).hasSizeGreaterThan(500);
+  }
+
+  @Test
   void evictedWindowsSurviveARevertAndARestore(@TempDir Path backup) {
     importRows("reverted");
     Run run =
