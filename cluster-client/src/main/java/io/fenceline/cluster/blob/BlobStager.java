@@ -40,6 +40,11 @@ import org.jspecify.annotations.Nullable;
 final class BlobStager {
   private static final Duration HEDGE_DELAY = Duration.ofSeconds(2);
 
+  /**
+   * Applies until the first receipt, because all stores hold long work back while a disk is busy.
+   */
+  private static final Duration BACKGROUND_HEDGE_DELAY = Duration.ofSeconds(5);
+
   private record FirstReceipt(NodeInfo store, long elapsedNanos) {}
 
   private final Transport transport;
@@ -79,7 +84,10 @@ final class BlobStager {
     try (var span = Trace.enterPhase(Phase.STAGING);
         var call =
             new HedgedCall<>(
-                transport, request.withCachingStore(cachingStoreId), candidates, HEDGE_DELAY)) {
+                transport,
+                request.withCachingStore(cachingStoreId),
+                candidates,
+                request.isBackground() ? BACKGROUND_HEDGE_DELAY : HEDGE_DELAY)) {
       boolean expectsReceipt = startAttempts(call, upStores);
       List<Integer> checksums =
           request.contents().stream()
@@ -203,7 +211,8 @@ final class BlobStager {
       if (firstReceipt == null) {
         firstReceipt = new FirstReceipt(reply.store(), call.getElapsedNanos());
         // A slow first receipt shows a busy cluster, which a hedge would only load further.
-        call.extendHedgeDelay(StallDetector.MAX_DELAY_RATIO * firstReceipt.elapsedNanos());
+        call.setHedgeDelay(
+            HEDGE_DELAY.toNanos() + StallDetector.MAX_DELAY_RATIO * firstReceipt.elapsedNanos());
       }
     } else {
       call.recordFailure(

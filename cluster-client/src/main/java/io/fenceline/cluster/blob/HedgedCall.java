@@ -74,8 +74,8 @@ final class HedgedCall<R> implements AutoCloseable {
     attempt.reply().whenComplete((_, _) -> finishedAttempts.add(attempt));
   }
 
-  void extendHedgeDelay(long extraNanos) {
-    hedgeDelayNanos += extraNanos;
+  void setHedgeDelay(long nanos) {
+    hedgeDelayNanos = nanos;
   }
 
   /** Drops the untried stores that match, so that later ones become candidates. */

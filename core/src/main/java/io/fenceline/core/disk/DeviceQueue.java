@@ -26,11 +26,19 @@ import org.jspecify.annotations.Nullable;
  * that is paused or killed holds nothing that others wait for. Where the kernel gives no count,
  * only this instance's requests are ordered.
  *
+ * <p>A short run's copies keep all of a host's stores busy at once. So each also holds its less
+ * urgent requests back entirely while it has short ones, for up to {@link #MAX_PREEMPTION_NANOS}
+ * without a break.
+ *
  * <p>Invariant: however many threads wait and however slow the device is, a request starts beyond
  * its limit only while its process has no other of that urgency in flight. Thread-safe.
  */
 final class DeviceQueue {
+  static final long MAX_PREEMPTION_NANOS = 500 * Times.MILLISECOND;
   private static final long POLL_INTERVAL_NANOS = Times.MILLISECOND / 2;
+
+  /** A longer time between two short requests is a break. */
+  private static final long MAX_GAP_NANOS = 3 * Times.MILLISECOND;
 
   /**
    * The requests of one urgency. The first starts when fewer than {@code maxRequestCount} are in
@@ -60,6 +68,11 @@ final class DeviceQueue {
 
   private final IntSupplier deviceRequestCount;
 
+  // The present period of short requests. A race only shifts it.
+  private final AtomicInteger shortRequestCount = new AtomicInteger();
+  private volatile long shortStartNanos;
+  private volatile long shortEndNanos = System.nanoTime() - MAX_GAP_NANOS;
+
   DeviceQueue(IntSupplier deviceRequestCount) {
     this.deviceRequestCount = deviceRequestCount;
   }
@@ -81,20 +94,28 @@ final class DeviceQueue {
   /** Waits for the turn of one request, which ends when the result is closed. */
   Closeable startRequest(Urgency urgency) {
     UrgencyQueue queue = Objects.requireNonNull(queues.get(urgency));
+    if (urgency == Urgency.SHORT) {
+      shortStartNanos = hasShortRequests() ? shortStartNanos : System.nanoTime();
+      shortRequestCount.incrementAndGet();
+    }
     if (urgency == Urgency.LIVE) {
       queue.requestCount.incrementAndGet();
     } else {
       try (var _ = Trace.enterPhase(Phase.THROTTLE)) {
-        awaitTurn(queue);
+        awaitTurn(queue, urgency != Urgency.SHORT);
       }
     }
     return () -> {
+      if (urgency == Urgency.SHORT) {
+        shortEndNanos = System.nanoTime();
+        shortRequestCount.decrementAndGet();
+      }
       queue.requestCount.decrementAndGet();
       LockSupport.unpark(findFirstThread());
     };
   }
 
-  private void awaitTurn(UrgencyQueue queue) {
+  private void awaitTurn(UrgencyQueue queue, boolean isPreemptible) {
     queue.headLock.lock();
     try {
       queue.headThread = Thread.currentThread();
@@ -102,16 +123,26 @@ final class DeviceQueue {
       while (true) {
         boolean isIdle = queue.requestCount.get() == 0;
         startNanos = isIdle ? startNanos : System.nanoTime();
-        if ((isIdle && System.nanoTime() - startNanos >= queue.timeoutNanos) || hasTurn(queue)) {
+        if (isPreemptible
+            && hasShortRequests()
+            && System.nanoTime() - shortStartNanos < MAX_PREEMPTION_NANOS) {
+          LockSupport.parkNanos(MAX_GAP_NANOS);
+        } else if ((isIdle && System.nanoTime() - startNanos >= queue.timeoutNanos)
+            || hasTurn(queue)) {
           break;
+        } else {
+          LockSupport.parkNanos(POLL_INTERVAL_NANOS);
         }
-        LockSupport.parkNanos(POLL_INTERVAL_NANOS);
       }
       queue.requestCount.incrementAndGet();
     } finally {
       queue.headThread = null;
       queue.headLock.unlock();
     }
+  }
+
+  private boolean hasShortRequests() {
+    return shortRequestCount.get() > 0 || System.nanoTime() - shortEndNanos < MAX_GAP_NANOS;
   }
 
   private boolean hasTurn(UrgencyQueue queue) {

@@ -65,7 +65,7 @@ public final class PacedFile implements Closeable {
    *
    * @param pages start at aligned native addresses. Each has zeros from its limit to the end of
    *     that block, which direct I/O writes too
-   * @param isLast whether {@link #syncContent} follows, which then shares this request's turn
+   * @param isLast whether {@link #syncContent} follows, which then needs no turn of its own
    */
   public void appendPages(List<ByteBuffer> pages, boolean isLast) throws IOException {
     if (isDirect) {
@@ -112,12 +112,18 @@ public final class PacedFile implements Closeable {
       while (!buffers.isEmpty() && buffers.getLast().hasRemaining()) {
         writtenByteCount += channel.write(buffers.toArray(ByteBuffer[]::new));
       }
-      if (mustSync) {
-        channel.force(false);
-        syncedByteCount = writtenByteCount;
-      }
+      // Only the sync passes buffered bytes to the device.
+      syncIf(mustSync && !isDirect);
     }
+    syncIf(mustSync && isDirect);
     releasePiece();
+  }
+
+  private void syncIf(boolean mustSync) throws IOException {
+    if (mustSync) {
+      channel.force(false);
+      syncedByteCount = writtenByteCount;
+    }
   }
 
   private void releasePiece() {

@@ -77,6 +77,18 @@ class PacedDiskTest {
   }
 
   @Test
+  void holdsLongRequestsBackDuringShortOnesUpToALimit() throws IOException {
+    var queue = new DeviceQueue(() -> 0);
+    long startNanos = System.nanoTime();
+
+    try (var _ = queue.startRequest(Urgency.SHORT)) {
+      queue.startRequest(Urgency.LONG).close();
+    }
+
+    assertThat(System.nanoTime() - startNanos).isGreaterThan(DeviceQueue.MAX_PREEMPTION_NANOS);
+  }
+
+  @Test
   void boundsTheRequestsThatTimeoutsStartOnABusyDevice() throws Exception {
     var queue = new DeviceQueue(() -> 100);
     Closeable first = queue.startRequest(Urgency.SHORT);
