@@ -16,7 +16,7 @@ The function is an operator of a plug-in, and not a second kind of run. So lease
 | The environment's id is the package builds and the glibc release | A hash of its files | A security update of glibc would have made every Python flow a new one |
 | The first and every 16th call of a task is repeated in a second sandbox | Repeating it on another worker | The worker has no way to ask another for a call. So the check cannot see a difference between processors |
 
-A table of 3,000 keys and 60 bars takes 26 to 42 ms through a function that does nothing, and 93 to 140 ms through the example's PCA. These are the extremes of nine calls, in elapsed time on a busy machine, without the worker's encoding.
+A table of 3,000 keys and 60 bars takes 26 to 42 ms through a function that does nothing, and 93 to 140 ms through the example's PCA. These are the extremes of nine calls, in elapsed time on a busy machine, without the worker's encoding. Three backtests of that PCA over 249 windows took 34, 30 and 26 s on two workers of an overloaded machine, with 230 to 320 ms of evaluation a window, starts and repeated calls included.
 
 Two things needed care. bubblewrap's `--die-with-parent` fires when the starting thread ends, so one permanent thread starts all sandboxes. A child that the host kills must not fail the run, so SIGKILL and SIGTERM retry the task unless the CPU limit was reached.
 

@@ -125,12 +125,7 @@ public final class RunCommands {
               .addRow("owner", run.owner())
               .addRow("flow", describeFlow(run))
               .addRow("flow id", run.flowId())
-              .addRow(
-                  "version",
-                  client
-                      .getConnection()
-                      .call(RunApi.GET_VERSION, new RunApi.RunReference(runId))
-                      .version())
+              .addRow("version", findVersion(client))
               .addRow("snapshot", run.snapshotId())
               .addRow("windows", run.windowCount())
               .addRow("published", run.publishedWindowCount())
@@ -180,6 +175,21 @@ public final class RunCommands {
         table.addRow("error", "[%s] %s".formatted(run.error().code(), run.error().message()));
       }
       printLine(json.formatOutput(new RunWithPath(run, path), table));
+    }
+
+    private @Nullable Long findVersion(FencelineClient client) {
+      try {
+        return client
+            .getConnection()
+            .call(RunApi.GET_VERSION, new RunApi.RunReference(runId))
+            .version();
+      } catch (FencelineException e) {
+        // During an upgrade, a gateway of release 0.5.0 lacks the endpoint.
+        if (e.getErrorCode() != ErrorCode.NOT_FOUND) {
+          throw e;
+        }
+        return null;
+      }
     }
 
     private static @Nullable CriticalPath findCriticalPath(FencelineClient client, Run run) {
