@@ -21,6 +21,7 @@ The manual in `docs/` describes the current design, and has the current figures.
 - [Stage 2: the evaluator](evaluator.md)
 - [Stage 2 on the desk's flows](evaluator-desk-flows.md)
 - [The staged executor](staged-executor.md)
+- [Threads inside a task](task-threads.md)
 - [The slowest operators](slow-operators.md). *Partly superseded by [vector-kernels](vector-kernels.md).*
 - [Evaluating a sweep's runs together](sweep-groups.md). *Superseded by [shared-columns](shared-columns.md).*
 
@@ -36,6 +37,9 @@ The manual in `docs/` describes the current design, and has the current figures.
 - [One account for a process's heap](heap-account.md)
 - [The collectors' pauses](collector-pauses.md)
 - [One cache for a host's workers](host-cache.md)
+- [What the host cache keeps](host-cache-expiry.md)
+- [Decimals of bar blocks in 4 bytes](packed-blocks.md)
+- [Late rows and cached bars](late-row-blocks.md)
 - [The heap of stage 1](scan-memory.md). *Partly superseded by [worker-memory](worker-memory.md).*
 - [Trusting mapped files](mapped-files.md). *Partly superseded by [worker-memory](worker-memory.md).*
 - [Garbage collection under load](garbage-collection.md)

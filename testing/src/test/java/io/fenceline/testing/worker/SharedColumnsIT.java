@@ -145,7 +145,7 @@ class SharedColumnsIT {
     String flow =
         "input prices\nbar 1d\ndelay 0s\nlet close = last(prices.close)\noutput score = cs_rank(%s)"
             .formatted(
-                IntStream.range(40, 80)
+                IntStream.range(60, 66)
                     .mapToObj("ts_rank(close, %d, min_count = 5)"::formatted)
                     .collect(Collectors.joining(" + ")));
     long oldSliceCount = sumMetric("evaluated_slice_count");

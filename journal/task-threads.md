@@ -1,0 +1,69 @@
+# Threads inside a task
+
+## Problem
+
+A run had a lease for each core that it used. Each of an interactive run's 8 tasks was granted, planned its blocks, merged their key
+tables, and staged and committed by itself. A minute run computed its lookback in 16 buckets, encoded them as columns and read those in 15 tasks. A large run had
+6 tasks, and a third of its cells were their warm-ups.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| A slice is a small task without a lease, with its own blocks and memory | Not built. It saves only the control plane, and slices that wait for memory while others hold finished results can deadlock |
+| **One load and one reservation, and a source with its own keys for each slice** | Chosen. The [staged executor](staged-executor.md) uses the same threads for its tiles |
+| The nodes of one step on several threads | Not built. A step takes 0.1 to 4 ms, and waking an idle vCPU about 0.3 ms on this machine |
+| A thread that takes half of a slow slice | Not built. The estimates of the slowest runs were mostly within a factor of two, apart from their columns |
+| For a large run, first releases computed ahead of the panel on other threads | Not built. It would repeat 8% of the work as warm-up and move 10 GB between cores. Three slices repeat 25%, and needed only a right estimate |
+
+A task holds a slot for each thread. Without that, several tasks of 8 threads could go to one small worker while others are idle.
+
+The old estimate of a warm-up was a tenth of the longest lookback at the cost of all nodes, plus half of the first releases' steps. For the large class it was 40% too
+low, and for minute flows it ignored which nodes have the lookback. It now follows each node's history.
+
+The worker, not the gateway, chooses between stages and buckets, because only it knows its host's memory. The gateway expects stages. If the worker then uses buckets, the run is one
+task that waits for them, which is no worse than before. I had meant to delete the buckets. They stay for verifications, streams, states, small hosts and clusters of
+many hosts, where a byte between hosts costs about 5 ns.
+
+## Ids of keys
+
+A source merged the key tables of its blocks and decoded the strings, 3 ms in each task. `KeySpace` numbers the keys once for the process, so a source takes bitmaps.
+Creating sources fell from 4.3% of the workers' samples in interactive runs to below the 60 largest entries of the profile (4.4%), and is 3.5% of a sweep member, which has about 8 slices.
+
+## Reading rows is bound by memory
+
+Reading is 15% of an interactive run in the workers, and was 34% of a sweep member. A row of 7,000 keys from a mapped file took, in microseconds on a loaded machine:
+
+| selected keys | gather | copy, then gather | vector compression in place |
+|---:|---:|---:|---:|
+| 200 | 2.2 | 5.6 | 5.2 |
+| 700 | 6.8 | 6.6 | 5.3 |
+| 2,500 | 6.9 | 7.8 | 6.5 |
+
+So a narrow source pays for the whole row, and only fewer bytes help: see [packed blocks](packed-blocks.md). Sparse rows were the exception, and are now expanded with vectors.
+
+## Sharing later
+
+A run that makes a signal shared waits for its column over all keys. I tried to share only once the earlier flows had spent twice the column's cost, with `DeskFlowBenchmark --runs 300 --task-windows 160` and both
+policies running at once. The table has core-seconds. The rule for seed 1 applied to all columns, and that for the others to those of over 0.1 s.
+
+| seed | mean, before; after | slowest | MiB of blocks |
+|---|---|---|---|
+| 1 | 0.257; 0.251 | 1.9; 1.4 | 3,012; 1,799 |
+| 2 | 0.338; 0.367 | 2.9; 5.0 | 3,006; 1,929 |
+| 3 | 0.338; 0.326 | 4.5; 2.9 | 2,570; 1,703 |
+
+Only the memory gains, so the policy is unchanged. Five times the cost raised the mean to 0.356 for seed 1.
+
+## Measurements
+
+MEASUREMENTS
+
+## What is left
+
+- **A sweep's members are still evaluated separately.** They share their signal as a column, and shorter slices narrow their rows. Each still reads five columns (a third of its time in the workers), and has its own lease.
+  One plan for ten members would save about 40% by the profile, but not reach 0.10 core-seconds: the smoothing, the ranks and the control plane alone take 0.16. It needs the [groups](sweep-groups.md) in the scheduler again.
+- **Slices repeat their warm-ups,** and the row graph has no other parallelism. The slowest interactive flows restate a cross-section under a lookback, which stages do not help.
+- **A later slice's part is staged only after the earlier slices have ended,** because a lease commits its blobs in order.
+- **A lost worker costs a minute run all its work,** since it is one task that commits after its stage.
+- Each worker still compiles a flow again (8 ms for a run of 8 tasks before), and a gateway still reads segments for a first submission.
