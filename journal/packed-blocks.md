@@ -11,7 +11,7 @@ Reading rows is [bound by memory](task-threads.md#reading-rows-is-bound-by-memor
 |---|---|
 | **An int32 and a power of ten for each partition** | Chosen. A vector division restores the bits, and the encoder checks each value with that division |
 | float32 | Not built. A price such as 123.45 is not a float32. It would suit columns that were imported from float32 |
-| Blocks in key order, so that a universe reads only its keys | Not built. A quarter of the cache lines cost about half of the time of all, before the transposition |
+| Blocks in key order, so that a universe reads only its keys | Not built. A fifth of the cache lines cost a third of the time of all, and a universe has more, before the transposition |
 | Differences between bars, or fewer bits | Not built. A row could no longer be read by itself |
 
 A row keeps its word indexes, and its bitmap moves to another section, so that only `RowSection` knows both encodings. Five of the desk's seven minute aggregates are packed. Its closes are not rounded, and

@@ -28,7 +28,7 @@ many hosts, where a byte between hosts costs about 5 ns.
 ## Ids of keys
 
 A source merged the key tables of its blocks and decoded the strings, 3 ms in each task. `KeySpace` numbers the keys once for the process, so a source takes bitmaps.
-Creating sources fell from 4.3% of the workers' samples in interactive runs to below the 60 largest entries of the profile (4.4%), and is 3.5% of a sweep member, which has about 8 slices.
+Creating sources fell from 4.3% of the workers' samples in interactive runs to 1.4%, and is 3.5% of a sweep member.
 
 ## Reading rows is bound by memory
 

@@ -178,7 +178,6 @@ public final class TaskEvaluator implements AutoCloseable {
           }
           slice.flush();
         });
-    output.appendReadyWindows();
   }
 
   private static void evaluateSlice(

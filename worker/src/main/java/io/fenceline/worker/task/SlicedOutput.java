@@ -9,12 +9,12 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
- * Passes the windows that several threads evaluate to a {@link TaskOutput}, in order and on the
- * task's thread. A thread that is ahead encodes its own windows, unless they are too few for a
- * part. Thread-safe.
+ * Passes the windows that several threads evaluate to a {@link TaskOutput}, in order. A thread that
+ * is ahead encodes its own windows, unless they are too few for a part. Whichever thread closes a
+ * gap appends what follows it, so that staging overlaps the slowest slice. Thread-safe.
  */
 public final class SlicedOutput {
-  /** Encoding less on the task's thread takes no longer than staging another part. */
+  /** Encoding less in order takes no longer than staging another part. */
   private static final int MIN_PART_BYTE_COUNT = 256 << 10;
 
   private final TaskOutput output;
@@ -38,12 +38,8 @@ public final class SlicedOutput {
     private Slice() {}
 
     public void appendWindow(WindowResult result) {
-      if (Thread.currentThread().equals(taskThread)) {
-        appendReadyWindows();
-        if (output.getNextWindow() == result.window()) {
-          output.appendWindow(result);
-          return;
-        }
+      if (Thread.currentThread().equals(taskThread) && tryAppendWindow(result)) {
+        return;
       }
       nextWindow = result.window() + 1;
       results.add(result);
@@ -68,6 +64,7 @@ public final class SlicedOutput {
       results.forEach(each -> pendingAppends.put(each.window(), () -> output.appendWindow(each)));
       results.clear();
       resultByteCount = 0;
+      appendReadyWindows();
     }
   }
 
@@ -75,8 +72,15 @@ public final class SlicedOutput {
     return new Slice();
   }
 
-  /** Appends the windows that are next in order. Must be called on the task's thread. */
-  public void appendReadyWindows() {
+  private synchronized boolean tryAppendWindow(WindowResult result) {
+    boolean isNext = output.getNextWindow() == result.window();
+    if (isNext) {
+      output.appendWindow(result);
+    }
+    return isNext;
+  }
+
+  private synchronized void appendReadyWindows() {
     for (Runnable append; (append = pendingAppends.remove(output.getNextWindow())) != null; ) {
       append.run();
     }

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A failed write ends the attempt. After that or a revocation, appends and commits throw {@code
  * CANCELLED}. The part in progress is offered even after a revocation: the gate alone decides what
- * is published. Not thread-safe.
+ * is published. One thread at a time may use it, and only the one that created it commits.
  */
 public final class TaskOutput {
   static final long MAX_UNCOMMITTED_BYTE_COUNT = 32 << 20;
@@ -30,6 +30,10 @@ public final class TaskOutput {
   private final TaskFlow flow;
   private final CheckpointWriter checkpoints;
   private final long lastWindow;
+
+  /** Its trace goes with each commit. */
+  private final Thread taskThread = Thread.currentThread();
+
   private ResultBlobWriter writer = new ResultBlobWriter();
   private @Nullable InputState liveInputs;
   private Runnable inputVerifier = () -> {};
@@ -42,7 +46,7 @@ public final class TaskOutput {
   private long lastCommitNanos = System.nanoTime();
   private long uncommittedByteCount;
   private int uncommittedPartCount;
-  private boolean hasFailed;
+  private volatile boolean hasFailed;
 
   TaskOutput(TaskAttempt attempt, TaskFlow flow, CheckpointWriter checkpoints) {
     this.flow = flow;
@@ -174,7 +178,7 @@ public final class TaskOutput {
   }
 
   private void commitIfDue(boolean mustCommit) {
-    if (mustCommit || isCommitDue()) {
+    if (mustCommit || (isCommitDue() && Thread.currentThread().equals(taskThread))) {
       attempt.commitParts();
       lastCommitNanos = System.nanoTime();
       uncommittedByteCount = 0;

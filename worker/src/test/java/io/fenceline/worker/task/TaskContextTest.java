@@ -71,22 +71,31 @@ class TaskContextTest {
     appendSlice(output, 46, 48, KEYS);
     assertThat(attempt.stagedWindows).isEmpty();
     appendSlice(output, 1, 4, KEYS);
-    output.appendReadyWindows();
     task.getOutput().commitWindows();
 
     assertThat(attempt.committedWindows).isEqualTo(LongStream.range(1, 48).boxed().toList());
   }
 
   @Test
+  void anotherThreadStagesTheWindowsThatAreNextButCommitsNone() {
+    var output = new SlicedOutput(task.getOutput());
+
+    CompletableFuture.runAsync(() -> appendSlice(output, 1, 200, KEYS)).join();
+
+    assertThat(attempt.stagedWindows).hasSize(199);
+    assertThat(attempt.committedWindows).isEmpty();
+  }
+
+  @Test
   void discardsThePartOfAnotherThreadIfItsInputsHaveChanged() {
     var output = new SlicedOutput(task.getOutput());
-    CompletableFuture.runAsync(() -> appendSlice(output, 1, 4, KEYS)).join();
     task.getOutput()
         .setInputVerifier(() -> {
           throw new FencelineException(ErrorCode.BLOB_UNAVAILABLE, "injected");
         });
 
-    assertCancelled(output::appendReadyWindows);
+    CompletableFuture.runAsync(() -> assertCancelled(() -> appendSlice(output, 1, 4, KEYS))).join();
+
     assertThat(attempt.stagedWindows).isEmpty();
   }
 
