@@ -28,3 +28,11 @@ One thread folded one partition in one process. The variants ran at the same tim
 
 In a second round, the chosen variant took 4.9, 3.0 and 1.8 s, and with the earlier limit for a key 5.4, 3.6 and 2.0 s.
 **Wrong guess:** that the allocations for large keys were the main cost. Removing them alone gained nothing.
+
+## Key tails
+
+With those changes the median was 2.1 and 2.6 s on the shared vCPUs, against 15 to 18 s in three earlier trials. But the whole desk on an idle machine did not improve. My trials had 6
+recorded minutes, and the desk has 30. With 30, and half of the batch load, a host's first load took 11 to 15 s: 60% for key tails and 26% for downloads, one after the other.
+
+The tails were six snapshots at doubling distances, each of which downloads at least three whole segments. A load now builds only the one before its lookback, during the download. The others follow 15 s later.
+A machine's hosts also download in different orders, so that they find each other's files, and the first aggregator has the series that were asked for meanwhile.

@@ -108,3 +108,27 @@ slow recovery.
 
 The second host of a partition could skip its folds until the first fails, which would save about 0.3 cores. Each failure or pause would then delay
 all streams by a detection and a cold fold.
+
+## Failovers and bursts
+
+These trials are `DeskBenchmark --classes live --recorded-minutes 6 --warm-up 60 --seconds 50` with all faults, on 16 vCPUs of a busy machine. Each figure is from one trial.
+
+**A killed worker.** Its streams' standbys got their leases within 0.2 s, and then waited for the next step before they evaluated their lookbacks. So the whole rebuild of 184 streams
+delayed that window, to 0.53 s. A moved stream now evaluates its last published window at once. In the next trial, whose killed worker had about 100 streams, no window before the burst took over 0.21 s.
+
+**A paused worker.** A second after its streams had moved, a healthy worker sent no report for 530 ms and lost its own. I attribute that to 200 threads that
+rebuilt at once. They now take turns, and the next trial had no such revocation after the pause.
+
+**The hosts in a burst.** One thread folded one partition of the desk's 11 series, from prepared batches. The variants ran at the same time.
+
+| variant | ms of CPU time a second: steady | in the burst |
+|---|---|---|
+| five advances a step, with parts of 96 rows | 139 | 813 |
+| parts of 48 rows | 140 | 851 |
+| parts of 32 rows | 157 | 869 |
+| one advance a step | 112 | 636 |
+
+So a host with a queued advance now folds nothing ahead. Revisions are 60% of these folds, and half of all their time is the loading of a key's rows, mostly cache misses.
+
+**The feed.** Batches commit one at a time, so 65,536 rows a batch carry the burst only while a commit and the poll for it take under 48 ms. A batch now has a quarter of the backlog. The slowest
+acknowledgement was 0.59 s in two trials, against 2.7 s in an earlier one that also ran a profiler and had no faults.

@@ -86,10 +86,13 @@ final class PartitionHost implements RunningAggregator.Listener {
                   input -> ChainTail.checkLive(services.inputs().catalog(), input.datasetId()));
         }
         long startNanos = System.nanoTime();
-        var aggregator = new RunningAggregator(loader, keys, this);
+        // The downloads take seconds, in which more streams may join.
+        loader.prefetchRecordings();
+        RecordingLoader currentLoader = createLoader();
+        var aggregator = new RunningAggregator(currentLoader, keys, this);
         LOGGER.info(
             "Loaded {} series of partition {} in {} ms",
-            loader.demands().size(),
+            currentLoader.demands().size(),
             id,
             (System.nanoTime() - startNanos) / Times.MILLISECOND);
         addAggregator(aggregator);
@@ -210,12 +213,16 @@ final class PartitionHost implements RunningAggregator.Listener {
           // Changes do not shorten the backoff.
         }
         lastStartNanos = System.nanoTime();
-        return new RecordingLoader(services, id, registry.getInputs(), registry.getDemands());
+        return createLoader();
       } else {
         awaitChange(System.nanoTime() + CHECK_INTERVAL_NANOS);
       }
     }
     return null;
+  }
+
+  private synchronized RecordingLoader createLoader() {
+    return new RecordingLoader(services, id, registry.getInputs(), registry.getDemands());
   }
 
   synchronized long getBackoffNanos() {

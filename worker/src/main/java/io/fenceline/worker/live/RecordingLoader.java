@@ -39,11 +39,7 @@ record RecordingLoader(
 
   /** Downloads what an aggregator starts with, or past steps from {@code startTime} on. */
   Loaded loadRecordings(long startTime) {
-    long frontierBound =
-        inputs.stream()
-            .mapToLong(input -> services.recordings().getFrontierBound(input.datasetId()))
-            .min()
-            .orElseThrow();
+    long frontierBound = findFrontierBound();
     // The first pass can take long, and feed batches are soon retired, so only the second has them.
     prepareRecordings(Duration.ofSeconds(1), frontierBound, startTime, true);
     Loaded loaded = prepareRecordings(Duration.ZERO, frontierBound, startTime, true);
@@ -56,6 +52,18 @@ record RecordingLoader(
               .toList());
     });
     return loaded;
+  }
+
+  /** Downloads most of what {@link #loadRecordings} needs for an aggregator. */
+  void prefetchRecordings() {
+    prepareRecordings(Duration.ofSeconds(1), findFrontierBound(), Long.MAX_VALUE, true);
+  }
+
+  private long findFrontierBound() {
+    return inputs.stream()
+        .mapToLong(input -> services.recordings().getFrontierBound(input.datasetId()))
+        .min()
+        .orElseThrow();
   }
 
   /**
