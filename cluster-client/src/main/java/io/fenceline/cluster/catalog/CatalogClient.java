@@ -1,7 +1,5 @@
 package io.fenceline.cluster.catalog;
 
-import io.fenceline.protocol.catalog.DatasetInfo;
-
 import io.fenceline.cluster.NodeContext;
 import io.fenceline.cluster.RequestFence;
 import io.fenceline.core.ContentHash;
@@ -15,6 +13,7 @@ import io.fenceline.protocol.catalog.CatalogQuery;
 import io.fenceline.protocol.catalog.CatalogQuery.GetEntry;
 import io.fenceline.protocol.catalog.CatalogQuery.ListEntries;
 import io.fenceline.protocol.catalog.CatalogRequest;
+import io.fenceline.protocol.catalog.DatasetInfo;
 import io.fenceline.protocol.catalog.ImportDetails;
 import io.fenceline.protocol.catalog.ImportedFile;
 import io.fenceline.protocol.catalog.Manifest;
@@ -39,7 +38,7 @@ public final class CatalogClient {
 
   private static final Duration FRONTIER_TIMEOUT = Duration.ofSeconds(5);
 
- private final NodeContext context;
+  private final NodeContext context;
 
   public CatalogClient(NodeContext context) {
     this.context = context;
@@ -98,7 +97,10 @@ public final class CatalogClient {
    * @throws FencelineException {@code BEYOND_FRONTIER}
    */
   public DatasetInfo getSealedDataset(ContentHash datasetId, long minFrontier) {
-    DatasetInfo dataset = createManifestReader(datasetId, SegmentFilter.NONE, 0).pollManifest(minFrontier, false, FRONTIER_TIMEOUT).dataset();
+    DatasetInfo dataset =
+        createManifestReader(datasetId, SegmentFilter.NONE, 0)
+            .pollManifest(minFrontier, false, FRONTIER_TIMEOUT)
+            .dataset();
     dataset.checkFrontier(minFrontier);
     return dataset;
   }

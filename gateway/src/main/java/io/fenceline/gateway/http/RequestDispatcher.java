@@ -64,10 +64,6 @@ public final class RequestDispatcher {
     }
     var call = new HttpCall(context, memory, () -> Principal.ANONYMOUS);
     try {
-      if (endpoint.isSigned()) {
-        // The URL is the credential, so a fault in its form is reported before its signature's.
-        var _ = bindRequest(endpoint, context, new byte[0]);
-      }
       if (endpoint.permission() != Permission.PUBLIC) {
         call = new HttpCall(context, memory, () -> authorizeCaller(context, endpoint));
       }

@@ -1,10 +1,9 @@
 package io.fenceline.protocol.catalog;
 
+import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Times;
-
-import io.fenceline.core.ContentHash;
 import io.fenceline.core.record.Schema;
 import org.jspecify.annotations.Nullable;
 
@@ -35,7 +34,8 @@ public record DatasetInfo(
   public long checkFrontier(long time) {
     if (frontier < time) {
       throw new FencelineException(
-          ErrorCode.BEYOND_FRONTIER, "Dataset '%s' is not sealed up to %s".formatted(name, Times.format(time)));
+          ErrorCode.BEYOND_FRONTIER,
+          "Dataset '%s' is not sealed up to %s".formatted(name, Times.format(time)));
     }
     return frontier;
   }

@@ -77,10 +77,16 @@ class AccessControlIT {
     List<String> granted = List.of((permissions + " PUBLIC AUTHENTICATED").split(" ", -1));
 
     listOperations()
-        .forEach((operation, permission) ->
-            assertThat(getStatus(token, operation) == 403)
+        .forEach((operation, permission) -> {
+          int status = getStatus(token, operation);
+          if (operation.contains("{credential}")) {
+            assertThat(status).as("%s accepts only its signature", operation).isEqualTo(401);
+          } else {
+            assertThat(status == 403)
                 .as("%s is forbidden", operation)
-                .isEqualTo(!granted.contains(permission)));
+                .isEqualTo(!granted.contains(permission));
+          }
+        });
   }
 
   @ParameterizedTest

@@ -160,7 +160,10 @@ class HttpApiIT {
             methods.forEachEntry((name, operation) -> {
               String method = name.toUpperCase(Locale.ROOT);
               assertThat(sendRequest(method, path.replaceAll("[{}]", "") + "?unknown=1", "").body())
-                  .contains("Unknown field 'unknown'");
+                  .contains(
+                      path.contains("{credential}")
+                          ? "UNAUTHENTICATED"
+                          : "Unknown field 'unknown'");
               rows.add(
                   "| `%s %s` | %s | %s |"
                       .formatted(

@@ -1,11 +1,7 @@
 package io.fenceline.worker.input;
 
-import io.fenceline.core.ErrorCode;
-import io.fenceline.core.FencelineException;
-import io.fenceline.core.Times;
 import io.fenceline.engine.bars.block.SegmentSource;
 import io.fenceline.flow.plan.Plan;
-import io.fenceline.protocol.catalog.DatasetInfo;
 import io.fenceline.protocol.catalog.Manifest;
 import io.fenceline.protocol.catalog.ReadManifest;
 import java.util.List;
@@ -58,6 +54,4 @@ public final class ManifestCache {
   private static Predicate<ManifestRanges.Range> isSealed(long asOfTime) {
     return range -> range.manifest().dataset().frontier() >= asOfTime;
   }
-
-  
 }

@@ -52,8 +52,8 @@ class SeriesRegistryTest {
     String body = "output change = sum(trades.size - trades.price)";
     List<FlowDescriptor> flows = new ArrayList<>();
     List<PartitionProtocol.SeriesRequest> requests = new ArrayList<>();
-    for (int version : List.of(5, 4)) {
-      FlowDefinition definition = createDefinition(body, version);
+    for (ColumnType sizeType : List.of(ColumnType.INT64, ColumnType.FLOAT64)) {
+      FlowDefinition definition = createDefinition(body, sizeType);
       Plan plan = FlowCompiler.compile(definition);
       ContentHash flowId = plan.getFlowId();
       flows.add(
@@ -84,18 +84,18 @@ class SeriesRegistryTest {
   }
 
   private static FlowDefinition createDefinition(String body) {
-    return createDefinition(body, FlowDefinition.FORMAT_VERSION);
+    return createDefinition(body, ColumnType.INT64);
   }
 
-  private static FlowDefinition createDefinition(String body, int version) {
+  private static FlowDefinition createDefinition(String body, ColumnType sizeType) {
     var dataset =
         new DatasetBinding(
             ContentHash.of("trades"),
             Schema.of(
                 new Schema.Column("price", ColumnType.FLOAT64),
-                new Schema.Column("size", ColumnType.INT64)));
+                new Schema.Column("size", sizeType)));
     return new FlowDefinition(
-        version,
+        FlowDefinition.FORMAT_VERSION,
         FlowSource.of("input trades\nbar 1s\n" + body),
         Map.of(),
         Map.of("trades", dataset),
