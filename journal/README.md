@@ -106,7 +106,8 @@ The manual in `docs/` describes the current design, and has the current figures.
 ## Storage
 
 - [Store layout and repair](store-layout.md). *Partly superseded by [disk-path](disk-path.md).*
-- [The disk path](disk-path.md). *Partly superseded by [result-path](result-path.md).*
+- [The disk path](disk-path.md). *Partly superseded by [disk-order](disk-order.md) and [result-path](result-path.md).*
+- [The order of writes on a slow disk](disk-order.md)
 - [The CPU time of a result's bytes](result-path.md)
 - [Twenty million blobs in a store](settled-packs.md)
 - [One writer for all blobs](blob-writer.md)

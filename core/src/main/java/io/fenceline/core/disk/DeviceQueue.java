@@ -57,13 +57,16 @@ final class DeviceQueue {
     }
   }
 
-  /** A live request never waits, and a short one only for the short ones of its own process. */
+  /**
+   * A live request never waits. A process can always have one short or long request, because the
+   * logs' small requests alone often fill a slow device's limit.
+   */
   private final Map<Urgency, UrgencyQueue> queues =
       new EnumMap<>(
           Map.of(
               Urgency.LIVE, new UrgencyQueue(Integer.MAX_VALUE, 0),
               Urgency.SHORT, new UrgencyQueue(4, 0),
-              Urgency.LONG, new UrgencyQueue(3, 30),
+              Urgency.LONG, new UrgencyQueue(3, 0),
               Urgency.BACKGROUND, new UrgencyQueue(2, 60)));
 
   private final IntSupplier deviceRequestCount;

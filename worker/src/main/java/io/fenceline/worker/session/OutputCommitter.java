@@ -23,6 +23,7 @@ import io.fenceline.protocol.gate.PreviewRequest;
 import io.fenceline.protocol.gate.ProvenanceBlob;
 import io.fenceline.protocol.gate.Publication;
 import io.fenceline.protocol.gate.RunMode;
+import io.fenceline.protocol.gate.RunSpec;
 import io.fenceline.protocol.gate.TaskTimes;
 import io.fenceline.transport.Address;
 import io.fenceline.transport.Payload;
@@ -73,7 +74,9 @@ final class OutputCommitter {
     if (assignment.run().mode() == RunMode.LIVE) {
       return Urgency.LIVE;
     }
-    return assignment.isLong() ? Urgency.LONG : Urgency.SHORT;
+    // A small result must not follow the backlog of large ones because it took a few seconds to
+    // compute.
+    return assignment.workNanos() > RunSpec.MAX_MEDIUM_RUN_NANOS ? Urgency.LONG : Urgency.SHORT;
   }
 
   void addInputTime(long nanos) {
