@@ -27,6 +27,9 @@ With blobs this small, rebuilding the index takes longer than copying them. A re
 
 The catalog catches up last, so it has the inputs of each publication. A round is discarded if a group's history has changed during it.
 
+Beside `RollingUpgradeBenchmark`'s small load, the backup's age was mostly under 4 s, and at most 6.9 s while a coordinator restarted. The first round ended 17 s after the
+start of the initial backup. The follower was then killed, and its backup restored.
+
 ## What is left
 
 - The target is a directory, not a bucket. A restore copies all data before it serves reads.

@@ -15,17 +15,21 @@ A command that was stamped before a raise can be logged after it. It is applied 
 ## Figures
 
 `RollingUpgradeBenchmark` upgraded 3 coordinators, 3 stores, 2 workers and 2 gateways beside a small feed, 10 streams and about 2 runs a second. The second build was the same
-source with the next level and another limit for roll-ups. It ran once, at a load average of about 200 from other work.
+source with the next level and another limit for roll-ups. It ran four times, at load averages of 80 to 200 from other work.
 
-| Restart of | Greatest lag at a subscriber |
-|---|---|
-| Nothing | 0.34 s |
-| A coordinator | 0.39, 0.33, 1.44 s |
-| A store | 0.60, 0.90, 0.32 s |
-| A worker | 0.12, 1.07 s |
-| A gateway | 0.17 s; **2.26 s**, which includes the raise |
+The first two trials restarted each node as soon as it was safe. The last coordinator then led every group, and the streams moved to a worker that had just started.
+`cluster restart` now pauses for 20 s after each coordinator and worker.
 
-No run failed, and a stream's 909 windows equalled their recomputation. A worker of the first build then exited at its start, as it should.
+| Greatest lag at a subscriber, in s | Without the pause | With it |
+|---|---|---|
+| Before the upgrade | 0.34, 0.23 | 0.30, 0.11 |
+| Coordinators | 1.44, **4.78** | 0.51, 0.66 |
+| Stores | 0.90, 0.63 | 0.36, 0.50 |
+| Workers | 1.07, **2.34** | 0.23, 0.60 |
+| Gateways, and the raise | **2.26**, 1.15 | **2.98**, 1.36 |
+
+No run failed, and a stream's windows equalled their recomputation. A worker of the first build then exited at its start, as it should.
+The last row is always from the second gateway, whose clients move to one that has just started. A pause after gateways was not tried.
 
 ## What is left
 

@@ -7,6 +7,7 @@ import io.fenceline.protocol.cluster.NodeRole;
 import io.fenceline.store.tier.BucketCredentials;
 import io.fenceline.store.tier.TierSettings;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -23,6 +24,9 @@ import picocli.CommandLine.Spec;
       "Run it on one host at a time."
     })
 public final class ClusterRestartCommand implements Callable<Integer> {
+  /** A coordinator leads its groups again 15 s after its start. */
+  private static final Duration PAUSE = Duration.ofSeconds(20);
+
   @Mixin private DirectoryOption directoryOption;
   @Spec private CommandSpec command;
 
@@ -38,7 +42,8 @@ public final class ClusterRestartCommand implements Callable<Integer> {
     }
     try (var _ = directoryOption.lockDirectory();
         NodeContext context = OperatorContext.open(cluster.getDirectory())) {
-      new RollingRestart(cluster, context, command.commandLine().getErr()::println).restartNodes();
+      new RollingRestart(cluster, context, PAUSE, command.commandLine().getErr()::println)
+          .restartNodes();
     }
     return 0;
   }

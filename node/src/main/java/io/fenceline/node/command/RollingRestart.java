@@ -31,9 +31,16 @@ public final class RollingRestart {
 
   private final LocalCluster cluster;
   private final NodeContext context;
+  private final Duration pause;
   private final Consumer<String> progress;
 
-  public RollingRestart(LocalCluster cluster, NodeContext context, Consumer<String> progress) {
+  /**
+   * @param pause after each coordinator and worker, in which it warms up and takes its groups or
+   *     standbys back
+   */
+  public RollingRestart(
+      LocalCluster cluster, NodeContext context, Duration pause, Consumer<String> progress) {
+    this.pause = pause;
     this.cluster = cluster;
     this.context = context;
     this.progress = progress;
@@ -75,6 +82,9 @@ public final class RollingRestart {
       if (drains) {
         context.getGroupClient().call(new DrainNode(node.getNodeId(), false, null));
       }
+    }
+    if (role == NodeRole.COORDINATOR || drains) {
+      Futures.sleep(pause);
     }
   }
 

@@ -27,7 +27,8 @@ class RollingRestartIT {
             TestCluster.builder().coordinators(3).stores(3).gateShards(1).workers(2).start();
         var load = new SteadyLoad(cluster.getClient(), 2)) {
       List<Long> pids = listPids(cluster);
-      new RollingRestart(cluster.getLauncher(), cluster.getContext(), _ -> {}).restartNodes();
+      new RollingRestart(cluster.getLauncher(), cluster.getContext(), Duration.ZERO, _ -> {})
+          .restartNodes();
       assertThat(listPids(cluster)).doesNotContainAnyElementsOf(pids);
       assertThat(cluster.getContext().getGroupClient().call(new ListNodes(null)))
           .allMatch(NodeStatus::isInService);
