@@ -36,3 +36,11 @@ recorded minutes, and the desk has 30. With 30, and half of the batch load, a ho
 
 The tails were six snapshots at doubling distances, each of which downloads at least three whole segments. A load now builds only the one before its lookback, during the download. The others follow 15 s later.
 A machine's hosts also download in different orders, so that they find each other's files, and the first aggregator has the series that were asked for meanwhile.
+
+In the next such trial the first load took 4 to 5 s. The earlier one also ran a profiler, and the machine was busy in both. The whole desk on an idle machine then had a median of 4.0 s
+(bd8bfa31, one trial), and **35 s in a trial with 10% of CPU steal**.
+
+## What is left
+
+The target is not met. The fold of the lookbacks is now the largest part, and it competes with the streams that already run: 8 to 17 s for four series on saturated cores.
+Both hosts of a partition do it. A series that arrives after the first load still makes its host load all series again, for 1 to 3 s.

@@ -132,3 +132,15 @@ So a host with a queued advance now folds nothing ahead. Revisions are 60% of th
 
 **The feed.** Batches commit one at a time, so 65,536 rows a batch carry the burst only while a commit and the poll for it take under 48 ms. A batch now has a quarter of the backlog. The slowest
 acknowledgement was 0.59 s in two trials, against 2.7 s in an earlier one that also ran a profiler and had no faults.
+
+## What is left
+
+The whole desk on an idle machine, at bd8bfa31, had a lag of 0.36 s at p99 and recovered from the burst in 6.6 s. The targets are 0.25 and 5 s. With one store, half of the batch load and only the
+workers' faults, one trial had 0.14 and 0.3 s. I suspect the three sequential syncs of a window, and the three JVMs that restart just after the burst.
+
+The live load alone does not fit in 2 vCPUs. Its profile is flat: hosts take about 0.7 cores, the coordinators' messages 0.6 and compilation 0.5. Not tried:
+
+- one scan for all series of an input, which would save about 12% of the hosts' time;
+- a packed format for feeds;
+- fewer Raft commits a step;
+- a lower CPU weight for a restarted worker's compilers.
