@@ -27,9 +27,9 @@ Recycled log files would save half a millisecond, so they are not built.
 | cause | change |
 |---|---|
 | Each waiting thread started its piece after its own timeout. With 32 threads of each urgency on a host, timeouts alone exceeded the device's rate, and its queue had no bound | Only the first waiter of an urgency has a timeout (9be263c6). It now runs only while none of that urgency is in flight (80cf08dc) |
-| **That change made the desk's tail no better, and partly worse.** The kernel counts small requests too, which are always in flight on a slow device or in the feed's burst. Short and long writes fell to one piece for each timeout | A store can always have one short piece in flight (410e3c82), or one long piece |
+| **The desk's tail was no better after the first of these.** The kernel counts small requests too, which are always in flight on a slow device or in the feed's burst. Short and long writes fell to one piece for each timeout | A store can always have one short piece in flight (410e3c82), or one long piece (10361d03) |
 | Urgency followed CPU time. A risk run of 260 MB that computed for under 3 s was as urgent as an interactive run | A result whose parts suggest over 40 MiB is long (c1d1528d) |
-| For the same reason, a small result that took over 3 s to compute followed the backlog of large ones | It is short unless its run or sweep needs over 9 s |
+| For the same reason, a small result that took over 3 s to compute followed the backlog of large ones | It is short unless its run or sweep needs over 9 s (10361d03) |
 | Long and background pieces of four stores took a third of a slow device from short ones | A store holds them back while it has short pieces, for up to 500 ms (53c8a6b1) |
 | Long blobs that waited could fill a store's budget for requests. After 2 s their writer sent a fourth copy | They have their own budget, and are hedged after 5 s. Both were found by reading, and not observed |
 
@@ -58,6 +58,11 @@ results in three copies, a feed, compaction, and seven logs. Each cell has three
 
 The first two rows make every risk run short, which overstates the real mix. At 2,500 MB/s, the third and the fifth order gave short runs the same 12 ms at p50 and 53 to 57 ms at p95.
 [Where the time goes](where-the-time-goes.md) has the whole desk's trials.
+
+The second and fourth causes were inferred from the code and the desk's traces, and only the long writes' part was reproduced, in the emulation. A real trial of interactive and risk runs on 16 cores showed no effect of
+the limit of 40 MiB, because its risk runs were already long.
+
+Fault campaigns of 90 s at 800c7840 (seed 7001) and 10361d03 (seed 7004) had no violation. In each, one run exceeded its deadline during the faults. Other programs filled the disk during the second.
 
 ## What is left
 
