@@ -90,7 +90,10 @@ public final class BarLoader {
   public TaskEvaluator openEvaluator(TaskContext task) {
     var owner =
         new CoreJobs.Owner(
-            task::getCoreUse, future -> awaitBlocks(task, future), () -> task.addProgress(1));
+            task::getCoreUse,
+            future -> awaitBlocks(task, future),
+            () -> task.addProgress(1),
+            task::isRevoked);
     return new TaskEvaluator(
         task,
         service,
@@ -140,7 +143,7 @@ public final class BarLoader {
             getByteLimit(task),
             waiter,
             task::addProgress);
-    fetcher.setThreadCount(task.getSliceCount());
+    fetcher.setTask(task.getSliceCount(), task::isRevoked);
     return fetcher;
   }
 

@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
@@ -47,6 +48,7 @@ final class BlockFetcher implements BlockProvider, AutoCloseable {
   private final BlockMemory.Pins pins;
   private Runnable waitListener = () -> {};
   private int maxThreadCount = 1;
+  private BooleanSupplier isRevoked = () -> false;
 
   /** The blocks of a group, and the bytes of read-ahead that they are expected to take. */
   private record PendingGroup(List<CompletableFuture<Entry>> entries, long assumedByteCount) {
@@ -130,8 +132,9 @@ final class BlockFetcher implements BlockProvider, AutoCloseable {
     return () -> awaitBlock(entry);
   }
 
-  /** Lets it compute masks on up to {@code threadCount} threads. */
-  void setThreadCount(int threadCount) {
+  /** Lets it compute a task's masks on up to {@code threadCount} threads, until that is revoked. */
+  void setTask(int threadCount, BooleanSupplier isTaskRevoked) {
+    isRevoked = isTaskRevoked;
     maxThreadCount = threadCount;
   }
 
@@ -144,7 +147,9 @@ final class BlockFetcher implements BlockProvider, AutoCloseable {
             + source.estimateStringBytes();
     int threadCount =
         Math.clamp(service.getAffordableByteCount() / Math.max(1, byteCount), 1, maxThreadCount);
-    var owner = new CoreJobs.Owner(priority::getCoreUse, waiter, () -> progressReporter.accept(1));
+    var owner =
+        new CoreJobs.Owner(
+            priority::getCoreUse, waiter, () -> progressReporter.accept(1), isRevoked);
     try (MemoryPool.Reservation reservation =
             service
                 .getMemoryPool()

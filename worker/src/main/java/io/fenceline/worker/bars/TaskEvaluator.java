@@ -181,9 +181,9 @@ public final class TaskEvaluator implements AutoCloseable {
   }
 
   private static void evaluateSlice(
-      Evaluator evaluator, WindowRange windows, JobRunner jobs, Consumer<WindowResult> consumer) {
+      Evaluator evaluator, WindowRange windows, CoreJobs jobs, Consumer<WindowResult> consumer) {
     for (long window = windows.start(); window < windows.end(); window++) {
-      jobs.yieldCore();
+      jobs.yieldBeforeWindow();
       consumer.accept(evaluator.evaluateWindow(window));
     }
   }

@@ -1,5 +1,7 @@
 package io.fenceline.worker.task;
 
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
 import io.fenceline.core.trace.Phase;
 import io.fenceline.core.trace.Trace;
 import io.fenceline.engine.JobRunner;
@@ -10,6 +12,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;
@@ -29,11 +32,13 @@ public final class CoreJobs implements JobRunner, AutoCloseable {
    * @param use any thread may call it
    * @param waiter returns on the owner's thread once a future has succeeded, or throws
    * @param progressReporter any thread may call it
+   * @param isCancelled any thread may call it
    */
   public record Owner(
       Supplier<CorePool.Use> use,
       Consumer<CompletableFuture<?>> waiter,
-      Runnable progressReporter) {}
+      Runnable progressReporter,
+      BooleanSupplier isCancelled) {}
 
   /** How long an aborted job can go on waiting for a core. */
   private static final long ABORT_POLL_MILLIS = 50;
@@ -78,6 +83,17 @@ public final class CoreJobs implements JobRunner, AutoCloseable {
 
   @Override
   public void yieldCore() {
+    if (owner.isCancelled.getAsBoolean()) {
+      throw new FencelineException(ErrorCode.CANCELLED, "The attempt has ended");
+    }
+    yieldBeforeWindow();
+  }
+
+  /**
+   * As {@link #yieldCore}, but it leaves a cancellation to the window's append, which first offers
+   * the part in progress to the gate.
+   */
+  public void yieldBeforeWindow() {
     owner.progressReporter.run();
     Helper helper = helpers.get(Thread.currentThread());
     if (helper == null) {

@@ -111,6 +111,11 @@ public final class TaskContext {
     attempt.recordStages();
   }
 
+  /** Tells whether its lease has ended, as it does when its run is cancelled. Thread-safe. */
+  public boolean isRevoked() {
+    return attempt.isRevoked();
+  }
+
   /** Any thread may call it. */
   public void addProgress(long byteCount) {
     attempt.addProgress(byteCount);

@@ -32,6 +32,8 @@ class CoreJobsTest {
   private final CorePool cores =
       new CorePool(1, 1, () -> 0, () -> PhaseTimes.EMPTY, Optional::empty, () -> true);
 
+  private final AtomicBoolean isCancelled = new AtomicBoolean();
+
   @AfterEach
   void awaitHelpers() {
     threads.close();
@@ -122,6 +124,23 @@ class CoreJobsTest {
   }
 
   @Test
+  void cancellationEndsJobsThatNeverWaitForACore() {
+    var allStarted = new Phaser(THREAD_COUNT);
+
+    try (CoreJobs jobs = openJobs(CorePool.Use.SHORT, Futures::await)) {
+      assertThatThrownBy(() ->
+              jobs.runJobs(
+                  THREAD_COUNT,
+                  _ -> {
+                    allStarted.arriveAndAwaitAdvance();
+                    isCancelled.set(true);
+                    jobs.yieldCore();
+                  }))
+          .hasMessageContaining("The attempt has ended");
+    }
+  }
+
+  @Test
   void countsTheWorkOfHelpers() {
     var allStarted = new Phaser(THREAD_COUNT);
     var workNanos = new AtomicLong();
@@ -144,7 +163,10 @@ class CoreJobsTest {
 
   private CoreJobs openJobs(CorePool.Use use, Consumer<CompletableFuture<?>> waiter) {
     return new CoreJobs(
-        cores, new CoreJobs.Owner(() -> use, waiter, () -> {}), threads, THREAD_COUNT);
+        cores,
+        new CoreJobs.Owner(() -> use, waiter, () -> {}, isCancelled::get),
+        threads,
+        THREAD_COUNT);
   }
 
   private static void yieldUntilAborted(CoreJobs jobs, Runnable onAbort) {
