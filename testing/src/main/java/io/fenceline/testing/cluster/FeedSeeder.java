@@ -96,7 +96,7 @@ public record FeedSeeder(
   /** The ordinals of a compaction's segments interleave, so no later compaction merges them. */
   private RecordBatch createRows(int firstCompaction, int index) {
     int part = index % SEGMENTS_PER_COMPACTION;
-    long compaction = firstCompaction + index / SEGMENTS_PER_COMPACTION;
+    long compaction = (long) firstCompaction + index / SEGMENTS_PER_COMPACTION;
     long startTime =
         endTime
             - (compactionCount - compaction) * compactionInterval
