@@ -6,7 +6,7 @@ The row graph moves all keys forward by one bar. A minute flow with a lookback o
 into 16 buckets, each with its own column blocks. Prototypes that took 8 keys through a whole task were 2 to 6 times as fast as the
 row graph. They were written by hand for each flow, over key-major columns on the heap. The goal was that gain for general plans.
 
-**The goal was met in part.** Minute flows gain 1.2 to 1.9 times and need no buckets. Risk flows gain 1.0 to 1.4 times. Daily and
+**The goal was met in part.** Minute flows gain 1.2 to 1.9 times and need no buckets. Risk flows took from 8% more to 34% less time. Daily and
 large flows gain nothing, so they stay in the row graph.
 
 Times are thread CPU seconds from `DeskFlowBenchmark --compare`, or from a copy of it that maps cached bar blocks. The executors
@@ -50,6 +50,7 @@ and 5.0 for a pair, against 2.5 and 13. Loading the class twice recovers most of
 | `ts_median` of 42 bars; under `ts_mean` | 0.13; 0.23 | 0.17; 0.34 |
 | 65 rolling features, summed | 3.8 | 3.8 |
 | the pooled forecast, 12 sessions of minute bars | 5.6 | 8.1 |
+| two interactive runs with `ts_beta(ret, cs_mean(ret), n)`, over their own ranges | 1.18; 1.11 | 1.39; 1.40 |
 
 I expected the row graph to be bound by memory, and on this processor it is mostly not. A loop that only merges runs at about 6 vector
 instructions a nanosecond, or 48 billion operations a second, where the earlier roofline assumed 81. The row graph amortizes its list of parts
