@@ -8,6 +8,7 @@ import io.fenceline.engine.bars.block.BarBlock;
 import io.fenceline.engine.bars.block.BlockBarSource;
 import io.fenceline.engine.bars.block.ColumnBuilder;
 import io.fenceline.engine.graph.NodeGraph;
+import io.fenceline.engine.staged.RevisionLimitException;
 import io.fenceline.engine.staged.StagedPlan;
 import io.fenceline.engine.staged.StagedSource;
 import io.fenceline.flow.fragment.Column;
@@ -59,9 +60,11 @@ public final class ColumnComputer {
     if (staged.hasStages() && source instanceof TileSource tiles) {
       StagedSource stages =
           staged.openSource(tiles, range.lastWindow(), JobRunner.createSerial(onWindow));
+      var graph = new NodeGraph(staged.getRowPlan(), stages);
       try {
-        return evaluateRange(
-            column, range, source, new NodeGraph(staged.getRowPlan(), stages), onWindow);
+        return evaluateRange(column, range, source, graph, onWindow);
+      } catch (RevisionLimitException _) {
+        graph.releaseRows();
       } finally {
         stages.releaseRows();
       }

@@ -47,11 +47,18 @@ final class Stage {
   private final List<StagedColumn> columns = new ArrayList<>();
   private BarAxis steps = new BarAxis(new long[0]);
   private long previousStep = NO_STEP;
+  private final int minStepCount;
   private int maxStepCount;
 
-  Stage(StagedSource.Context context, List<Cut> cuts, int stepHistory, int maxStepCount) {
+  Stage(
+      StagedSource.Context context,
+      List<Cut> cuts,
+      int stepHistory,
+      int minStepCount,
+      int maxStepCount) {
     this.cuts = cuts;
     this.stepHistory = stepHistory;
+    this.minStepCount = minStepCount;
     this.maxStepCount = maxStepCount;
     plan = context.staged().plan;
     schedule = plan.getSchedule();
@@ -80,6 +87,10 @@ final class Stage {
         computeChunk(newSteps, window);
         steps = new BarAxis(newSteps);
       } catch (RevisionLimitException e) {
+        // Even one step can exceed the limit, with the releases in its lookback.
+        if (newSteps.length / 2 < minStepCount) {
+          throw e;
+        }
         maxStepCount = Math.ceilDiv(newSteps.length, 2);
       }
     }

@@ -65,12 +65,6 @@ final class StageSizes {
         (maxBarCount - plan.getLookbackBars()) / countReadBarsPerWindow());
   }
 
-  /** Each chunk repeats the warm-up, which a row graph does only once. */
-  boolean hasLongChunks() {
-    double windowCount = countChunkWindows();
-    return windowCount >= 1 && 2 * windowCount * barsPerWindow >= plan.getLookbackBars();
-  }
-
   long estimateBytes(int keyCount, long windowCount, int threadCount) {
     double chunkWindowCount =
         Math.clamp(countChunkWindows(), 1.0, (double) Math.max(1, windowCount));

@@ -38,8 +38,12 @@ public final class StagedPlan {
   private final StageSizes sizes;
   private final int segmentLength;
 
-  private StagedPlan(Plan plan, long maxRowCount, int segmentLength) {
+  /** A chunk is not halved to fewer windows. */
+  private final double minChunkWindowCount;
+
+  private StagedPlan(Plan plan, long maxRowCount, int segmentLength, double minChunkWindowCount) {
     this.segmentLength = segmentLength;
+    this.minChunkWindowCount = minChunkWindowCount;
     this.plan = plan;
     cuts =
         maxRowCount == 0
@@ -55,19 +59,26 @@ public final class StagedPlan {
     long byteCount = fragment.allowsStages() ? plan.estimateMemoryBytes(fragment.keyCount()) : 0;
     if (byteCount >= MIN_SAVED_BYTE_COUNT) {
       long maxRowCount = MAX_ROW_BYTE_COUNT / (Double.BYTES * Math.max(1, keyCount));
-      StagedPlan staged = withLimits(plan, maxRowCount, Segmentation.USUAL_LENGTH);
+      // Each chunk repeats the warm-up, which a row graph does only once.
+      double minWindowCount =
+          plan.getLookbackBars() / 2.0 / plan.getSchedule().getMaxBarsPerWindow();
+      var staged = new StagedPlan(plan, maxRowCount, Segmentation.USUAL_LENGTH, minWindowCount);
       if (byteCount - staged.rowPlan.estimateMemoryBytes(fragment.keyCount())
               >= MIN_SAVED_BYTE_COUNT
-          && staged.sizes.hasLongChunks()) {
+          && staged.sizes.countChunkWindows() >= Math.max(1, minWindowCount)) {
         return staged;
       }
     }
+    return withoutStages(plan);
+  }
+
+  public static StagedPlan withoutStages(Plan plan) {
     return withLimits(plan, 0, Segmentation.USUAL_LENGTH);
   }
 
   /** Cuts a plan whose stages hold about {@code maxRowCount} rows at most. */
   public static StagedPlan withLimits(Plan plan, long maxRowCount, int segmentLength) {
-    return new StagedPlan(plan, maxRowCount, segmentLength);
+    return new StagedPlan(plan, maxRowCount, segmentLength, 0);
   }
 
   public boolean hasStages() {
@@ -108,6 +119,7 @@ public final class StagedPlan {
         context,
         stageCuts,
         stepHistory,
+        Math.max(1, (int) (minChunkWindowCount * stepsPerWindow)),
         Math.max(1, (int) (sizes.countChunkWindows() * stepsPerWindow)));
   }
 

@@ -1,16 +1,19 @@
 package io.fenceline.engine.evaluation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import io.fenceline.core.result.WindowResult;
 import io.fenceline.engine.Evaluator;
 import io.fenceline.engine.fixture.ParallelJobs;
+import io.fenceline.engine.staged.RevisionLimitException;
 import io.fenceline.engine.staged.StagedPlan;
 import io.fenceline.engine.state.StateCursor;
 import io.fenceline.flow.plan.Plan;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -104,6 +107,36 @@ class StagedFuzzTest {
       chunkCount = Math.max(chunkCount, jobs.getCallCount());
     }
     assertThat(chunkCount).isGreaterThan(1);
+  }
+
+  /** The releases in the lookback of one step have too many revisions, so halving cannot end. */
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void throwsIfOneStepHasTooManyRevisions() {
+    String text =
+        """
+        input trades
+        input splits
+        calendar TEST
+        bar 1m
+        let x = split_invariant(last(trades.price) / adjustment_factor(splits.ratio))
+        output y = ts_sum(first_release(ts_sum(x, 600, min_count = 1)), 1000, min_count = 1)
+        """;
+    Plan plan = NestedCase.generate(0, _ -> text).plan();
+
+    assertThatExceptionOfType(RevisionLimitException.class)
+        .isThrownBy(() -> {
+          for (int seed = 0; seed < 6; seed++) {
+            var bars = new RandomBars(plan, 8, 1_700, new SplittableRandom(seed));
+            Evaluator.createStaged(
+                    StagedPlan.withLimits(plan, 10_000, 1_024),
+                    bars.createBatchSource(),
+                    new StateCursor(),
+                    1_699,
+                    new ParallelJobs())
+                .evaluateWindow(1_690);
+          }
+        });
   }
 
   /** Evaluates random tasks in random chunks, and returns whether any had a stage. */

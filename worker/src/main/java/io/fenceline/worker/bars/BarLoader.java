@@ -190,7 +190,9 @@ public final class BarLoader {
       try (var _ = Trace.enterPhase(Phase.INPUTS)) {
         // Buckets are the only way in which a task with one thread can use several cores.
         Optional<Fragment> unsplit =
-            replanCount == 0 && task.getRun().flow().cost().allowsThreads()
+            replanCount == 0
+                    && evaluator.allowsStages()
+                    && task.getRun().flow().cost().allowsThreads()
                 ? service.findUnsplitFragment(key, lastWindow + 1 - firstWindow)
                 : Optional.empty();
         Fragment fragment = unsplit.orElse(service.getFragment(key));

@@ -9,6 +9,7 @@ import io.fenceline.engine.Evaluator;
 import io.fenceline.engine.JobRunner;
 import io.fenceline.engine.bars.block.BlockBarSource;
 import io.fenceline.engine.columns.WindowSlices;
+import io.fenceline.engine.staged.RevisionLimitException;
 import io.fenceline.engine.staged.StagedPlan;
 import io.fenceline.engine.state.StateCursor;
 import io.fenceline.flow.fragment.Fragment;
@@ -21,6 +22,8 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The evaluators of a batch task and their memory. A loaded prefix of the task's windows is divided
@@ -28,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  * so that a long lookback is computed once. Confined to the task's thread.
  */
 public final class TaskEvaluator implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(TaskEvaluator.class);
   private static final long MAX_UNRESERVED_STRING_BYTE_COUNT = 4 << 20;
 
   private final TaskContext task;
@@ -43,6 +47,8 @@ public final class TaskEvaluator implements AutoCloseable {
 
   /** Whether it has more threads than slices at once, which the slices' stages then use. */
   private boolean sharesThreads;
+
+  private boolean allowsStages = true;
 
   /** Null unless there is a single slice. */
   private @Nullable Evaluator evaluator;
@@ -62,7 +68,10 @@ public final class TaskEvaluator implements AutoCloseable {
       slices = List.of(windows);
     } else {
       close();
-      StagedPlan staged = StagedPlan.of(fragment, nextSource.getKeyCount());
+      StagedPlan staged =
+          allowsStages
+              ? StagedPlan.of(fragment, nextSource.getKeyCount())
+              : StagedPlan.withoutStages(fragment.plan());
       int sliceCount = reserveThreads(staged, nextSource.getKeyCount(), windows, stringByteCount);
       reservedStringByteCount = stringByteCount;
       plan = fragment.plan();
@@ -89,7 +98,14 @@ public final class TaskEvaluator implements AutoCloseable {
     return evaluator != null;
   }
 
-  /** Appends the windows of the current source to the task's output. */
+  boolean allowsStages() {
+    return allowsStages;
+  }
+
+  /**
+   * Appends the windows of the current source to the task's output. If stages exceed their limit of
+   * revisions, it returns early, and evaluates later sources without stages.
+   */
   public void evaluateWindows() {
     service.countSlices(slices.size());
     try (var _ = jobs) {
@@ -98,6 +114,14 @@ public final class TaskEvaluator implements AutoCloseable {
       } else {
         evaluateSlices(requireNonNull(stagedPlan), requireNonNull(source));
         close();
+      }
+    } catch (RevisionLimitException _) {
+      LOGGER.info(
+          "Run {} has too many revisions for stages, and continues by rows", task.getRun().runId());
+      allowsStages = false;
+      close();
+      if (task.getPlan().hasStates()) {
+        task.getOutput().rewindTo(task.getStates().getCheckpoint(task.getPlan()).window() + 1);
       }
     }
   }
