@@ -60,6 +60,8 @@ class RestatedLagsTest {
         "output x = ts_forecast(ret, [lag(w, 1)], 9)",
         "output x = cs_mean(if(lag(top, 1), ret, null))",
         "output x = cs_mean(ret, by = lag(floor(5 * cs_rank(ask)), 1))",
+        "output x = cs_median(ret, by = lag(top, 1))",
+        "output x = cs_intercept(ret, [close], fixed_effects = lag(top, 1))",
         "let hold(a) = lag(a, 1); output x = hold(w) * ret",
         "for n in [0, 1]; output x{n} = lag(w, n) * ret; end",
         "output x = close; filter lag(w, 1) * ret > 0",

@@ -23,8 +23,9 @@ import java.util.stream.Stream;
  * thread-safe.
  */
 final class LagAnalysis {
-  /** With {@code by}, these give the return of each portfolio. */
-  private static final Set<String> GROUP_TOTALS = Set.of("cs_sum", "cs_mean");
+  /** With {@code by} or {@code fixed_effects}, these give the return of each portfolio. */
+  private static final Set<String> GROUP_RETURNS =
+      Set.of("cs_sum", "cs_mean", "cs_median", "cs_intercept");
 
   private final Map<ContentHash, Integer> crossSectionIndexes = new HashMap<>();
 
@@ -142,7 +143,7 @@ final class LagAnalysis {
   private static LagDependence deriveCrossSection(BoundCall call, List<LagDependence> operands) {
     LagDependence values = pairOperands(operands);
     LagDependence groups = mergeArguments(call.streamGroups());
-    return GROUP_TOTALS.contains(call.getOperator().getName())
+    return GROUP_RETURNS.contains(call.getOperator().getName())
         ? values.merge(groups).addFindings(findBacktestLag(groups, values))
         : values.merge(groups);
   }

@@ -18,8 +18,7 @@ final class UpstreamDelays {
     // For each node, the least over its readers of the greatest age at which one reads it.
     long[] ages = new long[plan.getNodes().size()];
     Arrays.fill(ages, Long.MAX_VALUE);
-    plan.getOutputs().forEach(output -> ages[output.node()] = 0);
-    plan.getFilter().ifPresent(node -> ages[node] = 0);
+    plan.streamRootIds().forEach(id -> ages[id] = 0);
     for (int id = ages.length - 1; id >= 0; id--) {
       Node node = plan.getNodes().get(id);
       long age = node instanceof Node.Release ? 0 : ages[id] + plan.getReach(id);

@@ -247,6 +247,13 @@ class FlowInputIT {
     pipelines.assertRefused(header.replace("@1", "@7") + "output x = last(s.x)", "no version 7");
     assertThat(pipelines.readRows(pipelines.runFlow(header + "output x = latest(s.x, 2d)").runId()))
         .containsExactly("A,1.0", "A,2.0", "A,3.0");
+
+    // Only the key statement reads s.
+    String grouped =
+        header + "input slow\nlet p = last(slow.price)\nkey [p, %s]\noutput x = cs_sum(p, by = p)";
+    pipelines.assertRefused(grouped.formatted("last(s.x)"), "always null");
+    assertThat(pipelines.readRows(pipelines.runFlow(grouped.formatted("latest(s.x, 2d)")).runId()))
+        .containsExactly("2:1,2.0", "3:2,3.0", "4:3,4.0");
   }
 
   @Test
