@@ -1,0 +1,124 @@
+"""Lookups, groups, the optimizer, ONNX, Python stages and tags under faults and access rules."""
+
+import os
+import shutil
+import signal
+
+import numpy as np
+import pandas as pd
+import pytest
+from local_cluster import ROOT, LocalCluster, start_cluster
+
+import fenceline
+
+pytestmark = pytest.mark.skipif(not shutil.which("bwrap"), reason="needs bubblewrap")
+
+MODELS = ROOT / "flow/src/test/resources/models"
+KEYS = [f"{group}:{number}" for group in "ABC" for number in range(4)]
+FLOW = """
+    flow research
+    input returns
+    input network
+    plugin pca
+    bar 1d
+    start 2024-01-01
+    let group = key_part(1)
+    let ret = first_release(last(returns.ret))
+    let peer = at_key(ret, last(returns.peer))
+    let score = predict(network, [ret, peer, pca_residual(ret, 4, k = 1)])
+    state target = cs_optimize(cs_zscore(score), [peer], [0.1], 1 + abs(ret), budget = 0,
+                               previous = prior(target), cost = 0.05)
+    key group
+    output mean_peer = cs_mean(peer, by = group)
+    output weight = cs_sum(target, by = group)
+"""
+
+
+def create_returns(seed, known_delay):
+    times = pd.date_range("2024-01-01 12:00", periods=12, tz="UTC").repeat(len(KEYS))
+    generator = np.random.default_rng(seed)
+    return pd.DataFrame(
+        {
+            "symbol": KEYS * 12,
+            "event_time": times,
+            "known_time": times + pd.Timedelta(known_delay),
+            "record_id": range(len(times)),
+            "ret": generator.normal(size=len(times)),
+            "peer": generator.choice(KEYS, len(times)),
+        }
+    )
+
+
+def assert_private(cluster, config_file, run):
+    cluster.run_cli("user", "token", "other", "--output", config_file)
+    other = fenceline.connect(config_file)
+    with pytest.raises(fenceline.AccessError):
+        other.run_flow(FLOW)
+    with pytest.raises(fenceline.AccessError):
+        other.get_run(run.run_id).to_arrow()
+    with pytest.raises(fenceline.AccessError):
+        other.get_training_set(run.run_id, "mean_peer", 1, "2024-01-13")
+
+
+def test_results_survive_a_worker_kill_a_revert_and_a_restore(tmp_path):
+    returns = create_returns(1, "1h")
+    with start_cluster(tmp_path / "original", "--workers=2", "--worker-heap=950") as cluster:
+        client = fenceline.connect(cluster.config_file)
+        client.add_plugin("pca", ROOT / "examples/operators/pca.py")
+        for name in ("network", "baseline"):
+            client.add_model(name, MODELS / "linear.onnx", known_time="2023-12-31")
+        client.import_frame("returns", returns)
+        snapshot = client.seal_snapshot(frontier="2024-01-08")
+        first = client.run_flow(FLOW, snapshot=snapshot, tags="study=1")
+
+        client.add_model("network", MODELS / "relu.onnx", known_time="2024-01-09")
+        client.import_frame("returns", create_returns(2, "2h").tail(4 * len(KEYS)))
+        client.seal_snapshot(frontier="2024-01-13")
+        revised = client.run_flow(FLOW).to_pandas()
+        client.revert_dataset("network", snapshot)
+        client.revert_dataset("returns", snapshot)
+        client.seal_snapshot(frontier="2024-01-13")
+
+        pids = [cluster.get_pid(node_id) for node_id in ("worker-1", "worker-2")]
+        # At this speed, the 12 windows take 6 s.
+        replay = client.run_flow(FLOW, mode="replay", speed=2 * 86_400, recompute=True, wait=False)
+        next(client.subscribe_results(replay.run_id))
+        for pid in pids:
+            os.kill(pid, signal.SIGKILL)
+        cluster.start_nodes()
+        expected_hashes = replay.wait().get_hashes()
+        reverted = client.run_flow(FLOW, tags="study=2")
+        rows, expected_version = reverted.to_pandas(), reverted.get_version()
+
+        assert reverted.get_hashes() == expected_hashes
+        assert first.get_hashes().items() < expected_hashes.items()
+        baseline = client.run_flow(FLOW.replace("input network", "input baseline as network"))
+        pd.testing.assert_frame_equal(baseline.to_pandas(), rows)
+        assert rows["weight"].count() >= 3 * 8
+        assert not rows["weight"].equals(revised["weight"])
+        assert rows.groupby("window_end")["weight"].sum().abs().max() < 1e-9
+        pairs = returns.merge(
+            returns, left_on=["event_time", "peer"], right_on=["event_time", "symbol"]
+        )
+        means = pairs.groupby(["event_time", pairs["symbol_x"].str[0]])["ret_y"].mean()
+        assert rows["mean_peer"].tolist() == pytest.approx(means.tolist())
+
+        client.change_access("network", private=True)
+        cluster.run_cli("user", "add", "other", "--role=analyst")
+        assert_private(cluster, tmp_path / "other.json", reverted)
+        cluster.run_cli("cluster", "backup", tmp_path / "backup", "--dir", cluster.directory)
+
+    restored = LocalCluster(tmp_path / "restored", cluster.executable)
+    try:
+        restored.run_cli("cluster", "restore", tmp_path / "backup", "--dir", restored.directory)
+        client = fenceline.connect(restored.config_file)
+
+        (listed,) = client.list_runs(tags="study=2")
+        assert (listed.run_id, listed.get_version()) == (reverted.run_id, expected_version)
+        pd.testing.assert_frame_equal(listed.to_pandas(), rows)
+        client.seal_snapshot(frontier="2024-01-13")
+        assert client.run_flow(FLOW, recompute=True).get_hashes() == expected_hashes
+        client.get_run(first.run_id).verify_results()
+        assert_private(restored, tmp_path / "restored.json", reverted)
+    finally:
+        restored.run_cli("cluster", "down", "--dir", restored.directory)
