@@ -17,7 +17,8 @@ A late row changes no first release and no earlier revision. It only adds a revi
 
 ## Measurements
 
-MEASUREMENTS
+A flow without a lookback ran over 19 minutes of bars of 10 s after each seal, beside a feed of 30,000 events a second with 2% late rows. The first run computed 16 blocks.
+The next three computed 21, 16 and 16 with release 0.5.0, in an earlier trial, and now 1 each: the newest. `LateRowBlocksTest` checks the ids, and that a late row within the lookback still revises its windows.
 
 ## What is left
 

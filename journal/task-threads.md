@@ -57,7 +57,31 @@ Only the memory gains, so the policy is unchanged. Five times the cost raised th
 
 ## Measurements
 
-MEASUREMENTS
+`DeskCostBenchmark --sharing steady` gives the core-seconds of all nodes for a run. Release 0.5.0 and a89d44d5 ran at the same time on the same 16 vCPUs, each with two workers and three stores, and with the same
+seeds. The machine's load average was about 100, which roughly doubles CPU times. The newer commit has every change of the release, so the table does not show what threads gain.
+
+| class | 0.5.0 | a89d44d5 | target |
+|---|---|---|---|
+| interactive, four trials of 40 to 60 runs | 1.11, 1.02, 1.12, 0.96 | 1.03, 0.96, 0.99, 0.80 | 0.30 |
+| risk, two trials of 6 runs | 11.9, 11.8 | 8.1, 8.6 | 2.2 |
+| sweep member, one trial | void | 0.22 | 0.10 |
+
+The two clusters then filled the disk. That voided a third risk trial and the release's sweep, and may have affected the other sweep.
+
+Single trials of each step, not alternated, so that differences under 20% are not established:
+
+| step | before | after |
+|---|---|---|
+| key ids and threads: an interactive run | 0.89 | 0.89 |
+| the same: its coordinators; its stores, with the warm-up runs | 0.125; 0.128 | 0.113; 0.118 |
+| the same: a sweep member | 0.46 | 0.42 |
+| stages instead of buckets: a minute run over 47 sessions of data | 5.4, on another machine | 5.0, then 3.7 |
+
+So **threads did not measurably lower an interactive run's CPU time,** against my estimate of 15%. Two thirds of the workers' time is the evaluator, which they do not change. A run has 1.2 to 1.4 tasks instead of 8.
+No CPU time of a large run was measured in a cluster after its warm-ups fell from six to three and its stages were turned off.
+
+In the whole desk on 32 vCPUs, the slowest large run took 60, 20 and 30 s before that and 10, 16 and 15 s after it, and the slowest minute run 7, 1.5 and 10.6 s against 2.0, 2.2 and 6.5.
+Those commits also differ in the pool of cores and in the stages.
 
 ## What is left
 
