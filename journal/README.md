@@ -144,6 +144,8 @@ The manual in `docs/` describes the current design, and has the current figures.
 - [The first run, and new expressions](cold-start.md)
 - [The desk at its peak](desk-load.md). *Its load is superseded by [desk-benchmark](desk-benchmark.md).*
 - [Scale-out: 3 billion records and 1,000 nodes](scale-out.md)
+- [The desk on 1,000 nodes](thousand-nodes.md)
+- [Overload: idle cores, the queue and light users](overload.md)
 - [The desk benchmark](desk-benchmark.md)
 - [A trace of every wait](wait-traces.md)
 - [Comparisons of the releases up to 0.3.0](earlier-releases.md)

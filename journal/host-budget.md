@@ -79,6 +79,8 @@ That is 83 and 76% of the rate of 2 workers, against a target of 80%. The two ac
 
 ## Left
 
+[Overload](overload.md) and [1,000 nodes](thousand-nodes.md) continue this list, and replace the pool's use of the run queue.
+
 - In the whole desk, the slowest interactive runs come in the seconds after a worker restarts and a large run starts. They wait for cores and collections.
 - Stalls are still measured in wall time, although a wait in `CorePool` counts as progress.
 - A short run still has a task for about every 40 ms of work. One to three leases need threads within a task.

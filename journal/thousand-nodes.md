@@ -2,9 +2,114 @@
 
 ## Question
 
-The desk's load has [never completed](scale-out.md#the-whole-desk-on-256-vcpus) on 1,000 nodes. With 30 workers on a host of 8 vCPUs, each had a thirtieth of
+The desk's load had [never completed](scale-out.md#the-whole-desk-on-256-vcpus) on 1,000 nodes. With 30 workers on a host of 8 vCPUs, each had a thirtieth of
 its memory, compiled the same code, and listed all others. One machine can show what 30 workers cost a host. It cannot show what 1,000 processes cost the
 coordinators, how long blocks and results take over real links, or what the loss of a whole host does. Does the load complete if each host uses only the
 workers that cover its cores, and where does its time go?
 
 The first trial left a second question: with columns kept on their hosts, do the links still limit the runs?
+
+## The design
+
+An idle JVM does not use its heap. So every worker of a crowded host is sized as if only the active ones existed, and the others are spares of 160 to 190 MB. A host of 8 vCPUs then has one
+worker with 8 slots and a heap of about 6 GB. **So 1,000 nodes compute as 32 large workers: 34 of the 960 workers had work.** The other option, small workers that run large flows in parts, was
+not built. Each would still compile the same code, which is what made 4 workers a host give 40% of the rate of one.
+
+A rehearsal on 5 hosts ran out of memory. Each new worker was told that it was active before the scheduler had decided, so all 30 ran their warm-up and kept 500 MB.
+Every long collection also started a further spare. A spare now replaces only a worker that is lost or has been silent for 2 s.
+
+## The trials
+
+Each had 32 virtual machines of 8 vCPUs and 32 GB with TLS, 3.009 billion minute bars and 1,000 streams. Each machine had a store and 30 workers; 5 had a coordinator and 12 a gateway, which makes
+1,009 nodes. Four further machines ran the classes. The network is tunnelled, with a round trip of 2 ms. Processors differ by up to twofold, and so does the steal. **Each row is one run on other machines, and
+the work of other areas landed between the rows, so no row shows what one change gained.** No run or stream failed in any of them. Times are seconds.
+
+| trial | build | nodes | seconds | interactive p50; p99 | sweep | risk; minute; large p50 | lag p50; p99 | sent, GB/s | steal: median; worst host |
+|---|---|---|---|---|---|---|---|---|---|
+| 1a, streams alone, with the three faults of hosts | ad5576c4 | 1,009 | 300 | | | | 0.15; 1.6 | 0.45 | 2%; 40% |
+| 1b, after 1a had destroyed a host | the same | 977 | 180 | 0.94; 9.9 | 20, 38 | 4.2; 9.2; 22 | 0.31; 5.5 | 2.6 | 5%; 51% |
+| 2 | 5c2c62bb | 1,009 | 150 | 1.20; 5.6 | 7.8, 16 | 3.9; 5.4; 26 | 0.22; 0.69 | 2.4 | 8%; 47% |
+| 3, with the three faults of hosts | bd8bfa31 | 1,009 | 600 | 0.73; 2.7 | 6.7 at p50, at most 13 | 3.3; 4.5; 21 | 0.23; 0.87 | 1.8 | 10%; 26% |
+
+Trial 1a was meant to have the whole load, but its batch clients missed their `--start-time`. Leave them a minute to add their users. In trial 2, the interactive client lost 30% of its CPU time.
+The lag includes the offset between the machines' clocks, which was not measured; the workers' own mean from the as-of time until the commit was 0.19, 1.01, 0.26 and 0.20 s.
+
+Trial 3 has a lower interactive p99 than the earlier trial on 75 nodes, which had 5.8 s. Its medians are worse: that one had 0.62 s, a lag of 0.10 s and minute runs of 1.8 s.
+
+### What trials 1 and 2 showed
+
+| finding | change |
+|---|---|
+| A column block waited 1.9 to 4.7 s for its inputs, and took 0.1 s to evaluate. Its owner fetched its input columns from other owners | Each host computes the columns of all keys for itself. In trial 3 that wait was 0.3 to 0.6 s |
+| Two hosts had 50% steal. They had 634 of 1,537 logged timeouts of `GetBlocks`, and both had a gateway | Slow hosts own no blocks, get little work and send their clients away. An owner may be as late as it recently was |
+| The spares listed the host cache twice a second: 9 of the workers' 51 cores, and 150 MB each | They start no periodic task before their activation |
+| A paused worker and its substitute had 8.3 and 6.6 GB, which left their host 1.5 GB | An idle spare returns its heap. `System.gc` freed nothing in trial 2, since it is concurrent here; a full collection left 0.4 to 0.8 GB in trial 3 |
+| A restarted coordinator took back the scheduler, and submissions then took 2.5 to 4 s. We took that for 1,000 handshakes | Nodes connect to it beforehand. In trial 3 the slowest run after that transfer took 2.5 s, but the same event in the catalog still gave 3.9 s |
+| A sweep used every host, and each fetched five years of bars | A sweep starts on 4 hosts. Its runs' mean wait for inputs fell from 3.2 to 0.6 s, and that for a slot rose from 0.5 to 2.7 s: **hardly a gain** |
+
+## Where the time of trial 3 goes
+
+The limit spreads a run's [CPU floor](where-the-time-goes.md#the-limit) over 256 cores, and its uncached segments, 60 MB a session, over 32 links of 280 MB/s. It adds one pass of the result over one such link,
+and 10 round trips. A live window's limit is those round trips. The interactive, risk and sweep results are the sizes that the clients received, or those of that entry.
+
+| class | result, MB | limit, s | p50 | p99 | half of the tasks had ended | 90% | the last | largest parts of the mean path, ms |
+|---|---:|---:|---:|---:|---:|---:|---:|---|
+| interactive | 14 | 0.07 | 0.73 | 2.7 | 0.32 | 0.39 | 0.39 | download 321, submission 176, staging 136, inputs 93, evaluation 65 |
+| sweep | 20 | 0.11 | 6.7 | 12.6 | 3.8 | 4.9 | 6.1 | queue 3,092, inputs 2,204, submission 1,193, download 1,189 |
+| risk | 170 | 0.63 | 3.3 | 11.0 | 0.71 | 1.3 | 1.4 | download 2,027, inputs 463, staging 351, evaluation 282 |
+| minute | 27 | 0.37 | 4.5 | 12.6 | 3.0 | 3.3 | 3.3 | inputs 2,427, submission 1,166, download 538, evaluation 446 |
+| large | 99 | 0.82 | 21 | 41 | 16 | 21 | 21 | inputs 10,042, evaluation 7,928, download 1,408, lost 1,044 |
+| live window | | 0.02 | 0.23 | 0.87 | | | | inputs 97, staging 53, commit 25, and 84 for the delivery |
+
+| phase of an interactive run, ms | middle half | slowest 1% |
+|---|---:|---:|
+| whole wait | 755 | 3,286 |
+| computing: evaluation | 63 | 108 |
+| sending: download; staging | 293; 119 | 752; 447 |
+| on disk: the stores' fsync | 9 in the mean of all | 12 |
+| submission | 156 | 1,086 |
+| waiting for inputs | 63 | 463 |
+| waiting for a core, pauses and lost attempts | 46 in the mean of all | 243 |
+| queue, dispatch and commit | 47 in the mean of all | 92 |
+
+| phase of the machines, s | half had finished | 90% | the last | why it was last |
+|---|---:|---:|---:|---|
+| starting their nodes | 44 | 45 | 47 | a JVM takes about 6 CPU-seconds to start, and all machines are saturated |
+| importing, on the 12 with a gateway | 104 | 112 | 119 | equal shares on unequal machines. In trial 1, one that later had 40% steal needed 254 s for minute bars that took the others 73 to 107 |
+
+| over the 600 s | median machine | 90% | greatest |
+|---|---:|---:|---:|
+| computing, % of the cores | 11.5 | 18.6 | 23.5 |
+| in the kernel, mostly for the network | 11.2 | 17.5 | 19.0 |
+| waiting for the disk | 0.2 | 1.5 | 1.8 |
+| stolen | 9.9 | 20.8 | 26.2 |
+| idle | 65.7 | 73.6 | 76.0 |
+| sent; received, MB/s | 56; 50 | 75; 67 | 89; 139 |
+| disk busy, % of the time | 4.5 | 12.0 | 16.6 |
+
+The workers used 31 cores, the stores 6.8, the coordinators 3.4 and the gateways 2.7. A third of the workers' time was on the carriers of virtual threads, which transfer and encrypt.
+
+**Why the last were last.** The machines mostly wait for transfers that use one connection at a time. An interactive result is downloaded at about 40 MB/s.
+The two slowest interactive runs, of 4.0 and 3.9 s, were submitted while a coordinator's groups changed their leader: at its kill, and when the catalog returned to the host that had lost its power. The worst
+windows, of 2.3 to 3.4 s, were at those events, at the loss of power and at the destruction of the scheduler's host. Without a fault of a coordinator or host, the lag's p99 over 10 s was still 0.27 to 1.0 s.
+A minute run has 2 tasks, and each pulls its bars through one link. The workers downloaded 565 GB of segments for 80 GB of data and the feed, and fetched 412,000 blocks while they computed 34,000 bar blocks.
+
+**Faults and checks.** Besides the desk's faults, a host was cut off for 30 s, the catalog leader's host lost its power, and the scheduler's host was destroyed. The loss of power dropped the
+unsynced writes of its coordinator, but not of its store, whose disk was another. All 9 finished checks of values passed: 2 interactive runs, a sweep, a risk run and 5 streams. **The client of the minute
+and large runs was still in the reference evaluator after 5 minutes, when the machines were stopped.** The cluster counted no hash mismatch.
+
+## 3,100 leases
+
+Before trial 3, on the new cluster, `--classes live --streams 3100 --warm-up 60 --seconds 62` held 3,100 leases. All programs of two hosts were paused for 25 s. Every window arrived, which is 186,000 a minute with a lag of
+0.24 s at p50, 0.64 s at p99 and at most 1.6 s. The shards counted about one commit for each. They rejected 243 stale tokens, and no subscriber saw a gap or a repeat. The two hosts are 6% of the workers that had work; how
+many leases they held was not read in time. These leases are streams: `CommitRateBenchmark`, in which each commit is a whole run, was not repeated.
+
+## What is left
+
+1. **Bytes between hosts.** A minute or large run should compute each partition of keys on the host that keeps its bars, and send only results.
+2. **Downloads and submissions.** Each analyst's connection is new or has been idle, and a download uses one. A minute run's submission takes 1.2 s, probably for reads of segments; that was not traced.
+3. **The return of a leadership** to a restarted coordinator costs 2 to 3 s, because its JVM is cold. It need not return while the others have capacity.
+4. **Live windows** wait 97 ms for their step and 53 ms for staging on machines that are two thirds idle.
+5. A run over the whole history and the staged bytes were last measured on 75 nodes.
+
+[Performance](../docs/performance.md#scale) has the commands. `sample_host.py` ran on each machine, and `summarize_hosts.py` gave the last table.
