@@ -73,6 +73,11 @@ cell were missed.
 `ColumnSharingTest` reads real blocks in stages, and the tests that compare the drivers, with states, plug-ins and checks, have a staged one.
 The two executors can give a null another sign bit in a column's block. No result contains that bit.
 
+A chunk with too many revisions was at first always halved. The releases in one step's lookback can exceed the limit alone, so a
+random flow of a tester never ended. A task now continues by rows, from its last checkpoint if it has states, and that run takes 4.7 s.
+A cluster test of a flow without states reached this fallback and equaled a recomputation. It took 68 s on the loaded machine, so it
+is not in the suite. No test has reached the fallback of a flow with states. `runs show` still says `staged` after a fallback.
+
 ## What is left
 
 - The slowest interactive runs have `ts_beta(ret, cs_mean(ret), n)` or a restated rank under a lookback, or compute a new shared column for all keys.
