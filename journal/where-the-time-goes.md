@@ -23,6 +23,11 @@ download, plus four syncs of an assumed 1 ms in series: submission, grant, stagi
 A run that loses its worker also waits about 0.3 s for the failure's detection. Together, the batch classes need 0.6 vCPUs
 and a sixth of the disk, so at the limit they would rarely wait for each other.
 
+**The disk's rate in that table was a wrong guess.** Three direct writers with an `fdatasync` after each MiB got about 2,500 MB/s for the
+first 8 GB, and then 380 to 550 MB/s for 10 to 20 s, in two trials of 50 s. Overwrites were at times as slow, so the cause is probably the host's
+writeback. In the fast mode, larger pieces gained 50 to 75%, and preallocation nothing. In the slow mode the largest interactive run's
+limit is 0.22 s, a mean risk run's 1.1 s, and the desk's 350 MB/s use 70% of the disk.
+
 ## 90ce4238: before the staged executor
 
 Seeds 301, 302 and 303 ran in that order on a new machine, with a steal of 0.6%, 0% and 0%. No run failed. Times are
@@ -71,6 +76,54 @@ The tasks' times are means over a class's runs, from the submission. The interac
 **What follows.** A typical run takes 6 times its limit and the slowest 1% take 12 to 26 times theirs. The nodes use
 19 to 24 cores, of which the live load needs 3, against a batch floor of 0.6. So each run must get less to do: the staged executor, one warm-up and the result path. Long runs wait
 beside idle cores, which is a fault of the host's budget. The interactive tail needs the stalls removed.
+
+## Between the two tables
+
+Each row has the seeds 301 to 303 on its own new machine, and several changes, so it cannot say what one of them gained.
+
+| commit | added | interactive p99 | sweep | slowest large | workers' cores | `fsync` of the slowest 5%, ms |
+|---|---|---|---|---|---|---|
+| f480e50e | stages, task threads, shared memory, prefaulted heaps | 1.50; 0.92; 1.18 | 11; 7.9; 12 | 60; 20; 30 | 17.4; 14.5; 15.6 | 472; 323; 238 |
+| c4f3b6e1 | idle cores for long runs, large runs by rows again | 1.09; 0.96; 0.99 | 4.7; 4.5; 7.3 | 10; 16; 15 | 12.8; 12.3; 12.7 | 319; 235; 250 |
+| bd8bfa31, with a steal of 10%, 7% and 0% | urgency by result size | 2.99; 2.23; 1.31 | 34; 16; 6.8 | unread; 58; 16 | 17.5; 17.9; 12.5 | 504; 786; 408 |
+
+## 1815cbec: after the staged executor and the disk's order
+
+Seeds 401, 402 and 403 ran on a new machine, with at most 0.1% of steal. No run failed. The cells have seeds 401 and 402.
+
+| class | p50 | slowest | limit | half of the tasks had ended | 90% | the last | largest parts of the mean path, seed 402 |
+|---|---|---|---:|---|---|---|---|
+| interactive | 0.23; 0.25 | 0.88; 1.76 | 0.04 | 0.20; 0.24 | 0.21; 0.25 | 0.21; 0.25 | evaluation 64, fsync 51, dispatch 38, queue 33, download 31, cores 29 |
+| sweep | one only | 7.0; 7.8 | 0.19 | 4.6; 5.8 | 6.4; 7.3 | 6.7; 7.5 | queue 6,473, submission 938 |
+| risk | 1.2; 3.0 | 8.3; 10.3 | 0.50 | 1.7; 2.8 | 2.3; 3.8 | 2.3; 4.1 | fsync 1,914, evaluation 702, download 382, memory 322, queue 298 |
+| minute | 0.89; 0.80 | 9.3; 8.1 | 0.09 | 1.4; 1.1 | 1.5; 1.2 | 1.5; 1.2 | evaluation 343, memory 307, fsync 160, cores 89, inputs 86 |
+| large | 11; 13 | 14; 14 | 0.41 | 8.1; 9.9 | 11.0; 12.2 | 11.0; 12.2 | evaluation 7,084, memory 1,871, fsync 978, inputs 775 |
+
+| phase of an interactive run | middle half, seeds 401; 402; 403 | slowest 1% |
+|---|---|---|
+| whole wait | 246; 261; 171 | 843; 1,632; 1,074 |
+| computing: evaluation | 63; 65; 58 | 78; 148; 103 |
+| sending: download | 32; 34; 27 | 92; 45; 58 |
+| on disk: the stores' fsync | 21; 24; 9 | 371; 650; 467 |
+| waiting for a core | 24; 32; 17 | 27; 149; 6 |
+| waiting for the coordinators: queue and dispatch | 30; 33; 12 | 127; 250; 218 |
+| commit | 10; 15; under 6 | 68; 217; 144 |
+| submission | 23; 26; 21 | 22; 18; 16 |
+| waiting for inputs | 20; 13; 8 | 37; 85; 43 |
+
+The host spent 44 to 51% of its time in user code, 5% in the kernel and 2 to 4% waiting for the disk, and was idle for 40 to 49%. The
+disk was busy for 33 to 51% of the time with 353 to 361 MB/s, and the links carried 143 to 158 MB/s.
+
+**Why the last were last, and what stands in the way.**
+
+1. **The disk.** Two thirds of the slowest 1%'s wait is `fsync`, or phases that include a sync of the coordinators' log. Three copies
+   share one disk here, so only fewer bytes or fewer syncs in series can help. A short run has four: submission, grant, staging and commit.
+2. **Memory.** Both slowest minute runs and one slowest risk run waited 5.3 to 6.6 s for a worker's memory, at 40 to 44 s, when the killed
+   worker returns and another is paused. Placement does not avoid that wait. Without it they would have taken about 3 s.
+3. **Live lag did not improve.** Its p99 is 0.6 to 1.2 s against 0.3 to 1.3 s at first, and a window's `fsync` and `commit` take 39 to 103 ms
+   against 36 to 116. The recovery after the burst took 12 s in each trial, against 2 to 9 s at first. Its cause was not traced.
+4. **CPU time** fell from 19 to 24 cores to 15 to 17. A typical run's evaluation is no faster, because [stages do not help daily flows](staged-executor.md).
+5. **The value checks** of a whole trial at c93eab68 were still running after 4 minutes, so no trial on one machine has completed them.
 
 ## With a third of the CPU time stolen
 
