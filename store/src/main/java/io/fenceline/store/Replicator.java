@@ -1,50 +1,31 @@
 package io.fenceline.store;
 
-import static java.util.Objects.requireNonNull;
-
 import io.fenceline.cluster.NodeContext;
-import io.fenceline.cluster.blob.BlobBatches;
-import io.fenceline.cluster.blob.BlobPlacement;
 import io.fenceline.core.BlobId;
-import io.fenceline.core.ErrorCode;
-import io.fenceline.core.FencelineException;
-import io.fenceline.core.Futures;
 import io.fenceline.core.GroupId;
 import io.fenceline.core.Times;
-import io.fenceline.protocol.blob.StoreProtocol.CopyBlob;
 import io.fenceline.protocol.blob.StoreProtocol.FindBlobs;
-import io.fenceline.protocol.blob.StoreProtocol.ScrubBlob;
 import io.fenceline.protocol.cluster.MembershipProtocol.NodeStatus;
 import io.fenceline.protocol.cluster.NodeInfo;
 import io.fenceline.protocol.cluster.NodeRole;
 import io.fenceline.store.disk.BlobDisk;
-import io.fenceline.store.disk.RateLimiter;
 import io.fenceline.store.disk.SettledPacks;
-import io.fenceline.transport.Ack;
-import io.fenceline.transport.Payload;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.Consumer;
 import java.util.stream.Gatherers;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
- * Copies committed blobs to the stores that {@link BlobPlacement} selects. It checks a blob once
- * after its commit, and all blobs whenever a store joins, restarts, leaves or loses a copy. A store
- * that cannot write a copy is passed over for that blob, but its existing copies count.
+ * Decides when {@link CopyPlacer} checks a committed blob's copies: once after its commit, and
+ * whenever a store joins, restarts, leaves or loses a copy.
  *
  * <p>Invariant: a store drops a surplus copy only after {@code copyCount} stores in distinct
  * failure domains have confirmed equal ones. Either all of them rank above it, or one in its own
@@ -52,7 +33,6 @@ import org.slf4j.LoggerFactory;
  * copyCount} domains never drop theirs, however much their views of the membership differ.
  */
 final class Replicator {
-  private static final Logger LOGGER = LoggerFactory.getLogger(Replicator.class);
 
   static final String STALL_METRIC = "disk_stall_millis";
 
@@ -74,21 +54,13 @@ final class Replicator {
   /** Settled blobs join the backlog in groups, within which holders work in different orders. */
   private static final int SETTLED_BACKLOG_BLOB_COUNT = 70_000;
 
-  private static final long MAX_COPY_BYTES_PER_SECOND = 128 << 20;
-
-  /** A copy's fixed cost, as the number of bytes that cost as much. */
-  private static final long COPY_OVERHEAD_BYTE_COUNT = 16 << 10;
-
   private record StoreState(NodeInfo node, long lostCopyCount) {}
 
   private final NodeContext context;
   private final BlobDisk disk;
   private final Inventory inventory;
-  private final Scrubber scrubber;
-  private final CopyVerifier verifier;
-  private final LongAdder repairedBlobCount;
+  private final CopyPlacer placer;
   private final LongAdder staleDropCount;
-  private final RateLimiter limiter = new RateLimiter(MAX_COPY_BYTES_PER_SECOND);
   private final Set<BlobId> uncheckedBlobIds = ConcurrentHashMap.newKeySet();
 
   /** The unchecked blobs that were committed after the last round. They bypass the backlog. */
@@ -118,20 +90,13 @@ final class Replicator {
   private volatile boolean isOutsideLastView;
   private boolean hasDroppedCopy;
 
-  Replicator(
-      NodeContext context,
-      BlobDisk disk,
-      Inventory inventory,
-      Scrubber scrubber,
-      CopyVerifier verifier) {
+  Replicator(NodeContext context, BlobDisk disk, Inventory inventory, CopyPlacer placer) {
     this.context = context;
     this.disk = disk;
     this.inventory = inventory;
-    this.scrubber = scrubber;
-    this.verifier = verifier;
+    this.placer = placer;
     settledBlobs = disk.getSettledPacks().openCursor();
     unlistedBlobCount = settledBlobs.countRemainingBlobs();
-    repairedBlobCount = context.getMetrics().getCounter("repaired_blob_count");
     staleDropCount = context.getMetrics().getCounter(STALE_DROP_METRIC);
   }
 
@@ -183,7 +148,7 @@ final class Replicator {
   /** Runs one round. Confined to one thread. */
   void repairBlobs() {
     List<NodeInfo> stores = refreshView();
-    deferredBlobIds.removeIf(this::releaseDeferredBlob);
+    deferredBlobIds.removeIf(this::pruneDeferredBlob);
     Set<BlobId> newBlobIds = new HashSet<>(commitNanosByNewBlob.keySet());
     Set<BlobId> blobIds = new HashSet<>(newBlobIds);
     blobIds.addAll(pollBacklog());
@@ -208,7 +173,7 @@ final class Replicator {
   }
 
   /** Returns whether a deferred blob is gone, or is now counted as settled. */
-  private boolean releaseDeferredBlob(BlobId blobId) {
+  private boolean pruneDeferredBlob(BlobId blobId) {
     if (disk.getReader().isSettled(blobId)) {
       settledDeferredCount.incrementAndGet();
       uncheckedBlobIds.remove(blobId);
@@ -307,8 +272,7 @@ final class Replicator {
 
   private void repairBatch(List<BlobId> blobIds, List<NodeInfo> stores) {
     int copyCount = context.getConfig().copyCount();
-    Map<BlobId, Set<NodeInfo>> holders = placeCopies(blobIds, stores, copyCount);
-    removeCorruptHolders(holders, copyCount);
+    Map<BlobId, Set<NodeInfo>> holders = placer.replicateBlobs(blobIds, stores, copyCount);
     long domainCount = stores.stream().map(NodeInfo::failureDomain).distinct().count();
     for (BlobId blobId : blobIds) {
       Set<NodeInfo> blobHolders = holders.getOrDefault(blobId, Set.of());
@@ -323,137 +287,6 @@ final class Replicator {
         inventory.deleteBlob(blobId);
       }
     }
-  }
-
-  /**
-   * Has the holders read the blobs of which this store is about to give up its copy, because an
-   * index entry outlives the corruption of its bytes.
-   */
-  private void removeCorruptHolders(Map<BlobId, Set<NodeInfo>> holders, int copyCount) {
-    Map<NodeInfo, List<BlobId>> blobIdsByHolder = new HashMap<>();
-    holders.forEach((blobId, blobHolders) -> {
-      if (blobHolders.size() == copyCount && blobHolders.stream().noneMatch(this::isSelf)) {
-        blobHolders.forEach(
-            holder -> blobIdsByHolder.computeIfAbsent(holder, _ -> new ArrayList<>()).add(blobId));
-      }
-    });
-    blobIdsByHolder.forEach((holder, blobIds) ->
-        verifier
-            .findUnverifiedBlobs(holder, blobIds)
-            .forEach(blobId -> requireNonNull(holders.get(blobId)).remove(holder)));
-  }
-
-  /** Returns each blob's confirmed holders among the best stores that hold or can write a copy. */
-  private Map<BlobId, Set<NodeInfo>> placeCopies(
-      List<BlobId> blobIds, List<NodeInfo> stores, int copyCount) {
-    Map<BlobId, Set<NodeInfo>> holders = new HashMap<>();
-    Map<BlobId, List<NodeInfo>> candidates = new HashMap<>();
-    Set<BlobId> pendingBlobIds = new LinkedHashSet<>(blobIds);
-    while (!pendingBlobIds.isEmpty()) {
-      Map<NodeInfo, List<BlobId>> blobIdsByTarget = new HashMap<>();
-      for (BlobId blobId : pendingBlobIds) {
-        for (NodeInfo target :
-            BlobPlacement.selectStores(
-                blobId, candidates.getOrDefault(blobId, stores), copyCount)) {
-          if (!holders.getOrDefault(blobId, Set.of()).contains(target)) {
-            blobIdsByTarget.computeIfAbsent(target, _ -> new ArrayList<>()).add(blobId);
-          }
-        }
-      }
-      pendingBlobIds.clear();
-      blobIdsByTarget.forEach((target, targetBlobIds) -> {
-        boolean isWritable =
-            ensureCopies(
-                target,
-                targetBlobIds,
-                blobId -> holders.computeIfAbsent(blobId, _ -> new HashSet<>()).add(target));
-        for (BlobId blobId : targetBlobIds) {
-          if (!isWritable && !holders.getOrDefault(blobId, Set.of()).contains(target)) {
-            candidates.computeIfAbsent(blobId, _ -> new ArrayList<>(stores)).remove(target);
-            pendingBlobIds.add(blobId);
-          }
-        }
-      });
-    }
-    return holders;
-  }
-
-  /**
-   * Reports each blob that {@code target} holds or accepts. Returns false if a write fails, as on a
-   * full or read-only disk. After any other failure, the remaining blobs wait for the next round.
-   */
-  private boolean ensureCopies(
-      NodeInfo target, List<BlobId> blobIds, Consumer<BlobId> copyListener) {
-    if (isSelf(target)) {
-      blobIds.forEach(copyListener);
-    } else if (context.getTransport().isResponsive(target.address())) {
-      boolean isWriting = false;
-      try {
-        List<BlobId> missingBlobIds = findMissingBlobs(target, blobIds, copyListener);
-        for (List<BlobId> batch : BlobBatches.splitBlobs(missingBlobIds, disk::getByteCount)) {
-          // Another holder may have sent some since the first lookup.
-          List<BlobId> sentBlobIds = findMissingBlobs(target, batch, copyListener);
-          isWriting = true;
-          sendCopies(target, sentBlobIds);
-          isWriting = false;
-          // Only a lookup confirms a copy, because only a lookup names its receiver.
-          findMissingBlobs(target, batch, copyListener);
-        }
-      } catch (FencelineException e) {
-        LOGGER.warn("Cannot repair the copies on {}: {}", target.nodeId(), e.getMessage());
-        return !isWriting || e.getErrorCode() == ErrorCode.TIMEOUT;
-      }
-    }
-    return true;
-  }
-
-  /** Sends all copies before it waits for any, so that they share the target's fsyncs. */
-  private void sendCopies(NodeInfo target, List<BlobId> blobIds) {
-    limiter.acquirePermits(
-        blobIds.stream()
-            .mapToLong(blobId -> COPY_OVERHEAD_BYTE_COUNT + disk.getByteCount(blobId))
-            .sum());
-    List<CompletableFuture<Ack>> replies = new ArrayList<>();
-    for (BlobId blobId : blobIds) {
-      disk.getReader()
-          .readVerifiedContent(blobId)
-          .ifPresentOrElse(
-              content -> replies.add(sendCopy(target, blobId, content)),
-              () -> scrubber.scrubBlob(blobId));
-    }
-    replies.forEach(reply -> {
-      Futures.await(reply);
-      repairedBlobCount.increment();
-    });
-  }
-
-  private CompletableFuture<Ack> sendCopy(NodeInfo target, BlobId blobId, byte[] content) {
-    return context.getTransport().send(target.address(), new CopyBlob(blobId, Payload.of(content)));
-  }
-
-  /**
-   * Reports the blobs of which {@code target} holds an equal copy, and returns those that it lacks.
-   */
-  private List<BlobId> findMissingBlobs(
-      NodeInfo target, List<BlobId> blobIds, Consumer<BlobId> copyListener) {
-    List<Long> fingerprints =
-        context.getTransport().call(target.address(), new FindBlobs(target.nodeId(), blobIds));
-    List<BlobId> missingBlobIds = new ArrayList<>();
-    for (int index = 0; index < blobIds.size(); index++) {
-      BlobId blobId = blobIds.get(index);
-      long fingerprint = fingerprints.get(index);
-      long ownFingerprint = disk.getReader().getFingerprint(blobId);
-      if (fingerprint == FindBlobs.NO_COPY) {
-        missingBlobIds.add(blobId);
-      } else if (fingerprint == ownFingerprint) {
-        copyListener.accept(blobId);
-      } else if (ownFingerprint != FindBlobs.NO_COPY) {
-        // The committed hash decides which of the two copies is wrong.
-        scrubber.verifyCommittedContent(blobId);
-        context.getTransport().call(target.address(), new ScrubBlob(blobId));
-      }
-    }
-    return missingBlobIds;
   }
 
   private boolean isSelf(NodeInfo store) {

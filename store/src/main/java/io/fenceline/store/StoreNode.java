@@ -91,7 +91,8 @@ public final class StoreNode implements AutoCloseable {
     scrubber =
         new Scrubber(disk, context.getGroupClient(), context.getTimeSource(), context.getMetrics());
     verifier = new CopyVerifier(context, disk, inventory);
-    replicator = new Replicator(context, disk, inventory, scrubber, verifier);
+    replicator =
+        new Replicator(context, disk, inventory, new CopyPlacer(context, disk, scrubber, verifier));
     var copies = new StoreCopies(context.getGroupClient(), inventory, scrubber, space);
     tier = options.tier() == null ? null : new ObjectTier(context, options.tier(), disk, copies);
     if (tier != null) {

@@ -3,37 +3,25 @@ package io.fenceline.gateway.results;
 import io.fenceline.client.http.ErrorResponse;
 import io.fenceline.client.results.ResultApi;
 import io.fenceline.client.results.SubscriptionEvent;
-import io.fenceline.client.runs.Run;
 import io.fenceline.cluster.gate.FlowClient;
 import io.fenceline.cluster.gate.GateClient;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.TimeSource;
-import io.fenceline.core.result.ResultBlob;
 import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.gateway.http.Caller;
 import io.fenceline.gateway.http.HttpCall;
-import io.fenceline.gateway.http.MemoryBudget;
-import io.fenceline.gateway.runs.WindowResolver;
 import io.fenceline.protocol.gate.GateQuery.ReadRun;
 import io.fenceline.protocol.gate.GateQuery.RunPage;
-import io.fenceline.protocol.gate.GateQuery.RunningRun;
 import io.fenceline.protocol.gate.Publication;
-import io.fenceline.protocol.gate.RunFailure;
 import io.fenceline.protocol.gate.RunId;
 import io.fenceline.protocol.gate.RunMode;
 import io.fenceline.protocol.gate.RunState;
-import io.fenceline.protocol.gate.RunStatus;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.LongConsumer;
-import java.util.function.LongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -41,18 +29,15 @@ import org.jspecify.annotations.Nullable;
  * Serves one subscription on its own thread. It pulls from the gate at the speed of its connection
  * and shares no queue, so a slow subscriber delays only itself.
  *
- * <p>Invariant: each window sent is the successor of the one before.
+ * <p>{@link SubscriptionCursor} selects the run to follow, and {@link WindowSender} delivers the
+ * rows. Invariant: each window sent is the successor of the one before.
  */
 final class SubscriptionSession {
 
   private static final int PAGE_SIZE = 64;
   private static final int BUFFER_BYTE_COUNT = 128 << 10;
 
-  /** The limit on open requests covers a decoded window up to this size. */
-  private static final int MAX_UNRESERVED_BYTE_COUNT = 256 << 10;
-
   private final GateClient gate;
-  private final FlowClient flows;
   private final WindowReader reader;
   private final StreamPoller poller;
   private final String reference;
@@ -60,15 +45,10 @@ final class SubscriptionSession {
   private final @Nullable AliasFollower alias;
   private final ResultApi.SubscribeRequest request;
   private final RowSelection selection;
-  private final KeySelector keySelector;
   private final List<String> columns;
   private final SourceResolver sources;
   private final Runnable calendarCheck;
-  private final LongFunction<Optional<RunStatus>> streamFinder;
-  private final long endWindow;
-  private RunStatus followedRun;
-  private long nextWindow;
-  private Runnable accessCheck = () -> {};
+  private final SubscriptionCursor cursor;
 
   /** With an {@code alias}, {@code source} is the version from which a subscription starts. */
   SubscriptionSession(
@@ -82,50 +62,17 @@ final class SubscriptionSession {
       ResultApi.SubscribeRequest request,
       SourceResolver sources) {
     this.sources = sources;
-    streamFinder = sources.createStreamFinder(source);
-    followedRun = source.run();
     calendarCheck = sources.createCalendarCheck(source, request);
     this.reference = reference;
     this.alias = alias;
     this.gate = gate;
-    this.flows = flows;
     this.reader = reader;
     this.poller = poller;
     this.source = source;
     this.request = request;
-    WindowRange requested =
-        WindowResolver.selectWindows(source.schedule(), request.after(), request.to());
-    nextWindow = Math.max(requested.start(), findFirstWindow());
-    if (request.after() == null) {
-      nextWindow = Math.max(nextWindow, source.scope().start());
-    }
-    endWindow = requested.end();
+    cursor = new SubscriptionCursor(gate, flows, sources, source, request);
     selection = RowSelection.ofKeys(request.key());
-    keySelector = new KeySelector(request.key());
     columns = source.selectColumns(request.column());
-  }
-
-  private long findFirstWindow() {
-    long runStart = source.run().windows().start();
-    if (source.isFlowVersion() && (request.after() != null || request.stopAtCursor())) {
-      return source.schedule().getFirstWindow();
-    }
-    if (!coversAllRuns()) {
-      // A stream that waits for its start has not replaced the running one yet.
-      long dueWindow = source.schedule().findLastSealedWindow(TimeSource.SYSTEM.getWallNanos()) + 1;
-      return runStart > dueWindow
-          ? streamFinder.apply(dueWindow).map(run -> run.windows().start()).orElse(runStart)
-          : runStart;
-    }
-    var earlierWindows = new WindowRange(WindowRange.ALL.start(), runStart);
-    return gate.streamPublications(source.getFlowId(), earlierWindows).findAny().isEmpty()
-        ? runStart
-        : Math.min(runStart, new PublishedRanges(gate, flows, List.of(source)).findOwnStart());
-  }
-
-  /** A version that never ran live names its first run, which need not hold all its windows. */
-  private boolean coversAllRuns() {
-    return source.isFlowVersion() && source.run().mode() != RunMode.LIVE;
   }
 
   ResultSource getSource() {
@@ -137,11 +84,12 @@ final class SubscriptionSession {
   }
 
   SubscriptionEvent.Start describeStart() {
-    return new SubscriptionEvent.Start(reference, findResumeTime(), source.getFlowId(), columns);
+    return new SubscriptionEvent.Start(
+        reference, cursor.findResumeTime(), source.getFlowId(), columns);
   }
 
-  private interface WindowSender {
-    void sendWindows(WindowSubscriber events) throws IOException;
+  private interface EventSource {
+    void writeEvents(WindowSubscriber events) throws IOException;
   }
 
   void serveSubscriber(HttpCall call) throws IOException {
@@ -149,23 +97,25 @@ final class SubscriptionSession {
   }
 
   void servePreview(HttpCall call, PreviewReader preview) throws IOException {
-    accessCheck = call::recheckAccessIfDue;
     serveEvents(
         call,
-        events ->
-            preview.readWindows(
-                selection,
-                (blob, window) -> sendWindow(events, source, blob, window),
-                hasTimedOut -> {
-                  if (hasTimedOut) {
-                    events.writeHeartbeat();
-                  }
-                  events.flushEvents();
-                  call.recheckAccess();
-                }));
+        events -> {
+          WindowSender sender = createSender(call, events);
+          preview.readWindows(
+              selection,
+              (blob, window) -> sender.sendWindow(source, blob, window),
+              hasTimedOut -> {
+                sender.flushEvents(hasTimedOut);
+                sender.recheckAccess();
+              });
+        });
   }
 
-  private void serveEvents(HttpCall call, WindowSender sender) throws IOException {
+  private WindowSender createSender(Caller caller, WindowSubscriber events) {
+    return new WindowSender(caller, events, reader, request.key(), columns, alias != null);
+  }
+
+  private void serveEvents(HttpCall call, EventSource eventSource) throws IOException {
     OutputStream body = call.openEventBody(EventWriter.getMediaType(request));
     if (request.stopAtCursor() || source.run().mode() != RunMode.LIVE) {
       // Each window would otherwise cost a system call. A live one is flushed alone anyway.
@@ -175,7 +125,7 @@ final class SubscriptionSession {
       events.writeStart(describeStart());
       events.flushEvents();
       try {
-        sender.sendWindows(events);
+        eventSource.writeEvents(events);
         events.writeEnd();
       } catch (FencelineException e) {
         events.writeEvent(
@@ -186,195 +136,102 @@ final class SubscriptionSession {
   }
 
   void sendPublications(Caller call, WindowSubscriber events) throws IOException {
-    accessCheck = call::recheckAccessIfDue;
+    WindowSender sender = createSender(call, events);
     if (request.stopAtCursor()) {
       for (ResultSource version : alias == null ? List.of(source) : alias.readPublishedVersions()) {
         reader.readWindows(
             version.getFlowId(),
             reader.streamPublications(version, request.after(), request.to()),
             selection,
-            (blob, window) -> sendWindow(events, version, blob, window));
+            (blob, window) -> sender.sendWindow(version, blob, window));
       }
       return;
     }
     if (alias != null) {
-      followAlias(call, events, alias);
+      followAlias(sender, alias);
     } else {
-      sendEarlierRuns(events);
-      followRun(call, events);
+      sendEarlierRuns(sender);
+      followRun(sender);
     }
     Instant to = request.to();
-    if (to != null && nextWindow > source.schedule().getLastWindow()) {
+    if (to != null && cursor.getNextWindow() > source.schedule().getLastWindow()) {
       sources.checkCalendarEnd(source, to);
       calendarCheck.run();
     }
   }
 
-  /** Pins the default start of a flow's subscription, which a newer live run would move. */
-  private @Nullable Instant findResumeTime() {
-    return request.after() != null || request.stopAtCursor() || nextWindow >= endWindow
-        ? request.after()
-        : source.findTimeBefore(nextWindow);
-  }
-
   /** Bridges from a subscriber's last window to the start of the flow's current stream. */
-  private void sendEarlierRuns(WindowSubscriber events) throws IOException {
-    long runStart = Math.min(endWindow, source.run().windows().start());
-    if (nextWindow < runStart && !followRunningStream()) {
-      sendPublishedWindows(events, runStart);
-      if (nextWindow == runStart || !followRunningStream()) {
-        checkNoGapBefore(runStart);
+  private void sendEarlierRuns(WindowSender sender) throws IOException {
+    long runStart = Math.min(cursor.getEndWindow(), source.run().windows().start());
+    if (cursor.getNextWindow() < runStart && !cursor.followRunningStream()) {
+      sendPublishedWindows(sender, runStart);
+      if (cursor.getNextWindow() == runStart || !cursor.followRunningStream()) {
+        cursor.checkNoGapBefore(runStart);
       }
     }
-  }
-
-  /** Returns whether a stream of the version is publishing the next window, and then follows it. */
-  private boolean followRunningStream() {
-    Optional<RunStatus> stream = streamFinder.apply(nextWindow);
-    followedRun = stream.orElse(followedRun);
-    return stream.isPresent();
-  }
-
-  /** Returns whether another stream has ended at the next window, and then follows it. */
-  private boolean followLastStream() {
-    if (!source.isFlowVersion() || coversAllRuns()) {
-      return false;
-    }
-    RunStatus run = sources.readCurrentRun(source);
-    boolean isLast =
-        run.cursor() >= nextWindow
-            && run.windows().start() <= nextWindow
-            && !run.runId().equals(followedRun.runId());
-    followedRun = isLast ? run : followedRun;
-    return isLast;
   }
 
   /**
    * Returns whether other runs of the version continue where the followed one has ended or lags.
    */
-  private boolean continueWithOtherRuns(WindowSubscriber events) throws IOException {
+  private boolean continueWithOtherRuns(WindowSender sender) throws IOException {
     if (source.isFlowVersion()) {
-      sendPublishedWindows(events, Math.min(findNextGap().start(), endWindow));
+      sendPublishedWindows(sender, Math.min(cursor.findNextGap().start(), cursor.getEndWindow()));
     }
-    return nextWindow >= endWindow
-        || followRunningStream()
-        || (coversAllRuns() && followBoundedRun());
+    return cursor.isAtEnd()
+        || cursor.followRunningStream()
+        || (cursor.coversAllRuns() && cursor.followBoundedRun());
   }
 
-  /**
-   * Returns whether a batch run or replay of the owner has the next window, and then follows it.
-   */
-  private boolean followBoundedRun() {
-    Optional<RunStatus> run =
-        flows.getFlowState(source.getFlowId(), new WindowRange(0, 0)).runs().stream()
-            .map(RunningRun::status)
-            .filter(each -> source.isOwnRun(each) && each.windows().contains(nextWindow))
-            .max(Comparator.comparingLong(RunStatus::cursor));
-    followedRun = run.orElse(followedRun);
-    return run.isPresent();
-  }
-
-  /** Returns the next unpublished windows, whose end is unbounded if no later one is published. */
-  private WindowRange findNextGap() {
-    return flows
-        .getFlowState(source.getFlowId(), WindowRange.startingAt(nextWindow))
-        .gaps()
-        .getFirst();
-  }
-
-  /** Throws if a gap precedes the version's newest stream or the requested end. */
-  private void checkNoGapBeforeEnd() {
-    RunStatus lastRun = streamFinder.apply(endWindow - 1).orElse(source.run());
-    checkNoGapBefore(Math.max(nextWindow, Math.min(endWindow, lastRun.windows().start())));
-    if (source.isFlowVersion() && request.to() != null) {
-      WindowRange gap = findNextGap();
-      if (gap.start() < endWindow && gap.end() < WindowRange.UNBOUNDED_END) {
-        throw source.createGapError(gap.start(), gap.end() - 1);
-      }
-      if (coversAllRuns() && nextWindow < endWindow) {
-        new PublishedRanges(gate, flows, List.of(source))
-            .findUnfinishedRun(new WindowRange(nextWindow, endWindow))
-            .map(PublishedRanges.UnfinishedRun::windows)
-            .ifPresent(missing -> {
-              throw source.createGapError(missing.start(), missing.end() - 1);
-            });
-      }
-    }
-  }
-
-  private void followRun(Caller call, WindowSubscriber events) throws IOException {
+  private void followRun(WindowSender sender) throws IOException {
     boolean isCurrent = false;
-    while (nextWindow < endWindow) {
+    while (!cursor.isAtEnd()) {
       RunPage page = readNextPage();
-      sendContiguousWindows(events, source, page.publications().stream());
+      sendContiguousWindows(sender, source, page.publications().stream());
       if (page.state() != RunState.RUNNING
-          && nextWindow >= page.cursor()
-          && nextWindow < endWindow
-          && !continueWithOtherRuns(events)) {
-        if (nextWindow > page.cursor() && followLastStream()) {
+          && cursor.getNextWindow() >= page.cursor()
+          && !cursor.isAtEnd()
+          && !continueWithOtherRuns(sender)) {
+        if (cursor.getNextWindow() > page.cursor() && cursor.followLastStream()) {
           continue;
         }
-        finishRun(events, page);
-        checkNoGapBeforeEnd();
+        if (cursor.coversAllRuns()) {
+          sendPublishedWindows(sender, cursor.getEndWindow());
+        }
+        cursor.checkFinalOutcome(page);
+        cursor.checkNoGapBeforeEnd();
         return;
       }
-      if (page.state() == RunState.RUNNING && page.cursor() < nextWindow) {
-        continueWithOtherRuns(events);
+      if (page.state() == RunState.RUNNING && page.cursor() < cursor.getNextWindow()) {
+        continueWithOtherRuns(sender);
       }
-      if (page.publications().isEmpty()) {
-        events.writeHeartbeat();
-      }
-      events.flushEvents();
-      if (isCurrent && followedRun.mode() == RunMode.LIVE) {
+      sender.flushEvents(page.publications().isEmpty());
+      if (isCurrent && cursor.getFollowedRun().mode() == RunMode.LIVE) {
         poller.recordDelivery(page.publications());
       }
-      isCurrent = nextWindow >= page.cursor();
-      call.recheckAccess();
+      isCurrent = cursor.getNextWindow() >= page.cursor();
+      sender.recheckAccess();
       calendarCheck.run();
     }
   }
 
   /** An alias outlasts its runs, so only the requested end ends its subscription. */
-  private void followAlias(Caller call, WindowSubscriber events, AliasFollower follower)
-      throws IOException {
-    while (nextWindow < endWindow) {
+  private void followAlias(WindowSender sender, AliasFollower follower) throws IOException {
+    while (!cursor.isAtEnd()) {
       AliasFollower.Page page =
-          follower.readPage(new WindowRange(nextWindow, endWindow), EventWriter.HEARTBEAT_INTERVAL);
-      sendContiguousWindows(events, page.version(), page.publications().stream());
-      if (page.publications().isEmpty()) {
-        events.writeHeartbeat();
-      }
-      events.flushEvents();
-      call.recheckAccess();
+          follower.readPage(
+              new WindowRange(cursor.getNextWindow(), cursor.getEndWindow()),
+              EventWriter.HEARTBEAT_INTERVAL);
+      sendContiguousWindows(sender, page.version(), page.publications().stream());
+      sender.flushEvents(page.publications().isEmpty());
+      sender.recheckAccess();
       calendarCheck.run();
     }
   }
 
-  /** Throws the outcome of a run that failed or was cancelled, unless later runs completed it. */
-  private void finishRun(WindowSubscriber events, RunPage lastPage) throws IOException {
-    if (coversAllRuns()) {
-      sendPublishedWindows(events, endWindow);
-      RunStatus firstRun = gate.getRun(source.run().runId());
-      if (nextWindow >= followedRun.windows().end()) {
-        if (nextWindow < firstRun.windows().end()) {
-          checkOutcome(firstRun.runId(), firstRun.state(), firstRun.failure());
-        }
-        return;
-      }
-    }
-    checkOutcome(followedRun.runId(), lastPage.state(), lastPage.failure());
-  }
-
-  private static void checkOutcome(RunId runId, RunState state, @Nullable RunFailure failure) {
-    Run.checkOutcome(
-        runId.text(),
-        Run.State.valueOf(state.name()),
-        failure == null ? null : ErrorResponse.of(failure.errorCode(), failure.message()));
-  }
-
   private RunPage readNextPage() {
-    RunId runId = followedRun.runId();
-    var windows = new WindowRange(nextWindow, endWindow);
+    RunId runId = cursor.getFollowedRun().runId();
+    var windows = new WindowRange(cursor.getNextWindow(), cursor.getEndWindow());
     if (!canJoinPoll()) {
       return gate.readRun(runId, windows, PAGE_SIZE, EventWriter.HEARTBEAT_INTERVAL);
     }
@@ -386,69 +243,31 @@ final class SubscriptionSession {
 
   /** A stream publishes only after an as-of time, so until then a later poll costs no lag. */
   private boolean canJoinPoll() {
-    return followedRun.mode() == RunMode.LIVE
-        && nextWindow < source.schedule().getLastWindow()
-        && (double) source.schedule().getAsOfTime(nextWindow) - TimeSource.SYSTEM.getWallNanos()
+    return cursor.getFollowedRun().mode() == RunMode.LIVE
+        && cursor.getNextWindow() < source.schedule().getLastWindow()
+        && (double) source.schedule().getAsOfTime(cursor.getNextWindow())
+                - TimeSource.SYSTEM.getWallNanos()
             > 2 * StreamPoller.JOIN_DELAY.toNanos();
   }
 
-  private void sendPublishedWindows(WindowSubscriber events, long end) throws IOException {
+  private void sendPublishedWindows(WindowSender sender, long end) throws IOException {
     sendContiguousWindows(
-        events,
+        sender,
         source,
-        gate.streamPublications(source.getFlowId(), new WindowRange(nextWindow, end)));
+        gate.streamPublications(source.getFlowId(), new WindowRange(cursor.getNextWindow(), end)));
   }
 
   private void sendContiguousWindows(
-      WindowSubscriber events, ResultSource version, Stream<Publication> publications)
+      WindowSender sender, ResultSource version, Stream<Publication> publications)
       throws IOException {
     reader.readWindows(
         version.getFlowId(),
         publications,
         selection,
         (blob, window) -> {
-          checkNoGapBefore(window);
-          sendWindow(events, version, blob, window);
-          nextWindow++;
+          cursor.checkNoGapBefore(window);
+          sender.sendWindow(version, blob, window);
+          cursor.advanceWindow();
         });
-  }
-
-  private void sendWindow(
-      WindowSubscriber events, ResultSource version, ResultBlob blob, long window)
-      throws IOException {
-    accessCheck.run();
-    ResultBlob.Entry entry = blob.getEntry(window);
-    int rowCount =
-        request.key().isEmpty()
-            ? entry.rowCount()
-            : Math.min(entry.rowCount(), request.key().size());
-    long byteCount = rowCount * events.getBytesPerRow();
-    MemoryBudget memory = reader.selectMemory(byteCount);
-    var reserved = new AtomicLong(byteCount > MAX_UNRESERVED_BYTE_COUNT ? byteCount : 0);
-    if (reserved.get() > 0) {
-      memory.acquireBytes(reserved.get(), MemoryBudget.Priority.LIVE);
-    }
-    // The write can block for long, and needs only the encoded rows.
-    LongConsumer shrinkReservation =
-        neededByteCount -> {
-          if (neededByteCount < reserved.get()) {
-            memory.releaseBytes(reserved.getAndSet(neededByteCount) - neededByteCount);
-          }
-        };
-    try {
-      events.writeWindow(
-          keySelector.selectRows(blob.readWindow(window, columns)),
-          entry.contentHash(),
-          alias == null ? null : version.reference(),
-          shrinkReservation);
-    } finally {
-      shrinkReservation.accept(0);
-    }
-  }
-
-  private void checkNoGapBefore(long window) {
-    if (window != nextWindow) {
-      throw source.createGapError(nextWindow, window - 1);
-    }
   }
 }

@@ -15,7 +15,7 @@ public enum Step {
   STORE_VERDICT("store.GarbageCollector", "applyVerdicts"),
   STORE_DELETE("store.disk.BlobDisk", "deleteBlob"),
   STORE_PACK_REWRITE("store.disk.PackRewriter", "moveSurvivors"),
-  STORE_REPAIR("store.Replicator", "sendCopy"),
+  STORE_REPAIR("store.CopyPlacer", "sendCopy"),
   // Only a store with a bucket reaches these.
   TIER_BEGIN("store.tier.Mover", "beginMove"),
   TIER_UPLOAD("store.tier.Mover", "uploadObject"),
