@@ -8,13 +8,13 @@ import io.fenceline.flow.RestatedLags;
 import io.fenceline.flow.check.LagDependence.Lagged;
 import io.fenceline.flow.check.LagDependence.Reads;
 import io.fenceline.flow.operator.Parameter;
+import io.fenceline.flow.operator.TypingRule;
 import io.fenceline.flow.plan.Input;
 import io.fenceline.flow.plan.Term;
 import java.math.BigInteger;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -23,10 +23,6 @@ import java.util.stream.Stream;
  * thread-safe.
  */
 final class LagAnalysis {
-  /** With {@code by} or {@code fixed_effects}, these give the return of each portfolio. */
-  private static final Set<String> GROUP_RETURNS =
-      Set.of("cs_sum", "cs_mean", "cs_median", "cs_intercept");
-
   private final Map<ContentHash, Integer> crossSectionIndexes = new HashMap<>();
 
   /** {@code term} is the call's result. */
@@ -143,7 +139,8 @@ final class LagAnalysis {
   private static LagDependence deriveCrossSection(BoundCall call, List<LagDependence> operands) {
     LagDependence values = pairOperands(operands);
     LagDependence groups = mergeArguments(call.streamGroups());
-    return GROUP_RETURNS.contains(call.getOperator().getName())
+    // A statistic by group evaluates each portfolio, whereas a transform builds a signal.
+    return call.getOperator().getTypingRule() == TypingRule.GLOBAL
         ? values.merge(groups).addFindings(findBacktestLag(groups, values))
         : values.merge(groups);
   }
