@@ -6,7 +6,7 @@ import io.fenceline.core.trace.Phase;
 import io.fenceline.core.trace.PhaseTimes;
 
 /** Divides the time from each as-of time of a live attempt until its commit. Thread-safe. */
-record LagRecorder(WaitHistogram histogram, long startTime, boolean isRetry) {
+record LagRecorder(WaitHistogram histogram, LateWindowLog lateWindows, long startTime, boolean isRetry) {
   /** {@code times} are those of the stream's thread since its previous commit. */
   void recordPart(ResultPart part, PhaseTimes times, long commitTime) {
     ResultBlob blob = ResultBlob.open(part.content());
@@ -14,7 +14,9 @@ record LagRecorder(WaitHistogram histogram, long startTime, boolean isRetry) {
       long asOfTime = blob.getEntry(window).asOfTime();
       // A new stream's history is no lag.
       if (isRetry || asOfTime >= startTime) {
-        histogram.recordWait(divideLag(times, asOfTime, commitTime));
+        PhaseTimes lag = divideLag(times, asOfTime, commitTime);
+        histogram.recordWait(lag);
+        lateWindows.recordWindow(asOfTime, lag);
       }
     }
   }

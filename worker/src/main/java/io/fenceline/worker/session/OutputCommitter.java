@@ -60,6 +60,7 @@ final class OutputCommitter {
     lags =
         new LagRecorder(
             services.liveWindowLags(),
+            services.lateWindows(),
             services.timeSource().getWallNanos(),
             assignment.attemptIndex() > 0);
     writer =

@@ -102,6 +102,8 @@ public final class WorkerSession implements AutoCloseable {
     session.loops.add(
         PeriodicTask.startOnPlatformThread(
             "progress-report", POLL_RETRY_INTERVAL, session::reportProgress));
+    session.loops.add(
+        PeriodicTask.start("late-windows", LateWindowLog.INTERVAL, session.services.lateWindows()::writeSummary));
     return session;
   }
 

@@ -13,7 +13,7 @@ class LagRecorderTest {
       new PhaseTimes(Map.of(Phase.INPUTS, 900L, Phase.EVALUATION, 60L, Phase.FSYNC, 40L));
 
   private final LagRecorder recorder =
-      new LagRecorder(new NodeMetrics().getHistogram("lag"), 10_000, true);
+      new LagRecorder(new NodeMetrics().getHistogram("lag"), new LateWindowLog(), 10_000, true);
 
   @Test
   void omitsTheWaitForTheAsOfTime() {
