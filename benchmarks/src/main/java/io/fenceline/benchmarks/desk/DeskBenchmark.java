@@ -2,6 +2,7 @@ package io.fenceline.benchmarks.desk;
 
 import io.fenceline.benchmarks.desk.RunExecutor.Outcome;
 import io.fenceline.benchmarks.desk.cluster.DeskHost;
+import io.fenceline.benchmarks.desk.cluster.EventTimeline;
 import io.fenceline.benchmarks.desk.cluster.TrialClock;
 import io.fenceline.benchmarks.desk.cluster.TrialSchedule;
 import io.fenceline.benchmarks.desk.data.Table;
@@ -64,6 +65,9 @@ public final class DeskBenchmark implements Callable<Integer> {
 
   @Option(names = "--no-check", description = "Compare no results.")
   private boolean skipsChecks;
+
+  @Option(names = "--events", description = "Print the local nodes' logs by the trial's clock.")
+  private boolean printsEvents;
 
   @Option(names = "--import-only", description = "Exit once the cluster has the data.")
   private boolean isImportOnly;
@@ -171,6 +175,12 @@ public final class DeskBenchmark implements Callable<Integer> {
         outcome -> addResult("whole history", () -> report.describeInterference(outcome)));
     addFailures(
         Stream.concat(outcomes.stream(), wholeHistory.stream()).toList(), live.getStreams());
+    if (printsEvents) {
+      options.cluster.findLocalNodes().stream()
+          .flatMap(nodes ->
+              new EventTimeline(nodes, clock).formatEvents(-schedule.getWarmUpSeconds()).stream())
+          .forEach(System.out::println);
+    }
     report.formatDetails().forEach(System.out::println);
     var paths = new PathReport(admin, clock, measured);
     paths.formatDetails().forEach(System.out::println);

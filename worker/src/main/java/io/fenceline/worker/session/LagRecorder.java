@@ -6,7 +6,8 @@ import io.fenceline.core.trace.Phase;
 import io.fenceline.core.trace.PhaseTimes;
 
 /** Divides the time from each as-of time of a live attempt until its commit. Thread-safe. */
-record LagRecorder(WaitHistogram histogram, LateWindowLog lateWindows, long startTime, boolean isRetry) {
+record LagRecorder(
+    WaitHistogram histogram, LateWindowLog lateWindows, long startTime, boolean isRetry) {
   /** {@code times} are those of the stream's thread since its previous commit. */
   void recordPart(ResultPart part, PhaseTimes times, long commitTime) {
     ResultBlob blob = ResultBlob.open(part.content());

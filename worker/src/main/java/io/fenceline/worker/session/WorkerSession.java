@@ -103,7 +103,8 @@ public final class WorkerSession implements AutoCloseable {
         PeriodicTask.startOnPlatformThread(
             "progress-report", POLL_RETRY_INTERVAL, session::reportProgress));
     session.loops.add(
-        PeriodicTask.start("late-windows", LateWindowLog.INTERVAL, session.services.lateWindows()::writeSummary));
+        PeriodicTask.start(
+            "late-windows", LateWindowLog.INTERVAL, session.services.lateWindows()::writeSummary));
     return session;
   }
 
