@@ -177,7 +177,7 @@ public final class FencelineClient {
 
   /** Replaces a calendar's sessions from the first open to the last close of {@code csv}. */
   public CalendarApi.CalendarSummary updateCalendar(String name, byte[] csv) {
-    return connection.upload(CalendarApi.UPDATE_CALENDAR, new CalendarApi.CalendarName(name), csv);
+    return connection.upload(CalendarApi.UPDATE_CALENDAR, CalendarApi.CalendarName.of(name), csv);
   }
 
   /** Removes the sessions of a date, or closes a session early. */
@@ -418,7 +418,7 @@ public final class FencelineClient {
   /** Iterates over the windows published so far that end in (from, to]. Null is unbounded. */
   public Subscription readWindows(String source, @Nullable Instant from, @Nullable Instant to) {
     return new Subscription(
-        connection, new SubscribeRequest(source, from, to, List.of(), true, null, null));
+        connection, SubscribeRequest.of(source).withAfter(from).withTo(to).withStopAtCursor(true));
   }
 
   /**
@@ -426,7 +426,6 @@ public final class FencelineClient {
    * ends.
    */
   public Subscription subscribeResults(String source, @Nullable Instant after) {
-    return new Subscription(
-        connection, new SubscribeRequest(source, after, null, List.of(), false, null, null));
+    return new Subscription(connection, SubscribeRequest.of(source).withAfter(after));
   }
 }

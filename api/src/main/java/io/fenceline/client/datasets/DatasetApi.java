@@ -7,6 +7,7 @@ import io.fenceline.client.http.Endpoint;
 import io.fenceline.client.http.IdempotencyKeys;
 import io.fenceline.client.http.Permission;
 import io.fenceline.core.ContentHash;
+import io.fenceline.core.Records;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -63,6 +64,10 @@ public final class DatasetApi {
       List<String> writers,
       List<String> readers,
       List<String> revoked) {
+    public static AccessChange of(String dataset) {
+      return Records.createRecord(AccessChange.class, dataset);
+    }
+
     public static AccessChange grantWriting(String dataset, List<String> users) {
       return new AccessChange(dataset, null, null, users, List.of(), List.of());
     }
@@ -73,6 +78,26 @@ public final class DatasetApi {
 
     public static AccessChange revokeGrants(String dataset, List<String> users) {
       return new AccessChange(dataset, null, null, List.of(), List.of(), users);
+    }
+
+    public AccessChange withOwner(@Nullable String value) {
+      return Records.replaceComponent(this, "owner", value);
+    }
+
+    public AccessChange withPrivate(@Nullable Boolean value) {
+      return Records.replaceComponent(this, "isPrivate", value);
+    }
+
+    public AccessChange withWriters(List<String> value) {
+      return Records.replaceComponent(this, "writers", value);
+    }
+
+    public AccessChange withReaders(List<String> value) {
+      return Records.replaceComponent(this, "readers", value);
+    }
+
+    public AccessChange withRevoked(List<String> value) {
+      return Records.replaceComponent(this, "revoked", value);
     }
   }
 
@@ -85,8 +110,17 @@ public final class DatasetApi {
     public static final String EMPTY = "empty";
 
     /** Generates the idempotency key. */
-    public RevertRequest(String dataset, String to, boolean stopStreams) {
-      this(dataset, to, stopStreams, IdempotencyKeys.generateKey());
+    public static RevertRequest of(String dataset, String to) {
+      return Records.createRecord(RevertRequest.class, dataset, to)
+          .withIdempotencyKey(IdempotencyKeys.generateKey());
+    }
+
+    public RevertRequest withStopStreams(boolean value) {
+      return Records.replaceComponent(this, "stopStreams", value);
+    }
+
+    public RevertRequest withIdempotencyKey(@Nullable String value) {
+      return Records.replaceComponent(this, "idempotencyKey", value);
     }
   }
 

@@ -4,6 +4,7 @@ import io.fenceline.client.http.Empty;
 import io.fenceline.client.http.Endpoint;
 import io.fenceline.client.http.Permission;
 import io.fenceline.core.ContentHash;
+import io.fenceline.core.Records;
 import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -53,22 +54,32 @@ public final class ExtensionApi {
       boolean live,
       boolean isPrivate,
       @Nullable String missing) {
-    public AddModelRequest(
-        String name,
-        @Nullable String knownTime,
-        @Nullable String timezone,
-        boolean live,
-        boolean isPrivate) {
-      this(name, knownTime, timezone, live, isPrivate, null);
-    }
-
-    public AddModelRequest(String name, @Nullable Instant knownTime, boolean live) {
-      this(name, knownTime == null ? null : knownTime.toString(), null, live, false);
+    public static AddModelRequest of(String name) {
+      return Records.createRecord(AddModelRequest.class, name);
     }
 
     public AddModelRequest withMissing(double value) {
-      return new AddModelRequest(
-          name, knownTime, timezone, live, isPrivate, Double.toString(value));
+      return Records.replaceComponent(this, "missing", Double.toString(value));
+    }
+
+    public AddModelRequest withKnownTime(@Nullable String value) {
+      return Records.replaceComponent(this, "knownTime", value);
+    }
+
+    public AddModelRequest withTimezone(@Nullable String value) {
+      return Records.replaceComponent(this, "timezone", value);
+    }
+
+    public AddModelRequest withLive(boolean value) {
+      return Records.replaceComponent(this, "live", value);
+    }
+
+    public AddModelRequest withPrivate(boolean value) {
+      return Records.replaceComponent(this, "isPrivate", value);
+    }
+
+    public AddModelRequest withKnownInstant(@Nullable Instant value) {
+      return withKnownTime(value == null ? null : value.toString());
     }
   }
 

@@ -4,6 +4,7 @@ import io.fenceline.client.http.Empty;
 import io.fenceline.client.http.Endpoint;
 import io.fenceline.client.http.Permission;
 import io.fenceline.core.ContentHash;
+import io.fenceline.core.Records;
 import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -16,8 +17,12 @@ public final class CalendarApi {
    * {@code timezone} is the exchange's zone, in which {@code --session-close} dates the sessions.
    */
   public record CalendarName(String name, @Nullable String timezone) {
-    public CalendarName(String name) {
-      this(name, null);
+    public static CalendarName of(String name) {
+      return Records.createRecord(CalendarName.class, name);
+    }
+
+    public CalendarName withTimezone(@Nullable String value) {
+      return Records.replaceComponent(this, "timezone", value);
     }
   }
 
@@ -34,7 +39,19 @@ public final class CalendarApi {
    * @param date an ISO date, whose sessions are removed
    * @param time the new close of the session that contains it
    */
-  public record CloseRequest(String name, @Nullable String date, @Nullable Instant time) {}
+  public record CloseRequest(String name, @Nullable String date, @Nullable Instant time) {
+    public static CloseRequest of(String name) {
+      return Records.createRecord(CloseRequest.class, name);
+    }
+
+    public CloseRequest withDate(@Nullable String value) {
+      return Records.replaceComponent(this, "date", value);
+    }
+
+    public CloseRequest withTime(@Nullable Instant value) {
+      return Records.replaceComponent(this, "time", value);
+    }
+  }
 
   public record CalendarList(List<CalendarSummary> calendars) {}
 

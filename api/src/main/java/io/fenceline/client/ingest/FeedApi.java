@@ -7,6 +7,7 @@ import io.fenceline.client.http.Empty;
 import io.fenceline.client.http.Endpoint;
 import io.fenceline.client.http.Permission;
 import io.fenceline.client.ingest.ImportApi.Repeats;
+import io.fenceline.core.Records;
 import io.fenceline.core.record.Schema;
 import java.time.Duration;
 import java.time.Instant;
@@ -67,9 +68,20 @@ public final class FeedApi {
       boolean resume,
       @Nullable Repeats repeats,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean isPrivate) {
-    public OpenProducerRequest(
-        String dataset, String producerId, String sessionId, boolean resume) {
-      this(dataset, producerId, sessionId, resume, null, false);
+    public static OpenProducerRequest of(String dataset, String producerId, String sessionId) {
+      return Records.createRecord(OpenProducerRequest.class, dataset, producerId, sessionId);
+    }
+
+    public OpenProducerRequest withResume(boolean value) {
+      return Records.replaceComponent(this, "resume", value);
+    }
+
+    public OpenProducerRequest withRepeats(@Nullable Repeats value) {
+      return Records.replaceComponent(this, "repeats", value);
+    }
+
+    public OpenProducerRequest withPrivate(boolean value) {
+      return Records.replaceComponent(this, "isPrivate", value);
     }
   }
 
@@ -97,13 +109,17 @@ public final class FeedApi {
       long sequence,
       @Nullable ReadOptions options,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean pipelined) {
-    public AppendRequest(
-        String dataset,
-        String producerId,
-        long fenceToken,
-        long sequence,
-        @Nullable ReadOptions options) {
-      this(dataset, producerId, fenceToken, sequence, options, false);
+    public static AppendRequest of(
+        String dataset, String producerId, long fenceToken, long sequence) {
+      return Records.createRecord(AppendRequest.class, dataset, producerId, fenceToken, sequence);
+    }
+
+    public AppendRequest withOptions(@Nullable ReadOptions value) {
+      return Records.replaceComponent(this, "options", value);
+    }
+
+    public AppendRequest withPipelined(boolean value) {
+      return Records.replaceComponent(this, "pipelined", value);
     }
   }
 

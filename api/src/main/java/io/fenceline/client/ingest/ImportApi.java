@@ -2,12 +2,11 @@ package io.fenceline.client.ingest;
 
 import io.fenceline.client.http.Endpoint;
 import io.fenceline.client.http.Permission;
-import io.fenceline.core.Codec;
+import io.fenceline.core.Records;
 import io.fenceline.core.record.Schema;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.databind.node.ObjectNode;
 
 /** The HTTP operations that append history to a dataset and compact it. */
 public final class ImportApi {
@@ -91,74 +90,64 @@ public final class ImportApi {
       boolean sparse,
       boolean isPrivate,
       boolean stopStreams) {
-
-    /** Creates the request for files that are sent in order. */
-    public ImportRequest(
-        String dataset,
-        @Nullable String fileName,
-        boolean bundle,
-        @Nullable ReadOptions options,
-        @Nullable String knownDelay,
-        @Nullable Repeats repeats,
-        boolean backfill) {
-      this(
-          dataset,
-          fileName,
-          bundle,
-          options,
-          knownDelay,
-          repeats,
-          backfill,
-          null,
-          null,
-          null,
-          null,
-          false,
-          false,
-          false);
-    }
-
-    public ImportRequest withTies(@Nullable Ties value) {
-      return withComponent("ties", value);
-    }
-
-    public ImportRequest withOverlap(@Nullable Overlap value) {
-      return withComponent("overlap", value);
-    }
-
-    public ImportRequest withMissingColumns(@Nullable MissingColumns value) {
-      return withComponent("missing_columns", value);
-    }
-
-    public ImportRequest withSparse(boolean value) {
-      return withComponent("sparse", value);
-    }
-
-    public ImportRequest withPrivate(boolean value) {
-      return withComponent("is_private", value);
-    }
-
     /** Lets a backfill stop the live streams that read the dataset. */
     public ImportRequest withStopStreams(boolean value) {
-      return withComponent("stop_streams", value);
+      return Records.replaceComponent(this, "stopStreams", value);
     }
 
     /** Returns the request for a single file that is sent tail first. */
     public ImportRequest withTailFirstFile(String name, long byteCount) {
-      return withComponent("file_name", name)
-          .withComponent("bundle", false)
-          .withComponent("tail_first_byte_count", byteCount);
-    }
-
-    private ImportRequest withComponent(String name, @Nullable Object value) {
-      ObjectNode tree = Codec.getJsonMapper().valueToTree(this);
-      tree.set(name, Codec.getJsonMapper().valueToTree(value));
-      return Codec.getJsonMapper().treeToValue(tree, ImportRequest.class);
+      return Records.replaceComponent(
+          withFileName(name).withBundle(false), "tailFirstByteCount", byteCount);
     }
 
     /** Creates the request for a bundle of files with the default column names. */
     public static ImportRequest of(String dataset) {
-      return new ImportRequest(dataset, null, true, null, null, null, false);
+      return Records.createRecord(ImportRequest.class, dataset).withBundle(true);
+    }
+
+    public ImportRequest withFileName(@Nullable String value) {
+      return Records.replaceComponent(this, "fileName", value);
+    }
+
+    public ImportRequest withBundle(boolean value) {
+      return Records.replaceComponent(this, "bundle", value);
+    }
+
+    public ImportRequest withOptions(@Nullable ReadOptions value) {
+      return Records.replaceComponent(this, "options", value);
+    }
+
+    public ImportRequest withKnownDelay(@Nullable String value) {
+      return Records.replaceComponent(this, "knownDelay", value);
+    }
+
+    public ImportRequest withRepeats(@Nullable Repeats value) {
+      return Records.replaceComponent(this, "repeats", value);
+    }
+
+    public ImportRequest withBackfill(boolean value) {
+      return Records.replaceComponent(this, "backfill", value);
+    }
+
+    public ImportRequest withTies(@Nullable Ties value) {
+      return Records.replaceComponent(this, "ties", value);
+    }
+
+    public ImportRequest withOverlap(@Nullable Overlap value) {
+      return Records.replaceComponent(this, "overlap", value);
+    }
+
+    public ImportRequest withMissingColumns(@Nullable MissingColumns value) {
+      return Records.replaceComponent(this, "missingColumns", value);
+    }
+
+    public ImportRequest withSparse(boolean value) {
+      return Records.replaceComponent(this, "sparse", value);
+    }
+
+    public ImportRequest withPrivate(boolean value) {
+      return Records.replaceComponent(this, "isPrivate", value);
     }
   }
 

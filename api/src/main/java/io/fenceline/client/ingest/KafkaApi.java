@@ -4,6 +4,7 @@ import io.fenceline.client.http.Empty;
 import io.fenceline.client.http.Endpoint;
 import io.fenceline.client.http.Permission;
 import io.fenceline.client.ingest.ImportApi.Repeats;
+import io.fenceline.core.Records;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -63,37 +64,29 @@ public final class KafkaApi {
       boolean skipInvalid,
       @Nullable Repeats repeats,
       boolean absentAsNull) {
-    public KafkaSource(
-        String dataset,
-        String name,
-        String bootstrapServers,
-        String topic,
-        @Nullable ReadOptions options,
-        @Nullable String propertiesFile,
-        boolean skipInvalid,
-        @Nullable Repeats repeats) {
-      this(
-          dataset,
-          name,
-          bootstrapServers,
-          topic,
-          options,
-          propertiesFile,
-          skipInvalid,
-          repeats,
-          false);
+    public static KafkaSource of(
+        String dataset, String name, String bootstrapServers, String topic) {
+      return Records.createRecord(KafkaSource.class, dataset, name, bootstrapServers, topic);
     }
 
-    /** Creates a source whose rows have record ids, or whose dataset knows its repeats. */
-    public KafkaSource(
-        String dataset,
-        String name,
-        String bootstrapServers,
-        String topic,
-        @Nullable ReadOptions options,
-        @Nullable String propertiesFile,
-        boolean skipInvalid) {
-      this(dataset, name, bootstrapServers, topic, options, propertiesFile, skipInvalid, null);
+    public KafkaSource withOptions(@Nullable ReadOptions value) {
+      return Records.replaceComponent(this, "options", value);
+    }
+
+    public KafkaSource withPropertiesFile(@Nullable String value) {
+      return Records.replaceComponent(this, "propertiesFile", value);
+    }
+
+    public KafkaSource withSkipInvalid(boolean value) {
+      return Records.replaceComponent(this, "skipInvalid", value);
+    }
+
+    public KafkaSource withRepeats(@Nullable Repeats value) {
+      return Records.replaceComponent(this, "repeats", value);
+    }
+
+    public KafkaSource withAbsentAsNull(boolean value) {
+      return Records.replaceComponent(this, "absentAsNull", value);
     }
   }
 

@@ -53,7 +53,6 @@ public record ReadOptions(
     @Nullable String knownAt,
     @Nullable String knownTimeFromFilename,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, List<String>> columnNullValues) {
-
   public static final String KEY = "symbol";
   public static final String EVENT_TIME = "event_time";
   public static final String KNOWN_TIME = "known_time";
@@ -82,57 +81,6 @@ public record ReadOptions(
       throw createError(
           "--thousands-separator", thousandsSeparator, "one that is not the decimal separator");
     }
-  }
-
-  /** Creates options without those from {@code columnNames} on, which {@link #fromJson} sets. */
-  public ReadOptions(
-      @Nullable InputFormat format,
-      List<String> key,
-      boolean keyFromFilename,
-      @Nullable String keySeparator,
-      @Nullable String eventTime,
-      @Nullable String knownTime,
-      @Nullable String recordId,
-      @Nullable String deleted,
-      List<String> columns,
-      Map<String, ColumnType> types,
-      @Nullable String timeUnit,
-      @Nullable String timeFormat,
-      @Nullable String timezone,
-      @Nullable String delimiter,
-      @Nullable String encoding,
-      boolean decimalComma,
-      @Nullable String thousandsSeparator,
-      List<String> nullValues) {
-    this(
-        format,
-        key,
-        keyFromFilename,
-        keySeparator,
-        eventTime,
-        knownTime,
-        recordId,
-        deleted,
-        columns,
-        types,
-        timeUnit,
-        timeFormat,
-        timezone,
-        delimiter,
-        encoding,
-        decimalComma,
-        thousandsSeparator,
-        nullValues,
-        List.of(),
-        null,
-        null,
-        null,
-        null,
-        null,
-        null,
-        null,
-        null,
-        Map.of());
   }
 
   /** Parses the HTTP form, such as {@code {"key": ["ticker"], "time_unit": "us"}}. */

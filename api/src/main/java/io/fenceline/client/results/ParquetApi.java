@@ -4,6 +4,7 @@ import io.fenceline.client.TableFormat;
 import io.fenceline.client.http.ByteStream;
 import io.fenceline.client.http.Endpoint;
 import io.fenceline.client.http.Permission;
+import io.fenceline.core.Records;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -28,6 +29,22 @@ public final class ParquetApi {
     public static ResultUrlRequest of(String source) {
       return new ResultUrlRequest(source, null, null, false, null);
     }
+
+    public ResultUrlRequest withFrom(@Nullable Instant value) {
+      return Records.replaceComponent(this, "from", value);
+    }
+
+    public ResultUrlRequest withTo(@Nullable Instant value) {
+      return Records.replaceComponent(this, "to", value);
+    }
+
+    public ResultUrlRequest withIncludeParams(boolean value) {
+      return Records.replaceComponent(this, "includeParams", value);
+    }
+
+    public ResultUrlRequest withValidFor(@Nullable Duration value) {
+      return Records.replaceComponent(this, "validFor", value);
+    }
   }
 
   /** Selects the records of {@code key} (default: all) with event times in (from, to]. */
@@ -40,6 +57,22 @@ public final class ParquetApi {
       @Nullable Duration validFor) {
     public static DatasetUrlRequest of(String dataset, Instant asOf) {
       return new DatasetUrlRequest(dataset, asOf, List.of(), null, null, null);
+    }
+
+    public DatasetUrlRequest withKeys(List<String> value) {
+      return Records.replaceComponent(this, "key", value);
+    }
+
+    public DatasetUrlRequest withFrom(@Nullable Instant value) {
+      return Records.replaceComponent(this, "from", value);
+    }
+
+    public DatasetUrlRequest withTo(@Nullable Instant value) {
+      return Records.replaceComponent(this, "to", value);
+    }
+
+    public DatasetUrlRequest withValidFor(@Nullable Duration value) {
+      return Records.replaceComponent(this, "validFor", value);
     }
   }
 

@@ -4,6 +4,7 @@ import io.fenceline.client.TableFormat;
 import io.fenceline.client.http.ByteStream;
 import io.fenceline.client.http.Endpoint;
 import io.fenceline.client.http.Permission;
+import io.fenceline.core.Records;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -31,45 +32,57 @@ public final class ResultApi {
       List<String> key,
       @Nullable Integer latestWindowCount,
       List<String> column) {
-    public DownloadRequest(
-        String source,
-        @Nullable TableFormat format,
-        @Nullable Instant from,
-        @Nullable Instant to,
-        List<String> key,
-        @Nullable Integer latestWindowCount) {
-      this(source, format, from, to, key, latestWindowCount, List.of());
-    }
-
-    public DownloadRequest(
-        String source,
-        @Nullable TableFormat format,
-        @Nullable Instant from,
-        @Nullable Instant to,
-        List<String> key) {
-      this(source, format, from, to, key, null);
+    public static DownloadRequest of(String source) {
+      return Records.createRecord(DownloadRequest.class, source);
     }
 
     public static DownloadRequest of(String source, TableFormat format) {
-      return new DownloadRequest(source, format, null, null, List.of());
+      return of(source).withFormat(format);
     }
 
-    public DownloadRequest withColumns(List<String> names) {
-      return new DownloadRequest(source, format, from, to, key, latestWindowCount, names);
+    public DownloadRequest withFormat(@Nullable TableFormat value) {
+      return Records.replaceComponent(this, "format", value);
     }
 
-    public DownloadRequest withLatestWindowCount(@Nullable Integer windowCount) {
-      return new DownloadRequest(source, format, from, to, key, windowCount, column);
+    public DownloadRequest withFrom(@Nullable Instant value) {
+      return Records.replaceComponent(this, "from", value);
+    }
+
+    public DownloadRequest withTo(@Nullable Instant value) {
+      return Records.replaceComponent(this, "to", value);
+    }
+
+    public DownloadRequest withKeys(List<String> value) {
+      return Records.replaceComponent(this, "key", value);
+    }
+
+    public DownloadRequest withLatestWindowCount(@Nullable Integer value) {
+      return Records.replaceComponent(this, "latestWindowCount", value);
+    }
+
+    public DownloadRequest withColumns(List<String> value) {
+      return Records.replaceComponent(this, "column", value);
     }
   }
 
-  public record HashesRequest(String source, @Nullable Instant from, @Nullable Instant to) {}
+  public record HashesRequest(String source, @Nullable Instant from, @Nullable Instant to) {
+    public static HashesRequest of(String source) {
+      return Records.createRecord(HashesRequest.class, source);
+    }
+
+    public HashesRequest withFrom(@Nullable Instant value) {
+      return Records.replaceComponent(this, "from", value);
+    }
+
+    public HashesRequest withTo(@Nullable Instant value) {
+      return Records.replaceComponent(this, "to", value);
+    }
+  }
 
   /** How the {@link SubscriptionEvent}s of a response are encoded. */
   public enum EventEncoding {
     JSONL,
-    CBOR,
-    /** As {@link #CBOR}, with {@link PackedRows} unless there is a row format. */
+    /** A CBOR sequence, with {@link PackedRows} unless there is a row format. */
     PACKED
   }
 
@@ -92,25 +105,45 @@ public final class ResultApi {
       @Nullable EventEncoding encoding,
       List<String> column,
       boolean startAtLatest) {
-    public SubscribeRequest(
-        String source,
-        @Nullable Instant after,
-        @Nullable Instant to,
-        List<String> key,
-        boolean stopAtCursor,
-        @Nullable TableFormat rowFormat,
-        @Nullable EventEncoding encoding) {
-      this(source, after, to, key, stopAtCursor, rowFormat, encoding, List.of(), false);
-    }
-
-    public SubscribeRequest withColumns(List<String> names) {
-      return new SubscribeRequest(
-          source, after, to, key, stopAtCursor, rowFormat, encoding, names, startAtLatest);
+    public static SubscribeRequest of(String source) {
+      return Records.createRecord(SubscribeRequest.class, source);
     }
 
     public SubscribeRequest withStart(String newSource, @Nullable Instant newAfter) {
       return new SubscribeRequest(
           newSource, newAfter, to, key, stopAtCursor, rowFormat, encoding, column, startAtLatest);
+    }
+
+    public SubscribeRequest withAfter(@Nullable Instant value) {
+      return Records.replaceComponent(this, "after", value);
+    }
+
+    public SubscribeRequest withTo(@Nullable Instant value) {
+      return Records.replaceComponent(this, "to", value);
+    }
+
+    public SubscribeRequest withKeys(List<String> value) {
+      return Records.replaceComponent(this, "key", value);
+    }
+
+    public SubscribeRequest withStopAtCursor(boolean value) {
+      return Records.replaceComponent(this, "stopAtCursor", value);
+    }
+
+    public SubscribeRequest withRowFormat(@Nullable TableFormat value) {
+      return Records.replaceComponent(this, "rowFormat", value);
+    }
+
+    public SubscribeRequest withEncoding(@Nullable EventEncoding value) {
+      return Records.replaceComponent(this, "encoding", value);
+    }
+
+    public SubscribeRequest withColumns(List<String> value) {
+      return Records.replaceComponent(this, "column", value);
+    }
+
+    public SubscribeRequest withStartAtLatest(boolean value) {
+      return Records.replaceComponent(this, "startAtLatest", value);
     }
   }
 
@@ -120,7 +153,23 @@ public final class ResultApi {
       Instant windowEnd,
       @Nullable String key,
       @Nullable String column,
-      @Nullable Integer limit) {}
+      @Nullable Integer limit) {
+    public static ExplainRequest of(String source, Instant windowEnd) {
+      return Records.createRecord(ExplainRequest.class, source, windowEnd);
+    }
+
+    public ExplainRequest withKey(@Nullable String value) {
+      return Records.replaceComponent(this, "key", value);
+    }
+
+    public ExplainRequest withColumn(@Nullable String value) {
+      return Records.replaceComponent(this, "column", value);
+    }
+
+    public ExplainRequest withLimit(@Nullable Integer value) {
+      return Records.replaceComponent(this, "limit", value);
+    }
+  }
 
   public record DriftRequest(
       String source, @Nullable Instant from, @Nullable Instant to, @Nullable Integer limit) {}

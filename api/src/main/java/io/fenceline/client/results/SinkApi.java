@@ -3,6 +3,7 @@ package io.fenceline.client.results;
 import io.fenceline.client.http.Empty;
 import io.fenceline.client.http.Endpoint;
 import io.fenceline.client.http.Permission;
+import io.fenceline.core.Records;
 import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -47,32 +48,36 @@ public final class SinkApi {
           topic, source, bootstrapServers, topic, null, null, List.of(), List.of(), null, false);
     }
 
-    public KafkaSink withLayout(Layout newLayout) {
-      return new KafkaSink(
-          name,
-          source,
-          bootstrapServers,
-          topic,
-          propertiesFile,
-          newLayout,
-          key,
-          column,
-          after,
-          startAtLatest);
+    public KafkaSink withStart(String newSource, @Nullable Instant newAfter) {
+      return Records.replaceComponent(withAfter(newAfter), "source", newSource);
     }
 
-    public KafkaSink withStart(String newSource, @Nullable Instant newAfter) {
-      return new KafkaSink(
-          name,
-          newSource,
-          bootstrapServers,
-          topic,
-          propertiesFile,
-          layout,
-          key,
-          column,
-          newAfter,
-          startAtLatest);
+    public KafkaSink withName(String value) {
+      return Records.replaceComponent(this, "name", value);
+    }
+
+    public KafkaSink withPropertiesFile(@Nullable String value) {
+      return Records.replaceComponent(this, "propertiesFile", value);
+    }
+
+    public KafkaSink withLayout(@Nullable Layout value) {
+      return Records.replaceComponent(this, "layout", value);
+    }
+
+    public KafkaSink withKeys(List<String> value) {
+      return Records.replaceComponent(this, "key", value);
+    }
+
+    public KafkaSink withColumns(List<String> value) {
+      return Records.replaceComponent(this, "column", value);
+    }
+
+    public KafkaSink withAfter(@Nullable Instant value) {
+      return Records.replaceComponent(this, "after", value);
+    }
+
+    public KafkaSink withStartAtLatest(boolean value) {
+      return Records.replaceComponent(this, "startAtLatest", value);
     }
   }
 

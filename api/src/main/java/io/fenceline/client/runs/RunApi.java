@@ -4,6 +4,7 @@ import io.fenceline.client.flows.FlowFiles;
 import io.fenceline.client.http.Endpoint;
 import io.fenceline.client.http.Permission;
 import io.fenceline.core.ContentHash;
+import io.fenceline.core.Records;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -39,12 +40,38 @@ public final class RunApi {
       @Nullable String flow,
       List<String> tag,
       @Nullable ContentHash sweepId) {
-    public ListRunsRequest(
-        @Nullable String owner,
-        Run.@Nullable State state,
-        @Nullable Instant before,
-        @Nullable Integer limit) {
-      this(owner, state, before, limit, null, null, List.of(), null);
+    public static final ListRunsRequest ALL = Records.createRecord(ListRunsRequest.class);
+
+    public ListRunsRequest withOwner(@Nullable String value) {
+      return Records.replaceComponent(this, "owner", value);
+    }
+
+    public ListRunsRequest withState(Run.@Nullable State value) {
+      return Records.replaceComponent(this, "state", value);
+    }
+
+    public ListRunsRequest withBefore(@Nullable Instant value) {
+      return Records.replaceComponent(this, "before", value);
+    }
+
+    public ListRunsRequest withLimit(@Nullable Integer value) {
+      return Records.replaceComponent(this, "limit", value);
+    }
+
+    public ListRunsRequest withAfter(@Nullable Instant value) {
+      return Records.replaceComponent(this, "after", value);
+    }
+
+    public ListRunsRequest withFlow(@Nullable String value) {
+      return Records.replaceComponent(this, "flow", value);
+    }
+
+    public ListRunsRequest withTags(List<String> value) {
+      return Records.replaceComponent(this, "tag", value);
+    }
+
+    public ListRunsRequest withSweepId(@Nullable ContentHash value) {
+      return Records.replaceComponent(this, "sweepId", value);
     }
   }
 

@@ -2,6 +2,7 @@ package io.fenceline.client.users;
 
 import io.fenceline.client.http.Endpoint;
 import io.fenceline.client.http.Permission;
+import io.fenceline.core.Records;
 import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -14,7 +15,29 @@ public final class AuditApi {
       @Nullable String action,
       @Nullable String target,
       @Nullable Instant before,
-      @Nullable Integer limit) {}
+      @Nullable Integer limit) {
+    public static final ListChangesRequest ALL = Records.createRecord(ListChangesRequest.class);
+
+    public ListChangesRequest withUser(@Nullable String value) {
+      return Records.replaceComponent(this, "user", value);
+    }
+
+    public ListChangesRequest withAction(@Nullable String value) {
+      return Records.replaceComponent(this, "action", value);
+    }
+
+    public ListChangesRequest withTarget(@Nullable String value) {
+      return Records.replaceComponent(this, "target", value);
+    }
+
+    public ListChangesRequest withBefore(@Nullable Instant value) {
+      return Records.replaceComponent(this, "before", value);
+    }
+
+    public ListChangesRequest withLimit(@Nullable Integer value) {
+      return Records.replaceComponent(this, "limit", value);
+    }
+  }
 
   /**
    * One change.

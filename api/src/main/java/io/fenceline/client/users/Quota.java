@@ -1,5 +1,6 @@
 package io.fenceline.client.users;
 
+import io.fenceline.core.Records;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,30 +22,29 @@ public record Quota(
     @Nullable Long maxStoredBytes,
     @Nullable Integer maxQueueSeconds) {
   /** No limits, as the built-in admin has. In a request: no change. */
-  public static final Quota UNSET = new Quota(null, null, null, null);
+  public static final Quota UNSET = Records.createRecord(Quota.class);
 
-  /** Creates a quota that does not limit or change the queue time. */
-  public Quota(
-      @Nullable Integer maxActiveRuns,
-      @Nullable Integer maxLiveStreams,
-      @Nullable Integer maxRequestsPerSecond,
-      @Nullable Integer maxConcurrentRequests,
-      @Nullable Long maxStoredBytes) {
-    this(
-        maxActiveRuns,
-        maxLiveStreams,
-        maxRequestsPerSecond,
-        maxConcurrentRequests,
-        maxStoredBytes,
-        null);
+  public Quota withMaxActiveRuns(@Nullable Integer value) {
+    return Records.replaceComponent(this, "maxActiveRuns", value);
   }
 
-  /** Creates a quota that does not limit or change the stored bytes or the queue time. */
-  public Quota(
-      @Nullable Integer maxActiveRuns,
-      @Nullable Integer maxLiveStreams,
-      @Nullable Integer maxRequestsPerSecond,
-      @Nullable Integer maxConcurrentRequests) {
-    this(maxActiveRuns, maxLiveStreams, maxRequestsPerSecond, maxConcurrentRequests, null);
+  public Quota withMaxLiveStreams(@Nullable Integer value) {
+    return Records.replaceComponent(this, "maxLiveStreams", value);
+  }
+
+  public Quota withMaxRequestsPerSecond(@Nullable Integer value) {
+    return Records.replaceComponent(this, "maxRequestsPerSecond", value);
+  }
+
+  public Quota withMaxConcurrentRequests(@Nullable Integer value) {
+    return Records.replaceComponent(this, "maxConcurrentRequests", value);
+  }
+
+  public Quota withMaxStoredBytes(@Nullable Long value) {
+    return Records.replaceComponent(this, "maxStoredBytes", value);
+  }
+
+  public Quota withMaxQueueSeconds(@Nullable Integer value) {
+    return Records.replaceComponent(this, "maxQueueSeconds", value);
   }
 }

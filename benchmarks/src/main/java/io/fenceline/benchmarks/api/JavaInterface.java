@@ -65,10 +65,6 @@ record JavaInterface(FencelineClient client) implements ClientInterface {
 
   @Override
   public int listRuns() {
-    return client
-        .getConnection()
-        .call(RunApi.LIST_RUNS, new RunApi.ListRunsRequest(null, null, null, null))
-        .runs()
-        .size();
+    return client.getConnection().call(RunApi.LIST_RUNS, RunApi.ListRunsRequest.ALL).runs().size();
   }
 }

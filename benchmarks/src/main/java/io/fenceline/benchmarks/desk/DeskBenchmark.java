@@ -8,7 +8,6 @@ import io.fenceline.benchmarks.desk.cluster.TrialSchedule;
 import io.fenceline.benchmarks.desk.data.Table;
 import io.fenceline.client.ClientConfig;
 import io.fenceline.client.FencelineClient;
-import io.fenceline.client.results.ResultApi;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.Futures;
 import java.io.IOException;
@@ -53,9 +52,6 @@ public final class DeskBenchmark implements Callable<Integer> {
 
   @Option(names = "--staging", description = "Measure orphaned staging, which takes 30 s more.")
   private boolean measuresStaging;
-
-  @Option(names = "--cbor", description = "Subscribe in the encoding that release 0.3.0 has.")
-  private boolean usesCbor;
 
   @Option(names = "--no-burst", description = "Keep the feed's rate constant.")
   private boolean hasNoBurst;
@@ -124,8 +120,7 @@ public final class DeskBenchmark implements Callable<Integer> {
             generator,
             clock,
             isLive ? streamCount : 0,
-            schedule.getWarmUpSeconds(),
-            usesCbor ? ResultApi.EventEncoding.CBOR : ResultApi.EventEncoding.PACKED);
+            schedule.getWarmUpSeconds());
     CompletableFuture<String> usage =
         CompletableFuture.supplyAsync(
             () ->

@@ -5,7 +5,6 @@ import io.fenceline.benchmarks.desk.cluster.TrialClock;
 import io.fenceline.benchmarks.live.LatencyLog;
 import io.fenceline.client.ClientConfig;
 import io.fenceline.client.FencelineClient;
-import io.fenceline.client.results.ResultApi;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.Futures;
 import io.fenceline.core.TimeSource;
@@ -80,15 +79,7 @@ public final class DeskOverloadBenchmark implements Callable<Integer> {
     int stepCount = factors.size() + recoveryStepCount;
     var executor = new RunExecutor(snapshotId, clock, (stepCount + 1) * STEP_SECONDS);
     var feed = new TickFeed(admin, options.data, clock, Double.POSITIVE_INFINITY);
-    var live =
-        new LiveLoad(
-            admin,
-            () -> admin,
-            generator,
-            clock,
-            streamCount,
-            WARM_UP_SECONDS,
-            ResultApi.EventEncoding.PACKED);
+    var live = new LiveLoad(admin, () -> admin, generator, clock, streamCount, WARM_UP_SECONDS);
 
     double capacity = measureCapacity(executor, analysts, generator);
     System.out.printf("Capacity: %.1f runs/s%n", capacity);

@@ -10,7 +10,6 @@ import io.fenceline.client.runs.RunRequest;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.Times;
 import java.time.Instant;
-import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
@@ -58,15 +57,13 @@ final class DeskStream {
   }
 
   /** Starts the run, and receives its windows until it ends. */
-  void followRun(ResultApi.EventEncoding encoding) {
+  void followRun() {
     double startSecond = clock.getSecond();
     try {
       String id = client.submitRun(RunRequest.builder(flow).setMode(Run.Mode.LIVE).build()).runId();
       runId = id;
       try (Subscription subscription =
-          new Subscription(
-              client.getConnection(),
-              new ResultApi.SubscribeRequest(id, null, null, List.of(), false, null, encoding))) {
+          new Subscription(client.getConnection(), ResultApi.SubscribeRequest.of(id))) {
         subscription.forEachRemaining(window -> recordWindow(window, startSecond));
       }
     } catch (RuntimeException e) {

@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.fenceline.benchmarks.desk.cluster.TrialClock;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.flows.CalendarApi;
-import io.fenceline.client.results.ResultApi;
 import io.fenceline.core.Futures;
 import io.fenceline.core.Times;
 import java.util.ArrayList;
@@ -29,8 +28,7 @@ final class LiveLoad {
       FlowGenerator generator,
       TrialClock clock,
       int streamCount,
-      int warmUpSeconds,
-      ResultApi.EventEncoding encoding) {
+      int warmUpSeconds) {
     this.clock = clock;
     String calendarName = addCalendar(admin, clock.originTime(), SESSION_DURATION);
     for (int index = 0; index < streamCount; index++) {
@@ -44,8 +42,7 @@ final class LiveLoad {
       var stream = new DeskStream(analysts.get(), flow, isWide, clock);
       streams.add(stream);
       var _ =
-          clock.scheduleTask(
-              warmUpSeconds * (index / 3.0 / streamCount - 1), () -> stream.followRun(encoding));
+          clock.scheduleTask(warmUpSeconds * (index / 3.0 / streamCount - 1), stream::followRun);
     }
   }
 
@@ -80,7 +77,7 @@ final class LiveLoad {
         open += sessionDuration) {
       file.append(Times.format(open) + "," + Times.format(open + sessionDuration) + "\n");
     }
-    var name = new CalendarApi.CalendarName("desk_" + time / Times.SECOND);
+    var name = CalendarApi.CalendarName.of("desk_" + time / Times.SECOND);
     admin.getConnection().upload(CalendarApi.ADD_CALENDAR, name, file.toString().getBytes(UTF_8));
     return name.name();
   }

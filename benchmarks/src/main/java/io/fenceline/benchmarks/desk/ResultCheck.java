@@ -71,14 +71,10 @@ record ResultCheck(FencelineClient client, DeskData data) {
     try (Subscription windows =
         new Subscription(
             client.getConnection(),
-            new ResultApi.SubscribeRequest(
-                run.runId(),
-                end.minusSeconds(1),
-                end,
-                List.of(),
-                true,
-                null,
-                ResultApi.EventEncoding.CBOR))) {
+            ResultApi.SubscribeRequest.of(run.runId())
+                .withAfter(end.minusSeconds(1))
+                .withTo(end)
+                .withStopAtCursor(true))) {
       ResultWindow window = windows.next();
       ReferenceCheck.verifyWindow(plan, datasets, window, _ -> true);
       return window.rowCount();

@@ -164,7 +164,11 @@ public final class ResultPathBenchmark implements Runnable {
       @Nullable Instant from,
       @Nullable Instant to,
       List<String> keys) {
-    var request = new ResultApi.DownloadRequest(runId, TableFormat.ARROW, from, to, keys);
+    var request =
+        ResultApi.DownloadRequest.of(runId, TableFormat.ARROW)
+            .withFrom(from)
+            .withTo(to)
+            .withKeys(keys);
     try (InputStream rows =
         client.getConnection().openStream(ResultApi.DOWNLOAD_RESULTS, request)) {
       rows.transferTo(OutputStream.nullOutputStream());

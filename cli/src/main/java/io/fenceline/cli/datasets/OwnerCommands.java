@@ -104,7 +104,9 @@ public final class OwnerCommands {
     @Override
     protected void execute() throws IOException {
       SnapshotSummary snapshot =
-          createClient().revertDataset(new DatasetApi.RevertRequest(name, target, stopsStreams));
+          createClient()
+              .revertDataset(
+                  DatasetApi.RevertRequest.of(name, target).withStopStreams(stopsStreams));
       printStatus(
           "Dataset %s has %d rows".formatted(name, snapshot.datasets().getFirst().rowCount()));
       printLine(json.formatOutput(snapshot, snapshot.snapshotId()));

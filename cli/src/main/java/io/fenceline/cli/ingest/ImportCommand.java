@@ -84,14 +84,11 @@ public final class ImportCommand extends ClientCommand {
   @Override
   protected void execute() throws IOException {
     var request =
-        new ImportRequest(
-                dataset,
-                null,
-                true,
-                readFlags.toOptions(),
-                knownDelay,
-                repeats.getValue(),
-                isBackfill)
+        ImportRequest.of(dataset)
+            .withOptions(readFlags.toOptions())
+            .withKnownDelay(knownDelay)
+            .withRepeats(repeats.getValue())
+            .withBackfill(isBackfill)
             .withTies(ties)
             .withOverlap(overlap)
             .withMissingColumns(missingColumns)

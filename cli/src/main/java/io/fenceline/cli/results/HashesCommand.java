@@ -6,7 +6,6 @@ import io.fenceline.client.results.ResultApi;
 import io.fenceline.client.results.ResultWindow;
 import io.fenceline.client.results.Subscription;
 import java.io.IOException;
-import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -29,8 +28,7 @@ public final class HashesCommand extends ResultCommand {
       return;
     }
     var request =
-        new ResultApi.SubscribeRequest(
-            source, windows.getFrom(), windows.getTo(), List.of(), false, null, null);
+        ResultApi.SubscribeRequest.of(source).withAfter(windows.getFrom()).withTo(windows.getTo());
     try (var subscription = new Subscription(createClient().getConnection(), request)) {
       while (subscription.hasNext()) {
         ResultWindow window = subscription.next();

@@ -134,8 +134,7 @@ public final class RunCommand extends RunReportingCommand {
     if (format == TableFormat.PARQUET) {
       output.saveDownload(createClient().downloadResults(runId, format), getTerminal());
     } else {
-      var request =
-          new ResultApi.SubscribeRequest(runId, null, null, List.of(), false, format, null);
+      var request = ResultApi.SubscribeRequest.of(runId).withRowFormat(format);
       WindowFollower.writeWindows(
           createClient(),
           request,

@@ -1,6 +1,7 @@
 package io.fenceline.client.ingest;
 
 import io.fenceline.client.ingest.ImportApi.Repeats;
+import io.fenceline.core.Records;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,9 +16,17 @@ import org.jspecify.annotations.Nullable;
  */
 public record ProducerOptions(
     @Nullable Repeats repeats, boolean isPrivate, boolean disablesPacing) {
-  public static final ProducerOptions DEFAULT = new ProducerOptions(null, false);
+  public static final ProducerOptions DEFAULT = Records.createRecord(ProducerOptions.class);
 
-  public ProducerOptions(@Nullable Repeats repeats, boolean isPrivate) {
-    this(repeats, isPrivate, false);
+  public ProducerOptions withRepeats(@Nullable Repeats value) {
+    return Records.replaceComponent(this, "repeats", value);
+  }
+
+  public ProducerOptions withPrivate(boolean value) {
+    return Records.replaceComponent(this, "isPrivate", value);
+  }
+
+  public ProducerOptions withDisablesPacing(boolean value) {
+    return Records.replaceComponent(this, "disablesPacing", value);
   }
 }

@@ -134,8 +134,8 @@ final class ProducerSession {
         FeedApi.AppendResult result =
             connection.upload(
                 FeedApi.APPEND,
-                new AppendRequest(
-                    dataset, producerId, fenceToken.get(), sequence, NativeBatch.READ_OPTIONS),
+                AppendRequest.of(dataset, producerId, fenceToken.get(), sequence)
+                    .withOptions(NativeBatch.READ_OPTIONS),
                 nativeBatch);
         result.notes().forEach(this::logNote);
         return result;

@@ -12,7 +12,6 @@ import io.fenceline.core.result.ResultKeys;
 import java.io.IOException;
 import java.io.InputStream;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
 import java.util.NoSuchElementException;
 import java.util.concurrent.locks.ReentrantLock;
@@ -42,8 +41,7 @@ public final class EventReader implements AutoCloseable {
 
   public EventReader(GatewayConnection connection, ResultApi.SubscribeRequest request) {
     this.connection = connection;
-    this.request = request;
-    setResumePoint(request.source(), request.after());
+    this.request = request.withEncoding(ResultApi.EventEncoding.PACKED);
   }
 
   /** Blocks for the start, the next window or the end. Returns null after the end or a close. */
@@ -110,11 +108,11 @@ public final class EventReader implements AutoCloseable {
     }
     if (event.start() != null && !hasStarted) {
       hasStarted = true;
-      setResumePoint(event.start().source(), event.start().after());
+      request = request.withStart(event.start().source(), event.start().after());
       return true;
     }
     if (event.window() != null) {
-      setResumePoint(request.source(), event.window().windowEnd());
+      request = request.withStart(request.source(), event.window().windowEnd());
       return true;
     }
     if (event.end() != null) {
@@ -149,22 +147,6 @@ public final class EventReader implements AutoCloseable {
     lastKeys = rows.unpackKeys(lastKeys);
     return SubscriptionEvent.ofWindow(
         rows.fillWindow(requireNonNull(event.window()), lastKeys, columnNames), null);
-  }
-
-  private void setResumePoint(String source, @Nullable Instant after) {
-    request =
-        new ResultApi.SubscribeRequest(
-            source,
-            after,
-            request.to(),
-            request.key(),
-            request.stopAtCursor(),
-            request.rowFormat(),
-            request.encoding() == ResultApi.EventEncoding.CBOR
-                ? ResultApi.EventEncoding.CBOR
-                : ResultApi.EventEncoding.PACKED,
-            request.column(),
-            request.startAtLatest());
   }
 
   private void disconnect() {

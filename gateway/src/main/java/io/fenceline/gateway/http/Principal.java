@@ -9,7 +9,7 @@ import java.util.Set;
 /** An authenticated user. */
 public record Principal(String name, Set<Permission> permissions, Quota quota) {
   static final Principal ANONYMOUS =
-      new Principal("(anonymous)", Set.of(), new Quota(null, null, null, 256));
+      new Principal("(anonymous)", Set.of(), Quota.UNSET.withMaxConcurrentRequests(256));
 
   public boolean hasPermission(Permission permission) {
     return permissions.contains(permission);

@@ -34,7 +34,6 @@ final class EventWriter implements WindowSubscriber, AutoCloseable {
   private static final int MAX_CELL_BYTE_COUNT = 32;
 
   private final long bytesPerRow;
-  private final boolean isBinary;
   private final boolean isPacked;
   private final OutputStream output;
   private final TimeSource timeSource;
@@ -66,8 +65,7 @@ final class EventWriter implements WindowSubscriber, AutoCloseable {
     Arguments.checkArgument(
         rowFormat != TableFormat.PARQUET,
         "Parquet is readable only when complete: follow in arrow, csv or jsonl, or download after the run has ended");
-    isBinary = isBinary(request);
-    isPacked = request.encoding() == ResultApi.EventEncoding.PACKED;
+    isPacked = isPacked(request);
     bytesPerRow = estimateBytesPerRow(rowFormat, isPacked, columns);
     this.output = output;
     this.timeSource = timeSource;
@@ -108,7 +106,7 @@ final class EventWriter implements WindowSubscriber, AutoCloseable {
   }
 
   static String getMediaType(ResultApi.SubscribeRequest request) {
-    return isBinary(request) ? ResultApi.CBOR_MEDIA_TYPE : TableFormat.JSONL.getMediaType();
+    return isPacked(request) ? ResultApi.CBOR_MEDIA_TYPE : TableFormat.JSONL.getMediaType();
   }
 
   void writeStart(SubscriptionEvent.Start start) throws IOException {
@@ -142,11 +140,11 @@ final class EventWriter implements WindowSubscriber, AutoCloseable {
 
   void writeEvent(SubscriptionEvent event) throws IOException {
     try {
-      (isBinary ? BINARY_WRITER : JSON_WRITER).writeValue(output, event);
+      (isPacked ? BINARY_WRITER : JSON_WRITER).writeValue(output, event);
     } catch (JacksonIOException e) {
       throw e.getCause();
     }
-    if (!isBinary) {
+    if (!isPacked) {
       output.write('\n');
     }
   }
@@ -189,8 +187,8 @@ final class EventWriter implements WindowSubscriber, AutoCloseable {
         WindowJson.describeWindow(window, contentHash, source, true), null);
   }
 
-  private static boolean isBinary(ResultApi.SubscribeRequest request) {
-    return request.encoding() != null && request.encoding() != ResultApi.EventEncoding.JSONL;
+  private static boolean isPacked(ResultApi.SubscribeRequest request) {
+    return request.encoding() == ResultApi.EventEncoding.PACKED;
   }
 
   private byte @Nullable [] takeTableBytes() {

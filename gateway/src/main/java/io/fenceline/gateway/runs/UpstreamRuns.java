@@ -254,8 +254,7 @@ final class UpstreamRuns {
   private RunStatus submitWithinQuota(RunSpec spec, UpstreamLink link, boolean isContinuous) {
     var isAdmitted = new AtomicBoolean();
     try {
-      var quota =
-          new Quota(null, null, null, null, admission.getQuota(spec.owner()).maxStoredBytes());
+      var quota = Quota.UNSET.withMaxStoredBytes(admission.getQuota(spec.owner()).maxStoredBytes());
       admission.checkOutput(spec.owner(), quota, List.of(spec));
       return quotas.submitWithinQuota(
           spec.owner(),

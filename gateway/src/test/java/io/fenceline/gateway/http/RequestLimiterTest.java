@@ -20,7 +20,10 @@ class RequestLimiterTest {
   private final RequestLimiter limiter = new RequestLimiter(time);
 
   private static Principal createUser(String name, int maxRate, int maxOpenCount) {
-    return new Principal(name, Set.of(), new Quota(null, null, maxRate, maxOpenCount));
+    return new Principal(
+        name,
+        Set.of(),
+        Quota.UNSET.withMaxRequestsPerSecond(maxRate).withMaxConcurrentRequests(maxOpenCount));
   }
 
   @Test

@@ -23,7 +23,7 @@ class EventWriterTest {
   void flushesTheWindowsOfASparseSelectionOncePerHeartbeatInterval() throws IOException {
     var timeSource = new ManualTimeSource();
     var sentBytes = new ByteArrayOutputStream();
-    var request = new ResultApi.SubscribeRequest("flow@1", null, null, KEYS, false, null, null);
+    var request = ResultApi.SubscribeRequest.of("flow@1").withKeys(KEYS);
     var sentEventCounts = new ArrayList<Long>();
 
     try (var events =

@@ -161,7 +161,11 @@ final class ImportFixture {
 
     ImportRequest request =
         requestEditor.apply(
-            new ImportRequest("d", null, true, options, knownDelay, repeats, isBackfill));
+            ImportRequest.of("d")
+                .withOptions(options)
+                .withKnownDelay(knownDelay)
+                .withRepeats(repeats)
+                .withBackfill(isBackfill));
     var rules = ImportRules.of(request, null, timeContext);
     var tasks = new TaskGroup(new Semaphore(2));
     var sources = new ImportSources(files, rules, schema, Set.of(), () -> false, tasks);

@@ -35,7 +35,7 @@ class ImporterTest {
             new IngestContext(null, null, null, null, workspace),
             _ -> Optional.empty(),
             _ -> Optional.empty());
-    var request = new ImportRequest("d", null, true, null, null, null, false);
+    var request = ImportRequest.of("d");
     int byteCount = 2 * BLOCK_BYTE_COUNT;
     byte[] entry =
         (Codec.toJson(new BundleEntry("t.parquet", byteCount + 1)) + "\n").getBytes(UTF_8);

@@ -88,7 +88,7 @@ class UploadReceiverTest {
       return receiver
           .receiveFiles(
               tailFirstByteCount == null
-                  ? new ImportRequest("d", null, false, null, null, null, false)
+                  ? ImportRequest.of("d").withBundle(false)
                   : ImportRequest.of("d").withTailFirstFile("upload", tailFirstByteCount))
           .getFirst();
     }

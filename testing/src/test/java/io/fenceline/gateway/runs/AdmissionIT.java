@@ -85,7 +85,7 @@ class AdmissionIT {
     assertThatThrownBy(() ->
             quotas.submitWithinQuota(
                 "carol",
-                new Quota(1, null, null, null),
+                Quota.UNSET.withMaxActiveRuns(1),
                 List.of(clients.gate().getRunSpec(runId)),
                 () -> quotas.readUsage("carol"),
                 () -> {

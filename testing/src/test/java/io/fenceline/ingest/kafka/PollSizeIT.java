@@ -29,8 +29,7 @@ class PollSizeIT {
   void oneOfManySourcesReadsItsBacklogInSmallPolls(@TempDir Path directory) throws Exception {
     try (var broker = new KafkaBroker(directory)) {
       sendRecords(Map.of("bootstrap.servers", broker.getAddress()));
-      var source =
-          new KafkaSource(TOPIC, TOPIC, broker.getAddress(), TOPIC, null, null, false, null);
+      var source = KafkaSource.of(TOPIC, TOPIC, broker.getAddress(), TOPIC);
       try (var connection = new TopicConnection(source);
           var reader = new TopicReader(source, connection, () -> 100_000)) {
         KafkaCheckpoint checkpoint = KafkaCheckpoint.parseJson(null);

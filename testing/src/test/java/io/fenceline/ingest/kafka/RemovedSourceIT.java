@@ -112,8 +112,7 @@ class RemovedSourceIT {
 
   private static KafkaSource addSource(String topic, String name) {
     var source =
-        new KafkaSource(
-            topic, name, broker.getAddress(), topic, null, null, false, Repeats.RECORDS);
+        KafkaSource.of(topic, name, broker.getAddress(), topic).withRepeats(Repeats.RECORDS);
     registry.addSource(source);
     return source;
   }

@@ -33,7 +33,7 @@ class TopicWithoutIdIT {
   void continuesInSameLogAndStopsAtRecreatedTopic(@TempDir Path directory) throws Exception {
     try (var broker = new KafkaBroker(directory);
         Admin admin = Admin.create(Map.of("bootstrap.servers", broker.getAddress()))) {
-      source = new KafkaSource(TOPIC, TOPIC, broker.getAddress(), TOPIC, null, null, false, null);
+      source = KafkaSource.of(TOPIC, TOPIC, broker.getAddress(), TOPIC);
       var topics = List.of(new NewTopic(TOPIC, 1, (short) 1));
       admin.createTopics(topics).all().get();
       sendRecords(1);

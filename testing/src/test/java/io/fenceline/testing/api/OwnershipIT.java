@@ -153,7 +153,7 @@ class OwnershipIT {
   @Test
   void delayedRepeatOfARevertKeepsALaterImport() {
     cluster.runCli("import", "repeated", writeDays(1)).requireOutput();
-    var request = new DatasetApi.RevertRequest("repeated", DatasetApi.RevertRequest.EMPTY, false);
+    var request = DatasetApi.RevertRequest.of("repeated", DatasetApi.RevertRequest.EMPTY);
     var firstSnapshot = cluster.getClient().revertDataset(request);
     cluster.runCli("import", "repeated", writeDays(2)).requireOutput();
     Dataset expected = cluster.getClient().getDataset("repeated");

@@ -211,7 +211,7 @@ class UpgradeIT {
     List<Run> runs =
         client
             .getConnection()
-            .call(RunApi.LIST_RUNS, new RunApi.ListRunsRequest(null, null, null, 100))
+            .call(RunApi.LIST_RUNS, RunApi.ListRunsRequest.ALL.withLimit(100))
             .runs()
             .stream()
             .filter(run -> run.snapshotId() != null)

@@ -191,7 +191,9 @@ class FeedIT {
 
     assertThatThrownBy(() ->
             connection.upload(
-                FeedApi.APPEND, new AppendRequest("unnamed", "p", token, 0, options), rows))
+                FeedApi.APPEND,
+                AppendRequest.of("unnamed", "p", token, 0).withOptions(options),
+                rows))
         .hasMessageContaining("has no file name");
     assertThat(
             CliResult.runCommand(
@@ -430,7 +432,7 @@ class FeedIT {
     FeedProducer producer =
         cluster
             .getClient()
-            .openProducer("halved", "p", new ProducerOptions(Repeats.RECORDS, false));
+            .openProducer("halved", "p", ProducerOptions.DEFAULT.withRepeats(Repeats.RECORDS));
     producer.appendBatch(builder.build());
 
     assertThatThrownBy(producer::close).hasMessageContaining("is a deletion");
@@ -500,7 +502,7 @@ class FeedIT {
   }
 
   private static AppendResult appendText(long fenceToken, long sequence, String text) {
-    var request = new AppendRequest("protocol", "p", fenceToken, sequence, null);
+    var request = AppendRequest.of("protocol", "p", fenceToken, sequence);
     return cluster
         .getClient()
         .getConnection()

@@ -68,12 +68,8 @@ class FeedRepeatIT {
     Function<String, AppendResult> appendInZone =
         zone ->
             appendText(
-                new AppendRequest(
-                    "zoned",
-                    "a",
-                    fenceToken,
-                    0,
-                    ReadOptions.fromJson("{\"timezone\": \"%s\"}".formatted(zone))),
+                AppendRequest.of("zoned", "a", fenceToken, 0)
+                    .withOptions(ReadOptions.fromJson("{\"timezone\": \"%s\"}".formatted(zone))),
                 HEADER + "A,2024-01-02T10:00:00,1,\n");
     assertThat(appendInZone.apply("UTC").rowCount()).isEqualTo(1);
 
@@ -84,7 +80,7 @@ class FeedRepeatIT {
   @Test
   void acceptsOtherRowsForASequenceWhoseStagedBatchWasRefused() {
     AppendRequest request = openProducer("reused", "a", "1");
-    var next = new AppendRequest("reused", "a", request.fenceToken(), 1, null);
+    var next = AppendRequest.of("reused", "a", request.fenceToken(), 1);
     assertThatThrownBy(() -> appendText(next, HEADER + "X,2024-01-02T10:00:00Z,9,\n"))
         .hasFieldOrPropertyWithValue("errorCode", ErrorCode.OUT_OF_ORDER);
 
@@ -98,7 +94,7 @@ class FeedRepeatIT {
   void refusesARevisionThatOmitsAColumnWithAValue() {
     long fenceToken = openProducer("partial", "a", "1").fenceToken();
     IntFunction<AppendRequest> createRequest =
-        sequence -> new AppendRequest("partial", "a", fenceToken, sequence, null);
+        sequence -> AppendRequest.of("partial", "a", fenceToken, sequence);
     String shortHeader = HEADER.substring(0, HEADER.lastIndexOf(',')) + "\n";
     appendText(
         createRequest.apply(0),
@@ -275,7 +271,7 @@ class FeedRepeatIT {
     var request =
         new OpenProducerRequest(dataset, producerId, sessionId, false, Repeats.REVISIONS, false);
     ProducerState state = cluster.getClient().getConnection().call(FeedApi.OPEN, request);
-    return new AppendRequest(dataset, producerId, state.fenceToken(), state.nextSequence(), null);
+    return AppendRequest.of(dataset, producerId, state.fenceToken(), state.nextSequence());
   }
 
   private static AppendResult appendText(AppendRequest request, String text) {

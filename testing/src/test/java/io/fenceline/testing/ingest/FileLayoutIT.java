@@ -52,7 +52,7 @@ class FileLayoutIT {
   @Test
   void javaClientSkipsAUnitsRowAndReportsAnIdentifier() {
     ReadOptions options = ReadOptions.fromJson("{\"header_rows\": 2}");
-    var request = new ImportRequest("orders", null, true, options, "0s", null, false);
+    var request = ImportRequest.of("orders").withOptions(options).withKnownDelay("0s");
     String header = "symbol,event_time,size\n,,shares\n";
     Path first = cluster.writeFile("first.csv", header + "A,2024-01-02T00:00Z,5\n");
     Path second = cluster.writeFile("second.csv", header + "A,2024-01-03T00:00Z,007\n");

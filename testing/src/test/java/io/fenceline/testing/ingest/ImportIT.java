@@ -223,7 +223,10 @@ class ImportIT {
     try (var context = IngestContext.open(cluster.getContext())) {
       new Importer(context, _ -> Optional.empty(), _ -> Optional.empty())
           .importFiles(
-              new ImportRequest("raced", "b.csv", false, null, "0s", null, false),
+              ImportRequest.of("raced")
+                  .withFileName("b.csv")
+                  .withBundle(false)
+                  .withKnownDelay("0s"),
               authority,
               new ByteArrayInputStream(second.getBytes(StandardCharsets.UTF_8)));
     }
@@ -270,7 +273,7 @@ class ImportIT {
         };
     // The sequence closes the content when the importer has stored the file and reads on.
     var body = new SequenceInputStream(content, InputStream.nullInputStream());
-    var request = new ImportRequest("damaged", null, true, null, null, Repeats.REVISIONS, false);
+    var request = ImportRequest.of("damaged").withRepeats(Repeats.REVISIONS);
 
     try (var context = IngestContext.open(cluster.getContext())) {
       var importer =

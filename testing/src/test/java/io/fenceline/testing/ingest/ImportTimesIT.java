@@ -70,7 +70,7 @@ class ImportTimesIT {
   @Test
   void refusesOneKeyFromTheDirectoriesOfTwoSeries(@TempDir Path directory) throws IOException {
     var options = ReadOptions.fromJson("{\"key_from_filename\": true, \"timezone\": \"UTC\"}");
-    var request = new ImportRequest("eod", null, true, options, "1d", null, false);
+    var request = ImportRequest.of("eod").withOptions(options).withKnownDelay("1d");
     List<String> names =
         List.of(
             "ACME/2023/adj.csv",
@@ -100,7 +100,7 @@ class ImportTimesIT {
     var options =
         ReadOptions.fromJson(
             "{\"timezone\": \"UTC\", \"known_time_from_filename\": \"_([0-9-]+)\"}");
-    var request = new ImportRequest("sales", null, true, options, null, Repeats.REVISIONS, false);
+    var request = ImportRequest.of("sales").withOptions(options).withRepeats(Repeats.REVISIONS);
     String prefix = "symbol,event_time,value\nA,2024-01-06,";
     List<Path> files =
         List.of(

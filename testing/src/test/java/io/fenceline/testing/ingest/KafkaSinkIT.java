@@ -195,7 +195,7 @@ class KafkaSinkIT {
     client.addSink(sinks.createSink("undone@production", "undone"));
     sinks.awaitWindow("undone", getDay(2));
 
-    client.revertDataset(new DatasetApi.RevertRequest("undone", "empty", true));
+    client.revertDataset(DatasetApi.RevertRequest.of("undone", "empty").withStopStreams(true));
     sinks.importDays("undone", 1, 3);
     sinks.runFlow("undone", 10, 0, 3);
     client.setAlias("undone@latest", "production", null);

@@ -199,14 +199,10 @@ class RepeatedRowsIT {
     String text = "symbol,event_time,record_id,size\nA,2024-01-02T10:00Z,1,5";
     Path file = cluster.writeFile("raced.csv", text);
     var request =
-        new ImportRequest(
-            "raced",
-            "raced.csv",
-            false,
-            ReadOptions.fromJson("{\"known_at\": \"2024-01-05T00:00Z\"}"),
-            null,
-            null,
-            false);
+        ImportRequest.of("raced")
+            .withFileName("raced.csv")
+            .withBundle(false)
+            .withOptions(ReadOptions.fromJson("{\"known_at\": \"2024-01-05T00:00Z\"}"));
 
     assertThatThrownBy(() ->
             importWithRace(
@@ -226,7 +222,7 @@ class RepeatedRowsIT {
         "symbol,event_time,known_time,price\n%s,2024-01-02T10:00Z,"
             + Instant.now().plusSeconds(3_600)
             + ",2";
-    var request = new ImportRequest("fed", "t.csv", false, null, null, null, false);
+    var request = ImportRequest.of("fed").withFileName("t.csv").withBundle(false);
 
     assertThatThrownBy(() ->
             importWithRace(
@@ -245,7 +241,7 @@ class RepeatedRowsIT {
   void refusesATieWithAConcurrentImportIntoALiveDataset() {
     sendJsonLines("tied", "B", "'size': 1").requireOutput();
     String row = "A,2024-01-02T10:00Z," + Instant.now().plusSeconds(3_600) + ",";
-    var request = new ImportRequest("tied", "t.csv", false, null, null, null, false);
+    var request = ImportRequest.of("tied").withFileName("t.csv").withBundle(false);
 
     assertThatThrownBy(() ->
             importWithRace(
@@ -517,7 +513,7 @@ class RepeatedRowsIT {
   }
 
   private static ImportRequest createRequest(String dataset) {
-    return new ImportRequest(dataset, null, false, null, null, null, false);
+    return ImportRequest.of(dataset).withBundle(false);
   }
 
   private static void holdDataset(String dataset) {

@@ -389,7 +389,8 @@ class ExamplesIT {
     cluster
         .getClient()
         .addModel(
-            new ExtensionApi.AddModelRequest("sparse", Instant.parse("2024-02-01T00:00:00Z"), false)
+            ExtensionApi.AddModelRequest.of("sparse")
+                .withKnownInstant(Instant.parse("2024-02-01T00:00:00Z"))
                 .withMissing(0),
             file);
     cluster.runCli("snapshot", "seal", "sparse").requireOutput();

@@ -213,7 +213,7 @@ class FlowInputIT {
                 .requireOutput())
         .contains("Input admin:feature@1", "x=8", "Input chained", "price=4");
     String verificationId = cluster.runCli("results", "verify", run.runId()).requireOutput();
-    var request = new RunApi.ListRunsRequest(null, null, null, 10);
+    var request = RunApi.ListRunsRequest.ALL.withLimit(10);
     assertThat(cluster.getClient().getConnection().call(RunApi.LIST_RUNS, request).runs())
         .filteredOn(each -> each.notes().toString().contains(verificationId))
         .allMatch(each -> each.computedWindowCount() >= 4)

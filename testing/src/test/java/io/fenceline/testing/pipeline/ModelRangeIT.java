@@ -51,7 +51,8 @@ class ModelRangeIT {
     cluster.runCli("import", "recent", cluster.writeFile("recent.csv", recentRows)).requireOutput();
     var client = cluster.getClient();
     client.addModel(
-        new ExtensionApi.AddModelRequest("ranker", Instant.parse("1960-01-01T12:00:00Z"), false),
+        ExtensionApi.AddModelRequest.of("ranker")
+            .withKnownInstant(Instant.parse("1960-01-01T12:00:00Z")),
         cluster.writeFile("model.txt", MODEL));
     client.sealSnapshot(List.of(), Instant.parse("1970-01-07T00:00:00Z"));
   }
@@ -106,7 +107,8 @@ class ModelRangeIT {
   void recognizesARepeatOfAVersionThatWasStoredWithoutFeatureNames() {
     var client = cluster.getClient();
     var request =
-        new ExtensionApi.AddModelRequest("ranker", Instant.parse("1960-01-01T12:00:00Z"), false);
+        ExtensionApi.AddModelRequest.of("ranker")
+            .withKnownInstant(Instant.parse("1960-01-01T12:00:00Z"));
     String namedModel = MODEL.replace("objective=", "feature_names=Column_0\nobjective=");
     var changedFile = cluster.writeFile("changed.txt", namedModel.replace("0 7", "0 8"));
 

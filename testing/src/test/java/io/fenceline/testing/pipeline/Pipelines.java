@@ -53,7 +53,7 @@ record Pipelines(TestCluster cluster) {
   }
 
   List<Run> listRunningRuns() {
-    var request = new RunApi.ListRunsRequest(null, Run.State.RUNNING, null, null);
+    var request = RunApi.ListRunsRequest.ALL.withState(Run.State.RUNNING);
     return getClient().getConnection().call(RunApi.LIST_RUNS, request).runs();
   }
 

@@ -140,7 +140,7 @@ class PreviewIT {
     workers.forEach(NodeProcess::pause);
     try {
       submitPreview(FLOW.formatted("unread", 5));
-      var request = new RunApi.ListRunsRequest(null, Run.State.CANCELLED, null, null);
+      var request = RunApi.ListRunsRequest.ALL.withState(Run.State.CANCELLED);
 
       waitUntil(() ->
           client.getConnection().call(RunApi.LIST_RUNS, request).runs().stream()

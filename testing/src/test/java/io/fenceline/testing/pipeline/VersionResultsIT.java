@@ -77,9 +77,7 @@ class VersionResultsIT {
     client.submitRun(
         createRequest("continued", 2).setMode(Run.Mode.REPLAY).setSpeed(86_400.0).build());
 
-    var request =
-        new ResultApi.SubscribeRequest(
-            "continued@1", null, getDay(4), List.of(), false, null, null);
+    var request = ResultApi.SubscribeRequest.of("continued@1").withTo(getDay(4));
     var windowEnds = new ArrayList<Instant>();
     try (var subscription = new Subscription(client.getConnection(), request)) {
       subscription.forEachRemaining(window -> windowEnds.add(window.windowEnd()));
@@ -156,9 +154,7 @@ class VersionResultsIT {
             "explain --key=A --window=2024-01-02")) {
       assertThat(readSignal(user, command).stderr()).as(command).contains("PERMISSION_DENIED");
     }
-    var request =
-        new ResultApi.SubscribeRequest(
-            "admin:signal@production", null, null, List.of(), true, null, null);
+    var request = ResultApi.SubscribeRequest.of("admin:signal@production").withStopAtCursor(true);
     var connection = new FencelineClient(ClientConfig.read(user)).getConnection();
     assertThatThrownBy(() -> new Subscription(connection, request).close())
         .hasFieldOrPropertyWithValue("errorCode", ErrorCode.PERMISSION_DENIED);

@@ -63,7 +63,7 @@ class PublicationIT {
   void restoreIdleCluster() {
     cluster.listNodes(NodeRole.STORE).forEach(NodeProcess::resume);
     cluster.startAllNodes();
-    var query = new RunApi.ListRunsRequest(null, Run.State.RUNNING, null, null);
+    var query = RunApi.ListRunsRequest.ALL.withState(Run.State.RUNNING);
     client
         .getConnection()
         .call(RunApi.LIST_RUNS, query)

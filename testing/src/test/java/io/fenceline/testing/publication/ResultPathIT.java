@@ -159,7 +159,11 @@ class ResultPathIT {
 
   private static List<String> downloadLines(
       String runId, Instant from, Instant to, List<String> keys) {
-    var request = new ResultApi.DownloadRequest(runId, TableFormat.CSV, from, to, keys);
+    var request =
+        ResultApi.DownloadRequest.of(runId, TableFormat.CSV)
+            .withFrom(from)
+            .withTo(to)
+            .withKeys(keys);
     try (InputStream body =
         client.getConnection().openStream(ResultApi.DOWNLOAD_RESULTS, request)) {
       return new String(body.readAllBytes(), StandardCharsets.UTF_8).lines().skip(1).toList();

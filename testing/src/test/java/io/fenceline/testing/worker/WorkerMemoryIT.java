@@ -223,7 +223,7 @@ class WorkerMemoryIT {
           cluster
               .getClient()
               .addModel(
-                  new ExtensionApi.AddModelRequest("ranker", knownTime, false),
+                  ExtensionApi.AddModelRequest.of("ranker").withKnownInstant(knownTime),
                   cluster.writeFile("model-%d.txt".formatted(version), text));
         });
     importRows(
