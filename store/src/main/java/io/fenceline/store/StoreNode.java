@@ -224,6 +224,11 @@ public final class StoreNode implements AutoCloseable {
   private void registerMetrics(NodeMetrics metrics) {
     disk.setLargeWriteListener((urgency, times) ->
         metrics.getHistogram(urgency.name().toLowerCase(Locale.ROOT) + "_write").recordWait(times));
+    for (Urgency urgency : Urgency.values()) {
+      metrics.registerGauge(
+          urgency.name().toLowerCase(Locale.ROOT) + "_written_bytes_total",
+          () -> disk.getWrittenByteCount(urgency));
+    }
     metrics.registerGauge("staged_bytes", inventory::countStagedBytes);
     metrics.registerGauge("stored_bytes", disk::getStoredByteCount);
     metrics.registerGauge("free_bytes", disk::getFreeByteCount);

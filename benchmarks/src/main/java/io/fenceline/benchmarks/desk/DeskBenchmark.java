@@ -2,6 +2,7 @@ package io.fenceline.benchmarks.desk;
 
 import io.fenceline.benchmarks.desk.RunExecutor.Outcome;
 import io.fenceline.benchmarks.desk.cluster.DeskHost;
+import io.fenceline.benchmarks.desk.cluster.DiskTimeline;
 import io.fenceline.benchmarks.desk.cluster.EventTimeline;
 import io.fenceline.benchmarks.desk.cluster.TrialClock;
 import io.fenceline.benchmarks.desk.cluster.TrialSchedule;
@@ -52,6 +53,9 @@ public final class DeskBenchmark implements Callable<Integer> {
 
   @Option(names = "--staging", description = "Measure orphaned staging, which takes 30 s more.")
   private boolean measuresStaging;
+
+  @Option(names = "--disk-timeline", description = "Print this host's disk load for every 2 s.")
+  private boolean printsDiskTimeline;
 
   @Option(names = "--no-burst", description = "Keep the feed's rate constant.")
   private boolean hasNoBurst;
@@ -141,6 +145,11 @@ public final class DeskBenchmark implements Callable<Integer> {
         CompletableFuture.supplyAsync(
             () -> WaitReport.observeTrial(admin, clock, duration), Thread::startVirtualThread);
 
+    CompletableFuture<List<String>> diskLines =
+        CompletableFuture.supplyAsync(
+            () ->
+                printsDiskTimeline ? DiskTimeline.observeTrial(admin, clock, duration) : List.of(),
+            Thread.ofPlatform().daemon()::start);
     clock.waitUntil(-1);
     long startByteCount = readStoredBytes(admin);
     live.stopStreams(duration - 1, executor.deadlineSecond());
@@ -181,6 +190,7 @@ public final class DeskBenchmark implements Callable<Integer> {
     paths.formatDetails().forEach(System.out::println);
     TaskTailReport.formatTails(admin, measured).forEach(System.out::println);
     Futures.await(waits).formatDetails().forEach(System.out::println);
+    Futures.await(diskLines).forEach(System.out::println);
     TrialReport.formatErrors(errors.stream()).forEach(System.out::println);
     report.formatRuns().forEach(System.out::println);
     if (!live.getStreams().isEmpty()) {

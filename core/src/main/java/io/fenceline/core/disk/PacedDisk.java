@@ -10,6 +10,8 @@ import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Deque;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.stream.Stream;
 
@@ -44,6 +46,7 @@ public final class PacedDisk {
   private final DeviceQueue queue;
   private final boolean hasDirectIo;
   private final Deque<ByteBuffer> freeBuffers = new ConcurrentLinkedDeque<>();
+  private final Map<Urgency, Long> writtenByteCounts = new ConcurrentHashMap<>();
 
   /** {@code directory} must exist. */
   public PacedDisk(Path directory) throws IOException {
@@ -108,6 +111,14 @@ public final class PacedDisk {
   /** Waits for the turn of one other request to the disk, which ends when the result is closed. */
   public Closeable startRequest(Urgency urgency) {
     return queue.startRequest(urgency);
+  }
+
+  public long getWrittenByteCount(Urgency urgency) {
+    return writtenByteCounts.getOrDefault(urgency, 0L);
+  }
+
+  void recordWrite(Urgency urgency, long byteCount) {
+    writtenByteCounts.merge(urgency, byteCount, Long::sum);
   }
 
   /** Returns the least multiple of {@link #BLOCK_BYTE_COUNT} that is at least {@code offset}. */

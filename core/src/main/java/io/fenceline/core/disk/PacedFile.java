@@ -110,7 +110,9 @@ public final class PacedFile implements Closeable {
     }
     try (var _ = disk.startRequest(urgency)) {
       while (!buffers.isEmpty() && buffers.getLast().hasRemaining()) {
-        writtenByteCount += channel.write(buffers.toArray(ByteBuffer[]::new));
+        long byteCount = channel.write(buffers.toArray(ByteBuffer[]::new));
+        writtenByteCount += byteCount;
+        disk.recordWrite(urgency, byteCount);
       }
       // Only the sync passes buffered bytes to the device.
       syncIf(mustSync && !isDirect);

@@ -269,6 +269,11 @@ public final class BlobDisk implements Closeable {
     return stallTimer.measureStall();
   }
 
+  /** Returns the bytes appended to packs at {@code urgency} since this process started. */
+  public long getWrittenByteCount(Urgency urgency) {
+    return directory.disk().getWrittenByteCount(urgency);
+  }
+
   public int getFileCount() {
     return index.getPackCount();
   }

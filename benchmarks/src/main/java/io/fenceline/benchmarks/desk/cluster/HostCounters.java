@@ -17,18 +17,22 @@ import java.util.stream.Stream;
  */
 record HostCounters(
     long[] cpuTicks, long writtenByteCount, long diskBusyMillis, long sentByteCount) {
-  private static final int SECTOR_BYTE_COUNT = 512;
+  static final int SECTOR_BYTE_COUNT = 512;
 
   static HostCounters readCounters() {
-    Predicate<String> isDisk = name -> Files.exists(Path.of("/sys/block", name, "device"));
-    List<String[]> disks =
-        readFields("/proc/diskstats").filter(fields -> isDisk.test(fields[2])).toList();
+    List<String[]> disks = readDiskFields();
     String[] cpu = readFields("/proc/stat").findFirst().orElseThrow();
     return new HostCounters(
         Stream.of(cpu).skip(1).limit(8).mapToLong(Long::parseLong).toArray(),
         SECTOR_BYTE_COUNT * sumField(disks.stream(), 9),
         sumField(disks.stream(), 12),
         sumField(readFields("/proc/net/dev").skip(2), 9));
+  }
+
+  /** Returns the rows of /proc/diskstats for whole devices. */
+  static List<String[]> readDiskFields() {
+    Predicate<String> isDisk = name -> Files.exists(Path.of("/sys/block", name, "device"));
+    return readFields("/proc/diskstats").filter(fields -> isDisk.test(fields[2])).toList();
   }
 
   /** Describes what the host did in the {@code seconds} since {@code start}. */
@@ -50,7 +54,7 @@ record HostCounters(
             (sentByteCount - start.sentByteCount) / 1e6 / seconds);
   }
 
-  private static long sumField(Stream<String[]> rows, int index) {
+  static long sumField(Stream<String[]> rows, int index) {
     return rows.mapToLong(fields -> Long.parseLong(fields[index])).sum();
   }
 
