@@ -9,6 +9,7 @@ import io.fenceline.core.Times;
 import io.fenceline.core.trace.Trace;
 import io.fenceline.flow.FlowDefinition;
 import io.fenceline.flow.UpstreamBinding.SourceDataset;
+import io.fenceline.protocol.gate.Assignment;
 import io.fenceline.protocol.gate.RunMode;
 import io.fenceline.protocol.gate.RunSpec;
 import io.fenceline.worker.driver.Driver;
@@ -40,24 +41,26 @@ record TaskRunner(
   void runAttempt(TaskAttempt attempt) {
     try (var _ = Trace.start()) {
       attempt.setRunQueueReader(Trace.getRunQueueReader());
-      RunSpec run = attempt.getAssignment().run();
-      MemoryPool.Use use =
-          switch (run.mode()) {
-            case BATCH ->
-                attempt.getAssignment().isLong() ? MemoryPool.Use.LONG_TASK : MemoryPool.Use.TASK;
-            case REPLAY -> MemoryPool.Use.REPLAY;
-            case LIVE -> MemoryPool.Use.LIVE;
-          };
       var task =
           new TaskContext(
               attempt,
               new TaskFlow(attempt, plans, calendars, clock),
-              memory.openReservation(use, "The flow's state"));
+              memory.openReservation(selectMemoryUse(attempt.getAssignment()), "The flow's state"));
       runDriver(drivers.apply(task.getRun().mode()), task);
       task.getOutput().commitWindows();
     } catch (RuntimeException | Error e) {
       attempt.reportFailure(e);
     }
+  }
+
+  private static MemoryPool.Use selectMemoryUse(Assignment assignment) {
+    MemoryPool.Use longUse =
+        assignment.isMedium() ? MemoryPool.Use.MEDIUM_TASK : MemoryPool.Use.LONG_TASK;
+    return switch (assignment.run().mode()) {
+      case BATCH -> assignment.isLong() ? longUse : MemoryPool.Use.TASK;
+      case REPLAY -> MemoryPool.Use.REPLAY;
+      case LIVE -> MemoryPool.Use.LIVE;
+    };
   }
 
   private void runDriver(Driver driver, TaskContext task) {

@@ -105,7 +105,8 @@ public final class WorkerNode implements AutoCloseable {
                     Math.max(0, memory.getPool().getLimit() - liveInputs.getReservedByteCount()),
                     Set.of(Plan.KERNEL_VERSION),
                     options.host(),
-                    hostMonitor.isHostSlow()),
+                    hostMonitor.isHostSlow(),
+                    memory.getPool().getExclusiveByteCount()),
             this::startAttempt);
     context
         .getMetrics()

@@ -14,6 +14,9 @@ final class Hedges {
   private static final int LATE_RATIO = 2;
   private static final long MIN_LATENESS_NANOS = 200 * Times.MILLISECOND;
 
+  /** Most waits for memory end sooner, when a scan or a short task does. */
+  private static final long MAX_MEMORY_WAIT_NANOS = 300 * Times.MILLISECOND;
+
   private Hedges() {}
 
   /**
@@ -48,6 +51,23 @@ final class Hedges {
             isLate(attempt, nowNanos)
                 && attempt.run.listPlacements().stream()
                     .allMatch(other -> other.worker.equals(attempt.worker)))
+        .toList();
+  }
+
+  /**
+   * Returns the attempts of short and medium runs that wait for memory, which a long task can hold
+   * for minutes.
+   */
+  static List<Placement> listMemoryWaiters(WorkerPool workers) {
+    return workers.listWorkers().stream()
+        .filter(worker -> worker.hasMemoryWaiter(SlotClass.MEDIUM))
+        .flatMap(worker -> worker.listAttempts().stream())
+        .filter(attempt ->
+            attempt.kind == TaskKind.RANGE
+                && attempt.slotClass != SlotClass.LONG
+                && attempt.memoryWaitNanos > MAX_MEMORY_WAIT_NANOS
+                && attempt.hedgeCount == 0
+                && attempt.run.listCopies(attempt.windows.end()).size() == 1)
         .toList();
   }
 

@@ -1,30 +1,44 @@
 package io.fenceline.coordinator.scheduler;
 
 import io.fenceline.protocol.gate.FlowDescriptor;
+import io.fenceline.protocol.gate.MemoryShares;
+import io.fenceline.protocol.gate.WorkerCapacity;
 
-/** The memory that the estimates of one worker's tasks, streams and standbys take. */
+/**
+ * The memory that the estimates of one worker's tasks, streams and standbys take. Its limits are
+ * those of the worker's pool, so that a task neither waits there nor is held back without need.
+ */
 final class MemoryAccount {
-  long capacityBytes;
+  /** The limit of the tasks, and that of the streams and standbys. */
+  private long capacityBytes;
 
-  private long usedBytes;
+  /** The limit of all together. */
+  private long poolBytes;
+
+  private long streamBytes;
   private long standbyBytes;
   private long slotBytes;
   private long mediumBytes;
   private long longBytes;
 
+  void setCapacity(WorkerCapacity capacity) {
+    capacityBytes = capacity.memoryBytes();
+    poolBytes = capacityBytes + capacity.exclusiveBytes();
+  }
+
   /** {@code count} is 1 to add {@code placement}, and -1 to remove it. */
   void addPlacement(Placement placement, int count) {
     long bytes = count * placement.getMemoryBytes();
-    usedBytes += bytes;
     if (placement.usesSlot()) {
       slotBytes += bytes;
       mediumBytes += placement.slotClass == SlotClass.MEDIUM ? bytes : 0;
       longBytes += placement.slotClass == SlotClass.LONG ? bytes : 0;
+    } else {
+      streamBytes += bytes;
     }
   }
 
   void addStandby(FlowDescriptor flow, int count) {
-    usedBytes += count * flow.cost().getStandbyMemoryBytes();
     standbyBytes += count * flow.cost().getStandbyMemoryBytes();
   }
 
@@ -32,30 +46,46 @@ final class MemoryAccount {
     return standbyBytes > 0;
   }
 
-  long getFreeBytes() {
-    return capacityBytes - usedBytes;
+  /** Returns the memory that is free for a stream or standby. */
+  long getFreeStreamBytes() {
+    return getUsableBytes(true) - standbyBytes;
   }
 
-  /** Returns the memory that is free once the standbys are evicted. */
-  long getUsableBytes() {
-    return getFreeBytes() + standbyBytes;
+  /** Returns the memory that is free for them once the tasks in slots have ended. */
+  long getIdleStreamBytes() {
+    return capacityBytes - streamBytes - standbyBytes;
   }
 
-  /** Returns the memory that is free once the tasks in slots have ended. */
-  long getIdleBytes() {
-    return getFreeBytes() + slotBytes;
-  }
-
-  /** Returns the memory that streams leave. */
+  /** Returns the memory that streams leave to tasks. */
   long getMaxTaskBytes() {
-    return getUsableBytes() + slotBytes;
+    return computeLimitBeside(streamBytes);
+  }
+
+  /** Returns the memory that streams and standbys leave to tasks. */
+  long getIdleTaskBytes() {
+    return computeLimitBeside(streamBytes + standbyBytes);
+  }
+
+  long getFreeTaskBytes() {
+    return getIdleTaskBytes() - slotBytes;
+  }
+
+  /** Returns the memory that is free for a stream, or for a task, once the standbys are evicted. */
+  long getUsableBytes(boolean isStream) {
+    return isStream ? computeLimitBeside(slotBytes) - streamBytes : getMaxTaskBytes() - slotBytes;
+  }
+
+  /** The memory of standbys counts only for a task that would never fit beside them. */
+  boolean fitsTask(FlowDescriptor flow) {
+    long bytes = flow.cost().memoryBytes();
+    return bytes <= (bytes > getIdleTaskBytes() ? getUsableBytes(false) : getFreeTaskBytes());
   }
 
   /**
    * Returns the memory that a worker's pool grants short tasks even if longer ones hold the rest.
    */
   long getShortPartBytes() {
-    return Math.min(getIdleBytes() / 2, capacityBytes / 4);
+    return MemoryShares.computeShortPart(getIdleTaskBytes(), poolBytes);
   }
 
   boolean fitsShortPart(FlowDescriptor flow) {
@@ -63,18 +93,26 @@ final class MemoryAccount {
   }
 
   /**
-   * Returns whether a further task would leave a quarter of the tasks' memory to short tasks, and
-   * another to medium ones while there are any. The first task of a class may take it all.
+   * Returns whether a further task would stay within the share of its class. The first task of a
+   * class may take all the memory.
    */
   boolean leavesShorterTasksMemory(FlowDescriptor flow, SlotClass slotClass) {
     long bytes = flow.cost().memoryBytes();
-    long quarterBytes = getMaxTaskBytes() / 4;
-    boolean leavesShortPart = mediumBytes + longBytes + bytes <= 3 * quarterBytes;
-    boolean leavesMediumPart = mediumBytes == 0 || longBytes + bytes <= 2 * quarterBytes;
+    long researchBytes = getIdleTaskBytes();
     return switch (slotClass) {
       case SHORT -> true;
-      case MEDIUM -> mediumBytes == 0 || leavesShortPart;
-      case LONG -> longBytes == 0 || (leavesShortPart && leavesMediumPart);
+      case MEDIUM ->
+          mediumBytes == 0
+              || mediumBytes + longBytes + bytes
+                  <= MemoryShares.computeMediumLimit(researchBytes, poolBytes);
+      case LONG ->
+          longBytes == 0
+              || mediumBytes + longBytes + bytes
+                  <= MemoryShares.computeLongLimit(researchBytes, poolBytes);
     };
+  }
+
+  private long computeLimitBeside(long otherBytes) {
+    return Math.min(capacityBytes, poolBytes - otherBytes);
   }
 }

@@ -32,6 +32,9 @@ final class Placement {
   /** The time from its last progress until its last report, without the waits for a core. */
   long stallNanos;
 
+  /** The time from its last report without a wait for memory until its last report. */
+  long memoryWaitNanos;
+
   boolean isRevoking;
   boolean isReleasing;
   int hedgeCount;
@@ -113,6 +116,8 @@ final class Placement {
             : 0;
     // The first report of an adopted attempt has the waits of its whole life.
     stallNanos = Math.max(0, stallNanos);
+    memoryWaitNanos =
+        progress.isWaitingForMemory() ? memoryWaitNanos + nowNanos - lastReportNanos : 0;
     lastReportNanos = nowNanos;
     workUnitCount = progress.workUnitCount();
     runQueueNanos = progress.runQueueNanos();

@@ -128,6 +128,7 @@ public final class Scheduler {
         .forEach(attempt -> placeHedge(attempt, true, nowNanos));
     Hedges.listLateAttempts(workers, nowNanos)
         .forEach(attempt -> placeHedge(attempt, false, nowNanos));
+    Hedges.listMemoryWaiters(workers).forEach(attempt -> placeHedge(attempt, true, nowNanos));
     for (SlotClass slotClass : SlotClass.values()) {
       queue
           .findSurplusAttempt(
@@ -285,8 +286,9 @@ public final class Scheduler {
 
   private void placeHedge(Placement attempt, boolean usesReservedSlot, long nowNanos) {
     RunDemand run = attempt.run;
-    // The copy of a failed worker's task replaces it, and so adds no load.
-    boolean isSpeculative = !attempt.worker.health.isFailed(nowNanos);
+    // The copy of an attempt that cannot compute replaces it, and so adds no load.
+    boolean isSpeculative =
+        !attempt.worker.health.isFailed(nowNanos) && attempt.memoryWaitNanos == 0;
     if (!getShard(run).isReachable()
         || (isSpeculative && !repeatBudget.allowsRepeat())
         || (attempt.worker.isSlow() && Hedges.hasHealthyCopy(run, attempt.windows.end()))) {

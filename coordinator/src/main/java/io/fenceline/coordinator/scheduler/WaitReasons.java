@@ -33,7 +33,10 @@ final class WaitReasons {
               workers.stream().anyMatch(worker -> worker.canRunWhenIdle(flow))
                   ? "other tasks"
                   : "live streams",
-              workers.stream().mapToLong(worker -> worker.memory.getUsableBytes()).max().orElse(0)
+              workers.stream()
+                      .mapToLong(worker -> worker.memory.getUsableBytes(run.spec.isStream()))
+                      .max()
+                      .orElse(0)
                   / MEGABYTE);
     }
     return waitingTask

@@ -51,6 +51,7 @@ final class WorkerPool {
 
   private static final double SLOW_HOST_PENALTY = 1;
   private static final double NEWCOMER_PENALTY = 1e1;
+  private static final double MEMORY_WAIT_PENALTY = 3e1;
   private static final double STANDBY_EVICTION_PENALTY = 1e2;
   private static final double SPARE_PENALTY = 1e3;
   private static final double STANDBY_BONUS = 1e4;
@@ -188,7 +189,7 @@ final class WorkerPool {
           heldWorker != null
               && run.burst.getSlotClass() != SlotClass.SHORT
               && flow.cost().memoryBytes()
-                  <= heldWorker.memory.getIdleBytes() - heldWorker.memory.getShortPartBytes();
+                  <= heldWorker.memory.getIdleTaskBytes() - heldWorker.memory.getShortPartBytes();
     }
     return worker;
   }
@@ -242,7 +243,9 @@ final class WorkerPool {
         attempt.run,
         copy,
         usesReservedSlot,
-        attempt.worker::equals);
+        worker ->
+            worker.equals(attempt.worker)
+                || (attempt.memoryWaitNanos > 0 && worker.hasMemoryWaiter(attempt.slotClass)));
   }
 
   private @Nullable WorkerState chooseSlotWorker(
@@ -265,7 +268,10 @@ final class WorkerPool {
         WorkerState worker = entry.worker();
         if (!isExcluded.test(worker) && (hasMemoryFor(worker, run) || usesShortPart(worker, run))) {
           boolean isAvoided = slowStart.isAvoided(worker, run.burst.getSlotClass());
-          double penalty = computePenalty(worker, flow, task) + (isAvoided ? NEWCOMER_PENALTY : 0);
+          double penalty =
+              computePenalty(worker, flow, task)
+                  + (isAvoided ? NEWCOMER_PENALTY : 0)
+                  + (worker.hasMemoryWaiter(run.burst.getSlotClass()) ? MEMORY_WAIT_PENALTY : 0);
           double hostCost = worker.getSlotLoad(run.burst.getSlotClass()) + penalty;
           candidates.add(new Candidate(worker, hostCost, entry.load() + penalty));
           minCost = Math.min(minCost, hostCost);
@@ -329,8 +335,8 @@ final class WorkerPool {
             (flow.cost().hasSmallState()
                     || worker.streamLoad.getWindowNanos()
                         <= MAX_STANDBY_LOAD_NANOS * worker.getCapacity().slotCount())
-                && worker.memory.getFreeBytes() >= flow.cost().memoryBytes()
-                && worker.memory.getIdleBytes() - flow.cost().memoryBytes()
+                && worker.memory.getFreeStreamBytes() >= flow.cost().memoryBytes()
+                && worker.memory.getIdleStreamBytes() - flow.cost().memoryBytes()
                     >= worker.getCapacity().memoryBytes() / 4)
         .filter(worker ->
             worker.acceptsStandbys(nowNanos)
@@ -365,7 +371,11 @@ final class WorkerPool {
     Task.Recovery recovery = task.recovery();
     boolean isPreviousHolder =
         recovery != null && recovery.lastAttempt().lease().holder().equals(worker.workerId);
-    return (flow.cost().memoryBytes() > worker.memory.getFreeBytes() ? STANDBY_EVICTION_PENALTY : 0)
+    long freeBytes =
+        task.kind() == TaskKind.STREAM
+            ? worker.memory.getFreeStreamBytes()
+            : worker.memory.getFreeTaskBytes();
+    return (flow.cost().memoryBytes() > freeBytes ? STANDBY_EVICTION_PENALTY : 0)
         + (worker.getCapacity().isHostSlow() ? SLOW_HOST_PENALTY : 0)
         + (isPreviousHolder ? PREVIOUS_HOLDER_PENALTY : 0);
   }

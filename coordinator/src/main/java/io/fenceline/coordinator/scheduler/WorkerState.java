@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** One worker as the scheduler sees it: its session, and what its placements use. */
 final class WorkerState {
@@ -71,6 +72,9 @@ final class WorkerState {
   private long drainStartNanos;
   private final Map<Lease, Placement> attempts = new LinkedHashMap<>();
 
+  /** The most urgent class of which an attempt waited for memory at the latest report. */
+  private @Nullable SlotClass firstMemoryWaiterClass;
+
   private int rollUpCount;
   private int streamCount;
 
@@ -97,7 +101,7 @@ final class WorkerState {
     }
     completedTaskCount = Math.max(completedTaskCount, poll.endedAttemptCount());
     capacity = poll.capacity();
-    memory.capacityBytes = capacity.memoryBytes();
+    memory.setCapacity(capacity);
     drainStartNanos = isDraining ? drainStartNanos : nowNanos;
     isDraining = poll.isDraining();
     directives.reportsSpare = poll.isSpare();
@@ -124,10 +128,14 @@ final class WorkerState {
 
   void recordProgress(ReportProgress report, long nowNanos) {
     recordContact(nowNanos);
+    firstMemoryWaiterClass = null;
     for (AttemptProgress progress : report.attempts()) {
       Placement placement = attempts.get(progress.lease());
       if (placement != null) {
         placement.recordProgress(progress, nowNanos);
+        if (progress.isWaitingForMemory() && !hasMemoryWaiter(placement.slotClass)) {
+          firstMemoryWaiterClass = placement.slotClass;
+        }
       }
     }
   }
@@ -186,19 +194,14 @@ final class WorkerState {
     return isRegistered && !isSlow && !isDraining && !isDormant;
   }
 
-  /**
-   * Returns whether the worker has a task's kernel version and memory. The memory of standbys
-   * counts only for a task that would not fit beside them on an idle worker.
-   */
+  /** Returns whether the worker has a task's kernel version and memory. */
   boolean canRun(FlowDescriptor flow) {
-    return flow.cost().memoryBytes() > memory.getIdleBytes()
-        ? canRunStream(flow)
-        : canRunWithin(flow, memory.getFreeBytes());
+    return memory.fitsTask(flow) && canRunKernel(flow);
   }
 
   /** Returns whether the worker has a flow's kernel version and, without standbys, its memory. */
   boolean canRunStream(FlowDescriptor flow) {
-    return canRunWithin(flow, memory.getUsableBytes());
+    return canRunWithin(flow, memory.getUsableBytes(true));
   }
 
   /** Like {@link #canRun}, once the tasks in its slots have ended. */
@@ -211,12 +214,20 @@ final class WorkerState {
     return !isSpare
         && !isDraining
         && !health.isDisconnected()
-        && flow.cost().memoryBytes() <= memory.getUsableBytes()
+        && flow.cost().memoryBytes() <= memory.getUsableBytes(true)
         && capacity.kernelVersions().contains(flow.kernelVersion());
   }
 
   boolean canRunKernel(FlowDescriptor flow) {
     return isAvailable() && capacity.kernelVersions().contains(flow.kernelVersion());
+  }
+
+  /**
+   * Returns whether its pool, which knows the true sizes, has queued a task that a new one of
+   * {@code slotClass} would not overtake.
+   */
+  boolean hasMemoryWaiter(SlotClass slotClass) {
+    return firstMemoryWaiterClass != null && firstMemoryWaiterClass.compareTo(slotClass) <= 0;
   }
 
   boolean acceptsStandbys(long nowNanos) {
@@ -237,7 +248,7 @@ final class WorkerState {
    * streams' keys grow after they are placed.
    */
   void shedStandbys() {
-    while (memory.hasStandbys() && memory.getIdleBytes() < capacity.memoryBytes() / 8) {
+    while (memory.hasStandbys() && memory.getIdleStreamBytes() < capacity.memoryBytes() / 8) {
       removeStandby(standbys.findLargestRunId());
     }
   }
@@ -334,7 +345,7 @@ final class WorkerState {
       shedStandbys();
     }
     if (placement.usesSlot()
-        && placement.getMemoryBytes() > memory.getIdleBytes()
+        && placement.getMemoryBytes() > memory.getIdleTaskBytes()
         && memory.hasStandbys()) {
       standbys.listPlannedRunIds().forEach(this::removeStandby);
       standbysSuspendedUntilNanos = placement.startNanos + STANDBY_SUSPENSION_NANOS;
@@ -352,6 +363,8 @@ final class WorkerState {
     if (placement.attempt != null) {
       attempts.remove(placement.attempt.lease());
       directives.undeliveredAttempts.remove(placement.attempt.lease());
+      // A worker without attempts sends no further report.
+      firstMemoryWaiterClass = attempts.isEmpty() ? null : firstMemoryWaiterClass;
     }
   }
 

@@ -51,6 +51,22 @@ class HedgeTest {
   }
 
   @Test
+  void taskThatWaitsForMemoryIsCopiedOnceToAWorkerWithoutAWaiter() {
+    cluster.workers.forEach(worker -> worker.isWaitingForMemory = true);
+    cluster.advanceMillis(1_000);
+    assertThat(cluster.listAssignments()).hasSize(10);
+
+    cluster.workers.forEach(worker -> worker.isWaitingForMemory = worker.equals(victim));
+    cluster.advanceMillis(1_000);
+
+    assertThat(cluster.listAssignments()).hasSize(11);
+    cluster.finishTask(
+        listCopies().stream().filter(task -> !task.equals(original)).findAny().orElseThrow());
+    assertThat(cluster.renewLease(original.lease())).isFalse();
+    assertThat(cluster.countRevocations()).isZero();
+  }
+
+  @Test
   void briefPauseCostsNoLeaseAndOriginalCanWin() {
     victim.isPaused = true;
     cluster.advanceMillis(1_900);

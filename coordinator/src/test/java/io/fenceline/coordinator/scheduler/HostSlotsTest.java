@@ -142,7 +142,8 @@ class HostSlotsTest {
   void spareGetsATaskThatFitsNoOtherWorker() {
     addHost("host", 4, 2, 4);
     cluster.addWorker(
-        new WorkerCapacity(4, 9_000, Set.of(1), new WorkerCapacity.Host("host", 4, 4, 3), false));
+        new WorkerCapacity(
+            4, 9_000, Set.of(1), new WorkerCapacity.Host("host", 4, 4, 3), false, 0));
     cluster.advanceMillis(100);
 
     var cost = new CostEstimate(0, Times.MILLISECOND, 5_000);
@@ -233,7 +234,8 @@ class HostSlotsTest {
               SchedulerFixture.WORKER_MEMORY_BYTES,
               Set.of(1),
               host,
-              name.equals("slow")));
+              name.equals("slow"),
+              0));
     }
     cluster.advanceMillis(100);
   }

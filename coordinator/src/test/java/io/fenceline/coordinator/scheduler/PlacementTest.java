@@ -411,6 +411,37 @@ class PlacementTest {
         .contains(largeRun);
   }
 
+  @Test
+  void tasksAndStreamsEachHaveTheExclusivePartOfThePool() {
+    cluster.addWorker(new WorkerCapacity(8, 1_000, Set.of(1), null, false, 200));
+    var streamCost = new CostEstimate(0, Times.MILLISECOND, 500);
+    cluster.submitRun("bob", RunMode.LIVE, new WindowRange(0, 1_000), "input", streamCost);
+
+    submitWithMemory("alice", 5, 700);
+
+    assertThat(cluster.listAssignments()).hasSize(2);
+  }
+
+  @Test
+  void avoidsWorkerWhoseTaskWaitsForMemory() {
+    cluster.addWorkers(2, 8);
+    cluster.submitBatch("alice", 1);
+    SchedulerFixture.Worker full =
+        cluster.workers.stream()
+            .filter(worker -> !worker.assignments.isEmpty())
+            .findAny()
+            .orElseThrow();
+    full.isWaitingForMemory = true;
+    cluster.advanceMillis(100);
+
+    for (int index = 0; index < 4; index++) {
+      cluster.submitBatch("user-" + index, 1);
+    }
+
+    assertThat(full.assignments).hasSize(1);
+    assertThat(cluster.listAssignments()).hasSize(5);
+  }
+
   private RunId submitWithMemory(String owner, long windowCount, long memoryBytes) {
     var cost = new CostEstimate(0, Times.MILLISECOND, memoryBytes);
     return cluster.submitRun(owner, RunMode.BATCH, new WindowRange(0, windowCount), "input", cost);

@@ -56,6 +56,7 @@ final class SchedulerFixture {
     boolean isPaused;
     boolean isPolling = true;
     boolean isDraining;
+    boolean isWaitingForMemory;
     Boolean isSpare;
     boolean wasActive;
     long workUnitsPerTick = 1_000;
@@ -242,7 +243,8 @@ final class SchedulerFixture {
           new AttemptProgress(
               lease,
               worker.workUnitCounts.merge(lease, worker.workUnitsPerTick, Long::sum),
-              worker.runQueueNanos));
+              worker.runQueueNanos,
+              worker.isWaitingForMemory));
     }
     scheduler.recordProgress(
         new ReportProgress(worker.workerId, progress, List.copyOf(worker.standbyRunIds)));

@@ -37,4 +37,9 @@ public record Assignment(
   public boolean isLong() {
     return workNanos > RunSpec.MAX_SHORT_RUN_NANOS;
   }
+
+  /** Returns whether it is long, but of a run that needs only a few CPU-seconds. */
+  public boolean isMedium() {
+    return isLong() && workNanos <= (long) RunSpec.MAX_MEDIUM_RUN_NANOS;
+  }
 }

@@ -89,7 +89,8 @@ public sealed interface SchedulerRequest<R> extends GroupRequest<R> {
    *
    * @param runQueueNanos the time that its thread has waited for a core
    */
-  record AttemptProgress(Lease lease, long workUnitCount, long runQueueNanos) {}
+  record AttemptProgress(
+      Lease lease, long workUnitCount, long runQueueNanos, boolean isWaitingForMemory) {}
 
   /** Asks why no worker computes each of these runs. The reply omits those that one does. */
   record ListWaitReasons(List<RunId> runIds) implements SchedulerRequest<Map<RunId, String>> {}

@@ -7,16 +7,18 @@ import org.jspecify.annotations.Nullable;
  * What a worker offers to the scheduler.
  *
  * @param slotCount the number of range and roll-up tasks that it runs at once
- * @param memoryBytes the limit of the sum of its tasks' and streams' memory estimates
+ * @param memoryBytes the limit of the sum of its tasks' memory estimates, and of its streams'
  * @param host null if it shares its cores with no other worker
  * @param isHostSlow whether a hypervisor takes much of that host's CPU time
+ * @param exclusiveBytes the amount by which the two sums together may exceed {@code memoryBytes}
  */
 public record WorkerCapacity(
     int slotCount,
     long memoryBytes,
     Set<Integer> kernelVersions,
     @Nullable Host host,
-    boolean isHostSlow) {
+    boolean isHostSlow,
+    long exclusiveBytes) {
   /**
    * The cores that a worker shares with the others that report the same {@code name}.
    *
@@ -31,6 +33,6 @@ public record WorkerCapacity(
   }
 
   public WorkerCapacity(int slotCount, long memoryBytes, Set<Integer> kernelVersions) {
-    this(slotCount, memoryBytes, kernelVersions, null, false);
+    this(slotCount, memoryBytes, kernelVersions, null, false, 0);
   }
 }

@@ -58,7 +58,7 @@ final class SimulatedAttempt {
   }
 
   AttemptProgress getProgress() {
-    return new AttemptProgress(lease, nextPartNumber + sliceCount, 0);
+    return new AttemptProgress(lease, nextPartNumber + sliceCount, 0, false);
   }
 
   private void computeFrom(long cursor) {

@@ -145,17 +145,16 @@ final class BlockFetcher implements BlockProvider, AutoCloseable {
     long byteCount =
         ColumnComputer.estimateMemoryBytes(column, range, source.getKeyCount())
             + source.estimateStringBytes();
+    MemoryPool pool = service.getMemoryPool();
+    MemoryPool.Use use = priority.selectMemoryUse(batchUse);
     int threadCount =
-        Math.clamp(service.getAffordableByteCount() / Math.max(1, byteCount), 1, maxThreadCount);
+        Math.clamp(pool.getAffordableByteCount(use) / Math.max(1, byteCount), 1, maxThreadCount);
     var owner =
         new CoreJobs.Owner(
             priority::getCoreUse, waiter, () -> progressReporter.accept(1), isRevoked);
     try (MemoryPool.Reservation reservation =
-            service
-                .getMemoryPool()
-                .openReservation(
-                    priority.selectMemoryUse(batchUse),
-                    "A part of the flow with %d keys".formatted(source.getKeyCount()));
+            pool.openReservation(
+                use, "A part of the flow with %d keys".formatted(source.getKeyCount()));
         CoreJobs jobs = service.openJobs(owner, priority, threadCount)) {
       try (var _ = Trace.enterPhase(Phase.MEMORY)) {
         waiter.accept(reservation.requestGrowth(threadCount * byteCount));

@@ -54,7 +54,8 @@ enum BlockPriority {
 
   MemoryPool.Use selectMemoryUse(MemoryPool.Use batchUse) {
     return switch (this) {
-      case LONG, MEDIUM, LONG_RETRY -> MemoryPool.Use.LONG_BLOCK;
+      case LONG -> MemoryPool.Use.LONG_BLOCK;
+      case MEDIUM, LONG_RETRY -> MemoryPool.Use.MEDIUM_BLOCK;
       case BATCH -> batchUse;
       case URGENT, LOCAL -> MemoryPool.Use.URGENT;
     };

@@ -172,11 +172,6 @@ public final class BlockService implements AutoCloseable {
     return new CoreJobs(cores, owner, columns.getThreads(priority), threadCount);
   }
 
-  /** A task with several threads takes at most half of the free memory, so it delays no other. */
-  long getAffordableByteCount() {
-    return memoryPool.getFreeByteCount() / 2;
-  }
-
   void countSlices(int count) {
     sliceCount.add(count);
   }

@@ -162,7 +162,7 @@ public final class TaskEvaluator implements AutoCloseable {
     double remainingCount = task.getOutput().getLastWindow() + 1.0 - windows.start();
     int sliceCount = (int) Math.ceil(task.getSliceCount() * (windowCount / remainingCount));
     int threadCount = staged.hasStages() ? task.getThreadCount() : sliceCount;
-    long maxByteCount = service.getAffordableByteCount();
+    long maxByteCount = task.getAffordableByteCount();
     while (true) {
       long stageByteCount =
           staged.estimateStageBytes(

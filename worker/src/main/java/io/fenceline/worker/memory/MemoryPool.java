@@ -6,6 +6,7 @@ import io.fenceline.core.Futures;
 import io.fenceline.core.Times;
 import io.fenceline.core.memory.HeapAccount;
 import io.fenceline.core.memory.MemoryUse;
+import io.fenceline.protocol.gate.MemoryShares;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumMap;
@@ -36,6 +37,9 @@ public final class MemoryPool implements AutoCloseable {
     COLUMN,
     REPLAY,
     TASK,
+    /** A scan or column of a medium run. Medium runs are served after short ones. */
+    MEDIUM_BLOCK,
+    MEDIUM_TASK,
     /** A scan or column of a long run. Long runs are served last, and so delay no other request. */
     LONG_BLOCK,
     LONG_TASK;
@@ -45,8 +49,13 @@ public final class MemoryPool implements AutoCloseable {
       return this == LIVE || this == REPLAY;
     }
 
+    boolean isMedium() {
+      return this == MEDIUM_BLOCK || this == MEDIUM_TASK;
+    }
+
+    /** Tells whether it belongs to a medium or long run. */
     boolean isLong() {
-      return this == LONG_BLOCK || this == LONG_TASK;
+      return isMedium() || this == LONG_BLOCK || this == LONG_TASK;
     }
 
     /** Tells whether it computes blocks, of which one cold run can ask for thousands. */
@@ -59,7 +68,8 @@ public final class MemoryPool implements AutoCloseable {
         case LIVE -> 0;
         case URGENT -> 1;
         case SCAN, COLUMN, REPLAY, TASK -> 2;
-        case LONG_BLOCK, LONG_TASK -> 3;
+        case MEDIUM_BLOCK, MEDIUM_TASK -> 3;
+        case LONG_BLOCK, LONG_TASK -> 4;
       };
     }
   }
@@ -90,16 +100,26 @@ public final class MemoryPool implements AutoCloseable {
 
   /** Returns the most that live work, or research, can reserve. */
   public long getLimit() {
-    return capacity - capacity / EXCLUSIVE_PART_DIVISOR;
+    return capacity - getExclusiveByteCount();
+  }
+
+  /** Returns the part that only live work can reserve, which equals that of only research. */
+  public long getExclusiveByteCount() {
+    return capacity / EXCLUSIVE_PART_DIVISOR;
   }
 
   public synchronized long getByteCount(Use use) {
     return byteCountsByUse.getOrDefault(use, 0L);
   }
 
-  /** Returns the most that research could still reserve. */
-  public synchronized long getFreeByteCount() {
-    return Math.max(0, computeFreeBytes(false, false));
+  /**
+   * Returns the most that a computation of research should reserve for further threads: half of the
+   * free memory, and no more than the share of its {@code use}, so that it does not wait for them.
+   */
+  public synchronized long getAffordableByteCount(Use use) {
+    long shareByteCount =
+        use.isLong() ? -computeLongExcess(use, 0, computeFreeBytes(false, true)) : capacity;
+    return Math.max(0, Math.min(computeFreeBytes(false, false) / 2, shareByteCount));
   }
 
   /** Returns the time during which any request has waited. */
@@ -127,6 +147,10 @@ public final class MemoryPool implements AutoCloseable {
     private Reservation(Use use, String name) {
       this.use = use;
       this.name = name;
+    }
+
+    public long getAffordableByteCount() {
+      return MemoryPool.this.getAffordableByteCount(use);
     }
 
     /** Blocks until {@link #requestGrowth} is granted. */
@@ -245,28 +269,31 @@ public final class MemoryPool implements AutoCloseable {
   }
 
   /**
-   * Long runs leave a part of {@code researchByteCount} to short ones. One task and one block
-   * computation can always run, so that neither waits for the other's end.
+   * Medium and long runs leave a part of {@code researchByteCount} to shorter ones. One task and
+   * one block computation of each class can always run, so that neither waits for the other's end.
    */
   private boolean exceedsLongShare(Use use, long growth, long researchByteCount) {
     return use.isLong()
         && getByteCount(use) > 0
-        && computeLongExcess(growth, researchByteCount) > 0;
+        && computeLongExcess(use, growth, researchByteCount) > 0;
   }
 
   /** Short runs keep their part even then, because a long task can hold its memory for minutes. */
   private long computeOverdraft(Use use, long researchByteCount) {
     return use.isLong() || use.isLasting()
         ? 0
-        : Math.max(0, computeLongExcess(0, researchByteCount));
+        : Math.max(0, computeLongExcess(Use.LONG_TASK, 0, researchByteCount));
   }
 
-  private long computeLongExcess(long growth, long researchByteCount) {
-    long shortByteCount = Math.min(researchByteCount / 2, capacity / 4);
-    return getByteCount(Use.LONG_BLOCK)
+  private long computeLongExcess(Use use, long growth, long researchByteCount) {
+    return getByteCount(Use.MEDIUM_BLOCK)
+        + getByteCount(Use.MEDIUM_TASK)
+        + getByteCount(Use.LONG_BLOCK)
         + getByteCount(Use.LONG_TASK)
         + growth
-        - (researchByteCount - shortByteCount);
+        - (use.isMedium()
+            ? MemoryShares.computeMediumLimit(researchByteCount, capacity)
+            : MemoryShares.computeLongLimit(researchByteCount, capacity));
   }
 
   private long computeFreeBytes(boolean isLive, boolean countsOnlyLasting) {

@@ -31,6 +31,7 @@ final class AttemptLease {
   private final CompletableFuture<@Nullable Void> end = new CompletableFuture<>();
   private final LongAdder workUnitCount = new LongAdder();
   private volatile LongSupplier runQueueReader = () -> 0;
+  private volatile CompletableFuture<?> memoryGrant = CompletableFuture.completedFuture(true);
 
   AttemptLease(Lease lease, GroupClient groupClient) {
     this.lease = lease;
@@ -50,8 +51,13 @@ final class AttemptLease {
     runQueueReader = reader;
   }
 
+  void recordMemoryRequest(CompletableFuture<?> grant) {
+    memoryGrant = grant;
+  }
+
   AttemptProgress getProgress() {
-    return new AttemptProgress(lease, workUnitCount.sum(), runQueueReader.getAsLong());
+    return new AttemptProgress(
+        lease, workUnitCount.sum(), runQueueReader.getAsLong(), !memoryGrant.isDone());
   }
 
   boolean isRevoked() {

@@ -8,6 +8,7 @@ import io.fenceline.protocol.gate.DatasetReads;
 import io.fenceline.protocol.gate.GateCommand.ConfirmCaughtUp;
 import io.fenceline.protocol.gate.InputState;
 import io.fenceline.protocol.gate.RunMode;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongSupplier;
 
@@ -78,6 +79,11 @@ final class LeasedAttempt implements TaskAttempt {
   @Override
   public void setRunQueueReader(LongSupplier runQueueNanos) {
     lease.setRunQueueReader(runQueueNanos);
+  }
+
+  @Override
+  public void recordMemoryRequest(CompletableFuture<?> grant) {
+    lease.recordMemoryRequest(grant);
   }
 
   @Override

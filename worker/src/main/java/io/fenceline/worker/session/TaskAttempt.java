@@ -74,6 +74,9 @@ public interface TaskAttempt {
   /** The time that the attempt's thread waits for a core then does not count as a stall. */
   default void setRunQueueReader(LongSupplier runQueueNanos) {}
 
+  /** Until {@code grant} completes, the scheduler may copy the task to a worker with memory. */
+  default void recordMemoryRequest(CompletableFuture<?> grant) {}
+
   /** Returns whether the lease is known to have ended, so that further work is wasted. */
   boolean isRevoked();
 

@@ -65,7 +65,7 @@ public final class TaskContext {
 
   /** Tells whether it is long, but of a run that needs only a few CPU-seconds. */
   public boolean isMedium() {
-    return isLong() && attempt.getAssignment().workNanos() <= (long) RunSpec.MAX_MEDIUM_RUN_NANOS;
+    return attempt.getAssignment().isMedium();
   }
 
   /** Ranks it by its run's work, or by its own CPU time if the estimate was lower. */
@@ -160,11 +160,16 @@ public final class TaskContext {
     }
   }
 
+  /** Returns the most that it should reserve for further threads. */
+  public long getAffordableByteCount() {
+    return reservation.getAffordableByteCount();
+  }
+
   private void awaitReservation() {
     try (var _ = Trace.enterPhase(Phase.MEMORY)) {
-      awaitWork(
-          reservation.requestGrowth(stateByteCount + stepByteCount),
-          () -> System.nanoTime() / Times.MILLISECOND);
+      CompletableFuture<?> grant = reservation.requestGrowth(stateByteCount + stepByteCount);
+      attempt.recordMemoryRequest(grant);
+      awaitWork(grant, () -> System.nanoTime() / Times.MILLISECOND);
     }
   }
 

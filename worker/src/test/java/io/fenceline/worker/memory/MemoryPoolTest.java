@@ -84,6 +84,30 @@ class MemoryPoolTest {
   }
 
   @Test
+  void mediumRunsUseHalfOfTheShortPartAndGoBeforeLongOnes() {
+    reserve(Use.LONG_TASK, 340);
+    CompletableFuture<?> longTask = open(Use.LONG_TASK).requestGrowth(60);
+    Reservation first = reserve(Use.MEDIUM_TASK, 40);
+
+    assertThat(open(Use.MEDIUM_TASK).requestGrowth(40)).isCompleted();
+    CompletableFuture<?> third = open(Use.MEDIUM_TASK).requestGrowth(40);
+    assertThat(third).isNotDone();
+    first.close();
+    assertThat(third).isCompleted();
+    assertThat(longTask).isNotDone();
+    assertThat(open(Use.TASK).requestGrowth(150)).isCompleted();
+  }
+
+  @Test
+  void affordableBytesAreGrantedAtOnce() {
+    reserve(Use.LONG_TASK, 320);
+
+    assertThat(pool.getAffordableByteCount(Use.TASK)).isEqualTo(90);
+    assertThat(pool.getAffordableByteCount(Use.LONG_TASK)).isEqualTo(30);
+    assertThat(open(Use.LONG_TASK).requestGrowth(30)).isCompleted();
+  }
+
+  @Test
   void shortRunsKeepTheirPartBesideALargeTask() {
     reserve(Use.LONG_TASK, 480);
 
