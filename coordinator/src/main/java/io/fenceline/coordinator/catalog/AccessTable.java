@@ -1,5 +1,6 @@
 package io.fenceline.coordinator.catalog;
 
+import io.fenceline.transport.Ack;
 import io.fenceline.protocol.catalog.Author;
 import io.fenceline.protocol.catalog.CatalogCommand.ChangeAccess;
 import io.fenceline.protocol.catalog.CatalogQuery;
@@ -116,6 +117,17 @@ final class AccessTable {
     }
     saveAccess(access);
     return access;
+  }
+
+  Ack deletePreviousOwner(String user) {
+    // The order is irrelevant, because each deletion is independent.
+    for (String name : accessByName.keySet()) {
+      Key key = CatalogKeys.PREVIOUS_OWNERS.add(name);
+      if (records.find(key, String.class).filter(user::equals).isPresent()) {
+        records.delete(key);
+      }
+    }
+    return Ack.INSTANCE;
   }
 
   private void saveAccess(DatasetAccess access) {

@@ -296,6 +296,7 @@ public final class CatalogMachine implements StateMachine<CatalogEntry> {
               Ack.class,
               () -> attachments.addAttachment(request, quotas, time));
       case ChangeAccess request -> access.changeAccess(request, time);
+      case CatalogCommand.DeletePreviousOwner request -> access.deletePreviousOwner(request.user());
       case StartAuditEntry request -> audit.startEntry(request, time);
       case FinishAuditEntry request -> audit.finishEntry(request);
       case CommitCompaction request -> commits.commitCompaction(request, time);

@@ -145,6 +145,7 @@ public final class UserRoutes implements RouteGroup {
             identity);
     if (catalog.findEntry(NAMESPACE, name).isEmpty()) {
       checkNameIsUnused(name);
+      catalog.call(new CatalogCommand.DeletePreviousOwner(name));
     }
     if (VersionedRecords.putIfAbsent(catalog, NAMESPACE, name, account)) {
       LOGGER.info("User {} added {}", call.getPrincipal().name(), account.toUser());

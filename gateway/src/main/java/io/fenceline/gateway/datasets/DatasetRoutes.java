@@ -134,7 +134,7 @@ public final class DatasetRoutes implements RouteGroup {
                 change.revoked()));
     call.setChangeOutcome(
         "owner " + access.owner() + (access.isPrivate() ? ", private" : ", public"));
-    // The repeat of a transfer is recognized by the former owner's name, which a new user can have.
+    // A former owner may no longer read the dataset.
     return call.getPrincipal().isAdmin() || access.canRead(call.getPrincipal().name())
         ? describeAccess(access)
         : new DatasetApi.Access(access.owner(), access.isPrivate(), List.of(), List.of());

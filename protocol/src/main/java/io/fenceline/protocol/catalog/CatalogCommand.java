@@ -362,6 +362,10 @@ public sealed interface CatalogCommand {
   record ReleaseLive(String datasetName, long holdTime)
       implements CatalogCommand, CatalogRequest<Ack> {}
 
+  /** Makes the transfers of a removed user unrepeatable, before a new user gets that name. */
+  @TypeTag(140)
+  record DeletePreviousOwner(String user) implements CatalogCommand, CatalogRequest<Ack> {}
+
   /** Keeps {@code blobs} for good, unless the attachment exists, and ends the lease. */
   @TypeTag(70)
   record CommitAttachment(

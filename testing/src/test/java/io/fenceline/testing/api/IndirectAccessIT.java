@@ -275,6 +275,23 @@ class IndirectAccessIT {
         .doesNotContain("bob");
   }
 
+  @Test
+  void newUserCannotRepeatTheTransferOfARemovedOne() {
+    Path removedUser = ApiCluster.addUser(cluster, "ivan", "analyst");
+    runCliAs(removedUser, "import", "bids", writeRows(1), "--private").requireOutput();
+    runCliAs(removedUser, "dataset", "update", "bids", "--owner=alice").requireOutput();
+    runCliAs(removedUser, "dataset", "update", "bids", "--owner=alice").requireOutput();
+    cluster.runCli("user", "remove", "ivan").requireOutput();
+    Path stranger = ApiCluster.addUser(cluster, "judy", "analyst");
+    String expected = runCliAs(stranger, "dataset", "update", "bids", "--owner=alice").stderr();
+
+    Path user = ApiCluster.addUser(cluster, "ivan", "analyst");
+
+    assertThat(runCliAs(user, "dataset", "update", "bids", "--owner=alice").stderr())
+        .contains("PERMISSION_DENIED")
+        .isEqualTo(expected);
+  }
+
   @ParameterizedTest
   @CsvSource({
     "removed, analyst, user remove removed, 401",
