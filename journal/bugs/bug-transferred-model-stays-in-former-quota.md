@@ -1,8 +1,8 @@
-# A transferred large model stays in its former owner's quota
+# A transferred large model stayed in its former owner's quota
 
 - **Found by:** the operator tester, a model.
 - **Symptom:** After `dataset update MODEL --owner`, the trees of a model of over 25,000 nodes still count for the former owner, and not for the new one.
 - **Cause:** An attachment stores the name of a user, but not the models that use it.
-- **Test:** `known-bugs/transferred-model-stays-in-former-quota`.
-
-Open. No fix was built. The catalog cannot find a model's attachments, so a fix needs a new stored field or command, and a rule for trees that several owners' models share. An admin can raise the former owner's quota.
+- **Fix:** `model add` records the dataset in the attachment, which then counts toward that dataset's current owner. A transfer reads the model's versions and links those of earlier releases. Trees that several models share count once, for the first model, as they did for its first owner.
+- **Test:** `LargeModelIT.transferMovesTheTreesOfRevertedVersionsToTheNewOwner` and `transferMovesTreesThatAnEarlierReleaseStored`.
+- **Cost:** One catalog write for each large version. Trees that an earlier release stored and that a revert has dropped stay with the user who added them.

@@ -16,8 +16,11 @@ import io.fenceline.transport.Ack;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** The attachments by the hash of their content. Confined to its state machine. */
-record AttachmentTable(RecordStore records, BlobLedger blobs) {
+/**
+ * The attachments by the hash of their content. Each counts toward the owner of the first dataset
+ * that used it, and until then toward the user who stored it. Confined to its state machine.
+ */
+record AttachmentTable(RecordStore records, BlobLedger blobs, AccessTable access) {
 
   Ack addAttachment(CatalogCommand.CommitAttachment commit, ByteQuotas quotas, LogTime time) {
     Key key = CatalogKeys.ATTACHMENTS.add(commit.contentHash());
@@ -27,7 +30,22 @@ record AttachmentTable(RecordStore records, BlobLedger blobs) {
       records.put(
           key,
           new StoredAttachment(
-              commit.owner(), commit.blobs().stream().map(StagedBlob::toBlobRef).toList()));
+              commit.owner(), commit.blobs().stream().map(StagedBlob::toBlobRef).toList(), null));
+    }
+    return Ack.INSTANCE;
+  }
+
+  Ack linkAttachments(CatalogCommand.LinkAttachments link) {
+    String datasetName = access.getAccess(link.datasetName()).name();
+    for (ContentHash contentHash : link.contentHashes()) {
+      // An imported export can name trees that this cluster lacks.
+      records
+          .find(CatalogKeys.ATTACHMENTS.add(contentHash), StoredAttachment.class)
+          .filter(attachment -> attachment.datasetName() == null)
+          .ifPresent(attachment ->
+              records.put(
+                  CatalogKeys.ATTACHMENTS.add(contentHash),
+                  new StoredAttachment(attachment.owner(), attachment.blobs(), datasetName)));
     }
     return Ack.INSTANCE;
   }
@@ -46,8 +64,9 @@ record AttachmentTable(RecordStore records, BlobLedger blobs) {
     Map<String, Long> byteCounts = new TreeMap<>(datasetBytes.byteCountsByOwner());
     for (StoredAttachment attachment :
         records.listPrefix(CatalogKeys.ATTACHMENTS, StoredAttachment.class)) {
+      String datasetName = attachment.datasetName();
       byteCounts.merge(
-          attachment.owner(),
+          datasetName == null ? attachment.owner() : access.getAccess(datasetName).owner(),
           attachment.blobs().stream().mapToLong(BlobRef::byteCount).sum(),
           Long::sum);
     }

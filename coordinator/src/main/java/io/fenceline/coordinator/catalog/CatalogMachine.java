@@ -98,7 +98,7 @@ public final class CatalogMachine implements StateMachine<CatalogEntry> {
     access = new AccessTable(records, datasets);
     audit = new AuditTable(records);
     fences = new RequestFenceTable(records, CatalogKeys.REQUEST_FENCES);
-    attachments = new AttachmentTable(records, blobs);
+    attachments = new AttachmentTable(records, blobs, access);
     quotas = new ByteQuotas(datasets, access, attachments);
     repeatRules = new RepeatRuleTable(records);
     assignedIds = new AssignedIdTable(records);
@@ -295,6 +295,7 @@ public final class CatalogMachine implements StateMachine<CatalogEntry> {
               time,
               Ack.class,
               () -> attachments.addAttachment(request, quotas, time));
+      case CatalogCommand.LinkAttachments request -> attachments.linkAttachments(request);
       case ChangeAccess request -> access.changeAccess(request, time);
       case CatalogCommand.DeletePreviousOwner request -> access.deletePreviousOwner(request.user());
       case StartAuditEntry request -> audit.startEntry(request, time);

@@ -29,6 +29,14 @@ public sealed interface Model permits TreeModel, NetworkModel {
 
   Encoded encode();
 
+  /** Returns the attachment that a model from {@link #decode} names, if it has one. */
+  default @Nullable ContentHash findAttachmentHash() {
+    return switch (this) {
+      case TreeModel trees -> trees.treesHash();
+      case NetworkModel network -> network.parametersHash();
+    };
+  }
+
   /**
    * Reads a file that XGBoost saved as JSON, one that LightGBM saved as text, or an ONNX file.
    *

@@ -43,6 +43,7 @@ public final class DatasetRoutes implements RouteGroup {
   private final AuditLog audit;
   private final Consumer<String> userCheck;
   private final Consumer<Snapshot> onSeal;
+  private final Consumer<String> onTransfer;
 
   /** {@code userCheck} throws for the name of a user who does not exist. */
   public DatasetRoutes(
@@ -50,7 +51,9 @@ public final class DatasetRoutes implements RouteGroup {
       DatasetGuard guard,
       AuditLog audit,
       Consumer<String> userCheck,
-      Consumer<Snapshot> onSeal) {
+      Consumer<Snapshot> onSeal,
+      Consumer<String> onTransfer) {
+    this.onTransfer = onTransfer;
     this.onSeal = onSeal;
     this.catalog = catalog;
     this.guard = guard;
@@ -132,6 +135,9 @@ public final class DatasetRoutes implements RouteGroup {
                 change.writers(),
                 change.readers(),
                 change.revoked()));
+    if (change.owner() != null) {
+      onTransfer.accept(change.dataset());
+    }
     call.setChangeOutcome(
         "owner " + access.owner() + (access.isPrivate() ? ", private" : ", public"));
     // A former owner may no longer read the dataset.

@@ -107,6 +107,11 @@ public final class ModelRoutes implements RouteGroup {
     } else {
       importVersion(author, name, encoded.text(), Times.toNanos(knownTime));
     }
+    if (encoded.attachmentHash() != null) {
+      context
+          .catalog()
+          .call(new CatalogCommand.LinkAttachments(name, List.of(encoded.attachmentHash())));
+    }
     return new ModelVersion(name, knownTime, treeCount, model.featureCount());
   }
 

@@ -366,6 +366,11 @@ public sealed interface CatalogCommand {
   @TypeTag(140)
   record DeletePreviousOwner(String user) implements CatalogCommand, CatalogRequest<Ack> {}
 
+  /** Makes each attachment that has no dataset yet count toward the owner of this one. */
+  @TypeTag(141)
+  record LinkAttachments(String datasetName, List<ContentHash> contentHashes)
+      implements CatalogCommand, CatalogRequest<Ack> {}
+
   /** Keeps {@code blobs} for good, unless the attachment exists, and ends the lease. */
   @TypeTag(70)
   record CommitAttachment(
