@@ -32,6 +32,7 @@ import org.slf4j.LoggerFactory;
 public final class RequestDispatcher {
   private static final Logger LOGGER = LoggerFactory.getLogger(RequestDispatcher.class);
   private static final int MAX_JSON_BYTES = 4 << 20;
+  private static final List<String> PROXY_HEADERS = List.of("Forwarded", "X-Forwarded-For", "Via");
 
   private final Authenticator authenticator;
   private final UrlSigner urlSigner;
@@ -40,6 +41,7 @@ public final class RequestDispatcher {
   private final RequestLimiter limiter;
   private final MemoryBudget memory;
   private final HostMonitor hostMonitor;
+  private final PauseMonitor pauseMonitor = PauseMonitor.startMonitor();
 
   public RequestDispatcher(
       Authenticator authenticator,
@@ -71,6 +73,8 @@ public final class RequestDispatcher {
           var _ = call.getMemory()) {
         if (endpoint.method().equals("GET")) {
           call.checkConnectionIfDelayed();
+        } else {
+          checkProxiedChange(context, call);
         }
         byte[] jsonBody =
             endpoint.hasJsonBody() ? call.readRequestBody(MAX_JSON_BYTES) : new byte[0];
@@ -80,6 +84,16 @@ public final class RequestDispatcher {
     } catch (Throwable failure) {
       // An Error too: left to the server, it would end a streamed response as if it were complete.
       reportFailure(endpoint, call, failure);
+    }
+  }
+
+  /** A proxy can keep the connection of a client that has given up. One that waits repeats. */
+  private void checkProxiedChange(Context context, HttpCall call) {
+    if (PROXY_HEADERS.stream().anyMatch(name -> context.header(name) != null)
+        && pauseMonitor.isInBacklog(call.getArrivalNanos())) {
+      throw new FencelineException(
+          ErrorCode.UNAVAILABLE,
+          "The gateway was paused, so the client of this proxied request may have given up. Nothing was changed; repeat the request");
     }
   }
 

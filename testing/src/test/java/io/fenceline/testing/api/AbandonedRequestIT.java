@@ -258,6 +258,30 @@ class AbandonedRequestIT {
   }
 
   @Test
+  void refusesASweepThatAProxyHeldOpenDuringAPause() throws IOException {
+    importDay("proxied", 1);
+    cluster.runCli("snapshot", "seal", "proxied").requireOutput();
+    String text =
+        "flow proxied\ninput proxied\nbar 1d\nparam n = 3\noutput x = last(proxied.price) * n";
+    String body =
+        Codec.toJson(
+            new RunApi.SweepRequest(
+                RunRequest.builder(text).build(), Map.of("n", List.of(5.0, 6.0))));
+    NodeProcess gateway = cluster.getNode("gateway-1");
+
+    gateway.pause();
+    try (Socket socket = sendHeaders("POST", "/v1/sweeps", body, "X-Forwarded-For: 127.0.0.1\r\n")) {
+      socket.getOutputStream().write(body.getBytes(UTF_8));
+      Futures.sleep(Duration.ofSeconds(5));
+      gateway.resume();
+
+      assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
+          .contains("UNAVAILABLE", "was paused");
+    }
+    assertThat(cluster.runCli("runs", "list").requireOutput()).doesNotContain("proxied");
+  }
+
+  @Test
   void delayedStreamDoesNotUndoALaterStop() throws IOException {
     importDay("stopped", 1);
     var client = cluster.getClient();
@@ -309,7 +333,7 @@ class AbandonedRequestIT {
     String runId =
         client.submitRun(RunRequest.builder(text).setMode(Run.Mode.LIVE).build()).runId();
 
-    try (Socket socket = sendHeaders("GET", "/v1/runs/" + runId + "?wait_millis=30000", "")) {
+    try (Socket socket = sendHeaders("GET", "/v1/runs/" + runId + "?wait_millis=30000", "", "")) {
       socket.shutdownOutput();
       assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8)).contains("UNAVAILABLE");
     } finally {
@@ -380,18 +404,18 @@ class AbandonedRequestIT {
   }
 
   private static Socket sendHeaders(String target, String body) throws IOException {
-    return sendHeaders("POST", target, body);
+    return sendHeaders("POST", target, body, "");
   }
 
-  private static Socket sendHeaders(String method, String target, String body) throws IOException {
+  private static Socket sendHeaders(String method, String target, String body, String extraHeaders) throws IOException {
     var config = ApiCluster.readConfig(cluster);
     URI gateway = URI.create(config.gateways().getFirst());
     var socket = new Socket(gateway.getHost(), gateway.getPort());
     socket
         .getOutputStream()
         .write(
-            "%s %s HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n"
-                .formatted(method, target, config.token(), body.length())
+            "%s %s HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n%s\r\n"
+                .formatted(method, target, config.token(), body.length(), extraHeaders)
                 .getBytes(UTF_8));
     return socket;
   }
