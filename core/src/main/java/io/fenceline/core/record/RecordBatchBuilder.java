@@ -226,7 +226,7 @@ public final class RecordBatchBuilder {
     if (!ValueColumn.isExactInteger(value)) {
       throw new FencelineException(
           ErrorCode.SCHEMA_MISMATCH,
-          "Column '%s' has the float64 %s, which is not an exact int64. Read a snapshot that was sealed after the column was widened"
+          "Column '%s' has the float64 %s, which is not an exact int64. Read a snapshot that was sealed after the column was widened. If a revert has undone that, revert to empty, and import again"
               .formatted(schema.columns().get(columnIndex).name(), value));
     }
     return (long) value;

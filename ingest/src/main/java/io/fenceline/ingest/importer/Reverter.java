@@ -1,5 +1,6 @@
 package io.fenceline.ingest.importer;
 
+import io.fenceline.core.segment.Segment;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
@@ -59,6 +60,7 @@ public final class Reverter {
                 .catalog()
                 .getManifest(
                     target.datasetId(), SegmentFilter.ALL.withOrdinals(rowCount, rowCount));
+        checkSharedSegments(target, manifest.dataset().schema());
         manifest.segments().forEach(segment -> trimSegment(segment, target, session));
         beforeCommit.run();
         return session.commitSegments(segments ->
@@ -78,6 +80,33 @@ public final class Reverter {
         }
       }
     }
+  }
+
+  /**
+   * Refuses a target whose integers are lost. Up to release 0.4.0, a compaction rewrote sealed rows
+   * with {@code newestSchema}.
+   */
+  private void checkSharedSegments(DatasetInfo target, Schema newestSchema) {
+    if (!hasWidenedColumn(newestSchema, target.schema())) {
+      return;
+    }
+    long rowCount = target.statistics().rowCount();
+    SegmentFilter filter = SegmentFilter.ALL.withOrdinals(0, rowCount);
+    for (SegmentRef reference : context.catalog().getManifest(target.datasetId(), filter).segments()) {
+      if (reference.statistics().maxOrdinal() < rowCount) {
+        Segment segment = context.loadSegment(reference);
+        if (hasWidenedColumn(segment.getSchema(), target.schema())) {
+          var _ = restoreTypes(segment.readBatch(), target.schema());
+        }
+      }
+    }
+  }
+
+  private static boolean hasWidenedColumn(Schema schema, Schema earlierSchema) {
+    return schema.columns().stream()
+        .anyMatch(column ->
+            column.type() == ColumnType.FLOAT64
+                && earlierSchema.columns().contains(new Schema.Column(column.name(), ColumnType.INT64)));
   }
 
   /** Stages the rows of {@code target} that a compaction has merged with later ones. */

@@ -4,6 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.fenceline.core.segment.SegmentWriter;
+import io.fenceline.core.segment.SegmentRef;
+import io.fenceline.protocol.catalog.DatasetInfo;
+import io.fenceline.ingest.StagingSession;
 import io.fenceline.client.ingest.FeedApi;
 import io.fenceline.client.ingest.FeedApi.AppendRequest;
 import io.fenceline.client.ingest.FeedApi.AppendResult;
@@ -457,6 +461,40 @@ class FeedIT {
                 .requireOutput())
         .contains("1234567890123456789");
     assertThat(Recordings.countSegments(cluster, "widened")).isEqualTo(2);
+  }
+
+  @Test
+  void refusesARevertToIntegersThatAnEarlierReleaseRounded() {
+    importOrderId("rounded", "2024-01-02T00:00Z", "1234567890123456789", "int64");
+    var snapshotId = cluster.getClient().sealSnapshot(List.of("rounded"), null).snapshotId();
+    importOrderId("rounded", "2024-01-03T00:00Z", "1.5", "float64");
+    rewriteFirstSegmentWithCurrentSchema("rounded");
+
+    assertThat(cluster.runCli("dataset", "revert", "rounded", "--to", snapshotId).stderr())
+        .contains("may have rounded", "Revert to empty");
+    assertThat(cluster.runCli("dataset", "export", "rounded").requireOutput()).contains("1.5");
+  }
+
+  private static void importOrderId(String dataset, String time, String value, String type) {
+    String rows = "symbol,event_time,known_time,order_id\nA,%s,%1$s,%s\n".formatted(time, value);
+    cluster
+        .runCli("import", dataset, cluster.writeFile(type + ".csv", rows), "--type=order_id=" + type)
+        .requireOutput();
+  }
+
+  /** Does what a compaction of release 0.4.0 did. */
+  private static void rewriteFirstSegmentWithCurrentSchema(String name) {
+    try (var context = IngestContext.open(cluster.getContext());
+        var session = new StagingSession(context)) {
+      DatasetInfo dataset = context.findDataset(name).orElseThrow();
+      SegmentRef original = context.catalog().getManifest(dataset.datasetId()).segments().getFirst();
+      var rows = new RecordBatchBuilder(dataset.schema());
+      rows.addBatch(context.loadSegment(original).readBatch());
+      session.stageSegment(SegmentWriter.write(rows.build()));
+      session.commitSegments(segments ->
+          new CatalogCommand.CommitCompaction(
+              session.getLease(), dataset.datasetId(), List.of(original), segments));
+    }
   }
 
   private static void appendOrderId(String dataset, ColumnType type, long bits) {
