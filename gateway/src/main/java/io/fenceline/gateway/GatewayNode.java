@@ -69,7 +69,12 @@ public final class GatewayNode implements AutoCloseable {
     var inputTimes = new InputTimes(new RecordScanner(cluster));
     routeGroups.add(
         new DatasetRoutes(
-            cluster.catalog(), guard, audit, users::checkUserExists, inputTimes::prepareSnapshot, new ModelFeatures(cluster.catalog(), cluster.blobs())::linkAttachments));
+            cluster.catalog(),
+            guard,
+            audit,
+            users::checkUserExists,
+            inputTimes::prepareSnapshot,
+            new ModelFeatures(cluster.catalog(), cluster.blobs())::linkAttachments));
     var urls = new ParquetUrls(users.getUrlSigner(), context.getTimeSource());
     routeGroups.add(new RecordFileRoutes(cluster, guard, urls));
     addAnalystRoutes(context, cluster, guard, inputTimes, usage, urls);

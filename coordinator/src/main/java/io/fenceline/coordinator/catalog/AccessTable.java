@@ -1,6 +1,5 @@
 package io.fenceline.coordinator.catalog;
 
-import io.fenceline.transport.Ack;
 import io.fenceline.protocol.catalog.Author;
 import io.fenceline.protocol.catalog.CatalogCommand.ChangeAccess;
 import io.fenceline.protocol.catalog.CatalogQuery;
@@ -8,6 +7,7 @@ import io.fenceline.protocol.catalog.DatasetAccess;
 import io.fenceline.raft.state.Key;
 import io.fenceline.raft.state.LogTime;
 import io.fenceline.raft.state.RecordStore;
+import io.fenceline.transport.Ack;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -2,26 +2,26 @@ package io.fenceline.gateway.extensions;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
-import org.jspecify.annotations.Nullable;
-import java.util.stream.Stream;
-import io.fenceline.protocol.catalog.CatalogCommand;
-import io.fenceline.protocol.catalog.CatalogQuery;
-import io.fenceline.flow.model.ModelDataset;
-import io.fenceline.core.FencelineException;
-import io.fenceline.core.ErrorCode;
-import io.fenceline.core.ContentHash;
 import io.fenceline.cluster.blob.BlobClient;
 import io.fenceline.cluster.catalog.CatalogClient;
+import io.fenceline.core.ContentHash;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
 import io.fenceline.core.record.RecordBatch;
 import io.fenceline.core.segment.Segment;
 import io.fenceline.core.segment.SegmentRef;
 import io.fenceline.flow.model.Model;
+import io.fenceline.flow.model.ModelDataset;
+import io.fenceline.protocol.catalog.CatalogCommand;
+import io.fenceline.protocol.catalog.CatalogQuery;
 import io.fenceline.protocol.catalog.DatasetInfo;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the feature names and attachments of the stored versions of models. Thread-safe. */
 public final class ModelFeatures {
@@ -55,13 +55,13 @@ public final class ModelFeatures {
     DatasetInfo dataset = catalog.call(new CatalogQuery.GetDataset(datasetName));
     if (dataset.schema().equals(ModelDataset.SCHEMA)) {
       try {
-      List<ContentHash> hashes =
-          streamVersions(dataset)
-              .map(Version::attachmentHash)
-              .filter(Objects::nonNull)
-              .distinct()
-              .toList();
-      catalog.call(new CatalogCommand.LinkAttachments(datasetName, hashes));
+        List<ContentHash> hashes =
+            streamVersions(dataset)
+                .map(Version::attachmentHash)
+                .filter(Objects::nonNull)
+                .distinct()
+                .toList();
+        catalog.call(new CatalogCommand.LinkAttachments(datasetName, hashes));
       } catch (FencelineException e) {
         // An ordinary import can have the columns of a model.
         if (e.getErrorCode() != ErrorCode.INVALID_INPUT) {
@@ -81,7 +81,7 @@ public final class ModelFeatures {
         .mapToObj(row -> (String) versions.columns().getFirst().getValue(row))
         .filter(Objects::nonNull)
         .map(Model::decode)
-.map(model -> new Version(model.featureNames(), model.findAttachmentHash()))
+        .map(model -> new Version(model.featureNames(), model.findAttachmentHash()))
         .toList();
   }
 }

@@ -31,12 +31,15 @@ final class PauseMonitor {
   /** Returns a monitor whose thread runs until the process ends. */
   static PauseMonitor startMonitor() {
     var monitor = new PauseMonitor(System.nanoTime());
-    Thread.ofPlatform().daemon().name("pause-monitor").start(() -> {
-      while (true) {
-        Futures.sleep(TICK_INTERVAL);
-        monitor.recordTick(System.nanoTime());
-      }
-    });
+    Thread.ofPlatform()
+        .daemon()
+        .name("pause-monitor")
+        .start(() -> {
+          while (true) {
+            Futures.sleep(TICK_INTERVAL);
+            monitor.recordTick(System.nanoTime());
+          }
+        });
     return monitor;
   }
 

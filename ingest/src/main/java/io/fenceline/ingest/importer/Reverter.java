@@ -1,6 +1,5 @@
 package io.fenceline.ingest.importer;
 
-import io.fenceline.core.segment.Segment;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
@@ -9,6 +8,7 @@ import io.fenceline.core.record.RecordBatch;
 import io.fenceline.core.record.RecordBatchBuilder;
 import io.fenceline.core.record.Schema;
 import io.fenceline.core.record.ValueColumn;
+import io.fenceline.core.segment.Segment;
 import io.fenceline.core.segment.SegmentRef;
 import io.fenceline.ingest.IngestContext;
 import io.fenceline.ingest.SourceMetadata;
@@ -92,7 +92,8 @@ public final class Reverter {
     }
     long rowCount = target.statistics().rowCount();
     SegmentFilter filter = SegmentFilter.ALL.withOrdinals(0, rowCount);
-    for (SegmentRef reference : context.catalog().getManifest(target.datasetId(), filter).segments()) {
+    for (SegmentRef reference :
+        context.catalog().getManifest(target.datasetId(), filter).segments()) {
       if (reference.statistics().maxOrdinal() < rowCount) {
         Segment segment = context.loadSegment(reference);
         if (hasWidenedColumn(segment.getSchema(), target.schema())) {
@@ -106,7 +107,9 @@ public final class Reverter {
     return schema.columns().stream()
         .anyMatch(column ->
             column.type() == ColumnType.FLOAT64
-                && earlierSchema.columns().contains(new Schema.Column(column.name(), ColumnType.INT64)));
+                && earlierSchema
+                    .columns()
+                    .contains(new Schema.Column(column.name(), ColumnType.INT64)));
   }
 
   /** Stages the rows of {@code target} that a compaction has merged with later ones. */

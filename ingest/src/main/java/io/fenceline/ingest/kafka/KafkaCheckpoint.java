@@ -22,6 +22,7 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
 
 /**
  * A source's position, stored as JSON in the catalog entry of each of its batches. Partitions are
@@ -82,6 +83,19 @@ record KafkaCheckpoint(
         ? new KafkaCheckpoint(
             FORMAT_VERSION, Map.of(), Map.of(), Map.of(), 0, Set.of(), Map.of(), List.of())
         : Codec.fromJson(json, KafkaCheckpoint.class).checkFormatVersion();
+  }
+
+  /**
+   * Returns the names whose absence from the {@code seenFields} of {@code json} proves nothing.
+   * Version 1 tracked no field, and release 0.4.0, which wrote no {@code last_records}, no nested
+   * one.
+   */
+  static List<String> listUntrackedNames(String json, List<String> names) {
+    JsonNode fields = Codec.getJsonMapper().readTree(json);
+    return names.stream()
+        .filter(name ->
+            !fields.has("seen_fields") || (!fields.has("last_records") && name.contains(".")))
+        .toList();
   }
 
   KafkaCheckpoint checkFormatVersion() {

@@ -7,6 +7,9 @@ import io.fenceline.cluster.catalog.CatalogClient;
 import io.fenceline.core.Codec;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
+import io.fenceline.core.record.Schema;
+import io.fenceline.ingest.feed.OptionalFields;
+import io.fenceline.protocol.catalog.CatalogQuery;
 import io.fenceline.protocol.catalog.ProducerInfo;
 import io.fenceline.protocol.catalog.RegistryEntry;
 import java.util.List;
@@ -61,6 +64,32 @@ final class SourcePosition {
             .filter(stored -> !hasSkippedWithOtherOptions(stored, checkpoint))
             .orElse(new StoredPosition(nextSequence, checkpoint, null, options, source.repeats()));
     position.checkpoint().checkFormatVersion();
+    if (producer != null && producer.checkpoint() != null) {
+      addUntrackedFields(producer.checkpoint());
+    }
+  }
+
+  /** A field that the last batch's release did not track counts as seen if it has a column. */
+  private void addUntrackedFields(String committedJson) {
+    var fields = new OptionalFields(options);
+    List<String> names =
+        KafkaCheckpoint.listUntrackedNames(
+            committedJson, fields.listAbsentNames(getCheckpoint().seenFields()));
+    if (names.isEmpty()) {
+      return;
+    }
+    List<String> columnNames =
+        catalog.call(new CatalogQuery.GetDataset(source.dataset())).schema().columns().stream()
+            .map(Schema.Column::name)
+            .toList();
+    List<String> storedNames = fields.listPresentNames(columnNames);
+    position =
+        new StoredPosition(
+            position.nextSequence(),
+            getCheckpoint().withSeenFields(names.stream().filter(storedNames::contains).toList()),
+            position.discontinuity(),
+            position.options(),
+            position.repeats());
   }
 
   private boolean hasSkippedWithOtherOptions(StoredPosition stored, KafkaCheckpoint committed) {

@@ -3,13 +3,21 @@ package io.fenceline.ingest.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.fenceline.client.ingest.FeedApi;
 import io.fenceline.client.ingest.ImportApi.Repeats;
 import io.fenceline.client.ingest.KafkaApi.KafkaSource;
+import io.fenceline.client.ingest.ReadOptions;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Futures;
+import io.fenceline.core.record.ColumnType;
+import io.fenceline.core.record.RecordBatch;
+import io.fenceline.core.record.RecordBatchBuilder;
+import io.fenceline.core.record.Schema;
 import io.fenceline.ingest.IngestContext;
+import io.fenceline.ingest.feed.FeedAppender;
 import io.fenceline.ingest.feed.RevisionChecks;
 import io.fenceline.node.launcher.NodeProcess;
+import io.fenceline.protocol.catalog.ProducerInfo;
 import io.fenceline.protocol.cluster.NodeRole;
 import io.fenceline.testing.cluster.TestCluster;
 import io.fenceline.testing.ingest.KafkaBroker;
@@ -24,8 +32,10 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
-/** Runs sessions without a gateway, to order their steps against a source's removal. */
+/** Runs sessions without a gateway, to order their steps against a source's removal or upgrade. */
 @Timeout(300)
 class RemovedSourceIT {
   private static KafkaBroker broker;
@@ -98,16 +108,46 @@ class RemovedSourceIT {
     assertThat(registry.listSources()).contains(first, second);
   }
 
+  /** Version 1 recorded no fields, and release 0.4.0 no nested ones. */
+  @ParameterizedTest
+  @CsvSource({"1, ''", "2, ', \"seen_fields\": []'"})
+  void continuesAnEarlierCheckpointWhenARecordOmitsAStoredField(int version, String seenFields) {
+    String topic = "nested-" + version;
+    sendRecord(topic, "\"trade\": {\"price\": 2, \"side\": 1}");
+    var options = ReadOptions.fromJson("{\"columns\": [\"trade.price\", \"trade.size\"]}");
+    var source =
+        KafkaSource.of(topic, "first", broker.getAddress(), topic)
+            .withOptions(options)
+            .withRepeats(Repeats.RECORDS);
+    registry.addSource(source);
+    ProducerInfo producer = registry.acquireLease(source, "earlier", false);
+    var schema = Schema.of(new Schema.Column("trade.size", ColumnType.INT64));
+    var row = new RecordBatchBuilder(schema).addRow("A", 1, RecordBatch.NO_RECORD_ID, 0, false);
+    new FeedAppender(context)
+        .appendBatch(
+            new FeedApi.ProducerLease(topic, producer.producerId(), producer.lease().fenceToken()),
+            producer.nextSequence(),
+            new FeedAppender.DecodedBatch(row.setLong(0, 5).build(), Schema.of()),
+            "{\"format_version\": %d%s}".formatted(version, seenFields));
+
+    openSession(source).consumeUntil(() -> countRows(source) > 1, () -> 1);
+
+    assertThat(registry.readPosition(source).getCheckpoint().seenFields()).contains("trade.size");
+  }
+
   private static KafkaSource createTopicAndSource(String topic, String fieldName) {
+    sendRecord(topic, "\"%s\": 1, \"price\": 2".formatted(fieldName));
+    return addSource(topic, "first");
+  }
+
+  private static void sendRecord(String topic, String fields) {
     var serializer = new StringSerializer();
     Map<String, Object> config = Map.of("bootstrap.servers", broker.getAddress());
     String value =
-        "{\"symbol\": \"A\", \"event_time\": \"2024-01-02T10:00:00Z\", \"%s\": 1, \"price\": 2}"
-            .formatted(fieldName);
+        "{\"symbol\": \"A\", \"event_time\": \"2024-01-02T10:00:00Z\", %s}".formatted(fields);
     try (var producer = new KafkaProducer<>(config, serializer, serializer)) {
       Futures.await(producer.send(new ProducerRecord<>(topic, value)));
     }
-    return addSource(topic, "first");
   }
 
   private static KafkaSource addSource(String topic, String name) {

@@ -270,7 +270,8 @@ class AbandonedRequestIT {
     NodeProcess gateway = cluster.getNode("gateway-1");
 
     gateway.pause();
-    try (Socket socket = sendHeaders("POST", "/v1/sweeps", body, "X-Forwarded-For: 127.0.0.1\r\n")) {
+    try (Socket socket =
+        sendHeaders("POST", "/v1/sweeps", body, "X-Forwarded-For: 127.0.0.1\r\n")) {
       socket.getOutputStream().write(body.getBytes(UTF_8));
       Futures.sleep(Duration.ofSeconds(5));
       gateway.resume();
@@ -407,7 +408,8 @@ class AbandonedRequestIT {
     return sendHeaders("POST", target, body, "");
   }
 
-  private static Socket sendHeaders(String method, String target, String body, String extraHeaders) throws IOException {
+  private static Socket sendHeaders(String method, String target, String body, String extraHeaders)
+      throws IOException {
     var config = ApiCluster.readConfig(cluster);
     URI gateway = URI.create(config.gateways().getFirst());
     var socket = new Socket(gateway.getHost(), gateway.getPort());

@@ -4,10 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.fenceline.core.segment.SegmentWriter;
-import io.fenceline.core.segment.SegmentRef;
-import io.fenceline.protocol.catalog.DatasetInfo;
-import io.fenceline.ingest.StagingSession;
 import io.fenceline.client.ingest.FeedApi;
 import io.fenceline.client.ingest.FeedApi.AppendRequest;
 import io.fenceline.client.ingest.FeedApi.AppendResult;
@@ -27,7 +23,10 @@ import io.fenceline.core.record.RecordBatch;
 import io.fenceline.core.record.RecordBatchBuilder;
 import io.fenceline.core.record.Schema;
 import io.fenceline.core.record.ValueColumn;
+import io.fenceline.core.segment.SegmentRef;
+import io.fenceline.core.segment.SegmentWriter;
 import io.fenceline.ingest.IngestContext;
+import io.fenceline.ingest.StagingSession;
 import io.fenceline.ingest.feed.CheckedCommit;
 import io.fenceline.ingest.feed.FeedAppender;
 import io.fenceline.ingest.feed.FeedDecoder;
@@ -36,6 +35,7 @@ import io.fenceline.ingest.keys.CheckedKeys;
 import io.fenceline.ingest.table.SourceFile;
 import io.fenceline.node.launcher.NodeProcess;
 import io.fenceline.protocol.catalog.CatalogCommand;
+import io.fenceline.protocol.catalog.DatasetInfo;
 import io.fenceline.testing.cluster.CliResult;
 import io.fenceline.testing.cluster.TestCluster;
 import java.io.ByteArrayInputStream;
@@ -478,7 +478,8 @@ class FeedIT {
   private static void importOrderId(String dataset, String time, String value, String type) {
     String rows = "symbol,event_time,known_time,order_id\nA,%s,%1$s,%s\n".formatted(time, value);
     cluster
-        .runCli("import", dataset, cluster.writeFile(type + ".csv", rows), "--type=order_id=" + type)
+        .runCli(
+            "import", dataset, cluster.writeFile(type + ".csv", rows), "--type=order_id=" + type)
         .requireOutput();
   }
 
@@ -487,7 +488,8 @@ class FeedIT {
     try (var context = IngestContext.open(cluster.getContext());
         var session = new StagingSession(context)) {
       DatasetInfo dataset = context.findDataset(name).orElseThrow();
-      SegmentRef original = context.catalog().getManifest(dataset.datasetId()).segments().getFirst();
+      SegmentRef original =
+          context.catalog().getManifest(dataset.datasetId()).segments().getFirst();
       var rows = new RecordBatchBuilder(dataset.schema());
       rows.addBatch(context.loadSegment(original).readBatch());
       session.stageSegment(SegmentWriter.write(rows.build()));

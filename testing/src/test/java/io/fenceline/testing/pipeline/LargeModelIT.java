@@ -3,15 +3,15 @@ package io.fenceline.testing.pipeline;
 import static io.fenceline.testing.pipeline.Pipelines.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fenceline.client.runs.Run;
+import io.fenceline.client.users.UserApi;
+import io.fenceline.flow.model.Model;
+import io.fenceline.flow.model.ModelDataset;
+import io.fenceline.ingest.IngestContext;
+import io.fenceline.ingest.StagingSession;
+import io.fenceline.testing.cluster.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
-import io.fenceline.flow.model.ModelDataset;
-import io.fenceline.flow.model.Model;
-import io.fenceline.ingest.StagingSession;
-import io.fenceline.ingest.IngestContext;
-import io.fenceline.client.users.UserApi;
-import io.fenceline.client.runs.Run;
-import io.fenceline.testing.cluster.TestCluster;
 import java.nio.file.Path;
 import java.time.Instant;
 import org.junit.jupiter.api.AutoClose;
@@ -95,7 +95,13 @@ class LargeModelIT {
     long oldByteCount = countDatasetBytes();
     for (int leafValue : new int[] {6, 7}) {
       cluster
-          .runCli("model", "add", "moved", writeModel(leafValue, SMALL_TREE_COUNT), "--known-time", "2024-01-01")
+          .runCli(
+              "model",
+              "add",
+              "moved",
+              writeModel(leafValue, SMALL_TREE_COUNT),
+              "--known-time",
+              "2024-01-01")
           .requireOutput();
       if (leafValue == 6) {
         cluster.runCli("dataset", "revert", "moved", "--to=empty").requireOutput();
