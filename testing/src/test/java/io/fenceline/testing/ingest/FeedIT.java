@@ -468,6 +468,7 @@ class FeedIT {
     importOrderId("rounded", "2024-01-02T00:00Z", "1234567890123456789", "int64");
     var snapshotId = cluster.getClient().sealSnapshot(List.of("rounded"), null).snapshotId();
     importOrderId("rounded", "2024-01-03T00:00Z", "1.5", "float64");
+    cluster.getClient().sealSnapshot(List.of("rounded"), null);
     rewriteFirstSegmentWithCurrentSchema("rounded");
 
     assertThat(cluster.runCli("dataset", "revert", "rounded", "--to", snapshotId).stderr())
