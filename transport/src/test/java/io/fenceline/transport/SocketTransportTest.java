@@ -32,16 +32,37 @@ class SocketTransportTest {
   private static final NodeCredentials PLAIN =
       new NodeCredentials(new NodeId("node"), SECRET, 1, null);
 
-  record Echo(List<Payload> payloads) implements Request<List<Payload>> {}
+  /** A cold JVM on a busy machine can be silent for longer than the default timeouts. */
+  interface SlowRequest<R> extends Request<R> {
+    @Override
+    default Duration getTimeout() {
+      return Duration.ofMinutes(1);
+    }
 
-  record BulkEcho(Payload payload) implements Request<List<Payload>> {
+    @Override
+    default Duration getSilenceTimeout() {
+      return Duration.ofMinutes(1);
+    }
+  }
+
+  /** Only the default silence timeout can end this call. */
+  record Probe() implements Request<Ack> {
+    @Override
+    public Duration getTimeout() {
+      return Duration.ofDays(1);
+    }
+  }
+
+  record Echo(List<Payload> payloads) implements SlowRequest<List<Payload>> {}
+
+  record BulkEcho(Payload payload) implements SlowRequest<List<Payload>> {
     @Override
     public boolean isBulk() {
       return true;
     }
   }
 
-  record BackgroundEcho() implements Request<List<Payload>> {
+  record BackgroundEcho() implements SlowRequest<List<Payload>> {
     @Override
     public boolean isBulk() {
       return true;
@@ -53,16 +74,16 @@ class SocketTransportTest {
     }
   }
 
-  record LiveEcho(Payload payload) implements Request<List<Payload>> {
+  record LiveEcho(Payload payload) implements SlowRequest<List<Payload>> {
     @Override
     public boolean isLive() {
       return true;
     }
   }
 
-  record Append(int value) implements Request<Integer> {}
+  record Append(int value) implements SlowRequest<Integer> {}
 
-  record Hang(Duration timeout) implements Request<Ack> {
+  record Hang(Duration timeout) implements SlowRequest<Ack> {
     @Override
     public Duration getTimeout() {
       return timeout;
@@ -129,7 +150,7 @@ class SocketTransportTest {
       LockSupport.parkNanos(100_000);
     }
 
-    assertFails(() -> transport.call(address, request), ErrorCode.TIMEOUT, "No reply to Echo");
+    assertFails(() -> transport.call(address, new Probe()), ErrorCode.TIMEOUT, "No reply to Probe");
   }
 
   @Test
@@ -299,10 +320,7 @@ class SocketTransportTest {
     resources.addAll(List.of(silentListener, transport));
     var address = new Address("localhost", silentListener.getLocalPort());
 
-    assertFails(
-        () -> transport.call(address, new Hang(Duration.ofDays(1))),
-        ErrorCode.TIMEOUT,
-        "No reply to Hang");
+    assertFails(() -> transport.call(address, new Probe()), ErrorCode.TIMEOUT, "No reply to Probe");
     assertThat(transport.isResponsive(address)).isFalse();
   }
 

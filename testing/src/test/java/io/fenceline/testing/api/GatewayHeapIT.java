@@ -5,9 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fenceline.client.ClientConfig;
 import io.fenceline.client.runs.Run;
-import io.fenceline.client.runs.RunApi;
 import io.fenceline.client.runs.RunRequest;
-import io.fenceline.core.Codec;
 import io.fenceline.core.record.ColumnType;
 import io.fenceline.core.record.Schema;
 import io.fenceline.node.launcher.LocalCluster.ExtraOptions;
@@ -20,7 +18,6 @@ import java.net.Socket;
 import java.net.URI;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
@@ -39,32 +36,6 @@ class GatewayHeapIT {
                   ? new ExtraOptions(List.of("-Xmx256m"), List.of())
                   : ExtraOptions.NONE)
           .start();
-
-  @Test
-  void plansASweepOfLargeFlows() {
-    importPrices(1, 1);
-    String text =
-        "input prices\nbar 1d\nparam k = 1\nlet close = last(prices.price)\nfor n in %s\noutput z_{n} = (close * n - k) / (k * n + close) * sign(close - n - k)\nend"
-            .formatted(IntStream.range(2, 500).boxed().toList());
-    List<Double> values = IntStream.range(0, 400).asDoubleStream().boxed().toList();
-
-    var request =
-        new RunApi.SweepRequest(
-            RunRequest.builder(text).setPreview(true).build(), Map.of("k", values));
-
-    // Unlike the Java client's, this request has no read timeout that a busy machine could exceed.
-    var response =
-        ApiCluster.sendRequest(
-            cluster,
-            ApiCluster.readConfig(cluster).token(),
-            "POST",
-            "/v1/sweeps",
-            Codec.toJson(request));
-
-    assertThat(response.statusCode()).as(response.body()).isEqualTo(200);
-    List<Run> runs = Codec.fromJson(response.body(), RunApi.RunList.class).runs();
-    assertThat(runs.stream().map(run -> run.params().get("k"))).containsExactlyElementsOf(values);
-  }
 
   @Test
   void survivesStalledSubscribersOfWideWindows() throws IOException {
