@@ -158,14 +158,15 @@ public final class FragmentLoader {
             Math.min(
                 schedule.findLastSealedWindow(frontier), findWindow(schedule, bounds.lastBar())));
     int size = column.blockWindowCount();
+    // Each block repeats the warm-up, so a run's own column has as few as possible.
+    long origin = column.purpose() == Column.Purpose.SHARING ? 0 : minWindow;
+    long firstStart = firstWindow - Math.floorMod(firstWindow - origin, size);
     List<List<Supplier<BarBlock>>> buckets = new ArrayList<>();
     for (int index = 0; index < column.bucketCount(); index++) {
       var bucket = new KeyBucket(index, column.bucketCount());
       if (bucket.overlaps(readerRange.bucket())) {
         buckets.add(new ArrayList<>());
-        for (long start = Math.floorDiv(firstWindow, size) * size;
-            start <= lastWindow;
-            start += size) {
+        for (long start = firstStart; start <= lastWindow; start += size) {
           var range =
               new ColumnRange(
                   Math.max(start, minWindow), Math.min(start + size - 1, maxWindow), bucket);
@@ -174,8 +175,7 @@ public final class FragmentLoader {
       }
     }
     return lastBar -> {
-      long blockCount =
-          Math.floorDiv(findWindow(schedule, lastBar), size) - Math.floorDiv(firstWindow, size) + 1;
+      long blockCount = Math.floorDiv(findWindow(schedule, lastBar) - firstStart, size) + 1;
       return new FragmentBlocks.ColumnBlocks(
           buckets.stream()
               .map(blocks -> blocks.stream().limit(blockCount).map(Supplier::get).toList())

@@ -8,6 +8,7 @@ import io.fenceline.flow.fragment.FragmentPlanner;
 import io.fenceline.flow.plan.Plan;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** What planning a run needs to know of the stages of its fragments. */
 public final class StagedFragments {
@@ -26,17 +27,28 @@ public final class StagedFragments {
   public static Optional<Fragment> findUnsplitFragment(
       Plan plan, Fragment split, List<Integer> sharedIds) {
     if (!split.allowsStages()
-        || split.columns().stream().noneMatch(each -> each.purpose() == Column.Purpose.SPLITTING)) {
+        || (streamPlans(split, Column.Purpose.SPLITTING).findAny().isEmpty()
+            && streamPlans(split, Column.Purpose.REDUCING).findAny().isEmpty())) {
       return Optional.empty();
     }
     long keyCount = split.keyCount();
     Fragment unsplit = FragmentPlanner.planUnsplitFlow(plan, keyCount, sharedIds);
     StagedPlan staged = StagedPlan.of(unsplit, keyCount);
-    return staged.hasStages()
-            && staged.getRowPlan().estimateMemoryBytes(keyCount)
-                <= split.plan().estimateMemoryBytes(keyCount) + MAX_EXTRA_BYTE_COUNT
+    long maxByteCount =
+        Stream.concat(Stream.of(split.plan()), streamPlans(split, Column.Purpose.REDUCING))
+                .mapToLong(each -> each.estimateMemoryBytes(keyCount))
+                .sum()
+            + MAX_EXTRA_BYTE_COUNT;
+    return (staged.hasStages() || streamPlans(split, Column.Purpose.SPLITTING).findAny().isEmpty())
+            && staged.getRowPlan().estimateMemoryBytes(keyCount) <= maxByteCount
         ? Optional.of(unsplit)
         : Optional.empty();
+  }
+
+  private static Stream<Plan> streamPlans(Fragment fragment, Column.Purpose purpose) {
+    return fragment.columns().stream()
+        .filter(column -> column.purpose() == purpose)
+        .map(column -> column.fragment().plan());
   }
 
   /** Stages keep no state between the prefixes of a task, so a prefix must outweigh its warm-up. */

@@ -7,6 +7,7 @@ import io.fenceline.flow.fragment.Fragment;
 import io.fenceline.flow.fragment.FragmentPlanner;
 import io.fenceline.flow.plan.Plan;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class StagedFragmentsTest {
@@ -28,6 +29,32 @@ class StagedFragmentsTest {
         .isGreaterThan(unsplit.estimateWarmUpCost() * 9 / 10);
     assertThat(StagedFragments.estimateBarBytes(unsplit, 100) / (Double.BYTES * KEY_COUNT))
         .isEqualTo(8_999 + 1_000);
+  }
+
+  @Test
+  void shortLookbackBesideALongOneLeavesItsBarsInBuckets() {
+    Plan twoLookbacks =
+        AggregatorFixture.compileStatements(
+            """
+            window 10s
+            let usual = ts_mean(log(last(trades.price)), 9000)
+            output x = cs_rank(usual) + cs_rank(ts_sum(sum(trades.size), 20))
+            """);
+    List<Integer> usualIds =
+        IntStream.range(0, twoLookbacks.getNodes().size())
+            .filter(id -> twoLookbacks.getReach(id) == 8_999)
+            .boxed()
+            .toList();
+
+    for (List<Integer> sharedIds : List.of(List.<Integer>of(), usualIds)) {
+      Fragment split = FragmentPlanner.planFlow(twoLookbacks, KEY_COUNT, sharedIds);
+      Fragment unsplit =
+          StagedFragments.findUnsplitFragment(twoLookbacks, split, sharedIds).orElseThrow();
+
+      assertThat(split.plan().getAggregates()).isEmpty();
+      assertThat(split.columns()).hasSize(2).allMatch(column -> column.bucketCount() == 16);
+      assertThat(unsplit.columns()).hasSameSizeAs(sharedIds);
+    }
   }
 
   @Test

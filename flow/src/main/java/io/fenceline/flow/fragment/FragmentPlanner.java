@@ -74,7 +74,7 @@ public final class FragmentPlanner {
             .map(plan::getNodeHash)
             .collect(Collectors.toSet());
     return new FragmentPlanner(plan, keyCount, hashes, null, splitsFlow)
-        .planFragment(plan, 0)
+        .planFragment(plan, 0, false)
         .fragment();
   }
 
@@ -84,7 +84,7 @@ public final class FragmentPlanner {
    */
   public static Fragment planIsolatedFlow(Plan plan, long keyCount, String isolationKey) {
     return new FragmentPlanner(plan, keyCount, Set.of(), isolationKey, true)
-        .planFragment(plan, 0)
+        .planFragment(plan, 0, false)
         .fragment()
         .withoutStages();
   }
@@ -92,7 +92,7 @@ public final class FragmentPlanner {
   private record PlannedFragment(Fragment fragment, int bucketCount) {}
 
   /** {@code depth} is 0 for the flow itself. A column's own node is never cut. */
-  private PlannedFragment planFragment(Plan whole, int depth) {
+  private PlannedFragment planFragment(Plan whole, int depth, boolean needsBuckets) {
     if (depth == MAX_DEPTH) {
       return new PlannedFragment(Fragment.of(whole, keyCount), 1);
     }
@@ -103,10 +103,14 @@ public final class FragmentPlanner {
             .findTopCuts((id, _) -> id != ownId && sharedHashes.contains(whole.getNodeHash(id)));
     Plan plan = cutNodes(whole, sharedIds, Column.Purpose.SHARING, purposes);
     var splitting = new KeySplitting(plan, keyCount);
-    boolean isSplit = depth > 0 && splitting.splitsOutput();
+    boolean isSplit = needsBuckets || (depth > 0 && splitting.splitsOutput());
     if (depth > 0 || splitsFlow) {
       List<Integer> ids = isSplit ? splitting.findGlobalCuts() : splitting.findLargeCuts();
       plan = cutNodes(plan, ids, Column.Purpose.SPLITTING, purposes);
+    }
+    if (depth == 0 && keepsBarsInBuckets(whole)) {
+      List<Integer> ids = new KeySplitting(plan, keyCount).findReducingCuts();
+      plan = cutNodes(plan, ids, Column.Purpose.REDUCING, purposes);
     }
     // A key outside a mask still has states to continue.
     if (isolationKey == null && !isSplit && !whole.hasStates()) {
@@ -129,6 +133,14 @@ public final class FragmentPlanner {
         isSplit ? KeySplitting.chooseBucketCount(plan, keyCount) : 1);
   }
 
+  /** The buckets of a long lookback have most of the bars that the rest of a flow reads. */
+  private boolean keepsBarsInBuckets(Plan whole) {
+    return splitsFlow
+        && isolationKey == null
+        && !whole.hasStates()
+        && !new KeySplitting(whole, keyCount).findLargeCuts().isEmpty();
+  }
+
   private static Plan cutNodes(
       Plan plan,
       List<Integer> ids,
@@ -148,7 +160,7 @@ public final class FragmentPlanner {
             whole.getFlowId() + " " + purpose + " " + isolationKey + " " + COLUMN_VERSION);
     Column column = columnsById.get(id);
     if (column == null) {
-      PlannedFragment planned = planFragment(whole, depth);
+      PlannedFragment planned = planFragment(whole, depth, purpose == Column.Purpose.REDUCING);
       // A mask that must be split is too costly for each task to compute.
       Column.Purpose finalPurpose =
           purpose == Column.Purpose.MASKING && planned.bucketCount() > 1
@@ -159,7 +171,7 @@ public final class FragmentPlanner {
               id,
               finalPurpose,
               planned.fragment(),
-              chooseBlockWindowCount(planned),
+              chooseBlockWindowCount(planned, finalPurpose),
               planned.bucketCount());
       columnsById.put(id, column);
     }
@@ -183,9 +195,12 @@ public final class FragmentPlanner {
    * A block takes longer than its warm-up, unless it would be too large. Buckets already run in
    * parallel, so their blocks can be longer.
    */
-  private int chooseBlockWindowCount(PlannedFragment planned) {
+  private int chooseBlockWindowCount(PlannedFragment planned, Column.Purpose purpose) {
     Plan plan = planned.fragment().plan();
     int maxCount = findMaxBlockWindowCount(plan.isSummary() ? 1 : keyCount);
+    if (planned.bucketCount() > 1 && purpose != Column.Purpose.SHARING) {
+      return maxCount;
+    }
     int lookbackWindowCount = plan.getLookbackBars() / plan.getSchedule().getMaxBarsPerWindow();
     return Math.min(
         maxCount,

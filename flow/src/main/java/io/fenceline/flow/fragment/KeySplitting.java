@@ -17,6 +17,9 @@ final class KeySplitting {
   /** A cut must leave at most this fraction of the state with its readers. */
   private static final int MIN_REDUCTION_FACTOR = 8;
 
+  /** With fewer bars for each value, a column is about as large as its packed bars. */
+  private static final int MIN_REDUCED_BAR_COUNT = 4;
+
   private final Cones cones;
   private final Plan plan;
   private final long keyCount;
@@ -61,11 +64,23 @@ final class KeySplitting {
                 > MAX_UNSPLIT_BYTE_COUNT);
   }
 
+  /** Returns the per-key nodes that are read once in a window, for which they read many bars. */
+  List<Integer> findReducingCuts() {
+    if (plan.getSchedule().getMaxBarsPerWindow() < MIN_REDUCED_BAR_COUNT) {
+      return List.of();
+    }
+    return cones.findTopCuts((id, _) ->
+        splittableIds.get(id)
+            && !plan.getTyping(id).global()
+            && plan.getHistory(id) == 0
+            && cones.getCone(id).stream()
+                .anyMatch(each ->
+                    plan.getNodes().get(each) instanceof Node.Aggregate
+                        && plan.getHistory(each) + 1 >= MIN_REDUCED_BAR_COUNT));
+  }
+
   static int chooseBucketCount(Plan plan, long keyCount) {
     long byteCount = plan.estimateMemoryBytes(keyCount);
-    if (byteCount <= MAX_UNSPLIT_BYTE_COUNT) {
-      return 1;
-    }
     return byteCount <= USUAL_BUCKET_COUNT * BUCKET_BYTE_COUNT
         ? USUAL_BUCKET_COUNT
         : MAX_BUCKET_COUNT;

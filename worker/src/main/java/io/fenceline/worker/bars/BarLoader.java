@@ -10,6 +10,7 @@ import io.fenceline.engine.bars.BarSource;
 import io.fenceline.engine.bars.block.BarBlock;
 import io.fenceline.engine.columns.FragmentLoader;
 import io.fenceline.engine.columns.StagedFragments;
+import io.fenceline.engine.staged.StagedPlan;
 import io.fenceline.flow.fragment.Fragment;
 import io.fenceline.flow.plan.Plan;
 import io.fenceline.protocol.gate.RunMode;
@@ -197,6 +198,9 @@ public final class BarLoader {
                 : Optional.empty();
         Fragment fragment = unsplit.orElse(service.getFragment(key));
         Plan plan = fragment.plan();
+        if (task.getThreadCount() == 1 && continuesCheaply(fragment)) {
+          fetcher.overlapLoads();
+        }
         long minWindowCount = unsplit.isEmpty() ? 1 : StagedFragments.countMinPrefixWindows(plan);
         FragmentLoader.LoadedSource loaded =
             loadFragment(task, fragment, fetcher, firstWindow + minWindowCount - 1, lastWindow);
@@ -216,6 +220,12 @@ public final class BarLoader {
       lastWindow =
           replanCount == 0 ? lastWindow : firstWindow + (lastWindow - firstWindow) / REPLAN_FACTOR;
     }
+  }
+
+  /** A mask or a stage would compute its lookback again for each prefix. */
+  private static boolean continuesCheaply(Fragment fragment) {
+    return fragment.columns().isEmpty()
+        && !StagedPlan.of(fragment, fragment.keyCount()).hasStages();
   }
 
   private static boolean isShortage(Throwable failure) {

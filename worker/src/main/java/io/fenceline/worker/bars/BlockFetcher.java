@@ -38,6 +38,9 @@ final class BlockFetcher implements BlockProvider, AutoCloseable {
   /** When scans are slow, a task commits a prefix well before its recovery deadline. */
   private static final long MAX_LOAD_NANOS = 5 * Times.SECOND;
 
+  /** After this time, a task that loses no state evaluates a prefix while later blocks arrive. */
+  private static final long MAX_OVERLAPPED_LOAD_NANOS = 300 * Times.MILLISECOND;
+
   private final BlockService service;
   private final FragmentCache.Key key;
   private final BlockPriority priority;
@@ -48,6 +51,7 @@ final class BlockFetcher implements BlockProvider, AutoCloseable {
   private final BlockMemory.Pins pins;
   private Runnable waitListener = () -> {};
   private int maxThreadCount = 1;
+  private long maxLoadNanos = MAX_LOAD_NANOS;
   private BooleanSupplier isRevoked = () -> false;
 
   /** The blocks of a group, and the bytes of read-ahead that they are expected to take. */
@@ -108,7 +112,7 @@ final class BlockFetcher implements BlockProvider, AutoCloseable {
         pendingGroups.add(pending);
         byteCount += pending.assumedByteCount;
       } else if (pendingGroups.isEmpty()
-          || (System.nanoTime() - startNanos > MAX_LOAD_NANOS
+          || (System.nanoTime() - startNanos > maxLoadNanos
               && groups.get(blocks.size()).extent().firstBar() > lastRequiredBar
               && !pendingGroups.element().isDone())) {
         return blocks;
@@ -136,6 +140,11 @@ final class BlockFetcher implements BlockProvider, AutoCloseable {
   void setTask(int threadCount, BooleanSupplier isTaskRevoked) {
     isRevoked = isTaskRevoked;
     maxThreadCount = threadCount;
+  }
+
+  /** Makes it return a prefix early. The requests for the following blocks stay in progress. */
+  void overlapLoads() {
+    maxLoadNanos = MAX_OVERLAPPED_LOAD_NANOS;
   }
 
   /** With one thread, it returns one block. */

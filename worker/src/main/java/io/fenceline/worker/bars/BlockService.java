@@ -51,7 +51,7 @@ public final class BlockService implements AutoCloseable {
   private static final int UNSPLIT_RUN_COUNT = 3;
 
   // Bars above this size are copied to at most this many hosts.
-  private static final long MAX_COPIED_BYTE_COUNT = 256 << 20;
+  private static final long MAX_COPIED_BYTE_COUNT = 64 << 20;
   private static final int MAX_COPY_COUNT = 2;
 
   private final PlanCache plans;
@@ -194,11 +194,11 @@ public final class BlockService implements AutoCloseable {
         .getFragments(key)
         .unsplitRoot()
         .filter(fragment -> {
-          long prefixCount = StagedFragments.countMinPrefixWindows(fragment.plan());
-          long byteCount =
-              StagedFragments.estimateBarBytes(fragment, Math.min(windowCount, prefixCount));
-          return byteCount <= byteLimit
-              && (byteCount <= MAX_COPIED_BYTE_COUNT || owners.countHosts() <= MAX_COPY_COUNT);
+          long prefixCount =
+              Math.min(windowCount, StagedFragments.countMinPrefixWindows(fragment.plan()));
+          return StagedFragments.estimateBarBytes(fragment, prefixCount) <= byteLimit
+              && (StagedFragments.estimateBarBytes(fragment, windowCount) <= MAX_COPIED_BYTE_COUNT
+                  || owners.countHosts() <= MAX_COPY_COUNT);
         });
   }
 

@@ -37,6 +37,7 @@ record GetBlocks(
   /** Covers the TLS handshakes of a new worker with all its peers at once. */
   private static final Duration FIRST_CONTACT_TIMEOUT = Duration.ofSeconds(2);
 
+  private static final Duration HOST_SILENCE_TIMEOUT = Duration.ofMillis(200);
   private static final long DOWNLOAD_BYTES_PER_MILLI = 80_000;
   private static final long MAX_DOWNLOAD_MILLIS = 3_000;
 
@@ -89,13 +90,18 @@ record GetBlocks(
   /**
    * An owner that has accepted a scan is costly to replace, and its downloads delay its pings.
    * Several silent owners indicate overload rather than a fault. A long run outwaits an owner's
-   * garbage collection, because computing its blocks twice costs more.
+   * garbage collection, because computing its blocks twice costs more. An owner on the caller's
+   * host is cheap to replace, because its segments are in the host cache.
    */
   @Override
   public Duration getSilenceTimeout() {
+    int factor = failedOwnerCount == 0 && !isBackground ? 1 : 4;
+    if (sharesCache) {
+      return HOST_SILENCE_TIMEOUT.multipliedBy(isFirstContact ? 4 : factor);
+    }
     boolean isScan = definition != null && definition.recipe() instanceof BlockRecipe.Bars;
     return Duration.ofMillis(isScan ? 800 : 250)
-        .multipliedBy(failedOwnerCount == 0 && !isBackground ? 1 : 4)
+        .multipliedBy(factor)
         .plus(isFirstContact ? FIRST_CONTACT_TIMEOUT : Duration.ZERO)
         .plus(definition == null ? Duration.ZERO : definition.estimateDownloadTime());
   }
@@ -103,7 +109,7 @@ record GetBlocks(
   /** Another owner would fetch the same inputs, which adds to the load that delays this one. */
   @Override
   public boolean toleratesRecentDelays() {
-    return true;
+    return !sharesCache || isBackground;
   }
 
   @Override

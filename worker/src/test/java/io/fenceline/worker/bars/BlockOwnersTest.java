@@ -83,6 +83,17 @@ class BlockOwnersTest {
   }
 
   @Test
+  void givesUpOnASilentOwnerSoonerIfItSharesTheHostCache() {
+    var definition = createDefinition();
+    var remote = new GetBlocks(List.of(), KeyBucket.ALL, definition, 0, false, false, false);
+    var onHost = new GetBlocks(List.of(), KeyBucket.ALL, definition, 0, false, false, true);
+
+    assertThat(onHost.getSilenceTimeout())
+        .isLessThanOrEqualTo(remote.getSilenceTimeout().dividedBy(4));
+    assertThat(onHost.toleratesRecentDelays()).isFalse();
+  }
+
+  @Test
   void spareOwnsNothing() {
     spareRank = 0;
 
@@ -148,15 +159,14 @@ class BlockOwnersTest {
   }
 
   private static Optional<List<Payload>> fetchBlocks(BlockOwners owners) {
-    return owners.fetchBlocks(
-        PLACEMENT_KEY,
-        false,
-        List.of(),
-        KeyBucket.ALL,
-        new GetBlocks.Definition(
-            new BlockRecipe.Bars(
-                null, List.of(), new BarBlockGroup.Extent(0, 1, 1, KeyBucket.ALL, Map.of())),
-            BlockPriority.BATCH));
+    return owners.fetchBlocks(PLACEMENT_KEY, false, List.of(), KeyBucket.ALL, createDefinition());
+  }
+
+  private static GetBlocks.Definition createDefinition() {
+    return new GetBlocks.Definition(
+        new BlockRecipe.Bars(
+            null, List.of(), new BarBlockGroup.Extent(0, 1, 1, KeyBucket.ALL, Map.of())),
+        BlockPriority.BATCH);
   }
 
   private BlockOwners createFailingOwners(int localRank, ErrorCode errorCode) {
