@@ -133,6 +133,10 @@ public final class GateMachine implements StateMachine<GateEntry> {
             && now.elapsedNanos() - lastEntryNanos >= MAX_ENTRY_INTERVAL_NANOS);
   }
 
+  boolean hasRunCapacity(RunSpec spec, LogTime now) {
+    return !runCommands.isFull(spec, now.policy().gate());
+  }
+
   GateState getState() {
     return state;
   }

@@ -17,6 +17,7 @@ import io.fenceline.protocol.gate.GateCommand.FailAttempt;
 import io.fenceline.protocol.gate.GateQuery;
 import io.fenceline.protocol.gate.RunFailure;
 import io.fenceline.protocol.gate.RunId;
+import io.fenceline.protocol.gate.RunSpec;
 import io.fenceline.protocol.gate.RunTrace;
 import io.fenceline.protocol.lease.Lease;
 import io.fenceline.protocol.lease.RenewLeases;
@@ -25,6 +26,7 @@ import io.fenceline.raft.state.GroupListener;
 import io.fenceline.raft.state.LogTime;
 import io.fenceline.raft.state.ReplicatedGroup;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiFunction;
@@ -86,7 +88,28 @@ public final class GateShard implements FencedGroup {
           lease,
           failure.message());
     }
-    return group.propose(new GateEntry.Command(command));
+    CompletableFuture<Object> reply = group.propose(new GateEntry.Command(command));
+    if (command instanceof GateCommand.SubmitRun(RunSpec spec, _) && !reply.isDone()) {
+      announceRun(spec, reply);
+    }
+    return reply;
+  }
+
+  /** The submission has been proposed, so it precedes every grant that this causes in the log. */
+  private void announceRun(RunSpec spec, CompletableFuture<Object> reply) {
+    Optional<LongPolls> announcer =
+        group.readLocal((machine, now) ->
+            Optional.ofNullable(longPolls)
+                .filter(
+                    polls -> machine.hasRunCapacity(spec, now) && polls.announceRun(spec, now)));
+    announcer.ifPresent(polls ->
+        reply.whenComplete((_, _) ->
+            group.readLocal((_, now) -> {
+              if (polls.equals(longPolls)) {
+                polls.settleAnnouncement(spec.runId(), now);
+              }
+              return true;
+            })));
   }
 
   private CompletableFuture<Object> answerQuery(GateQuery query) {

@@ -7,6 +7,8 @@ import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Times;
 import io.fenceline.protocol.gate.GateQuery;
+import io.fenceline.protocol.gate.RunId;
+import io.fenceline.protocol.gate.RunSpec;
 import io.fenceline.raft.state.LogTime;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -90,6 +92,18 @@ final class LongPolls implements GateObserver {
     watches.add(waiter);
     answerReadyRequests(now);
     return waiter.reply();
+  }
+
+  /** See {@link WorkJournal#announceRun}. */
+  boolean announceRun(RunSpec spec, LogTime now) {
+    boolean isAnnounced = journal.announceRun(spec);
+    answerReadyRequests(now);
+    return isAnnounced;
+  }
+
+  void settleAnnouncement(RunId runId, LogTime now) {
+    journal.settleAnnouncement(runId);
+    answerReadyRequests(now);
   }
 
   WorkUpdate readUnacknowledgedEvents(LogTime now) {

@@ -167,13 +167,17 @@ final class RunCommands {
     state.observer.onFlowChanged(run.getFlowId());
   }
 
+  /** Returns whether {@code spec} could start only in the reserve. */
+  boolean isFull(RunSpec spec, GateLimits limits) {
+    return state.runs.getRunningCount() >= limits.maxRunningRunCount()
+        || state.runs.getOpaqueByteCount() + RunTable.countOpaqueBytes(spec)
+            > limits.maxOpaqueByteCount();
+  }
+
   private void requireCapacity(RunSpec spec, LogPolicy policy) {
     GateLimits limits = policy.gate();
     long byteCount = state.runs.getOpaqueByteCount() + RunTable.countOpaqueBytes(spec);
-    boolean isFull =
-        state.runs.getRunningCount() >= limits.maxRunningRunCount()
-            || byteCount > limits.maxOpaqueByteCount();
-    if (isFull && !(policy.reservesRunCapacity() && fitsReserve(spec, limits))) {
+    if (isFull(spec, limits) && !(policy.reservesRunCapacity() && fitsReserve(spec, limits))) {
       throw new FencelineException(
           ErrorCode.QUOTA_EXCEEDED,
           "Shard %s would have %d running runs with %d bytes of definitions; the limits are %d and %d"

@@ -9,7 +9,10 @@ import java.util.List;
 /** A change to a shard's schedulable work. */
 @Polymorphic
 public sealed interface WorkEvent {
-  /** A run is running. Precedes every other event about it. */
+  /**
+   * A run is running, or its submission is being logged. Precedes every other event about it. In
+   * the second case it is repeated with the logged spec, or {@link RunEnded} follows.
+   */
   record RunStarted(RunSpec spec) implements WorkEvent {}
 
   /** These are now the windows of a run that need a new task. */

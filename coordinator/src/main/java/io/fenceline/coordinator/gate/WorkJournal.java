@@ -9,6 +9,8 @@ import io.fenceline.coordinator.gate.WorkProtocol.WorkUpdate;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.protocol.gate.RunId;
+import io.fenceline.protocol.gate.RunMode;
+import io.fenceline.protocol.gate.RunSpec;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -27,6 +29,10 @@ final class WorkJournal {
   private final List<WorkEvent> events = new ArrayList<>();
 
   private final Map<RunId, List<WindowRange>> reportedPendingWindows = new HashMap<>();
+
+  /** The events that have announced the runs whose submissions are being logged. */
+  private final Map<RunId, List<WorkEvent>> announcements = new LinkedHashMap<>();
+
   private long firstSequence;
 
   WorkJournal(GateState state, long journalId) {
@@ -41,6 +47,41 @@ final class WorkJournal {
     events.add(event);
     if (event instanceof RunEnded(RunId runId)) {
       reportedPendingWindows.remove(runId);
+    } else if (event instanceof RunStarted(RunSpec spec)) {
+      announcements.remove(spec.runId());
+    }
+  }
+
+  /**
+   * Reports a batch run whose submission has been proposed, so that its first grants are logged
+   * beside it instead of after it. Returns false if its pending windows are not known yet.
+   */
+  boolean announceRun(RunSpec spec) {
+    RunId runId = spec.runId();
+    ContentHash flowId = spec.flow().flowId();
+    if (spec.mode() != RunMode.BATCH
+        || spec.supervision() != null
+        || !WindowRange.ALL.contains(spec.windows())
+        || announcements.containsKey(runId)
+        || state.runs.findFlow(flowId).isPresent()
+        || state.runs.findRun(runId).isPresent()) {
+      return false;
+    }
+    List<WindowRange> pendingWindows =
+        spec.reusesPublications()
+            ? state.publications.loadFlow(flowId).publishedWindows().listGaps(spec.windows())
+            : List.of(spec.windows());
+    List<WorkEvent> announcement =
+        List.of(new RunStarted(spec), new PendingChanged(runId, pendingWindows));
+    announcement.forEach(this::appendEvent);
+    announcements.put(runId, announcement);
+    return true;
+  }
+
+  /** Withdraws an announced run, unless it has started since. */
+  void settleAnnouncement(RunId runId) {
+    if (announcements.remove(runId) != null) {
+      appendEvent(new RunEnded(runId));
     }
   }
 
@@ -101,6 +142,7 @@ final class WorkJournal {
       flows.put(run.getFlowId(), state.runs.getFlow(run));
     }
     flows.values().forEach(flow -> snapshot.addAll(flow.listPendingWindows(state.tasks)));
+    announcements.values().forEach(snapshot::addAll);
     return new WorkUpdate(true, snapshot, getEndCursor());
   }
 }

@@ -5,8 +5,10 @@ import static java.util.Objects.requireNonNull;
 import io.fenceline.coordinator.gate.Task;
 import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.protocol.gate.Assignment;
+import io.fenceline.protocol.gate.RunMode;
 import io.fenceline.protocol.gate.SchedulerRequest.AttemptProgress;
 import io.fenceline.protocol.gate.TaskKind;
+import io.fenceline.protocol.lease.Lease;
 import org.jspecify.annotations.Nullable;
 
 /** A task on a worker: a reservation while its grant is in flight, or an attempt with its lease. */
@@ -97,12 +99,32 @@ final class Placement {
 
   Assignment toAssignment() {
     Task.Attempt granted = requireAttempt();
+    return createAssignment(granted.lease(), granted.windows(), granted.isPublished());
+  }
+
+  /** Returns whether this is a reservation whose output depends only on its spec and windows. */
+  boolean canStartEarly() {
+    return attempt == null
+        && kind == TaskKind.RANGE
+        && run.spec.mode() == RunMode.BATCH
+        && !run.spec.flow().cost().isSequential();
+  }
+
+  Assignment toEarlyAssignment() {
+    return createAssignment(
+        new Lease(run.spec.runId().getGroupId(), "", worker.workerId, Lease.NO_TOKEN),
+        windows,
+        false);
+  }
+
+  private Assignment createAssignment(
+      Lease lease, WindowRange assignedWindows, boolean isPublished) {
     return new Assignment(
-        granted.lease(),
+        lease,
         kind,
         run.spec,
-        granted.windows(),
-        granted.isPublished(),
+        assignedWindows,
+        isPublished,
         attemptIndex,
         (long) run.burst.getWorkNanos(),
         parallelism.sliceCount(),

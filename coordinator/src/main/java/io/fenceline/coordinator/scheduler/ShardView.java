@@ -135,6 +135,10 @@ final class ShardView {
             isHedge));
     nextBatch.reservations.add(reservation.attach());
     reservedTaskIds.add(reservation.taskId);
+    if (reservation.canStartEarly()) {
+      worker.directives.earlyTasks.add(reservation);
+      onDirective.accept(worker);
+    }
   }
 
   void addRevocation(Placement placement, String reason) {
@@ -214,8 +218,7 @@ final class ShardView {
 
   private void applyEvent(WorkEvent event, long nowNanos) {
     switch (event) {
-      case RunStarted(RunSpec spec) ->
-          runs.computeIfAbsent(spec.runId(), _ -> addRun(spec, nowNanos));
+      case RunStarted(RunSpec spec) -> putRun(spec, nowNanos);
       case PendingChanged(RunId runId, var windows) ->
           requireNonNull(runs.get(runId)).setPendingWindows(windows);
       case RunEnded(RunId runId) -> removeRun(requireNonNull(runs.remove(runId)));
@@ -226,6 +229,18 @@ final class ShardView {
       case TaskRemoved(long taskId, boolean isCompleted) ->
           removeTask(taskId, isCompleted, nowNanos);
     }
+  }
+
+  /** Another submission with the same id can have been logged in place of an announced one. */
+  private void putRun(RunSpec spec, long nowNanos) {
+    RunDemand known = runs.get(spec.runId());
+    if (known != null && !known.spec.hasSameContent(spec)) {
+      List.copyOf(known.listPlacements()).stream()
+          .filter(placement -> placement.attempt != null)
+          .forEach(attempt -> removeTask(attempt.taskId, false, nowNanos));
+      applyEvent(new RunEnded(spec.runId()), nowNanos);
+    }
+    runs.computeIfAbsent(spec.runId(), _ -> addRun(spec, nowNanos));
   }
 
   private RunDemand addRun(RunSpec spec, long nowNanos) {

@@ -5,8 +5,10 @@ import io.fenceline.protocol.gate.SchedulerRequest.Directives;
 import io.fenceline.protocol.lease.Lease;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** What the next reply to one worker's poll must tell it. */
@@ -15,6 +17,9 @@ final class WorkerDirectives {
 
   /** Repeated until a poll acknowledges them. */
   final Map<Lease, Placement> undeliveredAttempts = new LinkedHashMap<>();
+
+  /** Reservations that the worker may start before their grants. Each is sent at most once. */
+  final Set<Placement> earlyTasks = new LinkedHashSet<>();
 
   /** Whether the worker is a spare, once that is decided, and what its latest poll said. */
   @Nullable Boolean isSpare;
@@ -43,6 +48,7 @@ final class WorkerDirectives {
    */
   @Nullable Directives takeReply(long incarnation) {
     if (undeliveredAttempts.isEmpty()
+        && earlyTasks.isEmpty()
         && endedLeases.isEmpty()
         && warmUpTasks.isEmpty()
         && !isSpareOutdated()
@@ -58,11 +64,16 @@ final class WorkerDirectives {
     var directives =
         new Directives(
             assignments,
+            earlyTasks.stream()
+                .limit(MAX_ASSIGNMENTS_PER_REPLY)
+                .map(Placement::toEarlyAssignment)
+                .toList(),
             List.copyOf(endedLeases),
             standbys.streamMissingStandbys().limit(MAX_ASSIGNMENTS_PER_REPLY).toList(),
             standbys.listSurplusRunIds(),
             warmUpTasks,
             isSpareOutdated() ? isSpare : null);
+    earlyTasks.clear();
     endedLeases.clear();
     warmUpTasks = List.of();
     return directives.equals(Directives.NONE) ? null : directives;

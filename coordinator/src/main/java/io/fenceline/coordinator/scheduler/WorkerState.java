@@ -360,6 +360,7 @@ final class WorkerState {
   }
 
   void removePlacement(Placement placement) {
+    directives.earlyTasks.remove(placement);
     if (placement.attempt != null) {
       attempts.remove(placement.attempt.lease());
       directives.undeliveredAttempts.remove(placement.attempt.lease());

@@ -50,6 +50,7 @@ final class SchedulerFixture {
     final NodeId workerId;
     WorkerCapacity capacity;
     final Map<Lease, Assignment> assignments = new LinkedHashMap<>();
+    final List<Assignment> earlyTasks = new ArrayList<>();
     final Set<RunId> standbyRunIds = new HashSet<>();
     long incarnation;
     int warmUpCount;
@@ -70,6 +71,7 @@ final class SchedulerFixture {
 
     private void applyDirectives(Directives directives) {
       directives.assignments().forEach(this::startAttempt);
+      earlyTasks.addAll(directives.earlyTasks());
       isSpare = directives.isSpare() == null ? isSpare : directives.isSpare();
       wasActive |= Boolean.FALSE.equals(isSpare);
       warmUpCount += directives.warmUpTasks().size();
@@ -250,7 +252,7 @@ final class SchedulerFixture {
         new ReportProgress(worker.workerId, progress, List.copyOf(worker.standbyRunIds)));
   }
 
-  private void exchangeMessages() {
+  void exchangeMessages() {
     pollWorkers();
     shards.forEach(this::watchShard);
     for (var dispatches = scheduler.dispatchWork();
@@ -270,7 +272,7 @@ final class SchedulerFixture {
     pollWorkers();
   }
 
-  private void watchShard(GateFixture shard) {
+  void watchShard(GateFixture shard) {
     GroupId groupId = shard.group.getGroupId();
     if (shard.shard.handleRequest(scheduler.createWatch(groupId)).getNow(null)
         instanceof WorkUpdate update) {

@@ -1,8 +1,10 @@
 package io.fenceline.protocol.gate;
 
+import io.fenceline.core.Codec;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.transport.Address;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -126,6 +128,11 @@ public record RunSpec(
   /** Returns whether windows that other runs published count as finished. */
   public boolean reusesPublications() {
     return mode != RunMode.REPLAY && !recompute && !isPreview();
+  }
+
+  /** Unlike {@link #equals}, it compares the contents of arrays. */
+  public boolean hasSameContent(RunSpec other) {
+    return Arrays.equals(Codec.encode(this), Codec.encode(other));
   }
 
   public RunSpec withFlow(FlowDescriptor newFlow) {

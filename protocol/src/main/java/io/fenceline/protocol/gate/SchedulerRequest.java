@@ -57,6 +57,8 @@ public sealed interface SchedulerRequest<R> extends GroupRequest<R> {
   /**
    * The reply to a poll.
    *
+   * @param earlyTasks tasks whose grants are being logged. The worker may compute them, but their
+   *     leases have {@link Lease#NO_TOKEN}
    * @param endedLeases a hint that these leases have ended, which their shards must confirm
    * @param startedStandbys other workers' live streams, which this one should compute too
    * @param warmUpTasks tasks that other workers have completed, which this one may compute to warm
@@ -65,13 +67,14 @@ public sealed interface SchedulerRequest<R> extends GroupRequest<R> {
    */
   record Directives(
       List<Assignment> assignments,
+      List<Assignment> earlyTasks,
       List<Lease> endedLeases,
       List<Assignment> startedStandbys,
       List<RunId> stoppedStandbys,
       List<Assignment> warmUpTasks,
       @Nullable Boolean isSpare) {
     public static final Directives NONE =
-        new Directives(List.of(), List.of(), List.of(), List.of(), List.of(), null);
+        new Directives(List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), null);
   }
 
   /** Shows that a worker is alive, and lists its attempts and the standbys that have caught up. */

@@ -21,6 +21,9 @@ public record Lease(GroupId groupId, String resource, NodeId holder, long fenceT
    */
   public static final long MIN_EPOCH_STEP = 1L << 36;
 
+  /** No group issues this token. */
+  public static final long NO_TOKEN = -1;
+
   private static final String SUFFIX_SEPARATOR = "#";
   private static final int HASH_DIGIT_COUNT = 32;
 

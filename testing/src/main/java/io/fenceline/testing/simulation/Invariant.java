@@ -14,6 +14,8 @@ public enum Invariant {
    * 3: in every mode, a window's value is a function of exactly the input known at its as-of time.
    */
   RESULT_IS_POINT_IN_TIME,
+  /** 3: a lease comes with its run's logged spec, whatever submissions were announced and lost. */
+  ASSIGNMENT_HAS_LOGGED_SPEC,
   /** 4: a read returns only windows that a commit published. */
   STAGED_OUTPUT_IS_INVISIBLE,
   /**

@@ -19,10 +19,14 @@ import io.fenceline.protocol.gate.GateCommand.FailAttempt;
 import io.fenceline.protocol.gate.GateCommand.RollUp;
 import io.fenceline.protocol.gate.GateCommand.SliceCommit;
 import io.fenceline.protocol.gate.GateCommand.SliceOutcome;
+import io.fenceline.protocol.gate.GateCommand.SubmitRun;
 import io.fenceline.protocol.gate.OutputPart;
+import io.fenceline.protocol.gate.RunId;
+import io.fenceline.protocol.gate.RunSpec;
 import io.fenceline.protocol.lease.Lease;
 import io.fenceline.protocol.lease.RenewLeases;
 import io.fenceline.raft.state.LogTime;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -54,6 +58,7 @@ final class LogChecker {
 
   private final Map<String, Token> producerTokens = new HashMap<>();
   private final Map<Lease, Assignment> assignments = new HashMap<>();
+  private final Map<RunId, RunSpec> loggedSpecs = new HashMap<>();
   private final Map<ContentHash, NavigableSet<Long>> committedWindows = new HashMap<>();
   private final Set<BlobId> committedBlobIds = new HashSet<>();
   private final Map<BlobRef, Boolean> sliceOutcomes = new HashMap<>();
@@ -69,6 +74,12 @@ final class LogChecker {
 
   void observeAssignment(Assignment assignment) {
     assignments.put(assignment.lease(), assignment);
+    RunSpec logged = loggedSpecs.get(assignment.run().runId());
+    violations.check(
+        logged != null && Arrays.equals(logged.metadata(), assignment.run().metadata()),
+        Invariant.ASSIGNMENT_HAS_LOGGED_SPEC,
+        "%s has a spec that was not logged first",
+        assignment.lease());
   }
 
   /**
@@ -91,6 +102,8 @@ final class LogChecker {
           request
               .fenceTokens()
               .forEach(fenceToken -> renewToken(new Token(groupId, fenceToken), time));
+      case GateEntry.Command(SubmitRun(RunSpec spec, _)) ->
+          loggedSpecs.putIfAbsent(spec.runId(), spec);
       case GateEntry.Command(FailAttempt failure) ->
           endedTokens.add(new Token(groupId, failure.lease().fenceToken()));
       case GateEntry.Command(CommitOutput commit) -> observeCommit(commit, time);

@@ -48,6 +48,8 @@ final class SimulatedAnalyst {
     if (submittedRuns.isEmpty() || loop.drawBoolean(0.7)) {
       RunSpec spec = drawSpec(datasetId);
       startRun(spec, new SubmitRun(spec));
+      // A client's repeat is planned again, so its spec can differ.
+      cluster.network.callGroup(process, new SubmitRun(createRepeat(spec)), _ -> {});
     } else {
       RunSpec spec = loop.drawElement(submittedRuns);
       if (loop.drawBoolean(0.5)) {
@@ -107,6 +109,21 @@ final class SimulatedAnalyst {
         recompute,
         replaySpeed,
         new byte[0],
+        null,
+        null);
+  }
+
+  private static RunSpec createRepeat(RunSpec spec) {
+    return new RunSpec(
+        spec.runId(),
+        spec.owner(),
+        spec.flow(),
+        null,
+        spec.mode(),
+        spec.windows(),
+        spec.recompute(),
+        spec.replaySpeed(),
+        new byte[] {1},
         null,
         null);
   }

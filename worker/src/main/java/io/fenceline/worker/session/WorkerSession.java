@@ -52,6 +52,7 @@ public final class WorkerSession implements AutoCloseable {
   private final LeaseKeeper leaseKeeper;
   private final StandbyStreams standbys;
   private final WarmUpTasks warmUps;
+  private final EarlyTasks earlyTasks;
   private final Map<Lease, AttemptLease> attempts = new ConcurrentHashMap<>();
 
   /** The scheduler reads no stream's progress. */
@@ -82,6 +83,7 @@ public final class WorkerSession implements AutoCloseable {
             executor,
             System::nanoTime);
     warmUps = new WarmUpTasks(capacity.get(), executor);
+    earlyTasks = new EarlyTasks(executor, EarlyTasks.GRANT_TIMEOUT);
     restoreBarrier = new RestoreBarrier(context);
     revertBarrier = new RevertBarrier(new FlowClient(context)::propagateReverts);
     leaseKeeper = new LeaseKeeper(context.getGroupClient());
@@ -155,6 +157,7 @@ public final class WorkerSession implements AutoCloseable {
     Directives directives = Directives.NONE;
     while (!isClosed) {
       directives.assignments().forEach(this::startAttempt);
+      directives.earlyTasks().forEach(earlyTasks::startTask);
       directives.stoppedStandbys().forEach(standbys::stopStandby);
       directives.startedStandbys().forEach(standbys::startStandby);
       standbys.removeFailedStandbys();
@@ -209,7 +212,7 @@ public final class WorkerSession implements AutoCloseable {
             .start(new RollUpAttempt(assignment, attemptLease, services));
       } else {
         var attempt = new LeasedAttempt(assignment, attemptLease, services);
-        if (!standbys.promoteStandby(attempt)) {
+        if (!standbys.promoteStandby(attempt) && !earlyTasks.promoteTask(attempt)) {
           executor.accept(attempt);
         }
       }

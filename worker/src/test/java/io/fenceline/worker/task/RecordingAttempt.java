@@ -24,7 +24,7 @@ public final class RecordingAttempt implements TaskAttempt {
   final List<Long> stagedWindows = new ArrayList<>();
   List<Long> committedWindows = List.of();
   RuntimeException commitFailure;
-  Throwable reportedFailure;
+  public Throwable reportedFailure;
   private final WindowRange windows;
 
   private final RunSpec run;
@@ -33,6 +33,11 @@ public final class RecordingAttempt implements TaskAttempt {
   public RecordingAttempt(WindowRange windows) {
     this.windows = windows;
     run = null;
+  }
+
+  public RecordingAttempt(RunSpec run) {
+    windows = run.windows();
+    this.run = run;
   }
 
   public RecordingAttempt(CompiledFlow flow, long start, long end, boolean recompute) {
