@@ -2,6 +2,8 @@ package io.fenceline.core;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
+import java.util.List;
+import java.util.stream.IntStream;
 
 /** A Raft group. Index 0 is the catalog, and index {@code n + 1} is gate shard {@code n}. */
 public record GroupId(@JsonValue int index) {
@@ -12,6 +14,11 @@ public record GroupId(@JsonValue int index) {
 
   public static GroupId ofGateShard(int shardIndex) {
     return new GroupId(shardIndex + 1);
+  }
+
+  /** Returns the catalog, and then the gate shards. */
+  public static List<GroupId> listGroupIds(int gateShardCount) {
+    return IntStream.rangeClosed(0, gateShardCount).mapToObj(GroupId::new).toList();
   }
 
   public boolean isCatalog() {

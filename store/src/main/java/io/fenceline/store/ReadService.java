@@ -23,7 +23,8 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Answers reads from the disk, and those of moved blobs from the bucket. Never blocks. */
-record ReadService(PackReader disk, @Nullable MovedBlobReader bucket) {
+record ReadService(
+    PackReader disk, @Nullable MovedBlobReader bucket, MissingBlobQueue missingBlobs) {
   private static final Payload NO_CONTENT = Payload.of(new byte[0]);
 
   CompletableFuture<Payload> readRanges(ReadBlob request) {
@@ -34,8 +35,16 @@ record ReadService(PackReader disk, @Nullable MovedBlobReader bucket) {
     return startLookup(request.blobIds(), () -> findContents(request));
   }
 
-  /** The lookup of a settled blob waits for the disk. */
   private <R> CompletableFuture<R> startLookup(
+      List<BlobId> blobIds, Supplier<CompletableFuture<R>> lookup) {
+    if (!missingBlobs.isRestoring()) {
+      return runLookup(blobIds, lookup);
+    }
+    return missingBlobs.requestBlobs(blobIds).thenCompose(_ -> runLookup(blobIds, lookup));
+  }
+
+  /** The lookup of a settled blob waits for the disk. */
+  private <R> CompletableFuture<R> runLookup(
       List<BlobId> blobIds, Supplier<CompletableFuture<R>> lookup) {
     return blobIds.stream().anyMatch(disk::isSettled)
         ? CompletableFuture.supplyAsync(lookup, Thread::startVirtualThread)

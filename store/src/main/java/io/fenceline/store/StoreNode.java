@@ -21,6 +21,7 @@ import io.fenceline.protocol.blob.StoreProtocol.FindBlobs;
 import io.fenceline.protocol.blob.StoreProtocol.GetDiskStall;
 import io.fenceline.protocol.blob.StoreProtocol.GetStoreInfo;
 import io.fenceline.protocol.blob.StoreProtocol.IsRepaired;
+import io.fenceline.protocol.blob.StoreProtocol.PollMissingBlobs;
 import io.fenceline.protocol.blob.StoreProtocol.ReadBlob;
 import io.fenceline.protocol.blob.StoreProtocol.ReadBlobs;
 import io.fenceline.protocol.blob.StoreProtocol.ScrubBlob;
@@ -66,6 +67,7 @@ public final class StoreNode implements AutoCloseable {
   private final CopyVerifier verifier;
   private final Replicator replicator;
   private final SpaceGuard space;
+  private final MissingBlobQueue missingBlobs;
   private final @Nullable ObjectTier tier;
   private final Map<GroupId, TokenChecker> tokenCheckers = new HashMap<>();
   private final Map<GroupId, GroupBinding> bindings = new HashMap<>();
@@ -88,6 +90,7 @@ public final class StoreNode implements AutoCloseable {
     loadPacksForTier();
     inventory = new Inventory(disk, context.getTimeSource(), this::onBlobRemoved);
     space = new SpaceGuard(disk, inventory, options.maxBlobCount());
+    missingBlobs = new MissingBlobQueue(context, disk);
     scrubber =
         new Scrubber(disk, context.getGroupClient(), context.getTimeSource(), context.getMetrics());
     verifier = new CopyVerifier(context, disk, inventory);
@@ -141,7 +144,8 @@ public final class StoreNode implements AutoCloseable {
   }
 
   private void registerHandlers(RequestRouter router) {
-    var reads = new ReadService(disk.getReader(), tier == null ? null : tier.getReader());
+    var reads =
+        new ReadService(disk.getReader(), tier == null ? null : tier.getReader(), missingBlobs);
     var staging = new StagingService(context, disk, space, tokenCheckers, diskExecutor);
     router.registerPayloadReader(StageBlobs.class, disk.getPayloadReader());
     router.registerPayloadReader(CopyBlob.class, disk.getPayloadReader());
@@ -158,6 +162,7 @@ public final class StoreNode implements AutoCloseable {
     router.register(GetStoreInfo.class, _ -> context.getNodeInfo());
     router.register(IsRepaired.class, _ -> replicator.isRepaired());
     router.register(VerifyOtherCopies.class, _ -> verifier.verifyOtherCopies());
+    router.register(PollMissingBlobs.class, missingBlobs::pollBlobs);
     router.register(FindBlobs.class, this::findBlobs);
     router.register(
         VerifyBlobs.class,
@@ -273,6 +278,7 @@ public final class StoreNode implements AutoCloseable {
     startTask("quick-reclaim", TASK_INTERVAL, () -> rewriter.reclaimSpace(false));
     startTask("full-reclaim", FULL_RECLAIM_INTERVAL, () -> rewriter.reclaimSpace(true));
 
+    tasks.add(PeriodicTask.start("restore", TASK_INTERVAL, missingBlobs::refreshState));
     startTask("repair", TASK_INTERVAL, replicator::repairBlobs);
     startTask("scrub", TASK_INTERVAL, scrubber::scrubNextBlobs);
     var rechecker =

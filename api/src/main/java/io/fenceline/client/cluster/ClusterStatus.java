@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param hashMismatchCount the recomputations that disagreed with a published window: an alarm
  * @param warnings what could not be determined, or needs an operator's attention
  * @param objectStore null if the cluster has none, or a group did not answer
+ * @param backupAgeSeconds how much recent work the last backup lacks; null if none is known
  */
 public record ClusterStatus(
     List<Node> nodes,
@@ -22,7 +23,8 @@ public record ClusterStatus(
     long hashMismatchCount,
     long activeRunCount,
     List<String> warnings,
-    @Nullable ObjectStore objectStore) {
+    @Nullable ObjectStore objectStore,
+    @Nullable Long backupAgeSeconds) {
   public ClusterStatus withWarnings(List<String> newWarnings) {
     return new ClusterStatus(
         nodes,
@@ -33,7 +35,22 @@ public record ClusterStatus(
         hashMismatchCount,
         activeRunCount,
         newWarnings,
-        objectStore);
+        objectStore,
+        backupAgeSeconds);
+  }
+
+  public ClusterStatus withBackupAgeSeconds(@Nullable Long seconds) {
+    return new ClusterStatus(
+        nodes,
+        stagedBytes,
+        staleTokenRejectionCount,
+        commitCount,
+        publishedWindowCount,
+        hashMismatchCount,
+        activeRunCount,
+        warnings,
+        objectStore,
+        seconds);
   }
 
   /**

@@ -54,6 +54,9 @@ public final class ClusterStatusCommand extends ClientCommand {
           "%s in %d objects"
               .formatted(ByteSizes.format(objectStore.objectBytes()), objectStore.objectCount()));
     }
+    if (status.backupAgeSeconds() != null) {
+      counters.addRow("backup age", status.backupAgeSeconds() + " s");
+    }
     printLine(json.formatOutput(status, nodes + "\n\n" + counters));
     status.warnings().forEach(warning -> printStatus("warning: " + warning));
   }

@@ -1,88 +1,111 @@
 package io.fenceline.coordinator.backup;
 
+import static java.util.Objects.requireNonNull;
+
+import io.fenceline.coordinator.backup.PackIndex.IndexedPack;
+import io.fenceline.coordinator.backup.PackIndex.Location;
+import io.fenceline.coordinator.backup.PackStorage.StoredPack;
 import io.fenceline.core.BlobRef;
 import io.fenceline.core.ContentHash;
-import io.fenceline.core.DurableFiles;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
-import io.fenceline.core.GroupId;
 import io.fenceline.raft.state.Key;
 import io.fenceline.raft.state.RecordStore;
-import io.fenceline.raft.storage.RaftDirectory;
 import io.fenceline.raft.storage.RocksKeyValueStore;
 import java.io.Closeable;
 import java.io.IOException;
-import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.function.Predicate;
-import java.util.stream.IntStream;
+import java.util.Queue;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The blobs in a backup's packs, by hash. The index is a temporary database that is built from the
- * packs' lists, so the heap holds only a few numbers for each pack. Not thread-safe.
+ * Adds blobs to a backup's packs, and counts the references to each from the backup that is being
+ * written. The heap holds only a few numbers for each pack.
+ *
+ * <p>Invariant: a pack is deleted only after a commit in which it is retired, so a writer that has
+ * been superseded deletes nothing that its successor uses. Not thread-safe.
  */
 final class BackupBlobs implements Closeable {
-  private static final Key LOCATIONS = Key.of(1);
+  private static final Key USE_COUNTS = Key.of(1);
+  private static final int CONCURRENT_DELETION_COUNT = 16;
 
-  /** {@code useCount} counts the references to the blob in the backup that is being written. */
-  private record Location(int packIndex, long offset, int byteCount, int useCount) {}
-
-  /** A blob's position, which any thread can read. */
-  record StoredBlob(Path file, BackupPack.Entry entry) {}
+  private record UseCount(int count) {}
 
   private static final class Pack {
     final String name;
-    long byteCount;
+
+    /** Is 0 while the pack is being written. */
+    long fileByteCount;
+
+    long blobByteCount;
     long usedByteCount;
     int usedCount;
     boolean isDamaged;
-    boolean isDeleted;
 
     Pack(String name) {
       this.name = name;
     }
-  }
 
-  private final Path directory;
-  private final RocksKeyValueStore store;
-  private final RecordStore index;
-  private final List<Pack> packs = new ArrayList<>();
-  private BackupPack.@Nullable Writer writer;
+    IndexedPack describePack(boolean isRetired) {
+      return new IndexedPack(new StoredPack(name, fileByteCount), blobByteCount, isRetired);
+    }
 
-  /** Indexes the packs in {@code directory}, with a database in {@code workDirectory}. */
-  BackupBlobs(Path directory, Path workDirectory) throws IOException {
-    this.directory = directory;
-    store =
-        new RocksKeyValueStore(
-            new RaftDirectory(workDirectory).getStateDirectory(GroupId.CATALOG), null);
-    index = new RecordStore(store);
-    if (Files.isDirectory(directory)) {
-      try (DirectoryStream<Path> files = Files.newDirectoryStream(directory)) {
-        for (Path file : files) {
-          indexPack(file);
-        }
-      }
+    boolean needsRewrite() {
+      return usedCount == 0 || isDamaged || 2 * usedByteCount < blobByteCount;
     }
   }
 
-  Optional<StoredBlob> findBlob(ContentHash hash) {
-    return findLocation(hash)
-        .map(location ->
-            new StoredBlob(
-                getFile(location.packIndex),
-                new BackupPack.Entry(hash, location.offset, location.byteCount)));
+  private final PackStorage storage;
+  private final PackIndex index;
+  private final RocksKeyValueStore useStore;
+  private final RecordStore useCounts;
+  private final Map<String, Pack> packs = new LinkedHashMap<>();
+  private final Queue<String> retiredNames = new ArrayDeque<>();
+
+  /** The packs that may not be readable before the next {@link PackStorage#syncPacks}. */
+  private final Set<Pack> newPacks = new HashSet<>();
+
+  private BackupPack.@Nullable Writer writer;
+
+  /**
+   * Starts without references. {@code indexCheckpoint} spares it the lists of the packs that it
+   * has.
+   */
+  BackupBlobs(PackStorage storage, Path workDirectory, @Nullable Path indexCheckpoint) {
+    this.storage = storage;
+    index = new PackIndex(storage, workDirectory, indexCheckpoint);
+    try {
+      index.reconcilePacks().forEach(this::loadPack);
+      useStore = new RocksKeyValueStore(workDirectory.resolve("uses"), null);
+    } catch (RuntimeException e) {
+      index.close();
+      throw e;
+    }
+    useCounts = new RecordStore(useStore);
+  }
+
+  PackIndex getIndex() {
+    return index;
   }
 
   /** Returns false, and marks nothing, if no pack has {@code blob}. */
   boolean markUsed(BlobRef blob) {
     Optional<Location> location =
-        findLocation(blob.contentHash()).filter(each -> each.byteCount == blob.byteCount());
+        findLocation(blob.contentHash()).filter(each -> each.byteCount() == blob.byteCount());
     location.ifPresent(each -> addUses(blob.contentHash(), each, 1));
     return location.isPresent();
   }
@@ -100,71 +123,83 @@ final class BackupBlobs implements Closeable {
   }
 
   long getUsedCount() {
-    return packs.stream().mapToLong(pack -> pack.usedCount).sum();
+    return packs.values().stream().mapToLong(pack -> pack.usedCount).sum();
   }
 
   long getUsedByteCount() {
-    return packs.stream().mapToLong(pack -> pack.usedByteCount).sum();
+    return packs.values().stream().mapToLong(pack -> pack.usedByteCount).sum();
   }
 
-  /** Reads random packs of at least {@code byteCount} bytes, and forgets their corrupt blobs. */
-  void verifyPacks(long byteCount) throws IOException {
-    List<Integer> packIndexes = new ArrayList<>(IntStream.range(0, packs.size()).boxed().toList());
-    Collections.shuffle(packIndexes);
+  /**
+   * Reads random packs of at least {@code byteCount} bytes, and forgets their corrupt blobs. It
+   * must precede all marks.
+   */
+  void verifyPacks(long byteCount) {
+    List<Pack> shuffled = new ArrayList<>(packs.values());
+    Collections.shuffle(shuffled);
     long remainingByteCount = byteCount;
-    for (int packIndex : packIndexes) {
+    for (Pack pack : shuffled) {
       if (remainingByteCount <= 0) {
         return;
       }
-      remainingByteCount -= packs.get(packIndex).byteCount;
-      for (BackupPack.Entry entry : listIndexedEntries(packIndex, _ -> true)) {
-        if (BackupPack.readEntry(getFile(packIndex), entry).isEmpty()) {
-          index.delete(LOCATIONS.add(entry.hash()));
-          packs.get(packIndex).isDamaged = true;
+      remainingByteCount -= pack.blobByteCount;
+      List<BackupPack.Entry> entries = listIndexedEntries(pack);
+      if (entries.isEmpty()) {
+        retirePack(pack);
+      }
+      for (List<BackupPack.Entry> span : BackupPack.planReads(entries)) {
+        Set<ContentHash> intactHashes = BackupPack.readEntries(storage, pack.name, span).keySet();
+        for (BackupPack.Entry entry : span) {
+          if (!intactHashes.contains(entry.hash())) {
+            index.deleteLocation(entry.hash());
+            pack.isDamaged = true;
+          }
         }
       }
     }
   }
 
   /**
-   * Copies the used blobs out of the packs that are damaged or mostly unused, and makes all packs
-   * durable.
+   * Retires the packs that are damaged or mostly unused, after copying their used blobs, and makes
+   * all packs durable. It leaves the packs that it has not reached after {@code timeout}.
    */
-  void finishPacks() throws IOException {
-    finishWriter();
-    int packCount = packs.size();
-    for (int packIndex = 0; packIndex < packCount; packIndex++) {
-      Pack pack = packs.get(packIndex);
-      if (pack.usedCount > 0 && (pack.isDamaged || 2 * pack.usedByteCount < pack.byteCount)) {
-        for (BackupPack.Entry entry : listIndexedEntries(packIndex, each -> each.useCount > 0)) {
-          Path file = getFile(packIndex);
-          byte[] content =
-              BackupPack.readEntry(file, entry)
-                  .orElseThrow(() ->
-                      new FencelineException(
-                          ErrorCode.CORRUPT_DATA,
-                          "Backup file %s is corrupt. Repeat the backup with --verify"
-                              .formatted(file)));
-          Location location = findLocation(entry.hash()).orElseThrow();
-          addUses(entry.hash(), location, -location.useCount);
-          appendBlob(entry.hash(), content, location.useCount);
-        }
+  void finishPacks(Duration timeout) throws IOException {
+    long startNanos = System.nanoTime();
+    for (Pack pack :
+        packs.values().stream()
+            .filter(each -> each.needsRewrite() && !newPacks.contains(each))
+            .toList()) {
+      rewritePack(pack);
+      if (System.nanoTime() - startNanos > timeout.toNanos()) {
+        break;
       }
     }
     finishWriter();
-    DurableFiles.syncPath(directory);
+    storage.syncPacks();
+    newPacks.clear();
   }
 
-  /** Call this once no complete backup needs the unused blobs. */
-  void deleteUnusedPacks() throws IOException {
-    for (int packIndex = 0; packIndex < packs.size(); packIndex++) {
-      Pack pack = packs.get(packIndex);
-      if (pack.usedCount == 0 && !pack.isDeleted) {
-        listIndexedEntries(packIndex, _ -> true)
-            .forEach(entry -> index.delete(LOCATIONS.add(entry.hash())));
-        Files.delete(getFile(packIndex));
-        pack.isDeleted = true;
-      }
+  boolean hasRetiredPacks() {
+    return !retiredNames.isEmpty();
+  }
+
+  /**
+   * Call this right after a commit. It leaves the packs that it has not reached after {@code
+   * timeout}.
+   */
+  void deleteRetiredPacks(Duration timeout) {
+    long startNanos = System.nanoTime();
+    while (hasRetiredPacks() && System.nanoTime() - startNanos <= timeout.toNanos()) {
+      Stream.generate(retiredNames::remove)
+          .limit(Math.min(retiredNames.size(), CONCURRENT_DELETION_COUNT))
+          .gather(
+              Gatherers.mapConcurrent(
+                  CONCURRENT_DELETION_COUNT,
+                  name -> {
+                    storage.deletePack(name);
+                    return name;
+                  }))
+          .forEach(index::deletePack);
     }
   }
 
@@ -173,71 +208,111 @@ final class BackupBlobs implements Closeable {
    */
   @Override
   public void close() throws IOException {
-    try (store) {
+    try (index;
+        useStore) {
       finishWriter();
     }
   }
 
-  private void indexPack(Path file) throws IOException {
-    var pack = new Pack(file.getFileName().toString());
-    for (BackupPack.Entry entry : BackupPack.listEntries(file)) {
-      index.put(
-          LOCATIONS.add(entry.hash()),
-          new Location(packs.size(), entry.offset(), entry.byteCount(), 0));
-      pack.byteCount += entry.byteCount();
+  private void loadPack(IndexedPack indexed) {
+    var pack = new Pack(indexed.pack().name());
+    pack.fileByteCount = indexed.pack().byteCount();
+    pack.blobByteCount = indexed.blobByteCount();
+    if (indexed.isRetired()) {
+      retiredNames.add(pack.name);
+    } else {
+      packs.put(pack.name, pack);
     }
-    packs.add(pack);
+  }
+
+  private void rewritePack(Pack pack) throws IOException {
+    Map<Boolean, List<BackupPack.Entry>> entriesByUse =
+        listIndexedEntries(pack).stream()
+            .collect(Collectors.partitioningBy(entry -> getUseCount(entry.hash()) > 0));
+    for (List<BackupPack.Entry> span :
+        BackupPack.planReads(requireNonNull(entriesByUse.get(true)))) {
+      for (Map.Entry<ContentHash, byte[]> blob :
+          BackupPack.readEntries(storage, pack.name, span).entrySet()) {
+        int useCount = getUseCount(blob.getKey());
+        addUses(blob.getKey(), findLocation(blob.getKey()).orElseThrow(), -useCount);
+        appendBlob(blob.getKey(), blob.getValue(), useCount);
+      }
+    }
+    if (pack.usedCount > 0) {
+      throw new FencelineException(
+          ErrorCode.CORRUPT_DATA,
+          "The backup's pack %s is corrupt. Repeat the backup with --verify".formatted(pack.name));
+    }
+    requireNonNull(entriesByUse.get(false)).forEach(entry -> index.deleteLocation(entry.hash()));
+    retirePack(pack);
+  }
+
+  private void retirePack(Pack pack) {
+    packs.remove(pack.name);
+    index.putPack(pack.describePack(true));
+    retiredNames.add(pack.name);
   }
 
   /** Leaves out the blobs for which the index has another pack's copy. */
-  private List<BackupPack.Entry> listIndexedEntries(int packIndex, Predicate<Location> filter)
-      throws IOException {
-    return BackupPack.listEntries(getFile(packIndex)).stream()
+  private List<BackupPack.Entry> listIndexedEntries(Pack pack) {
+    return BackupPack.listEntries(storage, pack.describePack(false).pack()).stream()
         .filter(entry ->
-            findLocation(entry.hash())
-                .filter(each -> each.packIndex == packIndex)
-                .filter(filter)
-                .isPresent())
+            index
+                .findLocation(entry.hash())
+                .equals(Optional.of(new Location(pack.name, entry.offset(), entry.byteCount()))))
         .toList();
   }
 
   private void appendBlob(ContentHash hash, byte[] content, int useCount) throws IOException {
     if (writer == null) {
-      writer = new BackupPack.Writer(directory);
-      packs.add(new Pack(writer.getFile().getFileName().toString()));
+      writer = storage.createWriter();
+      var pack = new Pack(writer.getName());
+      packs.put(pack.name, pack);
+      newPacks.add(pack);
     }
     BackupPack.Entry entry = writer.appendBlob(hash, content);
-    packs.getLast().byteCount += content.length;
-    addUses(hash, new Location(packs.size() - 1, entry.offset(), content.length, 0), useCount);
+    getPack(writer.getName()).blobByteCount += content.length;
+    index.putLocation(writer.getName(), entry);
+    addUses(hash, new Location(writer.getName(), entry.offset(), content.length), useCount);
     if (writer.isFull()) {
       finishWriter();
     }
   }
 
   private void addUses(ContentHash hash, Location location, int count) {
-    int useCount = location.useCount + count;
-    index.put(
-        LOCATIONS.add(hash),
-        new Location(location.packIndex, location.offset, location.byteCount, useCount));
-    int change = Integer.signum(useCount) - Integer.signum(location.useCount);
-    Pack pack = packs.get(location.packIndex);
+    int oldCount = getUseCount(hash);
+    if (oldCount + count == 0) {
+      useCounts.delete(USE_COUNTS.add(hash));
+    } else {
+      useCounts.put(USE_COUNTS.add(hash), new UseCount(oldCount + count));
+    }
+    int change = Integer.signum(oldCount + count) - Integer.signum(oldCount);
+    Pack pack = getPack(location.packName());
     pack.usedCount += change;
-    pack.usedByteCount += (long) change * location.byteCount;
+    pack.usedByteCount += (long) change * location.byteCount();
+  }
+
+  private int getUseCount(ContentHash hash) {
+    return useCounts.find(USE_COUNTS.add(hash), UseCount.class).map(UseCount::count).orElse(0);
   }
 
   private void finishWriter() throws IOException {
     BackupPack.Writer finished = writer;
     writer = null;
     if (finished != null) {
-      finished.finishPack();
+      Path file = finished.finishPack();
+      Pack pack = getPack(finished.getName());
+      pack.fileByteCount = Files.size(file);
+      index.putPack(pack.describePack(false));
+      storage.addPack(file);
     }
   }
 
   private Optional<Location> findLocation(ContentHash hash) {
-    return index.find(LOCATIONS.add(hash), Location.class);
+    return index.findLocation(hash).filter(location -> packs.containsKey(location.packName()));
   }
 
-  private Path getFile(int packIndex) {
-    return directory.resolve(packs.get(packIndex).name);
+  private Pack getPack(String name) {
+    return requireNonNull(packs.get(name));
   }
 }

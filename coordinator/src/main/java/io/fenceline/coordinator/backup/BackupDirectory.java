@@ -1,133 +1,108 @@
 package io.fenceline.coordinator.backup;
 
-import io.fenceline.cluster.NodeContext;
-import io.fenceline.coordinator.catalog.CatalogMachine;
-import io.fenceline.coordinator.lease.BlobLedger;
-import io.fenceline.coordinator.lease.LeaseTable;
-import io.fenceline.coordinator.lease.ReceiptPolicy;
-import io.fenceline.core.BlobRef;
 import io.fenceline.core.Codec;
-import io.fenceline.core.ContentHash;
 import io.fenceline.core.Directories;
+import io.fenceline.core.DurableFiles;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
+import io.fenceline.core.Futures;
 import io.fenceline.core.GroupId;
-import io.fenceline.protocol.blob.GroupHistory;
-import io.fenceline.protocol.catalog.CatalogQuery;
-import io.fenceline.protocol.catalog.DatasetInfo;
-import io.fenceline.raft.state.KeyValueStore;
 import io.fenceline.raft.storage.RaftDirectory;
-import io.fenceline.raft.storage.RocksKeyValueStore;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
-import java.util.function.Function;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The layout of a backup; see docs/formats/coordinator.md. */
-public record BackupDirectory(Path path) {
-  static final int FORMAT_VERSION = 2;
+/** A backup in a directory, which a file lock protects. */
+public final class BackupDirectory extends BackupRepository {
+  private final Path path;
 
-  private static final int BLOB_PAGE_SIZE = 10_000;
-
-  /**
-   * The content of {@code backup.json}, which is written last.
-   *
-   * @param history the catalog's; null before release 0.5.0
-   */
-  public record Summary(
-      int formatVersion,
-      long startTime,
-      int gateShardCount,
-      long blobCount,
-      long blobByteCount,
-      @Nullable GroupHistory history) {}
-
-  /** Copies some blobs. */
-  interface PageAction {
-    void processPage(List<BlobRef> blobs) throws IOException;
+  public BackupDirectory(Path path) {
+    this.path = path;
   }
 
-  public Summary readSummary() throws IOException {
+  @Override
+  public BackupSummary readSummary() throws IOException {
     if (!Files.exists(getSummaryFile())) {
-      throw new FencelineException(
-          ErrorCode.NOT_FOUND,
-          "%s holds no complete backup: backup.json is missing".formatted(path));
+      throw createMissingBackupError();
     }
-    Summary summary = Codec.fromJson(Files.readString(getSummaryFile()), Summary.class);
-    if (summary.formatVersion() < 1 || summary.formatVersion() > FORMAT_VERSION) {
-      throw new FencelineException(
-          ErrorCode.UNSUPPORTED_FORMAT,
-          "Backup %s has format_version=%d; this release reads 1 to %d"
-              .formatted(path, summary.formatVersion(), FORMAT_VERSION));
-    }
+    BackupSummary summary = Codec.fromJson(Files.readString(getSummaryFile()), BackupSummary.class);
+    BackupSummary.checkFormatVersion(summary.formatVersion(), toString());
     return summary;
   }
 
-  /** Keeps a writer from replacing the backup until the result is closed. Needs no write access. */
-  public Closeable lockForReading() throws IOException {
-    if (!Files.exists(getLockFile())) {
-      // A writer refuses a backup without this file.
-      return () -> {};
+  /** Needs no write access. */
+  @Override
+  public CompleteBackup openForRestore(BooleanSupplier isUnfinished) throws IOException {
+    Closeable lock = lockForReading();
+    try {
+      return new DirectoryBackup(lock);
+    } catch (IOException | RuntimeException e) {
+      lock.close();
+      throw e;
     }
-    FileChannel channel = FileChannel.open(getLockFile());
-    if (!tryLockShared(channel)) {
-      channel.close();
-      throw new FencelineException(
-          ErrorCode.INVALID_STATE,
-          "The backup in %s is being written. Repeat the restore once 'cluster backup' has ended"
-              .formatted(path));
+  }
+
+  @Override
+  public void close() {}
+
+  @Override
+  public String toString() {
+    return path.toString();
+  }
+
+  @Override
+  BackupDirectory getLocalDirectory() {
+    return this;
+  }
+
+  @Override
+  Closeable lockForWriting() throws IOException {
+    Files.createDirectories(
+        path, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+    if (!Files.exists(getLockFile()) && !RaftDirectory.listFiles(path).isEmpty()) {
+      throw createForeignContentError();
     }
+    FileChannel channel =
+        FileChannel.open(getLockFile(), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    channel.lock();
     return channel;
   }
 
-  private static boolean tryLockShared(FileChannel channel) throws IOException {
-    try {
-      return channel.tryLock(0, Long.MAX_VALUE, true) != null;
-    } catch (OverlappingFileLockException _) {
-      return false;
+  @Override
+  BackupSession startSession(Consumer<CompleteBackup> check) throws IOException {
+    if (Files.exists(getSummaryFile())) {
+      check.accept(new DirectoryBackup(() -> {}));
+    }
+    Files.createDirectories(getBlobDirectory());
+    return new DirectorySession(
+        new BackupBlobs(new DirectoryPacks(getBlobDirectory()), getWorkDirectory(), null));
+  }
+
+  /** Makes the checkpoints of the summary's start time the backup, and deletes the earlier ones. */
+  void commitSummary(BackupSummary summary) throws IOException {
+    DurableFiles.syncPath(getStateDirectory());
+    DurableFiles.writeAtomically(
+        getSummaryFile(), Codec.toJson(summary).getBytes(StandardCharsets.UTF_8));
+    for (Path checkpoint : RaftDirectory.listFiles(getStateDirectory())) {
+      if (!checkpoint.getFileName().toString().startsWith(summary.startTime() + "-")) {
+        Directories.deleteRecursively(checkpoint);
+      }
     }
   }
 
   Path getLockFile() {
     return path.resolve("backup.lock");
-  }
-
-  /** Returns the catalog's history, from its checkpoint if {@code summary} has none. */
-  GroupHistory readHistory(Summary summary) {
-    if (summary.history() != null) {
-      return summary.history();
-    }
-    return readCheckpoint(
-        summary, GroupId.CATALOG, store -> new LeaseTable(GroupId.CATALOG, store).getHistory());
-  }
-
-  /** Returns the ids of the first page of datasets. Each derives from a creation time. */
-  List<ContentHash> readDatasetIds(Summary summary, ReceiptPolicy policy) {
-    var page =
-        (List<?>)
-            readCheckpoint(
-                summary,
-                GroupId.CATALOG,
-                store ->
-                    new CatalogMachine(store, policy)
-                        .executeQuery(new CatalogQuery.ListDatasets()));
-    return page.stream().map(dataset -> ((DatasetInfo) dataset).datasetId()).toList();
-  }
-
-  <T> T readCheckpoint(Summary summary, GroupId groupId, Function<KeyValueStore, T> reader) {
-    try (var store =
-        new RocksKeyValueStore(
-            new RaftDirectory(getWorkDirectory()).getStateDirectory(groupId),
-            getCheckpoint(summary.startTime(), groupId))) {
-      return reader.apply(store);
-    } finally {
-      Directories.deleteRecursively(getWorkDirectory());
-    }
   }
 
   Path getWorkDirectory() {
@@ -136,14 +111,6 @@ public record BackupDirectory(Path path) {
 
   Path getSummaryFile() {
     return path.resolve("backup.json");
-  }
-
-  Path getBlobDirectory() {
-    return path.resolve("blobs");
-  }
-
-  Path getStateDirectory() {
-    return path.resolve("state");
   }
 
   /** Returns a group's checkpoint in the complete backup, if there is one. */
@@ -157,21 +124,104 @@ public record BackupDirectory(Path path) {
     return getStateDirectory().resolve(startTime + "-" + groupId);
   }
 
-  /** Verifies a checkpoint, and passes the blobs that it references to {@code action}. */
-  static void processBlobs(
-      Path checkpoint, Path workDirectory, NodeContext context, GroupId groupId, PageAction action)
-      throws IOException {
-    Path stateDirectory =
-        new RaftDirectory(workDirectory.resolve("state")).getStateDirectory(groupId);
-    try (var store = new RocksKeyValueStore(stateDirectory, checkpoint)) {
-      var ledger = new BlobLedger(store, new LeaseTable(groupId, store), ReceiptPolicy.of(context));
-      List<BlobRef> page = ledger.listCommittedBlobs(null, BLOB_PAGE_SIZE);
-      while (!page.isEmpty()) {
-        action.processPage(page);
-        page = ledger.listCommittedBlobs(page.getLast().blobId(), BLOB_PAGE_SIZE);
+  private Path getBlobDirectory() {
+    return path.resolve("blobs");
+  }
+
+  private Path getStateDirectory() {
+    return path.resolve("state");
+  }
+
+  private Closeable lockForReading() throws IOException {
+    if (!Files.exists(getLockFile())) {
+      // A writer refuses a backup without this file.
+      return () -> {};
+    }
+    return tryLock(FileChannel.open(getLockFile()), /* isShared= */ true)
+        .orElseThrow(() ->
+            new FencelineException(
+                ErrorCode.INVALID_STATE,
+                "The backup in %s is being written. Repeat the restore once 'cluster backup' has ended"
+                    .formatted(path)));
+  }
+
+  /** Returns {@code channel} with a lock, or closes it. */
+  static Optional<FileChannel> tryLock(FileChannel channel, boolean isShared) throws IOException {
+    try {
+      if (channel.tryLock(0, Long.MAX_VALUE, isShared) != null) {
+        return Optional.of(channel);
       }
-    } finally {
-      Directories.deleteRecursively(stateDirectory);
+    } catch (OverlappingFileLockException _) {
+      // This process has the lock.
+    }
+    channel.close();
+    return Optional.empty();
+  }
+
+  private final class DirectoryBackup extends CompleteBackup {
+    private final Closeable lock;
+
+    DirectoryBackup(Closeable lock) throws IOException {
+      super(BackupDirectory.this, readSummary());
+      this.lock = lock;
+    }
+
+    @Override
+    Path fetchCheckpoint(GroupId groupId) {
+      return getCheckpoint(getSummary().startTime(), groupId);
+    }
+
+    @Override
+    PackIndex openIndex(Path workDirectory) throws IOException {
+      var index = new PackIndex(new DirectoryPacks(getBlobDirectory()), workDirectory, null);
+      index.reconcilePacks();
+      return index;
+    }
+
+    @Override
+    public void close() throws IOException {
+      lock.close();
+    }
+  }
+
+  /** Checkpoints share their tables through hard links, so each round takes new ones. */
+  private final class DirectorySession implements BackupSession {
+    private final BackupBlobs blobs;
+
+    DirectorySession(BackupBlobs blobs) {
+      this.blobs = blobs;
+    }
+
+    @Override
+    public BackupBlobs getBlobs() {
+      return blobs;
+    }
+
+    @Override
+    public void commitCheckpoints(BackupSummary summary) throws IOException {
+      commitSummary(summary);
+    }
+
+    @Override
+    public boolean commitRound(BackupSummary summary, Map<GroupId, RecordingStore> stores)
+        throws IOException {
+      stores.entrySet().stream()
+          .map(store ->
+              store.getValue().startCheckpoint(getCheckpoint(summary.startTime(), store.getKey())))
+          .toList()
+          .forEach(Futures::await);
+      commitSummary(summary);
+      return true;
+    }
+
+    @Override
+    public boolean hasReaders() {
+      return false;
+    }
+
+    @Override
+    public void close() throws IOException {
+      blobs.close();
     }
   }
 }

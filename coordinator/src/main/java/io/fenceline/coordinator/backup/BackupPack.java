@@ -1,40 +1,57 @@
 package io.fenceline.coordinator.backup;
 
+import io.fenceline.coordinator.backup.PackStorage.StoredPack;
 import io.fenceline.core.BlobRef;
 import io.fenceline.core.ContentHash;
 import java.io.BufferedOutputStream;
 import java.io.ByteArrayOutputStream;
-import java.io.FileInputStream;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Optional;
+import java.util.Map;
 import java.util.zip.CRC32C;
 
 /**
  * A file of a backup's blobs: their contents, and then a list of their hashes and sizes. See
- * docs/formats/coordinator.md. A file of format 1 is one blob, named by its hash.
+ * docs/formats/backup.md. A file of format 1 is one blob, named by its hash.
  */
 final class BackupPack {
-  private static final String SUFFIX = ".pack";
+  static final String SUFFIX = ".pack";
   private static final int ENTRY_BYTE_COUNT = ContentHash.BYTE_COUNT + Integer.BYTES;
   private static final int FOOTER_BYTE_COUNT = 2 * Integer.BYTES;
   private static final int MAX_ENTRY_COUNT = 1 << 17;
-  private static final long TARGET_BYTE_COUNT = 256 << 20;
+  private static final int MAX_SPAN_BYTE_COUNT = 4 << 20;
 
-  record Entry(ContentHash hash, long offset, int byteCount) {}
+  /** Reading this many unneeded bytes costs less than another request. */
+  private static final int MAX_GAP_BYTE_COUNT = 128 << 10;
+
+  record Entry(ContentHash hash, long offset, int byteCount) {
+    long getEnd() {
+      return offset + byteCount;
+    }
+  }
 
   private BackupPack() {}
 
   /** Returns no entry for an unfinished or damaged file. */
-  static List<Entry> listEntries(Path file) throws IOException {
-    String name = file.getFileName().toString();
-    long size = Files.size(file);
+  static List<Entry> listEntries(PackStorage storage, StoredPack pack) {
+    List<Entry> entries = List.of();
+    for (int readCount = 0;
+        entries.isEmpty() && readCount < BackupObjects.MAX_READ_COUNT;
+        readCount++) {
+      entries = readList(storage, pack.name(), pack.byteCount());
+    }
+    return entries;
+  }
+
+  private static List<Entry> readList(PackStorage storage, String name, long size) {
     if (name.matches("[0-9a-f]{64}") && size <= BlobRef.MAX_BYTE_COUNT) {
       return List.of(new Entry(ContentHash.parse(name), 0, (int) size));
     }
@@ -42,13 +59,14 @@ final class BackupPack {
       return List.of();
     }
     ByteBuffer footer =
-        ByteBuffer.wrap(readRange(file, size - FOOTER_BYTE_COUNT, FOOTER_BYTE_COUNT));
+        ByteBuffer.wrap(storage.readRange(name, size - FOOTER_BYTE_COUNT, FOOTER_BYTE_COUNT));
     int entryCount = footer.getInt();
     long listOffset = size - FOOTER_BYTE_COUNT - (long) entryCount * ENTRY_BYTE_COUNT;
     if (entryCount < 0 || entryCount > MAX_ENTRY_COUNT || listOffset < 0) {
       return List.of();
     }
-    ByteBuffer list = ByteBuffer.wrap(readRange(file, listOffset, entryCount * ENTRY_BYTE_COUNT));
+    ByteBuffer list =
+        ByteBuffer.wrap(storage.readRange(name, listOffset, entryCount * ENTRY_BYTE_COUNT));
     List<Entry> entries = new ArrayList<>();
     if (computeChecksum(list.array()) == footer.getInt()) {
       for (long offset = 0; list.hasRemaining(); offset += entries.getLast().byteCount) {
@@ -60,20 +78,45 @@ final class BackupPack {
     return entries;
   }
 
-  /** Returns a blob's bytes, or nothing if they have another hash. */
-  static Optional<byte[]> readEntry(Path file, Entry entry) throws IOException {
-    return Optional.of(readRange(file, entry.offset, entry.byteCount))
-        .filter(content -> ContentHash.of(content).equals(entry.hash));
+  /** Divides entries of one pack into spans, each of which is one read. */
+  static List<List<Entry>> planReads(List<Entry> entries) {
+    List<List<Entry>> spans = new ArrayList<>();
+    for (Entry entry :
+        entries.stream()
+            .sorted(Comparator.comparingLong(Entry::offset).thenComparingInt(Entry::byteCount))
+            .toList()) {
+      if (spans.isEmpty()
+          || entry.offset - spans.getLast().getLast().getEnd() > MAX_GAP_BYTE_COUNT
+          || entry.getEnd() - spans.getLast().getFirst().offset > MAX_SPAN_BYTE_COUNT) {
+        spans.add(new ArrayList<>());
+      }
+      spans.getLast().add(entry);
+    }
+    return spans;
   }
 
-  /** The bytes after the end of the file are zeros. */
-  private static byte[] readRange(Path file, long offset, int byteCount) throws IOException {
-    byte[] bytes = new byte[byteCount];
-    try (var input = new FileInputStream(file.toFile())) {
-      input.getChannel().position(offset);
-      input.readNBytes(bytes, 0, byteCount);
+  static int countSpanBytes(List<Entry> span) {
+    return Math.toIntExact(span.getLast().getEnd() - span.getFirst().offset);
+  }
+
+  /** Returns the contents of those entries of {@code span} that have their hashes. */
+  static Map<ContentHash, byte[]> readEntries(PackStorage storage, String name, List<Entry> span) {
+    Map<ContentHash, byte[]> contents = new LinkedHashMap<>();
+    long spanOffset = span.getFirst().offset;
+    for (int readCount = 0;
+        contents.size() < span.size() && readCount < BackupObjects.MAX_READ_COUNT;
+        readCount++) {
+      byte[] bytes = storage.readRange(name, spanOffset, countSpanBytes(span));
+      for (Entry entry : span) {
+        int start = (int) (entry.offset - spanOffset);
+        if (ContentHash.of(bytes, start, entry.byteCount).equals(entry.hash)) {
+          contents.put(
+              entry.hash,
+              span.size() == 1 ? bytes : Arrays.copyOfRange(bytes, start, start + entry.byteCount));
+        }
+      }
     }
-    return bytes;
+    return contents;
   }
 
   private static int computeChecksum(byte[] bytes) {
@@ -82,22 +125,27 @@ final class BackupPack {
     return (int) checksum.getValue();
   }
 
-  /** Writes one pack, which only its owner can read. Not thread-safe. */
+  /** Writes one pack into a file. Not thread-safe. */
   static final class Writer {
     private final Path file;
+    private final long targetByteCount;
+    private final boolean isDurable;
     private final FileOutputStream output;
     private final OutputStream buffer;
     private final ByteArrayOutputStream list = new ByteArrayOutputStream();
     private long byteCount;
 
-    Writer(Path directory) throws IOException {
-      file = Files.createTempFile(directory, "", SUFFIX);
+    /** A file that is not durable must be uploaded. */
+    Writer(Path file, long targetByteCount, boolean isDurable) throws IOException {
+      this.file = file;
+      this.targetByteCount = targetByteCount;
+      this.isDurable = isDurable;
       output = new FileOutputStream(file.toFile());
       buffer = new BufferedOutputStream(output, 1 << 20);
     }
 
-    Path getFile() {
-      return file;
+    String getName() {
+      return file.getFileName().toString();
     }
 
     Entry appendBlob(ContentHash hash, byte[] content) throws IOException {
@@ -109,14 +157,13 @@ final class BackupPack {
     }
 
     boolean isFull() {
-      return byteCount >= TARGET_BYTE_COUNT || list.size() == MAX_ENTRY_COUNT * ENTRY_BYTE_COUNT;
+      return byteCount >= targetByteCount || list.size() == MAX_ENTRY_COUNT * ENTRY_BYTE_COUNT;
     }
 
     /** Writes the list only after the contents are durable, so that a later backup can trust it. */
-    void finishPack() throws IOException {
+    Path finishPack() throws IOException {
       try (buffer) {
-        buffer.flush();
-        output.getFD().sync();
+        flushFile();
         if (output.getChannel().size() != byteCount) {
           throw new IOException("A write to %s has failed".formatted(file));
         }
@@ -126,7 +173,14 @@ final class BackupPack {
                 .putInt(list.size() / ENTRY_BYTE_COUNT)
                 .putInt(computeChecksum(list.toByteArray()))
                 .array());
-        buffer.flush();
+        flushFile();
+      }
+      return file;
+    }
+
+    private void flushFile() throws IOException {
+      buffer.flush();
+      if (isDurable) {
         output.getFD().sync();
       }
     }

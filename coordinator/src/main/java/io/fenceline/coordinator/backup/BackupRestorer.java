@@ -9,55 +9,52 @@ import io.fenceline.core.Directories;
 import io.fenceline.core.DurableFiles;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
-import io.fenceline.core.Futures;
 import io.fenceline.core.GroupId;
 import io.fenceline.protocol.blob.FencingProtocol.GetGroupStatus;
-import io.fenceline.protocol.blob.StoreProtocol.CopyBlob;
+import io.fenceline.protocol.blob.StoreProtocol.FindBlobs;
 import io.fenceline.protocol.cluster.ClusterConfig;
 import io.fenceline.protocol.cluster.MembershipProtocol.ListNodes;
 import io.fenceline.protocol.cluster.MembershipProtocol.NodeStatus;
 import io.fenceline.protocol.cluster.NodeInfo;
 import io.fenceline.protocol.cluster.NodeRole;
-import io.fenceline.protocol.tier.TierMetrics;
 import io.fenceline.raft.storage.GroupSeeder;
 import io.fenceline.raft.storage.RaftDirectory;
 import io.fenceline.raft.storage.StorageException;
 import io.fenceline.transport.Address;
-import io.fenceline.transport.Payload;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.Semaphore;
-import java.util.stream.Gatherers;
 
 /** Loads a backup into a new cluster, through one coordinator's data directory. Safe to repeat. */
 public final class BackupRestorer {
   private static final String MARKER_PREFIX = "restoring-";
-  private static final int MAX_PENDING_BLOB_COUNT = 256;
-  private static final int MAX_PENDING_BYTE_COUNT = 2 * BlobRef.MAX_BYTE_COUNT;
 
-  private final BackupDirectory backup;
-  private final BackupDirectory.Summary summary;
+  private final CompleteBackup backup;
+  private final BackupSummary summary;
   private final ClusterConfig config;
   private final Path dataDirectory;
 
-  public BackupRestorer(BackupDirectory backup, ClusterConfig config, Path dataDirectory)
-      throws IOException {
+  public BackupRestorer(CompleteBackup backup, ClusterConfig config, Path dataDirectory) {
     this.backup = backup;
     this.config = config;
     this.dataDirectory = dataDirectory;
-    summary = backup.readSummary();
+    summary = backup.getSummary();
     if (summary.gateShardCount() != config.gateShardCount()) {
       throw new FencelineException(
           ErrorCode.INVALID_ARGUMENT,
           "The backup has %d gate shards, but the cluster has %d"
               .formatted(summary.gateShardCount(), config.gateShardCount()));
     }
+  }
+
+  public static boolean hasUnfinishedRestore(Path dataDirectory) {
+    return findMarkerFile(dataDirectory).isPresent();
   }
 
   /** Refuses a coordinator's data directory whose blobs have not all been restored. */
@@ -111,14 +108,14 @@ public final class BackupRestorer {
         GroupSeeder.seedGroup(
             directory,
             groupId,
-            getCheckpoint(groupId),
+            backup.fetchCheckpoint(groupId),
             TierKeys::deleteTables,
             members,
             summary.startTime());
       } catch (StorageException e) {
         throw new FencelineException(
             e.isCorruption() ? ErrorCode.CORRUPT_DATA : ErrorCode.UNAVAILABLE,
-            "Cannot restore %s: %s".formatted(getCheckpoint(groupId), e.getMessage()),
+            "Cannot restore %s: %s".formatted(backup.fetchCheckpoint(groupId), e.getMessage()),
             e);
       }
     }
@@ -128,8 +125,12 @@ public final class BackupRestorer {
     DurableFiles.syncPath(dataDirectory.resolve(".."));
   }
 
-  /** Writes every referenced blob to the running cluster's stores, and so ends the restore. */
-  public void restoreBlobs(NodeContext context) throws IOException {
+  /**
+   * Writes every referenced blob to the running cluster's stores, and so ends the restore.
+   *
+   * @param readinessListener runs before that, once the stores can answer every read
+   */
+  public void restoreBlobs(NodeContext context, Runnable readinessListener) throws IOException {
     if (!Files.exists(getMarkerFile(dataDirectory))
         && summary.history() != null
         && !context
@@ -140,21 +141,24 @@ public final class BackupRestorer {
       throw new FencelineException(
           ErrorCode.INVALID_ARGUMENT,
           "%s is a backup of another restore. Repeat 'cluster restore' with the backup that it began with"
-              .formatted(backup.path()));
+              .formatted(backup));
     }
     List<NodeInfo> stores =
         context.getGroupClient().call(new ListNodes(NodeRole.STORE)).stream()
             .filter(NodeStatus::isUp)
             .map(NodeStatus::node)
             .toList();
-    try (var stored = new BackupBlobs(backup.getBlobDirectory(), getWorkDirectory())) {
+    try (PackIndex index = backup.openIndex(getWorkDirectory());
+        var _ = new DemandRestorer(context, index, stores)) {
+      readinessListener.run();
+      var restorer = new BlobRestorer(context, index);
       for (GroupId groupId : config.listGroupIds()) {
-        BackupDirectory.processBlobs(
-            getCheckpoint(groupId),
+        CheckpointBlobs.processBlobs(
+            backup.fetchCheckpoint(groupId),
             getWorkDirectory(),
             context,
             groupId,
-            page -> restorePage(page, stored, stores, context));
+            page -> checkNoneMissing(restorer.restoreBlobs(selectTargets(page, stores, context))));
       }
     } finally {
       Directories.deleteRecursively(getWorkDirectory());
@@ -163,77 +167,49 @@ public final class BackupRestorer {
     DurableFiles.syncPath(dataDirectory);
   }
 
-  /** Many blobs share each fsync of a store. */
-  private void restorePage(
-      List<BlobRef> page, BackupBlobs stored, List<NodeInfo> stores, NodeContext context) {
-    var bytePermits = new Semaphore(MAX_PENDING_BYTE_COUNT, true);
-    page.stream()
-        .map(blob ->
-            Map.entry(
-                blob,
-                stored
-                    .findBlob(blob.contentHash())
-                    .orElseThrow(() -> createMissingBlobError(blob))))
-        .gather(
-            Gatherers.mapConcurrent(
-                MAX_PENDING_BLOB_COUNT,
-                entry -> {
-                  BlobRef blob = entry.getKey();
-                  bytePermits.acquireUninterruptibly(blob.byteCount());
-                  try {
-                    byte[] content =
-                        BackupPack.readEntry(entry.getValue().file(), entry.getValue().entry())
-                            .orElseThrow(() -> createMissingBlobError(blob));
-                    restoreBlob(blob, content, stores, context);
-                    return blob;
-                  } catch (IOException e) {
-                    throw new UncheckedIOException(e);
-                  } finally {
-                    bytePermits.release(blob.byteCount());
-                  }
-                }))
-        .forEach(_ -> {});
-  }
-
-  private FencelineException createMissingBlobError(BlobRef blob) {
-    return new FencelineException(
-        ErrorCode.CORRUPT_DATA,
-        "Blob %s is missing or corrupt in %s"
-            .formatted(blob.contentHash(), backup.getBlobDirectory()));
-  }
-
-  private void restoreBlob(
-      BlobRef blob, byte[] content, List<NodeInfo> stores, NodeContext context) {
-    List<NodeInfo> targets = BlobPlacement.selectStores(blob.blobId(), stores, config.copyCount());
-    if (targets.size() < config.copyCount()) {
-      throw new FencelineException(
-          ErrorCode.UNAVAILABLE,
-          "Stores are up in %d of %d failure domains; start the others and repeat the restore"
-              .formatted(targets.size(), config.copyCount()));
-    }
-    var request = new CopyBlob(blob.blobId(), Payload.of(content));
-    long startNanos = System.nanoTime();
-    while (true) {
-      try {
-        targets.stream()
-            .map(store -> context.getTransport().send(store.address(), request))
-            .toList()
-            .forEach(Futures::await);
-        return;
-      } catch (FencelineException e) {
-        if (e.getErrorCode() != ErrorCode.DISK_FULL
-            || !TierMetrics.canAwaitSpace(
-                context.getNodeDirectory().getNodes(NodeRole.STORE),
-                System.nanoTime() - startNanos)) {
-          throw e;
-        }
-        Futures.sleep(Duration.ofMillis(200));
+  /** Omits the copies that an earlier attempt or a read has restored. */
+  private Map<BlobRef, List<NodeInfo>> selectTargets(
+      List<BlobRef> page, List<NodeInfo> stores, NodeContext context) {
+    Map<NodeInfo, List<BlobRef>> blobsByStore = new HashMap<>();
+    for (BlobRef blob : BlobRestorer.selectStoredBlobs(context, page)) {
+      List<NodeInfo> targets =
+          BlobPlacement.selectStores(blob.blobId(), stores, config.copyCount());
+      if (targets.size() < config.copyCount()) {
+        throw new FencelineException(
+            ErrorCode.UNAVAILABLE,
+            "Stores are up in %d of %d failure domains; start the others and repeat the restore"
+                .formatted(targets.size(), config.copyCount()));
       }
+      targets.forEach(
+          store -> blobsByStore.computeIfAbsent(store, _ -> new ArrayList<>()).add(blob));
     }
+    Map<BlobRef, List<NodeInfo>> storesByBlob = new HashMap<>();
+    blobsByStore.forEach((store, blobs) -> {
+      // A store refuses this lookup while its disk is stalled.
+      List<Long> fingerprints =
+          context
+              .getTransport()
+              .send(
+                  store.address(),
+                  new FindBlobs(store.nodeId(), blobs.stream().map(BlobRef::blobId).toList()))
+              .exceptionally(_ -> Collections.nCopies(blobs.size(), FindBlobs.NO_COPY))
+              .join();
+      for (int index = 0; index < blobs.size(); index++) {
+        if (fingerprints.get(index) == FindBlobs.NO_COPY) {
+          storesByBlob.computeIfAbsent(blobs.get(index), _ -> new ArrayList<>()).add(store);
+        }
+      }
+    });
+    return storesByBlob;
   }
 
-  private Path getCheckpoint(GroupId groupId) {
-    return backup.getCheckpoint(summary.startTime(), groupId);
+  private void checkNoneMissing(List<BlobRef> missingBlobs) {
+    if (!missingBlobs.isEmpty()) {
+      throw new FencelineException(
+          ErrorCode.CORRUPT_DATA,
+          "Blob %s is missing or corrupt in %s"
+              .formatted(missingBlobs.getFirst().contentHash(), backup));
+    }
   }
 
   private Path getWorkDirectory() {

@@ -7,7 +7,6 @@ import io.fenceline.cluster.catalog.CatalogClient;
 import io.fenceline.coordinator.lease.ReceiptPolicy;
 import io.fenceline.core.Codec;
 import io.fenceline.core.Directories;
-import io.fenceline.core.DurableFiles;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.GroupId;
@@ -17,22 +16,18 @@ import io.fenceline.protocol.blob.GroupHistory;
 import io.fenceline.protocol.catalog.CatalogQuery;
 import io.fenceline.protocol.catalog.RegistryEntry;
 import io.fenceline.raft.GetLogCutoffs;
-import io.fenceline.raft.storage.RaftDirectory;
 import io.fenceline.raft.storage.StorageException;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
-import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Copies a running cluster's metadata and blobs into a directory, reusing the blobs of the backup
+ * Copies a running cluster's metadata and blobs into a repository, reusing the blobs of the backup
  * that it replaces. That backup stays valid until the new one is complete.
  *
  * <p>Invariant: the catalog is copied last, so it has the inputs of every copied publication.
@@ -40,77 +35,85 @@ import org.slf4j.LoggerFactory;
 public final class BackupWriter {
   private static final Logger LOGGER = LoggerFactory.getLogger(BackupWriter.class);
   private static final int MAX_ATTEMPT_COUNT = 20;
+  private static final Duration NO_TIMEOUT = Duration.ofNanos(Long.MAX_VALUE);
 
   /** Each backup reads this much of the earlier one again, unless it verifies all. */
   private static final long SAMPLED_BYTE_COUNT = 1 << 30;
 
   private final NodeContext context;
   private final BlobClient blobs;
+  private final BackupRepository repository;
   private final BackupDirectory backup;
   private final long startTime;
 
-  public BackupWriter(NodeContext context, BackupDirectory backup) {
+  public BackupWriter(NodeContext context, BackupRepository repository) {
     this.context = context;
-    this.backup = backup;
+    this.repository = repository;
+    backup = repository.getLocalDirectory();
     blobs = new BlobClient(context);
     startTime = context.getTimeSource().getWallNanos();
   }
 
-  public BackupDirectory.Summary writeBackup() throws IOException {
+  public BackupSummary writeBackup() throws IOException {
     return writeBackup(false);
   }
 
   /**
    * With {@code verifiesAll}, it reads all blobs of the earlier backup, and replaces corrupt ones.
    */
-  public BackupDirectory.Summary writeBackup(boolean verifiesAll) throws IOException {
+  public BackupSummary writeBackup(boolean verifiesAll) throws IOException {
     if (!new RestoreBarrier(context).isOpen()) {
       throw new FencelineException(
           ErrorCode.INVALID_STATE,
           "A restore is unfinished. Repeat 'cluster restore' before a backup");
     }
-    try (FileChannel _ = lockDirectory()) {
-      GroupHistory history = readReplacingHistory();
-      Files.createDirectories(backup.getBlobDirectory());
-      try (var stored = new BackupBlobs(backup.getBlobDirectory(), backup.getWorkDirectory())) {
+    try (var _ = repository.lockForWriting()) {
+      GroupHistory history = fetchHistory();
+      try (BackupSession session = startSession(history)) {
+        BackupBlobs stored = session.getBlobs();
         stored.verifyPacks(verifiesAll ? Long.MAX_VALUE : SAMPLED_BYTE_COUNT);
+        if (verifiesAll) {
+          session.verifyTables();
+        }
         for (GroupId groupId : context.getConfig().listGroupIds().reversed()) {
           copyGroup(groupId, backup.findCompleteCheckpoint(groupId), stored);
         }
-        return completeBackup(stored, history, new BackupState(startTime, false));
+        stored.finishPacks(NO_TIMEOUT);
+        BackupSummary summary = createSummary(stored, history, startTime);
+        session.commitCheckpoints(summary);
+        finishCommit(session, new BackupState(startTime, false), NO_TIMEOUT);
+        return summary;
       } finally {
         Directories.deleteRecursively(backup.getWorkDirectory());
       }
     }
   }
 
-  /** Returns the catalog's history, or refuses to replace the backup with it. */
-  GroupHistory readReplacingHistory() throws IOException {
-    GroupHistory history =
-        context.getGroupClient().call(new GetGroupStatus(GroupId.CATALOG)).history();
-    checkReplaceable(history);
-    return history;
+  GroupHistory fetchHistory() {
+    return context.getGroupClient().call(new GetGroupStatus(GroupId.CATALOG)).history();
+  }
+
+  /** Refuses to replace a backup that has what the cluster of {@code history} lacks. */
+  BackupSession startSession(GroupHistory history) throws IOException {
+    Directories.deleteRecursively(backup.getWorkDirectory());
+    return repository.startSession(earlier -> checkReplaceable(history, earlier));
+  }
+
+  BackupSummary createSummary(BackupBlobs stored, GroupHistory history, long time) {
+    return new BackupSummary(
+        BackupSummary.FORMAT_VERSION,
+        time,
+        context.getConfig().gateShardCount(),
+        stored.getUsedCount(),
+        stored.getUsedByteCount(),
+        history);
   }
 
   /**
-   * Makes the checkpoints of {@code state}'s start time the backup, and deletes the earlier one.
+   * Reports a commit to the cluster, and deletes the packs that it has dropped for up to {@code
+   * timeout}.
    */
-  BackupDirectory.Summary completeBackup(
-      BackupBlobs stored, GroupHistory history, BackupState state) throws IOException {
-    stored.finishPacks();
-    DurableFiles.syncPath(backup.getStateDirectory());
-    var summary =
-        new BackupDirectory.Summary(
-            BackupDirectory.FORMAT_VERSION,
-            state.startTime(),
-            context.getConfig().gateShardCount(),
-            stored.getUsedCount(),
-            stored.getUsedByteCount(),
-            history);
-    DurableFiles.writeAtomically(
-        backup.getSummaryFile(), Codec.toJson(summary).getBytes(StandardCharsets.UTF_8));
-    stored.deleteUnusedPacks();
-    deleteEarlierCheckpoints(state.startTime());
+  void finishCommit(BackupSession session, BackupState state, Duration timeout) {
     try {
       new CatalogClient(context)
           .putEntry(
@@ -121,22 +124,21 @@ public final class BackupWriter {
     } catch (FencelineException e) {
       LOGGER.warn("The backup is complete, but the cluster's status lacks it: {}", e.getMessage());
     }
-    return summary;
+    if (session.getBlobs().hasRetiredPacks() && !session.hasReaders()) {
+      session.getBlobs().deleteRetiredPacks(timeout);
+    }
   }
 
-  private void checkReplaceable(GroupHistory history) throws IOException {
-    if (Files.exists(backup.getSummaryFile())) {
-      BackupDirectory.Summary summary = backup.readSummary();
-      GroupHistory backupHistory = backup.readHistory(summary);
-      if (!history.isDescendantOf(backupHistory)
-          || (!history.firstTokens().equals(backupHistory.firstTokens())
-              && (lacksCutoff(history, backupHistory) || hasLostEntriesOf(summary)))
-          || (summary.history() == null && !hasDatasetsOf(summary))) {
-        throw new FencelineException(
-            ErrorCode.ALREADY_EXISTS,
-            "%s holds a backup of another cluster, or of writes that this cluster has lost, or it precedes a restore or forced recovery by an earlier release. Back up into another directory, or delete that backup first"
-                .formatted(backup.path()));
-      }
+  private void checkReplaceable(GroupHistory history, CompleteBackup earlier) {
+    GroupHistory backupHistory = earlier.readHistory();
+    if (!history.isDescendantOf(backupHistory)
+        || (!history.firstTokens().equals(backupHistory.firstTokens())
+            && (lacksCutoff(history, backupHistory) || hasLostEntriesOf(earlier)))
+        || (earlier.getSummary().history() == null && !hasDatasetsOf(earlier))) {
+      throw new FencelineException(
+          ErrorCode.ALREADY_EXISTS,
+          "%s holds a backup of another cluster, or of writes that this cluster has lost, or it precedes a restore or forced recovery by an earlier release. Back up into another directory or prefix, or delete that backup first"
+              .formatted(repository));
     }
   }
 
@@ -147,38 +149,20 @@ public final class BackupWriter {
     return history.firstTokens().size() - backupHistory.firstTokens().size() > cutoffCount;
   }
 
-  private boolean hasLostEntriesOf(BackupDirectory.Summary summary) {
-    return summary.gateShardCount() != context.getConfig().gateShardCount()
+  private boolean hasLostEntriesOf(CompleteBackup earlier) {
+    return earlier.getSummary().gateShardCount() != context.getConfig().gateShardCount()
         || context.getConfig().listGroupIds().stream()
             .anyMatch(groupId ->
-                backup.readCheckpoint(
-                    summary,
+                earlier.readCheckpoint(
                     groupId,
                     context.getGroupClient().call(new GetLogCutoffs(groupId))::dropsEntriesOf));
   }
 
   /** Identifies the cluster of a backup from before release 0.5.0, which has no history id. */
-  private boolean hasDatasetsOf(BackupDirectory.Summary summary) {
+  private boolean hasDatasetsOf(CompleteBackup earlier) {
     return context
         .getGroupClient()
-        .call(
-            new CatalogQuery.HasGenerations(
-                backup.readDatasetIds(summary, ReceiptPolicy.of(context))));
-  }
-
-  FileChannel lockDirectory() throws IOException {
-    Files.createDirectories(
-        backup.path(),
-        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
-    Path lockFile = backup.getLockFile();
-    if (!Files.exists(lockFile) && !RaftDirectory.listFiles(backup.path()).isEmpty()) {
-      throw new FencelineException(
-          ErrorCode.INVALID_ARGUMENT, backup.path() + " is neither empty nor a backup");
-    }
-    FileChannel channel =
-        FileChannel.open(lockFile, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
-    channel.lock();
-    return channel;
+        .call(new CatalogQuery.HasGenerations(earlier.readDatasetIds(ReceiptPolicy.of(context))));
   }
 
   /**
@@ -199,7 +183,7 @@ public final class BackupWriter {
         isDownloading = true;
         download.downloadFiles(checkpoint, sharedCheckpoint);
         isDownloading = false;
-        BackupDirectory.processBlobs(
+        CheckpointBlobs.processBlobs(
             checkpoint,
             backup.getWorkDirectory(),
             context,
@@ -230,14 +214,6 @@ public final class BackupWriter {
         if (!isTransient || attemptCount == MAX_ATTEMPT_COUNT) {
           throw e;
         }
-      }
-    }
-  }
-
-  private void deleteEarlierCheckpoints(long keptTime) {
-    for (Path checkpoint : RaftDirectory.listFiles(backup.getStateDirectory())) {
-      if (!checkpoint.getFileName().toString().startsWith(keptTime + "-")) {
-        Directories.deleteRecursively(checkpoint);
       }
     }
   }

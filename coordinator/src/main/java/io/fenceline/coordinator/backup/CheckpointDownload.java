@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class CheckpointDownload implements AutoCloseable {
   /** The end of a table has its properties, which include a unique id. */
-  private static final int COMPARED_BYTE_COUNT = 64 << 10;
+  static final int TABLE_END_BYTE_COUNT = 64 << 10;
 
   private final Transport transport;
   private final StateExport export;
@@ -82,7 +82,7 @@ final class CheckpointDownload implements AutoCloseable {
     if (!fileName.endsWith(".sst") || !Files.exists(file)) {
       return false;
     }
-    long offset = Math.max(0, Files.size(file) - COMPARED_BYTE_COUNT);
+    long offset = Math.max(0, Files.size(file) - TABLE_END_BYTE_COUNT);
     try (InputStream input = Files.newInputStream(file)) {
       input.skipNBytes(offset);
       byte[] end = input.readAllBytes();

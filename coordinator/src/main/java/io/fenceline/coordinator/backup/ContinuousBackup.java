@@ -5,7 +5,6 @@ import io.fenceline.cluster.blob.BlobClient;
 import io.fenceline.coordinator.catalog.CatalogMachine;
 import io.fenceline.coordinator.gate.GateMachine;
 import io.fenceline.coordinator.lease.ReceiptPolicy;
-import io.fenceline.core.Directories;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Futures;
@@ -14,32 +13,38 @@ import io.fenceline.protocol.admin.BackupState;
 import io.fenceline.protocol.blob.FencingProtocol.GetGroupStatus;
 import io.fenceline.protocol.blob.GroupHistory;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.time.Duration;
-import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Keeps a complete backup within seconds of a running cluster. Each round brings its {@link
- * GroupMirror}s up to date, and replaces the backup with their checkpoints, so a restore needs no
- * log.
+ * GroupMirror}s up to date, and commits their state, so a restore applies no command.
  *
  * <p>Invariant: the catalog catches up last, so it has the inputs of every copied publication.
  */
 public final class ContinuousBackup {
   private static final Logger LOGGER = LoggerFactory.getLogger(ContinuousBackup.class);
-  private static final Duration ROUND_INTERVAL = Duration.ofSeconds(3);
+  private static final Duration ROUND_INTERVAL = Duration.ofSeconds(2);
+
+  /** What a round may spend on rewriting unused packs, and again on deleting them. */
+  private static final Duration CLEANUP_TIMEOUT = Duration.ofMillis(300);
 
   private final NodeContext context;
+  private final BackupRepository repository;
   private final BackupDirectory backup;
   private final BackupWriter writer;
+  private long startTime;
 
-  public ContinuousBackup(NodeContext context, BackupDirectory backup) {
+  public ContinuousBackup(NodeContext context, BackupRepository repository) {
     this.context = context;
-    this.backup = backup;
-    writer = new BackupWriter(context, backup);
+    this.repository = repository;
+    backup = repository.getLocalDirectory();
+    writer = new BackupWriter(context, repository);
   }
 
   /**
@@ -47,7 +52,8 @@ public final class ContinuousBackup {
    * it.
    */
   public void followCluster() throws IOException {
-    try (FileChannel _ = writer.lockDirectory()) {
+    try (var _ = repository.lockForWriting()) {
+      startTime = repository.readSummary().startTime();
       while (true) {
         try {
           mirrorGroups();
@@ -65,15 +71,15 @@ public final class ContinuousBackup {
   }
 
   private void mirrorGroups() throws IOException {
-    Directories.deleteRecursively(backup.getWorkDirectory());
-    GroupHistory history = writer.readReplacingHistory();
+    GroupHistory history = writer.fetchHistory();
     List<List<Object>> lineages = readLineages();
     ReceiptPolicy policy = ReceiptPolicy.of(context);
-    List<GroupMirror<?, ?>> mirrors = new ArrayList<>();
-    try (var stored = new BackupBlobs(backup.getBlobDirectory(), backup.getWorkDirectory())) {
-      var copier = new BlobCopier(context, new BlobClient(context), stored);
+    Map<GroupId, GroupMirror<?, ?>> mirrors = new LinkedHashMap<>();
+    try (BackupSession session = writer.startSession(history)) {
+      var copier = new BlobCopier(context, new BlobClient(context), session.getBlobs());
       for (GroupId groupId : context.getConfig().listGroupIds().reversed()) {
-        mirrors.add(
+        mirrors.put(
+            groupId,
             groupId.equals(GroupId.CATALOG)
                 ? new GroupMirror<>(
                     CatalogMachine.defineGroup(policy),
@@ -88,26 +94,24 @@ public final class ContinuousBackup {
       }
       while (true) {
         long startNanos = System.nanoTime();
-        completeRound(mirrors, stored, history, lineages);
+        completeRound(mirrors, session, history, lineages);
         Futures.sleep(ROUND_INTERVAL.minusNanos(System.nanoTime() - startNanos));
       }
     } finally {
-      mirrors.forEach(GroupMirror::close);
+      mirrors.values().forEach(GroupMirror::close);
     }
   }
 
   private void completeRound(
-      List<GroupMirror<?, ?>> mirrors,
-      BackupBlobs stored,
+      Map<GroupId, GroupMirror<?, ?>> mirrors,
+      BackupSession session,
       GroupHistory firstHistory,
       List<List<Object>> lineages)
       throws IOException {
-    long startTime =
-        Math.max(context.getTimeSource().getWallNanos(), backup.readSummary().startTime() + 1);
-    GroupHistory history =
-        context.getGroupClient().call(new GetGroupStatus(GroupId.CATALOG)).history();
+    startTime = Math.max(context.getTimeSource().getWallNanos(), startTime + 1);
+    GroupHistory history = writer.fetchHistory();
     boolean hasAllBlobs = true;
-    for (GroupMirror<?, ?> mirror : mirrors) {
+    for (GroupMirror<?, ?> mirror : mirrors.values()) {
       hasAllBlobs &= mirror.catchUp();
     }
     // The log of a restored or recovered group does not continue the one that a mirror has applied.
@@ -117,11 +121,13 @@ public final class ContinuousBackup {
           ErrorCode.INVALID_STATE, "A restore, recovery or change of a sole voter has happened");
     }
     if (hasAllBlobs) {
-      mirrors.stream()
-          .map(mirror -> mirror.startCheckpoint(backup, startTime))
-          .toList()
-          .forEach(Futures::await);
-      writer.completeBackup(stored, history, new BackupState(startTime, true));
+      session.getBlobs().finishPacks(CLEANUP_TIMEOUT);
+      Map<GroupId, RecordingStore> stores = new HashMap<>();
+      mirrors.forEach((groupId, mirror) -> stores.put(groupId, mirror.flushState()));
+      if (session.commitRound(
+          writer.createSummary(session.getBlobs(), history, startTime), stores)) {
+        writer.finishCommit(session, new BackupState(startTime, true), CLEANUP_TIMEOUT);
+      }
     }
   }
 

@@ -13,15 +13,12 @@ import io.fenceline.raft.state.EntryCodec;
 import io.fenceline.raft.state.LoggedCommand;
 import io.fenceline.raft.state.Replica;
 import io.fenceline.raft.state.StateMachine;
-import io.fenceline.raft.storage.RaftDirectory;
-import io.fenceline.raft.storage.RocksKeyValueStore;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Gatherers;
 
@@ -39,7 +36,7 @@ final class GroupMirror<C, M extends StateMachine<C>>
   private final BlobCopier copier;
   private final Set<BlobRef> pendingBlobs = new LinkedHashSet<>();
   private final LogTail tail;
-  private final RocksKeyValueStore store;
+  private final RecordingStore store;
   private final Replica<C, M> replica;
   private LogOffset appliedEnd;
 
@@ -59,17 +56,14 @@ final class GroupMirror<C, M extends StateMachine<C>>
       tail = new LogTail(context.getGroupClient(), download.getExport());
       try {
         download.downloadFiles(checkpoint, backup.findCompleteCheckpoint(groupId));
-        BackupDirectory.processBlobs(
+        CheckpointBlobs.processBlobs(
             checkpoint,
             backup.getWorkDirectory(),
             context,
             groupId,
             page -> pendingBlobs.addAll(copier.copyBlobs(page)));
         store =
-            new RocksKeyValueStore(
-                new RaftDirectory(backup.getWorkDirectory().resolve("mirror"))
-                    .getStateDirectory(groupId),
-                checkpoint);
+            new RecordingStore(backup.getWorkDirectory().resolve("mirror-" + groupId), checkpoint);
       } catch (IOException | RuntimeException e) {
         tail.close();
         throw e;
@@ -102,9 +96,10 @@ final class GroupMirror<C, M extends StateMachine<C>>
     return pendingBlobs.isEmpty();
   }
 
-  CompletableFuture<?> startCheckpoint(BackupDirectory backup, long startTime) {
+  /** Returns the store, with all of the state. */
+  RecordingStore flushState() {
     replica.flushState();
-    return store.startCheckpoint(backup.getCheckpoint(startTime, definition.groupId()));
+    return store;
   }
 
   @Override

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -57,7 +58,7 @@ class BackupBlobsTest {
   void reusesTheFilesOfFormat1AndOfAnUnfinishedBackup() throws IOException {
     Files.write(directory.resolve(createReference(0).contentHash().toString()), createContent(0));
     Files.write(directory.resolve("torn.pack"), createContent(2));
-    try (var blobs = new BackupBlobs(directory, workDirectory)) {
+    try (var blobs = openBlobs()) {
       blobs.addBlob(createReference(1), createContent(1));
     }
 
@@ -69,7 +70,7 @@ class BackupBlobsTest {
   /** Backs up the blobs [start, end), and returns how many it had to fetch. */
   private int writeBackup(int start, int end, long verifiedByteCount) throws IOException {
     int fetchedCount = 0;
-    try (var blobs = new BackupBlobs(directory, workDirectory)) {
+    try (var blobs = openBlobs()) {
       blobs.verifyPacks(verifiedByteCount);
       for (int number = start; number < end; number++) {
         if (!blobs.markUsed(createReference(number))) {
@@ -77,8 +78,8 @@ class BackupBlobsTest {
           fetchedCount++;
         }
       }
-      blobs.finishPacks();
-      blobs.deleteUnusedPacks();
+      blobs.finishPacks(Duration.ofDays(1));
+      blobs.deleteRetiredPacks(Duration.ofDays(1));
       assertThat(blobs.getUsedCount()).isEqualTo(end - start);
     }
     return fetchedCount;
@@ -86,18 +87,26 @@ class BackupBlobsTest {
 
   private List<Integer> listReadableBlobs() throws IOException {
     List<Integer> numbers = new ArrayList<>();
-    try (var blobs = new BackupBlobs(directory, workDirectory)) {
+    try (var blobs = openBlobs()) {
       for (int number = 0; number < 20; number++) {
-        BackupBlobs.StoredBlob blob =
-            blobs.findBlob(createReference(number).contentHash()).orElse(null);
-        if (blob != null) {
-          assertThat(BackupPack.readEntry(blob.file(), blob.entry()))
-              .contains(createContent(number));
+        ContentHash hash = createReference(number).contentHash();
+        PackIndex.Location location = blobs.getIndex().findLocation(hash).orElse(null);
+        if (location != null) {
+          assertThat(
+                  BackupPack.readEntries(
+                      new DirectoryPacks(directory),
+                      location.packName(),
+                      List.of(location.toEntry(hash))))
+              .containsEntry(hash, createContent(number));
           numbers.add(number);
         }
       }
     }
     return numbers;
+  }
+
+  private BackupBlobs openBlobs() {
+    return new BackupBlobs(new DirectoryPacks(directory), workDirectory, null);
   }
 
   private static byte[] createContent(int number) {

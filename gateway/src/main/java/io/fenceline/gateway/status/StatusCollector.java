@@ -105,7 +105,10 @@ final class StatusCollector {
       warnings.add("The streams and live datasets could not be listed in time");
     }
     return new Report(
-        nodes.status().withWarnings(warnings),
+        nodes
+            .status()
+            .withWarnings(warnings)
+            .withBackupAgeSeconds(backup.map(BackupLag::seconds).orElse(null)),
         nodes.completeStatistics(),
         nodes.isReady(),
         nodes.space(),
@@ -282,7 +285,8 @@ final class StatusCollector {
         gate.hashMismatchCount(),
         activeRunCount,
         warnings,
-        objectStore);
+        objectStore,
+        null);
   }
 
   /** Asks no group unless a store has a bucket. */

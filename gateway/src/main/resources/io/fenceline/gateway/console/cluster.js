@@ -41,6 +41,7 @@ function createCounters(status) {
     "Rejected zombie writes": formatCount(status.stale_token_rejection_count),
     "Hash mismatches": formatCount(status.hash_mismatch_count),
     Staged: formatBytes(status.staged_bytes),
+    ...(status.backup_age_seconds != null && { "Backup age": `${status.backup_age_seconds} s` }),
     ...(status.object_store && { "In the object store": formatBytes(status.object_store.object_bytes) }),
   });
 }

@@ -1,35 +1,30 @@
 package io.fenceline.node.command;
 
 import io.fenceline.cluster.NodeContext;
-import io.fenceline.coordinator.backup.BackupDirectory;
+import io.fenceline.coordinator.backup.BackupRepository;
+import io.fenceline.coordinator.backup.BackupSummary;
 import io.fenceline.coordinator.backup.BackupWriter;
 import io.fenceline.coordinator.backup.ContinuousBackup;
 import io.fenceline.core.Times;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
 /** {@code fenceline cluster backup}. */
 @Command(
     name = "backup",
     description = {
-      "Copy the running cluster's metadata and blobs into a directory.",
+      "Copy the running cluster's metadata and blobs into a directory or a bucket.",
       "An earlier backup there is replaced, and its blobs are not copied again."
     })
 public final class ClusterBackupCommand implements Callable<Integer> {
   @Mixin private DirectoryOption directoryOption;
+  @Mixin private BackupOptions backupOptions;
   @Spec private CommandSpec command;
-
-  @Parameters(
-      paramLabel = "BACKUP",
-      description = "An empty or missing directory, or an earlier backup.")
-  private Path backupPath;
 
   @Option(
       names = "--verify",
@@ -45,21 +40,21 @@ public final class ClusterBackupCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    try (NodeContext context = OperatorContext.open(directoryOption.getDirectory())) {
-      BackupDirectory.Summary summary =
-          new BackupWriter(context, new BackupDirectory(backupPath)).writeBackup(verifiesAll);
+    try (NodeContext context = OperatorContext.open(directoryOption.getDirectory());
+        BackupRepository backup = backupOptions.openRepository(directoryOption.getDirectory())) {
+      BackupSummary summary = new BackupWriter(context, backup).writeBackup(verifiesAll);
       command
           .commandLine()
           .getErr()
           .printf(
               "%s holds everything acknowledged before %s (%d blobs, %d bytes).%n",
-              backupPath,
+              backup,
               Times.format(summary.startTime()),
               summary.blobCount(),
               summary.blobByteCount());
       if (follows) {
         command.commandLine().getErr().flush();
-        new ContinuousBackup(context, new BackupDirectory(backupPath)).followCluster();
+        new ContinuousBackup(context, backup).followCluster();
       }
     }
     return 0;

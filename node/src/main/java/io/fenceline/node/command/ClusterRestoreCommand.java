@@ -1,8 +1,11 @@
 package io.fenceline.node.command;
 
 import io.fenceline.cluster.NodeContext;
-import io.fenceline.coordinator.backup.BackupDirectory;
+import io.fenceline.coordinator.backup.BackupRepository;
 import io.fenceline.coordinator.backup.BackupRestorer;
+import io.fenceline.coordinator.backup.BackupSummary;
+import io.fenceline.coordinator.backup.CompleteBackup;
+import io.fenceline.core.ByteSizes;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Times;
@@ -15,7 +18,6 @@ import io.fenceline.store.tier.TierSettings;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +25,6 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
 /** {@code fenceline cluster restore}. */
@@ -35,27 +36,34 @@ import picocli.CommandLine.Spec;
     })
 public final class ClusterRestoreCommand implements Callable<Integer> {
   @Mixin private DirectoryOption directoryOption;
+  @Mixin private BackupOptions backupOptions;
   @Mixin private ObjectStoreOptions objectStoreOptions;
   @Mixin private UserTokenOption userTokenOption;
   @Spec private CommandSpec command;
-
-  @Parameters(paramLabel = "BACKUP", description = "A directory that 'cluster backup' wrote.")
-  private Path backupPath;
 
   @Option(names = "--host", description = "This machine's name in a topology of several hosts.")
   private @Nullable String host;
 
   @Override
   public Integer call() throws IOException {
-    var backup = new BackupDirectory(backupPath);
-    try (var _ = backup.lockForReading()) {
+    try (BackupRepository repository =
+            backupOptions.openRepository(directoryOption.getDirectory());
+        CompleteBackup backup = repository.openForRestore(this::isRestoreUnfinished)) {
       restoreCluster(backup);
     }
     return 0;
   }
 
-  private void restoreCluster(BackupDirectory backup) throws IOException {
-    BackupDirectory.Summary summary = backup.readSummary();
+  private boolean isRestoreUnfinished() {
+    ClusterDirectory directory = directoryOption.getDirectory();
+    return directory.isInitialized()
+        && new LocalCluster(directory, host, _ -> LocalCluster.ExtraOptions.NONE)
+            .listNodes(NodeRole.COORDINATOR).stream()
+                .anyMatch(node -> BackupRestorer.hasUnfinishedRestore(node.getDataDirectory()));
+  }
+
+  private void restoreCluster(CompleteBackup backup) throws IOException {
+    BackupSummary summary = backup.getSummary();
     ClusterDirectory directory = directoryOption.getDirectory();
     PrintWriter output = command.commandLine().getErr();
     TierSettings tier = objectStoreOptions.resolveSettings(directory);
@@ -81,7 +89,17 @@ public final class ClusterRestoreCommand implements Callable<Integer> {
       cluster.awaitReady(storageNodes);
       try (NodeContext context = OperatorContext.open(directory)) {
         userTokenOption.applyOption(context);
-        restorer.restoreBlobs(context);
+        restorer.restoreBlobs(
+            context,
+            () -> {
+              List<NodeProcess> gateways = cluster.listNodes(NodeRole.GATEWAY);
+              cluster.startNodes(gateways);
+              cluster.awaitReady(gateways);
+              output.printf(
+                  "The cluster serves reads. Runs wait until its %s of blobs are copied.%n",
+                  ByteSizes.format(summary.blobByteCount()));
+              output.flush();
+            });
       }
       cluster.start();
     }
@@ -92,7 +110,7 @@ public final class ClusterRestoreCommand implements Callable<Integer> {
     output.println(userTokenOption.describeEffect());
   }
 
-  private static BackupRestorer restoreMetadata(LocalCluster cluster, BackupDirectory backup)
+  private static BackupRestorer restoreMetadata(LocalCluster cluster, CompleteBackup backup)
       throws IOException {
     ClusterDirectory directory = cluster.getDirectory();
     List<NodeProcess> coordinators = cluster.listNodes(NodeRole.COORDINATOR);

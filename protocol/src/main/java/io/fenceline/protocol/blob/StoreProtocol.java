@@ -166,6 +166,14 @@ public final class StoreProtocol {
    */
   public record ScrubBlob(BlobId blobId) implements Request<Ack> {}
 
+  /**
+   * Sent by a restore. Resumes the reads that wait for {@code handledBlobIds}. With {@code
+   * takesBlobs}, it waits up to a second for reads of other blobs that the store lacks, and returns
+   * their ids.
+   */
+  public record PollMissingBlobs(List<BlobId> handledBlobIds, boolean takesBlobs)
+      implements Request<List<BlobId>> {}
+
   /** Asks which store listens at an address. */
   public record GetStoreInfo() implements Request<NodeInfo> {}
 

@@ -9,7 +9,6 @@ import io.fenceline.core.NodeId;
 import io.fenceline.transport.Address;
 import io.fenceline.transport.ClusterIdentity;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -74,6 +73,6 @@ public record ClusterConfig(
 
   /** Returns the catalog, then each gate shard. */
   public List<GroupId> listGroupIds() {
-    return IntStream.rangeClosed(0, gateShardCount).mapToObj(GroupId::new).toList();
+    return GroupId.listGroupIds(gateShardCount);
   }
 }

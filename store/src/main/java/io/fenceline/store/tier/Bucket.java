@@ -1,6 +1,7 @@
 package io.fenceline.store.tier;
 
 import io.fenceline.cluster.NodeMetrics;
+import io.fenceline.cluster.blob.ObjectStorage;
 import io.fenceline.core.ByteRange;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
@@ -12,7 +13,6 @@ import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -45,31 +45,19 @@ import software.amazon.awssdk.utils.DateUtils;
 import software.amazon.awssdk.utils.Md5Utils;
 
 /**
- * The objects under one prefix of an S3 bucket. No other class uses the S3 client, so only a store
- * with a bucket loads it. A request fails with {@code UNAVAILABLE}, or with {@code NOT_FOUND} for a
- * missing object. Thread-safe.
+ * The objects under one prefix of an S3 bucket. No other class uses the S3 client, so only a
+ * process with a bucket loads it. Thread-safe.
  */
-final class Bucket implements AutoCloseable {
-  /** The most keys that S3 lists at once. */
-  static final int PAGE_SIZE = 1_000;
-
+final class Bucket implements ObjectStorage {
   private static final int MAX_CONNECTION_COUNT = 128;
   private static final Duration MIN_TIMEOUT = Duration.ofSeconds(20);
   private static final int MIN_BYTES_PER_SECOND = 512 << 10;
-  private static final int MAX_REVISION_BYTE_COUNT = 1_024;
+  private static final int MAX_REVISION_BYTE_COUNT = 1 << 20;
   private static final int PRECONDITION_FAILED = 412;
   private static final int RANGE_NOT_SATISFIABLE = 416;
 
   /** The user metadata whose value, in hexadecimal, overrides the content of a revision. */
   private static final String REVISION_METADATA_KEY = "revision";
-
-  /** Consumes a response's body. It is called again if the request is retried. */
-  interface BodyReader<T> {
-    T readBody(InputStream body) throws IOException;
-  }
-
-  /** The content of a small, replaceable object. */
-  record Revision(String text, String entityTag, Instant modifiedTime) {}
 
   private final TierSettings settings;
   private final String name;
@@ -95,7 +83,7 @@ final class Bucket implements AutoCloseable {
                 options
                     .retryStrategy(RetryMode.STANDARD)
                     .defaultProfileFile(ProfileFile.aggregator().build()))
-            // Not every server accepts these extensions, and each object is read back anyway.
+            // Not every server accepts these extensions, and each PUT has a Content-MD5.
             .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
             .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
             .serviceConfiguration(options -> options.chunkedEncodingEnabled(false))
@@ -109,8 +97,8 @@ final class Bucket implements AutoCloseable {
     client = builder.build();
   }
 
-  /** Creates an object, and never replaces one. The caller must verify what the key then holds. */
-  void putObject(String key, int byteCount, Supplier<InputStream> content) {
+  @Override
+  public void putObject(String key, int byteCount, Supplier<InputStream> content) {
     // A bucket with Object Lock refuses a PUT without a checksum.
     String checksum = computeMd5(content);
     sendRequest(
@@ -138,10 +126,8 @@ final class Bucket implements AutoCloseable {
         });
   }
 
-  /**
-   * Reads a range, which must not be empty. Fails with {@code CORRUPT_DATA} past the object's end.
-   */
-  <T> T readRange(String key, ByteRange range, BodyReader<T> reader) {
+  @Override
+  public <T> T readRange(String key, ByteRange range, BodyReader<T> reader) {
     Optional<T> result = sendRequest("GET", key, () -> readCompleteRange(key, range, reader));
     return result.orElseThrow(() ->
         new FencelineException(
@@ -149,8 +135,8 @@ final class Bucket implements AutoCloseable {
             "Object %s is truncated: it has fewer than %d bytes".formatted(key, range.getEnd())));
   }
 
-  /** Returns an object's content, up to {@code maxByteCount} bytes. */
-  byte[] readObject(String key, int maxByteCount) {
+  @Override
+  public byte[] readObject(String key, int maxByteCount) {
     return sendRequest(
         "GET",
         key,
@@ -160,15 +146,13 @@ final class Bucket implements AutoCloseable {
                 (_, body) -> body.readNBytes(maxByteCount)));
   }
 
-  @Nullable Revision findRevision(String key) {
+  @Override
+  public @Nullable Revision findRevision(String key) {
     return sendRequest("GET", key, () -> readRevision(key)).orElse(null);
   }
 
-  /**
-   * Writes {@code text} if the object is still at {@code expected}, or is missing if that is null.
-   * Returns false otherwise. It can also return false after it has written {@code text}.
-   */
-  boolean replaceRevision(String key, @Nullable Revision expected, String text) {
+  @Override
+  public boolean replaceRevision(String key, @Nullable Revision expected, String text) {
     byte[] content = text.getBytes(StandardCharsets.ISO_8859_1);
     return sendRequest(
         "PUT",
@@ -185,12 +169,18 @@ final class Bucket implements AutoCloseable {
         });
   }
 
-  String formatUrl(String key) {
+  @Override
+  public String formatUrl(String key) {
     return "s3://" + name + "/" + prefix + key;
   }
 
   /** Returns a page of the keys in {@code directory} that follow {@code previousKey}, in order. */
   List<String> listKeys(String directory, String previousKey) {
+    return listObjects(directory, previousKey).stream().map(ListedObject::key).toList();
+  }
+
+  @Override
+  public List<ListedObject> listObjects(String directory, String previousKey) {
     return sendRequest(
         "LIST",
         directory,
@@ -205,12 +195,16 @@ final class Bucket implements AutoCloseable {
                 .contents()
                 .stream()
                 .limit(PAGE_SIZE)
-                .map(object -> object.key().substring(prefix.length()))
+                .map(object ->
+                    new ListedObject(
+                        object.key().substring(prefix.length()),
+                        object.size(),
+                        object.lastModified()))
                 .toList());
   }
 
-  /** Returns the server's clock in nanoseconds since the Unix epoch, truncated to seconds. */
-  long fetchTime() {
+  @Override
+  public long fetchTime() {
     return sendRequest(
         "LIST",
         "",
@@ -230,8 +224,8 @@ final class Bucket implements AutoCloseable {
                         ErrorCode.UNAVAILABLE, "the response has no Date header")));
   }
 
-  /** Only {@link ObjectCollector} may call this, after the deletion delay. */
-  void deleteObject(String key) {
+  @Override
+  public void deleteObject(String key) {
     sendRequest(
         "DELETE",
         key,

@@ -3,6 +3,7 @@ package io.fenceline.store.tier;
 import static java.util.Objects.requireNonNull;
 
 import io.fenceline.cluster.GroupClient;
+import io.fenceline.cluster.blob.ObjectStorage.Revision;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Futures;
@@ -37,8 +38,7 @@ final class BucketOwnership {
   private static final OwnerMarker MISSING_MARKER = new OwnerMarker(-1, 0, 0);
 
   /** {@code revision} is null if the bucket has no marker. */
-  private record Observation(
-      OwnerState state, OwnerMarker marker, Bucket.@Nullable Revision revision) {
+  private record Observation(OwnerState state, OwnerMarker marker, @Nullable Revision revision) {
     boolean isMarkerCurrent() {
       return marker.token() == state.token();
     }
@@ -212,8 +212,7 @@ final class BucketOwnership {
 
   private Observation readMarker(OwnerState state) {
     try {
-      Bucket.Revision revision =
-          state.namespace() == null ? null : bucket.findRevision(formatKey(state));
+      Revision revision = state.namespace() == null ? null : bucket.findRevision(formatKey(state));
       if (revision == null) {
         return new Observation(state, MISSING_MARKER, null);
       }

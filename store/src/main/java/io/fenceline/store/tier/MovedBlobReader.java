@@ -1,6 +1,7 @@
 package io.fenceline.store.tier;
 
 import io.fenceline.cluster.NodeContext;
+import io.fenceline.cluster.blob.ObjectStorage;
 import io.fenceline.core.BlobId;
 import io.fenceline.core.ByteRange;
 import io.fenceline.core.ContentHash;
@@ -144,7 +145,7 @@ public final class MovedBlobReader {
     }
   }
 
-  private <T> T readRange(String key, ByteRange range, Bucket.BodyReader<T> reader) {
+  private <T> T readRange(String key, ByteRange range, ObjectStorage.BodyReader<T> reader) {
     try {
       return bucket.readRange(key, range, reader);
     } catch (FencelineException e) {

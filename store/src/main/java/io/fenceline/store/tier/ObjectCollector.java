@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.fenceline.cluster.GroupClient;
 import io.fenceline.cluster.NodeContext;
 import io.fenceline.cluster.Rendezvous;
+import io.fenceline.cluster.blob.ObjectStorage;
 import io.fenceline.core.BlobId;
 import io.fenceline.core.BlobRef;
 import io.fenceline.core.GroupId;
@@ -144,7 +145,7 @@ final class ObjectCollector {
       groupClient.call(
           new TierCommand.RenewMoves(new RenewLeases(groupId, context.getNodeId(), List.of())));
     }
-    boolean hasNextPage = keys.size() == Bucket.PAGE_SIZE;
+    boolean hasNextPage = keys.size() == ObjectStorage.PAGE_SIZE;
     previousKeysByNamespace.put(namespace, hasNextPage ? keys.getLast() : directory);
     return hasNextPage;
   }

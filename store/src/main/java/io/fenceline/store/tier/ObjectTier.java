@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.fenceline.cluster.NodeContext;
 import io.fenceline.cluster.NodeMetrics;
 import io.fenceline.cluster.PeriodicTask;
+import io.fenceline.cluster.blob.ObjectStorage;
 import io.fenceline.core.BlobId;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
@@ -82,6 +83,10 @@ public final class ObjectTier implements AutoCloseable {
           e.getMessage()
               + ". Check that the bucket exists, and its endpoint, region and credentials");
     }
+  }
+
+  public static ObjectStorage openBucket(TierSettings settings) {
+    return new Bucket(settings, new NodeMetrics());
   }
 
   public void startTasks() {

@@ -70,6 +70,22 @@ public record TierSettings(
         FORMAT_VERSION, url, null, "us-east-1", null, 7 * Times.DAY / Times.SECOND, 50, null);
   }
 
+  /** Replaces the settings whose arguments are not null. */
+  public TierSettings withServer(
+      @Nullable String newEndpoint,
+      @Nullable String newRegion,
+      @Nullable String newCredentialsFile) {
+    return new TierSettings(
+        formatVersion,
+        url,
+        newEndpoint == null ? endpoint : newEndpoint,
+        requireNonNullElse(newRegion, region),
+        newCredentialsFile == null ? credentialsFile : newCredentialsFile,
+        moveAfterSeconds,
+        localPercent,
+        deleteAfterSeconds);
+  }
+
   /** Returns the bucket's name, or {@code BUCKET/PREFIX}. Equal paths name the same objects. */
   public String getPath() {
     return url.substring("s3://".length()).replaceFirst("/$", "");

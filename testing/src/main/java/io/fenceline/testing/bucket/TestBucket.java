@@ -52,17 +52,36 @@ public final class TestBucket implements AutoCloseable {
           .credentialsProvider(StaticCredentialsProvider.create(credentials))
           .build();
 
-  private TestBucket() throws IOException {
+  private TestBucket(boolean hasObjectLock) throws IOException {
     Files.writeString(
         getCredentialsFile(),
         "AWS_ACCESS_KEY_ID=%s\nAWS_SECRET_ACCESS_KEY=%s\n"
             .formatted(credentials.accessKeyId(), credentials.secretAccessKey()));
-    createBucket();
+    createBucket(hasObjectLock);
+    if (hasObjectLock) {
+      client.putObjectLockConfiguration(request ->
+          request
+              .bucket(NAME)
+              .objectLockConfiguration(lock ->
+                  lock.objectLockEnabled("Enabled")
+                      .rule(rule ->
+                          rule.defaultRetention(
+                              retention -> retention.mode("COMPLIANCE").days(1)))));
+    }
   }
 
   public static TestBucket start() {
+    return start(false);
+  }
+
+  /** Starts a versioned bucket that keeps every version for a day. */
+  public static TestBucket startWithObjectLock() {
+    return start(true);
+  }
+
+  private static TestBucket start(boolean hasObjectLock) {
     try {
-      return new TestBucket();
+      return new TestBucket(hasObjectLock);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -158,12 +177,13 @@ public final class TestBucket implements AutoCloseable {
     return builder.redirectErrorStream(true).redirectOutput(getLogFile().toFile()).start();
   }
 
-  private void createBucket() throws IOException {
+  private void createBucket(boolean hasObjectLock) throws IOException {
     long startNanos = System.nanoTime();
     while (true) {
       try {
         if (client.listBuckets().buckets().isEmpty()) {
-          client.createBucket(request -> request.bucket(NAME));
+          client.createBucket(
+              request -> request.bucket(NAME).objectLockEnabledForBucket(hasObjectLock));
         }
         return;
       } catch (SdkException e) {

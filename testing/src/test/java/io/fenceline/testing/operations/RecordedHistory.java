@@ -41,9 +41,13 @@ final class RecordedHistory {
    * Checks that every earlier snapshot and run reads as before, and that the cluster takes work.
    */
   void verifyAndExtend(TestCluster cluster) {
+    verifyOutputs(cluster);
+    publishNextDay(cluster);
+  }
+
+  void verifyOutputs(TestCluster cluster) {
     expectedOutputs.forEach((arguments, expected) ->
         assertThat(cluster.runCli(arguments.toArray()).requireOutput()).isEqualTo(expected));
-    publishNextDay(cluster);
   }
 
   private String recordOutput(TestCluster cluster, String... arguments) {

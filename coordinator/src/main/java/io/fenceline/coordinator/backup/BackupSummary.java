@@ -1,0 +1,30 @@
+package io.fenceline.coordinator.backup;
+
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
+import io.fenceline.protocol.blob.GroupHistory;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Describes a complete backup, which has everything that was acknowledged before {@code startTime}.
+ *
+ * @param history the catalog's; null before release 0.5.0
+ */
+public record BackupSummary(
+    int formatVersion,
+    long startTime,
+    int gateShardCount,
+    long blobCount,
+    long blobByteCount,
+    @Nullable GroupHistory history) {
+  static final int FORMAT_VERSION = 2;
+
+  static void checkFormatVersion(int formatVersion, String location) {
+    if (formatVersion < 1 || formatVersion > FORMAT_VERSION) {
+      throw new FencelineException(
+          ErrorCode.UNSUPPORTED_FORMAT,
+          "Backup %s has format_version=%d; this release reads 1 to %d"
+              .formatted(location, formatVersion, FORMAT_VERSION));
+    }
+  }
+}
