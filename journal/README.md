@@ -73,6 +73,7 @@ The manual in `docs/` describes the current design, and has the current figures.
 - [Fixed effects and the portfolio optimizer](portfolio-optimizer.md)
 - [ONNX networks, and training sets with receipts](neural-models.md)
 - [Python functions in a flow](python-stage.md)
+- [Confining Java plug-ins](java-sandbox.md)
 - [Flows from Python, tags and sweep tables](flows-from-python.md)
 
 ## Imports

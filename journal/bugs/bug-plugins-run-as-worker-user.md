@@ -1,5 +1,6 @@
-# Plug-ins run as the worker's operating-system user
+# Plug-ins ran as the worker's operating-system user
 
-Open. Found by the journal or the manual. This is a missing second barrier, and no way past the first one, the bytecode check, is known.
-
-Java 25 has no security manager, and an unprivileged process cannot start a child as another user. User namespaces are disabled on many hosts, and macOS has none, so a worker cannot rely on them. Confinement therefore has to come from the deployment: run the workers under their own user or in containers, and give `operator_author` only to trusted users.
+- **Found by:** the journal or the manual. It was a missing second barrier, and no way past the first one, the bytecode check, is known.
+- **Cause:** Java 25 has no security manager, and an unprivileged process cannot start a child as another user.
+- **Fix:** The child runs under bubblewrap where the host allows it. See [Confining Java plug-ins](../java-sandbox.md).
+- **Test:** `JavaSandboxTest.hidesTheFilesAndServersOfTheNode`.

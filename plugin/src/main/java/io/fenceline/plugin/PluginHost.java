@@ -34,6 +34,9 @@ final class PluginHost {
   /** Sent while a batch runs, so that the parent can notice its own interruption. */
   static final int HEARTBEAT = 3;
 
+  /** The argument that installs the {@link SeccompFilter}. */
+  static final String FILTER_FLAG = "--filter-system-calls";
+
   /** CPU time and not elapsed time, so that a paused or overloaded machine fails no run. */
   private static final Duration CALL_CPU_LIMIT = Duration.ofSeconds(2);
 
@@ -53,6 +56,9 @@ final class PluginHost {
   private PluginHost() {}
 
   public static void main(String[] arguments) {
+    if (Arrays.asList(arguments).contains(FILTER_FLAG)) {
+      SeccompFilter.installFilter();
+    }
     var host = new PluginHost();
     long threadId = Thread.currentThread().threadId();
     Thread.setDefaultUncaughtExceptionHandler(

@@ -115,7 +115,7 @@ public final class PluginJar implements PluginCode {
 
   @Override
   public Process startProcess() throws IOException {
-    return PluginProcess.startHost();
+    return JavaSandbox.SHARED.startHost();
   }
 
   @Override

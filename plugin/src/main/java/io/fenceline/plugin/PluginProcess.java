@@ -20,7 +20,6 @@ import java.util.concurrent.atomic.AtomicInteger;
  * during a batch.
  */
 final class PluginProcess implements AutoCloseable {
-  private static final int HEAP_MEBIBYTES = 256;
 
   /** The exit status that -XX:+ExitOnOutOfMemoryError uses. */
   private static final int OUT_OF_MEMORY_STATUS = 3;
@@ -53,35 +52,7 @@ final class PluginProcess implements AutoCloseable {
         .start(() -> watchHeartbeats(heartbeatTimeout));
   }
 
-  static Process startHost() throws IOException {
-    var builder =
-        new ProcessBuilder(
-            Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-            "-Xms8m",
-            "-Xmx" + HEAP_MEBIBYTES + "m",
-            "-XX:+UseSerialGC",
-            "-XX:-UsePerfData",
-            "-XX:+ExitOnOutOfMemoryError",
-            // Otherwise compiled code reuses one exception instance, which an operator can detect.
-            "-XX:-OmitStackTraceInFastThrow",
-            // Stdout carries the protocol.
-            "-XX:+DisplayVMOutputToStderr",
-            "-Xlog:disable",
-            "-cp",
-            locateCode(PluginHost.class) + File.pathSeparator + locateCode(Operator.class),
-            PluginHost.class.getName());
-    // The locale decides how the JVM decodes the class path. Other variables can hold secrets.
-    builder.environment().keySet().retainAll(Set.of("LANG", "LC_ALL", "LC_CTYPE"));
-    return builder.redirectError(ProcessBuilder.Redirect.INHERIT).start();
-  }
 
-  private static Path locateCode(Class<?> type) throws IOException {
-    try {
-      return Path.of(type.getProtectionDomain().getCodeSource().getLocation().toURI());
-    } catch (URISyntaxException e) {
-      throw new IOException(e);
-    }
-  }
 
   boolean canRun(PluginCode other) {
     return code.getId().equals(other.getId()) && process.isAlive();
@@ -138,7 +109,7 @@ final class PluginProcess implements AutoCloseable {
     String reason =
         tag == PluginHost.FAILURE
             ? input.readUTF()
-            : "exhausted its heap of %s MiB".formatted(HEAP_MEBIBYTES);
+            : "exhausted its heap of %s MiB".formatted(JavaSandbox.HEAP_MEBIBYTES);
     throw new FencelineException(ErrorCode.OPERATOR_FAILED, batch.describeFailure(reason));
   }
 

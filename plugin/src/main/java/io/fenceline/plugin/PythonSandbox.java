@@ -44,8 +44,6 @@ record PythonSandbox(Process process, ContentHash environmentId) {
           "librt.so.1",
           "libutil.so.1");
 
-  private static final String CONFINEMENT =
-      "--unshare-all --unshare-user --uid 65534 --gid 65534 --hostname sandbox --cap-drop ALL --new-session --die-with-parent --as-pid-1 --dev-bind /dev/null /dev/null --dev-bind /dev/urandom /dev/urandom";
 
   /** These make the numeric libraries take the same code paths on each processor with AVX2. */
   private static final Map<String, String> VARIABLES =
@@ -65,12 +63,6 @@ record PythonSandbox(Process process, ContentHash environmentId) {
           Map.entry("HOME", "/"),
           Map.entry("LD_LIBRARY_PATH", "/lib64:/env/lib"));
 
-  /**
-   * Linux sends the signal of --die-with-parent when the starting thread ends, and this does not.
-   */
-  private static final Executor LAUNCHER =
-      Executors.newSingleThreadExecutor(
-          Thread.ofPlatform().daemon().name("python-launcher").factory());
 
   /** A failure that a retry does not remove. Its message is for the user. */
   static final class SetupException extends IOException {
@@ -87,9 +79,7 @@ record PythonSandbox(Process process, ContentHash environmentId) {
    * @throws SetupException if this node cannot confine Python
    */
   static PythonSandbox startSandbox(Duration cpuLimit) throws IOException {
-    var builder = new ProcessBuilder(buildCommand(cpuLimit));
-    builder.environment().clear();
-    Process process = launchProcess(builder);
+    Process process = launchProcess(createBuilder(cpuLimit));
     var timeout =
         CompletableFuture.runAsync(
             process::destroyForcibly,
@@ -109,24 +99,17 @@ record PythonSandbox(Process process, ContentHash environmentId) {
     }
   }
 
-  private static Process launchProcess(ProcessBuilder builder) throws IOException {
-    var launch = new CompletableFuture<Process>();
-    LAUNCHER.execute(() -> {
-      try {
-        launch.complete(builder.start());
-      } catch (IOException | RuntimeException e) {
-        launch.completeExceptionally(e);
-      }
-    });
+
+  private static Process launchProcess(ProcessBuilder builder) throws SetupException {
     try {
-      return launch.join();
-    } catch (CompletionException e) {
+      return Bubblewrap.launchProcess(builder);
+    } catch (IOException e) {
       throw new SetupException(
-          "Python needs bubblewrap (bwrap) on each gateway and worker: " + e.getCause());
+          "Python needs bubblewrap (bwrap) on each gateway and worker: " + e.getMessage());
     }
   }
 
-  private static List<String> buildCommand(Duration cpuLimit) throws IOException {
+  private static ProcessBuilder createBuilder(Duration cpuLimit) throws IOException {
     String directory = System.getenv().getOrDefault(ENVIRONMENT_VARIABLE, "");
     if (directory.isEmpty() || !Files.isDirectory(Path.of(directory, "conda-meta"))) {
       throw new SetupException(
@@ -141,25 +124,18 @@ record PythonSandbox(Process process, ContentHash environmentId) {
             .findFirst()
             .orElseThrow(
                 () -> new SetupException("Python is confined only on Linux with glibc on x86-64"));
-    Path ownBubblewrap = Path.of(directory, "bin", "bwrap");
-    List<String> command = new ArrayList<>();
-    command.add(Files.isExecutable(ownBubblewrap) ? ownBubblewrap.toString() : "bwrap");
-    command.addAll(List.of(CONFINEMENT.split(" ", -1)));
-    command.addAll(List.of("--ro-bind", Path.of(directory).toRealPath().toString(), "/env"));
+    var sandbox = new Bubblewrap();
+    sandbox.bindReadOnly(Path.of(directory), "/env");
     for (String library : LIBRARIES) {
-      command.addAll(
-          List.of(
-              "--ro-bind-try", libraryDirectory.resolve(library).toString(), "/lib64/" + library));
+      sandbox.bindReadOnlyIfPresent(libraryDirectory.resolve(library), "/lib64/" + library);
     }
-    new TreeMap<>(VARIABLES)
-        .forEach((name, value) -> command.addAll(List.of("--setenv", name, value)));
-    command.addAll(
-        List.of("--remount-ro", "/", "--chdir", "/", "/env/bin/python3", "-s", "-B", "-c"));
+    sandbox.setVariables(VARIABLES);
     try (InputStream script =
         requireNonNull(PythonSandbox.class.getResourceAsStream("sandbox.py"))) {
-      command.add(new String(script.readAllBytes(), UTF_8));
+      String source = new String(script.readAllBytes(), UTF_8);
+      return sandbox.createBuilder(
+          Bubblewrap.findExecutable(),
+          List.of("/env/bin/python3", "-s", "-B", "-c", source, Long.toString(cpuLimit.toSeconds())));
     }
-    command.add(Long.toString(cpuLimit.toSeconds()));
-    return command;
   }
 }

@@ -158,10 +158,13 @@ class PluginProcessTest {
   void killsAStoppedProcessAfterTheHeartbeatTimeout(int valueCount)
       throws IOException, InterruptedException {
     PluginJar jar = loadOperator("return x[0];");
-    Process host = PluginProcess.startHost();
+    Process host = jar.startProcess();
+    // After a first batch the JVM exists. Under bubblewrap, it is the child of the host.
+    new PluginProcess(jar, host).executeBatch(createBatch(new double[1]));
+    long pid = host.children().findFirst().orElse(host.toHandle()).pid();
 
     try (var process = new PluginProcess(jar, host, Duration.ofMillis(100))) {
-      assertThat(new ProcessBuilder("sh", "-c", "kill -STOP " + host.pid()).start().waitFor())
+      assertThat(new ProcessBuilder("sh", "-c", "kill -STOP " + pid).start().waitFor())
           .isZero();
       var execution =
           new FutureTask<>(() -> process.executeBatch(createBatch(new double[valueCount])));
