@@ -3,6 +3,7 @@ import socket
 import subprocess
 import sys
 import threading
+from dataclasses import fields
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from types import SimpleNamespace
 
@@ -12,6 +13,7 @@ import pytest
 import fenceline
 from fenceline.config import ClientConfig
 from fenceline.frames import encode_table
+from fenceline.run import Run, RunStatus
 from fenceline.transport import Request, Transport
 
 
@@ -160,3 +162,12 @@ print(convert_to_table({"price": [1.5]}).num_rows)
 """
 
     assert int(subprocess.check_output([sys.executable, "-c", script])) == 1
+
+
+def test_run_status_has_defaults_for_fields_that_an_earlier_gateway_omits():
+    names = {field.name for field in fields(RunStatus)} - {"executor", "expire_time", "tags"}
+    response = dict.fromkeys(names) | {"run_id": "r1-2a", "added_by_a_later_release": 1}
+
+    status = Run(None, response).status
+
+    assert (status.executor, status.expire_time, status.tags) == (None, None, [])

@@ -4,7 +4,7 @@ import uuid
 import warnings
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager, suppress
-from dataclasses import dataclass, fields
+from dataclasses import dataclass, field, fields
 from typing import Literal, Self
 
 from tqdm.auto import tqdm
@@ -48,14 +48,15 @@ class RunStatus:
     waiting_for: str | None
     shared_columns: list[str]
     task_times: dict[str, int] | None
-    executor: Literal["rows", "staged"] | None
     on_seal: bool
     preview: bool
     sweep_id: str | None
-    expire_time: str | None
     submit_time: str
     finish_time: str | None
-    tags: list[str]
+    # A field that an earlier release's gateway omits needs a default.
+    executor: Literal["rows", "staged"] | None = None
+    expire_time: str | None = None
+    tags: list[str] = field(default_factory=list)
 
 
 @dataclass(frozen=True)
@@ -231,4 +232,5 @@ def cancel_runs(runs: Sequence[Run]) -> None:
 
 
 def _parse_status(response: Json) -> RunStatus:
-    return RunStatus(**{field.name: response[field.name] for field in fields(RunStatus)})
+    names = response.keys() & {each.name for each in fields(RunStatus)}
+    return RunStatus(**{name: response[name] for name in names})

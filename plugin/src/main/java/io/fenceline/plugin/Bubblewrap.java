@@ -20,7 +20,9 @@ final class Bubblewrap {
   private static final String CONFINEMENT =
       "--unshare-all --unshare-user --uid 65534 --gid 65534 --hostname sandbox --cap-drop ALL --new-session --die-with-parent --as-pid-1 --dev-bind /dev/null /dev/null --dev-bind /dev/urandom /dev/urandom";
 
-  /** Linux sends the signal of --die-with-parent when the starting thread ends, and this does not. */
+  /**
+   * Linux sends the signal of --die-with-parent when the starting thread ends, and this does not.
+   */
   private static final Executor LAUNCHER =
       Executors.newSingleThreadExecutor(
           Thread.ofPlatform().daemon().name("sandbox-launcher").factory());

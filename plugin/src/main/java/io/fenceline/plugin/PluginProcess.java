@@ -3,15 +3,10 @@ package io.fenceline.plugin;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.flow.kernel.FailureKernels;
-import io.fenceline.spi.Operator;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
-import java.io.File;
 import java.io.IOException;
-import java.net.URISyntaxException;
-import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
@@ -51,8 +46,6 @@ final class PluginProcess implements AutoCloseable {
         .name("plugin-watchdog")
         .start(() -> watchHeartbeats(heartbeatTimeout));
   }
-
-
 
   boolean canRun(PluginCode other) {
     return code.getId().equals(other.getId()) && process.isAlive();

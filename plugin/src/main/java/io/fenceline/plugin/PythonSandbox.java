@@ -9,14 +9,9 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -44,7 +39,6 @@ record PythonSandbox(Process process, ContentHash environmentId) {
           "librt.so.1",
           "libutil.so.1");
 
-
   /** These make the numeric libraries take the same code paths on each processor with AVX2. */
   private static final Map<String, String> VARIABLES =
       Map.ofEntries(
@@ -62,7 +56,6 @@ record PythonSandbox(Process process, ContentHash environmentId) {
           Map.entry("TZ", "UTC"),
           Map.entry("HOME", "/"),
           Map.entry("LD_LIBRARY_PATH", "/lib64:/env/lib"));
-
 
   /** A failure that a retry does not remove. Its message is for the user. */
   static final class SetupException extends IOException {
@@ -99,7 +92,6 @@ record PythonSandbox(Process process, ContentHash environmentId) {
     }
   }
 
-
   private static Process launchProcess(ProcessBuilder builder) throws SetupException {
     try {
       return Bubblewrap.launchProcess(builder);
@@ -135,7 +127,8 @@ record PythonSandbox(Process process, ContentHash environmentId) {
       String source = new String(script.readAllBytes(), UTF_8);
       return sandbox.createBuilder(
           Bubblewrap.findExecutable(),
-          List.of("/env/bin/python3", "-s", "-B", "-c", source, Long.toString(cpuLimit.toSeconds())));
+          List.of(
+              "/env/bin/python3", "-s", "-B", "-c", source, Long.toString(cpuLimit.toSeconds())));
     }
   }
 }

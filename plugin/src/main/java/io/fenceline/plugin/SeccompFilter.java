@@ -18,7 +18,8 @@ final class SeccompFilter {
   private static final int[] ALLOWED_CALLS = {
     0, 1, 3, 4, 5, 6, 8, 16, // read, write, close, stat, fstat, lstat, lseek, ioctl
     9, 10, 11, 12, 25, 27, 28, // mmap, mprotect, munmap, brk, mremap, mincore, madvise
-    13, 14, 15, 131, 219, // rt_sigaction, rt_sigprocmask, rt_sigreturn, sigaltstack, restart_syscall
+    13, 14, 15, 131,
+    219, // rt_sigaction, rt_sigprocmask, rt_sigreturn, sigaltstack, restart_syscall
     17, 21, 72, 79, 89, 257, // pread64, access, fcntl, getcwd, readlink, openat
     217, 262, 267, 332, 439, // getdents64, newfstatat, readlinkat, statx, faccessat2
     24, 35, 202, 230, 324, // sched_yield, nanosleep, futex, clock_nanosleep, membarrier
@@ -68,7 +69,9 @@ final class SeccompFilter {
           arena.allocateFrom(
               JAVA_LONG, program.length, arena.allocateFrom(JAVA_LONG, program).address());
       result =
-          (long) syscall.invokeExact(SECCOMP_CALL, SET_MODE_FILTER, FLAG_ALL_THREADS, header.address());
+          (long)
+              syscall.invokeExact(
+                  SECCOMP_CALL, SET_MODE_FILTER, FLAG_ALL_THREADS, header.address());
     } catch (Throwable e) {
       throw new IllegalStateException("Cannot call seccomp", e);
     }

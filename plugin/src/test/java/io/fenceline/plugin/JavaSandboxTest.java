@@ -3,8 +3,6 @@ package io.fenceline.plugin;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.fenceline.core.ContentHash;
-import io.fenceline.flow.kernel.FailureKernels;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -13,7 +11,6 @@ import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.SplittableRandom;
-import java.util.stream.DoubleStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.io.TempDir;
@@ -68,7 +65,8 @@ class JavaSandboxTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"/absent/bwrap", "false"})
-  void runsUnconfinedWithoutAWorkingBubblewrapUnlessItIsRequired(String executable) throws Exception {
+  void runsUnconfinedWithoutAWorkingBubblewrapUnlessItIsRequired(String executable)
+      throws Exception {
     TestPlugins.buildTimeSeries(directory, "return 2 * x[0];");
 
     assertThat(callUnverifiedOperator(new JavaSandbox(executable, false), 4)).containsExactly(8);
@@ -76,7 +74,8 @@ class JavaSandboxTest {
         .hasMessageContaining(JavaSandbox.REQUIREMENT_VARIABLE);
   }
 
-  private double[] callUnverifiedOperator(JavaSandbox sandbox, double... values) throws IOException {
+  private double[] callUnverifiedOperator(JavaSandbox sandbox, double... values)
+      throws IOException {
     Process process = sandbox.startHost();
     try {
       var output = new DataOutputStream(process.getOutputStream());

@@ -164,8 +164,7 @@ class PluginProcessTest {
     long pid = host.children().findFirst().orElse(host.toHandle()).pid();
 
     try (var process = new PluginProcess(jar, host, Duration.ofMillis(100))) {
-      assertThat(new ProcessBuilder("sh", "-c", "kill -STOP " + pid).start().waitFor())
-          .isZero();
+      assertThat(new ProcessBuilder("sh", "-c", "kill -STOP " + pid).start().waitFor()).isZero();
       var execution =
           new FutureTask<>(() -> process.executeBatch(createBatch(new double[valueCount])));
       Thread.ofPlatform().start(execution);
