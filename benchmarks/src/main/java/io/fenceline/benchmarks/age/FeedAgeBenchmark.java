@@ -64,18 +64,8 @@ public final class FeedAgeBenchmark implements Callable<Integer> {
     if (segmentCount > 0) {
       NodeContext context =
           OperatorContext.open(cluster.findLocalNodes().orElseThrow().getDirectory());
-      long startNanos = System.nanoTime();
-      long endTime = TimeSource.SYSTEM.getWallNanos();
-      Map.of("young", youngSegmentCount, "aged", segmentCount)
-          .forEach((dataset, count) ->
-              new FeedSeeder(
-                      endTime,
-                      count / FeedSeeder.SEGMENTS_PER_COMPACTION,
-                      COMPACTION_INTERVAL,
-                      6 * Times.HOUR)
-                  .importSegments(context, dataset));
-      System.out.printf(
-          "Seeded %d segments in %.0f s%n", segmentCount, (System.nanoTime() - startNanos) / 1e9);
+      seedSegments(context, "young", youngSegmentCount);
+      seedSegments(context, "aged", segmentCount);
     }
     DATASETS.forEach(dataset -> startFeed(client, dataset));
     Futures.sleep(Duration.ofSeconds(10));
@@ -84,6 +74,13 @@ public final class FeedAgeBenchmark implements Callable<Integer> {
     measureOperation(
         "New stream's first window", repeatCount / 3, dataset -> awaitFirstWindow(client, dataset));
     return 0;
+  }
+
+  static void seedSegments(NodeContext context, String dataset, int count) {
+    long startNanos = System.nanoTime();
+    new FeedSeeder(TimeSource.SYSTEM.getWallNanos(), count / FeedSeeder.SEGMENTS_PER_COMPACTION, COMPACTION_INTERVAL, 6 * Times.HOUR)
+        .importSegments(context, dataset);
+    System.out.printf("Seeded %d segments in %.0f s%n", count, (System.nanoTime() - startNanos) / 1e9);
   }
 
   private void runBatch(FencelineClient client, String dataset) {

@@ -55,6 +55,14 @@ public final class RunAgeBenchmark implements Callable<Integer> {
     var client = new FencelineClient(cluster.connect());
     LocalCluster nodes = cluster.findLocalNodes().orElseThrow();
     NodeContext context = OperatorContext.open(nodes.getDirectory());
+    seedRuns(client, context, runCount);
+    for (int index = 0; index < 3; index++) {
+      measureRestart(nodes, new GateClient(context));
+    }
+    return 0;
+  }
+
+  static void seedRuns(FencelineClient client, NodeContext context, int runCount) {
     var gate = new GateClient(context);
     RunSpec template = gate.getRunSpec(RunId.parse(runFlow(client, context)));
     FlowDefinition definition = FlowDefinition.decode(template.flow().definition());
@@ -68,10 +76,6 @@ public final class RunAgeBenchmark implements Callable<Integer> {
     System.out.printf(
         "Seeded %d runs with definitions of %d bytes in %.0f s%n",
         runCount, template.flow().definition().length, (System.nanoTime() - startNanos) / 1e9);
-    for (int index = 0; index < 3; index++) {
-      measureRestart(nodes, gate);
-    }
-    return 0;
   }
 
   private static void measureRestart(LocalCluster nodes, GateClient gate) {
