@@ -9,6 +9,7 @@ import io.fenceline.protocol.blob.FencingProtocol.GroupStatus;
 import io.fenceline.protocol.blob.FencingProtocol.Verdict;
 import io.fenceline.store.disk.BlobDisk;
 import io.fenceline.store.disk.SettledPacks;
+import io.fenceline.store.disk.SettledPacks.SettledPack;
 import io.fenceline.transport.Ack;
 import io.fenceline.transport.Payload;
 import java.util.ArrayList;
@@ -26,6 +27,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.PriorityBlockingQueue;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -62,7 +64,7 @@ final class Inventory implements SettledPacks.Listener {
   private final Consumer<BlobId> removalListener;
   private final Set<BlobId> deadBlobIds = ConcurrentHashMap.newKeySet();
   private final Set<GroupId> groupsWithAbsentVoter = ConcurrentHashMap.newKeySet();
-  private volatile Consumer<BlobId> loadListener = _ -> {};
+  private volatile SettledPacks.Listener packListener = new SettledPacks.Listener() {};
 
   /** {@code removalListener} is told of each blob that is deleted or retired. */
   Inventory(BlobDisk disk, TimeSource timeSource, Consumer<BlobId> removalListener) {
@@ -73,32 +75,34 @@ final class Inventory implements SettledPacks.Listener {
     disk.getSettledPacks().setListener(this);
   }
 
-  /** {@code listener} is told of each blob of a settled pack that is loaded. */
-  void setLoadListener(Consumer<BlobId> listener) {
-    loadListener = listener;
+  void setPackListener(SettledPacks.Listener listener) {
+    packListener = listener;
   }
 
   /**
-   * Settles packs whose blobs are all committed, until at most {@code maxLoadedCount} are loaded.
+   * Settles packs whose blobs are all committed and match {@code filter}, until at most {@code
+   * maxLoadedCount} are loaded.
    */
-  void settlePacks(long maxLoadedCount) {
+  void settlePacks(long maxLoadedCount, Predicate<BlobId> filter) {
     disk.getSettledPacks()
         .settlePacks(
             maxLoadedCount,
             blobId ->
                 getGroup(blobId.groupId()).committed().contains(blobId)
-                    && !deadBlobIds.contains(blobId));
+                    && !deadBlobIds.contains(blobId)
+                    && filter.test(blobId));
   }
 
   @Override
-  public void onSettled(List<BlobId> blobIds) {
+  public void onSettled(SettledPack pack, List<BlobId> blobIds) {
     blobIds.forEach(blobId -> getGroup(blobId.groupId()).committed().remove(blobId));
+    packListener.onSettled(pack, blobIds);
   }
 
   @Override
-  public void onLoaded(List<BlobId> blobIds) {
+  public void onLoaded(SettledPack pack, List<BlobId> blobIds) {
     blobIds.forEach(this::markCommitted);
-    blobIds.forEach(loadListener);
+    packListener.onLoaded(pack, blobIds);
   }
 
   /** Makes settled blobs due for a recheck. */

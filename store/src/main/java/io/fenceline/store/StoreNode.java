@@ -87,7 +87,6 @@ public final class StoreNode implements AutoCloseable {
             context.getTimeSource());
     Map<GroupId, Long> maxFenceTokens =
         new HashMap<>(disk.getSettledPacks().getInitialFenceTokens());
-    loadPacksForTier();
     inventory = new Inventory(disk, context.getTimeSource(), this::onBlobRemoved);
     space = new SpaceGuard(disk, inventory, options.maxBlobCount());
     missingBlobs = new MissingBlobQueue(context, disk);
@@ -99,7 +98,7 @@ public final class StoreNode implements AutoCloseable {
     var copies = new StoreCopies(context.getGroupClient(), inventory, scrubber, space);
     tier = options.tier() == null ? null : new ObjectTier(context, options.tier(), disk, copies);
     if (tier != null) {
-      inventory.setLoadListener(tier::addBlob);
+      inventory.setPackListener(tier.getPackListener());
     }
     disk.getLoadedBlobIds()
         .forEach(blobId -> maxFenceTokens.merge(blobId.groupId(), blobId.fenceToken(), Math::max));
@@ -292,19 +291,16 @@ public final class StoreNode implements AutoCloseable {
             rechecker.scheduleRechecks();
           }
         });
-    if (tier == null) {
-      startTask(
-          "settle", TASK_INTERVAL, () -> inventory.settlePacks(options.getSettlingThreshold()));
-    } else {
-      startTask("load", TASK_INTERVAL, this::loadPacksForTier);
+    startTask("settle", TASK_INTERVAL, this::settlePacks);
+    if (tier != null) {
       tier.startTasks();
     }
   }
 
-  private void loadPacksForTier() {
-    disk.getSettledPacks()
-        .loadPacks(
-            options.getLoadingThreshold(disk.getIndexWeight() - disk.getLoadedBlobIds().size()));
+  private void settlePacks() {
+    long threshold = options.getSettlingThreshold();
+    inventory.settlePacks(
+        threshold, tier == null ? _ -> true : tier.loadDuePacks(threshold).negate());
   }
 
   /** Halts the process if the group has another history, under which no blob is safe. */

@@ -27,16 +27,4 @@ public record StoreOptions(long capacityByteCount, @Nullable TierSettings tier, 
   long getSettlingThreshold() {
     return Long.getLong("fenceline.store.settlingThreshold", maxBlobCount / 20);
   }
-
-  /**
-   * Returns the number of blobs up to which packs are loaded, because only loaded blobs move to a
-   * bucket. The index then fills just enough to make them due.
-   */
-  long getLoadingThreshold(long settledWeight) {
-    return tier == null
-        ? 0
-        : Math.max(
-            maxBlobCount / 20,
-            maxBlobCount * Math.min(80, tier.localPercent() + 5) / 100 - settledWeight);
-  }
 }

@@ -16,7 +16,6 @@ import io.fenceline.protocol.blob.StoreProtocol.ReadBlob;
 import io.fenceline.protocol.blob.StoreProtocol.VerifyOtherCopies;
 import io.fenceline.store.disk.BlobDisk;
 import io.fenceline.store.disk.PackDamage;
-import io.fenceline.store.tier.TierSettings;
 import io.fenceline.transport.Payload;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -104,24 +103,12 @@ class SettledBlobsTest {
       for (int expectedCount : new int[] {0, BLOB_IDS.size() - 1}) {
         inventory.deleteDeadBlobs(GroupId.CATALOG, InventoryTest.createStatus(10, 10));
         clock.nowNanos().addAndGet(20 * Times.SECOND);
-        inventory.settlePacks(0);
+        inventory.settlePacks(0, _ -> true);
         assertThat(disk.getSettledPacks().getBlobCount()).isEqualTo(expectedCount);
       }
       assertThat(disk.containsBlob(BLOB_IDS.getFirst())).isFalse();
       assertThat(inventory.listCommittedBlobs()).isEmpty();
     }
-  }
-
-  @Test
-  void loadsSettledBlobsOnceTheClusterHasABucket() throws IOException {
-    // No blob is due, so the endpoint gets no request.
-    String endpoint = "http://" + fixture.coordinator.getNodeInfo().address();
-    var tier = new TierSettings(1, "s3://bucket", endpoint, "us-east-1", null, 86_400, 50, null);
-
-    startSettledStore("a", new StoreOptions(Long.MAX_VALUE, tier, 200));
-
-    waitUntilMetric("a", "settled_blob_count", 0);
-    waitUntilMetric("a", "blob_count", BLOB_IDS.size());
   }
 
   private OtherCopies verifyOtherCopies(String name) {

@@ -28,27 +28,34 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
-import picocli.CommandLine;
 import tools.jackson.databind.JsonNode;
+
 /**
- * Follows a cluster into a local MinIO beside another benchmark's load, and samples the backup's age.
- * It then kills the follower and every node, restores the backup with one interruption, and compares
- * the newest results.
+ * Follows a cluster into a local MinIO beside another benchmark's load, and samples the backup's
+ * age. It then kills the follower and every node, restores the backup with one interruption, and
+ * compares the newest results.
  */
 @Command(name = "BackupBenchmark", mixinStandardHelpOptions = true, showDefaultValues = true)
 public final class BackupBenchmark implements Callable<Integer> {
-  private static final Path LAUNCHER = Path.of(System.getProperty("fenceline.root", "."), "bin", "fenceline");
+  private static final Path LAUNCHER =
+      Path.of(System.getProperty("fenceline.root", "."), "bin", "fenceline");
   private static final int COMPARED_RUN_COUNT = 20;
 
-  @Option(names = "--dir", required = true, description = "A running cluster, whose nodes are killed at the end.")
+  @Option(
+      names = "--dir",
+      required = true,
+      description = "A running cluster, whose nodes are killed at the end.")
   private Path directory;
 
   @Option(names = "--seconds", description = "For how long the age is sampled.")
   private int durationSeconds = 120;
 
-  @Option(names = "--kills", description = "How often the follower is killed and started again after that.")
+  @Option(
+      names = "--kills",
+      description = "How often the follower is killed and started again after that.")
   private int killCount = 1;
 
   private final TestBucket bucket = TestBucket.startWithObjectLock();
@@ -76,7 +83,10 @@ public final class BackupBenchmark implements Callable<Integer> {
       } finally {
         killProcess(follower);
       }
-      System.out.println("The bucket holds " + ByteSizes.format(bucket.listObjects("backup/").values().stream().mapToLong(size -> size).sum()));
+      System.out.println(
+          "The bucket holds "
+              + ByteSizes.format(
+                  bucket.listObjects("backup/").values().stream().mapToLong(size -> size).sum()));
       Directories.deleteRecursively(directory.resolve("nodes"));
       return restoreCluster(expectedHashes) ? 0 : 1;
     }
@@ -101,9 +111,14 @@ public final class BackupBenchmark implements Callable<Integer> {
     Collections.sort(ages);
     System.out.printf(
         "The backup's age: median %.1f s, p99 %.1f s, greatest %.1f s. It grew by %s a second, for %.2f cores%n",
-        ages.get(ages.size() / 2), ages.get(ages.size() * 99 / 100), ages.getLast(),
-        ByteSizes.format(Math.max(0, readSummaryField("blob_byte_count") - firstByteCount) / durationSeconds),
-        follower.info().totalCpuDuration().orElseThrow().minus(firstCpuTime).toMillis() / 1e3 / durationSeconds);
+        ages.get(ages.size() / 2),
+        ages.get(ages.size() * 99 / 100),
+        ages.getLast(),
+        ByteSizes.format(
+            Math.max(0, readSummaryField("blob_byte_count") - firstByteCount) / durationSeconds),
+        follower.info().totalCpuDuration().orElseThrow().minus(firstCpuTime).toMillis()
+            / 1e3
+            / durationSeconds);
   }
 
   /** Returns whether the results were equal, both before and after the blobs were copied. */
@@ -113,10 +128,19 @@ public final class BackupBenchmark implements Callable<Integer> {
     try {
       long startNanos = System.nanoTime();
       restore = createCommand("restore", restored).redirectErrorStream(true).start();
-      restore.inputReader(StandardCharsets.UTF_8).lines().filter(line -> line.contains("serves reads")).findFirst().orElseThrow();
-      System.out.printf("The restored cluster serves reads after %.1f s%n", measureSeconds(startNanos));
-      boolean isEqual = hashResults(connectClient(restored), expectedHashes.keySet()).equals(expectedHashes);
-      System.out.printf("%d results read after %.1f s; equal: %b%n", expectedHashes.size(), measureSeconds(startNanos), isEqual);
+      if (restore
+          .inputReader(StandardCharsets.UTF_8)
+          .lines()
+          .noneMatch(line -> line.contains("serves reads"))) {
+        throw new IOException("The restore has failed");
+      }
+      System.out.printf(
+          "The restored cluster serves reads after %.1f s%n", measureSeconds(startNanos));
+      boolean isEqual =
+          hashResults(connectClient(restored), expectedHashes.keySet()).equals(expectedHashes);
+      System.out.printf(
+          "%d results read after %.1f s; equal: %b%n",
+          expectedHashes.size(), measureSeconds(startNanos), isEqual);
       if (restore.isAlive()) {
         killProcess(restore);
         openCluster(restored).kill();
@@ -125,7 +149,8 @@ public final class BackupBenchmark implements Callable<Integer> {
       }
       isEqual &= Futures.await(restore.onExit()).exitValue() == 0;
       System.out.printf("The restore ended after %.1f s%n", measureSeconds(startNanos));
-      isEqual &= hashResults(connectClient(restored), expectedHashes.keySet()).equals(expectedHashes);
+      isEqual &=
+          hashResults(connectClient(restored), expectedHashes.keySet()).equals(expectedHashes);
       System.out.println("The results are equal: " + isEqual);
       return isEqual;
     } finally {
@@ -140,15 +165,24 @@ public final class BackupBenchmark implements Callable<Integer> {
   }
 
   private static List<String> listNewestRuns(FencelineClient client) {
-    return client.getConnection()
-        .call(RunApi.LIST_RUNS, RunApi.ListRunsRequest.ALL.withState(Run.State.SUCCEEDED).withLimit(COMPARED_RUN_COUNT))
-        .runs().stream().map(Run::runId).toList();
+    return client
+        .getConnection()
+        .call(
+            RunApi.LIST_RUNS,
+            RunApi.ListRunsRequest.ALL.withState(Run.State.SUCCEEDED).withLimit(COMPARED_RUN_COUNT))
+        .runs()
+        .stream()
+        .map(Run::runId)
+        .toList();
   }
 
-  private static Map<String, ContentHash> hashResults(FencelineClient client, Collection<String> runIds) throws IOException {
+  private static Map<String, ContentHash> hashResults(
+      FencelineClient client, Collection<String> runIds) throws IOException {
     Map<String, ContentHash> hashes = new HashMap<>();
     for (String runId : runIds) {
-      try (var input = new DigestInputStream(client.downloadResults(runId, TableFormat.ARROW), ContentHash.createDigest())) {
+      try (var input =
+          new DigestInputStream(
+              client.downloadResults(runId, TableFormat.ARROW), ContentHash.createDigest())) {
         input.transferTo(OutputStream.nullOutputStream());
         hashes.put(runId, ContentHash.fromDigest(input.getMessageDigest()));
       }
@@ -180,7 +214,8 @@ public final class BackupBenchmark implements Callable<Integer> {
   }
 
   private ProcessBuilder createCommand(String name, Path clusterDirectory, String... options) {
-    List<String> command = new ArrayList<>(List.of(LAUNCHER.toString(), "cluster", name, "--dir=" + clusterDirectory));
+    List<String> command =
+        new ArrayList<>(List.of(LAUNCHER.toString(), "cluster", name, "--dir=" + clusterDirectory));
     bucket.listCliOptions("backup").stream()
         .map(option -> option.replace("--object-store=", "").replace("--s3-", "--backup-"))
         .forEach(command::add);
@@ -191,11 +226,13 @@ public final class BackupBenchmark implements Callable<Integer> {
   }
 
   private static FencelineClient connectClient(Path clusterDirectory) {
-    return new FencelineClient(ClientConfig.read(new ClusterDirectory(clusterDirectory).getClientConfigFile()));
+    return new FencelineClient(
+        ClientConfig.read(new ClusterDirectory(clusterDirectory).getClientConfigFile()));
   }
 
   private static LocalCluster openCluster(Path clusterDirectory) {
-    return new LocalCluster(new ClusterDirectory(clusterDirectory), null, _ -> LocalCluster.ExtraOptions.NONE);
+    return new LocalCluster(
+        new ClusterDirectory(clusterDirectory), null, _ -> LocalCluster.ExtraOptions.NONE);
   }
 
   private static void killProcess(Process process) {

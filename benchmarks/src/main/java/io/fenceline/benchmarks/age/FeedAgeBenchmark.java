@@ -78,9 +78,14 @@ public final class FeedAgeBenchmark implements Callable<Integer> {
 
   static void seedSegments(NodeContext context, String dataset, int count) {
     long startNanos = System.nanoTime();
-    new FeedSeeder(TimeSource.SYSTEM.getWallNanos(), count / FeedSeeder.SEGMENTS_PER_COMPACTION, COMPACTION_INTERVAL, 6 * Times.HOUR)
+    new FeedSeeder(
+            TimeSource.SYSTEM.getWallNanos(),
+            count / FeedSeeder.SEGMENTS_PER_COMPACTION,
+            COMPACTION_INTERVAL,
+            6 * Times.HOUR)
         .importSegments(context, dataset);
-    System.out.printf("Seeded %d segments in %.0f s%n", count, (System.nanoTime() - startNanos) / 1e9);
+    System.out.printf(
+        "Seeded %d segments in %.0f s%n", count, (System.nanoTime() - startNanos) / 1e9);
   }
 
   private void runBatch(FencelineClient client, String dataset) {

@@ -10,14 +10,15 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import picocli.CommandLine;
+
 /**
- * Gives a cluster a year of segments and runs through their usual write paths, and then runs the desk
- * on it. Each segment is a blob on the stores.
+ * Gives a cluster a year of segments and runs through their usual write paths, and then runs the
+ * desk on it. Each segment is a blob on the stores.
  */
 @Command(name = "YearBenchmark", mixinStandardHelpOptions = true, showDefaultValues = true)
 public final class YearBenchmark implements Callable<Integer> {
@@ -46,6 +47,8 @@ public final class YearBenchmark implements Callable<Integer> {
     }
     List<String> arguments = new ArrayList<>(deskOptions);
     arguments.add("--dir=" + directory.path());
-    return new CommandLine(new DeskBenchmark()).setCaseInsensitiveEnumValuesAllowed(true).execute(arguments.toArray(String[]::new));
+    return new CommandLine(new DeskBenchmark())
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .execute(arguments.toArray(String[]::new));
   }
 }

@@ -62,11 +62,7 @@ public final class BackupWriter {
    * With {@code verifiesAll}, it reads all blobs of the earlier backup, and replaces corrupt ones.
    */
   public BackupSummary writeBackup(boolean verifiesAll) throws IOException {
-    if (!new RestoreBarrier(context).isOpen()) {
-      throw new FencelineException(
-          ErrorCode.INVALID_STATE,
-          "A restore is unfinished. Repeat 'cluster restore' before a backup");
-    }
+    checkNoUnfinishedRestore();
     try (var _ = repository.lockForWriting()) {
       GroupHistory history = fetchHistory();
       try (BackupSession session = startSession(history)) {
@@ -86,6 +82,14 @@ public final class BackupWriter {
       } finally {
         Directories.deleteRecursively(backup.getWorkDirectory());
       }
+    }
+  }
+
+  void checkNoUnfinishedRestore() {
+    if (!new RestoreBarrier(context).isOpen()) {
+      throw new FencelineException(
+          ErrorCode.INVALID_STATE,
+          "A restore is unfinished. Repeat 'cluster restore' before a backup");
     }
   }
 

@@ -31,6 +31,9 @@ public final class ContinuousBackup {
   private static final Logger LOGGER = LoggerFactory.getLogger(ContinuousBackup.class);
   private static final Duration ROUND_INTERVAL = Duration.ofSeconds(2);
 
+  /** The coordinators' logs must outlast the copying of what the backup lacks. */
+  private static final Duration MAX_RESUMED_AGE = Duration.ofMinutes(5);
+
   /** What a round may spend on rewriting unused packs, and again on deleting them. */
   private static final Duration CLEANUP_TIMEOUT = Duration.ofMillis(300);
 
@@ -48,10 +51,27 @@ public final class ContinuousBackup {
   }
 
   /**
+   * Returns whether the backup is so recent that a full one need not precede {@link
+   * #followCluster}.
+   */
+  public boolean canResume() throws IOException {
+    try {
+      return context.getTimeSource().getWallNanos() - repository.readSummary().startTime()
+          < MAX_RESUMED_AGE.toNanos();
+    } catch (FencelineException e) {
+      if (e.getErrorCode() != ErrorCode.NOT_FOUND) {
+        throw e;
+      }
+      return false;
+    }
+  }
+
+  /**
    * Continues a complete backup, and returns only by throwing. An outage of the cluster only delays
    * it.
    */
   public void followCluster() throws IOException {
+    writer.checkNoUnfinishedRestore();
     try (var _ = repository.lockForWriting()) {
       startTime = repository.readSummary().startTime();
       while (true) {

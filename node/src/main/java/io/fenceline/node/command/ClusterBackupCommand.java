@@ -42,19 +42,22 @@ public final class ClusterBackupCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     try (NodeContext context = OperatorContext.open(directoryOption.getDirectory());
         BackupRepository backup = backupOptions.openRepository(directoryOption.getDirectory())) {
-      BackupSummary summary = new BackupWriter(context, backup).writeBackup(verifiesAll);
-      command
-          .commandLine()
-          .getErr()
-          .printf(
-              "%s holds everything acknowledged before %s (%d blobs, %d bytes).%n",
-              backup,
-              Times.format(summary.startTime()),
-              summary.blobCount(),
-              summary.blobByteCount());
+      var follower = new ContinuousBackup(context, backup);
+      if (!follows || verifiesAll || !follower.canResume()) {
+        BackupSummary summary = new BackupWriter(context, backup).writeBackup(verifiesAll);
+        command
+            .commandLine()
+            .getErr()
+            .printf(
+                "%s holds everything acknowledged before %s (%d blobs, %d bytes).%n",
+                backup,
+                Times.format(summary.startTime()),
+                summary.blobCount(),
+                summary.blobByteCount());
+      }
       if (follows) {
         command.commandLine().getErr().flush();
-        new ContinuousBackup(context, backup).followCluster();
+        follower.followCluster();
       }
     }
     return 0;

@@ -2,6 +2,7 @@ package io.fenceline.store.disk;
 
 import io.fenceline.core.BlobId;
 import io.fenceline.core.GroupId;
+import io.fenceline.core.Times;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -33,13 +34,19 @@ public final class SettledPacks {
 
   /** Called under the lock that {@link #changeBlob} takes. */
   public interface Listener {
-    default void onSettled(List<BlobId> blobIds) {}
+    default void onSettled(SettledPack pack, List<BlobId> blobIds) {}
 
     /** Called while the blobs still count as settled. */
-    default void onLoaded(List<BlobId> blobIds) {}
+    default void onLoaded(SettledPack pack, List<BlobId> blobIds) {}
   }
 
-  private record Pack(PackIndexFile indexFile, int blobCount) {}
+  /**
+   * {@code writeTime} is the wall time of the pack's last write, and {@code number} is never
+   * reused.
+   */
+  public record SettledPack(int number, long writeTime, long liveByteCount) {}
+
+  private record Pack(PackIndexFile indexFile, int blobCount, SettledPack description) {}
 
   private final BlobIndex index;
   private final SettledBlobTable table = new SettledBlobTable();
@@ -108,11 +115,8 @@ public final class SettledPacks {
     }
   }
 
-  /** Loads the packs that settled first, while fewer than {@code minLoadedCount} blobs are. */
-  public synchronized void loadPacks(long minLoadedCount) {
-    while (!packs.isEmpty() && index.getBlobIds().size() < minLoadedCount) {
-      loadPack(packs.firstKey());
-    }
+  public List<SettledPack> listPacks() {
+    return packs.values().stream().map(Pack::description).toList();
   }
 
   /** Call it before listing the loaded blobs. Both then cover all blobs that stay on the disk. */
@@ -137,7 +141,7 @@ public final class SettledPacks {
     }
     try {
       PackIndexFile.Summary summary = indexFile.readSummary();
-      if (addPack(indexFile, summary)) {
+      if (addPack(indexFile, summary) != null) {
         index.addSettledPack(summary.usage());
         recordFenceTokens(summary);
         return true;
@@ -219,9 +223,10 @@ public final class SettledPacks {
       synchronized (this) {
         if (index.isUnchangedAndLoaded(usage) && blobIds.stream().allMatch(isCommitted)) {
           indexFile.publishDraft();
-          if (addPack(indexFile, summary)) {
+          SettledPack pack = addPack(indexFile, summary);
+          if (pack != null) {
             index.unloadPack(usage.pack(), records);
-            listener.onSettled(blobIds);
+            listener.onSettled(pack, blobIds);
           } else {
             indexFile.deleteFile();
           }
@@ -232,14 +237,19 @@ public final class SettledPacks {
     }
   }
 
-  private boolean addPack(PackIndexFile indexFile, PackIndexFile.Summary summary) {
-    int packNumber = nextPackNumber.getAndIncrement();
-    packs.put(packNumber, new Pack(indexFile, summary.hashes().length));
-    boolean isAdded = table.addBlobs(packNumber, summary);
-    if (!isAdded) {
-      packs.remove(packNumber);
+  /** Returns null if a blob's hash collides with a settled one. */
+  private @Nullable SettledPack addPack(PackIndexFile indexFile, PackIndexFile.Summary summary) {
+    var pack =
+        new SettledPack(
+            nextPackNumber.getAndIncrement(),
+            indexFile.pack().path().toFile().lastModified() * Times.MILLISECOND,
+            summary.usage().liveByteCount());
+    packs.put(pack.number(), new Pack(indexFile, summary.hashes().length, pack));
+    if (!table.addBlobs(pack.number(), summary)) {
+      packs.remove(pack.number());
+      return null;
     }
-    return isAdded;
+    return pack;
   }
 
   private synchronized void recordFenceTokens(PackIndexFile.Summary summary) {
@@ -248,7 +258,8 @@ public final class SettledPacks {
         .forEach((group, token) -> initialFenceTokens.merge(group, token, Math::max));
   }
 
-  private synchronized void loadPack(int packNumber) {
+  /** Does nothing if the pack is no longer settled. */
+  public synchronized void loadPack(int packNumber) {
     Pack pack = packs.get(packNumber);
     if (pack == null) {
       return;
@@ -264,7 +275,7 @@ public final class SettledPacks {
     deleteIndex(pack.indexFile());
     List<BlobId> blobIds = listBlobIds(records);
     index.loadPack(pack.indexFile().pack(), records);
-    listener.onLoaded(blobIds);
+    listener.onLoaded(pack.description(), blobIds);
     loadCount++;
     if (records.size() == pack.blobCount()) {
       blobIds.forEach(blobId -> table.removeBlob(SettledBlobTable.computeHash(blobId)));

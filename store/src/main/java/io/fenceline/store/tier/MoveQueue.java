@@ -1,19 +1,27 @@
 package io.fenceline.store.tier;
 
+import static java.util.Objects.requireNonNull;
+
 import io.fenceline.core.BlobId;
 import io.fenceline.core.GroupId;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A store's committed blobs in the order in which they move to the bucket, which is by age. Times
- * are whole seconds of a monotonic clock. Thread-safe.
+ * A store's committed blobs in the order in which they move to the bucket, which is by age. A
+ * settled pack is one entry, and must be loaded before its blobs can move. Times are whole seconds
+ * of a monotonic clock. Thread-safe.
  */
 final class MoveQueue {
   /** An object is full at either limit. A commit of more blobs would delay its group's others. */
@@ -30,64 +38,128 @@ final class MoveQueue {
 
   private record Entry(long second, int byteCount) {}
 
-  private final Map<GroupId, Map<BlobId, Entry>> entriesByGroup = new HashMap<>();
+  private record PackEntry(long second, int number, long byteCount) {}
+
+  private final Map<BlobId, Entry> entries = new HashMap<>();
+  private final Map<GroupId, NavigableMap<Long, Set<BlobId>>> blobIdsByGroup = new HashMap<>();
+  private final NavigableMap<Long, Long> blobCountsBySecond = new TreeMap<>();
+  private final Map<Integer, PackEntry> packsByNumber = new HashMap<>();
+  private final NavigableSet<PackEntry> packs =
+      new TreeSet<>(
+          Comparator.comparingLong(PackEntry::second).thenComparingInt(PackEntry::number));
+
+  /** Includes the packs. */
   private final NavigableMap<Long, Long> byteCountsBySecond = new TreeMap<>();
 
-  /** Adds a blob unless it is queued. Successive calls must not go back in time. */
+  /** Adds a blob unless it is queued. */
   synchronized void addBlob(BlobId blobId, int byteCount, long second) {
-    if (getEntries(blobId.groupId()).putIfAbsent(blobId, new Entry(second, byteCount)) == null) {
-      addBytes(second, byteCount);
+    if (entries.putIfAbsent(blobId, new Entry(second, byteCount)) == null) {
+      getBlobIds(blobId.groupId()).computeIfAbsent(second, _ -> new LinkedHashSet<>()).add(blobId);
+      addCount(blobCountsBySecond, second, 1);
+      addCount(byteCountsBySecond, second, byteCount);
     }
   }
 
   synchronized void removeBlob(BlobId blobId) {
-    Entry entry = getEntries(blobId.groupId()).remove(blobId);
+    Entry entry = entries.remove(blobId);
     if (entry != null) {
-      addBytes(entry.second(), -entry.byteCount());
+      getBlobIds(blobId.groupId())
+          .computeIfPresent(
+              entry.second(),
+              (_, blobIds) -> blobIds.remove(blobId) && blobIds.isEmpty() ? null : blobIds);
+      addCount(blobCountsBySecond, entry.second(), -1);
+      addCount(byteCountsBySecond, entry.second(), -entry.byteCount());
     }
+  }
+
+  synchronized void addPack(int number, long byteCount, long second) {
+    var pack = new PackEntry(second, number, byteCount);
+    packsByNumber.put(number, pack);
+    packs.add(pack);
+    addCount(byteCountsBySecond, second, byteCount);
+  }
+
+  /** Returns the pack's second. */
+  synchronized long removePack(int number) {
+    PackEntry pack = requireNonNull(packsByNumber.remove(number));
+    packs.remove(pack);
+    addCount(byteCountsBySecond, pack.second(), -pack.byteCount());
+    return pack.second();
+  }
+
+  /**
+   * Returns the oldest pack up to {@code cutoffSecond}, unless {@code blobCount} blobs are as old.
+   */
+  synchronized @Nullable Integer findPackToLoad(long cutoffSecond, long blobCount) {
+    if (packs.isEmpty()) {
+      return null;
+    }
+    PackEntry oldest = packs.first();
+    return oldest.second() <= cutoffSecond && oldest.second() < findSecondOfBlob(blobCount)
+        ? oldest.number()
+        : null;
+  }
+
+  /**
+   * Returns the least second up to which {@code blobCount} blobs are queued, or the greatest long.
+   */
+  synchronized long findSecondOfBlob(long blobCount) {
+    return entries.size() < blobCount ? Long.MAX_VALUE : findSecond(blobCountsBySecond, blobCount);
+  }
+
+  synchronized boolean isQueuedUpTo(BlobId blobId, long second) {
+    Entry entry = entries.get(blobId);
+    return entry != null && entry.second() <= second;
   }
 
   /** Returns the least second up to which the blobs of all groups have {@code byteCount} bytes. */
   synchronized long findCutoffSecond(long byteCount) {
-    long cutoffSecond = Long.MIN_VALUE;
-    long remainingByteCount = byteCount;
-    for (Map.Entry<Long, Long> entry : byteCountsBySecond.entrySet()) {
-      if (remainingByteCount <= 0) {
-        break;
-      }
-      cutoffSecond = entry.getKey();
-      remainingByteCount -= entry.getValue();
-    }
-    return cutoffSecond;
+    return findSecond(byteCountsBySecond, byteCount);
   }
 
   /** Returns the oldest blobs up to {@code cutoffSecond} that match {@code filter}. */
   synchronized Batch selectBatch(GroupId groupId, long cutoffSecond, Predicate<BlobId> filter) {
     var batch = new Batch(new ArrayList<>(), 0, Long.MAX_VALUE);
-    for (Map.Entry<BlobId, Entry> entry : getEntries(groupId).entrySet()) {
-      Entry blob = entry.getValue();
-      if (batch.isFull() || blob.second() > cutoffSecond) {
-        break;
-      }
-      if (filter.test(entry.getKey())) {
-        batch.blobIds().add(entry.getKey());
-        batch =
-            new Batch(
-                batch.blobIds(),
-                batch.byteCount() + blob.byteCount(),
-                Math.min(batch.oldestSecond(), blob.second()));
+    for (Map.Entry<Long, Set<BlobId>> second :
+        getBlobIds(groupId).headMap(cutoffSecond, true).entrySet()) {
+      for (BlobId blobId : second.getValue()) {
+        if (batch.isFull()) {
+          return batch;
+        }
+        if (filter.test(blobId)) {
+          batch.blobIds().add(blobId);
+          batch =
+              new Batch(
+                  batch.blobIds(),
+                  batch.byteCount() + requireNonNull(entries.get(blobId)).byteCount(),
+                  Math.min(batch.oldestSecond(), second.getKey()));
+        }
       }
     }
     return batch;
   }
 
-  private void addBytes(long second, long byteCount) {
-    if (byteCountsBySecond.merge(second, byteCount, Long::sum) == 0) {
-      byteCountsBySecond.remove(second);
+  /** Returns the least second up to which the counts reach {@code total}, or else the last one. */
+  private static long findSecond(NavigableMap<Long, Long> countsBySecond, long total) {
+    long second = Long.MIN_VALUE;
+    long remainder = total;
+    for (Map.Entry<Long, Long> entry : countsBySecond.entrySet()) {
+      if (remainder <= 0) {
+        break;
+      }
+      second = entry.getKey();
+      remainder -= entry.getValue();
+    }
+    return second;
+  }
+
+  private static void addCount(Map<Long, Long> countsBySecond, long second, long count) {
+    if (countsBySecond.merge(second, count, Long::sum) == 0) {
+      countsBySecond.remove(second);
     }
   }
 
-  private Map<BlobId, Entry> getEntries(GroupId groupId) {
-    return entriesByGroup.computeIfAbsent(groupId, _ -> new LinkedHashMap<>());
+  private NavigableMap<Long, Set<BlobId>> getBlobIds(GroupId groupId) {
+    return blobIdsByGroup.computeIfAbsent(groupId, _ -> new TreeMap<>());
   }
 }

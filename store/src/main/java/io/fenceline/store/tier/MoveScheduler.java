@@ -8,18 +8,21 @@ import io.fenceline.protocol.blob.FencingProtocol.Verdict;
 import io.fenceline.protocol.blob.StoreProtocol.FindBlobs;
 import io.fenceline.protocol.tier.TierQuery;
 import io.fenceline.store.disk.BlobDisk;
+import io.fenceline.store.disk.SettledPacks;
+import io.fenceline.store.disk.SettledPacks.SettledPack;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * Decides which of a store's blobs move, by their age and by the room on its disk and in its index.
  * All holders of a blob decide alike: the first to claim it moves it, and the others then drop
  * their copies. Thread-safe.
  */
-final class MoveScheduler {
+final class MoveScheduler implements SettledPacks.Listener {
   /** How long a due blob waits for others to fill its object. */
   private static final Duration MAX_PACKING_DELAY = Duration.ofHours(1);
 
@@ -41,13 +44,36 @@ final class MoveScheduler {
     this.settings = settings;
     this.disk = disk;
     this.copies = copies;
-    long wallNanos = context.getTimeSource().getWallNanos();
-    long currentSecond = getCurrentSecond();
     disk.listBlobsByWriteTime()
-        .forEach((writeTime, blobIds) -> {
-          long second = currentSecond - Math.max(0, wallNanos - writeTime) / Times.SECOND;
-          blobIds.forEach(blobId -> queue.addBlob(blobId, disk.getByteCount(blobId), second));
-        });
+        .forEach((writeTime, blobIds) -> addBlobs(blobIds, convertTime(writeTime)));
+    disk.getSettledPacks().listPacks().forEach(pack -> onSettled(pack, List.of()));
+  }
+
+  @Override
+  public void onSettled(SettledPack pack, List<BlobId> blobIds) {
+    queue.addPack(pack.number(), pack.liveByteCount(), convertTime(pack.writeTime()));
+    blobIds.forEach(queue::removeBlob);
+  }
+
+  @Override
+  public void onLoaded(SettledPack pack, List<BlobId> blobIds) {
+    addBlobs(blobIds, queue.removePack(pack.number()));
+  }
+
+  /**
+   * Loads no more during an outage of the bucket, and always enough for a group to fill an object.
+   */
+  Predicate<BlobId> loadDuePacks(long blobCount) {
+    long limit =
+        Math.max(
+            blobCount,
+            (long) MoveQueue.OBJECT_BLOB_COUNT * context.getConfig().listGroupIds().size());
+    long cutoffSecond = findCutoffSecond(getPercentByteCount());
+    for (Integer number; (number = queue.findPackToLoad(cutoffSecond, limit)) != null; ) {
+      disk.getSettledPacks().loadPack(number);
+    }
+    long lastSecond = Math.min(cutoffSecond, queue.findSecondOfBlob(limit));
+    return blobId -> queue.isQueuedUpTo(blobId, lastSecond);
   }
 
   void addBlob(BlobId blobId) {
@@ -89,17 +115,12 @@ final class MoveScheduler {
   }
 
   private List<BlobId> listDueBlobs(GroupId groupId, Set<BlobId> skippedBlobIds) {
-    long percentByteCount = (disk.getStoredByteCount() + disk.getFreeByteCount()) / 100;
-    long excessByteCount = disk.countRetainedBytes() - settings.localPercent() * percentByteCount;
+    long percentByteCount = getPercentByteCount();
     long dueSecond = getCurrentSecond() - settings.moveAfterSeconds();
-    boolean hasExcessBlobs =
-        disk.getIndexWeight() * 100L / settings.localPercent() > copies.getMaxBlobCount();
     MoveQueue.Batch batch =
         queue.selectBatch(
             groupId,
-            hasExcessBlobs
-                ? getCurrentSecond()
-                : Math.max(dueSecond, queue.findCutoffSecond(excessByteCount)),
+            findCutoffSecond(percentByteCount),
             blobId -> !skippedBlobIds.contains(blobId) && isReadable(blobId));
     boolean isOverdue =
         batch.oldestSecond() <= dueSecond - settings.scaleDelay(MAX_PACKING_DELAY).toSeconds();
@@ -108,6 +129,31 @@ final class MoveScheduler {
     return batch.isFull() || isOverdue || batch.byteCount() > maxWaitingByteCount
         ? batch.blobIds()
         : List.of();
+  }
+
+  /** Returns the second up to which blobs are due. */
+  private long findCutoffSecond(long percentByteCount) {
+    boolean hasExcessBlobs =
+        disk.getIndexWeight() * 100L / settings.localPercent() > copies.getMaxBlobCount();
+    long excessByteCount = disk.countRetainedBytes() - settings.localPercent() * percentByteCount;
+    return hasExcessBlobs
+        ? getCurrentSecond()
+        : Math.max(
+            getCurrentSecond() - settings.moveAfterSeconds(),
+            queue.findCutoffSecond(excessByteCount));
+  }
+
+  private long getPercentByteCount() {
+    return (disk.getStoredByteCount() + disk.getFreeByteCount()) / 100;
+  }
+
+  private void addBlobs(List<BlobId> blobIds, long second) {
+    blobIds.forEach(blobId -> queue.addBlob(blobId, disk.getByteCount(blobId), second));
+  }
+
+  private long convertTime(long wallTime) {
+    return getCurrentSecond()
+        - Math.max(0, context.getTimeSource().getWallNanos() - wallTime) / Times.SECOND;
   }
 
   private boolean isReadable(BlobId blobId) {

@@ -14,6 +14,7 @@ import io.fenceline.core.GroupId;
 import io.fenceline.core.Times;
 import io.fenceline.protocol.tier.TierMetrics;
 import io.fenceline.store.disk.BlobDisk;
+import io.fenceline.store.disk.SettledPacks;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** A store's part in the object-store tier: it moves, reads and collects. Thread-safe. */
@@ -119,6 +121,18 @@ public final class ObjectTier implements AutoCloseable {
   /** Starts the wait of a committed blob for its move. */
   public void addBlob(BlobId blobId) {
     scheduler.addBlob(blobId);
+  }
+
+  public SettledPacks.Listener getPackListener() {
+    return scheduler;
+  }
+
+  /**
+   * Loads the oldest settled packs that are due, until about {@code blobCount} blobs await their
+   * moves. Returns a test for those blobs, which must stay loaded.
+   */
+  public Predicate<BlobId> loadDuePacks(long blobCount) {
+    return scheduler.loadDuePacks(blobCount);
   }
 
   public void removeBlob(BlobId blobId) {

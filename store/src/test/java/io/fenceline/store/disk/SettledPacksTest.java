@@ -70,7 +70,7 @@ class SettledPacksTest {
 
   @Test
   void keepsAPackWithAnUncommittedBlobLoaded() {
-    disk.getSettledPacks().loadPacks(BLOB_COUNT);
+    loadPacks();
     nowNanos.addAndGet(Times.MINUTE);
 
     disk.getSettledPacks().settlePacks(0, blobId -> blobId.part() != 4);
@@ -106,7 +106,7 @@ class SettledPacksTest {
 
   @Test
   void doesNotSettleAPackThatLosesABlobWhileItsIndexIsWritten() throws IOException {
-    disk.getSettledPacks().loadPacks(BLOB_COUNT);
+    loadPacks();
     nowNanos.addAndGet(Times.MINUTE);
 
     disk.getSettledPacks()
@@ -200,7 +200,7 @@ class SettledPacksTest {
     CompletableFuture<?> changes =
         CompletableFuture.runAsync(() -> {
           for (int round = 0; round < 40; round++) {
-            disk.getSettledPacks().loadPacks(BLOB_COUNT);
+            loadPacks();
             settlePacks();
           }
         });
@@ -227,6 +227,12 @@ class SettledPacksTest {
       assertThat(disk.containsBlob(blobId)).isEqualTo(expected.contains(blobId));
     }
     assertThat(disk.getBlobCount()).isEqualTo(expected.size());
+  }
+
+  private void loadPacks() {
+    disk.getSettledPacks()
+        .listPacks()
+        .forEach(pack -> disk.getSettledPacks().loadPack(pack.number()));
   }
 
   private void settlePacks() {

@@ -44,6 +44,29 @@ class MoveQueueTest {
     assertThat(queue.findCutoffSecond(10_000)).isEqualTo(4);
   }
 
+  @Test
+  void loadsDuePacksByAgeUntilEnoughBlobsPrecedeThem() {
+    queue.addBlob(createId(100), 100, 30);
+    queue.addPack(1, 1_000, 20);
+    queue.addPack(2, 1_000, 10);
+    queue.addPack(3, 1_000, 10);
+
+    assertThat(queue.findCutoffSecond(2_001)).isEqualTo(20);
+    assertThat(queue.findPackToLoad(9, 5)).isNull();
+    assertThat(queue.findPackToLoad(30, 5)).isEqualTo(2);
+
+    long second = queue.removePack(2);
+    IntStream.range(0, 5).forEach(part -> queue.addBlob(createId(part), 200, second));
+    assertThat(queue.findPackToLoad(30, 5)).isNull();
+    assertThat(queue.findSecondOfBlob(5)).isEqualTo(10);
+    assertThat(queue.selectBatch(SHARD, 30, _ -> true).blobIds())
+        .startsWith(createId(0))
+        .endsWith(createId(100));
+
+    queue.removeBlob(createId(0));
+    assertThat(queue.findPackToLoad(30, 5)).isEqualTo(3);
+  }
+
   private static BlobId createId(int part) {
     return new BlobId(SHARD, "stream", 1, part);
   }

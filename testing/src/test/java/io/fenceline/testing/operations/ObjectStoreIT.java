@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 import io.fenceline.cluster.GroupClient;
 import io.fenceline.core.GroupId;
 import io.fenceline.node.config.ClusterDirectory;
+import io.fenceline.node.launcher.LocalCluster.ExtraOptions;
 import io.fenceline.node.launcher.NodeProcess;
 import io.fenceline.protocol.cluster.NodeRole;
 import io.fenceline.protocol.tier.TierQuery;
@@ -436,6 +437,32 @@ class ObjectStoreIT {
     await()
         .atMost(TieredCluster.TIMEOUT)
         .until(() -> groupClient.call(query).previousToken() > token);
+  }
+
+  /** A restart seals the store's pack, and a threshold of 0 then settles it. */
+  @Test
+  void settlesPacksUntilTheirBlobsAreDue() throws IOException {
+    TestCluster.Builder builder =
+        createSmallCluster()
+            .extraOptions(
+                _ -> new ExtraOptions(List.of("-Dfenceline.store.settlingThreshold=0"), List.of()));
+    try (var tier = TieredCluster.start(builder.create(), BUCKET, "settled", Duration.ofDays(1))) {
+      TestCluster cluster = tier.cluster();
+      NodeProcess store = cluster.getNode("store-1");
+      history.publishNextDay(cluster);
+      cluster.restartNode(store);
+      await()
+          .atMost(TieredCluster.TIMEOUT)
+          .until(() -> cluster.readMetric(store, "settled_blob_count") > 0);
+      history.verifyOutputs(cluster);
+
+      cluster.getDirectory().writeTierSettings(BUCKET.createSettings("settled", SOON));
+      cluster.restartNode(store);
+
+      tier.awaitAllMoved();
+      assertThat(cluster.readMetric(store, "settled_blob_count")).isZero();
+      history.verifyAndExtend(cluster);
+    }
   }
 
   @Test
