@@ -7,12 +7,12 @@ from collections import Counter, defaultdict
 from collections.abc import Iterator
 from typing import Any
 
-from history_check.flows import render_flow
-from history_check.oracle import Oracle, Schedule, Table
+from history_check.flows import STATED_GENERATION, render_flow
+from history_check.oracle import Oracle, Schedule, Table, get_known_time, stamp_version
 from history_check.record import SECOND, format_time, parse_time
 from history_check.types import Events, Flow, JsonObject, Version, Violation, Violations, Window
 
-RESTAMPED_DATASETS = ("sectors", "ratings")
+STAMPED_DATASETS = ("sectors", "ratings", "notices")
 CLOCK_TOLERANCE = 2 * SECOND
 TOLERATED_FAILURES = (
     "TASK_DEADLINE_EXCEEDED",
@@ -36,8 +36,8 @@ def describe_version(version: Version, has_id: bool = True) -> str:
 
 
 class Model:
-    """What the clients sent. The cluster contributes only known times, which check_known_times and
-    restamp_imports bound.
+    """What the clients sent. The cluster contributes only the known times of feeds and the stamps
+    of imports, which check_known_times and check_stamp bound.
     """
 
     def __init__(self, events: Events) -> None:
@@ -47,7 +47,7 @@ class Model:
         self.imports = {
             event["import_id"]: dict(event) for event in events["import"] if event["code"] is None
         }
-        self.restamp_imports()
+        self.stamp_imports()
         self.inherited_ids = {
             (event["dataset"], event["generation"]): event["import_ids"]
             for event in events["generation"]
@@ -61,6 +61,14 @@ class Model:
             )
             for each in generations
         }
+        for name in STAMPED_DATASETS:
+            tables[name, STATED_GENERATION] = Table(
+                [
+                    [*version[:3], get_known_time(version), version[4]]
+                    for event in self.list_inputs(name, 0)
+                    for version in event["versions"]
+                ]
+            )
         self.oracle = Oracle(
             tables, {event["name"]: event["sessions"] for event in events["calendar"]}
         )
@@ -89,77 +97,64 @@ class Model:
         ]
         return inputs + [event for event in self.events["batch"] if event["dataset"] == dataset]
 
-    def restamp_imports(self) -> None:
-        """Takes each delivery's known times from the final export, in which every import is a
-        contiguous range (P17).
-        """
+    def stamp_imports(self) -> None:
+        """Takes each delivery's stamp from the final export, which must have its known times."""
         for export in self.events["export"]:
-            if export.get("is_final") and export["dataset"] in RESTAMPED_DATASETS:
-                stored = defaultdict(list)
-                for version in sorted(export["versions"], key=lambda version: version[3]):
-                    stored[tuple(version[:3])].append(version)
-                for event in self.imports.values():
-                    if event["dataset"] == export["dataset"]:
-                        event["versions"] = [
-                            each
-                            for version in event["versions"]
-                            for each in self.restamp_version(
-                                event, version, stored[tuple(version[:3])]
-                            )
-                        ]
+            if not export.get("is_final") or export["dataset"] not in STAMPED_DATASETS:
+                continue
+            stored = {(*each[:3], get_known_time(each)): each for each in export["versions"]}
+            for event in self.imports.values():
+                if event["dataset"] == export["dataset"]:
+                    self.stamp_import(event, stored)
 
-    def restamp_version(
-        self, event: JsonObject, version: Version, stored: list[Version]
-    ) -> list[Version]:
-        match = next((each for each in stored if each[4] == version[4]), None)
-        if match is None:
-            self.problems.append(
-                (
-                    "G11 P17",
-                    f"{event['dataset']} lacks {version} of import_id={event['import_id']}: "
-                    f"{event['answer']}",
-                )
+    def stamp_import(self, event: JsonObject, stored: dict[tuple[Any, ...], Version]) -> None:
+        """All late rows of an import share one stamp. check_snapshots compares the result with the
+        exports, row by row.
+        """
+        stamps = []
+        for version in event["versions"]:
+            if (match := stored.get(tuple(version[:4]))) is None:
+                subject = f"{event['dataset']} lacks {version} of import_id={event['import_id']}"
+                self.problems.append(("G11 P17", f"{subject}: {event['answer']}"))
+            elif match[3] != version[3]:
+                stamps.append(match[3])
+        first_time = min(version[3] for version in event["versions"])
+        self.check_stamp(event, max([first_time, *stamps]), bool(stamps))
+        if stamps:
+            self.counts["stamped versions"] += len(stamps)
+            event["versions"] = [stamp_version(each, max(stamps)) for each in event["versions"]]
+
+    def check_stamp(self, event: JsonObject, visible_time: int, is_stamped: bool) -> None:
+        """`visible_time` is that of the import's first row. A frontier stops only at a close, whose
+        answer the client has recorded as `closed_frontier`.
+        """
+        first_time = min(version[3] for version in event["versions"])
+        if event.get("closed_frontier"):
+            self.counts["imports into a closed dataset"] += 1
+            is_valid = visible_time == max(first_time, event["closed_frontier"] + 1)
+        else:
+            is_valid = not is_stamped or (
+                event["start_time"] - CLOCK_TOLERANCE
+                <= visible_time
+                <= event["time"] + CLOCK_TOLERANCE
             )
-            return []
-        if match is not stored[0]:
+        for snapshot in self.events["snapshot"]:
+            if (sealed := snapshot["datasets"].get(event["dataset"])) is None:
+                continue
+            if snapshot["time"] < event["start_time"]:
+                is_valid &= visible_time > sealed["frontier"]
+                is_valid &= first_time > sealed["sealed_frontier"]
+            elif is_stamped and snapshot["start_time"] > event["time"]:
+                is_valid &= visible_time <= sealed["frontier"]
+        if not is_valid:
             self.problems.append(
                 (
                     "P17",
-                    f"{event['dataset']} stores {version} as {match}, after the newer version "
-                    f"{stored[0]}",
+                    f"import_id={event['import_id']} into {event['dataset']}, sent at "
+                    f"{event['start_time']} and acknowledged at {event['time']}, has "
+                    f"known_time={first_time} and visible_time={visible_time}",
                 )
             )
-        stored.remove(match)
-        if match[3] != version[3]:
-            self.counts["restamped versions"] += 1
-            is_timely = match[3] >= event["start_time"] - CLOCK_TOLERANCE
-            if not version[3] <= match[3] <= event["time"] + 10 * SECOND or not (
-                is_timely or self.follows_stopped_frontier(event, match[3])
-            ):
-                self.problems.append(
-                    (
-                        "P17",
-                        f"{event['dataset']} stores {version}, acknowledged at {event['time']}, "
-                        f"with known_time={match[3]}",
-                    )
-                )
-        return [match]
-
-    def follows_stopped_frontier(self, event: JsonObject, known_time: int) -> bool:
-        """Returns whether `known_time` directly follows the last frontier that a seal showed before
-        the import. Once no stream runs, rows are deferred to there, a nanosecond apart.
-        """
-        frontier, seal_time = max(
-            (
-                (snapshot["datasets"][event["dataset"]]["frontier"], snapshot["start_time"])
-                for snapshot in self.events["snapshot"]
-                if event["dataset"] in snapshot["datasets"]
-                and snapshot["time"] < event["start_time"]
-            ),
-            default=(0, 0),
-        )
-        is_stopped = frontier < seal_time - CLOCK_TOLERANCE
-        return is_stopped and 0 < known_time - frontier <= len(event["versions"])
 
     def is_only_in_later_generation(
         self, explanation: JsonObject, usage: JsonObject, version: JsonObject
@@ -535,7 +530,7 @@ def check_records(model: Model) -> Violations:
     actual: list[Any]
     expected: list[Any]
     for read in model.events["records"]:
-        table, as_of = model.oracle.tables[read["dataset"], 0], read["as_of"]
+        table, as_of = model.oracle.tables[read["dataset"], read["generation"]], read["as_of"]
         if read["endpoint"] == "records":
             actual, expected = (
                 read["versions"],
@@ -683,27 +678,55 @@ def check_deadlines(model: Model) -> Violations:
                     )
 
 
-def check_holds(model: Model) -> Violations:
+def check_sealed_frontiers(model: Model) -> Violations:
+    """Only a seal moves a sealed frontier, and only a row at or before it is refused (P17 I12)."""
+    for event in model.events["import"]:
+        if event["dataset"] in STAMPED_DATASETS and event["code"] == "BEHIND_FRONTIER":
+            model.counts["deliveries behind a sealed frontier"] += 1
+            first_time = min(version[3] for version in event["versions"])
+            if not any(
+                snapshot["start_time"] < event["time"]
+                and snapshot["datasets"].get(event["dataset"], {}).get("sealed_frontier", 0)
+                >= first_time
+                for snapshot in model.events["snapshot"]
+            ):
+                yield "P17 I12", f"{event['dataset']} refused an unsealed row: {event['answer']}"
+    for snapshot in model.events["snapshot"]:
+        for name in set(snapshot["datasets"]) & set(STAMPED_DATASETS):
+            max_time = max(
+                get_known_time(version)
+                for event in model.list_inputs(name, 0)
+                if event["start_time"] < snapshot["time"]
+                for version in event["versions"]
+            )
+            if snapshot["datasets"][name]["sealed_frontier"] > max_time:
+                yield (
+                    "P17 I19",
+                    f"{name} is sealed beyond known_time={max_time}: {snapshot}",
+                )
+
+
+def check_openings(model: Model) -> Violations:
     """A user who cannot write an imported dataset can start a stream over it only after its owner
     has (A8).
     """
     for event in model.events["stream_start"]:
         # An owner's concurrent submission allows either answer.
-        forbidden_names, unheld_names = set(), set()
+        forbidden_names, closed_names = set(), set()
         for name in (
-            set(event["datasets"]) & set(RESTAMPED_DATASETS) if event["user"] != "admin" else []
+            set(event["datasets"]) & set(STAMPED_DATASETS) if event["user"] != "admin" else []
         ):
-            holds = [
+            openings = [
                 each
                 for each in model.events["stream_start"]
                 if each["user"] == "admin" and name in each["datasets"]
             ]
-            if not any(hold["start_time"] < event["time"] for hold in holds):
+            if not any(each["start_time"] < event["time"] for each in openings):
                 forbidden_names.add(name)
-            if not any(hold["time"] < event["start_time"] for hold in holds):
-                unheld_names.add(name)
+            if not any(each["time"] < event["start_time"] for each in openings):
+                closed_names.add(name)
         if event["error"] and not any(
-            f"imported dataset '{name}'" in event["error"]["message"] for name in unheld_names
+            f"imported dataset '{name}'" in event["error"]["message"] for name in closed_names
         ):
             yield (
                 "A8 P17",
@@ -816,7 +839,8 @@ CHECKS = [
     check_records,
     check_provenance,
     check_deadlines,
-    check_holds,
+    check_sealed_frontiers,
+    check_openings,
     check_answers,
     check_failures,
 ]

@@ -18,6 +18,8 @@ KEYS = ["AAPL", "MSFT", "BRK.B", "0700", "NA", "Ünï", "ZZ", "a", "\U0001f600",
     f"K{index}" for index in range(290 if IS_LARGE else 30)
 ]
 KEY_WEIGHTS = [1 / (rank + 1) ** (1.2 if IS_LARGE else 1.7) for rank in range(len(KEYS))]
+# The generation by which a flow or a read names its dataset as stated.
+STATED_GENERATION = -1
 
 
 class FlowGenerator:
@@ -279,7 +281,10 @@ def render_flow(flow: Flow) -> str:
             if source.get("keys")
             else ""
         )
-        lines.append(f'input "{source.get("reference") or source["dataset"]}" as {alias}{keys}')
+        view = " as stated" if source.get("generation") == STATED_GENERATION else ""
+        lines.append(
+            f'input "{source.get("reference") or source["dataset"]}" as {alias}{view}{keys}'
+        )
     lines += [f"calendar {flow['calendar']}"] if flow["calendar"] else []
     lines += [f"{field} {flow[field]}ms" for field in ("bar", "window", "delay")]
     lines += [f"start {format_time(flow['start'])[:19]}Z"] if flow["start"] else []

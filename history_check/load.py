@@ -1,5 +1,6 @@
 """The concurrent clients of one campaign."""
 
+import itertools
 import random
 import threading
 import time
@@ -11,10 +12,25 @@ from random import Random
 from typing import Any
 
 from history_check.faults import FaultInjector
-from history_check.flows import IS_LARGE, KEYS, FlowGenerator, get_delay, has_calendar
+from history_check.flows import (
+    IS_LARGE,
+    KEYS,
+    STATED_GENERATION,
+    FlowGenerator,
+    get_delay,
+    has_calendar,
+)
 from history_check.generations import GenerationClient
 from history_check.readers import Analyst
-from history_check.record import MILLISECOND, SECOND, Api, History, format_time, read_events
+from history_check.record import (
+    MILLISECOND,
+    SECOND,
+    Api,
+    History,
+    format_time,
+    parse_time,
+    read_events,
+)
 from history_check.types import Flow, JsonObject, Operation, Version
 from history_check.writers import (
     HISTORY_START,
@@ -90,6 +106,7 @@ class Load:
             (self.create_live_importer, 4, "ticks"),
             (self.create_live_importer, 3, "sectors"),
             (self.create_live_importer, 3, "ratings"),
+            (self.create_closing_importer, 1),
             (self.create_producer, 0.2, "ticks", 1),
             (self.create_producer, 0.2, "ticks", 2),
             (self.create_producer, 0.4, "quotes", 3),
@@ -98,6 +115,7 @@ class Load:
             (self.create_calendar_editor, 3, "live"),
             (self.create_calendar_editor, 1, "history"),
             (self.create_record_reader, 2),
+            (self.create_stated_client, 2),
             (self.create_user_manager, 3),
             (self.create_generation_client, 0.5, "vintages"),
             (self.create_generation_client, 0.5, "marks"),
@@ -209,6 +227,45 @@ class Load:
 
         return import_delivery
 
+    def create_closing_importer(self) -> Operation:
+        """Opens and closes a dataset that no stream reads, and imports vintages in any order."""
+        client = self.create_analyst()
+        versions = VersionGenerator(client.random, 0.6)
+        known_times = itertools.count(self.start_time - 100 * SECOND, 50 * MILLISECOND)
+        import_versions(client.api, client.random, "notices", [self.create_first_version()])
+
+        def import_deliveries() -> None:
+            client.api.send_request("datasets/notices/open", {})
+            rows = [versions.create_version(next(known_times)) for _ in range(30)]
+            client.random.shuffle(rows)
+            import_versions(client.api, client.random, "notices", rows[:10])
+            import_versions(client.api, client.random, "notices", rows[10:20])
+            frontier = parse_time(client.api.fetch_json("datasets/notices/close", {})["frontier"])
+            import_versions(
+                client.api, client.random, "notices", rows[20:], closed_frontier=frontier
+            )
+            self.snapshots["notices"] = record_snapshot(
+                client.api, send_seal(client.api, ["notices"])
+            )
+
+        import_deliveries()
+        return import_deliveries
+
+    def create_stated_client(self) -> Operation:
+        """Runs flows over the late deliveries, by their known times or by their visible times."""
+        client = self.create_analyst()
+
+        def run_flow() -> None:
+            dataset = client.random.choice(["sectors", "notices", "notices"])
+            snapshot = self.snapshots["notices" if dataset == "notices" else "live"]
+            is_stated = client.random.random() < 0.7
+            source = {"dataset": dataset, "generation": STATED_GENERATION if is_stated else 0}
+            flow = self.flows.create_flow(f"stated{next(IDS) % 5}", {"main": source})
+            end = snapshot["datasets"][dataset]["sealed_frontier" if is_stated else "frontier"]
+            client.run_flow(flow, snapshot, end - 60 * SECOND, end - flow["delay"] * MILLISECOND)
+
+        return run_flow
+
     def create_producer(self, dataset: str, index: int) -> Operation:
         client = self.create_analyst()
         if dataset == "quotes":
@@ -271,10 +328,10 @@ class Load:
         client = self.create_analyst()
 
         def read_records() -> None:
-            dataset = client.random.choice(["ticks", "history", "sectors"])
-            frontier = self.snapshots["history" if dataset == "history" else "live"]["datasets"][
-                dataset
-            ]["frontier"]
+            dataset = client.random.choice(["ticks", "history", "sectors", "notices"])
+            is_stated = dataset in ("sectors", "notices") and client.random.random() < 0.5
+            sealed = self.snapshots.get(dataset, self.snapshots["live"])["datasets"][dataset]
+            frontier = sealed["sealed_frontier" if is_stated else "frontier"]
             as_of, key = (
                 frontier - client.random.choice([0, client.random.randrange(60) * SECOND]),
                 client.random.choice(KEYS[1:12]),
@@ -287,12 +344,14 @@ class Load:
                 "timeout": 20,
             }
             for endpoint, as_of_text in (("records", format_time(as_of)), ("history", None)):
+                as_stated = "true" if is_stated and as_of_text else None
                 response = client.api.send_request(
-                    f"datasets/{dataset}/{endpoint}", as_of=as_of_text, **query
+                    f"datasets/{dataset}/{endpoint}", as_of=as_of_text, as_stated=as_stated, **query
                 )
                 self.history.write_event(
                     "records",
                     endpoint=endpoint,
+                    generation=STATED_GENERATION if as_stated else 0,
                     dataset=dataset,
                     key=key,
                     as_of=as_of,
@@ -622,7 +681,7 @@ class Load:
         self.history.write_event(
             "alias_history", moves=client.api.fetch_json("aliases/alice:signal")["moves"]
         )
-        for names in (LIVE_DATASETS, ["history"]):
+        for names in (LIVE_DATASETS, ["history"], ["notices"]):
             snapshot = record_snapshot(client.api, send_seal(client.api, names))
             for name in names:
                 export_snapshot(client.api, name, snapshot, is_final=True)

@@ -74,7 +74,7 @@ def hide_read_version(events: Events) -> None:
     usage.update(later_versions=usage["visible_versions"], is_generation_superseded=True)
 
 
-def refuse_held_stream(events: Events) -> None:
+def refuse_open_stream(events: Events) -> None:
     start = next(
         event
         for event in reversed(events["stream_start"])
@@ -96,6 +96,24 @@ def accept_first_stream(events: Events) -> None:
     events["stream_start"].append(
         {"user": "bob", "datasets": ["sectors"], "start_time": 0, "time": 1, "error": None}
     )
+
+
+def move_stamp(events: Events, is_closed: bool, offset: int) -> None:
+    """Moves all late rows of one delivery in the final export."""
+    delivery = next(
+        event
+        for event in events["import"][::-1]
+        if event["dataset"] == "notices" and bool(event["closed_frontier"]) == is_closed
+    )
+    known_times = {version[3] for version in delivery["versions"]}
+    for export in events["export"]:
+        for version in export["versions"] if export["dataset"] == "notices" else []:
+            version[3] += offset * (len(version) > 5 and version[5] in known_times)
+
+
+def refuse_last_delivery(events: Events) -> None:
+    delivery = next(event for event in events["import"][::-1] if event["dataset"] == "notices")
+    events["import"].append(delivery | {"code": "BEHIND_FRONTIER"})
 
 
 def set_item(items: list[Any], index: Any, value: object) -> None:
@@ -154,8 +172,20 @@ MUTATIONS: dict[str, tuple[Callable[[checks.Model], Violations], Callable[[Event
     ),
     "a commit after its lease": (checks.check_provenance, end_attempts_at_start),
     "a read version that is explained as unseen": (checks.check_provenance, hide_read_version),
-    "a refused stream over a held dataset": (checks.check_holds, refuse_held_stream),
-    "a reader's first stream over an imported dataset": (checks.check_holds, accept_first_stream),
+    "a refused stream over an open dataset": (checks.check_openings, refuse_open_stream),
+    "a reader's first stream over a closed dataset": (
+        checks.check_openings,
+        accept_first_stream,
+    ),
+    "a stamp 2 ns after a closed frontier": (
+        checks.check_known_times,
+        lambda events: move_stamp(events, True, 1),
+    ),
+    "a stamp before its import": (
+        checks.check_known_times,
+        lambda events: move_stamp(events, False, -3 * SECOND),
+    ),
+    "a refusal after the sealed frontier": (checks.check_sealed_frontiers, refuse_last_delivery),
     "a missed deadline": (
         checks.check_deadlines,
         lambda events: next(

@@ -59,27 +59,36 @@ def create_nulls(*shape: int) -> Array:
     return np.full(shape, np.nan)
 
 
+def get_known_time(version: Version) -> int:
+    return int(version[5] if len(version) > 5 else version[3])
+
+
+def stamp_version(version: Version, stamp: int) -> Version:
+    """A late version has its visible time as its fourth element, and its known time as a sixth."""
+    return [*version[:3], stamp, version[4], version[3]] if version[3] < stamp else version
+
+
 class Table:
-    """`versions` are [key, event_time, record_id, known_time, values or None for a deletion], in
-    append order.
+    """`versions` are [key, event_time, record_id, known_time, values or None for a deletion], or
+    results of stamp_version, in append order.
     """
 
     def __init__(self, versions: list[Version]) -> None:
         self.versions = versions = sorted(
-            versions, key=lambda version: (version[1], version[2], version[0], version[3])
+            versions,
+            key=lambda version: (version[1], version[2], version[0], get_known_time(version)),
         )
         self.codes = np.array([KEY_CODES[version[0]] for version in versions], np.int64)
         self.event_times = np.array([version[1] for version in versions], np.int64)
         self.known_times = np.array(
             [MAX_TIME if version[4] is None else version[3] for version in versions], np.int64
         )
-        self.replacement_times = np.array(
-            [
-                later[3] if later[:3] == version[:3] else MAX_TIME
-                for version, later in zip(versions, [*versions[1:], []], strict=False)
-            ],
-            np.int64,
-        )
+        # A version is hidden from the least visible time of its record's later versions.
+        times = [MAX_TIME] * len(versions)
+        for index in range(len(versions) - 2, -1, -1):
+            if versions[index + 1][:3] == versions[index][:3]:
+                times[index] = min(times[index + 1], versions[index + 1][3])
+        self.replacement_times = np.array(times, np.int64)
         self.columns: dict[str, Array] = {}
 
     def get_column(self, name: str) -> Array:

@@ -11,6 +11,7 @@ from random import Random
 from typing import Any
 
 from history_check.flows import KEY_WEIGHTS, KEYS
+from history_check.oracle import stamp_version
 from history_check.record import MILLISECOND, SECOND, Api, Response, format_time, parse_time
 from history_check.types import JsonObject, Version
 
@@ -93,14 +94,13 @@ def decode_versions(response: Response) -> list[Version]:
             row.pop("record_id"),
             parse_time(row.pop("known_time")),
         ]
-        versions.append(
-            [
-                *identity,
-                None
-                if row.pop("deleted")
-                else {name: value for name, value in row.items() if value is not None},
-            ]
-        )
+        visible_time = parse_time(row.pop("visible_time")) if "visible_time" in row else identity[3]
+        is_deleted = row.pop("deleted")
+        values = {name: value for name, value in row.items() if value is not None}
+        version = [*identity, None if is_deleted else values]
+        if visible_time < identity[3]:
+            raise ValueError(f"{version} has the earlier visible_time={visible_time}")
+        versions.append(stamp_version(version, visible_time))
     return versions
 
 
@@ -113,6 +113,7 @@ def import_versions(
     has_ids: bool = True,
     columns: list[str] = BASE_COLUMNS,
     allowed_codes: Sequence[str] = (),
+    closed_frontier: int | None = None,
     **query: Any,
 ) -> tuple[int, Response]:
     content, import_id = encode_versions(versions, columns, generator, has_ids), next(IDS)
@@ -129,6 +130,7 @@ def import_versions(
         dataset=dataset,
         generation=generation,
         import_id=import_id,
+        closed_frontier=closed_frontier,
         versions=versions,
         code=response.get_code(),
         answer=response.parse_json(),
@@ -152,6 +154,7 @@ def record_snapshot(api: Api, response: Response, generation: int = 0) -> JsonOb
     datasets = {
         each["name"]: {
             "frontier": parse_time(each["frontier"]) if each["frontier"] else 0,
+            "sealed_frontier": parse_time(each["sealed_frontier"] or "1970-01-01T00:00:00Z"),
             "row_count": each["row_count"],
             "dataset_id": each["dataset_id"],
         }

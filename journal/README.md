@@ -65,7 +65,7 @@ The manual in `docs/` describes the current design, and has the current figures.
 - [Changing an operator's bytes](language-versions.md)
 - [Proving that a split is no price move](split-adjustment.md)
 - [Checking a run's defaults against its data](run-defaults.md)
-- [Flows as inputs, and imported datasets in live flows](pipelines.md)
+- [Flows as inputs, and imported datasets in live flows](pipelines.md). *Its holds and deferral are superseded by [two-times](two-times.md).*
 - [Promises that no system can keep together](conflicting-promises.md)
 - [Changing a calendar under published windows](calendar-changes.md)
 - [Users' operators and tree models](plugins-and-models.md)
@@ -85,6 +85,7 @@ The manual in `docs/` describes the current design, and has the current figures.
 - [Times at import](import-times.md)
 - [Identifiers, headers and corrupt files](reading-ordinary-files.md)
 - [Repeated rows](repeated-rows.md)
+- [Two times for each version](two-times.md)
 - [Leads on imports and feeds that changed no code](import-leads.md)
 
 ## Coordination

@@ -110,6 +110,11 @@ class CatalogClient:
         """Make `dataset` live: its frontier follows the cluster's clock."""
         self._transport.post_json(build_path("datasets", dataset, "open"), {})
 
+    def close_dataset(self, dataset: str, *, stop_streams: bool = False) -> None:
+        """Stop the frontier of `dataset`. Its live streams refuse that, unless `stop_streams`."""
+        path = build_path("datasets", dataset, "close")
+        self._transport.post_json(path, {"stop_streams": stop_streams})
+
     def revert_dataset(self, dataset: str, to: str, *, stop_streams: bool = False) -> str:
         """Return `dataset` to a snapshot or to "empty", and return the id of its new snapshot."""
         body = {"to": to, "stop_streams": stop_streams, "idempotency_key": str(uuid.uuid4())}
@@ -177,9 +182,14 @@ class CatalogClient:
         keys: Sequence[str] | None = None,
         start: Time | None = None,
         end: Time | None = None,
+        as_stated: bool = False,
     ) -> Rows:
-        """Select the records with event times in (start, end], as they were known at `as_of`."""
+        """Select the records with event times in (start, end], as they were known at `as_of`.
+
+        With `as_stated`, each version counts from its known time, even if it arrived later.
+        """
         query = {"as_of": as_of, "key": list_keys(keys), "from": start, "to": end}
+        query["as_stated"] = "true" if as_stated else None
         path = build_path("datasets", dataset, "records")
         return Download(self._transport, path, query, _SORT_TIMEOUT_SECONDS)
 
@@ -191,6 +201,7 @@ class CatalogClient:
         keys: Sequence[str] | None = None,
         start: Time | None = None,
         end: Time | None = None,
+        as_stated: bool = False,
         valid_for: timedelta | None = None,
     ) -> str:
         """Return the URL of a Parquet file of the records that `read_dataset` selects.
@@ -198,6 +209,7 @@ class CatalogClient:
         Anyone who has the URL can read it for `valid_for`, by default a day.
         """
         query = {"as_of": as_of, "key": list_keys(keys), "from": start, "to": end}
+        query["as_stated"] = "true" if as_stated else None
         query["valid_for"] = format_duration(valid_for)
         path = build_path("datasets", dataset, "parquet-url")
         return self._transport.fetch_file_url(Request(path, query, None, _SORT_TIMEOUT_SECONDS))

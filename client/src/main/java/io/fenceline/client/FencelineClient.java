@@ -124,6 +124,12 @@ public final class FencelineClient {
     return connection.call(DatasetApi.OPEN_DATASET, new DatasetApi.DatasetName(name));
   }
 
+  /** Stops a dataset's frontier. It is refused while streams read it, unless it stops them. */
+  public Dataset closeDataset(String name, boolean stopStreams) {
+    return connection.call(
+        DatasetApi.CLOSE_DATASET, new DatasetApi.CloseRequest(name, stopStreams));
+  }
+
   /** Changes a dataset's owner, grants or privacy. */
   public DatasetApi.Access changeAccess(DatasetApi.AccessChange change) {
     return connection.call(DatasetApi.CHANGE_ACCESS, change);

@@ -67,11 +67,13 @@ public final class GatewayNode implements AutoCloseable {
     routeGroups.add(usage);
     routeGroups.add(new AuditRoutes(cluster.catalog()));
     var inputTimes = new InputTimes(new RecordScanner(cluster));
+    var streams = new LiveStreams(cluster.gate(), new FlowClient(context), audit);
     routeGroups.add(
         new DatasetRoutes(
             cluster.catalog(),
             guard,
             audit,
+            streams,
             users::checkUserExists,
             inputTimes::prepareSnapshot,
             new ModelFeatures(cluster.catalog(), cluster.blobs())::linkAttachments));
@@ -79,13 +81,7 @@ public final class GatewayNode implements AutoCloseable {
     routeGroups.add(new RecordFileRoutes(cluster, guard, urls));
     addAnalystRoutes(context, cluster, guard, inputTimes, usage, urls);
 
-    routeGroups.add(
-        new IngestRoutes(
-            context,
-            guard,
-            new LiveStreams(cluster.gate(), new FlowClient(context), audit),
-            usage,
-            new RecordScanner(cluster)));
+    routeGroups.add(new IngestRoutes(context, guard, streams, usage, new RecordScanner(cluster)));
 
     var router = new Router(guard, audit);
     routeGroups.forEach(group -> group.registerRoutes(router));

@@ -62,8 +62,9 @@ public record IngestContext(
     return node.getGroupClient().call(command);
   }
 
+  /** Loads all versions, with both their times. */
   public Segment loadSegment(SegmentRef segment) {
-    return Segment.open(blobs.read(segment.blob()), segment.statistics());
+    return Segment.open(blobs.read(segment.blob()), segment.statistics().toCompleteView());
   }
 
   /** Tells whether this gateway, of those that are up, should do the work called {@code key}. */

@@ -6,25 +6,19 @@ import io.fenceline.core.record.ColumnType;
 import io.fenceline.core.record.RecordBatch;
 import io.fenceline.core.record.Schema;
 import io.fenceline.core.record.ValueColumn;
-import java.util.ArrayList;
+import io.fenceline.core.segment.TimeColumns;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.IntFunction;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The optional columns of a batch or segment that record what each row's source stated. No dataset
  * has them in its schema, so only the checks of later revisions read them.
  */
 public final class SourceMetadata {
-  /** The known time in the row's file. Null if it is the stored known time. */
-  public static final Schema.Column KNOWN_TIME =
-      new Schema.Column("__source_known_time__", ColumnType.INT64);
-
   /** The value columns that the row's source had. Null if it had all those of the batch. */
   public static final Schema.Column COLUMN_NAMES =
       new Schema.Column(NativeBatch.SOURCE_COLUMNS, ColumnType.STRING);
@@ -35,7 +29,9 @@ public final class SourceMetadata {
   private SourceMetadata() {}
 
   public static boolean isMetadataName(String name) {
-    return name.equals(KNOWN_TIME.name()) || name.equals(COLUMN_NAMES.name());
+    return name.equals(TimeColumns.STATED_TIME.name())
+        || name.equals(TimeColumns.SUPERSEDED_TIME.name())
+        || name.equals(COLUMN_NAMES.name());
   }
 
   public static Schema getValueSchema(Schema schema) {
@@ -45,6 +41,12 @@ public final class SourceMetadata {
 
   public static Schema appendColumns(Schema schema, Schema.Column... columns) {
     return new Schema(Stream.concat(schema.columns().stream(), Stream.of(columns)).toList());
+  }
+
+  /** Returns {@code valueSchema} with {@link #COLUMN_NAMES}, and then the {@link TimeColumns}. */
+  public static Schema appendAllColumns(Schema valueSchema) {
+    return appendColumns(
+        valueSchema, COLUMN_NAMES, TimeColumns.STATED_TIME, TimeColumns.SUPERSEDED_TIME);
   }
 
   /** Returns a cell of {@link #COLUMN_NAMES}. */
@@ -67,42 +69,24 @@ public final class SourceMetadata {
     return Set.copyOf(Arrays.asList(Codec.fromJson(json, String[].class)));
   }
 
-  public static @Nullable ValueColumn findColumn(RecordBatch batch, Schema.Column column) {
-    int index = batch.schema().indexOf(column.name());
-    return index < 0 ? null : batch.columns().get(index);
-  }
-
-  /** Replaces or appends {@code column}, or removes it if {@code values} is null. */
-  public static RecordBatch setColumn(
-      RecordBatch batch, Schema.Column column, @Nullable ValueColumn values) {
-    List<Schema.Column> columns = new ArrayList<>(batch.schema().columns());
-    List<ValueColumn> contents = new ArrayList<>(batch.columns());
-    int index = columns.indexOf(column);
-    if (index >= 0) {
-      columns.remove(index);
-      contents.remove(index);
-    }
-    if (values != null) {
-      columns.add(column);
-      contents.add(values);
-    }
-    return batch.withColumns(new Schema(columns), contents);
-  }
-
   /** Tells whether the source of a row lacks a value column of {@code batch}. */
   public static boolean hasPartialRows(RecordBatch batch) {
-    ValueColumn names = findColumn(batch, COLUMN_NAMES);
-    return names != null && !IntStream.range(0, batch.rowCount()).allMatch(names::isNull);
+    return batch.hasValues(COLUMN_NAMES);
+  }
+
+  /** Removes {@code column} if it is null in every row. */
+  public static RecordBatch removeNullColumn(RecordBatch batch, Schema.Column column) {
+    return batch.hasValues(column) ? batch : batch.withColumn(column, null);
   }
 
   /** Removes {@link #COLUMN_NAMES} if it is null in every row. */
   public static RecordBatch removeUnusedNames(RecordBatch batch) {
-    return hasPartialRows(batch) ? batch : setColumn(batch, COLUMN_NAMES, null);
+    return removeNullColumn(batch, COLUMN_NAMES);
   }
 
   /** Replaces the nulls of {@link #COLUMN_NAMES}, so that the rows can move to a wider schema. */
   public static RecordBatch resolveColumnNames(RecordBatch batch) {
-    ValueColumn names = findColumn(batch, COLUMN_NAMES);
+    ValueColumn names = batch.findColumn(COLUMN_NAMES);
     String[] oldCells = names == null ? new String[0] : names.dictionary();
     String[] cells = Arrays.copyOf(oldCells, oldCells.length + 1);
     cells[oldCells.length] = encodeNames(listValueNames(batch.schema()));
@@ -110,7 +94,7 @@ public final class SourceMetadata {
     long[] codes = new long[batch.rowCount()];
     Arrays.setAll(
         codes, row -> names == null || names.isNull(row) ? oldCells.length : names.values()[row]);
-    return setColumn(batch, COLUMN_NAMES, new ValueColumn(ColumnType.STRING, codes, null, cells));
+    return batch.withColumn(COLUMN_NAMES, new ValueColumn(ColumnType.STRING, codes, null, cells));
   }
 
   /**
@@ -118,7 +102,7 @@ public final class SourceMetadata {
    * source omitted. Rows share these sets, which the caller must not change. Not thread-safe.
    */
   public static IntFunction<BitSet> createOmissionReader(RecordBatch batch, Schema schema) {
-    ValueColumn names = findColumn(batch, COLUMN_NAMES);
+    ValueColumn names = batch.findColumn(COLUMN_NAMES);
     BitSet batchOmissions = findOmissions(schema, Set.copyOf(listValueNames(batch.schema())));
     if (names == null) {
       return _ -> batchOmissions;

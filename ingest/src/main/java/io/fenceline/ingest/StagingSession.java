@@ -89,6 +89,13 @@ public final class StagingSession implements AutoCloseable {
     return segmentsByPart.values().stream().mapToLong(segment -> segment.blob().byteCount()).sum();
   }
 
+  public long getMinStatedTime() {
+    return segmentsByPart.values().stream()
+        .mapToLong(segment -> segment.statistics().getStatedTimes().min())
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+
   /** Sends the commit of all staged segments. */
   public <R> R commitSegments(Function<List<StagedSegment>, CatalogRequest<R>> createCommit) {
     return writer.commitBlobs(

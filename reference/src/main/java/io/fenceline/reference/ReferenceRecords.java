@@ -50,14 +50,14 @@ final class ReferenceRecords {
   }
 
   /** Returns a number that is equal exactly for equal strings. */
-  double encodeString(String text) {
+  synchronized double encodeString(String text) {
     if (stringCodes.putIfAbsent(text, stringsByCode.size()) == null) {
       stringsByCode.add(text);
     }
     return requireNonNull(stringCodes.get(text));
   }
 
-  String decodeString(double code) {
+  synchronized String decodeString(double code) {
     return stringsByCode.get((int) code);
   }
 
@@ -127,7 +127,7 @@ final class ReferenceRecords {
         case RecordExpression.Time.EVENT_SECONDS ->
             ReferenceStrings.toSeconds(Times.toInstant(record.eventTime()));
         case RecordExpression.Time.KNOWN_SECONDS ->
-            ReferenceStrings.toSeconds(Times.toInstant(record.knownTime()));
+            ReferenceStrings.toSeconds(Times.toInstant(record.getTime(input)));
         case RecordExpression.Time.EVENT_MICROS -> Math.floorDiv(record.eventTime(), 1_000);
         case RecordExpression.Elementwise(var operator, var arguments)
             when operator.getName().equals("parse_time") -> {
@@ -175,7 +175,7 @@ final class ReferenceRecords {
       for (RecordVersion version :
           series.subList(
               countVersions(series, start), countVersions(series, Math.max(start, end)))) {
-        if (version.knownTime() <= asOfTime) {
+        if (version.getTime(input) <= asOfTime) {
           if (!visible.isEmpty() && RECORD_ORDER.compare(visible.getLast(), version) == 0) {
             visible.removeLast();
           }

@@ -11,9 +11,12 @@ import org.jspecify.annotations.Nullable;
  * A dataset, now or in a snapshot.
  *
  * @param rowCount the number of record versions
- * @param frontier the known time up to which it is sealed; null if it has never been sealed
+ * @param frontier the as-of time up to which its views are fixed; null if it was never sealed or
+ *     opened
  * @param assumedKnownDelay set if an import derived known times from event times with this delay
  * @param access null in a snapshot
+ * @param sealedFrontier the known time up to which its source is complete, and up to which it can
+ *     be read as stated; null if it was never sealed or fed
  */
 public record Dataset(
     String name,
@@ -25,4 +28,5 @@ public record Dataset(
     @Nullable Instant minEventTime,
     @Nullable Instant maxEventTime,
     @Nullable Duration assumedKnownDelay,
-    DatasetApi.@Nullable Access access) {}
+    DatasetApi.@Nullable Access access,
+    @Nullable Instant sealedFrontier) {}

@@ -20,6 +20,9 @@ public final class DatasetApi {
 
   public record DatasetName(String dataset) {}
 
+  /** With {@code stopStreams}, the streams that read the dataset are stopped. */
+  public record CloseRequest(String dataset, boolean stopStreams) {}
+
   public record DatasetList(List<Dataset> datasets) {}
 
   /** Selects the versions in a snapshot, by default the newest that holds the dataset. */
@@ -28,6 +31,7 @@ public final class DatasetApi {
 
   /**
    * Selects the records of the keys in {@code key} (default: all) with event times in (from, to].
+   * With {@code asStated}, each version is visible at its known time.
    */
   public record ReadRequest(
       String dataset,
@@ -35,7 +39,8 @@ public final class DatasetApi {
       List<String> key,
       @Nullable Instant from,
       @Nullable Instant to,
-      @Nullable TableFormat format) {}
+      @Nullable TableFormat format,
+      boolean asStated) {}
 
   /** Selects a key's records: all, those with event times in (from, to], or one. */
   public record HistoryRequest(
@@ -159,6 +164,14 @@ public final class DatasetApi {
           Permission.FEED,
           "Make a dataset live",
           DatasetName.class,
+          Dataset.class);
+
+  public static final Endpoint<CloseRequest, Dataset> CLOSE_DATASET =
+      Endpoint.post(
+          "/v1/datasets/{dataset}/close",
+          Permission.FEED,
+          "Stop a live dataset's frontier",
+          CloseRequest.class,
           Dataset.class);
 
   public static final Endpoint<ExportRequest, ByteStream> EXPORT_DATASET =

@@ -54,9 +54,14 @@ public final class ParquetApi {
       List<String> key,
       @Nullable Instant from,
       @Nullable Instant to,
-      @Nullable Duration validFor) {
+      @Nullable Duration validFor,
+      boolean asStated) {
     public static DatasetUrlRequest of(String dataset, Instant asOf) {
-      return new DatasetUrlRequest(dataset, asOf, List.of(), null, null, null);
+      return new DatasetUrlRequest(dataset, asOf, List.of(), null, null, null, false);
+    }
+
+    public DatasetUrlRequest withAsStated(boolean value) {
+      return Records.replaceComponent(this, "asStated", value);
     }
 
     public DatasetUrlRequest withKeys(List<String> value) {

@@ -63,6 +63,7 @@ public final class DatasetCommands {
               .addRow("versions", dataset.rowCount())
               .addRow("live", dataset.isLive())
               .addRow("frontier", dataset.frontier())
+              .addRow("sealed frontier", dataset.sealedFrontier())
               .addRow("first event time", dataset.minEventTime())
               .addRow("last event time", dataset.maxEventTime())
               .addRow("assumed known delay", dataset.assumedKnownDelay());
@@ -79,6 +80,20 @@ public final class DatasetCommands {
     protected void execute() {
       Dataset dataset = createClient().openDataset(name);
       printStatus("Dataset %s is live, with frontier %s".formatted(name, dataset.frontier()));
+    }
+  }
+
+  @Command(description = "Stop a live dataset's frontier at the present.")
+  public static final class Close extends DatasetCommand {
+    @Option(names = "--stop-streams", description = "Stop the live streams that read the dataset.")
+    private boolean stopsStreams;
+
+    @Override
+    protected void execute() {
+      Dataset dataset = createClient().closeDataset(name, stopsStreams);
+      printStatus(
+          "Dataset %s is closed, with frontier %s"
+              .formatted(name, Objects.toString(dataset.frontier(), "none")));
     }
   }
 
@@ -121,6 +136,11 @@ public final class DatasetCommands {
         description = "At or before the dataset's frontier.")
     Instant asOf;
 
+    @Option(
+        names = "--as-stated",
+        description = "Read each version from its known time, even if it arrived later.")
+    boolean isAsStated;
+
     @Option(names = "--key", paramLabel = "KEY", description = "Only this key. Repeatable.")
     List<String> keys = new ArrayList<>();
   }
@@ -132,7 +152,8 @@ public final class DatasetCommands {
     @Override
     protected void execute() throws IOException {
       var request =
-          new ParquetApi.DatasetUrlRequest(name, asOf, keys, from, to, validity.getValidity());
+          new ParquetApi.DatasetUrlRequest(
+              name, asOf, keys, from, to, validity.getValidity(), isAsStated);
       printLine(createClient().createParquetUrl(request));
     }
   }
@@ -145,7 +166,7 @@ public final class DatasetCommands {
     protected void execute() throws IOException {
       downloadResponse(
           DatasetApi.READ_RECORDS,
-          new DatasetApi.ReadRequest(name, asOf, keys, from, to, output.getFormat()),
+          new DatasetApi.ReadRequest(name, asOf, keys, from, to, output.getFormat(), isAsStated),
           output);
     }
   }

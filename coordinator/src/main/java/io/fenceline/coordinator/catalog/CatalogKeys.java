@@ -45,6 +45,8 @@ final class CatalogKeys {
   static final Key ATTACHMENTS = Key.of(90);
   static final Key REVERT_TARGETS = Key.of(100);
   static final Key REVERT_VERSION = Key.of(101);
+  static final Key HOLD_UPGRADE = Key.of(102);
+  static final Key CLOSED_FEEDS = Key.of(103);
   static final Key MANIFEST_ROOTS = Key.of(110);
   static final Key MANIFEST_PAGES = Key.of(111);
 

@@ -4,6 +4,8 @@ import io.fenceline.coordinator.lease.BlobLedger;
 import io.fenceline.coordinator.lease.LeaseTable;
 import io.fenceline.coordinator.lease.ReceiptPolicy;
 import io.fenceline.coordinator.lease.RequestFenceTable;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
 import io.fenceline.core.GroupId;
 import io.fenceline.core.NodeId;
 import io.fenceline.protocol.blob.FencingProtocol.RaiseStoreEpoch;
@@ -38,7 +40,6 @@ import io.fenceline.protocol.catalog.CatalogQuery.ListAuditEntries;
 import io.fenceline.protocol.catalog.CatalogQuery.ListDatasets;
 import io.fenceline.protocol.catalog.CatalogQuery.ListEntries;
 import io.fenceline.protocol.catalog.CatalogQuery.ListSnapshots;
-import io.fenceline.protocol.catalog.DatasetInfo;
 import io.fenceline.protocol.catalog.FenceTargets;
 import io.fenceline.protocol.catalog.Manifest;
 import io.fenceline.protocol.catalog.ReadManifest;
@@ -53,6 +54,7 @@ import io.fenceline.protocol.lease.RenewLeases;
 import io.fenceline.protocol.tier.TierCommand;
 import io.fenceline.raft.GroupDefinition;
 import io.fenceline.raft.state.KeyValueStore;
+import io.fenceline.raft.state.LogPolicy;
 import io.fenceline.raft.state.LogTime;
 import io.fenceline.raft.state.RecordStore;
 import io.fenceline.raft.state.StateMachine;
@@ -62,8 +64,9 @@ import java.util.List;
 /**
  * The catalog's state: datasets, snapshots, producers, registry entries and nodes.
  *
- * <p>Invariant: no version is added to a dataset id with a known time at or before a frontier that
- * was readable. The group serializes all calls.
+ * <p>Invariant: no version is added to a dataset id with a visible time at or before a frontier
+ * that was readable, or with a stated time at or before such a stated frontier. The group
+ * serializes all calls.
  */
 public final class CatalogMachine implements StateMachine<CatalogEntry> {
   private final ReceiptPolicy receiptPolicy;
@@ -84,6 +87,8 @@ public final class CatalogMachine implements StateMachine<CatalogEntry> {
   private final ProducerTable producers;
   private final SnapshotTable snapshots;
   private final LiveHoldTable holds;
+  private final HoldUpgrade holdUpgrade;
+  private final DatasetOpenings openings;
   private final Registry registry;
   private final UserTokenTable userTokens;
   private final NodeTable nodes;
@@ -110,6 +115,8 @@ public final class CatalogMachine implements StateMachine<CatalogEntry> {
     reverts =
         new Reverts(
             records, holds, datasets, snapshots, producers, repeatRules, blobs, revertTargets);
+    holdUpgrade = new HoldUpgrade(records, datasets, snapshots, holds, revertTargets);
+    openings = new DatasetOpenings(records, datasets, producers, repeatRules);
     registry = new Registry(records);
     userTokens = new UserTokenTable(records);
     nodes = new NodeTable(records);
@@ -133,6 +140,7 @@ public final class CatalogMachine implements StateMachine<CatalogEntry> {
   @Override
   public Object applyCommand(CatalogEntry entry, LogTime time) {
     datasets.setTime(time.wallNanos());
+    holdUpgrade.applyIfDue(time);
     leases.expireLeases(time, (_, _) -> {});
     return switch (entry) {
       case CatalogEntry.Command(CatalogCommand command) -> applyRequest(command, time);
@@ -157,6 +165,7 @@ public final class CatalogMachine implements StateMachine<CatalogEntry> {
    */
   @Override
   public void startTokenEpoch(LogTime time) {
+    holdUpgrade.applyIfDue(time);
     leases.startTokenEpoch(time);
     userTokens.startEpoch(time);
     revertTargets.raiseVersion(time);
@@ -191,7 +200,7 @@ public final class CatalogMachine implements StateMachine<CatalogEntry> {
           snapshots.listSnapshots(
               request.maxCount(), request.beforeTime(), request.maxColumnCount());
       case CatalogQuery.ListLiveHolds _ -> holds.listHolds();
-      case CatalogQuery.ListSeals request -> snapshots.listSeals(request.names(), holds::isHeld);
+      case CatalogQuery.ListSeals request -> snapshots.listSeals(request.names());
       case CatalogQuery.GetSealedDataset request ->
           snapshots.getSealedDataset(request.snapshotId(), request.name());
       case CatalogQuery.ListImportedFiles request ->
@@ -216,9 +225,12 @@ public final class CatalogMachine implements StateMachine<CatalogEntry> {
           revertTargets.getRevertedGenerations(request.knownVersion());
       case CatalogQuery.CountRestoredLegacyRows request ->
           revertTargets.countRestoredLegacyRows(datasets.getGeneration(request.datasetId()));
-      case CatalogQuery.HasReverts request -> datasets.isRevertedAfter(request.datasetName(), 0);
+      case CatalogQuery.MayHaveLostHold request ->
+          datasets.isRevertedAfter(request.datasetName(), 0)
+              || openings.wasEverFed(request.datasetName());
+      case CatalogQuery.CheckClose request -> openings.checkClose(request.datasetName());
       case GetRevertTarget request ->
-          reverts.checkTarget(request.datasetName(), request.snapshotId());
+          reverts.checkTarget(request.datasetName(), request.snapshotId(), LogPolicy.CURRENT);
       case ListAuditEntries request -> audit.listEntries(request.beforeTime());
       case GetRepeatRule request ->
           datasets
@@ -273,6 +285,10 @@ public final class CatalogMachine implements StateMachine<CatalogEntry> {
     return datasets;
   }
 
+  HoldUpgrade getHoldUpgrade() {
+    return holdUpgrade;
+  }
+
   NodeTable getNodeTable() {
     return nodes;
   }
@@ -308,10 +324,17 @@ public final class CatalogMachine implements StateMachine<CatalogEntry> {
       case CatalogCommand.MarkSparse request -> snapshots.markSparse(request.datasetName());
       case OpenDataset request ->
           holds.endHold(
-              request.datasetName(),
-              time,
-              openDataset(datasets.getDataset(request.datasetName()), time));
-      case CatalogCommand.HoldLive request -> holds.renewHold(request.datasetName(), time);
+              request.datasetName(), time, openings.openDataset(request.datasetName(), time));
+      case CatalogCommand.OpenInputs request ->
+          openings.openInputs(
+              request.datasetNames().stream().map(access::getAccess).toList(),
+              request.author(),
+              time);
+      case CatalogCommand.CloseDataset request -> openings.closeDataset(request.datasetName());
+      case CatalogCommand.HoldLive _, CatalogCommand.HoldDatasets _, CatalogCommand.ReleaseLive _
+          when time.policy().separatesFrontiers() ->
+          throw new FencelineException(ErrorCode.INVALID_ARGUMENT, "Release 0.6.0 has no holds");
+      case CatalogCommand.HoldLive request -> holds.holdDataset(request.datasetName());
       case CatalogCommand.HoldDatasets request ->
           holds.holdDatasets(
               request.datasetNames().stream().map(access::getAccess).toList(), request.author());
@@ -325,7 +348,10 @@ public final class CatalogMachine implements StateMachine<CatalogEntry> {
                   holds.endHold(
                       request.datasetName(),
                       time,
-                      producers.openProducer(request, holds.isHeld(request.datasetName()), time)));
+                      producers.openProducer(
+                          request,
+                          !holdUpgrade.isComplete() && holds.isHeld(request.datasetName()),
+                          time)));
       case AppendBatch request -> producers.appendBatch(request, time);
       case CloseProducer request -> producers.closeProducer(request);
       case CatalogCommand.KeepUserTokens _ -> userTokens.keepTokens();
@@ -335,11 +361,6 @@ public final class CatalogMachine implements StateMachine<CatalogEntry> {
           registry.putEntries(request.entries(), time.policy().catalog());
       case DeleteEntry request -> registry.deleteEntry(request.namespace(), request.key());
     };
-  }
-
-  private DatasetInfo openDataset(Dataset dataset, LogTime time) {
-    repeatRules.rememberRule(dataset, null, time);
-    return datasets.saveDataset(dataset.withFrontier(time.wallNanos(), true));
   }
 
   private Lease acquireLease(AcquireCatalogLease request, LogTime time) {

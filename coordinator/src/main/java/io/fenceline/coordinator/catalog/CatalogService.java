@@ -168,12 +168,14 @@ public final class CatalogService implements FencedGroup, AutoCloseable {
   }
 
   /**
-   * Ends overdue polls, and returns whether a lease or an idle live dataset needs a clock entry.
+   * Ends overdue polls, and returns whether a lease, an upgrade or an idle live dataset needs a
+   * clock entry.
    */
   private boolean checkTimeouts(CatalogMachine machine, LogTime now) {
     polls.completePolls(machine, now);
     DatasetTable datasets = machine.getDatasetTable();
     return machine.getLeaseTable().hasExpiredLease(now)
+        || !machine.getHoldUpgrade().isComplete()
         || (now.wallNanos() - datasets.getTime() > MAX_FRONTIER_AGE_NANOS
             && datasets.listDatasets().stream().anyMatch(Dataset::isLive));
   }

@@ -120,6 +120,10 @@ record DatasetContent(
             .formatted(existing.name(), existing.type(), added.type()));
   }
 
+  DatasetContent withStatistics(DatasetStatistics newStatistics) {
+    return new DatasetContent(schema, chainHead, newStatistics, assumedKnownDelayNanos, keySketch);
+  }
+
   DatasetContent withSchema(Schema newSchema) {
     return new DatasetContent(newSchema, chainHead, statistics, assumedKnownDelayNanos, keySketch);
   }

@@ -6,6 +6,7 @@ import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.record.Schema;
 import io.fenceline.core.segment.SegmentRef;
+import io.fenceline.core.segment.StatedTimes;
 import io.fenceline.protocol.catalog.DatasetInfo;
 import io.fenceline.protocol.catalog.Manifest;
 import io.fenceline.protocol.catalog.ReadManifest;
@@ -40,6 +41,7 @@ final class DatasetTable {
   private final PackPlanner packs;
   private final CompactionHistory compactions = new CompactionHistory();
   private final Map<ContentHash, String> namesByGenerationId = new HashMap<>();
+  private final Map<ContentHash, ContentHash> generationIdsByStatedId = new HashMap<>();
 
   /** The current generations, without schemas. Earlier ones are read from the store. */
   private final NavigableMap<String, Dataset> datasetsByName = new TreeMap<>();
@@ -112,6 +114,11 @@ final class DatasetTable {
 
   boolean hasGeneration(ContentHash datasetId) {
     return namesByGenerationId.containsKey(datasetId);
+  }
+
+  /** Returns the generation whose {@link DatasetInfo#toStatedView} has {@code statedId}, if any. */
+  Optional<ContentHash> findStatedGenerationId(ContentHash statedId) {
+    return Optional.ofNullable(generationIdsByStatedId.get(statedId));
   }
 
   Dataset getGeneration(ContentHash datasetId) {
@@ -196,7 +203,10 @@ final class DatasetTable {
         next, previous, segments.getPrefix(previous.datasetId(), Long.MAX_VALUE));
   }
 
-  /** As {@link #startGeneration}, with the content and some segments of an earlier time. */
+  /**
+   * As {@link #startGeneration}, with the content, frontiers and some segments of an earlier time.
+   * It is live only if {@code target} had a feed.
+   */
   Dataset startRevertedGeneration(Dataset source, DatasetInfo target, SegmentTable.Prefix shared) {
     Dataset previous = getDataset(source.name());
     var content =
@@ -210,7 +220,8 @@ final class DatasetTable {
         previous
             .createNextGeneration(now)
             .withContent(content)
-            .withFrontier(target.frontier(), target.isLive());
+            .withFrontier(target.frontier(), target.isLive() && !target.stampsImports())
+            .withStatedFrontier(target.statedFrontier());
     files.revertOldFiles(previous, next.getRowCount());
     records.put(CatalogKeys.LAST_REVERTS.add(next.name()), (long) next.generation());
     return replaceGeneration(next, source, shared);
@@ -238,7 +249,7 @@ final class DatasetTable {
 
   private Dataset replaceGeneration(Dataset next, Dataset source, SegmentTable.Prefix shared) {
     Dataset previous = getDataset(next.name());
-    saveDataset(previous.withFrontier(previous.getFrontier(now), false));
+    saveDataset(previous.closeFrontier(now));
     saveDataset(next);
     segments.inheritSegments(next.datasetId(), shared);
     files.copyFiles(source, next);
@@ -290,6 +301,8 @@ final class DatasetTable {
   private void indexDataset(Dataset dataset) {
     if (namesByGenerationId.put(dataset.datasetId(), dataset.name()) == null) {
       packs.addGeneration(dataset.datasetId());
+      generationIdsByStatedId.put(
+          StatedTimes.deriveDatasetId(dataset.datasetId()), dataset.datasetId());
     }
     Dataset known = datasetsByName.get(dataset.name());
     if (known == null || dataset.generation() >= known.generation()) {

@@ -16,7 +16,8 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lets the frontier of an imported dataset follow the clock while streams read it.
+ * Replays the holds of releases before 0.6.0, by which the frontier of an imported dataset followed
+ * the clock while streams read it. No record changes after the {@link HoldUpgrade}.
  *
  * <p>Invariant: a dataset that is live for good has no entry. Confined to its state machine.
  */
@@ -67,20 +68,19 @@ final class LiveHoldTable {
         .orElse(true);
   }
 
-  /** A stream that a revert is stopping must not move the frontier of the next generation. */
-  Ack renewHold(String name, LogTime time) {
-    if (isGenerationHeld(name) || !time.policy().endsHoldAtRevert()) {
-      holdDataset(name);
-    }
-    return Ack.INSTANCE;
+  /** Tells whether a record shows that a stream has held the dataset. */
+  boolean hasHoldRecord(String name) {
+    return findHold(name).isPresent()
+        || findEndedHold(name).isPresent()
+        || records.find(CatalogKeys.HELD_GENERATIONS.add(name), ContentHash.class).isPresent();
   }
 
-  private void holdDataset(String name) {
+  Ack holdDataset(String name) {
     Dataset dataset = datasets.getDataset(name);
     long now = datasets.getTime();
     Optional<LiveHold> previous = findHold(name);
     if (dataset.isLive() && previous.isEmpty()) {
-      return;
+      return Ack.INSTANCE;
     }
     long historyFrontier =
         previous
@@ -91,6 +91,7 @@ final class LiveHoldTable {
                     dataset.content().statistics().maxKnownTime(), dataset.sealedFrontier(), now));
     putHold(name, historyFrontier);
     datasets.saveDataset(dataset.withFrontier(now, true));
+    return Ack.INSTANCE;
   }
 
   Ack releaseDataset(String name, long holdTime) {
@@ -100,27 +101,15 @@ final class LiveHoldTable {
     return Ack.INSTANCE;
   }
 
-  /**
-   * Runs once a revert has superseded {@code replaced}. If only a hold made its target live, the
-   * new generation is as if that hold had ended at the target's frontier.
-   */
-  void updateHoldAfterRevert(Dataset replaced, LogTime time) {
-    String name = replaced.name();
-    Dataset reverted = datasets.getDataset(name);
+  void updateHoldAfterRevert(String name) {
     LiveHold hold = findHold(name).orElse(null);
-    if (time.policy().endsHoldAtRevert()) {
-      records.put(CatalogKeys.HELD_GENERATIONS.add(name), replaced.datasetId());
-    }
     if (hold == null) {
       return;
     }
-    if (!reverted.isLive()) {
-      records.delete(createKey(name));
-    } else if (time.policy().endsHoldAtRevert()) {
-      long frontier = reverted.sealedFrontier();
-      stopFrontier(name, Math.min(hold.historyFrontier(), frontier), frontier);
-    } else {
+    if (datasets.getDataset(name).isLive()) {
       putHold(name, hold.historyFrontier());
+    } else {
+      records.delete(createKey(name));
     }
   }
 
@@ -144,6 +133,9 @@ final class LiveHoldTable {
 
   /** Passes on the {@code result} of a command that has made a dataset live for good. */
   <R> R endHold(String name, LogTime time, R result) {
+    if (time.policy().separatesFrontiers()) {
+      return result;
+    }
     if (time.policy().endsHoldAtOpen()) {
       findHold(name)
           .ifPresent(hold ->

@@ -1,5 +1,6 @@
 package io.fenceline.coordinator.catalog;
 
+import io.fenceline.core.ContentHash;
 import io.fenceline.protocol.catalog.Manifest;
 import io.fenceline.protocol.catalog.ReadManifest;
 import java.util.LinkedHashMap;
@@ -21,6 +22,12 @@ final class ManifestReplies {
   private final SequencedMap<ReplyKey, Manifest> replies = new LinkedHashMap<>();
 
   Manifest readManifest(CatalogMachine machine, ReadManifest request) {
+    ContentHash generationId =
+        machine.getDatasetTable().findStatedGenerationId(request.datasetId()).orElse(null);
+    if (generationId != null) {
+      machine.getHoldUpgrade().checkCompletion();
+      return readManifest(machine, request.withDatasetId(generationId)).toStatedView();
+    }
     Dataset dataset = machine.getDatasetTable().getGeneration(request.datasetId());
     var key = new ReplyKey(request.withoutWait(), dataset.getRowCount(), dataset.compactionCount());
     Manifest cached = replies.remove(key);

@@ -50,17 +50,12 @@ final class NewestSeals {
         : null;
   }
 
-  DatasetSeal getSeal(DatasetInfo current, boolean isSparse, boolean isHeld) {
+  DatasetSeal getSeal(DatasetInfo current, boolean isSparse) {
     Seal seal = sealsByName.get(current.name());
     return seal == null
-        ? new DatasetSeal(current.withoutSchema(), isSparse, null, null, isHeld, 0)
+        ? new DatasetSeal(current.withoutSchema(), isSparse, null, null, 0)
         : new DatasetSeal(
-            current.withoutSchema(),
-            isSparse,
-            seal.dataset(),
-            seal.snapshotId(),
-            isHeld,
-            seal.sealTime());
+            current.withoutSchema(), isSparse, seal.dataset(), seal.snapshotId(), seal.sealTime());
   }
 
   private Schema readSchema(Seal seal) {

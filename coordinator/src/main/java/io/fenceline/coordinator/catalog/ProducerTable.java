@@ -107,7 +107,15 @@ final class ProducerTable {
         .toList();
   }
 
-  /** {@code isHeld} tells that the dataset is live only because streams read it. */
+  List<String> listLeasedProducerIds(String datasetName) {
+    return listOpenProducers(datasetName).stream()
+        .map(Activity::producerId)
+        .filter(producerId ->
+            leases.findLease(getProducer(datasetName, producerId).lease().resource()).isPresent())
+        .toList();
+  }
+
+  /** {@code isHeld} tells that only a hold of an earlier release makes the dataset live. */
   ProducerInfo openProducer(OpenProducer request, boolean isHeld, LogTime time) {
     CatalogKeys.checkName("producer id", request.producerId());
     if (request.isResume()
@@ -131,10 +139,10 @@ final class ProducerTable {
     }
     if (request.isResume()
         && time.policy().checksResumedSessions()
-        && (isHeld || !dataset.isLive())) {
+        && (isHeld || !dataset.isFed())) {
       throw new FencelineException(
           ErrorCode.STALE_FENCE_TOKEN,
-          "A revert of dataset '%s' has ended the session of producer '%s'; open it with resume=false to make the dataset live again"
+          "A revert or close of dataset '%s' has ended the session of producer '%s'; open it with resume=false to make the dataset live again"
               .formatted(dataset.name(), request.producerId()));
     }
     Lease lease = previous.lease();
@@ -145,7 +153,8 @@ final class ProducerTable {
     }
     repeatRules.rememberRule(dataset, request.repeatRule(), time);
     repeatRules.setProducerRule(dataset, request.producerId(), request.repeatRule());
-    datasets.saveDataset(dataset.withContent(content).withFrontier(time.wallNanos(), true));
+    datasets.saveDataset(
+        dataset.withContent(content).withFrontier(time.wallNanos(), true).withStatedFrontier(null));
     var producer =
         new ProducerInfo(
             request.producerId(),

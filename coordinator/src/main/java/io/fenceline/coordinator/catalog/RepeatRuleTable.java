@@ -40,6 +40,13 @@ final class RepeatRuleTable {
     }
   }
 
+  /** Stores the rule that {@code dataset} has only while it is live. */
+  void rememberImpliedRule(Dataset dataset) {
+    if (findStoredRule(dataset) == null) {
+      restoreRule(dataset, new StoredRule(getRule(dataset, null), 0));
+    }
+  }
+
   @Nullable StoredRule findStoredRule(Dataset dataset) {
     return records.find(createKey(dataset), StoredRule.class).orElse(null);
   }

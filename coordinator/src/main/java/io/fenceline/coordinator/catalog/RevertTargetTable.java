@@ -12,7 +12,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Records the target of each revert, and derives how much of each earlier generation the current
@@ -24,8 +26,16 @@ final class RevertTargetTable {
   /** The version until this release has changed anything. It is after that of a new shard. */
   private static final long UPGRADE_VERSION = 1;
 
-  record Target(int generation, long frontier) {
-    static final Target EMPTY = new Target(0, DatasetInfo.NO_FRONTIER);
+  record Target(int generation, long frontier, @Nullable Long statedFrontier) {
+    static final Target EMPTY = new Target(0, DatasetInfo.NO_FRONTIER, null);
+
+    static Target of(DatasetInfo sealed) {
+      return new Target(sealed.generation(), sealed.frontier(), sealed.statedFrontier());
+    }
+
+    long getStatedFrontier() {
+      return statedFrontier == null ? frontier : statedFrontier;
+    }
   }
 
   /** {@code rowCount} is that of {@code target}. */
@@ -47,9 +57,7 @@ final class RevertTargetTable {
   /** Records that a revert has started {@code reverted} with the content of {@code target}. */
   void addRevert(Dataset reverted, DatasetInfo target, LogTime time) {
     if (time.policy().recordsRevertTargets()) {
-      records.put(
-          createKey(reverted.name(), reverted.generation()),
-          new Target(target.generation(), target.frontier()));
+      records.put(createKey(reverted.name(), reverted.generation()), Target.of(target));
     }
     raiseVersion(time);
   }
@@ -116,17 +124,23 @@ final class RevertTargetTable {
     var entries = new ArrayList<RevertedGenerations.Entry>();
     for (ContentHash datasetId : datasetIds) {
       Dataset generation = datasets.getGeneration(datasetId);
-      long frontier = findRetainedFrontier(reverts, generation.generation());
-      if (frontier < generation.sealedFrontier()) {
+      long frontier = findRetainedFrontier(reverts, generation.generation(), Target::frontier);
+      long statedFrontier =
+          findRetainedFrontier(reverts, generation.generation(), Target::getStatedFrontier);
+      if (frontier < generation.sealedFrontier()
+          || statedFrontier < generation.getStatedFrontier(datasets.getTime())) {
         String user = datasets.listStreamStops(List.of(datasetId)).stream().findAny().orElse(null);
-        entries.add(new RevertedGenerations.Entry(name, datasetId, frontier, user));
+        entries.add(new RevertedGenerations.Entry(name, datasetId, frontier, user, statedFrontier));
       }
     }
     return entries;
   }
 
   /** Follows the reverts from the last one back to {@code generation}, which they can skip. */
-  private static long findRetainedFrontier(NavigableMap<Integer, Revert> reverts, int generation) {
+  private static long findRetainedFrontier(
+      NavigableMap<Integer, Revert> reverts,
+      int generation,
+      ToLongFunction<Target> frontierReader) {
     long frontier = Long.MAX_VALUE;
     Map.Entry<Integer, Revert> revert = reverts.lastEntry();
     while (revert != null && revert.getKey() > generation) {
@@ -134,7 +148,7 @@ final class RevertTargetTable {
       if (target.generation() < generation) {
         return DatasetInfo.NO_FRONTIER;
       }
-      frontier = Math.min(frontier, target.frontier());
+      frontier = Math.min(frontier, frontierReader.applyAsLong(target));
       revert = reverts.floorEntry(target.generation());
     }
     return frontier;
@@ -172,7 +186,7 @@ final class RevertTargetTable {
                 && sealed.chainHead().equals(reverted.chainHead())
                 && sealed.frontier() <= reverted.frontier())
         .findFirst()
-        .map(sealed -> new Target(sealed.generation(), sealed.frontier()))
+        .map(Target::of)
         .orElse(Target.EMPTY);
   }
 

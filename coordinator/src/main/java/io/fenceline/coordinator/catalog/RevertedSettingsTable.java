@@ -48,6 +48,11 @@ final class RevertedSettingsTable {
         .findFirst();
   }
 
+  boolean hasHolds(String name) {
+    return records.listPrefix(createPrefix(name), Settings.class).stream()
+        .anyMatch(settings -> settings.hold() != null || settings.endedHold() != null);
+  }
+
   private static Key createPrefix(String name) {
     return CatalogKeys.REVERTED_SETTINGS.add(name);
   }

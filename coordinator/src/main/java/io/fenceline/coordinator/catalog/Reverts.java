@@ -8,11 +8,11 @@ import io.fenceline.core.FencelineException;
 import io.fenceline.core.Times;
 import io.fenceline.core.segment.SegmentRef;
 import io.fenceline.protocol.catalog.CatalogCommand.RevertDataset;
-import io.fenceline.protocol.catalog.CatalogCommand.SealSnapshot;
 import io.fenceline.protocol.catalog.DatasetInfo;
 import io.fenceline.protocol.catalog.RepeatRule;
 import io.fenceline.protocol.catalog.Snapshot;
 import io.fenceline.raft.state.Key;
+import io.fenceline.raft.state.LogPolicy;
 import io.fenceline.raft.state.LogTime;
 import io.fenceline.raft.state.RecordStore;
 import java.util.List;
@@ -57,13 +57,14 @@ final class Reverts {
   }
 
   /** Returns the content to revert to, or refuses it. */
-  DatasetInfo checkTarget(String name, @Nullable ContentHash snapshotId) {
+  DatasetInfo checkTarget(String name, @Nullable ContentHash snapshotId, LogPolicy policy) {
     Dataset current = datasets.getDataset(name);
     DatasetInfo target =
         snapshotId == null
             ? current
                 .withContent(DatasetContent.EMPTY)
                 .withFrontier(DatasetInfo.NO_FRONTIER, false)
+                .withStatedFrontier(null)
                 .toInfo(datasets.getTime())
             : snapshots
                 .getSnapshot(snapshotId)
@@ -73,7 +74,8 @@ final class Reverts {
                         ErrorCode.NOT_FOUND,
                         "Dataset '%s' is not in snapshot %s".formatted(name, snapshotId)));
     long lastAppendTime = producers.getLastAppendTime(name);
-    if (lastAppendTime > (target.isLive() ? target.frontier() : Long.MIN_VALUE)) {
+    boolean canHaveBatches = target.isLive() || policy.separatesFrontiers();
+    if (lastAppendTime > (canHaveBatches ? target.frontier() : Long.MIN_VALUE)) {
       throw new FencelineException(
           ErrorCode.INVALID_STATE,
           "The revert would drop rows that a feed of dataset '%s' acknowledged, the last at %s. Revert to a later snapshot, or correct the rows with revisions or deletions"
@@ -112,7 +114,7 @@ final class Reverts {
   /** Also seals the generation, so that no run reads the dropped rows by default. */
   private Snapshot startGeneration(RevertDataset revert, LogTime time) {
     String name = revert.datasetName();
-    DatasetInfo target = checkTarget(name, revert.snapshotId());
+    DatasetInfo target = checkTarget(name, revert.snapshotId(), time.policy());
     Dataset source = datasets.getGeneration(target.datasetId());
     long rowCount = target.statistics().rowCount();
     SegmentTable.Prefix sharedSegments =
@@ -132,22 +134,24 @@ final class Reverts {
     blobs.commitBlobs(revert.lease(), revert.listBlobs(), time);
 
     if (time.policy().restoresSettingsAtRevert()) {
-      restoreSettings(target);
+      restoreSettings(target, time);
     }
     Dataset replaced = datasets.getDataset(name);
     repeatRules.revertRule(replaced, rowCount);
     Dataset next = datasets.startRevertedGeneration(source, target, sharedSegments);
-    holds.updateHoldAfterRevert(replaced, time);
+    if (!time.policy().separatesFrontiers()) {
+      holds.updateHoldAfterRevert(name);
+    }
     targets.addRevert(next, target, time);
     datasets.getSegmentTable().addSegments(next.datasetId(), trimmedSegments);
     if (rowCount == 0) {
       snapshots.clearSparse(name);
     }
-    return snapshots.sealSnapshot(new SealSnapshot(List.of(name), target.frontier()), time);
+    return snapshots.saveSeal(List.of(datasets.getDataset(name)));
   }
 
   /** Saves the current settings, and returns to those of the generation of {@code target}. */
-  private void restoreSettings(DatasetInfo target) {
+  private void restoreSettings(DatasetInfo target, LogTime time) {
     String name = target.name();
     Dataset current = datasets.getDataset(name);
     revertedSettings.saveSettings(
@@ -173,7 +177,9 @@ final class Reverts {
                     holds.findHold(name).orElse(null),
                     null));
     repeatRules.restoreRule(current, settings.rule());
-    holds.restoreHold(name, settings.findHoldAt(target.frontier()));
+    if (!time.policy().separatesFrontiers()) {
+      holds.restoreHold(name, settings.findHoldAt(target.frontier()));
+    }
     if (settings.isSparse()) {
       snapshots.markSparse(name);
     } else {

@@ -6,6 +6,7 @@ import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Times;
 import io.fenceline.core.segment.SegmentRef;
+import io.fenceline.core.segment.StatedTimes;
 import io.fenceline.protocol.catalog.CatalogCommand.CommitCompaction;
 import io.fenceline.protocol.catalog.CatalogCommand.CommitImport;
 import io.fenceline.protocol.catalog.CatalogCommand.FeedConflicts;
@@ -111,11 +112,13 @@ final class SegmentCommits {
     blobs.commitBlobs(commit.lease(), commit.listBlobs(), time);
 
     repeatRules.rememberRule(dataset, commit.repeatRule(), time);
+    long stamp = needsGeneration ? StatedTimes.NO_STAMP : computeStamp(dataset);
     List<SegmentRef> segments =
         commit.segments().stream()
             .map(staged ->
                 new SegmentRef(
-                    staged.blob().toBlobRef(), staged.statistics().shiftOrdinals(rowCount)))
+                    staged.blob().toBlobRef(),
+                    staged.statistics().shiftOrdinals(rowCount).withCommitStamp(stamp)))
             .toList();
     Dataset target =
         needsGeneration ? datasets.startGeneration(dataset.name(), time.wallNanos()) : dataset;
@@ -167,9 +170,14 @@ final class SegmentCommits {
   private boolean checkFrontier(CommitImport commit, Dataset dataset) {
     SegmentTotals totals = sumSegments(commit.segments());
     totals.checkOrdinals();
-    long minKnownTime = totals.statistics().minKnownTime();
-    long frontier = dataset.getFrontier(datasets.getTime());
-    boolean isBehindFrontier = frontier != DatasetInfo.NO_FRONTIER && minKnownTime <= frontier;
+    long now = datasets.getTime();
+    long minKnownTime = totals.statistics().getStatedTimes().min();
+    long frontier = dataset.getStatedFrontier(now);
+    if (!commit.acceptsStamp() && !isBehind(minKnownTime, frontier)) {
+      minKnownTime = totals.statistics().minKnownTime();
+      frontier = dataset.getFrontier(now);
+    }
+    boolean isBehindFrontier = isBehind(minKnownTime, frontier);
     if (isBehindFrontier && !commit.isBackfill()) {
       throw new FencelineException(
           ErrorCode.BEHIND_FRONTIER,
@@ -177,6 +185,18 @@ final class SegmentCommits {
               .formatted(Times.format(minKnownTime), Times.format(frontier), dataset.name()));
     }
     return isBehindFrontier;
+  }
+
+  private static boolean isBehind(long knownTime, long frontier) {
+    return frontier != DatasetInfo.NO_FRONTIER && knownTime <= frontier;
+  }
+
+  /** Returns a time after every frontier of {@code dataset} that was readable before this entry. */
+  private long computeStamp(Dataset dataset) {
+    if (dataset.statedFrontier() == null) {
+      return StatedTimes.NO_STAMP;
+    }
+    return dataset.isLive() ? datasets.getTime() : dataset.sealedFrontier() + 1;
   }
 
   private Ack applyCompaction(CommitCompaction commit, LogTime time) {

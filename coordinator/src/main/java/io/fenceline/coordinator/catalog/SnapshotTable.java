@@ -21,7 +21,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -34,7 +34,7 @@ final class SnapshotTable {
 
   private final RecordStore records;
   private final DatasetTable datasets;
-  private final NewestSeals newestSeals;
+  private NewestSeals newestSeals;
 
   SnapshotTable(RecordStore records, DatasetTable datasets) {
     this.records = records;
@@ -55,9 +55,12 @@ final class SnapshotTable {
     }
     List<Dataset> sealed =
         selected.stream().map(dataset -> sealDataset(dataset, request.frontier(), time)).toList();
-    List<DatasetInfo> infos =
-        (request.frontier() == null ? advanceSparseDatasets(sealed) : sealed)
-            .stream().map(datasets::saveDataset).toList();
+    return saveSeal(request.frontier() == null ? advanceSparseDatasets(sealed) : sealed);
+  }
+
+  /** Saves {@code sealed}, which are in order of name, as the newest snapshot. */
+  Snapshot saveSeal(List<Dataset> sealed) {
+    List<DatasetInfo> infos = sealed.stream().map(datasets::saveDataset).toList();
     var snapshot = new Snapshot(Snapshot.computeId(infos), datasets.getTime(), infos);
     findSnapshot(snapshot.snapshotId()).ifPresent(earlier -> records.delete(createAgeKey(earlier)));
     records.put(CatalogKeys.SNAPSHOTS.add(snapshot.snapshotId()), snapshot);
@@ -108,6 +111,23 @@ final class SnapshotTable {
     return snapshot;
   }
 
+  /** Applies {@code editor} to every dataset of every snapshot. The snapshots keep their ids. */
+  void updateSnapshots(UnaryOperator<DatasetInfo> editor) {
+    List<ContentHash> snapshotIds = new ArrayList<>();
+    records.scanPrefix(
+        CatalogKeys.SNAPSHOTS, Snapshot.class, snapshot -> snapshotIds.add(snapshot.snapshotId()));
+    for (ContentHash snapshotId : snapshotIds) {
+      Snapshot snapshot = getSnapshot(snapshotId);
+      List<DatasetInfo> infos = snapshot.datasets().stream().map(editor).toList();
+      if (!infos.equals(snapshot.datasets())) {
+        records.put(
+            CatalogKeys.SNAPSHOTS.add(snapshotId),
+            new Snapshot(snapshotId, snapshot.sealTime(), infos));
+      }
+    }
+    newestSeals = new NewestSeals(records);
+  }
+
   Ack markSparse(String datasetName) {
     records.put(
         CatalogKeys.SPARSE_DATASETS.add(datasets.getDataset(datasetName).name()), Ack.INSTANCE);
@@ -118,15 +138,13 @@ final class SnapshotTable {
     records.delete(CatalogKeys.SPARSE_DATASETS.add(datasetName));
   }
 
-  List<DatasetSeal> listSeals(@Nullable List<String> names, Predicate<String> isHeld) {
+  List<DatasetSeal> listSeals(@Nullable List<String> names) {
     Stream<Dataset> selected =
         names == null
             ? datasets.listDatasets().stream()
             : names.stream().distinct().flatMap(name -> datasets.findDataset(name).stream());
     return selected
-        .map(dataset ->
-            newestSeals.getSeal(
-                dataset.toInfo(datasets.getTime()), isSparse(dataset), isHeld.test(dataset.name())))
+        .map(dataset -> newestSeals.getSeal(dataset.toInfo(datasets.getTime()), isSparse(dataset)))
         .toList();
   }
 
@@ -196,14 +214,21 @@ final class SnapshotTable {
           "The frontier %s of dataset '%s' is in the future; pass a --frontier up to %s"
               .formatted(Times.format(frontier), dataset.name(), Times.format(now)));
     }
-    return dataset.withFrontier(Math.max(frontier, dataset.sealedFrontier()), dataset.isLive());
+    long statedFrontier =
+        requestedFrontier != null
+            ? requestedFrontier
+            : Math.min(dataset.content().statistics().getStatedTimes().max(), now);
+    return dataset.advanceFrontiers(frontier, statedFrontier, now);
   }
 
-  /** Gives each sparse dataset the greatest frontier of the seal. */
+  /** Gives each sparse dataset the greatest frontiers of the seal. */
   private List<Dataset> advanceSparseDatasets(List<Dataset> sealed) {
     long frontier = sealed.stream().mapToLong(Dataset::sealedFrontier).max().orElseThrow();
+    long now = datasets.getTime();
+    long statedFrontier =
+        sealed.stream().mapToLong(each -> each.getStatedFrontier(now)).max().orElseThrow();
     return sealed.stream()
-        .map(each -> isSparse(each) ? each.withFrontier(frontier, each.isLive()) : each)
+        .map(each -> isSparse(each) ? each.advanceFrontiers(frontier, statedFrontier, now) : each)
         .toList();
   }
 

@@ -1,6 +1,7 @@
 package io.fenceline.coordinator.gate;
 
 import io.fenceline.core.ContentHash;
+import io.fenceline.core.segment.StatedTimes;
 import io.fenceline.protocol.catalog.RevertedGenerations;
 import io.fenceline.protocol.gate.DatasetReads;
 import io.fenceline.protocol.gate.RunSpec;
@@ -48,7 +49,7 @@ final class RevertFence {
       RevertedGenerations.Entry entry = entriesById.get(datasetId);
       if (entry != null
           && reads.asOfTime() > entry.retainedFrontier()
-          && (pinnedIds == null || !pinnedIds.contains(datasetId))) {
+          && (pinnedIds == null || !pinnedIds.contains(entry.datasetId()))) {
         return entry;
       }
     }
@@ -58,6 +59,9 @@ final class RevertFence {
   private void indexGenerations(RevertedGenerations generations) {
     version = generations.version();
     entriesById.clear();
-    generations.entries().forEach(entry -> entriesById.put(entry.datasetId(), entry));
+    for (RevertedGenerations.Entry entry : generations.entries()) {
+      entriesById.put(entry.datasetId(), entry);
+      entriesById.put(StatedTimes.deriveDatasetId(entry.datasetId()), entry.toStatedView());
+    }
   }
 }

@@ -109,6 +109,32 @@ final class CatalogFixture {
     return call(createImport(acquireLease(), fileName, knownTime, false)).dataset();
   }
 
+  /** Imports a file whose commit can stamp it. */
+  DatasetInfo importLateFile(String fileName, long knownTime) {
+    return call(createLateImport(acquireLease(), fileName, knownTime)).dataset();
+  }
+
+  static CommitImport createLateImport(Lease lease, String fileName, long knownTime) {
+    CommitImport commit = createImport(lease, fileName, knownTime, false);
+    return new CommitImport(
+        lease,
+        DATASET,
+        SCHEMA,
+        commit.segments(),
+        commit.fileHashes(),
+        false,
+        null,
+        null,
+        null,
+        null,
+        null,
+        null,
+        null,
+        null,
+        null,
+        true);
+  }
+
   DatasetInfo getDataset() {
     return call(new GetDataset(DATASET));
   }

@@ -86,7 +86,7 @@ class RequestFenceTest {
 
     assertRejected(ErrorCode.STALE_FENCE_TOKEN, () -> catalog.call(renewal));
     assertThat(catalog.getDataset().isLive()).isFalse();
-    catalog.call(new CatalogCommand.HoldLive(DATASET));
+    catalog.call(new CatalogCommand.OpenDataset(DATASET));
     assertRejected(ErrorCode.STALE_FENCE_TOKEN, () -> catalog.call(renewal));
   }
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
+import io.fenceline.core.segment.StatedTimes;
 import io.fenceline.protocol.catalog.RevertedGenerations;
 import io.fenceline.protocol.gate.DatasetReads;
 import io.fenceline.protocol.gate.GateCommand;
@@ -78,16 +79,36 @@ class RevertFenceTest {
     assertThat(gate.listPublications()).isEmpty();
   }
 
+  @Test
+  void readAsStatedPublishesOnlyUpToTheRetainedStatedFrontier() {
+    RunId runId = gate.submitRun(RunMode.BATCH, 0, 10);
+    Lease lease = gate.grantRange(runId, 0, 10, WORKER_A);
+    var entry = new RevertedGenerations.Entry("rates", DATASET_ID, 8, null, 2L);
+    gate.call(
+        new GateCommand.SetRevertedGenerations(
+            GROUP_ID, new RevertedGenerations(1, List.of(entry))));
+    ContentHash statedId = StatedTimes.deriveDatasetId(DATASET_ID);
+
+    gate.call(createCommit(lease, statedId, 0, 3));
+    gate.assertRejected(createCommit(lease, statedId, 3, 4), ErrorCode.BEYOND_FRONTIER);
+  }
+
   private void setRetainedFrontier(long version, long frontier, String streamsStoppedBy) {
-    var entry = new RevertedGenerations.Entry("rates", DATASET_ID, frontier, streamsStoppedBy);
+    var entry =
+        new RevertedGenerations.Entry("rates", DATASET_ID, frontier, streamsStoppedBy, null);
     gate.call(
         new GateCommand.SetRevertedGenerations(
             GROUP_ID, new RevertedGenerations(version, List.of(entry))));
   }
 
   private static CommitOutput createCommit(Lease lease, long start, long end) {
+    return createCommit(lease, DATASET_ID, start, end);
+  }
+
+  private static CommitOutput createCommit(
+      Lease lease, ContentHash datasetId, long start, long end) {
     OutputPart part = GateFixture.createCommit(lease, start, end, "content").parts().getFirst();
-    var reads = new DatasetReads(List.of(DATASET_ID), end - 1);
+    var reads = new DatasetReads(List.of(datasetId), end - 1);
     return new CommitOutput(
         lease, List.of(new OutputPart(part.windows(), part.blob(), part.inputs(), null, reads)));
   }

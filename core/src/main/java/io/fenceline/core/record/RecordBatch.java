@@ -1,6 +1,9 @@
 package io.fenceline.core.record;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Record versions in columns, in no particular order. Arrays may be longer than {@code rowCount}.
@@ -61,6 +64,33 @@ public record RecordBatch(
         ordinals,
         deleted,
         newColumns);
+  }
+
+  public @Nullable ValueColumn findColumn(Schema.Column column) {
+    int index = schema.indexOf(column.name());
+    return index < 0 ? null : columns.get(index);
+  }
+
+  /** Tells whether the batch has {@code column}, and a row in which it is not null. */
+  public boolean hasValues(Schema.Column column) {
+    ValueColumn values = findColumn(column);
+    return values != null && !IntStream.range(0, rowCount).allMatch(values::isNull);
+  }
+
+  /** Removes {@code column}, and appends it with {@code values} unless they are null. */
+  public RecordBatch withColumn(Schema.Column column, @Nullable ValueColumn values) {
+    List<Schema.Column> newSchema = new ArrayList<>(schema.columns());
+    List<ValueColumn> newColumns = new ArrayList<>(columns);
+    int index = newSchema.indexOf(column);
+    if (index >= 0) {
+      newSchema.remove(index);
+      newColumns.remove(index);
+    }
+    if (values != null) {
+      newSchema.add(column);
+      newColumns.add(values);
+    }
+    return withColumns(new Schema(newSchema), newColumns);
   }
 
   public String getKey(int row) {

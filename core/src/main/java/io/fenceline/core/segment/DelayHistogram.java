@@ -35,7 +35,7 @@ public record DelayHistogram(int recordCount, List<Bucket> buckets) {
     int bucketCount = Math.min(MAX_BUCKET_COUNT, records.size());
     long rowCount = segment.getStatistics().rowCount();
     return new DelayHistogram(
-        (int) (rowCount * records.size() / Math.min(rowCount, SAMPLE_COUNT)),
+        (int) (rowCount * records.size() / Math.clamp(rowCount, 1, SAMPLE_COUNT)),
         IntStream.rangeClosed(1, bucketCount)
             .mapToObj(number -> records.get(Math.ceilDiv(number * records.size(), bucketCount) - 1))
             .toList());

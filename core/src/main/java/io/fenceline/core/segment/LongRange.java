@@ -14,6 +14,10 @@ public record LongRange(long min, long max) {
     return new LongRange(min, max);
   }
 
+  public LongRange span(LongRange other) {
+    return new LongRange(Math.min(min, other.min), Math.max(max, other.max));
+  }
+
   /** Returns {@code max - min} as an unsigned number. */
   long getSpan() {
     return max - min;

@@ -12,8 +12,9 @@ import java.util.function.IntToLongFunction;
  * several versions. A scan that walks it need not read the known times of the other rows.
  *
  * @param knownTimeOffset the stamp of a feed batch, whose stored known times are 0; otherwise 0
+ * @param commitStamp the least time of every row
  */
-public record RevisionIndex(MemorySegment memory, long knownTimeOffset) {
+public record RevisionIndex(MemorySegment memory, long knownTimeOffset, long commitStamp) {
   private static final int DELETED = 1;
   private static final int SUPERSEDED = 2;
   private static final int ROW_SHIFT = 2;
@@ -45,7 +46,8 @@ public record RevisionIndex(MemorySegment memory, long knownTimeOffset) {
   }
 
   public long getKnownTime(int entry) {
-    return memory.getAtIndex(JAVA_LONG_UNALIGNED, 2L * entry + 1) + knownTimeOffset;
+    return Math.max(
+        commitStamp, memory.getAtIndex(JAVA_LONG_UNALIGNED, 2L * entry + 1) + knownTimeOffset);
   }
 
   /**

@@ -19,10 +19,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Record versions sorted by (key, event time, record id, known time, ordinal), read in place. The
- * format is in docs/formats/segments.md.
+ * format is in docs/formats/segments.md. A row's known time here is its time in the {@link
+ * SegmentView} of the statistics.
  *
  * <p>Immutable and thread-safe. Opening costs neither time nor heap in proportion to the rows or
- * keys. The bytes are trusted, because the caller has verified their hash.
+ * keys, unless {@link TimeColumns} must convert the rows. The bytes are trusted, because the caller
+ * has verified their hash.
  */
 public final class Segment {
   static final SectionFormat FORMAT = new SectionFormat("FLSG", 2);
@@ -31,6 +33,7 @@ public final class Segment {
   private final Runnable verifier;
   private final SegmentStatistics statistics;
   private final long ordinalOffset;
+  private final long commitStamp;
   private final Schema schema;
   private final StringTable keys;
   private final MemorySegment keyStarts;
@@ -74,8 +77,10 @@ public final class Segment {
     MemorySegment delays = sections.get(7);
     hasKnownDelays = delays == null || delays.byteSize() > 0;
     knownDelays = delays != null && hasKnownDelays ? new PackedLongs(delays) : null;
+    commitStamp = statistics.getCommitStamp();
     revisionIndex =
-        new RevisionIndex(section.apply(8), hasKnownDelays ? 0 : statistics.minKnownTime());
+        new RevisionIndex(
+            section.apply(8), hasKnownDelays ? 0 : statistics.maxKnownTime(), commitStamp);
     maxUnindexedDelay =
         findMaxUnindexedDelay(
             statistics, delays == null ? requirePart(maxCodedDelay) : findMaxCodedDelay(delays));
@@ -98,7 +103,20 @@ public final class Segment {
   /** Opens a segment in a mapped file. {@code verifier} throws if the disk has damaged it. */
   public static Segment open(
       MemorySegment memory, SegmentStatistics statistics, Runnable verifier) {
-    return openSections(memory, () -> FORMAT.splitSections(memory), null, statistics, verifier);
+    Supplier<List<? extends @Nullable MemorySegment>> sections = () -> FORMAT.splitSections(memory);
+    Segment segment = openSections(memory, sections, null, statistics, verifier);
+    if (!TimeColumns.needsConversion(statistics, segment.schema)) {
+      return segment;
+    }
+    RecordBatch rows;
+    try {
+      rows = openSections(memory, sections, null, statistics.toStoredRows(), verifier).readBatch();
+    } finally {
+      verifier.run();
+    }
+    return SegmentWriter.openConvertedRows(
+        TimeColumns.convertRows(rows, statistics.getView(), statistics.getCommitStamp()),
+        statistics);
   }
 
   /**
@@ -184,8 +202,8 @@ public final class Segment {
 
   public long getKnownTime(int row) {
     return !hasKnownDelays
-        ? statistics.minKnownTime()
-        : getEventTimes().get(row) + requirePart(knownDelays).get(row);
+        ? statistics.maxKnownTime()
+        : Math.max(commitStamp, getEventTimes().get(row) + requirePart(knownDelays).get(row));
   }
 
   public long getOrdinal(int row) {
@@ -232,12 +250,17 @@ public final class Segment {
       int fromRow, int toRow, long[] decodedEventTimes, long[] target, int offset) {
     int end = offset + toRow - fromRow;
     if (!hasKnownDelays) {
-      Arrays.fill(target, offset, end, statistics.minKnownTime());
+      Arrays.fill(target, offset, end, statistics.maxKnownTime());
       return;
     }
     requirePart(knownDelays).read(fromRow, toRow, target, offset);
     for (int index = offset; index < end; index++) {
       target[index] += decodedEventTimes[index];
+    }
+    if (commitStamp != StatedTimes.NO_STAMP) {
+      for (int index = offset; index < end; index++) {
+        target[index] = Math.max(commitStamp, target[index]);
+      }
     }
   }
 
@@ -298,7 +321,8 @@ public final class Segment {
     if (span < 0) {
       return Long.MAX_VALUE; // The stored delays may have overflowed too.
     }
-    return Math.clamp(maxCodedDelay, 0, span);
+    long stamp = Math.max(statistics.getCommitStamp(), statistics.minEventTime());
+    return Math.clamp(maxCodedDelay, stamp - statistics.minEventTime(), span);
   }
 
   private static <T> T requirePart(@Nullable T part) {

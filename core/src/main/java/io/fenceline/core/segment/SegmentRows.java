@@ -17,7 +17,7 @@ final class SegmentRows {
   static long[] decodeKnownTimes(Segment segment) {
     long[] target = new long[segment.getStatistics().rowCount()];
     if (!segment.hasKnownDelays()) {
-      Arrays.fill(target, segment.getStatistics().minKnownTime());
+      Arrays.fill(target, segment.getStatistics().maxKnownTime());
       return target;
     }
     long[] eventTimes = new long[Math.min(target.length, DECODED_ROW_COUNT)];

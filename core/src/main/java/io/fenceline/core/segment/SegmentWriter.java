@@ -25,10 +25,11 @@ public final class SegmentWriter {
   private final long[] buffer;
   private final List<MemorySegment> sections = new ArrayList<>();
 
-  private SegmentWriter(RecordBatch batch) {
-    if (batch.rowCount() < 1 || batch.rowCount() > MAX_ROW_COUNT) {
+  private SegmentWriter(RecordBatch batch, int minRowCount) {
+    if (batch.rowCount() < minRowCount || batch.rowCount() > MAX_ROW_COUNT) {
       throw new IllegalArgumentException(
-          "rowCount=%d is outside [1, %d]".formatted(batch.rowCount(), MAX_ROW_COUNT));
+          "rowCount=%d is outside [%d, %d]"
+              .formatted(batch.rowCount(), minRowCount, MAX_ROW_COUNT));
     }
     this.batch = batch;
     order = RowOrder.of(batch);
@@ -37,7 +38,17 @@ public final class SegmentWriter {
 
   /** Encodes rows with their own known times and ordinals, for an import or a compaction. */
   public static EncodedSegment write(RecordBatch batch) {
-    return new SegmentWriter(batch).encode(true);
+    return new SegmentWriter(batch, 1).encode(true);
+  }
+
+  /** Encodes and opens the rows, possibly none, that {@code source} has in its view. */
+  static Segment openConvertedRows(RecordBatch rows, SegmentStatistics source) {
+    var writer = new SegmentWriter(rows, 0);
+    LongRange ordinals = writer.addSections(true);
+    SegmentStatistics statistics = writer.computeStatistics(ordinals, null);
+    return Segment.open(
+        Segment.FORMAT.joinSections(writer.sections),
+        rows.rowCount() == 0 ? statistics.withBoundsOf(source) : statistics);
   }
 
   /**
@@ -57,10 +68,11 @@ public final class SegmentWriter {
             LongStream.range(0, batch.rowCount()).toArray(),
             batch.deleted(),
             batch.columns());
-    return new SegmentWriter(unstamped).encode(false);
+    return new SegmentWriter(unstamped, 1).encode(false);
   }
 
-  private EncodedSegment encode(boolean hasKnownTimes) {
+  /** Returns the range of the ordinals. */
+  private LongRange addSections(boolean hasKnownTimes) {
     LongRange ordinals = LongRange.of(batch.ordinals(), 0, batch.rowCount());
     long[] header = {batch.rowCount(), ordinals.min()};
     String[] schema =
@@ -78,12 +90,21 @@ public final class SegmentWriter {
     for (ValueColumn column : batch.columns()) {
       sections.addAll(ColumnEncoder.encode(column, order.rows(), buffer));
     }
-    SegmentStatistics statistics = computeStatistics(ordinals, hasKnownTimes ? addIndex() : null);
+    return ordinals;
+  }
+
+  private EncodedSegment encode(boolean hasKnownTimes) {
+    LongRange ordinals = addSections(hasKnownTimes);
+    StatedTimes stated = TimeColumns.describeRows(batch);
+    // The conversion of a segment with superseded rows reads all its parts.
+    boolean hasIndex = hasKnownTimes && (stated == null || !stated.hasSupersededRows());
+    SegmentStatistics statistics = computeStatistics(ordinals, hasIndex ? addIndex() : null);
     byte[] bytes = Segment.FORMAT.joinSections(sections);
     return new EncodedSegment(
         bytes,
         hasKnownTimes
-            ? statistics.withDelays(DelayHistogram.of(Segment.open(bytes, statistics)))
+            ? statistics.withDescriptions(
+                DelayHistogram.of(Segment.open(bytes, statistics)), stated)
             : statistics,
         KeySketch.of(order.keys()),
         !LongRange.of(batch.recordIds(), 0, batch.rowCount()).equals(new LongRange(0, 0)),
@@ -125,7 +146,9 @@ public final class SegmentWriter {
         0,
         index,
         null,
-        0);
+        0,
+        null,
+        null);
   }
 
   private void addVersions(boolean hasKnownTimes) {

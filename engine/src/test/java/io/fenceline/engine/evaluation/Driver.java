@@ -51,7 +51,7 @@ enum Driver {
       WindowRange windows,
       StateCursor states,
       SplittableRandom random) {
-    TestSegments segments = TestSegments.partitionRandomly(catalog, random);
+    TestSegments segments = TestSegments.partitionRandomly(catalog, random).selectViews(plan);
     long first = windows.start();
     LongFunction<WindowResult> evaluator =
         this == BATCH || this == STAGED

@@ -48,7 +48,7 @@ final class FlowAgreement {
         .assertRunIsUnchanged(
             text,
             plan,
-            TestSegments.partitionRandomly(catalog, random),
+            TestSegments.partitionRandomly(catalog, random).selectViews(plan),
             new LocalBlocks(random::nextBoolean),
             random,
             random.nextInt(3) == 0);

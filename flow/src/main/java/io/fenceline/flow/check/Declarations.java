@@ -8,6 +8,7 @@ import io.fenceline.core.schedule.BuiltInCalendars;
 import io.fenceline.core.schedule.Calendar;
 import io.fenceline.core.schedule.Period;
 import io.fenceline.core.schedule.Schedule;
+import io.fenceline.core.segment.StatedTimes;
 import io.fenceline.flow.DatasetBinding;
 import io.fenceline.flow.FlowEnvironment;
 import io.fenceline.flow.UpstreamBinding;
@@ -65,7 +66,8 @@ final class Declarations {
             addPlugin(name);
         case Statement.Directive(Token keyword, Token name) -> putOnce(names, keyword, name);
         case Statement.Timing(Token keyword, var duration) -> putOnce(durations, keyword, duration);
-        case Statement.InputDeclaration input -> addInput(input);
+        case Statement.InputDeclaration input ->
+            addInput(version.isAtLeast(LanguageVersion.V5) ? input.resolveLoneStated() : input);
         default -> {}
       }
     }
@@ -162,7 +164,7 @@ final class Declarations {
         }
         throw name.position()
             .createError(
-                "Dataset '%s' is already an input, with another name or other keys"
+                "Dataset '%s' is already an input, with another name, other keys or other times"
                     .formatted(name.text()),
                 "Keep one 'input' statement for each dataset.");
       }
@@ -181,7 +183,22 @@ final class Declarations {
     Set<String> keys = declaration.keys() == null ? null : new TreeSet<>(declaration.keys());
     UpstreamBinding upstream = binding.upstream();
     if (upstream == null) {
-      return new Input(name.text(), binding.datasetId(), keys == null ? null : List.copyOf(keys));
+      ContentHash datasetId =
+          declaration.isAsStated()
+              ? StatedTimes.deriveDatasetId(binding.datasetId())
+              : binding.datasetId();
+      return new Input(
+          name.text(),
+          datasetId,
+          keys == null ? null : List.copyOf(keys),
+          null,
+          declaration.isAsStated());
+    }
+    if (declaration.isAsStated()) {
+      throw name.position()
+          .createError(
+              "'%s' is a flow, and only a dataset can be read as stated".formatted(name.text()),
+              "Write 'as stated' in the flow that reads the dataset.");
     }
     if (upstream.level() >= MAX_LEVEL_COUNT) {
       throw name.position()
@@ -196,7 +213,8 @@ final class Declarations {
         binding.datasetId().toString(),
         binding.datasetId(),
         keys == null ? null : List.copyOf(keys),
-        new Upstream(binding.datasetId(), upstream, upstream.createSchedule(environment)));
+        new Upstream(binding.datasetId(), upstream, upstream.createSchedule(environment)),
+        false);
   }
 
   Schema getSchema(Input input) {

@@ -11,12 +11,18 @@ import org.jspecify.annotations.Nullable;
  * @param datasetId the dataset's identity, or the upstream flow's id
  * @param keys the sorted, distinct keys to which the input is narrowed, or null for all keys
  * @param upstream null for a dataset
+ * @param isAsStated whether each version is visible at its known time. {@code datasetId} is then
+ *     derived from the generation's id
  */
 public record Input(
-    String name, ContentHash datasetId, @Nullable List<String> keys, @Nullable Upstream upstream) {
+    String name,
+    ContentHash datasetId,
+    @Nullable List<String> keys,
+    @Nullable Upstream upstream,
+    boolean isAsStated) {
 
   public Input(String name, ContentHash datasetId, @Nullable List<String> keys) {
-    this(name, datasetId, keys, null);
+    this(name, datasetId, keys, null, false);
   }
 
   /** Returns the name by which users know it. */

@@ -150,17 +150,24 @@ public final class Parser {
 
   private Statement parseInput() {
     String usage =
-        "Write 'input DATASET', optionally followed by 'as NAME' and 'keys [\"A\", \"B\"]'.";
+        "Write 'input DATASET', optionally followed by 'as NAME', 'as stated' and 'keys [\"A\", \"B\"]'.";
     Token dataset = tokens.requireQuotableName(usage);
     Token alias = tokens.skipIf("as") ? tokens.requireKind(Token.Kind.NAME, usage) : dataset;
+    boolean isAsStated = tokens.skipIf("as");
+    if (isAsStated && alias.text().equals(Statement.InputDeclaration.STATED)) {
+      alias = tokens.requireKind(Token.Kind.NAME, usage);
+    } else if (isAsStated) {
+      tokens.requireSymbol(Statement.InputDeclaration.STATED, usage);
+    }
     if (!tokens.skipIf("keys")) {
-      return new Statement.InputDeclaration(dataset, alias, null);
+      return new Statement.InputDeclaration(dataset, alias, null, isAsStated);
     }
     tokens.requireSymbol("[", usage);
     return new Statement.InputDeclaration(
         dataset,
         alias,
-        tokens.readElements("]", () -> tokens.requireKind(Token.Kind.STRING, usage).text()));
+        tokens.readElements("]", () -> tokens.requireKind(Token.Kind.STRING, usage).text()),
+        isAsStated);
   }
 
   private Statement parseAdjustment() {

@@ -23,8 +23,18 @@ public sealed interface Statement {
   record Timing(Token keyword, Expression.DurationLiteral duration) implements Statement {}
 
   /** {@code input dataset as alias keys [...]}. The alias defaults to the dataset's name. */
-  record InputDeclaration(Token dataset, Token alias, @Nullable List<String> keys)
-      implements Statement {}
+  record InputDeclaration(
+      Token dataset, Token alias, @Nullable List<String> keys, boolean isAsStated)
+      implements Statement {
+    static final String STATED = "stated";
+
+    /** Applies language version 5, before which a lone {@code as stated} named the input. */
+    public InputDeclaration resolveLoneStated() {
+      return !isAsStated && !alias.equals(dataset) && alias.text().equals(STATED)
+          ? new InputDeclaration(dataset, dataset, keys, true)
+          : this;
+    }
+  }
 
   /**
    * {@code adjust price [columns] by ratio}, or the same with {@code quantity}.

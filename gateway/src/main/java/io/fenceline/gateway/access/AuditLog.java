@@ -49,6 +49,7 @@ public final class AuditLog implements RouteFilter {
       Map.ofEntries(
           Map.entry(ImportApi.IMPORT, "import"),
           Map.entry(DatasetApi.OPEN_DATASET, "open"),
+          Map.entry(DatasetApi.CLOSE_DATASET, "close"),
           Map.entry(DatasetApi.REVERT_DATASET, "revert"),
           Map.entry(DatasetApi.CHANGE_ACCESS, "grant"),
           Map.entry(KafkaApi.ADD, "kafka add"),

@@ -23,6 +23,7 @@ import io.fenceline.protocol.catalog.DatasetStatistics;
 import io.fenceline.protocol.catalog.Snapshot;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -34,13 +35,14 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Lists, opens, seals and shares datasets. */
+/** Lists, opens, closes, seals and shares datasets. */
 public final class DatasetRoutes implements RouteGroup {
   private static final int MAX_LISTED_DATASET_COUNT = 200_000;
 
   private final CatalogClient catalog;
   private final DatasetGuard guard;
   private final AuditLog audit;
+  private final LiveStreams streams;
   private final Consumer<String> userCheck;
   private final Consumer<Snapshot> onSeal;
   private final Consumer<String> onTransfer;
@@ -50,6 +52,7 @@ public final class DatasetRoutes implements RouteGroup {
       CatalogClient catalog,
       DatasetGuard guard,
       AuditLog audit,
+      LiveStreams streams,
       Consumer<String> userCheck,
       Consumer<Snapshot> onSeal,
       Consumer<String> onTransfer) {
@@ -58,6 +61,7 @@ public final class DatasetRoutes implements RouteGroup {
     this.catalog = catalog;
     this.guard = guard;
     this.audit = audit;
+    this.streams = streams;
     this.userCheck = userCheck;
   }
 
@@ -72,6 +76,7 @@ public final class DatasetRoutes implements RouteGroup {
         DatasetApi.OPEN_DATASET,
         (_, request) ->
             describeWithAccess(catalog.call(new CatalogCommand.OpenDataset(request.dataset()))));
+    router.add(DatasetApi.CLOSE_DATASET, this::closeDataset);
     router.add(DatasetApi.CHANGE_ACCESS, this::changeAccess);
     router.add(
         SnapshotApi.SEAL_SNAPSHOT,
@@ -90,6 +95,17 @@ public final class DatasetRoutes implements RouteGroup {
         SnapshotApi.LIST_SNAPSHOTS,
         (call, request) ->
             listSnapshots(call.getPrincipal(), Arguments.resolveLimit(request.limit())));
+  }
+
+  /** Stops the streams first, because a stream fails once one of its datasets is closed. */
+  private Dataset closeDataset(HttpCall call, DatasetApi.CloseRequest request) {
+    String name = request.dataset();
+    List<LiveStreams.Reader> readers = streams.checkClose(name, request.stopStreams());
+    if (!readers.isEmpty()) {
+      catalog.call(new CatalogQuery.CheckClose(name));
+      streams.stopStreams(call.getPrincipal(), name, readers);
+    }
+    return describeWithAccess(catalog.call(new CatalogCommand.CloseDataset(name)));
   }
 
   private void listDatasets(HttpCall call) throws IOException {
@@ -243,10 +259,15 @@ public final class DatasetRoutes implements RouteGroup {
         dataset.schema().columns(),
         statistics.rowCount(),
         dataset.isLive(),
-        dataset.frontier() == DatasetInfo.NO_FRONTIER ? null : Times.toInstant(dataset.frontier()),
+        describeFrontier(dataset.frontier()),
         isEmpty ? null : Times.toInstant(statistics.minEventTime()),
         isEmpty ? null : Times.toInstant(statistics.maxEventTime()),
         knownDelayNanos == null ? null : Duration.ofNanos(knownDelayNanos),
-        access == null ? null : describeAccess(access));
+        access == null ? null : describeAccess(access),
+        describeFrontier(dataset.getStatedFrontier()));
+  }
+
+  private static @Nullable Instant describeFrontier(long frontier) {
+    return frontier == DatasetInfo.NO_FRONTIER ? null : Times.toInstant(frontier);
   }
 }

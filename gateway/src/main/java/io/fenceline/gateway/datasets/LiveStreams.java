@@ -21,7 +21,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** Protects the live streams that read a dataset from the start of its next generation. */
+/** Protects the live streams that read a dataset from its next generation and from its close. */
 public final class LiveStreams {
   private static final int MAX_NAMED_COUNT = 20;
 
@@ -40,17 +40,44 @@ public final class LiveStreams {
 
   /** Returns the streams that read {@code dataset}, and refuses any unless {@code stopsStreams}. */
   public List<Reader> checkReaders(String dataset, boolean stopsStreams) {
+    return checkReaders("A new generation of", dataset, stopsStreams);
+  }
+
+  /** As {@link #checkReaders}, for a request that closes {@code dataset}. */
+  List<Reader> checkClose(String dataset, boolean stopsStreams) {
+    return checkReaders("Closing", dataset, stopsStreams);
+  }
+
+  private List<Reader> checkReaders(String change, String dataset, boolean stopsStreams) {
     List<Reader> readers = listReaders(dataset);
     if (!stopsStreams && !readers.isEmpty()) {
       throw new FencelineException(
           ErrorCode.INVALID_STATE,
-          "A new generation of dataset '%s' would stop %d live streams: %s. Pass --stop-streams to stop them, and then start them again"
+          "%s dataset '%s' would stop %d live streams: %s. Pass --stop-streams to stop them, and then start them again"
               .formatted(
+                  change,
                   dataset,
                   readers.size(),
                   describeStreams(readers.stream().map(Reader::stream).toList())));
     }
     return readers;
+  }
+
+  /**
+   * Stops and audits {@code readers}. One that a reader's supervisor has started since stops by
+   * itself.
+   */
+  void stopStreams(Principal user, String dataset, List<Reader> readers) {
+    for (Reader reader : readers) {
+      RunId runId = reader.stream().runId();
+      audit.recordChange(
+          user,
+          "stop",
+          List.of(runId.text()),
+          "--stop-streams of dataset " + dataset,
+          () -> gate.stopStream(runId, user.name()),
+          _ -> "");
+    }
   }
 
   /**

@@ -42,7 +42,12 @@ public final class RecordFileRoutes implements RouteGroup {
    *
    * @param columnTypes the first letter of each column's type
    */
-  record Selection(String dataset, ContentHash datasetId, String columnTypes, RecordQuery query) {}
+  record Selection(
+      String dataset,
+      ContentHash datasetId,
+      String columnTypes,
+      RecordQuery query,
+      boolean hasLateVersions) {}
 
   public RecordFileRoutes(ClusterClients cluster, DatasetGuard guard, ParquetUrls urls) {
     catalog = cluster.catalog();
@@ -65,12 +70,19 @@ public final class RecordFileRoutes implements RouteGroup {
     RecordQuery query =
         RecordRoutes.createQuery(request.key(), request.from(), request.to(), asOfTime);
     DatasetInfo dataset =
-        RecordRoutes.getDatasetSealedThrough(catalog, request.dataset(), asOfTime);
+        RecordRoutes.getDatasetSealedThrough(
+            catalog, request.dataset(), asOfTime, request.asStated());
     String columnTypes =
         dataset.schema().columns().stream()
             .map(column -> column.type().name().substring(0, 1))
             .collect(Collectors.joining());
-    var selection = new Selection(dataset.name(), dataset.datasetId(), columnTypes, query);
+    var selection =
+        new Selection(
+            dataset.name(),
+            dataset.datasetId(),
+            columnTypes,
+            query,
+            dataset.statistics().hasLateVersions());
     String text = ParquetUrls.encodeSelection(selection);
     return files.readFile(
         text,
@@ -101,7 +113,9 @@ public final class RecordFileRoutes implements RouteGroup {
   private ParquetFileCache.Content openContent(HttpCall call, Selection selection) {
     DatasetInfo current =
         catalog.getSealedDataset(selection.datasetId(), selection.query().asOfTime());
-    Schema schema = restoreSchema(current.schema(), selection.columnTypes());
+    Schema schema =
+        RecordTables.selectColumns(
+            restoreSchema(current.schema(), selection.columnTypes()), selection.hasLateVersions());
     call.getMemory()
         .reserveBytes(
             scanner.estimateScanBytes(current) + RecordFileWriter.BUFFER_BYTE_COUNT,

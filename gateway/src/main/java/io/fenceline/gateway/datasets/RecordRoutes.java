@@ -49,7 +49,8 @@ public final class RecordRoutes implements RouteGroup {
 
   private void exportDataset(HttpCall call, DatasetApi.ExportRequest request) throws IOException {
     DatasetInfo dataset =
-        Snapshots.getSealedDataset(catalog, request.snapshotId(), request.dataset());
+        RecordTables.selectColumns(
+            Snapshots.getSealedDataset(catalog, request.snapshotId(), request.dataset()));
     sendDownload(
         call, request.format(), dataset, table -> scanner.readInAppendOrder(dataset, table));
   }
@@ -57,7 +58,9 @@ public final class RecordRoutes implements RouteGroup {
   private void readRecords(HttpCall call, DatasetApi.ReadRequest request) throws IOException {
     long asOfTime = Times.toNanos(request.asOf());
     RecordQuery query = createQuery(request.key(), request.from(), request.to(), asOfTime);
-    DatasetInfo dataset = getDatasetSealedThrough(catalog, request.dataset(), asOfTime);
+    DatasetInfo dataset =
+        RecordTables.selectColumns(
+            getDatasetSealedThrough(catalog, request.dataset(), asOfTime, request.asStated()));
     sendDownload(call, request.format(), dataset, table -> scanner.readView(dataset, query, table));
   }
 
@@ -72,7 +75,8 @@ public final class RecordRoutes implements RouteGroup {
             eventTime == null ? request.from() : eventTime.minusNanos(1),
             eventTime == null ? request.to() : eventTime,
             Long.MAX_VALUE);
-    DatasetInfo dataset = catalog.call(new CatalogQuery.GetDataset(request.dataset()));
+    DatasetInfo dataset =
+        RecordTables.selectColumns(catalog.call(new CatalogQuery.GetDataset(request.dataset())));
     sendLookup(
         call,
         request.format(),
@@ -146,7 +150,8 @@ public final class RecordRoutes implements RouteGroup {
   }
 
   /** Refuses a time beyond the frontier, whose view could still change. */
-  static DatasetInfo getDatasetSealedThrough(CatalogClient catalog, String name, long asOfTime) {
+  static DatasetInfo getDatasetSealedThrough(
+      CatalogClient catalog, String name, long asOfTime, boolean isAsStated) {
     DatasetInfo dataset = catalog.call(new CatalogQuery.GetDataset(name));
     if (dataset.isLive() && dataset.frontier() < asOfTime) {
       dataset =
@@ -159,12 +164,14 @@ public final class RecordRoutes implements RouteGroup {
                   Duration.ofSeconds(1))
               .dataset();
     }
+    dataset = isAsStated ? dataset.toStatedView() : dataset;
     if (dataset.frontier() < asOfTime) {
       throw new FencelineException(
           ErrorCode.BEYOND_FRONTIER,
-          "as_of=%s is beyond the frontier of dataset '%s' (%s); move it with 'fenceline snapshot seal --frontier'"
+          "as_of=%s is beyond the %s of dataset '%s' (%s); move it with 'fenceline snapshot seal --frontier'"
               .formatted(
                   Times.format(asOfTime),
+                  isAsStated ? "sealed frontier" : "frontier",
                   name,
                   dataset.frontier() == DatasetInfo.NO_FRONTIER
                       ? "never sealed"

@@ -7,6 +7,7 @@ import io.fenceline.core.record.RecordBatchBuilder;
 import io.fenceline.core.segment.ScratchMemory;
 import io.fenceline.core.segment.Segment;
 import io.fenceline.core.segment.SegmentRef;
+import io.fenceline.core.segment.TimeColumns;
 import io.fenceline.core.segment.query.DatasetReader;
 import io.fenceline.core.segment.query.RecordQuery;
 import io.fenceline.gateway.ClusterClients;
@@ -18,7 +19,10 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
-/** Reads a dataset's record versions from the stores, across compactions. Thread-safe. */
+/**
+ * Reads a dataset's record versions from the stores, across compactions. A scan whose schema has
+ * {@link TimeColumns#STATED_TIME} also reads the versions that no view includes. Thread-safe.
+ */
 public final class RecordScanner {
   /** A reader retains or sorts 32 MiB, and loads one more segment. */
   private static final long MAX_SCAN_BYTE_COUNT = (32 << 20) + BlobRef.MAX_BYTE_COUNT;
@@ -163,7 +167,9 @@ public final class RecordScanner {
     try (var reader =
         new DatasetReader(
             dataset.schema(),
-            segments,
+            dataset.schema().columns().contains(TimeColumns.STATED_TIME)
+                ? segments.stream().map(SegmentRef::toCompleteView).toList()
+                : segments,
             this::loadSegment,
             new ScratchMemory(cluster.node().getDataDirectory()))) {
       read.accept(reader);

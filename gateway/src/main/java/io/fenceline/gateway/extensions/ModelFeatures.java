@@ -40,7 +40,8 @@ public final class ModelFeatures {
             .maximumSize(MAX_CACHED_SEGMENT_COUNT)
             .build(segment ->
                 readVersions(
-                    Segment.open(blobs.read(segment.blob()), segment.statistics()).readBatch()));
+                    Segment.open(blobs.read(segment.blob()), segment.statistics().toCompleteView())
+                        .readBatch()));
   }
 
   public Set<List<String>> listFeatureNames(DatasetInfo model) {

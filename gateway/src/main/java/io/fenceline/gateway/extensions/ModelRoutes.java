@@ -10,11 +10,15 @@ import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Times;
+import io.fenceline.core.record.ColumnType;
+import io.fenceline.core.record.RecordBatch;
+import io.fenceline.core.record.ValueColumn;
 import io.fenceline.core.schedule.Schedule;
 import io.fenceline.core.segment.Segment;
 import io.fenceline.core.segment.SegmentRef;
 import io.fenceline.core.segment.SegmentStatistics;
 import io.fenceline.core.segment.SegmentWriter;
+import io.fenceline.core.segment.TimeColumns;
 import io.fenceline.flow.model.FeatureNames;
 import io.fenceline.flow.model.Model;
 import io.fenceline.flow.model.ModelDataset;
@@ -42,6 +46,8 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Validates a model file, and appends it to a {@link ModelDataset} as a new version. */
@@ -49,6 +55,7 @@ public final class ModelRoutes implements RouteGroup {
   /** The text of a tree, and the packed trees twice, at their limits. */
   private static final long MAX_MEMORY_BYTE_COUNT = 512 << 20;
 
+  private static final int MAX_ATTEMPT_COUNT = 50;
   private static final int SMALL_FILE_BYTE_COUNT = 1 << 20;
   private static final int MEMORY_BYTES_PER_FILE_BYTE = 8;
 
@@ -148,7 +155,7 @@ public final class ModelRoutes implements RouteGroup {
   private boolean isSealedWithoutNames(String name, TreeModel model, long knownTime) {
     return context
         .findDataset(name)
-        .filter(dataset -> knownTime <= dataset.frontier())
+        .filter(dataset -> knownTime <= dataset.getStatedFrontier())
         .map(dataset -> findLastVersion(dataset, knownTime))
         // Encoding again detaches the trees of a large model, which 0.3.0 stored in the text.
         .map(text -> Model.decode(text).encode().text())
@@ -165,7 +172,10 @@ public final class ModelRoutes implements RouteGroup {
       return;
     }
     long frontier =
-        context.findDataset(name).map(DatasetInfo::frontier).orElse(DatasetInfo.NO_FRONTIER);
+        context
+            .findDataset(name)
+            .map(DatasetInfo::getStatedFrontier)
+            .orElse(DatasetInfo.NO_FRONTIER);
     if (knownTime != null && Times.toNanos(knownTime) <= frontier) {
       throw createFrontierError(name, Times.toNanos(knownTime));
     }
@@ -205,7 +215,7 @@ public final class ModelRoutes implements RouteGroup {
   private @Nullable String findLastVersion(DatasetInfo dataset, long knownTime) {
     return scanner
         .readSegments(
-            dataset,
+            dataset.toStatedView(),
             SegmentFilter.ofKnownTimesAfter(Schedule.subtractSaturating(knownTime, 1)),
             segments -> {
               String text = null;
@@ -231,11 +241,39 @@ public final class ModelRoutes implements RouteGroup {
         .orElse(null);
   }
 
+  /** Starts again if a concurrent request adds a version, which may supersede this one. */
   private CatalogCommand.ImportResult commitVersion(
       Author author, String name, String model, long knownTime, String fileIdSuffix) {
     List<ContentHash> fileHashes = List.of(ContentHash.of(knownTime + model + fileIdSuffix));
+    for (int attemptCount = 1; ; attemptCount++) {
+      try {
+        return attemptCommit(
+            author, name, ModelDataset.createVersion(model, knownTime), fileHashes);
+      } catch (FencelineException e) {
+        if (e.getErrorCode() == ErrorCode.BEHIND_FRONTIER) {
+          // The catalog's message recommends --backfill, which models lack.
+          throw createFrontierError(name, knownTime);
+        }
+        if (e.getErrorCode() != ErrorCode.SEQUENCE_CONFLICT || attemptCount == MAX_ATTEMPT_COUNT) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  private CatalogCommand.ImportResult attemptCommit(
+      Author author, String name, RecordBatch version, List<ContentHash> fileHashes) {
+    Optional<DatasetInfo> dataset = context.findDataset(name);
+    RecordBatch rows =
+        dataset
+            .flatMap(info -> findSupersededTime(info, version.knownTimes()[0]))
+            .map(time ->
+                version.withColumn(
+                    TimeColumns.SUPERSEDED_TIME,
+                    new ValueColumn(ColumnType.INT64, new long[] {time}, null)))
+            .orElse(version);
     try (var session = new StagingSession(context)) {
-      session.stageSegment(SegmentWriter.write(ModelDataset.createVersion(model, knownTime)));
+      session.stageSegment(SegmentWriter.write(rows));
       return session.commitSegments(segments ->
           new CatalogCommand.CommitImport(
               session.getLease(),
@@ -245,20 +283,39 @@ public final class ModelRoutes implements RouteGroup {
               fileHashes,
               false,
               null,
-              null,
+              dataset.map(info -> info.statistics().rowCount()).orElse(0L),
               null,
               null,
               author,
+              dataset.map(DatasetInfo::generation).orElse(null),
               null,
               null,
               null,
-              null));
-    } catch (FencelineException e) {
-      // The catalog's message recommends --backfill, which models lack.
-      throw e.getErrorCode() == ErrorCode.BEHIND_FRONTIER
-          ? createFrontierError(name, knownTime)
-          : e;
+              true));
     }
+  }
+
+  /** Returns the least visible time of the versions that are known after {@code knownTime}. */
+  private Optional<Long> findSupersededTime(DatasetInfo dataset, long knownTime) {
+    return scanner.readSegments(
+        dataset,
+        SegmentFilter.ofKnownTimesAfter(knownTime),
+        segments ->
+            segments.stream()
+                .filter(segment -> segment.statistics().getStatedTimes().max() > knownTime)
+                .flatMap(segment -> streamVisibleTimes(segment, knownTime))
+                .min(Long::compare));
+  }
+
+  private Stream<Long> streamVisibleTimes(SegmentRef segment, long afterKnownTime) {
+    if (segment.statistics().getStatedTimes().min() > afterKnownTime) {
+      return Stream.of(segment.statistics().minKnownTime());
+    }
+    RecordBatch rows = context.loadSegment(segment).readBatch();
+    long[] statedTimes = TimeColumns.getStatedTimes(rows);
+    return IntStream.range(0, rows.rowCount())
+        .filter(row -> statedTimes[row] > afterKnownTime)
+        .mapToObj(row -> rows.knownTimes()[row]);
   }
 
   private FencelineException createFrontierError(String name, long knownTime) {
@@ -267,7 +324,7 @@ public final class ModelRoutes implements RouteGroup {
         "known_time %s is at or before the frontier %s of model '%s'. Pass a later --known-time, or use `dataset revert` first"
             .formatted(
                 Times.format(knownTime),
-                Times.format(context.findDataset(name).orElseThrow().frontier()),
+                Times.format(context.findDataset(name).orElseThrow().getStatedFrontier()),
                 name));
   }
 

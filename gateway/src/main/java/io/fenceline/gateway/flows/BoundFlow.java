@@ -19,6 +19,10 @@ import io.fenceline.protocol.gate.RunMode;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,6 +55,15 @@ public record BoundFlow(
 
   public List<DatasetInfo> listInputDatasets() {
     return plan.getInputs().stream().map(this::getDataset).toList();
+  }
+
+  /** Returns the datasets that it or one of {@code upstreams} reads as stated. */
+  public Set<String> listStatedNames() {
+    return Stream.concat(Stream.of(this), upstreams.stream())
+        .flatMap(flow -> flow.plan.getInputs().stream())
+        .filter(Input::isAsStated)
+        .map(Input::name)
+        .collect(Collectors.toCollection(TreeSet::new));
   }
 
   /** Cuts the plan for a run in which the nodes {@code sharedNodeIds} are shared columns. */

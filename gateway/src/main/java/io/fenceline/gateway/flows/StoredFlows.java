@@ -191,6 +191,10 @@ public final class StoredFlows {
           upstreamsById.put(input.datasetId(), bound);
         }
         info = describeResults(input.getLabel(), bound, findMaxFrontier(plan.getSchedule(), bound));
+      } else if (input.isAsStated()) {
+        ContentHash generationId =
+            Objects.requireNonNull(definition.datasets().get(input.name())).datasetId();
+        info = infosById.computeIfAbsent(generationId, this::getGeneration).toStatedView();
       } else {
         info = infosById.computeIfAbsent(input.datasetId(), this::getGeneration);
       }

@@ -93,7 +93,8 @@ final class HindsightEvaluator {
   private static DatasetInfo getCurrentDataset(ClusterClients cluster, Input input) {
     DatasetInfo original =
         cluster.catalog().getManifest(input.datasetId(), SegmentFilter.NONE).dataset();
-    DatasetInfo current = cluster.catalog().call(new CatalogQuery.GetDataset(original.name()));
+    DatasetInfo newest = cluster.catalog().call(new CatalogQuery.GetDataset(original.name()));
+    DatasetInfo current = input.isAsStated() ? newest.toStatedView() : newest;
     if (current.datasetId().equals(input.datasetId())) {
       return original;
     }

@@ -186,7 +186,8 @@ final class ValueExplainer {
     String key = dataset.schema().equals(ModelDataset.SCHEMA) ? ModelDataset.KEY : rowKey;
     long from = plan.getEarliestEventTime(input, window);
     long to = plan.getSchedule().getWindowEnd(window);
-    DatasetInfo current = cluster.catalog().call(new CatalogQuery.GetDataset(dataset.name()));
+    DatasetInfo newest = cluster.catalog().call(new CatalogQuery.GetDataset(dataset.name()));
+    DatasetInfo current = input.isAsStated() ? newest.toStatedView() : newest;
     boolean isSuperseded = !current.datasetId().equals(dataset.datasetId());
     var versions = new VersionCollector(plan, input, window, limit, isSuperseded);
     if (input.keys() == null || input.keys().contains(key)) {

@@ -67,8 +67,7 @@ public final class ResultRestorer {
     Publication.Eviction eviction = requireNonNull(evicted.eviction());
     RunSpec source = gate.getRunSpec(eviction.sourceRunId());
     String key = KEY_PREFIX + eviction.time() + "/" + evicted.windows() + keySuffix;
-    var links =
-        new RunLinks(List.of(), List.of(), false, new RunLinks.Origin(source.runId(), key), null);
+    var links = new RunLinks(List.of(), false, new RunLinks.Origin(source.runId(), key), null);
     return gate.submitRun(
         new RunSpec(
             gate.createRunId(source.flow().flowId(), source.owner(), key),

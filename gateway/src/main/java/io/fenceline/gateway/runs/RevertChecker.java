@@ -28,6 +28,8 @@ record RevertChecker(CatalogClient catalog, FlowClient flows) {
       if (source.generation() < sealed.getDataset(source.name()).generation()) {
         catalog.call(new CatalogQuery.GetRevertedGenerations(0)).entries().stream()
             .filter(entry -> entry.datasetId().equals(source.datasetId()))
+            .map(entry ->
+                upstream.listStatedNames().contains(source.name()) ? entry.toStatedView() : entry)
             .forEach(entry -> checkWindows(link, upstream, entry));
       }
     }

@@ -20,22 +20,20 @@ import org.jspecify.annotations.Nullable;
 /**
  * What {@link RunSupervisor} must know about a run.
  *
- * @param heldDatasets the imported datasets that follow the clock while this live run lasts
  * @param upstreams the flows that it reads
  * @param recomputesUpstreams whether their windows are computed again even if they are published
  * @param origin null for a run that a user submitted
  * @param previewWindows the range of a preview; null for a run that publishes
  */
 public record RunLinks(
-    List<String> heldDatasets,
     List<UpstreamLink> upstreams,
     boolean recomputesUpstreams,
     @Nullable Origin origin,
     @Nullable WindowRange previewWindows) {
-  static final RunLinks NONE = new RunLinks(List.of(), List.of(), false, null, null);
+  static final RunLinks NONE = new RunLinks(List.of(), false, null, null);
 
   static RunLinks ofPreview(WindowRange windows) {
-    return new RunLinks(List.of(), List.of(), false, null, windows);
+    return new RunLinks(List.of(), false, null, windows);
   }
 
   /**
@@ -102,8 +100,6 @@ public record RunLinks(
     if (mode != RunMode.LIVE && !upstreams.isEmpty()) {
       return Supervision.HELD;
     }
-    return heldDatasets.isEmpty() && upstreams.isEmpty() && origin == null
-        ? null
-        : Supervision.WATCHED;
+    return upstreams.isEmpty() && origin == null ? null : Supervision.WATCHED;
   }
 }

@@ -73,20 +73,14 @@ final class RunPlanner {
   private final ClusterClients cluster;
   private final FlowBinder binder;
   private final InputTimes inputTimes;
-  private final DatasetHolds holds;
   private final SealReader sealReader;
   private final FlowClient flows;
 
   RunPlanner(
-      ClusterClients cluster,
-      FlowBinder binder,
-      InputTimes inputTimes,
-      DatasetHolds holds,
-      SealReader sealReader) {
+      ClusterClients cluster, FlowBinder binder, InputTimes inputTimes, SealReader sealReader) {
     this.cluster = cluster;
     this.binder = binder;
     this.inputTimes = inputTimes;
-    this.holds = holds;
     this.sealReader = sealReader;
     flows = new FlowClient(cluster.node());
   }
@@ -254,7 +248,9 @@ final class RunPlanner {
     var checker = new InputChecker(flow, inputTimes);
     checker.checkLookAhead();
     checker.noteNullExpressions();
-    List<String> heldDatasets = sealed == null ? holds.selectImportedDatasets(flow) : List.of();
+    if (sealed == null) {
+      new StreamInputs(cluster).checkFlow(flow);
+    }
     WindowRange windows =
         sealed == null
             ? checker.resolveLiveWindows(
@@ -281,7 +277,6 @@ final class RunPlanner {
             : request.preview()
                 ? RunLinks.ofPreview(windows)
                 : new RunLinks(
-                    heldDatasets,
                     RunLinks.listUpstreams(flow.plan(), windows, mode),
                     request.recompute(),
                     null,

@@ -67,7 +67,7 @@ public final class RunRoutes implements RouteGroup {
     var admission = new OutputAdmission(cluster, usage);
     var sealReader = new SealReader(cluster.catalog());
     supervisor = new RunSupervisor(cluster, binder.getStoredFlows(), admission, sealReader);
-    var planner = new RunPlanner(cluster, binder, inputTimes, supervisor.getHolds(), sealReader);
+    var planner = new RunPlanner(cluster, binder, inputTimes, sealReader);
     streamNotes = new StreamNotes(binder.getStoredFlows(), inputTimes);
     submissions =
         new RunSubmissionService(

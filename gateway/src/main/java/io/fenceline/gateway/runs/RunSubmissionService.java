@@ -15,14 +15,12 @@ import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.gateway.ClusterClients;
 import io.fenceline.gateway.access.AuditLog;
 import io.fenceline.gateway.access.DatasetGuard;
-import io.fenceline.gateway.datasets.LiveStreams;
 import io.fenceline.gateway.flows.CalendarRegistry;
 import io.fenceline.gateway.flows.FlowRegistry;
 import io.fenceline.gateway.http.HttpCall;
 import io.fenceline.gateway.http.Principal;
 import io.fenceline.gateway.runs.RunSubmitter.AdmissionState;
 import io.fenceline.protocol.gate.RunId;
-import io.fenceline.protocol.gate.RunMode;
 import io.fenceline.protocol.gate.RunSpec;
 import io.fenceline.protocol.gate.RunState;
 import io.fenceline.protocol.gate.RunStatus;
@@ -43,7 +41,7 @@ import java.util.stream.Stream;
  *
  * <p>Until a run has started, its submission waits for one disk write: its command to the gate.
  * Planning, the fence and the quota only read. One catalog command then registers the versions,
- * while the run executes. A calendar or dataset that must first be fixed or held adds its writes.
+ * while the run executes. A calendar or dataset that must first be fixed or opened adds its writes.
  */
 final class RunSubmissionService {
   /** A shard logs the commands that arrive together in one entry. */
@@ -122,9 +120,6 @@ final class RunSubmissionService {
       // Nothing resumes, so a stopped stream must not move the frontiers of its imported datasets.
       call.setChangeOutcome(null);
       return run;
-    }
-    if (run.mode() == RunMode.LIVE) {
-      supervisor.getHolds().checkGenerations(spec, List.copyOf(LiveStreams.listInputNames(spec)));
     }
     RunStatus retried =
         submitter.admitRuns(
@@ -250,7 +245,8 @@ final class RunSubmissionService {
     if (!canUndoStop(spec)) {
       return submitter.submitRun(spec, requestTime);
     }
-    // Admission and holds can outlast the client, whose repeat may have been stopped since.
+    // Admission and opening datasets can outlast the client, whose repeat may have been stopped
+    // since.
     batch.call().checkConnection();
     return batch.fence().createCopy().runAction(() -> submitter.submitRun(spec, requestTime));
   }

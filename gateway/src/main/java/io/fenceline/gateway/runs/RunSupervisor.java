@@ -11,7 +11,6 @@ import io.fenceline.gateway.ClusterClients;
 import io.fenceline.gateway.flows.StoredFlows;
 import io.fenceline.gateway.http.HttpCall;
 import io.fenceline.gateway.runs.RunLinks.UpstreamLink;
-import io.fenceline.protocol.catalog.LiveHold;
 import io.fenceline.protocol.gate.GateQuery.RunningRun;
 import io.fenceline.protocol.gate.RunFailure;
 import io.fenceline.protocol.gate.RunId;
@@ -50,7 +49,6 @@ final class RunSupervisor implements AutoCloseable {
   private final FlowClient flows;
   private final UpstreamRuns upstreams;
   private final SealFollower sealFollower;
-  private final DatasetHolds holds;
   private final Set<RunId> activeRunIds = ConcurrentHashMap.newKeySet();
   private final PeriodicTask scans;
 
@@ -69,7 +67,6 @@ final class RunSupervisor implements AutoCloseable {
     flows = new FlowClient(cluster.node());
     upstreams = new UpstreamRuns(cluster, flows, storedFlows, admission, this::superviseRun);
     sealFollower = new SealFollower(cluster, storedFlows, upstreams, sealReader);
-    holds = new DatasetHolds(cluster);
     scans = PeriodicTask.start("run-supervisor", INTERVAL, this::scanRuns);
     revertPropagation = PeriodicTask.start("revert-propagation", INTERVAL, flows::propagateReverts);
   }
@@ -100,16 +97,14 @@ final class RunSupervisor implements AutoCloseable {
         : null;
   }
 
-  DatasetHolds getHolds() {
-    return holds;
-  }
-
   /** Surrounds the submission or retry of {@code spec} with what the run needs at once. */
   RunStatus startRun(HttpCall call, RunSpec spec, Supplier<RunStatus> starter) {
+    if (spec.mode() == RunMode.LIVE) {
+      new StreamInputs(cluster).openDatasets(call, spec);
+    }
     if (spec.supervision() == null) {
       return starter.get();
     }
-    holds.holdInputs(call, spec);
     RunStatus run = starter.get();
     superviseRun(run);
     return run;
@@ -129,17 +124,14 @@ final class RunSupervisor implements AutoCloseable {
   }
 
   private void scanRuns() {
-    List<LiveHold> currentHolds = holds.listHolds();
     List<RunningRun> runs = flows.listSupervisedRuns();
     var cursors = new HashMap<RunId, Long>();
     var streamedFlowIds = new HashSet<ContentHash>();
-    var heldNames = new HashSet<String>();
     for (RunningRun run : runs) {
       cursors.put(run.status().runId(), run.status().cursor());
       if (run.status().mode() == RunMode.LIVE) {
         RunLinks links = RunLinks.of(run.status());
         links.upstreams().forEach(link -> streamedFlowIds.add(link.flowId()));
-        heldNames.addAll(links.heldDatasets());
       }
     }
     for (RunningRun run : runs) {
@@ -156,7 +148,6 @@ final class RunSupervisor implements AutoCloseable {
           });
     }
     lastCursors = cursors;
-    holds.updateHolds(currentHolds, heldNames);
   }
 
   /** Ends a run that the cluster started for others, if they no longer need it. */

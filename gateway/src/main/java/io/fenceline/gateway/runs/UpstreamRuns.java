@@ -13,7 +13,6 @@ import io.fenceline.gateway.VersionedRecords;
 import io.fenceline.gateway.flows.BoundFlow;
 import io.fenceline.gateway.flows.StoredFlows;
 import io.fenceline.gateway.runs.RunLinks.UpstreamLink;
-import io.fenceline.protocol.catalog.DatasetInfo;
 import io.fenceline.protocol.gate.GateQuery.FlowState;
 import io.fenceline.protocol.gate.GateQuery.RunningRun;
 import io.fenceline.protocol.gate.Publication;
@@ -291,15 +290,7 @@ final class UpstreamRuns {
       flow.fixCalendars(cluster.calendars(), windows);
     }
     var links =
-        new RunLinks(
-            flow.sources().stream()
-                .map(DatasetInfo::name)
-                .filter(readerLinks.heldDatasets()::contains)
-                .toList(),
-            RunLinks.listUpstreams(flow.plan(), windows, mode),
-            recomputes,
-            origin,
-            null);
+        new RunLinks(RunLinks.listUpstreams(flow.plan(), windows, mode), recomputes, origin, null);
     String note = "The cluster started this run for run " + origin.runId();
     return new RunSpec(
         runId,

@@ -54,11 +54,7 @@ record VerificationPlanner(ClusterClients cluster, FlowBinder binder) {
     }
     var links =
         new RunLinks(
-            List.of(),
-            RunLinks.listUpstreams(flow.plan(), finishedWindows, RunMode.BATCH),
-            true,
-            null,
-            null);
+            RunLinks.listUpstreams(flow.plan(), finishedWindows, RunMode.BATCH), true, null, null);
     return new RunSpec(
             runId,
             owner,

@@ -10,6 +10,7 @@ import io.fenceline.core.segment.Segment;
 import io.fenceline.core.segment.SegmentRef;
 import io.fenceline.core.segment.SegmentSlice;
 import io.fenceline.core.segment.SliceDecoder;
+import io.fenceline.core.segment.TimeColumns;
 import io.fenceline.ingest.IngestContext;
 import io.fenceline.ingest.SourceMetadata;
 import io.fenceline.ingest.StagingSession;
@@ -27,7 +28,7 @@ import java.util.stream.Stream;
  * Rewrites a dataset's small segments as large ones, partitioned by event time.
  *
  * <p>Invariant: the replacement is committed only if its decoded bytes hold the same versions, with
- * the same ordinals and known times, as the originals.
+ * the same ordinals, visible times and stated times, as the originals.
  */
 final class Compaction {
 
@@ -83,8 +84,10 @@ final class Compaction {
   private static Schema addMetadata(Schema valueSchema, List<Segment> contents) {
     List<Schema> schemas = contents.stream().map(Segment::getSchema).distinct().toList();
     Schema schema = valueSchema;
-    if (schemas.stream().anyMatch(each -> each.columns().contains(SourceMetadata.KNOWN_TIME))) {
-      schema = SourceMetadata.appendColumns(schema, SourceMetadata.KNOWN_TIME);
+    for (Schema.Column column : List.of(TimeColumns.STATED_TIME, TimeColumns.SUPERSEDED_TIME)) {
+      if (schemas.stream().anyMatch(each -> each.columns().contains(column))) {
+        schema = SourceMetadata.appendColumns(schema, column);
+      }
     }
     if (schemas.stream()
         .anyMatch(each ->
@@ -141,13 +144,14 @@ final class Compaction {
         context.blobs().readAll(originals.stream().map(SegmentRef::blob).toList()).iterator();
     List<Segment> segments = new ArrayList<>();
     for (SegmentRef original : originals) {
-      segments.add(Segment.open(contents.next(), original.statistics()));
+      segments.add(Segment.open(contents.next(), original.statistics().toCompleteView()));
     }
     return segments;
   }
 
   private void stageSegment(EncodedSegment segment, VersionChecksum replacementChecksum) {
-    replacementChecksum.addBatch(Segment.open(segment.bytes(), segment.statistics()).readBatch());
+    replacementChecksum.addBatch(
+        Segment.open(segment.bytes(), segment.statistics().toCompleteView()).readBatch());
     session.stageSegment(segment);
   }
 }

@@ -59,7 +59,7 @@ public final class RecordNumbering {
           SourceMetadata.removeUnusedNames(batch).withRecordIds(new long[batch.rowCount()]));
     }
     // Such a row revises nothing, so a field that it omits is a null.
-    RecordBatch rows = SourceMetadata.setColumn(batch, SourceMetadata.COLUMN_NAMES, null);
+    RecordBatch rows = batch.withColumn(SourceMetadata.COLUMN_NAMES, null);
     EncodedSegment segment = SegmentWriter.writeFeedBatch(rows.withRecordIds(numberRows(batch)));
     return segment.withStatistics(
         segment.statistics().withRecordIdOffset(SegmentStatistics.UNSTAMPED));

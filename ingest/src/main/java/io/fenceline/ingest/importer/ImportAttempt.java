@@ -4,7 +4,6 @@ import io.fenceline.client.ingest.ImportApi.ImportRequest;
 import io.fenceline.client.ingest.ImportApi.ImportResult;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
-import io.fenceline.core.Futures;
 import io.fenceline.core.Times;
 import io.fenceline.core.record.Schema;
 import io.fenceline.core.segment.LongRange;
@@ -25,7 +24,6 @@ import io.fenceline.protocol.catalog.DatasetInfo;
 import io.fenceline.protocol.catalog.FenceTargets;
 import io.fenceline.protocol.catalog.Manifest;
 import io.fenceline.protocol.catalog.SegmentFilter;
-import java.time.Duration;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -56,14 +54,14 @@ final class ImportAttempt {
   private final ImportAuthority authority;
   private final ImportRules rules;
   private final Optional<DatasetInfo> dataset;
-  private final Deferral deferral;
+  private final ImportFrontiers frontiers;
   private final LegacyRows legacyRows;
   private final long earlierRowCount;
   private final FileSelection files;
   private final Set<String> notes = new LinkedHashSet<>();
 
   /**
-   * {@code margin} is that of {@link Deferral#create}.
+   * Reads the dataset's state.
    *
    * @param earlierRowCount the dataset's rows below this ordinal are from no later request
    */
@@ -73,7 +71,6 @@ final class ImportAttempt {
       ImportRequest request,
       ImportAuthority authority,
       TimeContext timeContext,
-      Duration margin,
       LegacyRowRegistry legacyRegistry,
       long earlierRowCount) {
     this.earlierRowCount = earlierRowCount;
@@ -92,13 +89,10 @@ final class ImportAttempt {
             context.findRepeats(request.dataset(), null),
             timeContext.withStoredKeys(this::listStoredKeys));
     files = new FileSelection(context.catalog(), request, rules);
-    deferral =
+    frontiers =
         dataset
-            .filter(_ -> !request.backfill())
-            .map(info ->
-                Deferral.create(
-                    info, context.catalog().call(new CatalogQuery.ListLiveHolds()), margin))
-            .orElse(Deferral.NONE);
+            .map(info -> ImportFrontiers.of(info, request.backfill()))
+            .orElse(ImportFrontiers.NONE);
   }
 
   ImportResult importFiles(List<Upload> uploads, ScratchSpace uploadSpace) {
@@ -135,11 +129,6 @@ final class ImportAttempt {
 
   private ImportResult importRows(ScratchSpace uploadSpace, Set<String> integerNames) {
     Schema datasetSchema = dataset.map(DatasetInfo::schema).orElse(Schema.of());
-    long frontier =
-        dataset
-            .filter(_ -> !request.backfill())
-            .map(DatasetInfo::frontier)
-            .orElse(DatasetInfo.NO_FRONTIER);
     ImportSources sources;
     try (TaskGroup tasks = context.workspace().createTaskGroup()) {
       sources =
@@ -166,14 +155,13 @@ final class ImportAttempt {
             sources,
             new StoredRecords(
                 datasetSchema,
-                frontier,
+                frontiers,
                 getStoredRowCount(),
                 times -> listStoredSegments(SegmentFilter.ofEventTimes(times)),
                 context::loadSegment,
-                deferral,
                 legacyRows,
                 context.workspace()::createScratchSpace),
-            dataset.filter(DatasetInfo::isLive).isPresent());
+            isFed());
     Workspace workspace = context.workspace();
     try (var sorter =
         new ImportSorter(sources, workspace.createScratchSpace(), workspace.createTaskGroup())) {
@@ -263,7 +251,7 @@ final class ImportAttempt {
     boolean replacesWholeRows =
         repeats.acceptsRevisions()
             && repeats.hasCompleteRows()
-            && dataset.filter(DatasetInfo::isLive).isPresent()
+            && isFed()
             && (repeats.hasRecordIds()
                 || !context.catalog().call(new CatalogQuery.HasRecordIds(request.dataset())));
     return replacesWholeRows ? FeedConflicts.OVERLAPPING_IF_INCOMPLETE : FeedConflicts.OVERLAPPING;
@@ -278,9 +266,9 @@ final class ImportAttempt {
     try {
       commitImport(session, keys, schema, expectedRowCount, feedConflicts, false);
     } catch (FencelineException e) {
-      if (e.getErrorCode() == ErrorCode.BEHIND_FRONTIER && deferral.isActive()) {
+      if (e.getErrorCode() == ErrorCode.BEHIND_FRONTIER && isOpenedSinceStart()) {
         throw new FencelineException(
-            ErrorCode.SEQUENCE_CONFLICT, "The frontier passed the rows during the import", e);
+            ErrorCode.SEQUENCE_CONFLICT, "The dataset was opened during the import", e);
       }
       if (e.getErrorCode() != ErrorCode.BEHIND_FRONTIER || !request.backfill()) {
         throw e;
@@ -315,21 +303,33 @@ final class ImportAttempt {
                     dataset.map(DatasetInfo::generation).orElse(null),
                     dataset.map(DatasetInfo::schema).orElse(Schema.of()),
                     feedConflicts,
-                    keySetVersion)));
+                    keySetVersion,
+                    frontiers.acceptsStamp())));
     if (result.isRepeat()) {
       // Only the next attempt can tell whether the other import had the same flags.
       throw new FencelineException(
           ErrorCode.SEQUENCE_CONFLICT, "A concurrent import has added the same files");
     }
-    awaitDeferredRows(result.dataset());
+    noteStamp(result.dataset(), session.getMinStatedTime());
   }
 
-  /**
-   * Waits until the deferred rows are known, so that they cannot hide a feed's later correction.
-   */
-  private void awaitDeferredRows(DatasetInfo committed) {
-    if (deferral.isActive() && committed.isLive()) {
-      Futures.sleep(Duration.ofNanos(deferral.getEarliestTime() - committed.frontier()));
+  private boolean isFed() {
+    return dataset.filter(info -> info.isLive() && !info.stampsImports()).isPresent();
+  }
+
+  /** The rows then lack the superseded times that a stamp needs. */
+  private boolean isOpenedSinceStart() {
+    return !request.backfill()
+        && !frontiers.acceptsStamp()
+        && context.findDataset(request.dataset()).filter(DatasetInfo::stampsImports).isPresent();
+  }
+
+  private void noteStamp(DatasetInfo committed, long minStatedTime) {
+    long stamp = committed.isLive() ? committed.frontier() : committed.frontier() + 1;
+    if (frontiers.acceptsStamp() && minStatedTime < stamp) {
+      notes.add(
+          "The dataset's frontier had passed the known times of some rows, so they are visible from %s. They keep their known times, by which `input %s as stated` reads them"
+              .formatted(Times.format(stamp), request.dataset()));
     }
   }
 

@@ -30,7 +30,6 @@ public final class Importer {
   private static final int MAX_CONCURRENT_IMPORT_COUNT = 6;
   private static final Duration ADMISSION_TIMEOUT = Duration.ofMinutes(5);
   private static final int MAX_ATTEMPT_COUNT = 50;
-  private static final int MAX_MARGIN_DOUBLING_COUNT = 12;
   private static final int MAX_FAULT_COUNT = 3;
   private static final int MAX_UNLOCKED_CONFLICT_COUNT = 2;
 
@@ -80,10 +79,7 @@ public final class Importer {
       long earlierRowCount) {
     int faultCount = 0;
     int conflictCount = 0;
-    int frontierMissCount = 0;
     for (int attemptCount = 1; ; attemptCount++) {
-      Duration margin =
-          Duration.ofSeconds(1L << Math.min(frontierMissCount, MAX_MARGIN_DOUBLING_COUNT));
       Supplier<ImportResult> attempt =
           () ->
               new ImportAttempt(
@@ -92,7 +88,6 @@ public final class Importer {
                       request,
                       authority,
                       createTimeContext(),
-                      margin,
                       legacyRows,
                       earlierRowCount)
                   .importFiles(uploads, uploadSpace);
@@ -114,12 +109,7 @@ public final class Importer {
             || attemptCount == MAX_ATTEMPT_COUNT) {
           throw e;
         }
-        if (e.getCause() instanceof FencelineException cause
-            && cause.getErrorCode() == ErrorCode.BEHIND_FRONTIER) {
-          frontierMissCount++;
-        } else if (!isFault) {
-          conflictCount++;
-        }
+        conflictCount += isFault ? 0 : 1;
         LOGGER.info("Restarting the import into {}: {}", request.dataset(), e.getMessage());
       }
     }

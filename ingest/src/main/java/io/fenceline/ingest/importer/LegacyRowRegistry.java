@@ -55,7 +55,7 @@ public final class LegacyRowRegistry {
     this.context = context;
   }
 
-  /** Runs at a gateway's start, before a new stream can replace an earlier release's hold. */
+  /** Runs at a gateway's start, before a feed can add rows. */
   public void recordAfterUpgrade() {
     if (!hasCheckedUpgrade && !listSeals().isEmpty()) {
       recordDatasets();
@@ -110,19 +110,16 @@ public final class LegacyRowRegistry {
   }
 
   LegacyRows getRows(DatasetInfo dataset) {
+    boolean hasDeferredExports = dataset.statistics().hasDeferredRows();
     return findEntry(dataset.name())
         .map(entry ->
             new LegacyRows(
                 countRows(dataset, entry),
-                mayHaveLostHold(dataset.name()) ? Long.MAX_VALUE : entry.maxDeferredTime()))
-        .orElse(LegacyRows.NONE);
-  }
-
-  /** Release 0.4.0 deleted a dataset's hold when it became live for good, or was reverted. */
-  private boolean mayHaveLostHold(String dataset) {
-    return context.catalog().call(new CatalogQuery.ListSeals(List.of(dataset))).stream()
-            .anyMatch(seal -> seal.current().isLive() && !seal.isHeld())
-        || context.catalog().call(new CatalogQuery.HasReverts(dataset));
+                context.catalog().call(new CatalogQuery.MayHaveLostHold(dataset.name()))
+                    ? Long.MAX_VALUE
+                    : entry.maxDeferredTime(),
+                hasDeferredExports))
+        .orElse(new LegacyRows(0, Long.MIN_VALUE, hasDeferredExports));
   }
 
   private boolean isRecorded() {

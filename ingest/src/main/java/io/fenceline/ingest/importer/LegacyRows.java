@@ -7,9 +7,12 @@ import java.util.BitSet;
  * The first {@code rowCount} rows of a dataset, which a release before 0.5.0 stored without source
  * metadata. It may have deferred those known through {@code maxDeferredTime}. An import whose
  * result depends on what such a row lacks is refused.
+ *
+ * @param hasDeferredExports whether an export of release 0.5.0 can show the visible time of a row
+ *     as its known time
  */
-record LegacyRows(long rowCount, long maxDeferredTime) {
-  static final LegacyRows NONE = new LegacyRows(0, Long.MIN_VALUE);
+record LegacyRows(long rowCount, long maxDeferredTime, boolean hasDeferredExports) {
+  static final LegacyRows NONE = new LegacyRows(0, Long.MIN_VALUE, false);
 
   /** Returns the columns that may be null only because {@code version} joined a wider segment. */
   BitSet findPossibleOmissions(RowVersion version) {

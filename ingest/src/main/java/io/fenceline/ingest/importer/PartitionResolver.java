@@ -12,6 +12,7 @@ import io.fenceline.core.record.RecordBatchBuilder;
 import io.fenceline.core.record.Schema;
 import io.fenceline.core.record.ValueColumn;
 import io.fenceline.core.segment.LongRange;
+import io.fenceline.core.segment.TimeColumns;
 import io.fenceline.ingest.SourceMetadata;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -55,6 +56,7 @@ final class PartitionResolver implements RepeatRules.Outcomes {
   private final RecordBatchBuilder restatedRows;
   private final BitSet skipped = new BitSet();
   private final Int2ObjectMap<RowVersion> filledVersionsByRow = new Int2ObjectOpenHashMap<>();
+  private @Nullable ValueColumn supersededTimes;
   private @Nullable Refusal refusal;
   private long maxHiddenOrdinal = -1;
 
@@ -70,26 +72,21 @@ final class PartitionResolver implements RepeatRules.Outcomes {
       Set<String> notes,
       LongSupplier extraOrdinals) {
     this.extraOrdinals = extraOrdinals;
-    wideSchema =
-        SourceMetadata.appendColumns(
-            rules.schema(), SourceMetadata.KNOWN_TIME, SourceMetadata.COLUMN_NAMES);
+    wideSchema = SourceMetadata.appendAllColumns(rules.schema());
     restatedRows = new RecordBatchBuilder(wideSchema, 1);
     this.rules = rules;
     this.skippedRows = skippedRows;
     this.notes = notes;
     sourceKnownTimes = rows.knownTimes().clone();
     partition =
-        SourceMetadata.setColumn(
-            rows,
-            SourceMetadata.KNOWN_TIME,
-            new ValueColumn(ColumnType.INT64, sourceKnownTimes, null));
-    sourceColumnNames = SourceMetadata.findColumn(rows, SourceMetadata.COLUMN_NAMES);
+        rows.withColumn(
+            TimeColumns.STATED_TIME, new ValueColumn(ColumnType.INT64, sourceKnownTimes, null));
+    sourceColumnNames = rows.findColumn(SourceMetadata.COLUMN_NAMES);
     importedReader = RowVersion.createReader(partition, false, rules.schema());
   }
 
   /** Returns the rows to store, or refuses the first invalid row in append order. */
   RecordBatch resolveRows(StoredRecords storedRecords) {
-    rules.deferral().deferRows(partition);
     if (rules.policy() == RepeatPolicy.NUMBER_AS_RECORD) {
       Arrays.fill(partition.recordIds(), 0, partition.rowCount(), AssignedIds.START);
     }
@@ -97,35 +94,54 @@ final class PartitionResolver implements RepeatRules.Outcomes {
         storedRecords.selectRange(LongRange.of(partition.eventTimes(), 0, partition.rowCount()));
     if (!candidates.segments().isEmpty()
         || rules.policy() != RepeatPolicy.REVISE_BY_RECORD_ID
+        || rules.frontiers().acceptsStamp()
         || rules.sources().getFileCount() > 1
         || !rules.sources().hasUniformColumns()) {
       resolveKeys(candidates);
     }
     for (int row = 0; row < partition.rowCount(); row++) {
-      checkRow(row, storedRecords.frontier());
+      checkRow(row, rules.frontiers().statedFrontier());
     }
     if (refusal != null) {
       throw rules.createError(refusal.code(), partition, refusal.row(), refusal.reason().get());
     }
+    RecordBatch rows = partition.withColumn(TimeColumns.SUPERSEDED_TIME, supersededTimes);
     return removeUnusedMetadata(
-        skipped.isEmpty() && !needsWideSchema() ? partition : copyRows(),
+        skipped.isEmpty() && !needsWideSchema() ? rows : copyRows(rows),
         storedRecords.reusesLegacyOrdinals());
   }
 
   private RecordBatch removeUnusedMetadata(RecordBatch rows, boolean keepsSourceTimes) {
-    long[] sourceTimes =
-        requireNonNull(SourceMetadata.findColumn(rows, SourceMetadata.KNOWN_TIME)).values();
-    if (!Arrays.equals(sourceTimes, 0, rows.rowCount(), rows.knownTimes(), 0, rows.rowCount())) {
-      notes.add(rules.deferral().describeDeferral());
-    } else if (!keepsSourceTimes) {
-      return SourceMetadata.removeUnusedNames(
-          SourceMetadata.setColumn(rows, SourceMetadata.KNOWN_TIME, null));
+    long[] sourceTimes = requireNonNull(rows.findColumn(TimeColumns.STATED_TIME)).values();
+    boolean hasDelayedRows =
+        !Arrays.equals(sourceTimes, 0, rows.rowCount(), rows.knownTimes(), 0, rows.rowCount());
+    if (hasDelayedRows) {
+      notes.add(
+          "Some rows correct versions that became visible after their known times, so they are visible from then on. `input NAME as stated` reads all rows by their known times");
     }
-    return SourceMetadata.removeUnusedNames(rows);
+    RecordBatch result =
+        hasDelayedRows || keepsSourceTimes ? rows : rows.withColumn(TimeColumns.STATED_TIME, null);
+    return SourceMetadata.removeNullColumn(
+        SourceMetadata.removeUnusedNames(result), TimeColumns.SUPERSEDED_TIME);
   }
 
   @Override
-  public void restateRow(RowVersion version, long knownTime) {
+  public void setRowTimes(RowVersion version, long storedTime, long supersededTime) {
+    partition.knownTimes()[version.row()] = storedTime;
+    if (supersededTime == VersionTimes.NEVER) {
+      return;
+    }
+    if (supersededTimes == null) {
+      boolean[] nulls = new boolean[partition.rowCount()];
+      Arrays.fill(nulls, true);
+      supersededTimes = new ValueColumn(ColumnType.INT64, new long[nulls.length], nulls);
+    }
+    supersededTimes.values()[version.row()] = supersededTime;
+    requireNonNull(supersededTimes.nulls())[version.row()] = false;
+  }
+
+  @Override
+  public void restateRow(RowVersion version, long storedTime, long supersededTime) {
     if (restatedRows.getRowCount() == 2 * rules.getMaxFilledRowCount()) {
       throw new FencelineException(
           ErrorCode.LIMIT_EXCEEDED,
@@ -138,13 +154,16 @@ final class PartitionResolver implements RepeatRules.Outcomes {
             stored.getKey(version.row()),
             version.getEventTime(),
             version.getRecordId(),
-            knownTime,
+            storedTime,
             false)
         .setOrdinal(extraOrdinals.getAsLong());
     setValues(restatedRows, version.values());
     restatedRows
-        .setLong(version.values().size(), version.sourceKnownTime())
-        .setString(version.values().size() + 1, version.encodeSourceNames(rules.schema()));
+        .setString(version.values().size(), version.encodeSourceNames(rules.schema()))
+        .setLong(version.values().size() + 1, version.sourceKnownTime());
+    if (supersededTime != VersionTimes.NEVER) {
+      restatedRows.setLong(version.values().size() + 2, supersededTime);
+    }
     notes.add(
         "Later revisions of the dataset that omitted columns were stored again, with the values that they keep from the imported rows");
   }
@@ -197,14 +216,12 @@ final class PartitionResolver implements RepeatRules.Outcomes {
           () ->
               "is a deletion, but with --repeats records no record id says which record it cancels");
     }
-    if (sourceKnownTimes[row] <= frontier
-        && !skipped.get(row)
-        && !rules.deferral().covers(sourceKnownTimes[row])) {
+    if (sourceKnownTimes[row] <= frontier && !skipped.get(row)) {
       refuseRow(
           row,
           ErrorCode.BEHIND_FRONTIER,
           () ->
-              ("has known_time %s, at or before the dataset's frontier %s. Sealed history cannot"
+              ("has known_time %s, at or before the dataset's sealed frontier %s. Sealed history cannot"
                       + " change; pass --backfill to import into a new generation of the dataset")
                   .formatted(Times.format(sourceKnownTimes[row]), Times.format(frontier)));
     }
@@ -301,17 +318,10 @@ final class PartitionResolver implements RepeatRules.Outcomes {
       return false;
     }
     return switch (rules.policy()) {
-      case REVISE_BY_RECORD_ID -> true;
+      case REVISE_BY_RECORD_ID ->
+          !rules.frontiers().acceptsStamp() || hasAscendingKnownTimes(rows.subList(from, to), true);
       case REFUSE_AS_AMBIGUOUS, REFUSE_DELAYED_REVISION -> false;
-      case REVISE -> {
-        int index = from + 1;
-        while (index < to
-            && partition.knownTimes()[rows.getInt(index - 1)]
-                < partition.knownTimes()[rows.getInt(index)]) {
-          index++;
-        }
-        yield index == to;
-      }
+      case REVISE -> hasAscendingKnownTimes(rows.subList(from, to), false);
       case NUMBER_AS_RECORD -> {
         for (int index = from; index < to; index++) {
           partition.recordIds()[rows.getInt(index)] = AssignedIds.START + index - from;
@@ -319,6 +329,17 @@ final class PartitionResolver implements RepeatRules.Outcomes {
         yield true;
       }
     };
+  }
+
+  private boolean hasAscendingKnownTimes(IntList rows, boolean acceptsTies) {
+    for (int index = 1; index < rows.size(); index++) {
+      long previousTime = sourceKnownTimes[rows.getInt(index - 1)];
+      long time = sourceKnownTimes[rows.getInt(index)];
+      if (time < previousTime || (time == previousTime && !acceptsTies)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private boolean haveSameColumns(IntList rows) {
@@ -363,12 +384,12 @@ final class PartitionResolver implements RepeatRules.Outcomes {
     return ranges;
   }
 
-  private RecordBatch copyRows() {
+  private RecordBatch copyRows(RecordBatch rows) {
     boolean isWidened = needsWideSchema();
-    RecordBatch source = isWidened ? SourceMetadata.resolveColumnNames(partition) : partition;
+    RecordBatch source = isWidened ? SourceMetadata.resolveColumnNames(rows) : rows;
     var builder =
         new RecordBatchBuilder(
-            isWidened ? wideSchema : partition.schema(),
+            isWidened ? wideSchema : rows.schema(),
             partition.rowCount() - skipped.cardinality() + restatedRows.getRowCount());
     for (int row = skipped.nextClearBit(0);
         row < partition.rowCount();
@@ -377,7 +398,7 @@ final class PartitionResolver implements RepeatRules.Outcomes {
       RowVersion filled = filledVersionsByRow.get(row);
       if (filled != null) {
         setValues(builder, filled.values());
-        builder.setString(filled.values().size() + 1, filled.encodeSourceNames(rules.schema()));
+        builder.setString(filled.values().size(), filled.encodeSourceNames(rules.schema()));
       }
     }
     return builder.addBatch(restatedRows.build()).build();

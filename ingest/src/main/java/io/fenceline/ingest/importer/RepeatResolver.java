@@ -57,14 +57,19 @@ final class RepeatResolver {
     var schema = new Schema(Stream.concat(imported.columns().stream(), omitted).toList());
     rules =
         new RepeatRules(
-            policy, request, sources, schema, storedRecords.deferral(), storedRecords.legacyRows());
+            policy,
+            request,
+            sources,
+            schema,
+            storedRecords.frontiers(),
+            storedRecords.legacyRows());
     this.storedRecords = storedRecords;
   }
 
   /** Tells whether the rows of one event time may be resolved in separate partitions. */
   boolean canSplitEventTime() {
     return rules.sources().hasUniformColumns()
-        && !rules.deferral().isActive()
+        && !rules.frontiers().canTieVersions()
         && !(keepsValues() && storedRecords.rowCount() > 0)
         && (rules.policy() == RepeatPolicy.REVISE_BY_RECORD_ID
             || (rules.policy() == RepeatPolicy.REVISE && rules.request().ties() != null));

@@ -16,7 +16,6 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -33,7 +32,7 @@ record RepeatRules(
     ImportRequest request,
     ImportSources sources,
     Schema schema,
-    Deferral deferral,
+    ImportFrontiers frontiers,
     LegacyRows legacyRows) {
   private static final int FILLED_BYTE_COUNT = 64 << 20;
 
@@ -49,8 +48,11 @@ record RepeatRules(
     /** The row takes the values of {@code version}. */
     void fillRow(RowVersion version);
 
-    /** The stored {@code version} is appended again, with its new values. */
-    void restateRow(RowVersion version, long knownTime);
+    /** The imported {@code version} gets the times of {@link VersionTimes}. */
+    void setRowTimes(RowVersion version, long storedTime, long supersededTime);
+
+    /** The stored {@code version} is appended again, with its new values and these times. */
+    void restateRow(RowVersion version, long storedTime, long supersededTime);
 
     /** An imported row hides the stored {@code version}, whose known time it has. */
     void hideRow(RowVersion version);
@@ -88,8 +90,7 @@ record RepeatRules(
     Set<Long> assignedIds = findPossiblyAssignedIds(stored);
     for (RowVersion version : imported) {
       History history = histories.computeIfAbsent(getIdentity(version), _ -> new History());
-      boolean isNew =
-          history.resolveRow(history.restoreSourceTime(version), needsRecordId, outcomes);
+      boolean isNew = history.resolveRow(version, needsRecordId, outcomes);
       if (isNew && assignedIds.contains(version.getRecordId())) {
         outcomes.refuseRow(version, () -> AssignedIds.describeLegacyId(version.getRecordId()));
       }
@@ -160,10 +161,7 @@ record RepeatRules(
   /** The versions of one record, or under {@code --repeats records}, the records. */
   private final class History {
     private final List<RowVersion> versions = new ArrayList<>();
-    private final List<RowVersion> matchedVersions = new ArrayList<>();
     private final Map<Long, RowVersion> lastByKnownTime = new HashMap<>();
-
-    private @Nullable DeferredVersions deferredVersions;
 
     /** Holds the versions before the current file. */
     private @Nullable VersionMatcher matcher;
@@ -175,10 +173,6 @@ record RepeatRules(
     void addVersion(RowVersion version) {
       versions.add(version);
       lastByKnownTime.put(version.sourceKnownTime(), version);
-      if (version.isStored() && version.isDeferred()) {
-        deferredVersions = Objects.requireNonNullElseGet(deferredVersions, DeferredVersions::new);
-        deferredVersions.addVersion(version);
-      }
       if (policy == RepeatPolicy.NUMBER_AS_RECORD) {
         nextRecordId = Math.max(nextRecordId, findIdAfter(version));
       }
@@ -199,20 +193,13 @@ record RepeatRules(
       return isIndex ? AssignedIds.START + id + 1 : AssignedIds.SEQUENCE_START;
     }
 
-    RowVersion restoreSourceTime(RowVersion version) {
-      return deferredVersions == null
-          ? version
-          : deferredVersions.restoreSourceTime(
-              version, getIgnoredColumns(version), lastByKnownTime.get(version.sourceKnownTime()));
-    }
-
     /** Returns false if {@code version} repeats an earlier one. */
     boolean resolveRow(RowVersion version, boolean needsRecordId, Outcomes outcomes) {
       if (sources.findFileStart(version.getOrdinal()) != fileStart) {
         startFile(version);
       }
       if (matchEarlierVersion(version, outcomes)) {
-        matchedVersions.add(version);
+        outcomes.skipRow(version);
         return false;
       }
       if (needsRecordId) {
@@ -235,26 +222,7 @@ record RepeatRules(
       return true;
     }
 
-    /**
-     * Skips the matched rows. One that supersedes a deferred row is stored again, because the
-     * deferral would otherwise reverse their order.
-     */
     void finalizeVersions(Outcomes outcomes) {
-      long minDeferredTime = Long.MAX_VALUE;
-      for (RowVersion version : versions) {
-        if (policy.acceptsRevisions() && !version.isStored() && version.isDeferred()) {
-          minDeferredTime = Math.min(minDeferredTime, version.sourceKnownTime());
-        }
-      }
-      for (RowVersion version : matchedVersions) {
-        if (version.sourceKnownTime() > minDeferredTime
-            && version.isDeferred()
-            && !differsFromTie(version)) {
-          versions.add(version);
-        } else {
-          outcomes.skipRow(version);
-        }
-      }
       if (policy.acceptsRevisions() && versions.size() > 1) {
         new RevisionChain(RepeatRules.this, versions, outcomes).resolveVersions();
       }

@@ -131,9 +131,7 @@ public final class Reverter {
   private static RecordBatch restoreTypes(RecordBatch rows, Schema schema) {
     List<ValueColumn> columns = new ArrayList<>();
     List<Schema.Column> keptColumns = new ArrayList<>();
-    for (Schema.Column column :
-        SourceMetadata.appendColumns(schema, SourceMetadata.KNOWN_TIME, SourceMetadata.COLUMN_NAMES)
-            .columns()) {
+    for (Schema.Column column : SourceMetadata.appendAllColumns(schema).columns()) {
       int index = rows.schema().indexOf(column.name());
       if (index >= 0) {
         ValueColumn values = rows.columns().get(index);

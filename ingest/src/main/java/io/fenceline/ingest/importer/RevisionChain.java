@@ -6,18 +6,19 @@ import io.fenceline.client.ingest.ImportApi.MissingColumns;
 import io.fenceline.core.Times;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The stored and imported versions of one record, in the order of their files' known times.
  *
  * <p>Invariant: unless a row is refused, readers see the versions' values in that order, whatever
- * the order of their imports and whichever of them were deferred. Not thread-safe.
+ * the order of their imports and whichever of them are late. Not thread-safe.
  */
 final class RevisionChain {
   private static final Comparator<RowVersion> SOURCE_ORDER =
@@ -28,7 +29,8 @@ final class RevisionChain {
   private final RepeatRules rules;
   private final List<RowVersion> versions;
   private final RepeatRules.Outcomes outcomes;
-  private final List<RowVersion> restatedVersions = new ArrayList<>();
+  private final Set<RowVersion> restatedVersions =
+      Collections.newSetFromMap(new IdentityHashMap<>(0));
 
   RevisionChain(RepeatRules rules, List<RowVersion> versions, RepeatRules.Outcomes outcomes) {
     this.rules = rules;
@@ -36,14 +38,13 @@ final class RevisionChain {
     this.outcomes = outcomes;
   }
 
-  /** Decides the known times and the omitted values of the imported versions. */
+  /** Decides the omitted values and the stored times of the imported versions. */
   void resolveVersions() {
-    deferPastPredecessors();
     if (rules.request().missingColumns() != MissingColumns.NULL) {
       resolveOmittedColumns();
     }
     refuseUnorderedVersions();
-    refuseReversedVersions();
+    new VersionTimes(rules.frontiers(), versions, restatedVersions).assignTimes(outcomes);
   }
 
   /** Refuses a new version that can precede or follow a stored one with other values. */
@@ -73,33 +74,8 @@ final class RevisionChain {
                     Times.format(imported.sourceKnownTime()), Times.format(stored.getKnownTime())));
   }
 
-  private void deferPastPredecessors() {
-    Set<Long> storedTimes =
-        versions.stream()
-            .filter(RowVersion::isStored)
-            .map(RowVersion::getKnownTime)
-            .collect(Collectors.toSet());
-    long minKnownTime = Long.MIN_VALUE;
-    long maxKnownTime = Long.MIN_VALUE;
-    for (int index = 0; index < versions.size(); index++) {
-      RowVersion version = versions.get(index);
-      if (!version.isStored()) {
-        long time = Math.max(minKnownTime, maxKnownTime);
-        // Without a free time before its successor, a version takes that of its predecessor.
-        version.batch().knownTimes()[version.row()] =
-            Math.max(version.getKnownTime(), storedTimes.contains(time) ? maxKnownTime : time);
-      }
-      maxKnownTime = Math.max(maxKnownTime, version.getKnownTime());
-      // The append order decides only between versions that tie in their files.
-      if (!hasTiedSuccessor(index)) {
-        minKnownTime = maxKnownTime + 1;
-      }
-    }
-  }
-
   private void resolveOmittedColumns() {
     RowVersion imported = null;
-    long newKnownTime = Long.MIN_VALUE;
     // The previous version, if its values are new, and the previous stored version's old values.
     RowVersion changed = null;
     List<@Nullable Object> storedValues = null;
@@ -111,7 +87,6 @@ final class RevisionChain {
         }
         imported = version;
         changed = version.isDeleted() ? version.withNullValues() : version;
-        newKnownTime = version.getKnownTime();
         continue;
       }
 
@@ -146,8 +121,7 @@ final class RevisionChain {
       copyValues(requireNonNull(changed), version, staleColumns);
       changed = version;
       if (!hasTiedSuccessor(index)) {
-        newKnownTime = Math.max(newKnownTime, version.getKnownTime());
-        restateVersion(requireNonNull(imported), version, staleColumns, newKnownTime);
+        restateVersion(requireNonNull(imported), version, staleColumns);
       }
     }
   }
@@ -208,10 +182,8 @@ final class RevisionChain {
   }
 
   /** Stores {@code stored} again, with the values that it has taken from {@code imported}. */
-  private void restateVersion(
-      RowVersion imported, RowVersion stored, List<Integer> columns, long knownTime) {
+  private void restateVersion(RowVersion imported, RowVersion stored, List<Integer> columns) {
     if (rules.request().missingColumns() == MissingColumns.KEEP) {
-      outcomes.restateRow(stored, knownTime);
       restatedVersions.add(stored);
       return;
     }
@@ -227,51 +199,6 @@ final class RevisionChain {
 
   private static void copyValues(RowVersion source, RowVersion target, List<Integer> columns) {
     columns.forEach(index -> target.values().set(index, source.values().get(index)));
-  }
-
-  /**
-   * Refuses a new version that would hide a newer stored one with other values, unless a still
-   * newer version is appended at the same moment.
-   */
-  private void refuseReversedVersions() {
-    RowVersion imported = null;
-    RowVersion appended = null;
-    long appendedTime = Long.MIN_VALUE;
-    RowVersion hidden = null;
-    for (RowVersion version : versions) {
-      boolean isSimultaneous =
-          version.isStored() ? version.getKnownTime() <= appendedTime : version.isDeferred();
-      if (!isSimultaneous) {
-        refuseReversal(imported, appended, hidden);
-      }
-      boolean isAppended = !version.isStored() || restatedVersions.contains(version);
-      hidden = isSimultaneous && !isAppended ? version : null;
-      if (isAppended) {
-        imported = version.isStored() ? imported : version;
-        appended = version;
-        appendedTime = Math.max(appendedTime, version.getKnownTime());
-      }
-    }
-    refuseReversal(imported, appended, hidden);
-  }
-
-  private void refuseReversal(
-      @Nullable RowVersion imported, @Nullable RowVersion appended, @Nullable RowVersion hidden) {
-    if (imported == null
-        || appended == null
-        || hidden == null
-        || appended.hasEqualContent(hidden, new BitSet())) {
-      return;
-    }
-    outcomes.refuseRow(
-        imported,
-        () ->
-            ("has known_time %s, but live streams have read past the dataset's newer version with"
-                    + " known_time %s, which this row would replace. Leave the row out, or pass"
-                    + " --backfill to store it at its own known time in a new generation")
-                .formatted(
-                    Times.format(imported.sourceKnownTime()),
-                    Times.format(hidden.sourceKnownTime())));
   }
 
   private static List<Integer> listChangedColumns(

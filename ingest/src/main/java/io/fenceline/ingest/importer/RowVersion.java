@@ -3,12 +3,12 @@ package io.fenceline.ingest.importer;
 import io.fenceline.core.record.RecordBatch;
 import io.fenceline.core.record.Schema;
 import io.fenceline.core.record.ValueColumn;
+import io.fenceline.core.segment.TimeColumns;
 import io.fenceline.ingest.SourceMetadata;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.IntFunction;
@@ -33,7 +33,7 @@ record RowVersion(
   /** The value columns of {@code batch} are the first columns of {@code schema}. */
   static IntFunction<RowVersion> createReader(RecordBatch batch, boolean isStored, Schema schema) {
     int columnCount = SourceMetadata.getValueSchema(batch.schema()).columns().size();
-    ValueColumn sourceTimes = SourceMetadata.findColumn(batch, SourceMetadata.KNOWN_TIME);
+    ValueColumn sourceTimes = batch.findColumn(TimeColumns.STATED_TIME);
     IntFunction<BitSet> omissions = SourceMetadata.createOmissionReader(batch, schema);
     return row -> {
       @Nullable Object[] values = new Object[schema.columns().size()];
@@ -63,6 +63,7 @@ record RowVersion(
     return batch.recordIds()[row];
   }
 
+  /** Returns the visible time of a stored version. */
   long getKnownTime() {
     return batch.knownTimes()[row];
   }
@@ -73,7 +74,7 @@ record RowVersion(
 
   /** Tells whether the row records its file's known time. */
   boolean hasSourceKnownTime() {
-    ValueColumn sourceTimes = SourceMetadata.findColumn(batch, SourceMetadata.KNOWN_TIME);
+    ValueColumn sourceTimes = batch.findColumn(TimeColumns.STATED_TIME);
     return sourceTimes != null && !sourceTimes.isNull(row);
   }
 
@@ -82,7 +83,7 @@ record RowVersion(
    */
   String encodeSourceNames(Schema schema) {
     Set<String> names = new TreeSet<>();
-    ValueColumn cells = SourceMetadata.findColumn(batch, SourceMetadata.COLUMN_NAMES);
+    ValueColumn cells = batch.findColumn(SourceMetadata.COLUMN_NAMES);
     if (cells != null && cells.getValue(row) instanceof String cell) {
       names.addAll(SourceMetadata.decodeNames(cell)); // Includes fields without a type.
     }
@@ -112,16 +113,9 @@ record RowVersion(
         omittedColumns);
   }
 
-  /** Changes the source time in {@code batch}, which has that column, and returns the new row. */
-  RowVersion setSourceKnownTime(long time) {
-    Objects.requireNonNull(SourceMetadata.findColumn(batch, SourceMetadata.KNOWN_TIME))
-            .values()[row] =
-        time;
-    return new RowVersion(batch, row, isStored, time, values, omittedColumns);
-  }
-
-  boolean isDeferred() {
-    return getKnownTime() != sourceKnownTime;
+  /** Tells whether no view includes this stored version. */
+  boolean isSuperseded() {
+    return TimeColumns.isSuperseded(batch, row);
   }
 
   /** Returns what two equal rows share, apart from their times and {@code ignoredColumns}. */

@@ -22,13 +22,15 @@ record StoredKnownTimes(
     }
     List<SegmentRef> segments = sample.get();
     return segments.stream()
-            .map(SegmentRef::statistics)
-            .anyMatch(
-                each -> predicate.test(each.minKnownTime()) || predicate.test(each.maxKnownTime()))
+            .map(each -> each.statistics().getStatedTimes())
+            .anyMatch(range -> predicate.test(range.min()) || predicate.test(range.max()))
         || segments.reversed().stream()
-            .filter(each -> each.statistics().minKnownTime() < each.statistics().maxKnownTime())
-            .map(each -> context.loadSegment(each).readKnownTimes())
-            .anyMatch(times -> Arrays.stream(times).anyMatch(predicate));
+            .filter(each ->
+                each.statistics().getStatedTimes().min() < each.statistics().getStatedTimes().max())
+            .map(each ->
+                context.loadSegment(
+                    new SegmentRef(each.blob(), each.statistics().toStatedView(false))))
+            .anyMatch(segment -> Arrays.stream(segment.readKnownTimes()).anyMatch(predicate));
   }
 
   private boolean hasSameSource() {

@@ -12,19 +12,16 @@ import java.util.function.Supplier;
 /**
  * The rows of a dataset that an import's rows can repeat. Thread-safe.
  *
- * @param frontier the time after which the import's new rows must be known
  * @param rowCount the dataset's at the import's start. Segments can also hold later rows
  * @param lister returns the segments that can have one of some event times
- * @param deferral moves new rows behind {@code frontier} past it
  * @param createScratchSpace gives space for the rows that do not fit in memory
  */
 record StoredRecords(
     Schema schema,
-    long frontier,
+    ImportFrontiers frontiers,
     long rowCount,
     Function<LongRange, List<SegmentRef>> lister,
     SegmentLoader loader,
-    Deferral deferral,
     LegacyRows legacyRows,
     Supplier<ScratchSpace> createScratchSpace) {
 
@@ -42,13 +39,6 @@ record StoredRecords(
   StoredRecords selectRange(LongRange range) {
     List<SegmentRef> segments = lister.apply(range);
     return new StoredRecords(
-        schema,
-        frontier,
-        rowCount,
-        _ -> segments,
-        loader,
-        deferral,
-        legacyRows,
-        createScratchSpace);
+        schema, frontiers, rowCount, _ -> segments, loader, legacyRows, createScratchSpace);
   }
 }

@@ -42,9 +42,7 @@ final class StoredRowGroups implements AutoCloseable {
   StoredRowGroups(StoredRecords records, Map<String, LongSet> eventTimesByKey, Schema valueSchema) {
     this.records = records;
     this.eventTimesByKey = eventTimesByKey;
-    schema =
-        SourceMetadata.appendColumns(
-            valueSchema, SourceMetadata.KNOWN_TIME, SourceMetadata.COLUMN_NAMES);
+    schema = SourceMetadata.appendAllColumns(valueSchema);
     space = records.createScratchSpace().get();
   }
 
@@ -111,7 +109,9 @@ final class StoredRowGroups implements AutoCloseable {
         EncodedSegment part = SegmentWriter.write(gatherRows(segment, rowsByGroup.get(groupIndex)));
         spilledGroups
             .get(groupIndex)
-            .add(new SpilledRows(space.storeBlock(part.bytes()), part.statistics()));
+            .add(
+                new SpilledRows(
+                    space.storeBlock(part.bytes()), part.statistics().toCompleteView()));
       }
     }
   }

@@ -125,12 +125,15 @@ public record ColumnMapping(
           : claimColumn(requireNonNullElse(name, defaultName), flag);
     }
 
-    /** By default takes all that remain, except the unnamed index column of a data frame. */
+    /**
+     * By default takes all that remain, except a data frame's index and an export's visible times.
+     */
     List<Integer> claimValueColumns(List<String> selectedNames) {
+      int visibleTimeIndex = ExportLayout.findVisibleTimeIndex(names);
       List<String> valueNames =
           selectedNames.isEmpty()
               ? IntStream.range(0, names.size())
-                  .filter(index -> !claimedIndexes.get(index))
+                  .filter(index -> !claimedIndexes.get(index) && index != visibleTimeIndex)
                   .mapToObj(names::get)
                   .filter(name -> !name.isBlank() && !name.startsWith("__index_level_"))
                   .toList()

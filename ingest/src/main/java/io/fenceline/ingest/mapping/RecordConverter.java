@@ -15,6 +15,7 @@ import io.fenceline.core.record.ValueColumn;
 import io.fenceline.ingest.SourceMetadata;
 import io.fenceline.ingest.mapping.ValueConverter.Origin;
 import io.fenceline.ingest.table.ColumnNames;
+import io.fenceline.ingest.table.ExportLayout;
 import io.fenceline.ingest.table.SourceChunk;
 import io.fenceline.ingest.table.SourceColumn;
 import java.util.ArrayList;
@@ -62,6 +63,12 @@ public final class RecordConverter {
             ? Origin.EXPORT
             : options.format() == InputFormat.NATIVE ? Origin.NATIVE_BATCH : Origin.OTHER;
     valueConverter = new ValueConverter(new TextValues(options), origin, notes::add);
+    int visibleTimeIndex = ExportLayout.findVisibleTimeIndex(mapping.names());
+    if (visibleTimeIndex >= 0 && !mapping.listSelectedIndexes().contains(visibleTimeIndex)) {
+      notes.add(
+          "Column '%s' of an export is not imported: each row keeps its known_time, and the dataset decides when it is visible"
+              .formatted(mapping.names().get(visibleTimeIndex)));
+    }
     String fileKey = mapping.fileKey();
     if (fileKey != null
         && (!isValidKey(fileKey)

@@ -12,6 +12,13 @@ import java.util.regex.Pattern;
  */
 public final class ExportLayout {
   public static final int DELETED_INDEX = ReadOptions.DEFAULT_NAMES.indexOf(ReadOptions.DELETED);
+
+  /** The sixth column of an export of a dataset that has late versions. */
+  public static final String VISIBLE_TIME = "visible_time";
+
+  /** That column's name if the dataset has a value column {@link #VISIBLE_TIME}. */
+  public static final String ESCAPED_VISIBLE_TIME = "__visible_time__";
+
   static final int EVENT_TIME_INDEX = ReadOptions.DEFAULT_NAMES.indexOf(ReadOptions.EVENT_TIME);
 
   private static final int MIN_TIME_LENGTH = "2024-01-02T10:00:00Z".length();
@@ -23,6 +30,16 @@ public final class ExportLayout {
   public static boolean hasExportNames(List<String> names) {
     return names.size() > DELETED_INDEX
         && names.subList(0, DELETED_INDEX + 1).equals(ReadOptions.DEFAULT_NAMES);
+  }
+
+  /** Returns the index of an export's visible times, or -1. */
+  public static int findVisibleTimeIndex(List<String> names) {
+    int index = DELETED_INDEX + 1;
+    return hasExportNames(names)
+            && names.size() > index
+            && List.of(VISIBLE_TIME, ESCAPED_VISIBLE_TIME).contains(names.get(index))
+        ? index
+        : -1;
   }
 
   /** Tells whether the characters [start, end) have the form of an exported time. */

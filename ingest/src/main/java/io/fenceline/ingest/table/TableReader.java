@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TableReader implements AutoCloseable {
   /** A dataset's value columns, and those that an export adds. */
-  static final int MAX_COLUMN_COUNT = 4096 + ReadOptions.DEFAULT_NAMES.size();
+  static final int MAX_COLUMN_COUNT = 4096 + ReadOptions.DEFAULT_NAMES.size() + 1;
 
   private static final int MAX_CHUNK_CELL_COUNT = 1 << 20;
   private static final int PREFIX_BYTE_COUNT = 256;

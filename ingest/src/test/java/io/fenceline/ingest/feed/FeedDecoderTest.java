@@ -100,8 +100,7 @@ class FeedDecoderTest {
     for (String venue : List.of("", "Q", "4")) {
       String text = "symbol,event_time,known_time,venue\nA,0,unparsed," + venue;
       RecordBatch batch = decoder.decodeBatch(SourceFile.of("b", text.getBytes(UTF_8)));
-      rows.addAll(
-          TestRows.formatRows(SourceMetadata.setColumn(batch, SourceMetadata.COLUMN_NAMES, null)));
+      rows.addAll(TestRows.formatRows(batch.withColumn(SourceMetadata.COLUMN_NAMES, null)));
     }
 
     assertThat(rows)

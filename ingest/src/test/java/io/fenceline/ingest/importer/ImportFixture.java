@@ -15,8 +15,14 @@ import io.fenceline.core.record.RecordBatch;
 import io.fenceline.core.record.RecordBatchBuilder;
 import io.fenceline.core.record.Schema;
 import io.fenceline.core.segment.EncodedSegment;
+import io.fenceline.core.segment.ScratchMemory;
 import io.fenceline.core.segment.Segment;
 import io.fenceline.core.segment.SegmentRef;
+import io.fenceline.core.segment.SegmentStatistics;
+import io.fenceline.core.segment.SegmentWriter;
+import io.fenceline.core.segment.StatedTimes;
+import io.fenceline.core.segment.TimeColumns;
+import io.fenceline.core.segment.query.DatasetReader;
 import io.fenceline.ingest.SourceMetadata;
 import io.fenceline.ingest.TestRows;
 import io.fenceline.ingest.mapping.TimeContext;
@@ -26,6 +32,7 @@ import io.fenceline.ingest.table.SourceFile;
 import io.fenceline.protocol.catalog.DatasetInfo;
 import io.fenceline.protocol.catalog.SegmentFilter;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,13 +42,16 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Semaphore;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /** Runs the import pipeline against a dataset in memory. */
 final class ImportFixture {
-  private final Map<SegmentRef, Segment> segments = new ConcurrentHashMap<>();
+  private final Map<BlobRef, byte[]> blobs = new ConcurrentHashMap<>();
+  private final Set<SegmentRef> segments = ConcurrentHashMap.newKeySet();
   private ReadOptions options;
   private TimeContext timeContext = TimeContext.createLocal();
   private String knownDelay;
@@ -49,7 +59,7 @@ final class ImportFixture {
   private UnaryOperator<ImportRequest> requestEditor = UnaryOperator.identity();
   private long skippedRowCount;
   private long rowCount;
-  private Deferral deferral = Deferral.NONE;
+  private long stamp = StatedTimes.NO_STAMP;
   private LegacyRows legacyRows = LegacyRows.NONE;
   private boolean isBackfill;
   private long frontier = DatasetInfo.NO_FRONTIER;
@@ -95,28 +105,63 @@ final class ImportFixture {
     return this;
   }
 
-  ImportFixture withDeferral(long earliestSeconds) {
-    return withDeferral(new Deferral(0, earliestSeconds * Times.SECOND));
-  }
-
-  ImportFixture withDeferral(Deferral newDeferral) {
-    deferral = newDeferral;
+  ImportFixture withFrontier(long time) {
+    frontier = time;
     return this;
   }
 
-  ImportFixture withoutDeferral() {
-    deferral = Deferral.NONE;
+  /** Opens the dataset, and commits the next imports at {@code seconds}. */
+  ImportFixture withStamp(long seconds) {
+    stamp = seconds * Times.SECOND;
+    isBackfill = false;
     return this;
   }
 
   ImportFixture withBackfill() {
+    stamp = StatedTimes.NO_STAMP;
     isBackfill = true;
-    return withoutDeferral();
+    return this;
+  }
+
+  /** Treats the late rows so far as those that release 0.5.0 deferred. */
+  ImportFixture withDeferredExports() {
+    legacyRows = new LegacyRows(0, Long.MIN_VALUE, true);
+    return this;
+  }
+
+  /** Returns the action that reverts the dataset to its present rows. */
+  Runnable saveState() {
+    var savedSegments = Set.copyOf(segments);
+    Schema savedSchema = schema;
+    long savedRowCount = rowCount;
+    return () -> {
+      segments.clear();
+      segments.addAll(savedSegments);
+      schema = savedSchema;
+      rowCount = savedRowCount;
+    };
+  }
+
+  /** Merges all segments, as a compaction does. */
+  void mergeSegments() {
+    var rows = new RecordBatchBuilder(SourceMetadata.appendAllColumns(schema));
+    segments.forEach(segment ->
+        rows.addBatch(
+            SourceMetadata.resolveColumnNames(loadSegment(segment.toCompleteView()).readBatch())));
+    if (rows.getRowCount() > 0) {
+      segments.clear();
+      EncodedSegment merged = SegmentWriter.write(rows.build());
+      storeSegment(merged.bytes(), merged.statistics());
+    }
+  }
+
+  Segment loadSegment(SegmentRef segment) {
+    return Segment.open(blobs.get(segment.blob()), segment.statistics());
   }
 
   /** Treats the rows so far as those of release 0.4.0, which may have deferred them. */
   ImportFixture withUpgrade(long upgradeSeconds) {
-    legacyRows = new LegacyRows(rowCount, upgradeSeconds * Times.SECOND);
+    legacyRows = new LegacyRows(rowCount, upgradeSeconds * Times.SECOND, false);
     return this;
   }
 
@@ -127,15 +172,20 @@ final class ImportFixture {
   StoredRecords getStoredRecords() {
     return new StoredRecords(
         schema,
-        frontier,
-        segments.keySet().stream().mapToLong(each -> each.statistics().rowCount()).sum(),
+        new ImportFrontiers(
+            isBackfill ? DatasetInfo.NO_FRONTIER : frontier,
+            stamp,
+            stamp != StatedTimes.NO_STAMP,
+            segments.stream()
+                .map(each -> each.statistics().stated())
+                .anyMatch(each -> each != null && each.hasLateVersions())),
+        segments.stream().mapToLong(each -> each.statistics().rowCount()).sum(),
         times ->
-            segments.keySet().stream()
+            segments.stream()
                 .filter(
                     each -> SegmentFilter.ofEventTimes(times).includesSegment(each.statistics()))
                 .toList(),
-        segments::get,
-        deferral,
+        segment -> loadSegment(segment.toCompleteView()),
         legacyRows,
         this::createScratchSpace);
   }
@@ -156,7 +206,7 @@ final class ImportFixture {
     return importFiles(List.of(SourceFile.of(file.getFileName().toString(), file)));
   }
 
-  /** Returns the stored rows, in append order. */
+  /** Returns the stored rows with their visible times, in append order. */
   List<String> importFiles(List<SourceFile> files) {
 
     ImportRequest request =
@@ -189,7 +239,11 @@ final class ImportFixture {
       }
     }
     for (EncodedSegment segment : staged) {
-      RecordBatch batch = storeSegment(segment).readBatch();
+      RecordBatch batch =
+          storeSegment(
+                  segment.bytes(),
+                  segment.statistics().shiftOrdinals(rowCount).withCommitStamp(stamp))
+              .readBatch();
       RecordBatch stored =
           new RecordBatchBuilder(SourceMetadata.getValueSchema(batch.schema()))
               .addBatch(batch)
@@ -215,12 +269,29 @@ final class ImportFixture {
     return new ScratchSpace(Path.of(System.getProperty("java.io.tmpdir")));
   }
 
-  private synchronized Segment storeSegment(EncodedSegment encoded) {
-    var blobId = new BlobId(GroupId.CATALOG, "import", 1, segments.size());
-    var blob = new BlobRef(blobId, ContentHash.ZERO, 0, List.of());
-    var statistics = encoded.statistics().shiftOrdinals(rowCount);
-    Segment segment = Segment.open(encoded.bytes(), statistics);
-    segments.put(new SegmentRef(blob, statistics), segment);
-    return segment;
+  private Segment storeSegment(byte[] bytes, SegmentStatistics statistics) {
+    var blobId = new BlobId(GroupId.CATALOG, "import", 1, blobs.size());
+    var segment = new SegmentRef(new BlobRef(blobId, ContentHash.ZERO, 0, List.of()), statistics);
+    blobs.put(segment.blob(), bytes);
+    segments.add(segment);
+    return loadSegment(segment.toCompleteView());
+  }
+
+  /** Returns the batches that {@code read} gets from the segments in the selected view. */
+  List<RecordBatch> readRows(
+      UnaryOperator<SegmentStatistics> viewSelector,
+      BiConsumer<DatasetReader, Consumer<RecordBatch>> read) {
+    List<RecordBatch> batches = new ArrayList<>();
+    try (var reader =
+        new DatasetReader(
+            SourceMetadata.appendColumns(schema, TimeColumns.STATED_TIME),
+            segments.stream()
+                .map(each -> new SegmentRef(each.blob(), viewSelector.apply(each.statistics())))
+                .toList(),
+            this::loadSegment,
+            new ScratchMemory(Path.of(System.getProperty("java.io.tmpdir"))))) {
+      read.accept(reader, batches::add);
+    }
+    return batches;
   }
 }

@@ -60,14 +60,7 @@ class ImportSorterTest {
             ImportRequest.of("d"),
             sources,
             new StoredRecords(
-                Schema.of(),
-                Long.MIN_VALUE,
-                0,
-                _ -> List.of(),
-                null,
-                Deferral.NONE,
-                LegacyRows.NONE,
-                null),
+                Schema.of(), ImportFrontiers.NONE, 0, _ -> List.of(), null, LegacyRows.NONE, null),
             false);
     var rowCount = new AtomicLong();
     sorter.writeSegments(

@@ -10,14 +10,15 @@ import io.fenceline.client.ingest.ImportApi.Overlap;
 import io.fenceline.client.ingest.ImportApi.Repeats;
 import io.fenceline.client.ingest.ImportApi.Ties;
 import io.fenceline.core.ErrorCode;
+import io.fenceline.core.Times;
+import io.fenceline.core.segment.query.RecordQuery;
 import io.fenceline.ingest.SourceMetadata;
 import io.fenceline.ingest.table.SourceFile;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class RepeatRulesTest {
   private static final String HEADER = "symbol,event_time,known_time,";
@@ -262,9 +263,9 @@ class RepeatRulesTest {
   }
 
   @Test
-  void keepsOmittedColumnsOfADeferredRow() {
-    fixture.withRepeats(Repeats.REVISIONS).withDeferral(10).importText(CLOSE + "A,1,2,200");
-    fixture.withDeferral(20);
+  void keepsOmittedColumnsOfALateRow() {
+    fixture.withRepeats(Repeats.REVISIONS).withStamp(10).importText(CLOSE + "A,1,2,200");
+    fixture.withStamp(20);
 
     assertThatThrownBy(() -> fixture.importText(VWAP + "A,1,3,5"))
         .hasMessageContaining("--missing-columns");
@@ -273,115 +274,107 @@ class RepeatRulesTest {
   }
 
   @Test
-  void defersACorrectionPastTheDeferredRowButNotPastAFutureVersion() {
-    fixture.withRepeats(Repeats.REVISIONS).withDeferral(10);
-    fixture.importText(CLOSE + "A,1,2,1\nB,1,3,999\nB,1,500,7");
+  void correctionReplacesALateRowButNotAFutureVersion() {
+    fixture.withRepeats(Repeats.REVISIONS).withStamp(10);
+    fixture.importText(CLOSE + "B,1,3,999\nB,1,500,7");
 
     assertThat(fixture.importText(CLOSE + "B,1,4,0.4"))
-        .containsExactly("B|1970-01-01T00:00:01Z|1970-01-01T00:00:10.000000002Z|0|false|0.4");
+        .containsExactly("B|1970-01-01T00:00:01Z|1970-01-01T00:00:10Z|0|false|0.4");
+    assertThat(readCloses(9, 10, 499, 500)).containsExactly(null, 0.4, 0.4, 7.0);
   }
 
   @Test
-  void skipsTheRepeatsOfDeferredRows() {
-    fixture.withRepeats(Repeats.REVISIONS).withDeferral(10).importText(CLOSE + "B,1,2,999");
-    assertThat(fixture.getNotes()).anyMatch(note -> note.contains("Live streams"));
+  void skipsTheRepeatsOfLateRows() {
+    fixture.withRepeats(Repeats.REVISIONS).withStamp(10).importText(CLOSE + "B,1,2,999");
     fixture.importText(CLOSE + "B,1,15,0.4");
 
-    assertThat(fixture.withDeferral(20).importText(CLOSE + "B,1,15,0.4\nB,1,2,999")).isEmpty();
-    assertThat(fixture.getNotes()).noneMatch(note -> note.contains("Live streams"));
+    assertThat(fixture.withStamp(20).importText(CLOSE + "B,1,15,0.4\nB,1,2,999")).isEmpty();
   }
 
   @Test
-  void skipsTheExportOfADeferredRowThatWasCorrectedSince() {
-    fixture.withRepeats(Repeats.REVISIONS).withDeferral(10).importText(CLOSE + "B,1,3,999");
-    fixture.withDeferral(20).importText(CLOSE + "B,1,4,101");
+  void skipsAnOldExportOfADeferredRowThatWasCorrectedSince() {
+    fixture.withDeferredExports();
+    fixture.withRepeats(Repeats.REVISIONS).withStamp(10).importText(CLOSE + "B,1,3,999");
+    fixture.withStamp(20).importText(CLOSE + "B,1,4,101");
     String export = HEADER + "record_id,close\nB,1,10,0,999";
 
-    assertThat(fixture.withDeferral(30).importText(export)).isEmpty();
+    assertThat(fixture.withStamp(30).importText(export)).isEmpty();
     assertThat(fixture.withBackfill().importText(export)).isEmpty();
   }
 
-  /** Polars and DuckDB keep microseconds, and JavaScript milliseconds. */
-  @ParameterizedTest
-  @ValueSource(strings = {"10.123456", "10.123457", "10.123"})
-  void skipsTheExportOfDeferredRowsWithRoundedTimes(String knownTime) {
-    fixture
-        .withRepeats(Repeats.REVISIONS)
-        .withDeferral(new Deferral(0, 10_123_456_789L))
-        .importText(CLOSE + "B,1,2,998\nB,1,3,999");
-    fixture.withDeferral(20).importText(CLOSE + "B,1,4,101");
-    String export = HEADER + "record_id,close\nB,1,%1$s,0,998\nB,1,%1$s,0,999".formatted(knownTime);
+  @Test
+  void storesARowThatIsKnownAtTheVisibleTimeOfAnEqualOne() {
+    fixture.withRepeats(Repeats.REVISIONS).withStamp(10).importText(CLOSE + "B,1,3,999\nB,1,4,1");
 
-    assertThat(fixture.withDeferral(30).importText(export)).isEmpty();
-    assertThat(fixture.importText(CLOSE + "B,1,10.125,999")).hasSize(1);
+    assertThat(fixture.withStamp(20).importText(CLOSE + "B,1,10,999")).hasSize(1);
+    assertThat(readCloses(10, 20)).containsExactly(1.0, 999.0);
   }
 
   @Test
-  void editedExportOfADeferredRowKeepsItsOrder() {
-    fixture.withRepeats(Repeats.REVISIONS).withDeferral(10).importText(CLOSE + "B,1,3,999");
-    String header = HEADER + "record_id,close\n";
+  void editedExportOfALateRowKeepsItsOrder() {
+    fixture.withRepeats(Repeats.REVISIONS).withStamp(10).importText(CLOSE + "B,1,3,999");
+    String header = "symbol,event_time,known_time,record_id,deleted,visible_time,close\n";
 
-    assertThat(fixture.withDeferral(20).importText(header + "B,1,10,0,998")).hasSize(1);
-    assertThat(fixture.withDeferral(30).importText(CLOSE + "B,1,4,101")).hasSize(1);
-    assertThatThrownBy(() -> fixture.withDeferral(40).importText(header + "B,1,20,0,997"))
-        .hasMessageContaining("newer version");
+    assertThat(fixture.withStamp(20).importText(header + "B,1,3,0,false,10,998")).hasSize(1);
+    assertThat(fixture.getNotes()).anyMatch(note -> note.contains("'visible_time'"));
+    assertThat(fixture.withStamp(30).importText(CLOSE + "B,1,4,101")).hasSize(1);
+    assertThat(fixture.withStamp(40).importText(header + "B,1,3,0,false,20,997")).hasSize(1);
+    assertThat(readCloses(10, 20, 30, 40)).containsExactly(999.0, 998.0, 101.0, 101.0);
   }
 
   @Test
-  void findsTheOverlapOfTheExportOfDeferredRecords() {
+  void findsTheOverlapOfAnOldExportOfDeferredRecords() {
+    fixture.withDeferredExports();
     fixture.withRepeats(Repeats.RECORDS).withRequest(request -> request.withOverlap(Overlap.SKIP));
-    fixture.withDeferral(10).importText(CLOSE + "B,1,3,5\nB,1,3,6");
+    fixture.withStamp(10).importText(CLOSE + "B,1,3,5\nB,1,3,6");
 
-    assertThat(fixture.withDeferral(20).importText(CLOSE + "B,1,10,5\nB,1,10,6")).isEmpty();
+    assertThat(fixture.withStamp(20).importText(CLOSE + "B,1,10,5\nB,1,10,6")).isEmpty();
   }
 
   @Test
-  void storesACorrectionAgainAfterALateRowThatItSupersedes() {
-    fixture.withRepeats(Repeats.REVISIONS).withDeferral(10).importText(CLOSE + "B,1,15,0.4");
+  void lateRowNeverHidesTheCorrectionThatItsFileRepeats() {
+    fixture.withRepeats(Repeats.REVISIONS).withStamp(10).importText(CLOSE + "B,1,15,0.4");
 
-    assertThat(fixture.withDeferral(20).importText(CLOSE + "B,1,15,0.4\nB,1,2,999"))
+    assertThat(fixture.withStamp(20).importText(CLOSE + "B,1,15,0.4\nB,1,2,999"))
+        .containsExactly("B|1970-01-01T00:00:01Z|1970-01-01T00:00:20Z|0|false|999.0");
+    assertThat(readCloses(14, 15, 20, 21)).containsExactly(null, 0.4, 0.4, 0.4);
+  }
+
+  @Test
+  void correctionFollowsARowThatWasDeferredBeyondTheFrontier() {
+    fixture.withRepeats(Repeats.REVISIONS).withStamp(18).importText(CLOSE + "B,1,3,999");
+
+    assertThat(fixture.withStamp(11).importText(CLOSE + "B,1,4,0.4"))
+        .containsExactly("B|1970-01-01T00:00:01Z|1970-01-01T00:00:18Z|0|false|0.4");
+    assertThat(readCloses(17, 18)).containsExactly(null, 0.4);
+  }
+
+  @Test
+  void backfilledCorrectionIsVisibleWithTheLateRowThatItCorrects() {
+    fixture.withRepeats(Repeats.REVISIONS).withStamp(10).importText(CLOSE + "B,1,3,999");
+
+    assertThat(fixture.withBackfill().importText(CLOSE + "B,1,4,0.4\nB,1,2,7"))
         .containsExactly(
-            "B|1970-01-01T00:00:01Z|1970-01-01T00:00:20.000000001Z|0|false|0.4",
-            "B|1970-01-01T00:00:01Z|1970-01-01T00:00:20Z|0|false|999.0");
-  }
-
-  @Test
-  void defersACorrectionPastARowThatASlowImportDeferredFurther() {
-    fixture.withRepeats(Repeats.REVISIONS).withDeferral(18).importText(CLOSE + "B,1,3,999");
-
-    assertThat(fixture.withDeferral(11).importText(CLOSE + "B,1,4,0.4"))
-        .containsExactly("B|1970-01-01T00:00:01Z|1970-01-01T00:00:18.000000001Z|0|false|0.4");
-  }
-
-  @Test
-  void defersABackfilledCorrectionPastADeferredRow() {
-    fixture.withRepeats(Repeats.REVISIONS).withDeferral(10).importText(CLOSE + "B,1,3,999");
-
-    assertThat(fixture.withoutDeferral().importText(CLOSE + "B,1,4,0.4\nB,1,2,7"))
-        .containsExactly(
-            "B|1970-01-01T00:00:01Z|1970-01-01T00:00:10.000000001Z|0|false|0.4",
+            "B|1970-01-01T00:00:01Z|1970-01-01T00:00:10Z|0|false|0.4",
             "B|1970-01-01T00:00:01Z|1970-01-01T00:00:02Z|0|false|7.0");
-    assertThat(fixture.getNotes()).anyMatch(note -> note.contains("known just after"));
+    assertThat(fixture.getNotes()).anyMatch(note -> note.contains("visible from then on"));
+    assertThat(readCloses(2, 9, 10)).containsExactly(7.0, 7.0, 0.4);
   }
 
   @Test
-  void refusesOnlyTheLateVintageThatWouldReplaceANewerValue() {
-    fixture.withRepeats(Repeats.REVISIONS).withDeferral(10).importText(CLOSE + "B,1,5,0.4");
-    fixture.withDeferral(20);
+  void storesALateVintageThatNeverReplacesANewerValue() {
+    fixture.withRepeats(Repeats.REVISIONS).withStamp(10).importText(CLOSE + "B,1,5,0.4");
 
-    assertThatThrownBy(() -> fixture.importText(CLOSE + "A,1,3,1\nB,1,3,999"))
-        .hasMessageContainingAll("line 3", "newer version", "00:00:05Z", "--backfill");
-    assertThat(fixture.importText(CLOSE + "B,1,3,0.4")).hasSize(1);
-    assertThatThrownBy(() -> fixture.importText(CLOSE + "B,1,4,999"))
-        .hasMessageContaining("newer version");
-    assertThat(fixture.importText(CLOSE + "B,1,4,999\nB,1,6,0.5")).hasSize(2);
+    assertThat(fixture.withStamp(20).importText(CLOSE + "B,1,3,999")).hasSize(1);
+    assertThat(fixture.withStamp(30).importText(CLOSE + "B,1,6,0.5\nB,1,4,998")).hasSize(2);
+    assertThat(readCloses(10, 20, 30)).containsExactly(0.4, 0.4, 0.5);
   }
 
   @Test
   void keepsAnEqualRecordWithAnotherKnownTimeUnderAStream() {
     fixture.withRepeats(Repeats.RECORDS).withRequest(request -> request.withOverlap(Overlap.SKIP));
-    fixture.withDeferral(10).importText(CLOSE + "B,1,15,100");
-    fixture.withDeferral(20);
+    fixture.withStamp(10).importText(CLOSE + "B,1,15,100");
+    fixture.withStamp(20);
 
     assertThat(fixture.importText(CLOSE + "B,1,3,100")).hasSize(1);
     assertThat(fixture.importText(CLOSE + "B,1,3,100\nB,1,4,100\nB,1,15,100")).hasSize(1);
@@ -391,7 +384,7 @@ class RepeatRulesTest {
   void refusesEveryRowWhoseOrderAmongLegacyVersionsIsUnknown() {
     // Release 0.4.0 stored the versions of the times 2 and 3 like this.
     fixture.withRepeats(Repeats.REVISIONS).importText(CLOSE + "B,1,10.5,999\nB,1,11.5,0.4");
-    fixture.withUpgrade(20).withDeferral(20);
+    fixture.withUpgrade(20).withStamp(20);
 
     assertThat(fixture.importText(CLOSE + "B,1,10.5,999\nB,1,11.5,0.4")).isEmpty();
     for (String rows :
@@ -407,11 +400,11 @@ class RepeatRulesTest {
   void storesALaterCorrectionThatRestoresTheValuesOfALegacyRow() {
     fixture.withRepeats(Repeats.REVISIONS).importText(CLOSE + "B,1,10.5,100");
     String text = CLOSE + "B,1,2,100\nB,1,21,999";
-    fixture.withUpgrade(20).withDeferral(30).importText(text);
+    fixture.withUpgrade(20).withStamp(30).importText(text);
 
-    assertThat(getValues(fixture.withDeferral(40).importText(text + "\nB,1,31,100")))
+    assertThat(getValues(fixture.withStamp(40).importText(text + "\nB,1,31,100")))
         .containsExactly("100.0");
-    assertThat(fixture.withDeferral(50).importText(text + "\nB,1,31,100")).isEmpty();
+    assertThat(fixture.withStamp(50).importText(text + "\nB,1,31,100")).isEmpty();
   }
 
   @Test
@@ -440,7 +433,7 @@ class RepeatRulesTest {
   @Test
   void refusesACorrectionThatALegacyRowPastAStoppedFrontierWouldHide() {
     fixture.withRepeats(Repeats.REVISIONS).importText(CLOSE + "B,1,10.000000002,2");
-    fixture.withUpgrade(20).withDeferral(10);
+    fixture.withUpgrade(20).withStamp(10);
 
     assertThatThrownBy(() -> fixture.importText(CLOSE + "B,1,4,3"))
         .hasMessageContaining("before 0.5.0");
@@ -498,18 +491,19 @@ class RepeatRulesTest {
   }
 
   @Test
-  void backfillsAVersionBetweenTwoThatOneImportDeferred() {
-    fixture.withRepeats(Repeats.REVISIONS).withDeferral(10).importText(CLOSE + "B,1,2,2\nB,1,4,4");
+  void backfillsAVersionBetweenTwoThatArrivedTogether() {
+    fixture.withRepeats(Repeats.REVISIONS).withStamp(10).importText(CLOSE + "B,1,2,2\nB,1,4,4");
 
-    assertThat(fixture.withoutDeferral().importText(CLOSE + "B,1,3,3"))
+    assertThat(fixture.withBackfill().importText(CLOSE + "B,1,3,3"))
         .containsExactly("B|1970-01-01T00:00:01Z|1970-01-01T00:00:10Z|0|false|3.0");
+    assertThat(readCloses(9, 10)).containsExactly(null, 4.0);
   }
 
   @Test
-  void refusesATieWithADeferredRow() {
-    fixture.withRepeats(Repeats.REVISIONS).withDeferral(10).importText(CLOSE + "B,1,5,0.4");
+  void refusesATieWithALateRow() {
+    fixture.withRepeats(Repeats.REVISIONS).withStamp(10).importText(CLOSE + "B,1,5,0.4");
 
-    assertThatThrownBy(() -> fixture.withDeferral(20).importText(CLOSE + "B,1,5,999"))
+    assertThatThrownBy(() -> fixture.withStamp(20).importText(CLOSE + "B,1,5,999"))
         .hasMessageContaining("--ties last");
   }
 
@@ -636,8 +630,7 @@ class RepeatRulesTest {
 
     StoredRecords stored = fixture.getStoredRecords();
     var rows = stored.loader().load(stored.segments().getFirst()).readBatch();
-    assertThat(SourceMetadata.findColumn(rows, SourceMetadata.COLUMN_NAMES).dictionary())
-        .hasSize(2);
+    assertThat(rows.findColumn(SourceMetadata.COLUMN_NAMES).dictionary()).hasSize(2);
     assertThat(
             fixture.importText(
                 createJsonLine("N", 2, ", 'f0': 7") + createJsonLine("K1", 2, ", 'f0': 7")))
@@ -666,8 +659,8 @@ class RepeatRulesTest {
     fixture.withRepeats(Repeats.REVISIONS).importText(CLOSE + "A,1,50.5,100");
     fixture.withUpgrade(10).importText(CLOSE + "B,1,50.5,100");
 
-    assertThat(fixture.withDeferral(10).importText(CLOSE + "A,1,20,100")).hasSize(1);
-    assertThat(fixture.withDeferral(60).importText(CLOSE + "B,1,20,100")).hasSize(1);
+    assertThat(fixture.withStamp(10).importText(CLOSE + "A,1,20,100")).hasSize(1);
+    assertThat(fixture.withStamp(60).importText(CLOSE + "B,1,20,100")).hasSize(1);
   }
 
   @Test
@@ -696,5 +689,16 @@ class RepeatRulesTest {
 
   private static List<String> getValues(List<String> rows) {
     return rows.stream().map(row -> row.split("\\|", 6)[5]).toList();
+  }
+
+  /** Returns the value of the dataset's only record at each as-of time, or null. */
+  private List<Object> readCloses(long... asOfSeconds) {
+    return LongStream.of(asOfSeconds)
+        .mapToObj(seconds ->
+            new RecordQuery(null, Long.MIN_VALUE, Long.MAX_VALUE, seconds * Times.SECOND))
+        .map(query ->
+            fixture.readRows(each -> each, (reader, output) -> reader.readView(query, output)))
+        .map(view -> view.isEmpty() ? null : view.getFirst().columns().getFirst().getValue(0))
+        .toList();
   }
 }

@@ -47,6 +47,8 @@ public sealed interface CatalogCommand {
    *     conflict, unless the dataset now has all of {@code schema}
    * @param feedConflicts which feed batches after {@code expectedRowCount} are a conflict; null for
    *     all
+   * @param acceptsStamp whether versions between the stated frontier and the frontier become
+   *     visible at the commit. The segments must then have their superseded times
    */
   @TypeTag(3)
   record CommitImport(
@@ -64,7 +66,8 @@ public sealed interface CatalogCommand {
       @Nullable Integer readGeneration,
       @Nullable Schema readSchema,
       @Nullable FeedConflicts feedConflicts,
-      @Nullable KeySetVersion keySetVersion)
+      @Nullable KeySetVersion keySetVersion,
+      boolean acceptsStamp)
       implements CatalogCommand, CatalogRequest<ImportResult>, BlobCommit {
     /** Creates a commit that records nothing about how its files were read. */
     public CommitImport(
@@ -91,7 +94,8 @@ public sealed interface CatalogCommand {
           null,
           null,
           null,
-          null);
+          null,
+          false);
     }
 
     @Override
@@ -131,15 +135,24 @@ public sealed interface CatalogCommand {
   /**
    * Seals the named datasets, or all if the list is empty. A frontier never moves back.
    *
-   * @param frontier null for each dataset's greatest known time
+   * @param frontier null for each dataset's greatest visible time and greatest stated time
    */
   @TypeTag(5)
   record SealSnapshot(List<String> datasetNames, @Nullable Long frontier)
       implements CatalogCommand, CatalogRequest<Snapshot> {}
 
-  /** Makes an existing dataset live. */
+  /** Makes the frontier of an existing dataset follow the clock. */
   @TypeTag(6)
   record OpenDataset(String datasetName) implements CatalogCommand, CatalogRequest<DatasetInfo> {}
+
+  /** Opens those inputs of a user's stream that are closed, or none. That needs a writer. */
+  @TypeTag(38)
+  record OpenInputs(List<String> datasetNames, Author author)
+      implements CatalogCommand, CatalogRequest<Ack> {}
+
+  /** Stops a dataset's frontier, or fails with {@code INVALID_STATE} if a producer has a lease. */
+  @TypeTag(39)
+  record CloseDataset(String datasetName) implements CatalogCommand, CatalogRequest<DatasetInfo> {}
 
   /**
    * Gives a producer's lease to a session, creating and opening the dataset at first use. A new
@@ -342,22 +355,18 @@ public sealed interface CatalogCommand {
   record FinishAuditEntry(long requestId, @Nullable String outcome)
       implements CatalogCommand, CatalogRequest<Ack> {}
 
-  /**
-   * Makes a dataset live until {@link ReleaseLive}, unless it is live for good, or the generation
-   * that its streams held is superseded.
-   */
+  /** Only in logs of releases before 0.6.0. Makes a dataset live until {@link ReleaseLive}. */
   @TypeTag(32)
   record HoldLive(String datasetName) implements CatalogCommand, CatalogRequest<Ack> {}
 
-  /**
-   * Applies {@link HoldLive} to all datasets of a user's stream, or to none. The first hold of a
-   * generation needs a writer.
-   */
+  /** Only in logs of release 0.5.0. Applies {@link HoldLive} to all datasets, or to none. */
   @TypeTag(37)
   record HoldDatasets(List<String> datasetNames, Author author)
       implements CatalogCommand, CatalogRequest<Ack> {}
 
-  /** Ends a hold, unless it was asked for again after {@code holdTime}. */
+  /**
+   * Only in logs of releases before 0.6.0. Ends a hold that was last requested at {@code holdTime}.
+   */
   @TypeTag(33)
   record ReleaseLive(String datasetName, long holdTime)
       implements CatalogCommand, CatalogRequest<Ack> {}

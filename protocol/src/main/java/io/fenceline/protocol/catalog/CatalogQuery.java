@@ -2,6 +2,7 @@ package io.fenceline.protocol.catalog;
 
 import io.fenceline.core.ContentHash;
 import io.fenceline.protocol.catalog.CatalogCommand.AppendResult;
+import io.fenceline.transport.Ack;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -42,7 +43,7 @@ public sealed interface CatalogQuery {
     }
   }
 
-  /** Lists the imported datasets that live streams read or have read. */
+  /** Lists the holds that a release before 0.6.0 left. They no longer change. */
   record ListLiveHolds() implements CatalogQuery, CatalogRequest<List<LiveHold>> {}
 
   /** Lists those of {@code names} that exist, or all datasets if it is null, with empty schemas. */
@@ -120,8 +121,11 @@ public sealed interface CatalogQuery {
   record CountRestoredLegacyRows(ContentHash datasetId)
       implements CatalogQuery, CatalogRequest<Long> {}
 
-  /** Tells whether a dataset has ever been reverted. */
-  record HasReverts(String datasetName) implements CatalogQuery, CatalogRequest<Boolean> {}
+  /** Tells whether a dataset was ever reverted or fed, at which release 0.4.0 deleted its hold. */
+  record MayHaveLostHold(String datasetName) implements CatalogQuery, CatalogRequest<Boolean> {}
+
+  /** Fails as {@link CatalogCommand.CloseDataset} would. */
+  record CheckClose(String datasetName) implements CatalogQuery, CatalogRequest<Ack> {}
 
   /** Reads the content that a revert would restore, or fails as the revert would. */
   record GetRevertTarget(String datasetName, @Nullable ContentHash snapshotId)

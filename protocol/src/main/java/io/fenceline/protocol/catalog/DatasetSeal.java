@@ -7,7 +7,6 @@ import org.jspecify.annotations.Nullable;
  * A dataset now, and as its newest seal left it.
  *
  * @param sealed null, as is {@code snapshotId}, if it was never sealed
- * @param isHeld whether it is live only because streams read it
  * @param sealTime the time of that seal, or 0
  */
 public record DatasetSeal(
@@ -15,5 +14,4 @@ public record DatasetSeal(
     boolean isSparse,
     @Nullable DatasetInfo sealed,
     @Nullable ContentHash snapshotId,
-    boolean isHeld,
     long sealTime) {}

@@ -1,6 +1,7 @@
 package io.fenceline.protocol.catalog;
 
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * The names under which a command is ordered against the commands of other requests.
@@ -18,11 +19,13 @@ public record FenceTargets(List<String> changed, List<String> superseding) {
       case CatalogCommand.CommitImport commit when isModelVersion(commit) -> ofModelVersion(commit);
       case CatalogCommand.CommitImport commit -> ofDatasetContent(commit.datasetName());
       case CatalogCommand.MarkSparse mark -> ofDatasetContent(mark.datasetName());
-      case CatalogCommand.OpenDataset open -> ofDatasetContent(open.datasetName());
-      case CatalogCommand.HoldDatasets hold ->
+      case CatalogCommand.OpenDataset open -> ofOpenedDatasets(List.of(open.datasetName()));
+      case CatalogCommand.OpenInputs open -> ofOpenedDatasets(open.datasetNames());
+      case CatalogCommand.CloseDataset close ->
           new FenceTargets(
-              hold.datasetNames().stream().map(FenceTargets::formatDataset).toList(),
-              hold.datasetNames().stream().map(FenceTargets::formatRevert).toList());
+              List.of(formatDataset(close.datasetName()), formatClose(close.datasetName())),
+              List.of(formatDataset(close.datasetName())));
+      case CatalogCommand.HoldDatasets hold -> ofOpenedDatasets(hold.datasetNames());
       case CatalogCommand.RevertDataset revert ->
           new FenceTargets(
               List.of(formatDataset(revert.datasetName()), formatRevert(revert.datasetName())),
@@ -58,6 +61,12 @@ public record FenceTargets(List<String> changed, List<String> superseding) {
     return new FenceTargets(List.of(formatDataset(name)), List.of(formatRevert(name)));
   }
 
+  private static FenceTargets ofOpenedDatasets(List<String> names) {
+    return new FenceTargets(
+        names.stream().map(FenceTargets::formatDataset).toList(),
+        names.stream().flatMap(name -> Stream.of(formatRevert(name), formatClose(name))).toList());
+  }
+
   /** A model's version is a single row, and has none of the details of an imported file. */
   private static boolean isModelVersion(CatalogCommand.CommitImport commit) {
     return commit.details() == null
@@ -89,5 +98,9 @@ public record FenceTargets(List<String> changed, List<String> superseding) {
 
   private static String formatRevert(String name) {
     return formatDataset(name) + "\nrevert";
+  }
+
+  private static String formatClose(String name) {
+    return formatDataset(name) + "\nclose";
   }
 }

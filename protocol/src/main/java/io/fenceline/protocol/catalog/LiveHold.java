@@ -3,7 +3,7 @@ package io.fenceline.protocol.catalog;
 import org.jspecify.annotations.Nullable;
 
 /**
- * How live streams have moved the frontier of an imported dataset.
+ * How live streams had moved the frontier of an imported dataset before release 0.6.0.
  *
  * @param historyFrontier the frontier before they did
  * @param holdTime when a stream last asked for the hold, or null once none needs it

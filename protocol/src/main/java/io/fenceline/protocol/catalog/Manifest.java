@@ -26,4 +26,18 @@ public record Manifest(
   public Manifest withSegments(List<SegmentRef> newSegments, long start, long end) {
     return new Manifest(dataset, compactionCount, newSegments, silentProducerIds, start, end);
   }
+
+  /** Returns the manifest of {@link DatasetInfo#toStatedView}. */
+  public Manifest toStatedView() {
+    boolean canBeDeferred = dataset.statistics().hasDeferredRows();
+    return new Manifest(
+        dataset.toStatedView(),
+        compactionCount,
+        segments.stream()
+            .map(each -> new SegmentRef(each.blob(), each.statistics().toStatedView(canBeDeferred)))
+            .toList(),
+        List.of(),
+        startOrdinal,
+        endOrdinal);
+  }
 }

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * wakesOnAppend} is set and there is a segment to return, or at the timeout. The leader logs a
  * clock entry as soon as its clock passes {@code minFrontier}.
  *
+ * @param datasetId that of a generation, or of its {@link DatasetInfo#toStatedView}
  * @param compactionCount that of the reply which this request continues. The reply then starts
  *     early enough to cover every segment that was replaced or added since
  */
@@ -41,6 +42,11 @@ public record ReadManifest(
   public ReadManifest withoutWait() {
     return new ReadManifest(
         datasetId, fromOrdinal, DatasetInfo.NO_FRONTIER, false, 0, filter, compactionCount);
+  }
+
+  public ReadManifest withDatasetId(ContentHash otherId) {
+    return new ReadManifest(
+        otherId, fromOrdinal, minFrontier, wakesOnAppend, waitMillis, filter, compactionCount);
   }
 
   @Override

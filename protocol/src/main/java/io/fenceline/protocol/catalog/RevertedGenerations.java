@@ -22,12 +22,21 @@ public record RevertedGenerations(long version, List<Entry> entries) {
    * @param retainedFrontier the last as-of time at which it may be read for a new publication, or
    *     {@link DatasetInfo#NO_FRONTIER}
    * @param streamsStoppedBy the user who replaced it with {@code --stop-streams}, if one did
+   * @param retainedStatedFrontier the last such time for a read as stated; null if it is the same
    */
   public record Entry(
       String datasetName,
       ContentHash datasetId,
       long retainedFrontier,
-      @Nullable String streamsStoppedBy) {
+      @Nullable String streamsStoppedBy,
+      @Nullable Long retainedStatedFrontier) {
+    /** Returns the entry that applies to a flow which reads the generation as stated. */
+    public Entry toStatedView() {
+      return retainedStatedFrontier == null
+          ? this
+          : new Entry(datasetName, datasetId, retainedStatedFrontier, streamsStoppedBy, null);
+    }
+
     /** Returns the error of a run that would publish {@code windows}, which describes them. */
     public FencelineException createRefusal(String windows) {
       return new FencelineException(

@@ -16,7 +16,7 @@ public record Snapshot(ContentHash snapshotId, long sealTime, List<DatasetInfo> 
   public static ContentHash computeId(List<DatasetInfo> infos) {
     return ContentHash.of(
         infos.stream()
-            .map(info -> info.datasetId() + " " + info.chainHead() + " " + info.frontier())
+            .map(Snapshot::formatIdLine)
             .collect(Collectors.joining("\n", "snapshot\n", "")));
   }
 
@@ -31,5 +31,10 @@ public record Snapshot(ContentHash snapshotId, long sealTime, List<DatasetInfo> 
 
   public Optional<DatasetInfo> findDataset(String name) {
     return datasets.stream().filter(dataset -> dataset.name().equals(name)).findFirst();
+  }
+
+  private static String formatIdLine(DatasetInfo info) {
+    String line = info.datasetId() + " " + info.chainHead() + " " + info.frontier();
+    return info.statedFrontier() == null ? line : line + " " + info.statedFrontier();
   }
 }

@@ -109,8 +109,8 @@ public record LogPolicy(
     return featureLevel >= minFeatureLevel;
   }
 
-  /** Whether a dataset that only streams had made live keeps its target's frontier in a revert. */
-  public boolean endsHoldAtRevert() {
+  /** Whether a dataset has a stated frontier apart from its frontier, instead of a hold. */
+  public boolean separatesFrontiers() {
     return isAtLeast(FeatureLevel.RELEASE_0_6);
   }
 

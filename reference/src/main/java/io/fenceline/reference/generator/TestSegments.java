@@ -15,6 +15,8 @@ import io.fenceline.core.segment.SegmentLoader;
 import io.fenceline.core.segment.SegmentRef;
 import io.fenceline.core.segment.SegmentWriter;
 import io.fenceline.core.segment.StringTable;
+import io.fenceline.flow.plan.Input;
+import io.fenceline.flow.plan.Plan;
 import io.fenceline.reference.TestCatalog;
 import io.fenceline.reference.TestDataset;
 import java.util.ArrayList;
@@ -35,6 +37,11 @@ public final class TestSegments implements SegmentLoader {
     var segments = new TestSegments();
     for (TestDataset dataset : catalog.datasets()) {
       RecordBatch batch = dataset.toBatch();
+      if (dataset.versions().stream().anyMatch(each -> each.visibleTime() > each.knownTime())) {
+        LateSegments.encodeVersions(dataset, random)
+            .forEach(segment -> segments.addSegment(dataset.name(), segment));
+        continue;
+      }
       long duration = random.nextLong(1, 30) * Times.MINUTE;
       int partitionCount = random.nextInt(1, 6);
       IntToLongFunction partitioner =
@@ -55,6 +62,17 @@ public final class TestSegments implements SegmentLoader {
       }
     }
     return segments;
+  }
+
+  /** Gives the inputs that {@code plan} reads as stated the manifests that the catalog would. */
+  public TestSegments selectViews(Plan plan) {
+    for (Input input : plan.getInputs()) {
+      if (input.isAsStated()) {
+        requireNonNull(manifests.get(input.name()))
+            .replaceAll(each -> new SegmentRef(each.blob(), each.statistics().toStatedView(false)));
+      }
+    }
+    return this;
   }
 
   public void addSegment(String datasetName, EncodedSegment segment) {

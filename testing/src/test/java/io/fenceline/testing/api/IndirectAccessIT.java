@@ -51,7 +51,7 @@ class IndirectAccessIT {
   }
 
   @Test
-  void readerHoldsOnlyAGenerationThatAWriterHasHeld() {
+  void readerStartsAStreamOnlyOverADatasetThatAWriterHasOpened() {
     runCliAs(alice, "import", "held", writeRows(1)).requireOutput();
     Path flow = writeLiveFlow("held");
 
@@ -60,10 +60,19 @@ class IndirectAccessIT {
     assertThat(cluster.getClient().getDataset("held").frontier()).isNull();
     runCliAs(alice, "live", "start", flow).requireOutput();
     runCliAs(bob, "live", "start", flow).requireOutput();
-    assertThat(runCliAs(alice, "audit", "held", "--action=hold").requireOutput())
-        .contains("alice", "bob");
+    assertThat(runCliAs(alice, "audit", "held", "--action=open").requireOutput())
+        .contains("alice")
+        .doesNotContain("bob");
 
-    runCliAs(alice, "import", "held", writeRows(2), "--backfill", "--stop-streams").requireOutput();
+    assertFailure(
+        runCliAs(bob, "dataset", "close", "held", "--stop-streams"), 1, "PERMISSION_DENIED");
+    runCliAs(alice, "dataset", "close", "held", "--stop-streams").requireOutput();
+    assertThat(runCliAs(alice, "audit", "held", "--action=close").requireOutput())
+        .contains("alice");
+    assertFailure(runCliAs(bob, "live", "start", flow), 1, "PERMISSION_DENIED");
+    runCliAs(alice, "live", "start", flow).requireOutput();
+    runCliAs(alice, "dataset", "revert", "held", "--to=empty", "--stop-streams").requireOutput();
+    runCliAs(alice, "import", "held", writeRows(2)).requireOutput();
     assertFailure(runCliAs(bob, "live", "start", flow), 1, "PERMISSION_DENIED");
   }
 
@@ -73,10 +82,7 @@ class IndirectAccessIT {
     String runId = runCliAs(alice, "live", "start", writeLiveFlow("stopped")).requireOutput();
     FencelineClient client = cluster.getClient();
     client.stopStream(runId);
-    var expected =
-        await()
-            .atMost(Duration.ofSeconds(60))
-            .until(() -> client.getDataset("stopped"), dataset -> !dataset.isLive());
+    var expected = client.closeDataset("stopped", false);
 
     assertThat(client.retryRun(runId).state()).isEqualTo(Run.State.SUCCEEDED);
     assertFailure(runCliAs(alice, "runs", "retry", runId), 1, "live start --from");

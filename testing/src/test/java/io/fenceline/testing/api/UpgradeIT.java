@@ -29,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.commons.compress.archivers.examples.Expander;
 import org.apache.commons.compress.archivers.tar.TarArchiveInputStream;
@@ -98,6 +99,66 @@ class UpgradeIT {
           .runCli("cluster", "backup", directory.resolve("backup"), "--dir", directory)
           .requireOutput();
     }
+  }
+
+  /** {@code bin/create-hold-fixture} writes the archive. */
+  @Test
+  void keepsTheViewsOfDeferredRowsAndReadsThemAsStated() throws IOException {
+    try (TestCluster cluster = ApiCluster.createSmallCluster().create()) {
+      Path directory = cluster.getDirectory().path();
+      extractArchive("0.5.0-holds", directory);
+      cluster
+          .runCli("cluster", "restore", directory.resolve("backup"), "--dir", directory)
+          .requireOutput();
+      List<String> views = Files.readAllLines(directory.resolve("views.txt"));
+
+      assertViews(cluster, views);
+      assertThat(cluster.getClient().getDataset("held").isLive()).isTrue();
+      assertThat(cluster.getClient().getDataset("released").isLive()).isFalse();
+      for (String dataset : List.of("held", "released", "reverted")) {
+        String rows = "symbol,event_time,known_time,price\nA,2024-01-01T00:00Z,2024-01-04T00:00Z,4";
+        cluster.runCli("import", dataset, cluster.writeFile("older.csv", rows)).requireOutput();
+        assertThat(cluster.runCli("import", dataset, directory.resolve(dataset + ".csv")).stderr())
+            .contains("No new rows");
+        cluster.runCli("snapshot", "seal", dataset, "--frontier=2024-01-05").requireOutput();
+        String flow =
+            "input %s as p as stated keys [\"A\"]\nbar 1d\noutput x = latest(p.price, 9d)"
+                .formatted(dataset);
+        for (Run.Mode mode : List.of(Run.Mode.BATCH, Run.Mode.REPLAY)) {
+          Run run = cluster.getClient().runFlow(RunRequest.builder(flow).setMode(mode).build());
+          assertThat(cluster.runCli("results", "get", run.runId()).requireOutput().lines().skip(1))
+              .map(line -> line.substring(line.lastIndexOf(',') + 1))
+              .containsExactly("1.0", "2.0", "3.0", "4.0", "5.0");
+          cluster.runCli("dataset", "compact", dataset).requireOutput();
+        }
+        cluster.runCli("snapshot", "seal", dataset).requireOutput();
+        assertThat(
+                readView(
+                    cluster,
+                    dataset,
+                    cluster.getClient().getDataset(dataset).frontier().toString()))
+            .startsWith("A=5");
+      }
+      assertViews(cluster, views);
+    }
+  }
+
+  /** Each of {@code views} is a dataset, an as-of time and the result of {@link #readView}. */
+  private static void assertViews(TestCluster cluster, List<String> views) {
+    for (String view : views) {
+      String[] fields = view.split(" ", 3);
+      assertThat(readView(cluster, fields[0], fields[1])).as(view).isEqualTo(fields[2]);
+    }
+  }
+
+  private static String readView(TestCluster cluster, String dataset, String asOf) {
+    return cluster
+        .runCli("dataset", "read", dataset, "--as-of", asOf)
+        .requireOutput()
+        .lines()
+        .skip(1)
+        .map(line -> line.replaceAll(",.*,", "="))
+        .collect(Collectors.joining(" "));
   }
 
   @Test

@@ -213,7 +213,7 @@ class FeedRepeatIT {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"open", "revert"})
+  @ValueSource(strings = {"feed", "feed_and_close", "revert"})
   void refusesAnOlderVersionOnceAnEarlierReleaseMayHaveForgottenItsStreams(String command) {
     String name = "forgotten_" + command;
     IntFunction<CliResult> importVersion =
@@ -227,10 +227,15 @@ class FeedRepeatIT {
     importVersion.apply(3).requireOutput();
     String snapshotId = cluster.runCli("snapshot", "seal", name).requireOutput();
 
-    (command.equals("open")
-            ? cluster.runCli("dataset", "open", name)
-            : cluster.runCli("dataset", "revert", name, "--to", snapshotId))
-        .requireOutput();
+    if (command.equals("revert")) {
+      cluster.runCli("dataset", "revert", name, "--to", snapshotId).requireOutput();
+    } else {
+      // An earlier release's `dataset open` left the state that a feed does.
+      writeRows("feed", name, formatRows(7)).requireOutput();
+    }
+    if (command.endsWith("close")) {
+      cluster.runCli("dataset", "close", name).requireOutput();
+    }
 
     assertThat(importVersion.apply(4).stderr()).contains("before 0.5.0", "new dataset");
   }

@@ -328,14 +328,10 @@ class RepeatedRowsIT {
   }
 
   @Test
-  void skipsADeferredRowOfACumulativeFileAfterASeal() {
+  void skipsALateRowOfACumulativeFileAfterASeal() {
     String original = "A,2024-01-02T10:00Z,2024-01-05T10:00Z,2";
-    holdDataset("cumulative");
-    var catalog = new CatalogClient(cluster.getContext());
-    catalog.call(new CatalogQuery.ListLiveHolds()).stream()
-        .filter(hold -> hold.datasetName().equals("cumulative") && hold.holdTime() != null)
-        .forEach(
-            hold -> catalog.call(new CatalogCommand.ReleaseLive("cumulative", hold.holdTime())));
+    importAndOpen("cumulative");
+    cluster.getClient().closeDataset("cumulative", false);
     cluster.runCli("import", "cumulative", writeRows(original)).requireOutput();
     cluster.runCli("snapshot", "seal", "cumulative").requireOutput();
     Instant frontier = Times.toInstant(getDatasetInfo("cumulative").frontier());
@@ -353,29 +349,43 @@ class RepeatedRowsIT {
   @ValueSource(strings = {"import", "feed"})
   void correctionFollowsTheRowOfASlowDelivery(String path) throws IOException {
     String dataset = "slow_" + path;
-    holdDataset(dataset);
+    importAndOpen(dataset);
     var attemptCount = new AtomicInteger();
+
     importWithHook(
         createRequest(dataset),
         HEADER + "A,2024-01-02T10:00Z,2024-01-05T10:00Z,2",
         () -> {
-          if (attemptCount.incrementAndGet() <= 2) {
-            waitForFrontier(
-                dataset,
-                getDatasetInfo(dataset).frontier() + (Times.SECOND << (attemptCount.get() - 1)));
-          }
+          attemptCount.incrementAndGet();
+          long frontier = getDatasetInfo(dataset).frontier();
+          waitUntil(() -> getDatasetInfo(dataset).frontier() > frontier + Times.SECOND);
         });
-
     Path correction = writeRows("A,2024-01-02T10:00Z,2024-01-06T10:00Z,3");
     (path.equals("feed")
             ? cluster.runCli("feed", "send", dataset, correction)
             : cluster.runCli("import", dataset, correction))
         .requireOutput();
 
-    assertThat(Recordings.exportColumn(cluster, dataset, "known_time"))
+    assertThat(attemptCount).hasValue(1);
+    assertThat(Recordings.exportColumn(cluster, dataset, "visible_time"))
         .map(Instant::parse)
         .hasSize(3)
         .isSorted();
+  }
+
+  @Test
+  void importStartsAgainIfItsDatasetIsOpenedBeforeItsCommit() throws IOException {
+    cluster
+        .runCli("import", "opening", writeRows(FIRST_DAY + 1), "--repeats=revisions")
+        .requireOutput();
+
+    importWithRace(
+        createRequest("opening"),
+        HEADER + "A,2024-01-02T10:00Z,2024-01-06T10:00Z,3\nA,2024-01-02T10:00Z,2024-01-05T10:00Z,2",
+        () -> cluster.getClient().openDataset("opening"));
+
+    assertThat(cluster.getClient().getDataset("opening").rowCount()).isEqualTo(3);
+    assertThat(readSizes("opening")).containsExactly(3);
   }
 
   @Test
@@ -449,11 +459,8 @@ class RepeatedRowsIT {
   }
 
   @Test
-  void compactionKeepsTheKnownTimesOfDeferredRows() {
-    cluster
-        .runCli("import", "held", writeRows(FIRST_DAY + 1), "--repeats=revisions")
-        .requireOutput();
-    new CatalogClient(cluster.getContext()).call(new CatalogCommand.HoldLive("held"));
+  void compactionKeepsTheKnownTimesOfLateRows() {
+    importAndOpen("held");
     cluster
         .runCli("import", "held", writeRows("A,2024-01-02T10:00Z,2024-01-05T10:00Z,3"))
         .requireOutput();
@@ -516,23 +523,15 @@ class RepeatedRowsIT {
     return ImportRequest.of(dataset).withBundle(false);
   }
 
-  private static void holdDataset(String dataset) {
+  private static void importAndOpen(String dataset) {
     cluster
         .runCli("import", dataset, writeRows(FIRST_DAY + 1), "--repeats=revisions")
         .requireOutput();
-    new CatalogClient(cluster.getContext()).call(new CatalogCommand.HoldLive(dataset));
+    cluster.getClient().openDataset(dataset);
   }
 
   private static DatasetInfo getDatasetInfo(String dataset) {
     return new CatalogClient(cluster.getContext()).call(new CatalogQuery.GetDataset(dataset));
-  }
-
-  /** Renews the hold, which a gateway ends when no stream needs it. */
-  private static void waitForFrontier(String dataset, long frontier) {
-    waitUntil(() -> {
-      new CatalogClient(cluster.getContext()).call(new CatalogCommand.HoldLive(dataset));
-      return getDatasetInfo(dataset).frontier() > frontier;
-    });
   }
 
   private static long countLockWaits() {
@@ -547,7 +546,7 @@ class RepeatedRowsIT {
 
   private static List<Integer> readSizes(String dataset) {
     cluster.runCli("snapshot", "seal", dataset).requireOutput();
-    String asOf = Recordings.exportColumn(cluster, dataset, "known_time").getLast();
+    Instant asOf = cluster.getClient().getDataset(dataset).frontier();
     return Stream.of(
             cluster
                 .runCli("dataset", "read", dataset, "--as-of", asOf, "--format=csv")

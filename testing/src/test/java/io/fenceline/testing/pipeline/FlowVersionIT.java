@@ -125,8 +125,7 @@ class FlowVersionIT {
     var origin = new RunLinks.Origin(gate.createRunId(flowId, "admin", "lost"), "lost");
     ObjectNode fields = Codec.getJsonMapper().valueToTree(metadata);
     fields.set(
-        "links",
-        Codec.getJsonMapper().valueToTree(new RunLinks(List.of(), List.of(), false, origin, null)));
+        "links", Codec.getJsonMapper().valueToTree(new RunLinks(List.of(), false, origin, null)));
     RunId runId = gate.createRunId(flowId, "admin", "orphan");
 
     gate.submitRun(

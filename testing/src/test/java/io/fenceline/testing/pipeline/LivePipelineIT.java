@@ -127,15 +127,17 @@ class LivePipelineIT {
     awaitRow(run, "A,200.0");
 
     String third = "A,2024-01-03T00:00Z,2024-01-03T00:00Z,3";
-    assertThat(pipelines.importRows("weights", List.of(third))).contains("the rows are known from");
+    assertThat(pipelines.importRows("weights", List.of(third))).contains("they are visible from");
     awaitRow(run, "A,300.0");
     Run stopped = client.stopStream(run.runId());
-    waitUntil(() -> !isLive("weights"));
+    assertThat(isLive("weights")).isTrue();
+    cluster.runCli("dataset", "close", "weights").requireOutput();
+    assertThat(isLive("weights")).isFalse();
 
     assertThat(
             pipelines.importRows(
                 "weights", List.of(third, "A,2024-01-04T00:00Z,2024-01-04T00:00Z,4")))
-        .contains("Imported 1 rows", "the rows are known from");
+        .contains("Imported 1 rows", "they are visible from");
     assertThat(isLive("quotes")).isTrue();
     assertReplayAgrees(text, from, stopped);
     awaitRow(pipelines.startStream(text, Instant.now()), "A,400.0");

@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Timeout;
 
 @Timeout(300)
 class ModelRangeIT {
-  private static final String MODEL =
+  static final String MODEL =
       """
       tree
       num_class=1

@@ -68,7 +68,7 @@ public final class DatasetReader implements AutoCloseable {
   /** A cursor leaves the queue for as long as its rows precede those of all others. */
   private void mergeSegments(RecordQuery query, boolean isView, Consumer<RecordBatch> consumer) {
     var output = new RowCollector(schema, consumer);
-    PriorityQueue<VersionCursor> cursors = openCursors(query);
+    PriorityQueue<VersionCursor> cursors = openCursors(query, isView);
     while (!cursors.isEmpty()) {
       VersionCursor cursor = cursors.remove();
       VersionCursor rival = cursors.peek();
@@ -208,16 +208,16 @@ public final class DatasetReader implements AutoCloseable {
     }
   }
 
-  private PriorityQueue<VersionCursor> openCursors(RecordQuery query) {
+  private PriorityQueue<VersionCursor> openCursors(RecordQuery query, boolean isView) {
     var cursors = new PriorityQueue<VersionCursor>();
     for (SegmentRef segment : segments) {
       SegmentStatistics statistics = segment.statistics();
       if (statistics.overlapsEventTimes(query.afterEventTime(), query.throughEventTime())
           && statistics.minKnownTime() <= query.asOfTime()) {
         Segment loaded = loader.load(segment);
-        if (new VersionCursor(loaded, query).advanceRow()) {
+        if (new VersionCursor(loaded, query, isView).advanceRow()) {
           cursorSegments.add(retainSegment(loaded));
-          var cursor = new VersionCursor(cursorSegments.getLast(), query);
+          var cursor = new VersionCursor(cursorSegments.getLast(), query, isView);
           if (cursor.advanceRow()) {
             cursors.add(cursor);
           }

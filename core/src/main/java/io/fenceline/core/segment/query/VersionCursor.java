@@ -5,6 +5,7 @@ import io.fenceline.core.record.RecordBatch;
 import io.fenceline.core.record.RecordBatchBuilder;
 import io.fenceline.core.record.Schema;
 import io.fenceline.core.segment.Segment;
+import io.fenceline.core.segment.TimeColumns;
 import java.util.PrimitiveIterator;
 import java.util.stream.IntStream;
 
@@ -17,6 +18,7 @@ final class VersionCursor implements Comparable<VersionCursor> {
   private final Segment segment;
   private final RecordQuery query;
   private final boolean hasStrings;
+  private final boolean skipsSupersededRows;
   private final PrimitiveIterator.OfInt keyIndexes;
   private int nextSegmentRow;
   private int endSegmentRow;
@@ -28,7 +30,10 @@ final class VersionCursor implements Comparable<VersionCursor> {
   private String comparedOtherKey = "";
   private int keyOrder;
 
-  VersionCursor(Segment segment, RecordQuery query) {
+  /** With {@code isView}, it skips the versions that no view includes. */
+  VersionCursor(Segment segment, RecordQuery query, boolean isView) {
+    skipsSupersededRows =
+        isView && segment.getSchema().columns().contains(TimeColumns.SUPERSEDED_TIME);
     this.segment = segment;
     this.query = query;
     hasStrings = segment.getSchema().hasStringColumn();
@@ -43,7 +48,8 @@ final class VersionCursor implements Comparable<VersionCursor> {
   boolean advanceRow() {
     do {
       while (++row < chunk.rowCount()) {
-        if (chunk.knownTimes()[row] <= query.asOfTime()) {
+        if (chunk.knownTimes()[row] <= query.asOfTime()
+            && !(skipsSupersededRows && TimeColumns.isSuperseded(chunk, row))) {
           return true;
         }
       }

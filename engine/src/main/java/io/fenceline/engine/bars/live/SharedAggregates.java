@@ -32,7 +32,7 @@ final class SharedAggregates {
     return input.keys() != null
             && keys != null
             && (input.keys().equals(keys) || new HashSet<>(input.keys()).containsAll(keys))
-        ? new Input(input.name(), input.datasetId(), null)
+        ? new Input(input.name(), input.datasetId(), null, null, input.isAsStated())
         : input;
   }
 
