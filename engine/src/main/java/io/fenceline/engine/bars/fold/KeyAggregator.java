@@ -1,5 +1,6 @@
 package io.fenceline.engine.bars.fold;
 
+import java.util.HashMap;
 import static java.util.Objects.requireNonNull;
 
 import io.fenceline.core.schedule.Schedule;
@@ -35,23 +36,33 @@ public final class KeyAggregator {
   private final RecordValues.Context context;
   private final BufferBudget budget;
   private final RecordReader[] readers;
+
+  /** The reader of each aggregate's own input. */
+  private final RecordReader[] ownReaders;
+
+  /** The readers after this index are only joined. */
+  private final int lastOwnReaderIndex;
+
   private final long[] reaches;
   private final Aggregator[] aggregators;
   private final List<LatestTimeline> timelines = new ArrayList<>();
   private final long maxReach;
   private @Nullable BarRange currentRange;
 
-  /** Whether the key was reloaded after an aggregate had evaluated its timelines on fewer rows. */
+  /** Whether an aggregate was skipped, or has evaluated its timelines on fewer rows than are loaded. */
   private boolean hasStaleTimelines;
 
   /** Whether the loaded tables are too large for the buffers of {@link #aggregators}. */
   private boolean isOversized;
 
+  /** Whether any aggregate's own input had a row at the last load. */
+  private boolean hasOwnRows;
+
   /** The dependency bounds of the last key's aggregates that had temporary buffers. */
   private final LongArrayList oversizedBounds = new LongArrayList();
 
   /**
-   * Compiles aggregates that have the same input.
+   * Compiles aggregates. Unless one has a join or a {@code max_age}, they must have the same input.
    *
    * @param sinks one for each aggregate
    * @param strings has the codes that the readers give to strings
@@ -68,6 +79,9 @@ public final class KeyAggregator {
     Map<Input, Long> reachByInput = usage.getReaches();
     List<Input> inputs = List.copyOf(reachByInput.keySet());
     readers = inputs.stream().map(readerFactory).toArray(RecordReader[]::new);
+    int[] ownIndexes = aggregates.stream().mapToInt(each -> inputs.indexOf(each.input())).toArray();
+    ownReaders = Arrays.stream(ownIndexes).mapToObj(index -> readers[index]).toArray(RecordReader[]::new);
+    lastOwnReaderIndex = Arrays.stream(ownIndexes).max().orElseThrow();
     reaches = reachByInput.values().stream().mapToLong(Long::longValue).toArray();
     maxReach = Collections.max(reachByInput.values());
     context =
@@ -76,7 +90,8 @@ public final class KeyAggregator {
             () -> requireNonNull(currentRange),
             schedule.getCalendar(),
             strings,
-            timelines);
+            timelines,
+            new HashMap<>());
     aggregators = new Aggregator[aggregates.size()];
     List<RecordValues> expressions = new ArrayList<>();
     for (int index = 0; index < aggregators.length; index++) {
@@ -146,7 +161,7 @@ public final class KeyAggregator {
 
   /**
    * Also writes the partial states of the parts into which {@code splitter} divides the table with
-   * the most rows, and returns those parts. Returns null if the aggregates' input has no row.
+   * the most rows, and returns those parts. Returns null if no aggregate's input has a row.
    */
   @Nullable CellParts foldKey(
       int slot, BarRange range, Function<RecordTable, @Nullable CellParts> splitter) {
@@ -168,6 +183,10 @@ public final class KeyAggregator {
     }
     CellParts parts = splitter.apply(findLargestTable());
     for (int index = 0; index < aggregators.length; index++) {
+      if (parts == null && !isOversized && isAlwaysNull(index)) {
+        hasStaleTimelines = true;
+        continue;
+      }
       while (!tryFoldAggregate(index, slot, range, parts)) {
         hasStaleTimelines |= index > 0;
         earlierRowCount = Math.multiplyExact(earlierRowCount, EARLIER_ROW_GROWTH_FACTOR);
@@ -177,9 +196,10 @@ public final class KeyAggregator {
     return parts;
   }
 
-  /** Tells whether the last folded key has any version of a record in the range. */
-  boolean hasRowsInRange() {
-    return readers[0].getTable().cellCount > 0;
+  /** Tells whether an aggregate folds only the range's own records, and the last key has none. */
+  boolean isAlwaysNull(int aggregateIndex) {
+    return aggregators[aggregateIndex] instanceof CellAggregator
+        && ownReaders[aggregateIndex].getTable().cellCount == 0;
   }
 
   /** Returns the row count of the last fold's largest table. */
@@ -205,7 +225,7 @@ public final class KeyAggregator {
   private long computeDependencyBound(
       List<LatestTimeline> usedTimelines, boolean isEvaluated, boolean isStale) {
     long endTime = requireNonNull(currentRange).getEndTime();
-    boolean isResolved = isEvaluated && readers[0].getTable().rowCount > 0;
+    boolean isResolved = isEvaluated && hasOwnRows;
     long timelineBound = endTime;
     for (int index = 0; isResolved && index < usedTimelines.size(); index++) {
       LatestTimeline timeline = usedTimelines.get(index);
@@ -225,15 +245,21 @@ public final class KeyAggregator {
     return isResolved ? Math.max(bound, timelineBound) : bound;
   }
 
-  /** Returns false if the aggregates' own input has no row. */
+  /** Returns false if no aggregate's own input has a row. */
   private boolean loadKey(int slot, BarRange range, int earlierRowCount) {
+    hasOwnRows = false;
     for (int index = 0; index < readers.length; index++) {
       readers[index].loadKey(slot, range, reaches[index], earlierRowCount);
       if (reserveRequestedRows(readers[index])) {
         return loadKey(slot, range, earlierRowCount);
       }
-      if (readers[0].getTable().rowCount == 0) {
-        return false;
+      if (index == lastOwnReaderIndex) {
+        for (RecordReader reader : ownReaders) {
+          hasOwnRows |= reader.getTable().rowCount > 0;
+        }
+        if (!hasOwnRows) {
+          return false;
+        }
       }
     }
     checkTableSize();
@@ -265,7 +291,11 @@ public final class KeyAggregator {
   }
 
   private void checkTableSize() {
-    isOversized = !budget.allowsReuse(readers[0].getTable(), findLargestTable().rowCount);
+    int maxRowCount = findLargestTable().rowCount;
+    isOversized = false;
+    for (int index = 0; index <= lastOwnReaderIndex; index++) {
+      isOversized |= !budget.allowsReuse(readers[index].getTable(), maxRowCount);
+    }
   }
 
   private RecordTable findLargestTable() {

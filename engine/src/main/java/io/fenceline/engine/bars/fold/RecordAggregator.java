@@ -78,9 +78,7 @@ public final class RecordAggregator {
 
   /** After {@link #foldCell}, tells whether the cell is null at every step, for lack of records. */
   public boolean isAlwaysNull(int aggregateIndex) {
-    return dependencyBound.isEmpty()
-        && !aggregator.hasRowsInRange()
-        && kernels.get(aggregateIndex) instanceof AggregateKernel.Fold;
+    return dependencyBound.isEmpty() && aggregator.isAlwaysNull(aggregateIndex);
   }
 
   /**

@@ -34,6 +34,7 @@ final class RecordJoin {
 
   private int rowCount;
   private long completeAfterTime;
+  private long joinedLoadCount = -1;
 
   /**
    * Creates a join on {@code input}, which is a reader's table or the output of {@code inputJoin}.
@@ -58,7 +59,12 @@ final class RecordJoin {
     return inputJoin == null ? inputRow : inputJoin.getReaderRow(inputRow);
   }
 
-  void evaluate(BarRange range) {
+  /** Does nothing if it has already joined the rows of the load {@code loadCount}. */
+  void evaluate(BarRange range, long loadCount) {
+    if (loadCount == joinedLoadCount) {
+      return;
+    }
+    joinedLoadCount = loadCount;
     timeline.restart();
     rowCount = 0;
     irregularRows.clear();

@@ -83,6 +83,10 @@ public abstract class RecordReader {
     return allowedRowCount > MAX_UNRESERVED_ROW_COUNT;
   }
 
+  final long getLoadCount() {
+    return loadCount;
+  }
+
   final int getAllowedRowCount() {
     return allowedRowCount;
   }

@@ -27,16 +27,23 @@ final class RecordValues {
       Supplier<BarRange> currentRange,
       @Nullable Calendar calendar,
       StringCoder strings,
-      List<LatestTimeline> timelines) {
+      List<LatestTimeline> timelines,
+      Map<JoinKey, Join> firstJoins) {
     LatestTimeline addTimeline(RecordValues source, long maxAge) {
       timelines.add(new LatestTimeline(source, maxAge));
       return timelines.getLast();
     }
 
     Context withOwnTimelines() {
-      return new Context(readers, currentRange, calendar, strings, new ArrayList<>());
+      return new Context(readers, currentRange, calendar, strings, new ArrayList<>(), new HashMap<>());
     }
   }
+
+  /** Equal joins on a reader's own table are evaluated once for all expressions of a context. */
+  record JoinKey(Input input, RecordExpression expression) {}
+
+  /** {@code source} is the expression that the join reads. */
+  record Join(RecordJoin rows, RecordValues source) {}
 
   /** A node of the expression. */
   @FunctionalInterface
@@ -65,7 +72,7 @@ final class RecordValues {
   /** Each join reads the output table of the one before it. */
   private final List<RecordJoin> joins = new ArrayList<>();
 
-  /** The expression that each join reads. Equal joins are shared only within one expression. */
+  /** The expression that each join reads. */
   private final List<RecordValues> joinSources = new ArrayList<>();
 
   private final Map<RecordExpression, Integer> joinIndexes = new HashMap<>();
@@ -148,7 +155,7 @@ final class RecordValues {
   /** Returns each row's value, or NaN. A caller that modifies the array must restore it. */
   double[] evaluate() {
     for (int index = 0; index < joins.size(); index++) {
-      joins.get(index).evaluate(context.currentRange().get());
+      joins.get(index).evaluate(context.currentRange().get(), reader.getLoadCount());
     }
     int rowCount = table.rowCount;
     if (bufferCount == 1
@@ -234,14 +241,23 @@ final class RecordValues {
       RecordExpression expression, Input joinedInput, RecordExpression value, long maxAge) {
     int index = joinIndexes.computeIfAbsent(expression, _ -> joins.size());
     if (index == joins.size()) {
-      joinSources.add(new RecordValues(context, joinedInput, value, null, outermost));
-      var timeline = context.addTimeline(joinSources.getLast(), maxAge);
-      boolean isPrevious = expression instanceof RecordExpression.Previous;
-      joins.add(new RecordJoin(table, index == 0 ? null : joins.getLast(), timeline, isPrevious));
+      var key = new JoinKey(input, expression);
+      Join join = index == 0 ? context.firstJoins().get(key) : null;
+      if (join == null) {
+        var source = new RecordValues(context, joinedInput, value, null, outermost);
+        var timeline = context.addTimeline(source, maxAge);
+        boolean isPrevious = expression instanceof RecordExpression.Previous;
+        join = new Join(new RecordJoin(table, index == 0 ? null : joins.getLast(), timeline, isPrevious), source);
+      }
+      if (index == 0) {
+        context.firstJoins().put(key, join);
+      }
+      joinSources.add(join.source());
+      joins.add(join.rows());
       table = joins.getLast().output;
     }
-    RecordJoin join = joins.get(index);
-    return expandRows(() -> join.values, index + 1);
+    RecordJoin rows = joins.get(index);
+    return expandRows(() -> rows.values, index + 1);
   }
 
   /** Maps a column of the input table of join {@code firstJoin} to the rows of the final table. */

@@ -33,7 +33,7 @@ record AggregatorViews(
         .forEach((name, coverage) -> {
           Recording recording = recordings.getOrDefault(name, Recording.EMPTY);
           tasks.add(() ->
-              datasets.put(name, new LiveDataset(coverage, recording, time, context, strings)));
+              datasets.put(name, new LiveDataset(name, coverage, recording, time, context, strings)));
         });
     context.taskRunner().accept(tasks);
     return new AggregatorViews(datasets, context, strings);

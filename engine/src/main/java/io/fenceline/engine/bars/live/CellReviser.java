@@ -1,5 +1,7 @@
 package io.fenceline.engine.bars.live;
 
+import io.fenceline.flow.plan.Input;
+import io.fenceline.core.segment.BinarySearch;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.memory.MemoryUse;
@@ -31,8 +33,18 @@ final class CellReviser {
   private final RecordAggregator aggregator;
   private final PartCache partCache = new PartCache();
 
-  private final Int2ObjectOpenHashMap<LongArrayList> changedTimesBySlot =
+  private final List<String> datasetNames;
+
+  /** How long before a bar's start each aggregate reads each dataset, or -1. */
+  private final long[][] reaches;
+
+  /** A key's changed event times in each dataset. */
+  private final Int2ObjectOpenHashMap<LongArrayList[]> changedTimesBySlot =
       new Int2ObjectOpenHashMap<>();
+
+  /** The last change in each dataset up to the end of the cell that is being revised. */
+  private final long[] lastChangedTimes;
+
 
   private int changeCount;
 
@@ -57,6 +69,12 @@ final class CellReviser {
   CellReviser(List<Series> group, AggregatorViews views, int shardCount) {
     maxRevisionCount = MemoryUse.REVISED_CELLS.getLimit() / REVISION_BYTE_COUNT / shardCount;
     schedule = group.getFirst().schedule();
+    datasetNames = group.getFirst().findReaches().keySet().stream().map(Input::name).toList();
+    reaches =
+        group.stream()
+            .map(series -> datasetNames.stream().mapToLong(series::findReach).toArray())
+            .toArray(long[][]::new);
+    lastChangedTimes = new long[datasetNames.size()];
     revisions = group.stream().map(_ -> new Long2DoubleOpenHashMap()).toList();
     aggregator = views.createAggregator(group, new BitSet());
   }
@@ -83,16 +101,21 @@ final class CellReviser {
   }
 
   /** Notes a change before the view applies it. */
-  void markChanged(int slot, long eventTime) {
+  void markChanged(String datasetName, int slot, long eventTime) {
     if (slot < boundTimes.length
         && eventTime > boundTimes[slot]
         && eventTime <= boundEndTimes[slot]) {
       boundEndTimes[slot] = Long.MAX_VALUE;
     }
 
-    LongArrayList times = changedTimesBySlot.computeIfAbsent(slot, _ -> new LongArrayList(2));
+    LongArrayList[] times = changedTimesBySlot.get(slot);
+    if (times == null) {
+      times = new LongArrayList[datasetNames.size()];
+      Arrays.setAll(times, _ -> new LongArrayList(0));
+      changedTimesBySlot.put(slot, times);
+    }
     if (changeCount < MAX_CHANGE_COUNT) {
-      times.push(eventTime);
+      times[datasetNames.indexOf(datasetName)].push(eventTime);
       changeCount++;
     }
   }
@@ -103,7 +126,7 @@ final class CellReviser {
     int[] slots = changedTimesBySlot.keySet().toIntArray();
     Arrays.sort(slots);
     for (int slot : slots) {
-      reviseKey(slot, changedTimesBySlot.get(slot).toLongArray());
+      reviseKey(slot, changedTimesBySlot.get(slot));
       checkRevisionCount();
     }
 
@@ -145,12 +168,19 @@ final class CellReviser {
     return Schedule.subtractSaturating(lookbackStart, aggregator.getMaxReach());
   }
 
-  private void reviseKey(int slot, long[] changedTimes) {
+  private void reviseKey(int slot, LongArrayList[] timesByDataset) {
+    var allTimes = new LongArrayList();
+    for (LongArrayList times : timesByDataset) {
+      times.unstableSort(null);
+      allTimes.addAll(times);
+    }
+    long[] changedTimes = allTimes.toLongArray();
     Arrays.sort(changedTimes);
 
     long bar = firstBar;
     while (changeCount == MAX_CHANGE_COUNT && bar < endBar) {
       partCache.removeParts(slot, bar);
+      Arrays.fill(lastChangedTimes, Long.MAX_VALUE);
       reviseCell(slot, bar++, changedTimes, changedTimes.length);
     }
     // The bars from `bar` on depend on no record at or before this time.
@@ -159,12 +189,32 @@ final class CellReviser {
       long time = changedTimes[index];
       while (time > dependencyBound && bar < endBar) {
         bar = Math.max(bar, schedule.findBar(time));
+        findLastChanges(timesByDataset, schedule.getBarEnd(bar));
         dependencyBound = reviseCell(slot, bar++, changedTimes, index);
         if (time <= lookbackStart) {
           setBound(slot, dependencyBound, schedule.getBarEnd(bar - 1));
         }
       }
     }
+  }
+
+  private void findLastChanges(LongArrayList[] timesByDataset, long endTime) {
+    for (int dataset = 0; dataset < timesByDataset.length; dataset++) {
+      LongArrayList times = timesByDataset[dataset];
+      int count = BinarySearch.findFirstNear(0, times.size(), 0, index -> times.getLong(index) > endTime);
+      lastChangedTimes[dataset] = count == 0 ? Long.MIN_VALUE : times.getLong(count - 1);
+    }
+  }
+
+  /** A scan's aggregates can read different datasets, so a change need not concern all of them. */
+  private boolean readsChange(int aggregateIndex, BarRange range) {
+    for (int dataset = 0; dataset < lastChangedTimes.length; dataset++) {
+      long reach = reaches[aggregateIndex][dataset];
+      if (reach >= 0 && lastChangedTimes[dataset] > range.getStartTime(reach)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private void setBound(int slot, long boundTime, long endTime) {
@@ -194,7 +244,7 @@ final class CellReviser {
     }
     for (int index = 0; index < revisions.size(); index++) {
       double value = aggregator.takeValue(index, slot);
-      if (!aggregator.isAlwaysNull(index)) {
+      if (!aggregator.isAlwaysNull(index) && readsChange(index, range)) {
         revisions.get(index).put(packCell(slot, bar), value);
       }
     }

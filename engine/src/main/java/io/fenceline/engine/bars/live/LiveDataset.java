@@ -32,6 +32,7 @@ final class LiveDataset {
   /** A replay's archive lists the segments that become known this far ahead. */
   private static final long ARCHIVE_LEAD = 2 * Times.MINUTE;
 
+  private final String name;
   private final AggregatorContext context;
   private final DatasetView view;
   private final List<PendingSegment> pendingSegments = new ArrayList<>();
@@ -52,6 +53,7 @@ final class LiveDataset {
 
   /** Loads the rows that are known by {@code time} and not archived. */
   LiveDataset(
+      String name,
       ViewCoverage coverage,
       Recording recording,
       long time,
@@ -62,6 +64,7 @@ final class LiveDataset {
           "The recording starts after expiryTime=%d, but the view after %d"
               .formatted(recording.expiryTime(), coverage.expiryTime()));
     }
+    this.name = name;
     this.context = context;
     this.recording = recording;
     var archive = new RecordArchive(limitRecording(time), coverage.expiryTime(), context, null);
@@ -258,7 +261,7 @@ final class LiveDataset {
       long eventTime = fields[index * fieldCount + EVENT_TIME];
       if (eventTime <= foldedTime) {
         for (LiveScan scan : scans) {
-          scan.markChanged(slots[index], eventTime);
+          scan.markChanged(name, slots[index], eventTime);
         }
       }
     }

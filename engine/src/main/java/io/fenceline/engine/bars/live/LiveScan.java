@@ -137,13 +137,13 @@ final class LiveScan {
   }
 
   /** Notes a change before the view applies it. */
-  void markChanged(int slot, long eventTime) {
+  void markChanged(String datasetName, int slot, long eventTime) {
     if (slot % shardCount == shardIndex
         && selection.contains(slot)
         && reviser.canReachLookback(slot, eventTime)) {
       openBar.markChanged(slot, eventTime);
       if (eventTime <= releasedTime && maxHorizon > 0) {
-        reviser.markChanged(slot, eventTime);
+        reviser.markChanged(datasetName, slot, eventTime);
       }
     }
   }

@@ -225,11 +225,12 @@ public final class PastSteps {
   }
 
   private void discoverKeys(List<Series> group, BarRange range) {
-    Input input = group.getFirst().aggregate().input();
-    long maxAge =
-        group.stream().mapToLong(series -> series.aggregate().maxAge()).max().orElseThrow();
-    DatasetView view = views.getDataset(input).getView();
-    view.getArchive().discoverKeys(range.getStartTime(maxAge), range.getEndTime(), view.getTime());
+    for (Series series : group) {
+      DatasetView view = views.getDataset(series.aggregate().input()).getView();
+      view.getArchive()
+          .discoverKeys(
+              range.getStartTime(series.aggregate().maxAge()), range.getEndTime(), view.getTime());
+    }
   }
 
   /** What one thread folds with. */

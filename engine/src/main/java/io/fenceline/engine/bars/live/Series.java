@@ -1,5 +1,6 @@
 package io.fenceline.engine.bars.live;
 
+import java.util.Comparator;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.schedule.Calendar;
 import io.fenceline.core.schedule.Schedule;
@@ -27,13 +28,19 @@ public record Series(Node.Aggregate aggregate, Schedule schedule, @Nullable Cont
   /** What determines the bars and as-of times of a schedule. */
   private record Steps(@Nullable Calendar calendar, long barStep, long delay) {}
 
-  /** Series with equal keys read the same rows, and are folded together. */
+  /** Series with equal keys can be folded together. */
   private record ScanKey(
-      Steps steps,
-      List<Map.Entry<Input, Long>> reaches,
-      boolean isMergeable,
-      @Nullable Set<String> keys,
-      @Nullable ContentHash owner) {}
+      Steps steps, boolean isMergeable, @Nullable Set<String> keys, @Nullable ContentHash owner) {}
+
+  /** Series that read the same rows. */
+  private record Scan(ScanKey key, Map<Input, Long> reaches, int horizon, List<Series> series) {
+    boolean readsRowsOf(Scan other) {
+      return key.equals(other.key)
+          && horizon >= other.horizon
+          && other.reaches.entrySet().stream()
+              .allMatch(reach -> reaches.getOrDefault(reach.getKey(), -1L) >= reach.getValue());
+    }
+  }
 
   /** Returns a series that agrees with the plan's aggregate on the keys of its input. */
   public static Series of(Plan plan, int aggregateIndex, boolean isShared) {
@@ -43,21 +50,47 @@ public record Series(Node.Aggregate aggregate, Schedule schedule, @Nullable Cont
         : new Series(aggregate, plan.getSchedule(), plan.getFlowId());
   }
 
-  /** Partitions the series into those that one scan folds. */
+  /**
+   * Partitions the series into those that one scan folds. A group's first series reads all inputs
+   * of the others, and at least as far back, so their rows are loaded once.
+   */
   public static List<List<Series>> groupByScan(Map<Series, Demand> demands) {
-    Map<ScanKey, List<Series>> groups = new LinkedHashMap<>();
+    List<Scan> scans = new ArrayList<>();
+    for (Scan scan : listScans(demands)) {
+      scans.stream()
+          .filter(wider -> wider.readsRowsOf(scan))
+          .findFirst()
+          .ifPresentOrElse(wider -> wider.series.addAll(scan.series), () -> scans.add(scan));
+    }
+    return scans.stream().map(Scan::series).toList();
+  }
+
+  /** A scan precedes those that read a subset of its rows. */
+  private static List<Scan> listScans(Map<Series, Demand> demands) {
+    Map<List<Object>, Scan> scans = new LinkedHashMap<>();
     demands.forEach((series, demand) -> {
-      var reaches = List.copyOf(series.findReaches().entrySet());
       var key =
           new ScanKey(
               series.getSteps(),
-              reaches,
               RecordAggregator.isMergeable(series.aggregate),
               demand.keys(),
               series.owner);
-      groups.computeIfAbsent(key, _ -> new ArrayList<>()).add(series);
+      Map<Input, Long> reaches = series.findReaches();
+      scans.merge(
+          List.of(key, List.copyOf(reaches.entrySet())),
+          new Scan(key, reaches, demand.horizon(), new ArrayList<>(List.of(series))),
+          (old, _) -> {
+            old.series.add(series);
+            return new Scan(key, reaches, Math.max(old.horizon, demand.horizon()), old.series);
+          });
     });
-    return List.copyOf(groups.values());
+    return scans.values().stream()
+        .sorted(
+            Comparator.comparingInt((Scan scan) -> scan.reaches.size())
+                .thenComparingDouble(
+                    scan -> scan.reaches.values().stream().mapToDouble(Long::doubleValue).sum())
+                .reversed())
+        .toList();
   }
 
   /** Returns how long before a bar's start each input is read, in nanoseconds. */
