@@ -1,5 +1,8 @@
 package io.fenceline.client.ingest;
 
+import io.fenceline.core.record.Schema;
+import java.util.function.Supplier;
+import java.util.Deque;
 import io.fenceline.client.http.GatewayConnection;
 import io.fenceline.client.ingest.RowQueue.Slice;
 import io.fenceline.core.FencelineException;
@@ -29,21 +32,38 @@ public final class FeedProducer implements AutoCloseable {
 
   private static final int FULL_BATCH_ROW_COUNT = 1 << 16;
 
-  /** The batches in flight behind the first. See journal/live-path-cost.md. */
-  private static final int MAX_EARLY_BATCH_COUNT = 3;
+  /** Bounds the batches in flight. See journal/feed-pipelining.md. */
+  private static final int MAX_SENT_BATCH_COUNT = 8;
+
+  /** A backlog is divided into this many batches, if they are full. */
+  private static final int BACKLOG_BATCH_COUNT = 4;
+
+  /** Behind a batch that has taken this long, a few smaller ones are sent too. */
+  private static final long SLOW_BATCH_NANOS = 200 * Times.MILLISECOND;
+
+  private static final int MAX_SMALL_BATCH_COUNT = 3;
+  private static final long BACKLOG_CHECK_NANOS = 20 * Times.MILLISECOND;
+
+  /** A slow batch may have waited for a disk, so the link's estimated rate falls gradually. */
+  private static final double RATE_DECAY = 0.9;
 
   /** A caller that has appended nothing for this long may be waiting for an acknowledgement. */
   private static final long MAX_APPEND_GAP_NANOS = 12 * Times.MILLISECOND;
 
-  private record EarlySlices(List<Slice> slices, ProducerSession.EarlyBatch batch) {}
+  /** {@code earlierRowCount} rows were acknowledged when it started. */
+  private record SentBatch(
+      List<Slice> slices,
+      long startNanos,
+      long earlierRowCount,
+      CompletableFuture<FeedApi.AppendResult> result) {}
 
   private final ProducerSession session;
   private final BatchPacer pacer = new BatchPacer();
 
   /** In order of their sequences. Confined to the sender's thread. */
-  private final Queue<EarlySlices> earlyBatches = new ArrayDeque<>();
+  private final Deque<SentBatch> sentBatches = new ArrayDeque<>();
 
-  /** The rate of the last batch. Confined to the sender's thread. */
+  /** The best recent rate of acknowledged rows. Confined to the sender's thread. */
   private long rowsPerSecond;
 
   private final RowQueue unacknowledgedRows = new RowQueue();
@@ -136,28 +156,13 @@ public final class FeedProducer implements AutoCloseable {
 
   private void runSender() {
     try {
-      while (true) {
-        EarlySlices early = earlyBatches.poll();
-        List<Slice> slices = early == null ? awaitSlices() : early.slices();
-        if (slices == null) {
-          break;
-        }
+      for (List<Slice> slices = awaitSlices(); slices != null; slices = awaitSlices()) {
         if (slices.isEmpty()) {
           session.renewLease();
-          continue;
-        }
-        long startNanos = System.nanoTime();
-        startEarlyBatches(slices);
-        if (early == null) {
-          sendSlices(slices);
         } else {
-          session.finishEarlyBatch(early.batch());
-          acknowledgeSlices(slices);
-        }
-        long elapsedNanos = Math.max(1, System.nanoTime() - startNanos);
-        rowsPerSecond = RowQueue.countRows(slices) * Times.SECOND / elapsedNanos;
-        if (earlyBatches.isEmpty()) {
-          Thread.sleep(FeedApi.MIN_BATCH_INTERVAL.minusNanos(elapsedNanos));
+          long startNanos = System.nanoTime();
+          sendSlices(slices);
+          Thread.sleep(FeedApi.MIN_BATCH_INTERVAL.minusNanos(System.nanoTime() - startNanos));
         }
       }
       session.releaseLease();
@@ -185,13 +190,12 @@ public final class FeedProducer implements AutoCloseable {
   }
 
   /**
-   * Batches commit one at a time, so they grow until the whole backlog is in flight. Over a slow
-   * link they stay small.
+   * Batches grow until the whole backlog is in flight. Over a slow link they stay small.
    */
   static long chooseRowLimit(long backlogRowCount, long rowsPerSecond) {
     return Math.max(
         FULL_BATCH_ROW_COUNT,
-        Math.min(backlogRowCount / (1 + MAX_EARLY_BATCH_COUNT), rowsPerSecond / 2));
+        Math.min(backlogRowCount / BACKLOG_BATCH_COUNT, rowsPerSecond / 2));
   }
 
   /** Waits for the pacer's time, but only while the caller keeps appending. */
@@ -218,48 +222,79 @@ public final class FeedProducer implements AutoCloseable {
   }
 
   /**
-   * Starts the batches of a backlog behind {@code slices}. All that are in flight must take under a
-   * second at {@code rowsPerSecond}, because they share the connection's bandwidth.
+   * Sends {@code slices}, and the rows that become due meanwhile, until no batch is in flight.
+   * If long strings make the slices too large, it sends their first half.
    */
-  private void startEarlyBatches(List<Slice> slices) {
-    int firstRowCount = RowQueue.countRows(slices);
-    long rowCount =
-        firstRowCount
-            + earlyBatches.stream().mapToLong(each -> RowQueue.countRows(each.slices())).sum();
-    int minRowCount =
-        Math.min(
-                FULL_BATCH_ROW_COUNT,
-                FeedApi.getMaxBatchRowCount(slices.getFirst().batch().schema()))
-            / 2;
-    while (earlyBatches.size() < MAX_EARLY_BATCH_COUNT) {
-      List<Slice> next = peekSlices(rowCount, chooseRowLimit());
-      int nextRowCount = RowQueue.countRows(next);
-      rowCount += nextRowCount;
-      // A batch that is sent in halves would take the next one's sequence.
-      if (nextRowCount <= minRowCount
-          || rowCount > rowsPerSecond
-          || !RowQueue.fitsOneAppend(slices)
-          || !RowQueue.fitsOneAppend(next)) {
-        return;
-      }
-      earlyBatches.add(
-          new EarlySlices(
-              next, session.startEarlyBatch(earlyBatches.size() + 1, () -> encodeSlices(next))));
-    }
-  }
-
-  /** Sends {@code slices}, in halves if long strings make them too large. */
-  private void sendSlices(List<Slice> slices) {
+  private void sendSlices(List<Slice> slices) throws InterruptedException {
     long startTime = TimeSource.SYSTEM.getWallNanos();
     int rowCount = RowQueue.countRows(slices);
-    byte[] bytes = encodeSlices(slices);
-    if (bytes.length > FeedApi.MAX_BATCH_BYTE_COUNT && rowCount > 1) {
+    byte[] bytes = RowQueue.fitsOneAppend(slices) ? null : encodeSlices(slices);
+    if (bytes != null && bytes.length > FeedApi.MAX_BATCH_BYTE_COUNT && rowCount > 1) {
       sendSlices(peekSlices(0, rowCount / 2));
-      sendSlices(peekSlices(0, rowCount - rowCount / 2));
-    } else {
-      pacer.recordBatch(startTime, Times.toNanos(session.appendBatch(bytes).knownTime()));
-      acknowledgeSlices(slices);
+      return;
     }
+    SentBatch first = startBatch(slices, () -> bytes == null ? encodeSlices(slices) : bytes);
+    while (!sentBatches.isEmpty()) {
+      List<Slice> next = awaitEarlySlices();
+      if (next.isEmpty()) {
+        acknowledgeBatch(sentBatches.remove());
+      } else {
+        startBatch(next, () -> encodeSlices(next));
+      }
+    }
+    pacer.recordBatch(startTime, Times.toNanos(first.result().join().knownTime()));
+  }
+
+  private SentBatch startBatch(List<Slice> slices, Supplier<byte[]> encoder) {
+    CompletableFuture<?> previous =
+        sentBatches.isEmpty()
+            ? CompletableFuture.completedFuture(true)
+            : sentBatches.getLast().result();
+    var batch =
+        new SentBatch(
+            slices,
+            System.nanoTime(),
+            getAcknowledgedRowCount(),
+            session.startBatch(encoder, previous));
+    sentBatches.add(batch);
+    var _ = batch.result().whenComplete((_, _) -> wakeSender());
+    return batch;
+  }
+
+  private synchronized void wakeSender() {
+    notifyAll();
+  }
+
+  /** Returns the slices of a further batch, or none once the oldest batch in flight has ended. */
+  private synchronized List<Slice> awaitEarlySlices() throws InterruptedException {
+    while (!sentBatches.getFirst().result().isDone()) {
+      List<Slice> slices = selectEarlySlices();
+      if (!slices.isEmpty()) {
+        return slices;
+      }
+      TimeUnit.NANOSECONDS.timedWait(this, BACKLOG_CHECK_NANOS);
+    }
+    return List.of();
+  }
+
+  /** The batches in flight share the link, so together they must take under a second. */
+  private synchronized List<Slice> selectEarlySlices() {
+    SentBatch last = sentBatches.getLast();
+    long sentRowCount =
+        sentBatches.stream().mapToLong(each -> RowQueue.countRows(each.slices())).sum();
+    boolean isSlow =
+        sentBatches.size() < MAX_SMALL_BATCH_COUNT
+            && System.nanoTime() - last.startNanos() > SLOW_BATCH_NANOS;
+    Schema schema = last.slices().getFirst().batch().schema();
+    int minRowCount =
+        isSlow ? 1 : Math.min(FULL_BATCH_ROW_COUNT, FeedApi.getMaxBatchRowCount(schema));
+    long rowLimit = Math.min(chooseRowLimit(), rowsPerSecond - sentRowCount);
+    if (sentBatches.size() == MAX_SENT_BATCH_COUNT
+        || Math.min(rowLimit, appendedRowCount - acknowledgedRowCount - sentRowCount) < minRowCount) {
+      return List.of();
+    }
+    List<Slice> slices = peekSlices(sentRowCount, rowLimit);
+    return RowQueue.fitsOneAppend(slices) ? slices : List.of();
   }
 
   private static byte[] encodeSlices(List<Slice> slices) {
@@ -269,8 +304,15 @@ public final class FeedProducer implements AutoCloseable {
     return NativeBatch.encode(builder.build());
   }
 
-  private void acknowledgeSlices(List<Slice> slices) {
+  private void acknowledgeBatch(SentBatch batch) {
+    Futures.await(batch.result());
+    List<Slice> slices = batch.slices();
     long totalRowCount = recordAcknowledgement(slices, RowQueue.countRows(slices));
+    long elapsedNanos = Math.max(1, System.nanoTime() - batch.startNanos());
+    rowsPerSecond =
+        Math.max(
+            (long) (RATE_DECAY * rowsPerSecond),
+            (totalRowCount - batch.earlierRowCount()) * Times.SECOND / elapsedNanos);
     slices.stream()
         .filter(Slice::endsBatch)
         .forEach(slice -> slice.acknowledgement().complete(totalRowCount));

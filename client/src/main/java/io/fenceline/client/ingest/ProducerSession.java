@@ -1,5 +1,6 @@
 package io.fenceline.client.ingest;
 
+import java.util.concurrent.ConcurrentHashMap;
 import io.fenceline.client.http.GatewayConnection;
 import io.fenceline.client.ingest.FeedApi.AppendRequest;
 import io.fenceline.client.ingest.FeedApi.OpenProducerRequest;
@@ -22,7 +23,7 @@ import java.util.function.Supplier;
 
 /**
  * The exactly-once protocol of one producer. A batch can have one early attempt, while those before
- * it are in flight. Not thread-safe.
+ * it are in flight. One thread starts the batches.
  *
  * <p>Invariant: a batch keeps its sequence number until the catalog is known to have committed it.
  */
@@ -37,7 +38,7 @@ final class ProducerSession {
   private final ProducerOptions options;
   private final String sessionId = UUID.randomUUID().toString();
   private final AtomicLong fenceToken = new AtomicLong();
-  private final Set<String> loggedNotes = new HashSet<>();
+  private final Set<String> loggedNotes = ConcurrentHashMap.newKeySet();
   private long nextSequence;
   private CompletableFuture<?> intervalQuery = CompletableFuture.completedFuture(true);
   private volatile int batchIntervalMillis;
@@ -51,47 +52,45 @@ final class ProducerSession {
     nextSequence = openProducer(false).nextSequence();
   }
 
-  /** The encoding and the early attempt of a batch. */
-  record EarlyBatch(
-      CompletableFuture<byte[]> bytes, CompletableFuture<FeedApi.AppendResult> result) {}
-
-  /** Starts to encode and send the batch that is {@code distance} sequences after the next one. */
-  EarlyBatch startEarlyBatch(int distance, Supplier<byte[]> encoder) {
-    var request =
-        new AppendRequest(
-            dataset,
-            producerId,
-            fenceToken.get(),
-            nextSequence + distance,
-            NativeBatch.READ_OPTIONS,
-            true);
-    CompletableFuture<byte[]> bytes =
-        CompletableFuture.supplyAsync(encoder, Thread::startVirtualThread);
-    return new EarlyBatch(
-        bytes,
-        bytes.thenApplyAsync(
-            body -> connection.upload(FeedApi.APPEND, request, body), Thread::startVirtualThread));
-  }
-
-  /** Awaits the next sequence's early attempt, and after a failure appends the same bytes again. */
-  void finishEarlyBatch(EarlyBatch batch) {
-    try {
-      Futures.await(batch.result()).notes().forEach(this::logNote);
-      nextSequence++;
-    } catch (FencelineException _) {
-      appendBatch(Futures.await(batch.bytes()));
-    }
+  /**
+   * Starts to encode and append the next batch. Unless {@code previous}, the result of the batch
+   * before it, is complete, it makes one early attempt, and after a failure is sent again in its
+   * turn.
+   */
+  CompletableFuture<FeedApi.AppendResult> startBatch(
+      Supplier<byte[]> encoder, CompletableFuture<?> previous) {
+    long sequence = nextSequence++;
+    return CompletableFuture.supplyAsync(
+        () -> appendBatch(sequence, encoder.get(), previous), Thread::startVirtualThread);
   }
 
   /** Renews the lease meanwhile, because an upload over a slow link can outlast it. */
-  FeedApi.AppendResult appendBatch(byte[] nativeBatch) {
+  private FeedApi.AppendResult appendBatch(
+      long sequence, byte[] nativeBatch, CompletableFuture<?> previous) {
     var completion = new CountDownLatch(1);
-    Thread.startVirtualThread(() -> renewLeaseUntil(completion));
+    var _ = previous.thenRunAsync(() -> renewLeaseUntil(completion), Thread::startVirtualThread);
     try {
-      return commitBatch(nextSequence++, nativeBatch);
+      if (!previous.isDone()) {
+        try {
+          return uploadBatch(sequence, nativeBatch, true);
+        } catch (FencelineException _) {
+          // Its predecessor may not have been committed yet.
+        }
+      }
+      Futures.await(previous);
+      return commitBatch(sequence, nativeBatch);
     } finally {
       completion.countDown();
     }
+  }
+
+  private FeedApi.AppendResult uploadBatch(long sequence, byte[] nativeBatch, boolean isPipelined) {
+    var request =
+        new AppendRequest(
+            dataset, producerId, fenceToken.get(), sequence, NativeBatch.READ_OPTIONS, isPipelined);
+    FeedApi.AppendResult result = connection.upload(FeedApi.APPEND, request, nativeBatch);
+    result.notes().forEach(this::logNote);
+    return result;
   }
 
   /** Returns the dataset's last known batch interval, and refreshes it in the background. */
@@ -131,14 +130,7 @@ final class ProducerSession {
   private FeedApi.AppendResult commitBatch(long sequence, byte[] nativeBatch) {
     for (int resumeCount = 0; ; resumeCount++) {
       try {
-        FeedApi.AppendResult result =
-            connection.upload(
-                FeedApi.APPEND,
-                AppendRequest.of(dataset, producerId, fenceToken.get(), sequence)
-                    .withOptions(NativeBatch.READ_OPTIONS),
-                nativeBatch);
-        result.notes().forEach(this::logNote);
-        return result;
+        return uploadBatch(sequence, nativeBatch, false);
       } catch (FencelineException e) {
         if (e.getErrorCode() != ErrorCode.STALE_FENCE_TOKEN || resumeCount == MAX_RESUME_COUNT) {
           throw e;

@@ -281,6 +281,15 @@ public final class CatalogMachine implements StateMachine<CatalogEntry> {
     return blobs;
   }
 
+  /** Returns the next sequence of the batch's producer, or the maximum if it has another token. */
+  long findNextSequence(CatalogCommand.AppendBatch batch) {
+    return producers
+        .findProducer(batch.datasetName(), batch.producerId())
+        .filter(producer -> producer.lease().fenceToken() == batch.fenceToken())
+        .map(producer -> producer.nextSequence())
+        .orElse(Long.MAX_VALUE);
+  }
+
   DatasetTable getDatasetTable() {
     return datasets;
   }

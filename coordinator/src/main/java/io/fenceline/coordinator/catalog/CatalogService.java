@@ -43,6 +43,7 @@ public final class CatalogService implements FencedGroup, AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(CatalogService.class);
   private static final Duration CLOCK_CHECK_INTERVAL = Duration.ofMillis(100);
   private static final Duration WORKER_CHECK_INTERVAL = Duration.ofSeconds(10);
+  private static final Duration SEQUENCE_TIMEOUT = Duration.ofSeconds(1);
   private static final long MAX_FRONTIER_AGE_NANOS = 500 * Times.MILLISECOND;
 
   private final ReplicatedGroup<CatalogEntry, CatalogMachine> group;
@@ -50,6 +51,7 @@ public final class CatalogService implements FencedGroup, AutoCloseable {
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().daemon().name("catalog-timer").factory());
   private final ManifestPolls polls;
+  private final BatchSequencer batches;
   private final NodeLiveness liveness;
   private final LongSupplier refusedClockStepNanos;
   private final PeriodicTask clockChecks;
@@ -62,6 +64,9 @@ public final class CatalogService implements FencedGroup, AutoCloseable {
     this.refusedClockStepNanos = refusedClockStepNanos;
     this.group = group;
     polls = new ManifestPolls(group, timer);
+    batches =
+        new BatchSequencer(
+            batch -> group.propose(new CatalogEntry.Command(batch)), this::readAppliedSequence, SEQUENCE_TIMEOUT);
     liveness = new NodeLiveness(group, context.getTransport());
     group.addListener(polls);
     group.addListener(liveness);
@@ -142,7 +147,15 @@ public final class CatalogService implements FencedGroup, AutoCloseable {
               "A batch cannot get a known time, because most coordinators' clocks have stepped %d s ahead: set them back or, if they are right, stop all coordinators and start them again"
                   .formatted(stepNanos / Times.SECOND)));
     }
-    return group.propose(new CatalogEntry.Command(command));
+    return command instanceof CatalogCommand.AppendBatch batch
+        ? batches.proposeBatch(batch)
+        : group.propose(new CatalogEntry.Command(command));
+  }
+
+  private long readAppliedSequence(CatalogCommand.AppendBatch batch) {
+    return group.isLeader()
+        ? group.readLocal((machine, _) -> machine.findNextSequence(batch))
+        : Long.MAX_VALUE;
   }
 
   private void removeDeadWorkers() {

@@ -304,7 +304,7 @@ final class ProducerTable {
     return datasets.getTime() - activity.time();
   }
 
-  private Optional<ProducerInfo> findProducer(String datasetName, String producerId) {
+  Optional<ProducerInfo> findProducer(String datasetName, String producerId) {
     return records.find(CatalogKeys.PRODUCERS.add(datasetName).add(producerId), ProducerInfo.class);
   }
 

@@ -1,5 +1,6 @@
 package io.fenceline.engine.bars;
 
+import java.util.ArrayList;
 import io.fenceline.core.Times;
 import io.fenceline.core.segment.EncodedSegment;
 import io.fenceline.core.segment.SegmentWriter;
@@ -109,6 +110,36 @@ final class AggregateScenario {
       text.append("output age%d = lag(x, %d)\n".formatted(age, age));
     }
     return text.toString();
+  }
+
+  /** Returns a flow without outputs. */
+  String generateHeader() {
+    return "flow test\ninput splits\ninput trades%s\ninput quotes\nbar %s\ndelay %s\n"
+        .formatted(
+            choose("", "", " keys [\"SPY\", \"NA\"]"), choose("20s", "1m", "5m"), choose("0s", "90s"));
+  }
+
+  /** Returns output statements whose aggregates often read the same rows or have equal joins. */
+  List<String> generateOutputs(int count) {
+    String maxAge = chooseMaxAge();
+    List<String> outputs = new ArrayList<>();
+    for (int index = 0; index < count; index++) {
+      String value =
+          choose(
+              "trades.size * asof(quotes.bid, AGE)",
+              "trades.price - asof(quotes.bid, AGE) + previous(trades.size, AGE)",
+              "quotes.ask - previous(quotes.bid, AGE)",
+              "previous(quotes.bid, AGE)",
+              generateValue("trades", 0),
+              generateValue("quotes", 0),
+              generateValue(choose("trades", "quotes"), 2));
+      String call =
+          choose("sum(%s)", "count(%s)", "last(%s)", "product(%s)", "latest(%s, AGE)")
+              .formatted(value)
+              .replace("AGE", maxAge);
+      outputs.add("output x%d = lag(%s, %s)\n".formatted(index, call, choose("1", "6", "6")));
+    }
+    return outputs;
   }
 
   private String generateValue(String dataset, int depth) {

@@ -4,28 +4,34 @@ import io.fenceline.flow.plan.Plan;
 import java.util.HashMap;
 import java.util.Map;
 
-/** Tracks the non-null cells of a plan's only aggregate in its lookback, as stage 2 does. */
+/** Tracks the non-null cells of one aggregate in its lookback, as stage 2 does. */
 final class BarFollower {
   record Cell(String key, long bar) {}
 
   private final BarSource source;
+  private final int aggregateIndex;
   private final int lookback;
   private final Map<Cell, Double> cells = new HashMap<>();
   private boolean isStarted;
 
   BarFollower(Plan plan, BarSource source) {
+    this(source, 0, plan.getLookbackBars());
+  }
+
+  BarFollower(BarSource source, int aggregateIndex, int lookback) {
     this.source = source;
-    this.lookback = plan.getLookbackBars();
+    this.aggregateIndex = aggregateIndex;
+    this.lookback = lookback;
   }
 
   /** Returns the cells at {@code step}, which follows the step of the last call, if any. */
   Map<Cell, Double> readStep(long step) {
     double[][] rows = new double[isStarted ? 1 : lookback + 1][source.getKeyCount()];
     if (isStarted) {
-      source.readBar(0, step, rows[0]);
-      source.readRevisions(0, step, step - lookback, this::setCell);
+      source.readBar(aggregateIndex, step, rows[0]);
+      source.readRevisions(aggregateIndex, step, step - lookback, this::setCell);
     } else {
-      source.readRestatedBars(0, step - lookback, step, rows);
+      source.readRestatedBars(aggregateIndex, step - lookback, step, rows);
     }
     isStarted = true;
     for (int index = 0; index < rows.length; index++) {

@@ -1,5 +1,10 @@
 package io.fenceline.engine.bars;
 
+import io.fenceline.engine.bars.live.Demand;
+import io.fenceline.engine.bars.live.Series;
+import java.util.LinkedHashMap;
+import java.util.ArrayList;
+import java.util.List;
 import static io.fenceline.engine.bars.AggregateScenario.findWindowAfter;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
@@ -88,6 +93,64 @@ class VersionedBarsTest {
     }
     cells.values().removeIf(value -> value.isNaN());
     return cells;
+  }
+
+  @Test
+  void aggregatesOfOneScanEqualEachAggregateAlone() {
+    int mixedScanCount = 0;
+    for (int seed = 0; seed < SEED_COUNT / 4; seed++) {
+      var scenario =
+          seed % 5 == 0
+              ? AggregateScenario.createDense(seed)
+              : new AggregateScenario(seed, Precision.FULL);
+      String header = scenario.generateHeader();
+      List<String> outputs = scenario.generateOutputs(5);
+      String flow = header + String.join("", outputs);
+      Plan plan = scenario.catalog.compileFlow(flow);
+      long first = findWindowAfter(plan, scenario.random.nextInt(40));
+      long last = findWindowAfter(plan, 70);
+      var recordings = new RandomRecordings(scenario.partitionRandomly(), scenario.random);
+      var live =
+          new PrivateAggregator(
+              plan, first, recordings.drawContext(KeyPartition.ALL), recordings.drawRecordings());
+      BarSource blocks = scenario.computeBlocks(plan, first, last);
+      List<List<BarFollower>> followers = new ArrayList<>();
+      for (String output : outputs) {
+        Plan alone = scenario.catalog.compileFlow(header + output);
+        int index = plan.getAggregates().indexOf(alone.getAggregates().getFirst());
+        followers.add(
+            List.of(
+                new BarFollower(alone, scenario.computeBlocks(alone, first, last)),
+                new BarFollower(live.getSource(), index, alone.getLookbackBars()),
+                new BarFollower(blocks, index, alone.getLookbackBars())));
+      }
+      for (long step = first; step <= last; step++) {
+        long asOfTime = plan.getSchedule().getAsOfTime(step);
+        live.getAggregator()
+            .advanceTo(asOfTime - scenario.random.nextLong(plan.getSchedule().getBarDuration()));
+        live.getAggregator().advanceTo(asOfTime);
+        live.getAggregator().trimMemory();
+        for (List<BarFollower> each : followers) {
+          Map<Cell, Double> expected = each.getFirst().readStep(step);
+          assertThat(List.of(each.get(1).readStep(step), each.get(2).readStep(step)))
+              .as("seed %d, step %d%n%s", seed, step, flow)
+              .containsOnly(expected);
+        }
+        live.getSource().releaseSteps(step);
+      }
+      mixedScanCount += hasScanOfSeveralInputs(plan) ? 1 : 0;
+    }
+    assertThat(mixedScanCount).isGreaterThan(SEED_COUNT / 16);
+  }
+
+  private static boolean hasScanOfSeveralInputs(Plan plan) {
+    Map<Series, Demand> demands = new LinkedHashMap<>();
+    List<Demand> planDemands = Demand.listDemands(plan);
+    for (int index = 0; index < planDemands.size(); index++) {
+      demands.put(Series.of(plan, index, false), planDemands.get(index));
+    }
+    return Series.groupByScan(demands).stream()
+        .anyMatch(scan -> scan.stream().map(each -> each.aggregate().input()).distinct().count() > 1);
   }
 
   private static void assertCloseTo(

@@ -106,7 +106,9 @@ final class FeedRoutes implements RouteGroup {
   }
 
   private AppendResult receiveBatch(HttpCall call, AppendRequest request) throws IOException {
-    if (!appendPermits.tryAcquire()) {
+    // A pipelined batch waits for its predecessor, which it must not keep from the gateway.
+    if ((request.pipelined() && appendPermits.availablePermits() <= MAX_CONCURRENT_APPEND_COUNT / 2)
+        || !appendPermits.tryAcquire()) {
       throw createOverloadError();
     }
     try (var _ = context.node().getMetrics().getHistogram("feed_batch").startRecording()) {
@@ -136,7 +138,6 @@ final class FeedRoutes implements RouteGroup {
             producer,
             request.sequence(),
             hashRequest(options, body),
-            request.pipelined(),
             () -> decodeBatch(request, options, body, notes::add));
     return new AppendResult(
         Times.toInstant(result.knownTime()), result.rowCount(), List.copyOf(notes));
@@ -186,7 +187,7 @@ final class FeedRoutes implements RouteGroup {
   private static FencelineException createOverloadError() {
     return new FencelineException(
         ErrorCode.OVERLOADED,
-        "The gateway has %d appends in flight; send the same batch again"
+        "The gateway takes %d appends at once, and pipelined ones only while it has under half of that; send the same batch again"
             .formatted(MAX_CONCURRENT_APPEND_COUNT));
   }
 }

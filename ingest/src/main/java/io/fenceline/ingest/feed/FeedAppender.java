@@ -54,9 +54,6 @@ public final class FeedAppender {
     }
   }
 
-  private static final Duration SEQUENCE_TIMEOUT = Duration.ofSeconds(1);
-  private static final Duration SEQUENCE_POLL_INTERVAL = Duration.ofMillis(3);
-
   private final IngestContext context;
 
   /** The leases that the catalog has confirmed, and under which no batch has failed since. */
@@ -75,7 +72,7 @@ public final class FeedAppender {
    */
   public AppendResult appendBatch(
       ProducerLease producer, long sequence, DecodedBatch batch, @Nullable String checkpoint) {
-    return appendSegment(producer, sequence, batch, checkpoint, null, false);
+    return appendSegment(producer, sequence, batch, checkpoint, null);
   }
 
   /**
@@ -83,15 +80,12 @@ public final class FeedAppender {
    * schema. Another producer can change that schema, so a repeat is recognized by {@code
    * requestHash}, even if it now decodes to other bytes or not at all. A change before the commit
    * makes it decode again.
-   *
-   * @param isPipelined whether earlier sequences may still be in flight. They are then checked as
-   *     the concurrent batches of another writer are
+   * Batches with earlier sequences may still be in flight: they are checked as those of another writer are.
    */
   public AppendResult appendRequest(
       ProducerLease producer,
       long sequence,
       ContentHash requestHash,
-      boolean isPipelined,
       Supplier<DecodedBatch> decoder) {
     while (true) {
       DecodedBatch decoded;
@@ -103,7 +97,7 @@ public final class FeedAppender {
             .orElseThrow(() -> e);
       }
       try {
-        return appendSegment(producer, sequence, decoded, null, requestHash, isPipelined);
+        return appendSegment(producer, sequence, decoded, null, requestHash);
       } catch (FencelineException e) {
         if (e.getErrorCode() != ErrorCode.SEQUENCE_CONFLICT
             || context.getSchema(producer.dataset()).equals(decoded.readSchema())) {
@@ -118,8 +112,7 @@ public final class FeedAppender {
       long sequence,
       DecodedBatch decoded,
       @Nullable String checkpoint,
-      @Nullable ContentHash requestHash,
-      boolean isPipelined) {
+      @Nullable ContentHash requestHash) {
     RecordBatch batch = decoded.batch();
     Schema schema = SourceMetadata.getValueSchema(batch.schema());
     EncodedSegment segment =
@@ -174,9 +167,6 @@ public final class FeedAppender {
     try {
       checkLeaseWasIssued(producer);
       StagedBlob blob = writer.stageBlob(segment.bytes());
-      if (isPipelined) {
-        awaitSequence(producer, sequence);
-      }
       AppendResult result = writer.commitBlobs(List.of(blob), commit);
       context.addToCounter("feed_row_count", batch.rowCount());
       return result;
@@ -187,16 +177,6 @@ public final class FeedAppender {
           .orElseThrow(() -> e)
           .requireSameBatch(
               producer.producerId(), sequence, ContentHash.of(segment.bytes()), requestHash);
-    }
-  }
-
-  /** Returns once {@code sequence} is not ahead of the producer's next one, or at a timeout. */
-  private void awaitSequence(ProducerLease producer, long sequence) {
-    long startNanos = System.nanoTime();
-    var query = new CatalogQuery.GetProducer(producer.dataset(), producer.producerId());
-    while (context.catalog().call(query).nextSequence() < sequence
-        && System.nanoTime() - startNanos < SEQUENCE_TIMEOUT.toNanos()) {
-      Futures.sleep(SEQUENCE_POLL_INTERVAL.plusNanos((System.nanoTime() - startNanos) / 8));
     }
   }
 

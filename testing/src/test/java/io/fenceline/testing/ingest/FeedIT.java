@@ -302,7 +302,6 @@ class FeedIT {
               lease,
               0,
               ContentHash.ZERO,
-              false,
               () -> {
                 Schema schema = context.getSchema("raced");
                 if (schema.columns().isEmpty()) {

@@ -1,5 +1,7 @@
 package io.fenceline.worker.live;
 
+import io.fenceline.engine.bars.live.BarUpdate;
+import org.jspecify.annotations.Nullable;
 import io.fenceline.cluster.WaitHistogram;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.FencelineException;
@@ -24,7 +26,6 @@ import java.util.concurrent.CompletableFuture;
  */
 final class FeedMirror {
   private final FlowDescriptor flow;
-  private final List<String> datasetNames;
   private final StepBudget budget;
   private final WaitHistogram lags;
   private final AggregatorKeys keys = new AggregatorKeys(KeyPartition.ALL);
@@ -42,13 +43,11 @@ final class FeedMirror {
       ContentHash feedId,
       int partitionCount,
       FlowDescriptor flow,
-      List<String> datasetNames,
       Peers peers,
       HostServices services) {
     budget = services.stepBudget();
     lags = services.lags().mirror();
     this.flow = flow;
-    this.datasetNames = datasetNames.stream().sorted().toList();
     times = new long[partitionCount];
     Arrays.fill(times, Long.MIN_VALUE);
     for (int index = 0; index < partitionCount; index++) {
@@ -71,11 +70,6 @@ final class FeedMirror {
 
   FlowDescriptor getFlow() {
     return flow;
-  }
-
-  /** Returns the same index on every worker. */
-  int getDatasetIndex(String name) {
-    return datasetNames.indexOf(name);
   }
 
   AggregatorKeys getKeys() {
@@ -106,6 +100,13 @@ final class FeedMirror {
 
   synchronized List<MirroredSeries.Request> listRequests() {
     return mirroredSeries.values().stream().map(MirroredSeries::getRequest).toList();
+  }
+
+  synchronized @Nullable StepLog<BarUpdate> findLog(Series series, KeyPartition partition) {
+    MirroredSeries mirrored = mirroredSeries.get(series);
+    return mirrored == null || partition.count() != times.length
+        ? null
+        : mirrored.getLog(partition.index());
   }
 
   synchronized List<StepLog<?>> listLogs() {

@@ -1,5 +1,8 @@
 package io.fenceline.worker.live;
 
+import io.fenceline.core.ContentHash;
+import org.jspecify.annotations.Nullable;
+import java.util.function.Function;
 import io.fenceline.core.Times;
 import io.fenceline.engine.bars.fold.RecordAggregator;
 import io.fenceline.engine.bars.live.AggregatorContext;
@@ -24,7 +27,8 @@ record HostServices(
     LagHistograms lags,
     Executor stepPool,
     Executor loadPool,
-    Semaphore loadPermits) {
+    Semaphore loadPermits,
+    Function<ContentHash, @Nullable FeedMirror> mirrorsByFeedId) {
   /**
    * Seconds for which records stay in memory for their revisions. At 300 s of 150,000 events a
    * second each host needs 2 GB more: journal/live-partitions.md. Raise it if revisions take too

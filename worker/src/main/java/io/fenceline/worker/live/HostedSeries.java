@@ -1,5 +1,6 @@
 package io.fenceline.worker.live;
 
+import java.util.Set;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Times;
 import io.fenceline.engine.bars.live.BarUpdate;
@@ -50,13 +51,14 @@ final class HostedSeries {
     return Math.min(unreadStep, earlierUnreadStep);
   }
 
-  void addUpdate(BarUpdate update, Demand demand, InputState inputs) {
+  /** {@code keys} is null for all keys. It needs no monitor. */
+  void addUpdate(BarUpdate update, @Nullable Set<String> keys, InputState inputs) {
     Payload payload = Payload.of(update.encode());
     log.addEntry(
         new StepLog.Entry<>(
             update.getStep(),
             update.getMinBar(),
-            demand.keys(),
+            keys,
             inputs,
             payload.getByteCount(),
             payload));

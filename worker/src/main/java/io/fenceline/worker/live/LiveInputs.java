@@ -1,5 +1,6 @@
 package io.fenceline.worker.live;
 
+import java.util.concurrent.ConcurrentHashMap;
 import io.fenceline.cluster.NodeContext;
 import io.fenceline.cluster.PeriodicTask;
 import io.fenceline.core.ContentHash;
@@ -65,7 +66,7 @@ public final class LiveInputs implements AutoCloseable {
   private final MemoryPool.Reservation reservation;
   private final PeriodicTask reserver;
   private volatile long reservedByteCount;
-  private final Map<ContentHash, FeedMirror> mirrors = new HashMap<>();
+  private final Map<ContentHash, FeedMirror> mirrors = new ConcurrentHashMap<>();
   private final Map<FeedMirror, Integer> streamCounts = new HashMap<>();
 
   public LiveInputs(
@@ -89,7 +90,8 @@ public final class LiveInputs implements AutoCloseable {
             new LagHistograms(context.getMetrics()),
             createPool("live-step", threadCount),
             createPool("live-load", Math.ceilDiv(threadCount, 2)),
-            new Semaphore(MAX_LOAD_COUNT, true));
+            new Semaphore(MAX_LOAD_COUNT, true),
+            mirrors::get);
     partitions = new PartitionService(context.getRouter(), services, plans);
     context.getMetrics().registerGauge("live_partition_count", partitions::getPartitionCount);
     context.getMetrics().registerGauge("live_record_bytes", memory::getUsedByteCount);
@@ -171,7 +173,6 @@ public final class LiveInputs implements AutoCloseable {
                     feedId,
                     PARTITION_COUNT,
                     flow,
-                    plan.getInputs().stream().map(Input::name).distinct().toList(),
                     peers,
                     services));
     List<Reader> readers = new ArrayList<>();

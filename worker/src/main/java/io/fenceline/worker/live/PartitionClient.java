@@ -86,7 +86,7 @@ final class PartitionClient {
         candidates -> {
           long asOfTime = series.series.getAsOfTime(range.firstStep());
           boolean isLost = true;
-          HostLink computer = chooseComputer(series, candidates);
+          HostLink computer = chooseComputer(candidates);
 
           for (HostLink link : candidates) {
             Reply reply = requestSteps(link, series, range, FetchMode.RETAINED);
@@ -108,14 +108,11 @@ final class PartitionClient {
   }
 
   /**
-   * Chooses the host that folds a series' past steps. All workers must agree, or both hosts would
-   * fold them. The datasets are divided between the hosts, unless one is still loading beside one
-   * that has long been current.
+   * Chooses the host that folds past steps. All workers must agree, or both hosts would fold them.
+   * It is the first, unless that is still loading beside one that has long been current.
    */
-  private HostLink chooseComputer(MirroredSeries series, List<HostLink> candidates) {
-    int index = mirror.getDatasetIndex(series.series.aggregate().input().name());
-    HostLink preferred =
-        candidates.get(Math.floorMod(index, Math.min(HOST_COUNT, candidates.size())));
+  private static HostLink chooseComputer(List<HostLink> candidates) {
+    HostLink preferred = candidates.getFirst();
     return preferred.isCurrent
         ? preferred
         : candidates.stream().filter(PartitionClient::isSettled).findFirst().orElse(preferred);

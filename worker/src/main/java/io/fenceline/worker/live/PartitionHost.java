@@ -172,7 +172,7 @@ final class PartitionHost implements RunningAggregator.Listener {
       HostedSeries hosted = registry.findSeries(update.series());
       if (hosted != null) {
         Demand demand = requireNonNull(source.getDemands().get(update.series()));
-        hosted.addUpdate(update.update(), demand, inputs);
+        hosted.addUpdate(update.update(), demand.keys(), inputs);
         hosted.log.trimEntries(
             registry.findRetainedStepCount(hosted),
             hosted.findUnreadStep(),

@@ -1,5 +1,6 @@
 package io.fenceline.worker.live;
 
+import io.fenceline.worker.live.PartitionProtocol.FetchMode;
 import io.fenceline.transport.RequestRouter;
 import io.fenceline.worker.input.PlanCache;
 import io.fenceline.worker.live.PartitionProtocol.FetchSteps;
@@ -59,6 +60,9 @@ final class PartitionService implements AutoCloseable {
 
   private Reply fetchSteps(FetchSteps request) {
     StepServer server = createServer(request.interest());
+    if (request.mode() != FetchMode.PROBE) {
+      server.copyMirroredSteps(request.range());
+    }
     return server.serveRequest(
         series -> server.fetchSteps(series.getFirst(), request.range(), request.mode()));
   }

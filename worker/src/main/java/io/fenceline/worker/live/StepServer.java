@@ -1,5 +1,7 @@
 package io.fenceline.worker.live;
 
+import io.fenceline.engine.bars.live.BarUpdate;
+import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import io.fenceline.core.ContentHash;
@@ -95,6 +97,45 @@ record StepServer(PartitionHost host, Interest interest) {
       }
     }
     return createReply(host.getTime(), steps, listFailures(registrations));
+  }
+
+  /**
+   * Copies the steps of {@code range} that only this worker's mirror has, so that they need not be
+   * folded again. A host that replaces a failed one has none from before that.
+   */
+  void copyMirroredSteps(StepRange range) {
+    FeedMirror mirror = host.services.mirrorsByFeedId().apply(host.id.feedId());
+    Registration registration;
+    synchronized (host) {
+      registration = host.registry.findRegistration(interest.series().getFirst());
+    }
+    StepLog<BarUpdate> source =
+        mirror == null || registration == null
+            ? null
+            : mirror.findLog(registration.hosted().series, host.id.keys());
+    if (mirror == null || registration == null || source == null) {
+      return;
+    }
+    Set<String> keys = registration.demand().keys();
+    int[] slots = {};
+    for (long step = range.firstStep(); step <= range.lastStep(); step++) {
+      if (registration.hosted().log.findEntry(step, range.getMinBar(step), keys) == null) {
+        StepLog.Entry<BarUpdate> entry = source.findEntry(step, range.getMinBar(step), keys);
+        if (entry == null) {
+          return;
+        }
+        // The keys are listed after the entry was found, so they include each of its slots.
+        String[] mirrorKeys = mirror.getKeys().listKeys();
+        if (slots.length < mirrorKeys.length) {
+          slots = Arrays.stream(mirrorKeys).mapToInt(host.keys::resolveSlot).toArray();
+        }
+        registration.hosted().log.pinEntries();
+        registration
+            .hosted()
+            .addUpdate(
+                BarUpdate.decode(entry.content().encode(), slots), entry.keys(), entry.inputs());
+      }
+    }
   }
 
   Reply fetchSteps(Registration registration, StepRange range, FetchMode mode) {
@@ -242,7 +283,7 @@ record StepServer(PartitionHost host, Interest interest) {
           (series, update) -> {
             HostedSeries target = requireNonNull(targets.get(series));
             target.log.pinEntries();
-            target.addUpdate(update, requireNonNull(loader.demands().get(series)), inputs);
+            target.addUpdate(update, requireNonNull(loader.demands().get(series)).keys(), inputs);
           });
       LOGGER.info(
           "Folded {} past steps of {} series of partition {} in {} ms",

@@ -36,7 +36,7 @@ public record AggregatorContext(
 
   /** The shards of a scan of many keys. */
   public static final int MAX_SHARD_COUNT =
-      Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
+      Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 8);
 
   /** Returns a context for all keys that uses only the calling thread. */
   public static AggregatorContext forCallingThread(
