@@ -1,5 +1,6 @@
 package io.fenceline.cluster;
 
+import java.util.concurrent.CountDownLatch;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -16,14 +17,22 @@ import java.util.function.Predicate;
 public final class Batcher<K, T> {
   private static final class Batch<T> {
     final List<T> items = new ArrayList<>();
-    final CompletableFuture<Boolean> closure = new CompletableFuture<>();
+    final CountDownLatch closure = new CountDownLatch(1);
+    volatile long lastItemNanos;
   }
 
+  private final Duration maxGap;
   private final Duration maxDelay;
   private final Map<K, Batch<T>> openBatches = new HashMap<>();
 
   /** A batch closes {@code maxDelay} after its first item, unless it is full earlier. */
   public Batcher(Duration maxDelay) {
+    this(maxDelay, maxDelay);
+  }
+
+  /** A batch also closes once {@code maxGap} has passed since its last item. */
+  public Batcher(Duration maxGap, Duration maxDelay) {
+    this.maxGap = maxGap;
     this.maxDelay = maxDelay;
   }
 
@@ -36,19 +45,32 @@ public final class Batcher<K, T> {
     synchronized (this) {
       batch = openBatches.computeIfAbsent(key, _ -> new Batch<>());
       batch.items.add(item);
+      batch.lastItemNanos = System.nanoTime();
       if (isFull.test(batch.items)) {
         openBatches.remove(key);
-        batch.closure.complete(true);
+        batch.closure.countDown();
       }
       if (batch.items.size() > 1) {
         return List.of();
       }
     }
-    // This wait ignores interrupts, because the other threads depend on this one.
-    batch.closure.completeOnTimeout(false, maxDelay.toNanos(), TimeUnit.NANOSECONDS).join();
+    awaitClosure(batch);
     synchronized (this) {
       openBatches.remove(key, batch);
       return batch.items;
+    }
+  }
+
+  /** An interrupt only closes the batch early, because the other threads depend on this one. */
+  private void awaitClosure(Batch<T> batch) {
+    long deadlineNanos = System.nanoTime() + maxDelay.toNanos();
+    try {
+      long waitNanos;
+      do {
+        waitNanos = Math.min(deadlineNanos, batch.lastItemNanos + maxGap.toNanos()) - System.nanoTime();
+      } while (waitNanos > 0 && !batch.closure.await(waitNanos, TimeUnit.NANOSECONDS));
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
     }
   }
 }

@@ -1,5 +1,6 @@
 package io.fenceline.coordinator.scheduler;
 
+import io.fenceline.core.GroupId;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.Times;
 import io.fenceline.protocol.gate.FlowDescriptor;
@@ -14,6 +15,13 @@ final class StreamLoad {
   /** The least cost of a stream's window, which covers its staging and commit. */
   private static final long MIN_STREAM_NANOS = Times.MILLISECOND;
 
+  /**
+   * The cluster's CPU time for the messages and syncs with which one worker publishes the windows of
+   * one shard, however many they are: journal/stream-batches.md.
+   */
+  private static final long SHARD_NANOS = 8 * Times.MILLISECOND;
+
+  private final Map<GroupId, Integer> leaseCountByShard = new HashMap<>();
   private final Map<ContentHash, Integer> streamCountByInput = new HashMap<>();
   private long windowNanos;
 
@@ -22,6 +30,17 @@ final class StreamLoad {
     windowNanos += count * Math.max(MIN_STREAM_NANOS, flow.cost().windowNanos());
     streamCountByInput.merge(flow.inputKey(), count, Integer::sum);
     streamCountByInput.remove(flow.inputKey(), 0);
+  }
+
+  /** Counts a stream that publishes, unlike a standby. */
+  void addLease(GroupId groupId, int count) {
+    leaseCountByShard.merge(groupId, count, Integer::sum);
+    leaseCountByShard.remove(groupId, 0);
+  }
+
+  /** Returns the CPU time of publishing a step, with a further stream of {@code groupId}. */
+  long estimatePublishingNanos(GroupId groupId) {
+    return SHARD_NANOS * (leaseCountByShard.size() + (leaseCountByShard.containsKey(groupId) ? 0 : 1));
   }
 
   /** Returns the estimated CPU time of one window of every stream. */

@@ -379,6 +379,7 @@ final class WorkerState {
     } else {
       streamCount += count;
       streamLoad.addStream(flow, count);
+      streamLoad.addLease(placement.run.spec.runId().getGroupId(), count);
       standbys.addPlacedStream(placement.run.spec.runId(), count);
     }
     onChange.accept(this);

@@ -41,8 +41,10 @@ import org.slf4j.LoggerFactory;
 final class StreamPublisher {
   private static final Logger LOGGER = LoggerFactory.getLogger(StreamPublisher.class);
 
-  /** The longest wait for the shard's other streams. See journal/joint-commits.md. */
-  private static final Duration MAX_DELAY = Duration.ofMillis(10);
+  /** A batch stays open while the shard's streams keep arriving: journal/stream-batches.md. */
+  private static final Duration MAX_GAP = Duration.ofMillis(6);
+
+  private static final Duration MAX_DELAY = Duration.ofMillis(40);
 
   /** Keeps a batch below the size of a bulk request, which would queue behind batch results. */
   private static final int FULL_BYTE_COUNT = 512 << 10;
@@ -57,7 +59,7 @@ final class StreamPublisher {
 
   private final GroupClient groupClient;
   private final WaitHistogram commitLatencies;
-  private final Batcher<GroupId, Submission> batcher = new Batcher<>(MAX_DELAY);
+  private final Batcher<GroupId, Submission> batcher = new Batcher<>(MAX_GAP, MAX_DELAY);
   private final Map<GroupId, Integer> streamCounts = new ConcurrentHashMap<>();
 
   StreamPublisher(GroupClient groupClient, WaitHistogram commitLatencies) {
