@@ -16,7 +16,7 @@ EXPECTED_OUTCOME = "fails as expected"
 OUTCOMES = {0: "passes; if the bug is fixed, replace its script with a test", 1: EXPECTED_OUTCOME}
 
 # These bugs depend on timing, so their scripts may pass. Every other script must show its bug.
-INTERMITTENT_SLUGS: set[str] = {"corrected-join-multiplies-rows-and-kills-workers"}
+INTERMITTENT_SLUGS: set[str] = set()
 
 
 def run_script(slug: str) -> bool:

@@ -1,12 +1,11 @@
 package io.fenceline.cluster;
 
-import java.util.concurrent.CountDownLatch;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 
@@ -67,7 +66,8 @@ public final class Batcher<K, T> {
     try {
       long waitNanos;
       do {
-        waitNanos = Math.min(deadlineNanos, batch.lastItemNanos + maxGap.toNanos()) - System.nanoTime();
+        waitNanos =
+            Math.min(deadlineNanos, batch.lastItemNanos + maxGap.toNanos()) - System.nanoTime();
       } while (waitNanos > 0 && !batch.closure.await(waitNanos, TimeUnit.NANOSECONDS));
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();

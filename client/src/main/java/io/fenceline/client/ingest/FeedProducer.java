@@ -1,8 +1,5 @@
 package io.fenceline.client.ingest;
 
-import io.fenceline.core.record.Schema;
-import java.util.function.Supplier;
-import java.util.Deque;
 import io.fenceline.client.http.GatewayConnection;
 import io.fenceline.client.ingest.RowQueue.Slice;
 import io.fenceline.core.FencelineException;
@@ -11,12 +8,14 @@ import io.fenceline.core.TimeSource;
 import io.fenceline.core.Times;
 import io.fenceline.core.record.RecordBatch;
 import io.fenceline.core.record.RecordBatchBuilder;
+import io.fenceline.core.record.Schema;
 import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -189,13 +188,10 @@ public final class FeedProducer implements AutoCloseable {
     return chooseRowLimit(appendedRowCount - acknowledgedRowCount, rowsPerSecond);
   }
 
-  /**
-   * Batches grow until the whole backlog is in flight. Over a slow link they stay small.
-   */
+  /** Batches grow until the whole backlog is in flight. Over a slow link they stay small. */
   static long chooseRowLimit(long backlogRowCount, long rowsPerSecond) {
     return Math.max(
-        FULL_BATCH_ROW_COUNT,
-        Math.min(backlogRowCount / BACKLOG_BATCH_COUNT, rowsPerSecond / 2));
+        FULL_BATCH_ROW_COUNT, Math.min(backlogRowCount / BACKLOG_BATCH_COUNT, rowsPerSecond / 2));
   }
 
   /** Waits for the pacer's time, but only while the caller keeps appending. */
@@ -222,8 +218,8 @@ public final class FeedProducer implements AutoCloseable {
   }
 
   /**
-   * Sends {@code slices}, and the rows that become due meanwhile, until no batch is in flight.
-   * If long strings make the slices too large, it sends their first half.
+   * Sends {@code slices}, and the rows that become due meanwhile, until no batch is in flight. If
+   * long strings make the slices too large, it sends their first half.
    */
   private void sendSlices(List<Slice> slices) throws InterruptedException {
     long startTime = TimeSource.SYSTEM.getWallNanos();
@@ -290,7 +286,8 @@ public final class FeedProducer implements AutoCloseable {
         isSlow ? 1 : Math.min(FULL_BATCH_ROW_COUNT, FeedApi.getMaxBatchRowCount(schema));
     long rowLimit = Math.min(chooseRowLimit(), rowsPerSecond - sentRowCount);
     if (sentBatches.size() == MAX_SENT_BATCH_COUNT
-        || Math.min(rowLimit, appendedRowCount - acknowledgedRowCount - sentRowCount) < minRowCount) {
+        || Math.min(rowLimit, appendedRowCount - acknowledgedRowCount - sentRowCount)
+            < minRowCount) {
       return List.of();
     }
     List<Slice> slices = peekSlices(sentRowCount, rowLimit);

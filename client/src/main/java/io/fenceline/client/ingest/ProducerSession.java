@@ -1,6 +1,5 @@
 package io.fenceline.client.ingest;
 
-import java.util.concurrent.ConcurrentHashMap;
 import io.fenceline.client.http.GatewayConnection;
 import io.fenceline.client.ingest.FeedApi.AppendRequest;
 import io.fenceline.client.ingest.FeedApi.OpenProducerRequest;
@@ -11,11 +10,11 @@ import io.fenceline.core.FencelineException;
 import io.fenceline.core.Futures;
 import io.fenceline.core.Times;
 import java.time.Duration;
-import java.util.HashSet;
 import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;

@@ -66,7 +66,9 @@ public final class CatalogService implements FencedGroup, AutoCloseable {
     polls = new ManifestPolls(group, timer);
     batches =
         new BatchSequencer(
-            batch -> group.propose(new CatalogEntry.Command(batch)), this::readAppliedSequence, SEQUENCE_TIMEOUT);
+            batch -> group.propose(new CatalogEntry.Command(batch)),
+            this::readAppliedSequence,
+            SEQUENCE_TIMEOUT);
     liveness = new NodeLiveness(group, context.getTransport());
     group.addListener(polls);
     group.addListener(liveness);

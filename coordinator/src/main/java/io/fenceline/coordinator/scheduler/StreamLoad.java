@@ -1,7 +1,7 @@
 package io.fenceline.coordinator.scheduler;
 
-import io.fenceline.core.GroupId;
 import io.fenceline.core.ContentHash;
+import io.fenceline.core.GroupId;
 import io.fenceline.core.Times;
 import io.fenceline.protocol.gate.FlowDescriptor;
 import java.util.HashMap;
@@ -16,8 +16,8 @@ final class StreamLoad {
   private static final long MIN_STREAM_NANOS = Times.MILLISECOND;
 
   /**
-   * The cluster's CPU time for the messages and syncs with which one worker publishes the windows of
-   * one shard, however many they are: journal/stream-batches.md.
+   * The cluster's CPU time for the messages and syncs with which one worker publishes the windows
+   * of one shard, however many they are: journal/stream-batches.md.
    */
   private static final long SHARD_NANOS = 8 * Times.MILLISECOND;
 
@@ -40,7 +40,8 @@ final class StreamLoad {
 
   /** Returns the CPU time of publishing a step, with a further stream of {@code groupId}. */
   long estimatePublishingNanos(GroupId groupId) {
-    return SHARD_NANOS * (leaseCountByShard.size() + (leaseCountByShard.containsKey(groupId) ? 0 : 1));
+    return SHARD_NANOS
+        * (leaseCountByShard.size() + (leaseCountByShard.containsKey(groupId) ? 0 : 1));
   }
 
   /** Returns the estimated CPU time of one window of every stream. */

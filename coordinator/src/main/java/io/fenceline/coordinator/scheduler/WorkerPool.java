@@ -321,7 +321,8 @@ final class WorkerPool {
         .min(
             Comparator.comparingDouble(worker ->
                 computeStreamCost(worker, flow, task.runId(), sharingNanos)
-                    + worker.streamLoad.estimatePublishingNanos(task.runId().getGroupId()) / StreamLoad.FULL_STREAM_NANOS
+                    + worker.streamLoad.estimatePublishingNanos(task.runId().getGroupId())
+                        / StreamLoad.FULL_STREAM_NANOS
                     + computePenalty(worker, flow, task)))
         .orElse(null);
   }

@@ -60,6 +60,7 @@ class BatchSequencerTest {
   }
 
   private static AppendBatch createBatch(String producerId, long sequence) {
-    return new AppendBatch("ticks", producerId, 1, sequence, null, null, null, null, null, null, null);
+    return new AppendBatch(
+        "ticks", producerId, 1, sequence, null, null, null, null, null, null, null);
   }
 }

@@ -1,6 +1,5 @@
 package io.fenceline.engine.bars;
 
-import java.util.ArrayList;
 import io.fenceline.core.Times;
 import io.fenceline.core.segment.EncodedSegment;
 import io.fenceline.core.segment.SegmentWriter;
@@ -12,6 +11,7 @@ import io.fenceline.reference.TestDataset;
 import io.fenceline.reference.generator.DataGenerator;
 import io.fenceline.reference.generator.Precision;
 import io.fenceline.reference.generator.TestSegments;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -116,7 +116,9 @@ final class AggregateScenario {
   String generateHeader() {
     return "flow test\ninput splits\ninput trades%s\ninput quotes\nbar %s\ndelay %s\n"
         .formatted(
-            choose("", "", " keys [\"SPY\", \"NA\"]"), choose("20s", "1m", "5m"), choose("0s", "90s"));
+            choose("", "", " keys [\"SPY\", \"NA\"]"),
+            choose("20s", "1m", "5m"),
+            choose("0s", "90s"));
   }
 
   /** Returns output statements whose aggregates often read the same rows or have equal joins. */

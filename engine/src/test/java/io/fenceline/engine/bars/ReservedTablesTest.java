@@ -89,6 +89,41 @@ class ReservedTablesTest {
         .containsExactly(7);
   }
 
+  /** Each correction adds a version of every trade, and no table can have all 18 million. */
+  @ParameterizedTest
+  @CsvSource({"sum(%s), 150000", "'latest(%s, 1h)', 1"})
+  void foldsAJoinToAnOftenCorrectedRecordInRangesOfSteps(String aggregateFormat, double factor) {
+    int stepCount = 120;
+    String aggregate = aggregateFormat.formatted("trades.size * asof(rates.size, 1h)");
+    Plan plan =
+        TestCatalog.of(
+                new TestDataset("trades", SCHEMA, List.of()),
+                new TestDataset("rates", SCHEMA, List.of()))
+            .compileFlow(
+                "input trades\ninput rates\nbar 1s\noutput x = lag(%s, %d)"
+                    .formatted(aggregate, stepCount));
+    var trades = new RecordBatchBuilder(SCHEMA);
+    for (int row = 1; row <= 150_000; row++) {
+      trades.addRow("A", row, 0, row, false).setLong(0, 1);
+    }
+    var segments = new TestSegments();
+    segments.addSegment("trades", SegmentWriter.write(trades.build()));
+    for (int step = 1; step <= stepCount; step++) {
+      // Step 5 repeats the rate of step 4.
+      var rate = AggregatorFixture.createTrade(1, step, step == 5 ? 4 : step);
+      segments.addSegment("rates", SegmentWriter.write(rate.build()));
+    }
+
+    var follower =
+        new BarFollower(
+            plan, BlockBarSource.compute(plan, segments.getManifests(), segments, 1, stepCount));
+
+    for (int step = 1; step <= stepCount; step++) {
+      assertThat(follower.readStep(step))
+          .containsEntry(new BarFollower.Cell("A", 1), factor * (step == 5 ? 4 : step));
+    }
+  }
+
   /** The joins would exceed the budget if they were as long as the quotes. */
   @Test
   void reservesJoinsForTheRowsOfTheirOwnInput() {

@@ -1,25 +1,25 @@
 package io.fenceline.engine.bars;
 
-import io.fenceline.engine.bars.live.Demand;
-import io.fenceline.engine.bars.live.Series;
-import java.util.LinkedHashMap;
-import java.util.ArrayList;
-import java.util.List;
 import static io.fenceline.engine.bars.AggregateScenario.findWindowAfter;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import io.fenceline.engine.bars.BarFollower.Cell;
+import io.fenceline.engine.bars.live.Demand;
 import io.fenceline.engine.bars.live.KeyPartition;
 import io.fenceline.engine.bars.live.LiveAggregator;
 import io.fenceline.engine.bars.live.LiveBarSource;
 import io.fenceline.engine.bars.live.PrivateAggregator;
+import io.fenceline.engine.bars.live.Series;
 import io.fenceline.engine.fixture.RandomRecordings;
 import io.fenceline.flow.plan.Plan;
 import io.fenceline.reference.ReferenceEvaluator;
 import io.fenceline.reference.WindowRows;
 import io.fenceline.reference.generator.Precision;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -150,7 +150,8 @@ class VersionedBarsTest {
       demands.put(Series.of(plan, index, false), planDemands.get(index));
     }
     return Series.groupByScan(demands).stream()
-        .anyMatch(scan -> scan.stream().map(each -> each.aggregate().input()).distinct().count() > 1);
+        .anyMatch(
+            scan -> scan.stream().map(each -> each.aggregate().input()).distinct().count() > 1);
   }
 
   private static void assertCloseTo(

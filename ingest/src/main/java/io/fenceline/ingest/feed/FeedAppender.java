@@ -7,7 +7,6 @@ import io.fenceline.cluster.catalog.CatalogClient;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
-import io.fenceline.core.Futures;
 import io.fenceline.core.record.RecordBatch;
 import io.fenceline.core.record.Schema;
 import io.fenceline.core.segment.EncodedSegment;
@@ -24,7 +23,6 @@ import io.fenceline.protocol.catalog.CatalogQuery;
 import io.fenceline.protocol.catalog.CatalogQuery.GetAppendResult;
 import io.fenceline.protocol.catalog.StagedSegment;
 import io.fenceline.protocol.lease.Lease;
-import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
@@ -79,8 +77,8 @@ public final class FeedAppender {
    * As {@link #appendBatch}, for a request that {@code decoder} reads against the dataset's current
    * schema. Another producer can change that schema, so a repeat is recognized by {@code
    * requestHash}, even if it now decodes to other bytes or not at all. A change before the commit
-   * makes it decode again.
-   * Batches with earlier sequences may still be in flight: they are checked as those of another writer are.
+   * makes it decode again. Batches with earlier sequences may still be in flight: they are checked
+   * as those of another writer are.
    */
   public AppendResult appendRequest(
       ProducerLease producer,

@@ -1,11 +1,10 @@
 package io.fenceline.worker.live;
 
-import io.fenceline.engine.bars.live.BarUpdate;
-import org.jspecify.annotations.Nullable;
 import io.fenceline.cluster.WaitHistogram;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.FencelineException;
 import io.fenceline.engine.bars.live.AggregatorKeys;
+import io.fenceline.engine.bars.live.BarUpdate;
 import io.fenceline.engine.bars.live.Demand;
 import io.fenceline.engine.bars.live.KeyPartition;
 import io.fenceline.engine.bars.live.Series;
@@ -19,6 +18,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A worker's copy of the recent steps of one group of series, from all partitions. The worker's

@@ -1,8 +1,6 @@
 package io.fenceline.worker.live;
 
 import io.fenceline.core.ContentHash;
-import org.jspecify.annotations.Nullable;
-import java.util.function.Function;
 import io.fenceline.core.Times;
 import io.fenceline.engine.bars.fold.RecordAggregator;
 import io.fenceline.engine.bars.live.AggregatorContext;
@@ -11,6 +9,8 @@ import io.fenceline.worker.input.InputServices;
 import java.lang.foreign.SegmentAllocator;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the partitions on one worker share.

@@ -1,13 +1,12 @@
 package io.fenceline.worker.live;
 
-import java.util.Set;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Times;
 import io.fenceline.engine.bars.live.BarUpdate;
-import io.fenceline.engine.bars.live.Demand;
 import io.fenceline.engine.bars.live.Series;
 import io.fenceline.protocol.gate.InputState;
 import io.fenceline.transport.Payload;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -56,11 +55,6 @@ final class HostedSeries {
     Payload payload = Payload.of(update.encode());
     log.addEntry(
         new StepLog.Entry<>(
-            update.getStep(),
-            update.getMinBar(),
-            keys,
-            inputs,
-            payload.getByteCount(),
-            payload));
+            update.getStep(), update.getMinBar(), keys, inputs, payload.getByteCount(), payload));
   }
 }

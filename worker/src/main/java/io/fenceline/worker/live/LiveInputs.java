@@ -1,6 +1,5 @@
 package io.fenceline.worker.live;
 
-import java.util.concurrent.ConcurrentHashMap;
 import io.fenceline.cluster.NodeContext;
 import io.fenceline.cluster.PeriodicTask;
 import io.fenceline.core.ContentHash;
@@ -10,7 +9,6 @@ import io.fenceline.core.trace.Trace;
 import io.fenceline.engine.bars.block.SegmentSource;
 import io.fenceline.engine.bars.live.Demand;
 import io.fenceline.engine.bars.live.Series;
-import io.fenceline.flow.plan.Input;
 import io.fenceline.flow.plan.Plan;
 import io.fenceline.protocol.catalog.DatasetInfo;
 import io.fenceline.protocol.catalog.Manifest;
@@ -32,6 +30,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -167,14 +166,7 @@ public final class LiveInputs implements AutoCloseable {
     ContentHash feedId = FeedIds.computeFeedId(plan, isShared);
     FeedMirror mirror =
         mirrors.computeIfAbsent(
-            feedId,
-            _ ->
-                new FeedMirror(
-                    feedId,
-                    PARTITION_COUNT,
-                    flow,
-                    peers,
-                    services));
+            feedId, _ -> new FeedMirror(feedId, PARTITION_COUNT, flow, peers, services));
     List<Reader> readers = new ArrayList<>();
     for (Demand demand : Demand.listDemands(plan)) {
       int index = readers.size();

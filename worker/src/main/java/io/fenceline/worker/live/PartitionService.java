@@ -1,8 +1,8 @@
 package io.fenceline.worker.live;
 
-import io.fenceline.worker.live.PartitionProtocol.FetchMode;
 import io.fenceline.transport.RequestRouter;
 import io.fenceline.worker.input.PlanCache;
+import io.fenceline.worker.live.PartitionProtocol.FetchMode;
 import io.fenceline.worker.live.PartitionProtocol.FetchSteps;
 import io.fenceline.worker.live.PartitionProtocol.GetKeyTails;
 import io.fenceline.worker.live.PartitionProtocol.Interest;

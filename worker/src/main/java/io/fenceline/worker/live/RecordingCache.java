@@ -172,7 +172,8 @@ final class RecordingCache {
     for (NodeInfo peer : peers.rankWorkers(partition).stream().limit(MAX_PEER_COUNT).toList()) {
       try {
         KeyTails tails =
-            peer.nodeId().equals(peers.local().nodeId()) || peers.transport().isSuspected(peer.address())
+            peer.nodeId().equals(peers.local().nodeId())
+                    || peers.transport().isSuspected(peer.address())
                 ? ownTails
                 : peers.transport().call(peer.address(), new GetKeyTails(datasetId));
         if (tails.countMissingSegments(segments) < best.countMissingSegments(segments)) {

@@ -1,13 +1,12 @@
 package io.fenceline.worker.live;
 
-import io.fenceline.engine.bars.live.BarUpdate;
-import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Times;
+import io.fenceline.engine.bars.live.BarUpdate;
 import io.fenceline.engine.bars.live.Demand;
 import io.fenceline.engine.bars.live.PastSteps;
 import io.fenceline.engine.bars.live.Series;
@@ -27,6 +26,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.LongStream;

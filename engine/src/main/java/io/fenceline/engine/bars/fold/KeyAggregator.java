@@ -1,6 +1,5 @@
 package io.fenceline.engine.bars.fold;
 
-import java.util.HashMap;
 import static java.util.Objects.requireNonNull;
 
 import io.fenceline.core.schedule.Schedule;
@@ -14,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
@@ -49,7 +49,9 @@ public final class KeyAggregator {
   private final long maxReach;
   private @Nullable BarRange currentRange;
 
-  /** Whether an aggregate was skipped, or has evaluated its timelines on fewer rows than are loaded. */
+  /**
+   * Whether an aggregate was skipped, or has evaluated its timelines on fewer rows than are loaded.
+   */
   private boolean hasStaleTimelines;
 
   /** Whether the loaded tables are too large for the buffers of {@link #aggregators}. */
@@ -80,7 +82,8 @@ public final class KeyAggregator {
     List<Input> inputs = List.copyOf(reachByInput.keySet());
     readers = inputs.stream().map(readerFactory).toArray(RecordReader[]::new);
     int[] ownIndexes = aggregates.stream().mapToInt(each -> inputs.indexOf(each.input())).toArray();
-    ownReaders = Arrays.stream(ownIndexes).mapToObj(index -> readers[index]).toArray(RecordReader[]::new);
+    ownReaders =
+        Arrays.stream(ownIndexes).mapToObj(index -> readers[index]).toArray(RecordReader[]::new);
     lastOwnReaderIndex = Arrays.stream(ownIndexes).max().orElseThrow();
     reaches = reachByInput.values().stream().mapToLong(Long::longValue).toArray();
     maxReach = Collections.max(reachByInput.values());
@@ -187,13 +190,51 @@ public final class KeyAggregator {
         hasStaleTimelines = true;
         continue;
       }
-      while (!tryFoldAggregate(index, slot, range, parts)) {
-        hasStaleTimelines |= index > 0;
-        earlierRowCount = Math.multiplyExact(earlierRowCount, EARLIER_ROW_GROWTH_FACTOR);
+      try {
+        while (!tryFoldAggregate(index, slot, range, parts)) {
+          hasStaleTimelines |= index > 0;
+          earlierRowCount = Math.multiplyExact(earlierRowCount, EARLIER_ROW_GROWTH_FACTOR);
+          loadKey(slot, range, earlierRowCount);
+        }
+      } catch (RecordJoin.TooManyVersionsException _) {
+        var merger = new StepRangeMerger(range.getBarCount());
+        foldHalvesOfSteps(index, slot, range, 0, range.getStepCount(), merger);
+        merger.emitCells(slot, sinks.get(index));
         loadKey(slot, range, earlierRowCount);
       }
     }
     return parts;
+  }
+
+  /** A single step sees one version of each joined row, so the halving ends. */
+  private void foldHalvesOfSteps(
+      int index, int slot, BarRange range, int fromStep, int untilStep, StepRangeMerger merger) {
+    if (untilStep - fromStep < 2) {
+      throw new IllegalStateException(
+          "A join has several versions of a row at step offset " + fromStep);
+    }
+    int middleStep = (fromStep + untilStep) >>> 1;
+    foldSteps(index, slot, range, fromStep, middleStep, merger);
+    foldSteps(index, slot, range, middleStep, untilStep, merger);
+  }
+
+  private void foldSteps(
+      int index, int slot, BarRange range, int fromStep, int untilStep, StepRangeMerger merger) {
+    try {
+      for (int earlierRowCount = INITIAL_EARLIER_ROW_COUNT;
+          ;
+          earlierRowCount = Math.multiplyExact(earlierRowCount, EARLIER_ROW_GROWTH_FACTOR)) {
+        loadKey(slot, range, earlierRowCount);
+        Arrays.stream(readers).forEach(reader -> reader.getTable().clipSteps(fromStep, untilStep));
+        if (tryFoldWithOwnBuffers(index, slot, range, null, merger)) {
+          break;
+        }
+      }
+    } catch (RecordJoin.TooManyVersionsException _) {
+      foldHalvesOfSteps(index, slot, range, fromStep, untilStep, merger);
+      return;
+    }
+    merger.finishSteps(fromStep, untilStep);
   }
 
   /** Tells whether an aggregate folds only the range's own records, and the last key has none. */
@@ -307,9 +348,13 @@ public final class KeyAggregator {
   }
 
   private boolean tryFoldAggregate(int index, int slot, BarRange range, @Nullable CellParts parts) {
-    if (!isOversized) {
-      return tryFold(aggregators[index], index, slot, range, parts);
-    }
+    return isOversized
+        ? tryFoldWithOwnBuffers(index, slot, range, parts, sinks.get(index))
+        : tryFold(aggregators[index], index, slot, range, parts);
+  }
+
+  private boolean tryFoldWithOwnBuffers(
+      int index, int slot, BarRange range, @Nullable CellParts parts, CellSink sink) {
     Node.Aggregate aggregate = aggregates.get(index);
     return budget.callWithinBudget(
         index,
@@ -319,11 +364,7 @@ public final class KeyAggregator {
           RecordValues values = compileValues(ownContext, aggregate);
           boolean isFolded =
               tryFold(
-                  createAggregator(ownContext, aggregate, values, sinks.get(index)),
-                  index,
-                  slot,
-                  range,
-                  parts);
+                  createAggregator(ownContext, aggregate, values, sink), index, slot, range, parts);
           if (isFolded && hasTimelines()) {
             oversizedBounds.add(computeDependencyBound(ownContext.timelines(), true, false));
           }

@@ -37,6 +37,10 @@ final class LatestTimeline {
     assignAllSteps(NO_ROW);
   }
 
+  int getIrregularCount() {
+    return table.irregularCount;
+  }
+
   /** Sweeps over the rows with an event time of at most {@code time}. */
   void sweepThroughTime(long time) {
     while (nextRow < table.rowCount && table.eventTimes[nextRow] <= time) {

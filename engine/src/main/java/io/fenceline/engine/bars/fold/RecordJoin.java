@@ -15,6 +15,23 @@ import org.jspecify.annotations.Nullable;
  * and further joins need no special case. Not thread-safe.
  */
 final class RecordJoin {
+  /** The output would have more versions than are accounted for, so fewer steps must be joined. */
+  static final class TooManyVersionsException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    TooManyVersionsException() {
+      super(null, null, false, false);
+    }
+  }
+
+  /**
+   * One correction can add a version of every input row. The output may have this many irregular
+   * rows, of about 170 bytes each, and a few for each irregular row that it reads.
+   */
+  private static final int MAX_UNRESERVED_VERSION_COUNT = 1 << 17;
+
+  private static final int VERSIONS_PER_IRREGULAR_ROW = 3;
+
   final RecordTable output = new RecordTable();
 
   /** The joined value of each output row. */
@@ -32,6 +49,7 @@ final class RecordJoin {
   /** The row, first step and end step of each output row that some step does not see. */
   private final IntArrayList irregularRows = new IntArrayList();
 
+  private long maxIrregularCount;
   private int rowCount;
   private long completeAfterTime;
   private long joinedLoadCount = -1;
@@ -64,8 +82,11 @@ final class RecordJoin {
     if (loadCount == joinedLoadCount) {
       return;
     }
-    joinedLoadCount = loadCount;
     timeline.restart();
+    maxIrregularCount =
+        MAX_UNRESERVED_VERSION_COUNT
+            + VERSIONS_PER_IRREGULAR_ROW
+                * ((long) input.irregularCount + timeline.getIrregularCount());
     rowCount = 0;
     irregularRows.clear();
     completeAfterTime = input.completeAfterTime;
@@ -96,6 +117,7 @@ final class RecordJoin {
           irregularRows.getInt(index + 1),
           irregularRows.getInt(index + 2));
     }
+    joinedLoadCount = loadCount;
   }
 
   /** Joins those of the regular rows that need no intervals, and returns the first that does. */
@@ -137,6 +159,9 @@ final class RecordJoin {
   private void addRow(int inputRow, int fromStep, int untilStep, double value) {
     reserveRows(1);
     if (fromStep != 0 || untilStep != NEVER) {
+      if (irregularRows.size() / 3 == maxIrregularCount) {
+        throw new TooManyVersionsException();
+      }
       irregularRows.add(rowCount);
       irregularRows.add(fromStep);
       irregularRows.add(untilStep);

@@ -215,6 +215,30 @@ public final class RecordTable {
     untilSteps = Arrays.copyOf(untilSteps, irregularRows.length);
   }
 
+  /**
+   * Keeps only the changes within the steps [fromStep, untilStep). Earlier steps then see the rows
+   * of the first of them, and later steps those of the last.
+   */
+  void clipSteps(int fromStep, int untilStep) {
+    int count = 0;
+    for (int index = 0; index < irregularCount; index++) {
+      int from = clipStep(fromSteps[index], fromStep, untilStep);
+      int until = clipStep(untilSteps[index], fromStep, untilStep);
+      if (from != 0 || until != NEVER) {
+        irregularRows[count] = irregularRows[index];
+        irregularCells[count] = irregularCells[index];
+        fromSteps[count] = from < until ? from : 0;
+        untilSteps[count++] = from < until ? until : 0;
+      }
+    }
+    irregularCount = count;
+    hasChangeIndex = false;
+  }
+
+  private static int clipStep(int step, int fromStep, int untilStep) {
+    return step <= fromStep ? 0 : step >= untilStep ? NEVER : step;
+  }
+
   /** Sets the values of the rows that no step sees to null. */
   public void clearInvisibleValues(double[] values) {
     for (int index = 0; index < irregularCount; index++) {

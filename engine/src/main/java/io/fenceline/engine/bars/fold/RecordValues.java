@@ -35,7 +35,8 @@ final class RecordValues {
     }
 
     Context withOwnTimelines() {
-      return new Context(readers, currentRange, calendar, strings, new ArrayList<>(), new HashMap<>());
+      return new Context(
+          readers, currentRange, calendar, strings, new ArrayList<>(), new HashMap<>());
     }
   }
 
@@ -247,7 +248,10 @@ final class RecordValues {
         var source = new RecordValues(context, joinedInput, value, null, outermost);
         var timeline = context.addTimeline(source, maxAge);
         boolean isPrevious = expression instanceof RecordExpression.Previous;
-        join = new Join(new RecordJoin(table, index == 0 ? null : joins.getLast(), timeline, isPrevious), source);
+        join =
+            new Join(
+                new RecordJoin(table, index == 0 ? null : joins.getLast(), timeline, isPrevious),
+                source);
       }
       if (index == 0) {
         context.firstJoins().put(key, join);

@@ -33,7 +33,8 @@ record AggregatorViews(
         .forEach((name, coverage) -> {
           Recording recording = recordings.getOrDefault(name, Recording.EMPTY);
           tasks.add(() ->
-              datasets.put(name, new LiveDataset(name, coverage, recording, time, context, strings)));
+              datasets.put(
+                  name, new LiveDataset(name, coverage, recording, time, context, strings)));
         });
     context.taskRunner().accept(tasks);
     return new AggregatorViews(datasets, context, strings);

@@ -1,14 +1,14 @@
 package io.fenceline.engine.bars.live;
 
-import io.fenceline.flow.plan.Input;
-import io.fenceline.core.segment.BinarySearch;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.memory.MemoryUse;
 import io.fenceline.core.schedule.Schedule;
+import io.fenceline.core.segment.BinarySearch;
 import io.fenceline.engine.bars.fold.BarRange;
 import io.fenceline.engine.bars.fold.CellParts;
 import io.fenceline.engine.bars.fold.RecordAggregator;
+import io.fenceline.flow.plan.Input;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2DoubleMap;
 import it.unimi.dsi.fastutil.longs.Long2DoubleMaps;
@@ -44,7 +44,6 @@ final class CellReviser {
 
   /** The last change in each dataset up to the end of the cell that is being revised. */
   private final long[] lastChangedTimes;
-
 
   private int changeCount;
 
@@ -201,7 +200,8 @@ final class CellReviser {
   private void findLastChanges(LongArrayList[] timesByDataset, long endTime) {
     for (int dataset = 0; dataset < timesByDataset.length; dataset++) {
       LongArrayList times = timesByDataset[dataset];
-      int count = BinarySearch.findFirstNear(0, times.size(), 0, index -> times.getLong(index) > endTime);
+      int count =
+          BinarySearch.findFirstNear(0, times.size(), 0, index -> times.getLong(index) > endTime);
       lastChangedTimes[dataset] = count == 0 ? Long.MIN_VALUE : times.getLong(count - 1);
     }
   }

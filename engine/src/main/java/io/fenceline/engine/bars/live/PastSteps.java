@@ -6,7 +6,6 @@ import io.fenceline.core.schedule.Schedule;
 import io.fenceline.engine.bars.fold.BarRange;
 import io.fenceline.engine.bars.fold.CellSink;
 import io.fenceline.engine.bars.fold.KeyAggregator;
-import io.fenceline.flow.plan.Input;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;

@@ -1,6 +1,5 @@
 package io.fenceline.engine.bars.live;
 
-import java.util.Comparator;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.schedule.Calendar;
 import io.fenceline.core.schedule.Schedule;
@@ -12,6 +11,7 @@ import io.fenceline.flow.plan.Node;
 import io.fenceline.flow.plan.Plan;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
