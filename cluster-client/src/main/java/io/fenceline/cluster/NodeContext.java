@@ -45,7 +45,7 @@ public final class NodeContext implements AutoCloseable {
   private final GroupClient groupClient;
   private final NodeDirectory nodeDirectory;
   private final NodeMetrics metrics = new NodeMetrics();
-  private final CompletableFuture<FencelineException> releaseRefusal = new CompletableFuture<>();
+  private final CompletableFuture<FencelineException> versionRefusal = new CompletableFuture<>();
   private volatile @Nullable PeriodicTask heartbeats;
   private volatile boolean isDraining;
   private volatile boolean isRegistered;
@@ -145,8 +145,8 @@ public final class NodeContext implements AutoCloseable {
   }
 
   /** Completes if the catalog refuses this node, because its release does not fit the cluster's. */
-  public CompletableFuture<FencelineException> getReleaseRefusal() {
-    return releaseRefusal;
+  public CompletableFuture<FencelineException> getVersionRefusal() {
+    return versionRefusal;
   }
 
   /** Returns whether the catalog has answered the last heartbeat. */
@@ -180,7 +180,7 @@ public final class NodeContext implements AutoCloseable {
       reply = groupClient.call(new Heartbeat(nodeInfo, metrics.readValues()));
     } catch (FencelineException e) {
       if (e.getErrorCode() == ErrorCode.UNSUPPORTED_FORMAT) {
-        releaseRefusal.complete(e);
+        versionRefusal.complete(e);
       }
       throw e;
     }

@@ -72,18 +72,18 @@ public final class MarketGenerator {
    */
   public Map<MarketDataset, RecordBatch> generateThrough(long knownTime) {
     while (nextTickTime <= knownTime) {
-      releaseVersions(nextTickTime);
+      emitDueVersions(nextTickTime);
       generateTick(nextTickTime);
       nextTickTime += Math.round(meanGapNanos * random.nextExponential());
     }
-    releaseVersions(knownTime);
+    emitDueVersions(knownTime);
     Map<MarketDataset, RecordBatch> batches = new EnumMap<>(MarketDataset.class);
     builders.forEach((dataset, builder) -> batches.put(dataset, builder.build()));
     builders.clear();
     return batches;
   }
 
-  private void releaseVersions(long knownTime) {
+  private void emitDueVersions(long knownTime) {
     while (!pendingVersions.isEmpty() && pendingVersions.element().knownTime() <= knownTime) {
       pendingVersions.remove().writer().run();
     }

@@ -60,7 +60,7 @@ final class BucketClaimGuard {
       registerHandler();
     } else if (nodes.stream().allMatch(node -> node.address().host().equals(address.host()))) {
       BucketClaim.createForLocalHost(tier.getPath())
-          .claimDirectory(
+          .bindDirectory(
               dataDirectory,
               nodes.stream()
                   .map(node -> dataDirectory.resolveSibling(node.nodeId().name()))

@@ -18,7 +18,7 @@ record ClusterFingerprint(ClusterSecret secret, int copyCount) {
   static final String FILE_NAME = "cluster_fingerprint";
 
   /** Refuses a directory with another fingerprint. A missing or corrupt one is written again. */
-  void claimDirectory(Path dataDirectory) throws IOException {
+  void bindDirectory(Path dataDirectory) throws IOException {
     Path file = dataDirectory.resolve(FILE_NAME);
     String expected = (secret.signMessage("fingerprint\n" + copyCount) + "\n").repeat(2);
     String actual = Files.exists(file) ? Files.readString(file, ISO_8859_1) : "";

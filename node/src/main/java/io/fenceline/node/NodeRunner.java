@@ -69,7 +69,7 @@ public record NodeRunner(
       context.startHeartbeats();
       HeapPrefaulter.startIfEnabled();
       LOGGER.info("Node {} listens on {}", spec.nodeId(), listenAddress);
-      throw Futures.await(context.getReleaseRefusal());
+      throw Futures.await(context.getVersionRefusal());
     }
   }
 
@@ -80,7 +80,7 @@ public record NodeRunner(
     boolean isStorageNode = spec.role() == NodeRole.COORDINATOR || spec.role() == NodeRole.STORE;
     if (isStorageNode) {
       new ClusterFingerprint(credentials.secret(), config.copyCount())
-          .claimDirectory(dataDirectory);
+          .bindDirectory(dataDirectory);
     }
     var context =
         new NodeContext(

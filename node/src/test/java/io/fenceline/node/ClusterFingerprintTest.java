@@ -20,20 +20,20 @@ class ClusterFingerprintTest {
 
   @Test
   void refusesAnotherSecretOrCopyCount() throws IOException {
-    fingerprint.claimDirectory(directory);
+    fingerprint.bindDirectory(directory);
 
     for (ClusterFingerprint other :
         List.of(
             new ClusterFingerprint(new ClusterSecret("b".repeat(32)), 3),
             new ClusterFingerprint(fingerprint.secret(), 1))) {
-      assertThatThrownBy(() -> other.claimDirectory(directory))
+      assertThatThrownBy(() -> other.bindDirectory(directory))
           .hasMessageContaining("another cluster.secret or copy_count");
     }
   }
 
   @Test
   void rewritesACorruptFile() throws IOException {
-    fingerprint.claimDirectory(directory);
+    fingerprint.bindDirectory(directory);
     Path file = directory.resolve(ClusterFingerprint.FILE_NAME);
     byte[] intact = Files.readAllBytes(file);
     byte[] flipped = intact.clone();
@@ -41,7 +41,7 @@ class ClusterFingerprintTest {
 
     for (byte[] corrupt : List.of(flipped, Arrays.copyOf(intact, intact.length / 2))) {
       Files.write(file, corrupt);
-      fingerprint.claimDirectory(directory);
+      fingerprint.bindDirectory(directory);
       assertThat(file).hasBinaryContent(intact);
     }
   }

@@ -47,7 +47,7 @@ public final class MembershipChanges {
             if (request.isDraining()) {
               checkRemainingStores(context, request.nodeId());
             }
-            applyClaim(context, request.claim());
+            applyFenceCommand(context, request.fenceCommand());
             return (Ack)
                 Futures.await(
                     catalog.propose(
@@ -58,7 +58,7 @@ public final class MembershipChanges {
         ForgetNode.class,
         request -> {
           synchronized (drainLock) {
-            applyClaim(context, request.claim());
+            applyFenceCommand(context, request.fenceCommand());
             return (Ack)
                 Futures.await(catalog.propose(new CatalogEntry.UnregisterNode(request.nodeId())));
           }
@@ -69,7 +69,7 @@ public final class MembershipChanges {
         request -> {
           // A change replaces all the voters that it has read.
           synchronized (locksByGroup.computeIfAbsent(request.groupId(), _ -> new Object())) {
-            applyClaim(context, request.claim());
+            applyFenceCommand(context, request.fenceCommand());
             return changeMembership(host, request);
           }
         });
@@ -77,9 +77,9 @@ public final class MembershipChanges {
   }
 
   /** Call it under the change's lock, so that a later request's change follows this one. */
-  private static void applyClaim(NodeContext context, @Nullable FencedCatalogCommand claim) {
-    if (claim != null) {
-      context.getGroupClient().call(claim);
+  private static void applyFenceCommand(NodeContext context, @Nullable FencedCatalogCommand fenceCommand) {
+    if (fenceCommand != null) {
+      context.getGroupClient().call(fenceCommand);
     }
   }
 

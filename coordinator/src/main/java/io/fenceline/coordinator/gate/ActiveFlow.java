@@ -40,32 +40,32 @@ record ActiveFlow(
 
   /** Returns the windows that {@code run} has finished, or that a task is computing for it. */
   WindowSet findClaimedWindows(Run run, TaskTable tasks) {
-    WindowSet claimedWindows = WindowSet.of(run.finishedWindows.listRanges());
-    for (Run claimant : run.spec.reusesPublications() ? runs : List.of(run)) {
-      for (Task task : tasks.listTasks(claimant.spec.runId())) {
+    WindowSet assignedWindows = WindowSet.of(run.finishedWindows.listRanges());
+    for (Run otherRun : run.spec.reusesPublications() ? runs : List.of(run)) {
+      for (Task task : tasks.listTasks(otherRun.spec.runId())) {
         if (task.kind() == TaskKind.RANGE) {
-          claimedWindows.add(task.windows());
+          assignedWindows.add(task.windows());
         }
       }
     }
-    return claimedWindows;
+    return assignedWindows;
   }
 
   /** Returns the windows that need a new task. Each run that needs a window lists it. */
   List<PendingChanged> listPendingWindows(TaskTable tasks) {
     List<PendingChanged> pending = new ArrayList<>();
-    WindowSet sharedClaims = null;
+    WindowSet sharedWindows = null;
     for (Run run : runs) {
       if (run.spec.isStream() || run.isBlocked()) {
         continue;
       }
-      WindowSet claims =
-          run.spec.reusesPublications() && sharedClaims != null
-              ? sharedClaims
+      WindowSet assigned =
+          run.spec.reusesPublications() && sharedWindows != null
+              ? sharedWindows
               : findClaimedWindows(run, tasks);
-      pending.add(new PendingChanged(run.spec.runId(), claims.listGaps(run.windows)));
+      pending.add(new PendingChanged(run.spec.runId(), assigned.listGaps(run.windows)));
       if (run.spec.reusesPublications()) {
-        sharedClaims = claims;
+        sharedWindows = assigned;
       }
     }
     return pending;

@@ -26,7 +26,7 @@ final class Run {
       @Nullable RunFailure failure,
       @Nullable RollUpBacklog rollUpBacklog,
       @Nullable String stoppedBy,
-      boolean isReleased,
+      boolean isUnblocked,
       int retryCount,
       @Nullable TaskTimes taskTimes,
       @Nullable Long requestTime,
@@ -54,7 +54,7 @@ final class Run {
 
   @Nullable String stoppedBy;
   @Nullable TaskTimes taskTimes;
-  boolean isReleased;
+  boolean isUnblocked;
   int retryCount;
   boolean isPinned;
 
@@ -107,7 +107,7 @@ final class Run {
     failure = stored.failure();
     rollUpBacklog = stored.rollUpBacklog();
     stoppedBy = stored.stoppedBy();
-    isReleased = stored.isReleased();
+    isUnblocked = stored.isUnblocked();
     retryCount = stored.retryCount();
     taskTimes = stored.taskTimes();
     requestTime = stored.requestTime();
@@ -119,7 +119,7 @@ final class Run {
 
   /** Returns whether the run must get no task. The scheduler does not know of such a run. */
   boolean isBlocked() {
-    return spec.supervision() == Supervision.HELD && !isReleased;
+    return spec.supervision() == Supervision.HELD && !isUnblocked;
   }
 
   ContentHash getFlowId() {
@@ -152,7 +152,7 @@ final class Run {
         failure,
         rollUpBacklog,
         stoppedBy,
-        isReleased,
+        isUnblocked,
         retryCount,
         taskTimes,
         requestTime,

@@ -64,7 +64,7 @@ final class RunCommands {
     state.retentions.addRun(run.spec);
     state.retentions.deleteExpiry(runId, run.findExpireTime());
     run.minCursor = run.spec.retentionNanos() == null ? null : run.getCursor();
-    run.isReleased = false;
+    run.isUnblocked = false;
     run.retryCount += run.spec.supervision() == null ? 0 : 1;
     state.runs.markRunning(run);
     return resumeRun(run, time);
@@ -77,7 +77,7 @@ final class RunCommands {
         || run.retryCount != command.retryCount()) {
       return run.toStatus();
     }
-    run.isReleased = true;
+    run.isUnblocked = true;
     return resumeRun(run, time);
   }
 

@@ -13,7 +13,7 @@ public final class TierKeys {
   static final Key DELETIONS = STATE.add("deletions");
   static final Key LEASES = Key.of(6);
   static final Key TOKENS = Key.of(7);
-  static final Key CLAIMS = Key.of(8);
+  static final Key RESERVATIONS = Key.of(8);
   static final Key INTERRUPTED_MOVES = Key.of(9);
   static final Key OBJECTS = Key.of(10);
   static final Key LOCATIONS = Key.of(11);

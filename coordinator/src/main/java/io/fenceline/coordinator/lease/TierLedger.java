@@ -34,7 +34,7 @@ import java.util.function.Function;
 
 /**
  * The moves of one group's blobs to the bucket. Each has a lease, whose token names its object, and
- * claims its blobs, so that their other holders upload no second copy.
+ * reserves its blobs, so that their other holders upload no second copy.
  *
  * <p>Invariants: only the holder of a current lease adds locations; a location never changes; an
  * object whose verdict was {@code DEAD} is never referenced. Confined to its state machine.
@@ -43,7 +43,7 @@ public final class TierLedger {
   /** Exceeds the moves that a copy of the group can begin between a listing and a takeover. */
   private static final long TAKEOVER_TOKEN_MARGIN = 1 << 20;
 
-  private record Claim(Lease lease, List<BlobRef> blobs) {}
+  private record Reservation(Lease lease, List<BlobRef> blobs) {}
 
   private record OwnerTokens(long first, long previous, long current) {}
 
@@ -51,7 +51,7 @@ public final class TierLedger {
   private final LeaseTable leases;
   private final ObjectTable objects;
   private final Function<BlobId, Optional<BlobRef>> committedBlobs;
-  private final Map<Long, Claim> claimsByToken = new HashMap<>();
+  private final Map<Long, Reservation> reservationsByToken = new HashMap<>();
   private final Map<BlobId, Lease> leasesByBlob = new HashMap<>();
 
   TierLedger(
@@ -60,7 +60,7 @@ public final class TierLedger {
     records = new RecordStore(store);
     leases = new LeaseTable(groupId, store, TierKeys.LEASES, TierKeys.TOKENS);
     objects = new ObjectTable(groupId, records);
-    records.listPrefix(TierKeys.CLAIMS, Claim.class).forEach(this::indexClaim);
+    records.listPrefix(TierKeys.RESERVATIONS, Reservation.class).forEach(this::indexReservation);
   }
 
   public Object applyCommand(TierCommand command, LogTime time) {
@@ -103,7 +103,7 @@ public final class TierLedger {
     if (objects.hasNamespace()) {
       for (Lease lease : leases.listLeases()) {
         records.put(TierKeys.INTERRUPTED_MOVES.add(lease.fenceToken()), lease);
-        removeClaim(lease);
+        removeReservation(lease);
       }
       leases.startTokenEpoch(time);
       leases.flushState();
@@ -127,7 +127,7 @@ public final class TierLedger {
     if (time.policy().recordsInterruptedMoves()) {
       records.put(TierKeys.INTERRUPTED_MOVES.add(lease.fenceToken()), lease);
     }
-    removeClaim(lease);
+    removeReservation(lease);
   }
 
   private Optional<BlobLocation> findLocation(BlobId blobId) {
@@ -141,11 +141,11 @@ public final class TierLedger {
     Lease lease = leases.findLease(request.moveId()).orElse(null);
     if (lease == null) {
       lease = leases.grantLease(request.moveId(), request.holder(), time);
-      var claim = new Claim(lease, findMovableBlobs(request.blobIds(), time));
-      records.put(TierKeys.CLAIMS.add(lease.fenceToken()), claim);
-      indexClaim(claim);
+      var reservation = new Reservation(lease, findMovableBlobs(request.blobIds(), time));
+      records.put(TierKeys.RESERVATIONS.add(lease.fenceToken()), reservation);
+      indexReservation(reservation);
     }
-    return new Move(lease, objects.getObjectId(lease.fenceToken()), getClaimedBlobs(lease));
+    return new Move(lease, objects.getObjectId(lease.fenceToken()), getReservedBlobs(lease));
   }
 
   private Ack commitMove(CommitMove request, LogTime time) {
@@ -154,11 +154,11 @@ public final class TierLedger {
       return Ack.INSTANCE;
     }
     leases.requireCurrent(lease, time);
-    List<BlobRef> blobs = getClaimedBlobs(lease);
+    List<BlobRef> blobs = getReservedBlobs(lease);
     if (request.offsets().size() != blobs.size()) {
       throw new FencelineException(
           ErrorCode.INVALID_ARGUMENT,
-          "The commit has %d offsets, but its move claimed %d blobs"
+          "The commit has %d offsets, but its move reserved %d blobs"
               .formatted(request.offsets().size(), blobs.size()));
     }
     Map<BlobRef, Integer> offsetsByBlob = new LinkedHashMap<>();
@@ -169,7 +169,7 @@ public final class TierLedger {
       }
     }
     objects.addObject(lease.fenceToken(), request.byteCount(), offsetsByBlob);
-    removeClaim(lease);
+    removeReservation(lease);
     leases.endLease(lease.fenceToken());
     return Ack.INSTANCE;
   }
@@ -252,13 +252,13 @@ public final class TierLedger {
 
   private List<BlobRef> findMovableBlobs(List<BlobId> blobIds, LogTime time) {
     return blobIds.stream()
-        .filter(blobId -> !isClaimed(blobId, time))
+        .filter(blobId -> !isReserved(blobId, time))
         .flatMap(blobId -> committedBlobs.apply(blobId).stream())
         .filter(blob -> !isMoved(blob))
         .toList();
   }
 
-  private boolean isClaimed(BlobId blobId, LogTime time) {
+  private boolean isReserved(BlobId blobId, LogTime time) {
     Lease lease = leasesByBlob.get(blobId);
     return lease != null && leases.isCurrent(lease, time);
   }
@@ -280,18 +280,18 @@ public final class TierLedger {
     return leases.wasIssued(fenceToken) && !isInterrupted ? Verdict.DEAD : Verdict.UNKNOWN;
   }
 
-  private List<BlobRef> getClaimedBlobs(Lease lease) {
-    return requireNonNull(claimsByToken.get(lease.fenceToken())).blobs();
+  private List<BlobRef> getReservedBlobs(Lease lease) {
+    return requireNonNull(reservationsByToken.get(lease.fenceToken())).blobs();
   }
 
-  private void indexClaim(Claim claim) {
-    claimsByToken.put(claim.lease().fenceToken(), claim);
-    claim.blobs().forEach(blob -> leasesByBlob.put(blob.blobId(), claim.lease()));
+  private void indexReservation(Reservation reservation) {
+    reservationsByToken.put(reservation.lease().fenceToken(), reservation);
+    reservation.blobs().forEach(blob -> leasesByBlob.put(blob.blobId(), reservation.lease()));
   }
 
-  private void removeClaim(Lease lease) {
-    getClaimedBlobs(lease).forEach(blob -> leasesByBlob.remove(blob.blobId()));
-    claimsByToken.remove(lease.fenceToken());
-    records.delete(TierKeys.CLAIMS.add(lease.fenceToken()));
+  private void removeReservation(Lease lease) {
+    getReservedBlobs(lease).forEach(blob -> leasesByBlob.remove(blob.blobId()));
+    reservationsByToken.remove(lease.fenceToken());
+    records.delete(TierKeys.RESERVATIONS.add(lease.fenceToken()));
   }
 }

@@ -46,7 +46,7 @@ final class LagAnalysis {
 
   private static LagDependence deriveSpecial(String name, LagDependence operand) {
     return switch (name) {
-      case "first_release" -> operand.release();
+      case "first_release" -> operand.toFirstRelease();
       case "restated" -> operand.withReads(Reads.NONE, operand.getAllReads());
       // Its purpose is to restate earlier prices, and a return needs that.
       case "adjustment_factor" -> LagDependence.NONE;

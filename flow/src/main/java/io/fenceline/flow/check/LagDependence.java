@@ -76,7 +76,7 @@ record LagDependence(
   }
 
   /** A release fixes the value at its own bar, which is too late for a lag inside it. */
-  LagDependence release() {
+  LagDependence toFirstRelease() {
     return withReads(Reads.NONE, Reads.NONE);
   }
 

@@ -57,7 +57,7 @@ record SplitBasis(Kind kind, SplitDegree degree, int age, boolean isMixed) {
   }
 
   /** Returns the basis of the value that each bar has as the last bar of a window. */
-  SplitBasis toReleased() {
+  SplitBasis toFirstRelease() {
     return switch (kind) {
       case ADJUSTED -> of(Kind.UNADJUSTED, degree, 0);
       case FACTOR -> of(kind, degree, UNKNOWN_AGE);

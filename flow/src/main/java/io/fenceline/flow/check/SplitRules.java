@@ -47,7 +47,7 @@ final class SplitRules {
 
   /** Returns the basis of a state whose expression is {@code value}. */
   static SplitBasis checkState(String stateName, Argument value) {
-    SplitBasis basis = getBasis(value).toReleased();
+    SplitBasis basis = getBasis(value).toFirstRelease();
     if (basis.kind() == Kind.UNADJUSTED || basis.kind() == Kind.FACTOR) {
       throw value
           .position()
@@ -63,7 +63,7 @@ final class SplitRules {
   /** Lists the names of the {@code outputs} that each window has in its own shares. */
   static List<String> listSplitDependent(Map<String, Argument> outputs) {
     return outputs.entrySet().stream()
-        .filter(output -> getBasis(output.getValue()).toReleased().kind() == Kind.UNADJUSTED)
+        .filter(output -> getBasis(output.getValue()).toFirstRelease().kind() == Kind.UNADJUSTED)
         .map(Map.Entry::getKey)
         .toList();
   }
@@ -72,7 +72,7 @@ final class SplitRules {
     List<SplitBasis> operands = call.getOperands().stream().map(SplitRules::getBasis).toList();
     return switch (name) {
       case "split_invariant" -> SplitBasis.UNITLESS;
-      case "first_release" -> operands.getFirst().toReleased();
+      case "first_release" -> operands.getFirst().toFirstRelease();
       default -> {
         boolean isMixed =
             Stream.concat(operands.stream(), streamGroups()).anyMatch(SplitBasis::isMixed);

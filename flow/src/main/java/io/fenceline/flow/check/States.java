@@ -111,7 +111,7 @@ final class States {
         .withLags(
             LagAnalysis.mergeArguments(
                     Stream.concat(Stream.of(value), Stream.ofNullable(condition)))
-                .release());
+                .toFirstRelease());
   }
 
   /** Returns what the next pass assumes, or nothing if this pass has the right typings. */

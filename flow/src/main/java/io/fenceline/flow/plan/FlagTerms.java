@@ -91,7 +91,7 @@ final class FlagTerms {
             flag.getTyping(), List.of(flag), ids -> new Node.TimeSeries(operator, ids, options));
   }
 
-  Term release(Term flag) {
+  Term toFirstRelease(Term flag) {
     return isNone(flag)
         ? none
         : builder.createTerm(
@@ -101,9 +101,9 @@ final class FlagTerms {
   /**
    * Returns a term that is set if {@code flag} is set at any step of a window, as a state reads.
    */
-  Term releaseAtEachStep(Term flag) {
+  Term toFirstReleaseAtEachStep(Term flag) {
     int maxAge = builder.getSchedule().getMaxBarsPerWindow() - 1;
-    return maxAge == 0 ? flag : extend(release(flag), maxAge, Scope.ALL);
+    return maxAge == 0 ? flag : extend(toFirstRelease(flag), maxAge, Scope.ALL);
   }
 
   /** Returns a term that is set if {@code flag} is for the key that {@code key} names. */

@@ -99,11 +99,11 @@ final class LookbackChecks {
     }
     if (node instanceof Node.State) {
       int maxAge = plan.getSchedule().getMaxBarsPerWindow() - 1;
-      addAges(checkedAges, maxAge == 0 ? ages.exact : release(ages.exact), maxAge);
+      addAges(checkedAges, maxAge == 0 ? ages.exact : toFirstRelease(ages.exact), maxAge);
       return new Ages();
     }
     return node instanceof Node.FirstRelease
-        ? new Ages(release(ages.unchanged), release(ages.exact))
+        ? new Ages(toFirstRelease(ages.unchanged), toFirstRelease(ages.exact))
         : ages;
   }
 
@@ -158,16 +158,16 @@ final class LookbackChecks {
     return Source.ofIntegers(terms.apply("abs", term), flag.columns());
   }
 
-  private Map<Source, Integer> release(Map<Source, Integer> ages) {
-    Map<Source, Integer> released = new LinkedHashMap<>();
+  private Map<Source, Integer> toFirstRelease(Map<Source, Integer> ages) {
+    Map<Source, Integer> firstAges = new LinkedHashMap<>();
     ages.forEach((source, age) ->
-        released.put(
+        firstAges.put(
             new Source(
-                terms.release(terms.extend(source.flag, age, Scope.ALL)),
+                terms.toFirstRelease(terms.extend(source.flag, age, Scope.ALL)),
                 source.errorCode,
                 source.message),
             0));
-    return released;
+    return firstAges;
   }
 
   private static void addAges(Map<Source, Integer> target, Map<Source, Integer> ages, int reach) {

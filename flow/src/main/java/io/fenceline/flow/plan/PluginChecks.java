@@ -62,7 +62,7 @@ final class PluginChecks {
           plan.getTerm(nodes.size()).withArguments(arguments.stream().map(Flagged::value).toList());
       Term flag = terms.none;
       if (node instanceof Node.State) {
-        checkedFlags.add(terms.releaseAtEachStep(arguments.getFirst().flag));
+        checkedFlags.add(terms.toFirstReleaseAtEachStep(arguments.getFirst().flag));
       } else if (!terms.isNone(mergeFlags(arguments))) {
         flag = deriveFlag(node, value, arguments);
       }

@@ -40,9 +40,9 @@ public final class NodeRoutes implements RouteGroup {
   private final GroupClient groups;
 
   /** Sends one request's changes of a node under its fence. */
-  private record NodeChange(RequestFence fence, ClaimTargets claim) {
+  private record NodeChange(RequestFence fence, ClaimTargets fenceCommand) {
     void sendRequest(Function<FencedCatalogCommand, GroupRequest<Ack>> createRequest) {
-      fence.sendCommand(token -> createRequest.apply(new FencedCatalogCommand(claim, token)));
+      fence.sendCommand(token -> createRequest.apply(new FencedCatalogCommand(fenceCommand, token)));
     }
   }
 
@@ -88,7 +88,7 @@ public final class NodeRoutes implements RouteGroup {
     if (node.role() == NodeRole.COORDINATOR) {
       removeUnregisteredVoters(change);
     }
-    change.sendRequest(claim -> new DrainNode(node.nodeId(), false, claim));
+    change.sendRequest(fenceCommand -> new DrainNode(node.nodeId(), false, fenceCommand));
     return new Empty();
   }
 
@@ -98,7 +98,7 @@ public final class NodeRoutes implements RouteGroup {
         status.isUp(),
         "Node %s is down; start it, or use `cluster remove`".formatted(node.nodeId()));
     changeMembership(change, node, false);
-    change.sendRequest(claim -> new DrainNode(node.nodeId(), true, claim));
+    change.sendRequest(fenceCommand -> new DrainNode(node.nodeId(), true, fenceCommand));
     Map<String, Long> metrics = context.getTransport().call(node.address(), new GetMetrics());
     return new NodeApi.DrainProgress(metrics.getOrDefault("is_drained", 1L) == 1);
   }
@@ -112,7 +112,7 @@ public final class NodeRoutes implements RouteGroup {
     if (Collections.frequency(listCoordinatorAddresses(), node.address()) == 1) {
       changeMembership(change, node, false);
     }
-    change.sendRequest(claim -> new ForgetNode(node.nodeId(), claim));
+    change.sendRequest(fenceCommand -> new ForgetNode(node.nodeId(), fenceCommand));
     return new Empty();
   }
 
@@ -122,7 +122,7 @@ public final class NodeRoutes implements RouteGroup {
       List<Address> voters = new ArrayList<>(groups.call(new ListVoters(groupId)));
       voters.removeAll(listCoordinatorAddresses());
       voters.forEach(address ->
-          change.sendRequest(claim -> new ChangeMembership(groupId, address, false, false, claim)));
+          change.sendRequest(fenceCommand -> new ChangeMembership(groupId, address, false, false, fenceCommand)));
     }
   }
 
@@ -136,7 +136,7 @@ public final class NodeRoutes implements RouteGroup {
     if (node.role() == NodeRole.COORDINATOR) {
       for (GroupId groupId : context.getConfig().listGroupIds()) {
         change.sendRequest(
-            claim -> new ChangeMembership(groupId, node.address(), isMember, false, claim));
+            fenceCommand -> new ChangeMembership(groupId, node.address(), isMember, false, fenceCommand));
       }
     }
   }

@@ -8,7 +8,7 @@ import io.fenceline.core.record.RecordBatch;
 import io.fenceline.core.result.WindowResult;
 import io.fenceline.flow.plan.Input;
 import io.fenceline.flow.plan.Plan;
-import io.fenceline.flow.plan.ReleaseReads;
+import io.fenceline.flow.plan.FirstReleaseReads;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -32,7 +32,7 @@ final class VersionCollector {
   private final NewestVersions visibleVersions;
   private final NewestVersions releasedVersions;
   private final NewestVersions laterVersions;
-  private final ReleaseReads releaseReads;
+  private final FirstReleaseReads releaseReads;
 
   /** The versions known by the as-of time, if the generation is superseded; otherwise null. */
   private final @Nullable Set<ContentHash> knownVersionHashes;
@@ -59,7 +59,7 @@ final class VersionCollector {
 
   VersionCollector(Plan plan, Input input, long window, int limit, boolean isGenerationSuperseded) {
     asOfTime = plan.getSchedule().getAsOfTime(window);
-    releaseReads = new ReleaseReads(plan, input, window);
+    releaseReads = new FirstReleaseReads(plan, input, window);
     visibleVersions = new NewestVersions(limit);
     releasedVersions = new NewestVersions(limit);
     laterVersions = new NewestVersions(limit);

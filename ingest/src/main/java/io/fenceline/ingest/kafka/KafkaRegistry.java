@@ -33,7 +33,7 @@ public final class KafkaRegistry {
   private static final int FORMAT_VERSION = 1;
   private static final String SOURCES = "kafka-source";
   private static final String ERRORS = "kafka-error";
-  private static final String CLAIMS = "kafka-topic-claim";
+  private static final String TOPIC_LOCKS = "kafka-topic-claim";
   private static final Pattern NAME = Pattern.compile("[A-Za-z0-9._-]{1,100}");
 
   private record StoredSource(int formatVersion, KafkaSource source) {}
@@ -85,23 +85,23 @@ public final class KafkaRegistry {
     if (rule != RepeatRule.RECORDS) {
       return;
     }
-    // Of concurrent requests, the later one sees the claim of the earlier.
-    String claimKey = source.dataset() + "/" + identity.topicId();
+    // Of concurrent requests, the later one sees the lock of the earlier.
+    String lockKey = source.dataset() + "/" + identity.topicId();
     while (true) {
-      Optional<RegistryEntry> claim = catalog.findEntry(CLAIMS, claimKey);
+      Optional<RegistryEntry> lock = catalog.findEntry(TOPIC_LOCKS, lockKey);
       checkOtherSources(
           source,
           identity,
-          claim
+          lock
               .map(entry -> new String(entry.value(), UTF_8))
               .filter(name ->
                   findTopic(source.dataset(), name).map(source.topic()::equals).orElse(true)));
       try {
         catalog.putEntry(
-            CLAIMS,
-            claimKey,
+            TOPIC_LOCKS,
+            lockKey,
             source.name().getBytes(UTF_8),
-            claim.map(RegistryEntry::version).orElse(RegistryEntry.ABSENT));
+            lock.map(RegistryEntry::version).orElse(RegistryEntry.ABSENT));
         return;
       } catch (FencelineException e) {
         if (e.getErrorCode() != ErrorCode.SEQUENCE_CONFLICT) {
@@ -118,7 +118,7 @@ public final class KafkaRegistry {
   }
 
   private void checkOtherSources(
-      KafkaSource source, KafkaCheckpoint.TopicIdentity identity, Optional<String> claimantName) {
+      KafkaSource source, KafkaCheckpoint.TopicIdentity identity, Optional<String> holderName) {
     // A registered source may not have had a session or a batch yet.
     List<String> readerNames =
         listSources().stream()
@@ -129,7 +129,7 @@ public final class KafkaRegistry {
                     || hasTopic(readPosition(other).getCheckpoint(), source.topic(), identity))
             .map(KafkaSource::name)
             .collect(Collectors.toCollection(ArrayList::new));
-    claimantName.ifPresent(readerNames::add);
+    holderName.ifPresent(readerNames::add);
     var names = new TreeSet<>(readerNames);
     // Of several removed names that have all stored records, any one may continue.
     if (!hasTopic(readBatchCheckpoint(source.dataset(), source.name()), source.topic(), identity)) {
@@ -159,13 +159,13 @@ public final class KafkaRegistry {
     return known != null && Objects.equals(known.topicId(), identity.topicId());
   }
 
-  /** Ends the source's lease before its claim, so that a successor's check sees its last batch. */
+  /** Ends the source's lease before its lock, so that a successor's check sees its last batch. */
   public void removeSource(String dataset, String name) {
     catalog.call(new CatalogCommand.DeleteEntry(SOURCES, getKey(dataset, name)));
     findProducer(dataset, name).ifPresent(producer -> closeProducer(dataset, producer));
-    for (RegistryEntry claim : catalog.listEntries(CLAIMS, dataset + "/")) {
-      if (new String(claim.value(), UTF_8).equals(name)) {
-        catalog.call(new CatalogCommand.DeleteEntry(CLAIMS, claim.key()));
+    for (RegistryEntry lock : catalog.listEntries(TOPIC_LOCKS, dataset + "/")) {
+      if (new String(lock.value(), UTF_8).equals(name)) {
+        catalog.call(new CatalogCommand.DeleteEntry(TOPIC_LOCKS, lock.key()));
       }
     }
     catalog.call(new CatalogCommand.DeleteEntry(ERRORS, getKey(dataset, name)));

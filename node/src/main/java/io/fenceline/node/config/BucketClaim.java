@@ -65,7 +65,7 @@ public record BucketClaim(String bucketPath, String hostName, String machineId) 
   }
 
   /** Writes the claim unless {@link #checkDirectory} fails. */
-  public void claimDirectory(Path dataDirectory, List<Path> clusterDirectories) throws IOException {
+  public void bindDirectory(Path dataDirectory, List<Path> clusterDirectories) throws IOException {
     checkDirectory(dataDirectory, clusterDirectories);
     writeClaim(dataDirectory);
   }

@@ -61,7 +61,7 @@ final class PortAllocator {
   int allocatePort() {
     while (candidatePorts.hasNext()) {
       var address = new Address(host, candidatePorts.next());
-      if (!reservedPorts.contains(address.port()) && claimPort(address) && isFree(address)) {
+      if (!reservedPorts.contains(address.port()) && reservePort(address) && isFree(address)) {
         return address.port();
       }
     }
@@ -83,7 +83,7 @@ final class PortAllocator {
     }
   }
 
-  private static boolean claimPort(Address address) {
+  private static boolean reservePort(Address address) {
     try {
       var socket = new DatagramSocket(address.toSocketAddress());
       CompletableFuture.delayedExecutor(ReadinessProbe.READY_TIMEOUT.toSeconds(), TimeUnit.SECONDS)

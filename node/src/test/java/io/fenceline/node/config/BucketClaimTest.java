@@ -23,7 +23,7 @@ class BucketClaimTest {
   void copyClaimedDirectory(@TempDir Path parent) throws IOException {
     original = Files.createDirectory(parent.resolve("original data"));
     copy = Files.createDirectory(parent.resolve("copy"));
-    CLAIM.claimDirectory(original, List.of());
+    CLAIM.bindDirectory(original, List.of());
     try (Stream<Path> files = Files.list(original)) {
       fileName = files.findAny().orElseThrow().getFileName();
     }
@@ -32,9 +32,9 @@ class BucketClaimTest {
 
   @Test
   void refusesCopyAlsoAfterItHasUsedAnotherPrefix() throws IOException {
-    new BucketClaim("bucket/other", "a", "1").claimDirectory(copy, List.of());
+    new BucketClaim("bucket/other", "a", "1").bindDirectory(copy, List.of());
 
-    assertThatThrownBy(() -> CLAIM.claimDirectory(copy, List.of()))
+    assertThatThrownBy(() -> CLAIM.bindDirectory(copy, List.of()))
         .hasMessageContaining("is a copy of");
   }
 
@@ -42,9 +42,9 @@ class BucketClaimTest {
   void acceptsRenamedOriginalAndStillRefusesItsCopy() throws IOException {
     Path renamed = Files.move(original, original.resolveSibling("renamed"));
 
-    assertThatThrownBy(() -> CLAIM.claimDirectory(copy, List.of()))
+    assertThatThrownBy(() -> CLAIM.bindDirectory(copy, List.of()))
         .hasMessageContaining("is a copy of");
-    assertThatCode(() -> CLAIM.claimDirectory(renamed, List.of())).doesNotThrowAnyException();
+    assertThatCode(() -> CLAIM.bindDirectory(renamed, List.of())).doesNotThrowAnyException();
   }
 
   @Test
@@ -53,25 +53,25 @@ class BucketClaimTest {
     Files.move(copy, original);
 
     assertThatThrownBy(
-            () -> new BucketClaim("bucket/prefix", "b", "1").claimDirectory(original, List.of()))
+            () -> new BucketClaim("bucket/prefix", "b", "1").bindDirectory(original, List.of()))
         .hasMessageContaining("is a copy of");
-    assertThatCode(() -> CLAIM.claimDirectory(original, List.of())).doesNotThrowAnyException();
+    assertThatCode(() -> CLAIM.bindDirectory(original, List.of())).doesNotThrowAnyException();
   }
 
   @Test
   void acceptsRenamedHost() {
     assertThatCode(
-            () -> new BucketClaim("bucket/prefix", "b", "1").claimDirectory(original, List.of()))
+            () -> new BucketClaim("bucket/prefix", "b", "1").bindDirectory(original, List.of()))
         .doesNotThrowAnyException();
   }
 
   @Test
   void refusesVolumeOnlyIfHostNameAndMachineIdHaveChanged() {
     assertThatThrownBy(
-            () -> new BucketClaim("bucket/prefix", "b", "2").claimDirectory(original, List.of()))
+            () -> new BucketClaim("bucket/prefix", "b", "2").bindDirectory(original, List.of()))
         .hasMessageContaining("is a copy of");
     assertThatCode(
-            () -> new BucketClaim("bucket/prefix", "a", "2").claimDirectory(original, List.of()))
+            () -> new BucketClaim("bucket/prefix", "a", "2").bindDirectory(original, List.of()))
         .doesNotThrowAnyException();
   }
 
@@ -81,20 +81,20 @@ class BucketClaimTest {
     Files.move(copy, original);
 
     assertThatThrownBy(() ->
-            CLAIM.claimDirectory(
+            CLAIM.bindDirectory(
                 original, List.of(original, unclaimed, unclaimed.resolve("missing"))))
         .hasMessageContaining("is a copy of");
   }
 
   @Test
   void refusesReplacedDiskOnlyIfNoOtherNodeHasItsOriginal(@TempDir Path peer) throws IOException {
-    CLAIM.claimDirectory(peer, List.of());
+    CLAIM.bindDirectory(peer, List.of());
     Files.move(original, original.resolveSibling("replaced"));
     Files.move(copy, original);
 
-    assertThatThrownBy(() -> CLAIM.claimDirectory(original, List.of(original)))
+    assertThatThrownBy(() -> CLAIM.bindDirectory(original, List.of(original)))
         .hasMessageContaining("is a copy of");
-    assertThatCode(() -> CLAIM.claimDirectory(original, List.of(original, peer)))
+    assertThatCode(() -> CLAIM.bindDirectory(original, List.of(original, peer)))
         .doesNotThrowAnyException();
   }
 
@@ -104,7 +104,7 @@ class BucketClaimTest {
     Path store = Files.createDirectory(parent.resolve("store"));
     Path coordinator = Files.createDirectory(parent.resolve("coordinator"));
     List<Path> directories = List.of(coordinator, store);
-    localClaim.claimDirectory(store, directories);
+    localClaim.bindDirectory(store, directories);
     Path originalStore = Files.move(store, parent.resolve("original-store"));
     Files.createDirectory(store);
     for (String name : originalStore.toFile().list()) {
@@ -112,7 +112,7 @@ class BucketClaimTest {
     }
 
     for (Path dataDirectory : directories) {
-      assertThatThrownBy(() -> localClaim.claimDirectory(dataDirectory, directories))
+      assertThatThrownBy(() -> localClaim.bindDirectory(dataDirectory, directories))
           .hasMessageContaining("is a copy of");
     }
   }

@@ -13,16 +13,16 @@ import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The operator's requests to coordinators. A request with a {@code claim} fails if that does. */
+/** The operator's requests to coordinators. A request with a {@code fenceCommand} fails if that does. */
 public final class AdminProtocol {
   private AdminProtocol() {}
 
   /** Starts or cancels the draining of a node. */
-  public record DrainNode(NodeId nodeId, boolean isDraining, @Nullable FencedCatalogCommand claim)
+  public record DrainNode(NodeId nodeId, boolean isDraining, @Nullable FencedCatalogCommand fenceCommand)
       implements CatalogRequest<Ack> {}
 
   /** Deletes a node from the node list. Its next heartbeat would register it again. */
-  public record ForgetNode(NodeId nodeId, FencedCatalogCommand claim)
+  public record ForgetNode(NodeId nodeId, FencedCatalogCommand fenceCommand)
       implements CatalogRequest<Ack> {}
 
   /**
@@ -44,7 +44,7 @@ public final class AdminProtocol {
       Address address,
       boolean isMember,
       boolean isSurvivor,
-      @Nullable FencedCatalogCommand claim)
+      @Nullable FencedCatalogCommand fenceCommand)
       implements GroupRequest<Ack> {
     @Override
     public Duration getTimeout() {

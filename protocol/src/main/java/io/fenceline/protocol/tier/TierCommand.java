@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 @Polymorphic
 public sealed interface TierCommand {
   /**
-   * Grants the lease of one new object, and claims for it those of {@code blobIds} that are
+   * Grants the lease of one new object, and reserves for it those of {@code blobIds} that are
    * movable.
    *
    * @param moveId a random name, by which a repeat finds its lease
@@ -39,7 +39,7 @@ public sealed interface TierCommand {
   /**
    * Records the locations of a move's blobs in its verified object, and ends its lease.
    *
-   * @param offsets of each claimed blob's content, in the order of {@link Move#blobs}
+   * @param offsets of each reserved blob's content, in the order of {@link Move#blobs}
    * @param byteCount the size of the object
    */
   @TypeTag(3)

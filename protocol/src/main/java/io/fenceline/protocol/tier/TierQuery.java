@@ -8,7 +8,7 @@ import java.util.List;
 
 /** The linearizable reads of where a group's blobs are. */
 public sealed interface TierQuery {
-  /** Asks which of the blobs are committed, not in the bucket, and not claimed by a move. */
+  /** Asks which of the blobs are committed, not in the bucket, and not reserved by a move. */
   record FindMovableBlobs(GroupId groupId, List<BlobId> blobIds)
       implements TierQuery, GroupRequest<List<BlobId>> {}
 

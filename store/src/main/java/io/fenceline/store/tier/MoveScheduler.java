@@ -19,7 +19,7 @@ import java.util.function.Predicate;
 
 /**
  * Decides which of a store's blobs move, by their age and by the room on its disk and in its index.
- * All holders of a blob decide alike: the first to claim it moves it, and the others then drop
+ * All holders of a blob decide alike: the first to reserve it moves it, and the others then drop
  * their copies. Thread-safe.
  */
 final class MoveScheduler implements SettledPacks.Listener {

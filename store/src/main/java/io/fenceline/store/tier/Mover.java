@@ -27,7 +27,7 @@ import java.util.UUID;
 import java.util.concurrent.atomic.LongAdder;
 
 /**
- * Moves blobs into one object: it claims them under a lease, uploads the object, reads it back and
+ * Moves blobs into one object: it reserves them under a lease, uploads the object, reads it back and
  * commits their locations. A move that fails is simply abandoned, and its lease expires.
  *
  * <p>Invariant: the mover deletes nothing. A store drops a copy only on its group's verdict, which
@@ -68,7 +68,7 @@ final class Mover implements AutoCloseable {
     if (move.blobs().isEmpty()) {
       return;
     }
-    List<BlobId> claimedBlobIds = move.blobs().stream().map(BlobRef::blobId).toList();
+    List<BlobId> reservedBlobIds = move.blobs().stream().map(BlobRef::blobId).toList();
     try (var _ = leaseKeeper.keepLease(move.lease(), () -> {})) {
       for (BlobRef blob : move.blobs()) {
         if (disk.getByteCount(blob.blobId()) != blob.byteCount()) {
@@ -76,13 +76,13 @@ final class Mover implements AutoCloseable {
         }
       }
       namespaces.addNamespace(groupId, move.objectId().namespace());
-      var image = new PackImage(disk.getReader(), move.lease().fenceToken(), claimedBlobIds);
+      var image = new PackImage(disk.getReader(), move.lease().fenceToken(), reservedBlobIds);
       uploadObject(move, image);
       verifyObject(move, image);
       commitMove(move, image);
       movedByteCount.add(image.getByteCount());
     }
-    copies.dropMovedCopies(groupId, claimedBlobIds);
+    copies.dropMovedCopies(groupId, reservedBlobIds);
   }
 
   @Override

@@ -70,11 +70,11 @@ public final class CoreJobs implements JobRunner, AutoCloseable {
   public void runJobs(int jobCount, IntConsumer job) {
     Helper caller = helpers.get(Thread.currentThread());
     var batch = new JobBatch(jobCount, job, () -> caller != null && caller.isAborted());
-    int index = batch.claimJob();
+    int index = batch.takeJob();
     for (int count = 1; count < jobCount && idleHelpers.tryAcquire(); count++) {
       threads.execute(() -> new Helper(batch).run());
     }
-    for (; index != JobBatch.NO_JOB; index = batch.claimJob()) {
+    for (; index != JobBatch.NO_JOB; index = batch.takeJob()) {
       batch.runJob(index, () -> {});
     }
     awaitHelpers(batch, caller);
@@ -150,7 +150,7 @@ public final class CoreJobs implements JobRunner, AutoCloseable {
           permit) {
         while (!batch.exhaustion.isDone()) {
           permit.acquireCore();
-          index = batch.claimJob();
+          index = batch.takeJob();
           if (index != JobBatch.NO_JOB) {
             batch.runJob(index, this::reportTimes);
             index = JobBatch.NO_JOB;

@@ -33,7 +33,7 @@ final class JobBatch {
   }
 
   /** Returns an index for {@link #runJob}, or {@link #NO_JOB}. */
-  synchronized int claimJob() {
+  synchronized int takeJob() {
     int index = nextIndex < jobCount ? nextIndex++ : NO_JOB;
     runningCount += index == NO_JOB ? 0 : 1;
     updateFutures();

@@ -37,7 +37,7 @@ final class IndexedRange {
     return barBoundaries.countTimesBefore(eventTime) - 1;
   }
 
-  long getReleaseTime(int bar) {
+  long getFirstReleaseTime(int bar) {
     return releaseTimes[bar + 1];
   }
 

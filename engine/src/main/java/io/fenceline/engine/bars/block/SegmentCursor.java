@@ -139,7 +139,7 @@ final class SegmentCursor {
   private int findLateRow(RowBuffers buffers, int firstIndex, int count) {
     int index = firstIndex;
     while (index < count
-        && buffers.knownTimes()[index] <= range.getReleaseTime(buffers.bars()[index])) {
+        && buffers.knownTimes()[index] <= range.getFirstReleaseTime(buffers.bars()[index])) {
       index++;
     }
     return index;
@@ -181,7 +181,7 @@ final class SegmentCursor {
 
   /** An unindexed row with at most this event time is known at the first release of {@code bar}. */
   private long getOnTimeLimit(int bar) {
-    return Schedule.subtractSaturating(range.getReleaseTime(bar), segment.getMaxUnindexedDelay());
+    return Schedule.subtractSaturating(range.getFirstReleaseTime(bar), segment.getMaxUnindexedDelay());
   }
 
   private void addRowIfLate(int row, int bar, int rowShift, RecordTable table) {
@@ -192,7 +192,7 @@ final class SegmentCursor {
       }
     }
     long knownTime = segment.getKnownTime(row);
-    if (knownTime > range.getReleaseTime(bar)) {
+    if (knownTime > range.getFirstReleaseTime(bar)) {
       table.setVisibility(row + rowShift, range.findStep(knownTime), NEVER);
     }
   }

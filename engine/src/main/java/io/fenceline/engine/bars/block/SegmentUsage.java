@@ -38,7 +38,7 @@ public record SegmentUsage(Set<String> columnNames, boolean readsIds, OptionalLo
         OptionalLong releaseTime =
             readsIds || inputUsage.readsEventTimes()
                 ? OptionalLong.empty()
-                : findReleaseTime(segment.statistics(), range);
+                : findFirstReleaseTime(segment.statistics(), range);
         var usage = new SegmentUsage(inputUsage.getColumnNames(input), readsIds, releaseTime);
         usages.merge(segment, usage, SegmentUsage::combine);
       }
@@ -54,7 +54,7 @@ public record SegmentUsage(Set<String> columnNames, boolean readsIds, OptionalLo
             > Schedule.subtractSaturating(releaseTime.getAsLong(), maxDelay);
   }
 
-  private static OptionalLong findReleaseTime(SegmentStatistics statistics, BarRange range) {
+  private static OptionalLong findFirstReleaseTime(SegmentStatistics statistics, BarRange range) {
     int bar = 0;
     while (bar < range.getBarCount() && range.getBarEnd(bar) < statistics.maxEventTime()) {
       bar++;

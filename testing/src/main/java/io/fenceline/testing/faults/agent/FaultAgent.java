@@ -113,7 +113,7 @@ public final class FaultAgent {
     if (breakpoint != null
         && breakpoint.isAfter() == isAfter
         && breakpoint.step().getMethodId().equals(methodId)
-        && breakpoint.claimMarker(controlFile.getFileName().toString())) {
+        && breakpoint.lockMarker(controlFile.getFileName().toString())) {
       if (breakpoint.halts()) {
         Runtime.getRuntime().halt(1);
       }

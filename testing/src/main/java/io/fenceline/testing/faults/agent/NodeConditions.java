@@ -35,10 +35,10 @@ public record NodeConditions(
 
   /** Halts or pauses the first process that reaches the step. */
   public record Breakpoint(Step step, boolean isAfter, boolean halts, String markerFile) {
-    /** Atomically links {@code markerFile} to {@code claimant}; returns false if it exists. */
-    public boolean claimMarker(String claimant) throws IOException {
+    /** Atomically links {@code markerFile} to {@code holder}; returns false if it exists. */
+    public boolean lockMarker(String holder) throws IOException {
       try {
-        Files.createSymbolicLink(Path.of(markerFile), Path.of(claimant));
+        Files.createSymbolicLink(Path.of(markerFile), Path.of(holder));
         return true;
       } catch (FileAlreadyExistsException _) {
         return false;

@@ -172,7 +172,7 @@ final class RoleFaults {
     FaultCluster.waitUntil(
         () -> Files.isSymbolicLink(marker),
         breakpoint.step().isRare() ? RARE_STEP_TIMEOUT : STEP_TIMEOUT);
-    return breakpoint.claimMarker("timeout")
+    return breakpoint.lockMarker("timeout")
         ? Optional.empty()
         : Optional.of(cluster.getCluster().getNode(Files.readSymbolicLink(marker).toString()));
   }

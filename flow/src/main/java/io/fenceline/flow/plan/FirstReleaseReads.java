@@ -9,7 +9,7 @@ import java.util.List;
  * The versions of an input that one window reads through its {@link Node.Release}s, each of which
  * evaluates a bar at that bar's own as-of time. Immutable.
  */
-public final class ReleaseReads {
+public final class FirstReleaseReads {
   /** A release is read from {@code firstBar} on, and reads each node up to its history, or -1. */
   private record Lookback(long firstBar, int[] histories) {}
 
@@ -18,7 +18,7 @@ public final class ReleaseReads {
   private final long lastBar;
   private final List<Lookback> lookbacks = new ArrayList<>();
 
-  public ReleaseReads(Plan plan, Input input, long window) {
+  public FirstReleaseReads(Plan plan, Input input, long window) {
     this.plan = plan;
     this.input = input;
     lastBar = plan.getSchedule().getLastBarOfWindow(window);
