@@ -79,8 +79,7 @@ public record NodeRunner(
     NodeCredentials credentials = directory.loadCredentials(spec.nodeId());
     boolean isStorageNode = spec.role() == NodeRole.COORDINATOR || spec.role() == NodeRole.STORE;
     if (isStorageNode) {
-      new ClusterFingerprint(credentials.secret(), config.copyCount())
-          .bindDirectory(dataDirectory);
+      new ClusterFingerprint(credentials.secret(), config.copyCount()).bindDirectory(dataDirectory);
     }
     var context =
         new NodeContext(

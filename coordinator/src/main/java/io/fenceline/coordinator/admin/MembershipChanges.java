@@ -77,7 +77,8 @@ public final class MembershipChanges {
   }
 
   /** Call it under the change's lock, so that a later request's change follows this one. */
-  private static void applyFenceCommand(NodeContext context, @Nullable FencedCatalogCommand fenceCommand) {
+  private static void applyFenceCommand(
+      NodeContext context, @Nullable FencedCatalogCommand fenceCommand) {
     if (fenceCommand != null) {
       context.getGroupClient().call(fenceCommand);
     }

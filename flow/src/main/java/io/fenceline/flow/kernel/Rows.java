@@ -195,7 +195,7 @@ public final class Rows {
   }
 
   /** Adds the products in the order of {@link #computeSum}. */
-  static double computeProductSum(double[] x, double[] y, int count) {
+  public static double computeProductSum(double[] x, double[] y, int count) {
     double sum0 = 0;
     double sum1 = 0;
     double sum2 = 0;

@@ -110,13 +110,13 @@ final class NewtonSystem {
       double[] entries = factor[row];
       for (int column = 0; column <= row; column++) {
         double entry =
-            Vectors.computeDotProduct(freeColumns[row], freeColumns[column], freeCount)
-                - Vectors.computeDotProduct(entries, factor[column], column);
+            Rows.computeProductSum(freeColumns[row], freeColumns[column], freeCount)
+                - Rows.computeProductSum(entries, factor[column], column);
         double addend = row < problem.riskColumns().length ? 1 : damping * fullDiagonal[row];
         entries[column] =
             column < row ? entry / factor[column][column] : Math.sqrt(Math.max(0, entry) + addend);
       }
-      step[row] = (residuals[row] - Vectors.computeDotProduct(entries, step, row)) / entries[row];
+      step[row] = (residuals[row] - Rows.computeProductSum(entries, step, row)) / entries[row];
     }
     for (int row = columns.length - 1; row >= 0; row--) {
       step[row] /= factor[row][row];

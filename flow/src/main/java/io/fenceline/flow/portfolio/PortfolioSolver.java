@@ -1,5 +1,6 @@
 package io.fenceline.flow.portfolio;
 
+import io.fenceline.flow.kernel.Rows;
 import java.util.stream.Stream;
 
 /**
@@ -140,7 +141,7 @@ final class PortfolioSolver {
    */
   private double searchLine(double[] step, double maxLength) {
     double initialSlope = -Vectors.computeDotProduct(step, residuals);
-    double riskCurvature = Vectors.computeDotProduct(step, step, riskCount);
+    double riskCurvature = Rows.computeProductSum(step, step, riskCount);
     double low = 0;
     double lowSlope = initialSlope;
     double high = Double.POSITIVE_INFINITY;

@@ -42,7 +42,8 @@ public final class NodeRoutes implements RouteGroup {
   /** Sends one request's changes of a node under its fence. */
   private record NodeChange(RequestFence fence, ClaimTargets fenceCommand) {
     void sendRequest(Function<FencedCatalogCommand, GroupRequest<Ack>> createRequest) {
-      fence.sendCommand(token -> createRequest.apply(new FencedCatalogCommand(fenceCommand, token)));
+      fence.sendCommand(
+          token -> createRequest.apply(new FencedCatalogCommand(fenceCommand, token)));
     }
   }
 
@@ -122,7 +123,8 @@ public final class NodeRoutes implements RouteGroup {
       List<Address> voters = new ArrayList<>(groups.call(new ListVoters(groupId)));
       voters.removeAll(listCoordinatorAddresses());
       voters.forEach(address ->
-          change.sendRequest(fenceCommand -> new ChangeMembership(groupId, address, false, false, fenceCommand)));
+          change.sendRequest(
+              fenceCommand -> new ChangeMembership(groupId, address, false, false, fenceCommand)));
     }
   }
 
@@ -135,8 +137,8 @@ public final class NodeRoutes implements RouteGroup {
   private void changeMembership(NodeChange change, NodeInfo node, boolean isMember) {
     if (node.role() == NodeRole.COORDINATOR) {
       for (GroupId groupId : context.getConfig().listGroupIds()) {
-        change.sendRequest(
-            fenceCommand -> new ChangeMembership(groupId, node.address(), isMember, false, fenceCommand));
+        change.sendRequest(fenceCommand ->
+            new ChangeMembership(groupId, node.address(), isMember, false, fenceCommand));
       }
     }
   }

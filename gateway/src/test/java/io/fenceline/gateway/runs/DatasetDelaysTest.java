@@ -17,13 +17,11 @@ import io.fenceline.core.segment.SegmentStatistics;
 import io.fenceline.core.segment.SegmentWriter;
 import io.fenceline.protocol.catalog.DatasetInfo;
 import io.fenceline.protocol.catalog.DatasetStatistics;
-import io.fenceline.protocol.catalog.SegmentFilter;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -35,19 +33,7 @@ class DatasetDelaysTest {
   private final AtomicInteger loadCount = new AtomicInteger();
   private final InputTimes inputTimes =
       new InputTimes(
-          new InputTimes.ManifestReader() {
-            @Override
-            public <T> T readSegments(
-                DatasetInfo dataset,
-                SegmentFilter filter,
-                int maxCount,
-                Function<List<SegmentRef>, T> reader) {
-              return reader.apply(
-                  List.copyOf(segments.keySet()).stream()
-                      .filter(each -> filter.includesSegment(each.statistics()))
-                      .toList());
-            }
-          },
+          new FakeManifestReader(segments.keySet()),
           segment -> {
             loadCount.incrementAndGet();
             return segments.get(segment);

@@ -26,12 +26,10 @@ import io.fenceline.gateway.flows.InputReads;
 import io.fenceline.gateway.runs.SegmentTimes.Sample;
 import io.fenceline.protocol.catalog.DatasetInfo;
 import io.fenceline.protocol.catalog.DatasetStatistics;
-import io.fenceline.protocol.catalog.SegmentFilter;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 
 class DelayCheckerTest {
@@ -115,20 +113,7 @@ class DelayCheckerTest {
             List.of(dataset),
             List.of(),
             RestatedLags.NONE);
-    var manifests =
-        new InputTimes.ManifestReader() {
-          @Override
-          public <T> T readSegments(
-              DatasetInfo info,
-              SegmentFilter filter,
-              int maxCount,
-              Function<List<SegmentRef>, T> reader) {
-            return reader.apply(
-                List.copyOf(segments.keySet()).stream()
-                    .filter(each -> filter.includesSegment(each.statistics()))
-                    .toList());
-          }
-        };
+    var manifests = new FakeManifestReader(segments.keySet());
     return new DelayChecker(flow, new InputReads(flow), new InputTimes(manifests, segments::get));
   }
 }

@@ -15,12 +15,10 @@ import io.fenceline.core.segment.SegmentRef;
 import io.fenceline.core.segment.SegmentWriter;
 import io.fenceline.protocol.catalog.DatasetInfo;
 import io.fenceline.protocol.catalog.DatasetStatistics;
-import io.fenceline.protocol.catalog.SegmentFilter;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Function;
 import java.util.function.IntToLongFunction;
 import java.util.function.LongFunction;
 import org.junit.jupiter.api.Test;
@@ -29,24 +27,12 @@ class InputTimesTest {
   private static final int SEGMENT_COUNT = 20;
   private static final int ROW_COUNT = 1_000;
 
-  private int claimedByteCount = 10 << 20;
+  private int statedByteCount = 10 << 20;
   private final Map<SegmentRef, Segment> segments = new LinkedHashMap<>();
   private final AtomicInteger loadCount = new AtomicInteger();
   private final InputTimes inputTimes =
       new InputTimes(
-          new InputTimes.ManifestReader() {
-            @Override
-            public <T> T readSegments(
-                DatasetInfo dataset,
-                SegmentFilter filter,
-                int maxCount,
-                Function<List<SegmentRef>, T> reader) {
-              return reader.apply(
-                  List.copyOf(segments.keySet()).stream()
-                      .filter(each -> filter.includesSegment(each.statistics()))
-                      .toList());
-            }
-          },
+          new FakeManifestReader(segments.keySet()),
           segment -> {
             loadCount.incrementAndGet();
             return segments.get(segment);
@@ -62,7 +48,7 @@ class InputTimesTest {
         rows.addRow("K" + row, time, 0, time + Times.HOUR, false);
       }
       EncodedSegment encoded = SegmentWriter.write(rows.build());
-      var blob = new BlobRef(null, ContentHash.of("day" + day), claimedByteCount, List.of());
+      var blob = new BlobRef(null, ContentHash.of("day" + day), statedByteCount, List.of());
       segments.put(
           new SegmentRef(blob, encoded.statistics()),
           Segment.open(encoded.bytes(), encoded.statistics()));
@@ -98,7 +84,7 @@ class InputTimesTest {
 
   @Test
   void reportsARangeAboveTheScanLimitAsUnchecked() {
-    claimedByteCount = 60 << 20;
+    statedByteCount = 60 << 20;
     DatasetInfo ticks = createDataset(row -> (row + 1) * Times.SECOND);
     var schedule = new Schedule(null, Times.HOUR, Times.HOUR, 0);
 

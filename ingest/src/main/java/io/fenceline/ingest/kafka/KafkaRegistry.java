@@ -92,8 +92,7 @@ public final class KafkaRegistry {
       checkOtherSources(
           source,
           identity,
-          lock
-              .map(entry -> new String(entry.value(), UTF_8))
+          lock.map(entry -> new String(entry.value(), UTF_8))
               .filter(name ->
                   findTopic(source.dataset(), name).map(source.topic()::equals).orElse(true)));
       try {

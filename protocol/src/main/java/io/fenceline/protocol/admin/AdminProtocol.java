@@ -13,12 +13,16 @@ import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The operator's requests to coordinators. A request with a {@code fenceCommand} fails if that does. */
+/**
+ * The operator's requests to coordinators. A request with a {@code fenceCommand} fails if that
+ * does.
+ */
 public final class AdminProtocol {
   private AdminProtocol() {}
 
   /** Starts or cancels the draining of a node. */
-  public record DrainNode(NodeId nodeId, boolean isDraining, @Nullable FencedCatalogCommand fenceCommand)
+  public record DrainNode(
+      NodeId nodeId, boolean isDraining, @Nullable FencedCatalogCommand fenceCommand)
       implements CatalogRequest<Ack> {}
 
   /** Deletes a node from the node list. Its next heartbeat would register it again. */

@@ -27,8 +27,8 @@ import java.util.UUID;
 import java.util.concurrent.atomic.LongAdder;
 
 /**
- * Moves blobs into one object: it reserves them under a lease, uploads the object, reads it back and
- * commits their locations. A move that fails is simply abandoned, and its lease expires.
+ * Moves blobs into one object: it reserves them under a lease, uploads the object, reads it back
+ * and commits their locations. A move that fails is simply abandoned, and its lease expires.
  *
  * <p>Invariant: the mover deletes nothing. A store drops a copy only on its group's verdict, which
  * follows a commit that the group has fenced. Thread-safe.

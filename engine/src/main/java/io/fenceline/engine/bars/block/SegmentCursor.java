@@ -181,7 +181,8 @@ final class SegmentCursor {
 
   /** An unindexed row with at most this event time is known at the first release of {@code bar}. */
   private long getOnTimeLimit(int bar) {
-    return Schedule.subtractSaturating(range.getFirstReleaseTime(bar), segment.getMaxUnindexedDelay());
+    return Schedule.subtractSaturating(
+        range.getFirstReleaseTime(bar), segment.getMaxUnindexedDelay());
   }
 
   private void addRowIfLate(int row, int bar, int rowShift, RecordTable table) {
