@@ -36,6 +36,8 @@ final class GroupSupervisor {
   private final PeerMonitor peers;
   private final RaftSettings settings;
   private final Map<GroupId, Long> nextTransferRounds = new HashMap<>();
+  private final TransferPolicy transferPolicy =
+      new TransferPolicy(Runtime.getRuntime().availableProcessors(), System.nanoTime());
 
   private long roundCount;
 
@@ -52,6 +54,12 @@ final class GroupSupervisor {
       peers.refreshReports();
     }
     boolean isProbeDue = roundCount % ROUNDS_PER_SECOND == 0;
+    if (isProbeDue) {
+      transferPolicy.recordSample(
+          System.nanoTime(),
+          members.stream().mapToLong(RaftMember::getCommittedIndex).sum(),
+          ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO).toNanos());
+    }
     for (RaftMember member : members) {
       if (!member.isSettled()) {
         isProbeDue = true;
@@ -134,7 +142,8 @@ final class GroupSupervisor {
       return;
     }
     // The preferred member may have resigned because such a voter refused its snapshot.
-    if (voters.stream().anyMatch(voter -> voter.phase() == VoteGate.Phase.CATCHING_UP)) {
+    if (voters.stream().anyMatch(voter -> voter.phase() == VoteGate.Phase.CATCHING_UP)
+ || !transferPolicy.allowsTransfer()) {
       return;
     }
     Address preferred = ElectionPolicy.rankMembers(member.getGroupId(), self.members()).getFirst();
