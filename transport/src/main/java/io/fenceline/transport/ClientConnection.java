@@ -1,5 +1,6 @@
 package io.fenceline.transport;
 
+import java.util.List;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.transport.codec.CompactCodec;
@@ -58,8 +59,11 @@ final class ClientConnection {
     calls.put(callId, new Call<>(codecs.reply(), reply));
     Runnable withdrawal = connection.sendFrame(frame);
     reply.whenComplete((_, _) -> {
-      calls.remove(callId);
+      boolean isAbandoned = calls.remove(callId) != null;
       withdrawal.run();
+      if (isAbandoned && lane != Lane.CONTROL) {
+        connection.sendFrame(new Frame(callId, Frame.CANCELLATION, new byte[0], List.of()));
+      }
     });
     if (isClosed()) {
       failCalls();
@@ -93,7 +97,7 @@ final class ClientConnection {
   }
 
   private void completeCall(Frame frame) {
-    Call<?> call = calls.get(frame.callId());
+    Call<?> call = calls.remove(frame.callId());
     if (call != null) {
       call.complete(frame);
     }

@@ -65,7 +65,9 @@ final class Connection {
       if (isOffer ? openSharedMemory(frame) : sharedPayloads.takeAcknowledgementDue()) {
         sendFrame(Frame.MEMORY_RECEIPT);
       }
-      if (!isOffer && !frame.type().equals(Frame.MEMORY_RECEIPT.type())) {
+      if (frame.type().equals(Frame.CANCELLATION)) {
+        writer.cancelReply(frame.callId());
+      } else if (!isOffer && !frame.type().equals(Frame.MEMORY_RECEIPT.type())) {
         return frame;
       }
     }

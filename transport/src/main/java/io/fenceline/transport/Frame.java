@@ -24,6 +24,9 @@ record Frame(long callId, String type, byte[] body, List<Payload> payloads) {
   static final String FAILURE = "-";
   static final String MEMORY_OFFER = "?";
 
+  /** Says that the caller no longer waits for the reply with this call id. */
+  static final String CANCELLATION = "x";
+
   /** Says that the peer's shared memory is open, and carries the acknowledgement that frees it. */
   static final Frame MEMORY_RECEIPT = new Frame(0, "!", new byte[0], List.of());
 

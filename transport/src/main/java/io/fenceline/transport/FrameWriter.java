@@ -1,5 +1,7 @@
 package io.fenceline.transport;
 
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -24,6 +26,7 @@ final class FrameWriter {
   static final Runnable NOT_QUEUED = () -> {};
   private static final int MAX_QUEUED_FRAME_COUNT = 200_000;
   private static final int MAX_DIRECT_BYTE_COUNT = 64 << 10;
+  private static final int MAX_CANCELLED_CALL_COUNT = 4_096;
 
   /** A frame that follows a write by less than this is part of a burst. */
   private static final long BURST_GAP_NANOS = 30_000;
@@ -36,6 +39,9 @@ final class FrameWriter {
 
   /** The queued frames, and the one that the writer thread has taken. */
   private final AtomicInteger unwrittenFrameCount = new AtomicInteger();
+
+  /** The latest calls that the peer has abandoned, some of which were answered already. */
+  private final SequencedSet<Long> cancelledCallIds = new LinkedHashSet<>();
 
   private final AtomicLong receivedByteCount = new AtomicLong();
   private volatile long acknowledgedByteCount;
@@ -94,6 +100,16 @@ final class FrameWriter {
     }
   }
 
+  /** Drops a reply that is queued now or later, whose payloads then are neither read nor sent. */
+  void cancelReply(long callId) {
+    synchronized (cancelledCallIds) {
+      cancelledCallIds.add(callId);
+      if (cancelledCallIds.size() > MAX_CANCELLED_CALL_COUNT) {
+        cancelledCallIds.removeFirst();
+      }
+    }
+  }
+
   void discardQueuedFrames() {
     queue.clear();
   }
@@ -130,7 +146,7 @@ final class FrameWriter {
   private void writeQueuedFrame(@Nullable Frame frame, DataOutputStream stream) throws IOException {
     outputLock.lock();
     try {
-      if (frame != null) {
+      if (frame != null && !isCancelledReply(frame)) {
         Frame offer = sharedPayloads.takeOffer(frame);
         if (offer != null) {
           writeFrame(offer, stream);
@@ -142,6 +158,12 @@ final class FrameWriter {
       }
     } finally {
       outputLock.unlock();
+    }
+  }
+
+  private boolean isCancelledReply(Frame frame) {
+    synchronized (cancelledCallIds) {
+      return frame.type().equals(Frame.REPLY) && cancelledCallIds.remove(frame.callId());
     }
   }
 

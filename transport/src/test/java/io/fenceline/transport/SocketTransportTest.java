@@ -117,6 +117,34 @@ class SocketTransportTest {
   }
 
   @Test
+  void dropsTheReplyOfAnAbandonedCallUnread() {
+    Address address = startServer(PLAIN, 0);
+    var readCount = new AtomicInteger();
+    var firstReply = new CompletableFuture<List<Payload>>();
+    var arrival = new CompletableFuture<Boolean>();
+    List<Payload> content = List.of(Payload.ofSource(0, _ -> readCount.incrementAndGet()));
+    server
+        .getRouter()
+        .registerAsync(
+            BackgroundEcho.class,
+            (_, _) -> {
+              if (arrival.complete(true)) {
+                return firstReply;
+              }
+              firstReply.complete(content);
+              return CompletableFuture.completedFuture(content);
+            });
+    var transport = connect(PLAIN, address);
+    CompletableFuture<?> abandoned = transport.send(address, new BackgroundEcho());
+    arrival.join();
+
+    abandoned.cancel(false);
+
+    assertThat(transport.call(address, new BackgroundEcho())).hasSize(1);
+    assertThat(readCount).hasValue(1);
+  }
+
+  @Test
   void deliversRequestsInOrder() {
     Address address = startServer(PLAIN, 0);
     var arrivalCount = new AtomicInteger();

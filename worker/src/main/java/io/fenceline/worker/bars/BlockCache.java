@@ -1,5 +1,8 @@
 package io.fenceline.worker.bars;
 
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import static java.util.Objects.requireNonNull;
 
 import io.fenceline.core.ContentHash;
@@ -24,6 +27,11 @@ import java.util.stream.IntStream;
 final class BlockCache {
   private static final Duration MAX_MEMORY_WAIT = Duration.ofSeconds(4);
 
+  /** Covers the time between two polls of another worker, and until a task's retry asks again. */
+  private static final Duration ABANDONMENT_DELAY = Duration.ofSeconds(3);
+
+  private static final ScopedValue<BooleanSupplier> ABANDONMENT = ScopedValue.newInstance();
+
   /**
    * How a missing block is obtained. A computation never joins a fetch, because two workers that
    * each take the other for a block's owner would then wait for each other. A load never joins one
@@ -41,8 +49,28 @@ final class BlockCache {
   private final BlockMemory memory;
   private final Map<LoadKey, Load> pendingLoads = new HashMap<>();
 
+  /** The loads in progress, by the pins with which their loader reads other blocks. */
+  private final Map<Pins, List<Load>> loadsByPins = new ConcurrentHashMap<>();
+
+  private final Duration abandonmentDelay;
+
   BlockCache(HostCache host, int hostWorkerCount, long shareByteCount) {
+    this(host, hostWorkerCount, shareByteCount, ABANDONMENT_DELAY);
+  }
+
+  BlockCache(HostCache host, int hostWorkerCount, long shareByteCount, Duration abandonmentDelay) {
+    this.abandonmentDelay = abandonmentDelay;
     memory = new BlockMemory(host, hostWorkerCount, shareByteCount, MAX_MEMORY_WAIT, releaser);
+  }
+
+  /**
+   * Throws {@link CancellationException} on the thread of a loader whose readers have all gone. A
+   * loader calls it after each wait, before it starts costly work.
+   */
+  static void checkNotAbandoned() {
+    if (ABANDONMENT.isBound() && ABANDONMENT.get().getAsBoolean()) {
+      throw new CancellationException("No reader waits for the blocks");
+    }
   }
 
   BlockMemory getMemory() {
@@ -121,7 +149,9 @@ final class BlockCache {
 
   private void runLoads(
       BlockJob job, List<Load> loads, BiFunction<BlockJob, Pins, List<Entry>> loader) {
-    try (Pins pins = memory.openPins()) {
+    Pins pins = memory.openPins();
+    loadsByPins.put(pins, loads);
+    try (pins) {
       List<Load> missing = new ArrayList<>();
       for (Load load : loads) {
         Entry entry = pins.loadBlock(load.key().blockId());
@@ -132,15 +162,37 @@ final class BlockCache {
         }
       }
       if (!missing.isEmpty()) {
+        BlockJob missingJob = job.selectBlocks(missing.stream().map(Load::index).toList());
         List<Entry> entries =
-            loader.apply(job.selectBlocks(missing.stream().map(Load::index).toList()), pins);
+            ScopedValue.where(ABANDONMENT, () -> tryAbandonLoads(loads))
+                .call(() -> loader.apply(missingJob, pins));
         for (int index = 0; index < missing.size(); index++) {
           completeLoad(missing.get(index), requireNonNull(entries.get(index)));
         }
       }
     } catch (RuntimeException | Error e) {
       loads.forEach(load -> failLoad(load, e));
+    } finally {
+      loadsByPins.remove(pins);
     }
+  }
+
+  /** No reader can join an abandoned load, so its failure reaches nobody who waits. */
+  private synchronized boolean tryAbandonLoads(List<Load> loads) {
+    boolean isAbandoned =
+        loads.stream()
+            .filter(load -> !load.entry().isDone())
+            .flatMap(load -> load.readers().stream())
+            .allMatch(this::hasReaderGone);
+    if (isAbandoned) {
+      loads.forEach(load -> pendingLoads.remove(load.key(), load));
+    }
+    return isAbandoned;
+  }
+
+  private boolean hasReaderGone(Pins reader) {
+    List<Load> outerLoads = loadsByPins.get(reader);
+    return outerLoads == null ? reader.isClosedFor(abandonmentDelay) : tryAbandonLoads(outerLoads);
   }
 
   private synchronized void completeLoad(Load load, Entry entry) {

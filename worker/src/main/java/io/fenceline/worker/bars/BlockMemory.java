@@ -124,6 +124,7 @@ final class BlockMemory {
     private final List<PrivateEntry> pinnedEntries = new ArrayList<>();
     private final List<HostFile> pinnedFiles = new ArrayList<>();
     private boolean isClosed;
+    private long closeNanos;
 
     /** Pins and returns a block, or returns null unless this worker has used it. Never blocks. */
     @Nullable Entry pinBlock(ContentHash id) {
@@ -186,10 +187,17 @@ final class BlockMemory {
               < (priority.isLong() ? shareByteCount / 2 : shareByteCount);
     }
 
+    boolean isClosedFor(Duration duration) {
+      synchronized (BlockMemory.this) {
+        return isClosed && System.nanoTime() - closeNanos >= duration.toNanos();
+      }
+    }
+
     @Override
     public void close() {
       synchronized (BlockMemory.this) {
         isClosed = true;
+        closeNanos = System.nanoTime();
         pinnedFiles.forEach(host::unpinFile);
         pinnedFiles.clear();
         pinnedEntries.forEach(BlockMemory.this::unpinEntry);

@@ -45,6 +45,7 @@ final class BlockOwners {
   private final Predicate<NodeInfo> isOnHost;
   private final Set<NodeId> failedOwners = ConcurrentHashMap.newKeySet();
   private final Set<NodeId> contactedOwners = ConcurrentHashMap.newKeySet();
+  private final OwnerChangeBudget changeBudget = new OwnerChangeBudget(System::nanoTime);
   private final LongAdder progressCount = new LongAdder();
 
   /** {@code isOnHost} tells whether a worker shares this one's host cache. */
@@ -80,7 +81,7 @@ final class BlockOwners {
    */
   private Optional<List<Payload>> findCachedBlocks(
       List<NodeInfo> owners, List<ContentHash> blockIds, KeyBucket bucket, boolean isBackground) {
-    int failedOwnerCount = 0;
+    int failedOwnerCount = changeBudget.isSpent() ? 1 : 0;
     for (NodeInfo owner : owners) {
       if (!isLocal(owner) && !isSuspected(owner) && !isOnHost.test(owner)) {
         var request =
@@ -118,7 +119,7 @@ final class BlockOwners {
               blockIds,
               bucket,
               definition,
-              index + suspected.size(),
+              index + suspected.size() + (changeBudget.isSpent() ? 1 : 0),
               !contactedOwners.contains(owner.nodeId()),
               definition.isBackground(),
               isOnHost.test(owner));
@@ -211,6 +212,7 @@ final class BlockOwners {
         throw e;
       }
       if (failedOwners.add(owner.nodeId())) {
+        changeBudget.recordChange();
         LOGGER.info("Cannot fetch blocks from {}: {}", owner.nodeId(), e.getMessage());
       }
       return Optional.empty();
@@ -222,6 +224,7 @@ final class BlockOwners {
   private List<Payload> pollOwner(NodeInfo owner, GetBlocks request) {
     long oldProgressCount = -1;
     for (int stalledPollCount = 0; stalledPollCount < MAX_STALLED_POLL_COUNT; ) {
+      BlockCache.checkNotAbandoned();
       Reply reply = transport.call(owner.address(), request);
       if (reply.isShared() || !reply.blocks().isEmpty()) {
         return reply.getVerifiedBlocks();

@@ -112,6 +112,7 @@ final class ColumnPool implements AutoCloseable {
                     new ScanQueue(permitCount)));
     try (var started = new Permit(own.started, recipe)) {
       started.acquire();
+      BlockCache.checkNotAbandoned();
       return BlockJob.Result.compute(
           getThreads(priority),
           () -> {

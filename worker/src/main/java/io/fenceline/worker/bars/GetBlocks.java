@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  * @param bucket the keys to send of each block
  * @param definition null asks only for cached blocks, because a definition can hold a calendar and
  *     operator jars
- * @param failedOwnerCount the owners that the caller has already given up on
+ * @param failedOwnerCount the owners that the caller has already given up on, and one more while
+ *     its {@link OwnerChangeBudget} is spent
  * @param isFirstContact whether no earlier call from the caller to this owner has ended
  * @param isBackground whether a long run needs the blocks
  * @param sharesCache whether the caller can map the blocks from the owner's host cache

@@ -88,6 +88,7 @@ final class ScanPool implements AutoCloseable {
       queue.acquirePermit(flowId, group.extent().firstBar()).join();
     }
     try {
+      BlockCache.checkNotAbandoned();
       Function<LongConsumer, List<BarBlock>> scan = prepareScan(group);
       BlockJob.Result result = BlockJob.Result.compute(threads, () -> scanSegments(scan));
       computedBlockCount.add(result.blocks().size());

@@ -1,5 +1,9 @@
 package io.fenceline.worker.bars;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -131,6 +135,38 @@ class BlockCacheTest {
         .hasFieldOrPropertyWithValue("errorCode", ErrorCode.BLOB_UNAVAILABLE);
     readBlockInNewProcess();
     assertThat(computationCount).hasValue(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void dropsANestedLoadOnlyIfAllItsReadersHaveGone(boolean hasSecondReader) {
+    var cache = new BlockCache(noHost, 1, 1 << 20, Duration.ZERO);
+    var admission = new CompletableFuture<Boolean>();
+    BiFunction<BlockJob, Pins, List<Entry>> computer =
+        (job, pins) -> {
+          admission.join();
+          BlockCache.checkNotAbandoned();
+          return cache.addComputedBlocks(job, job.computeBlocks(BlockPriority.BATCH), pins);
+        };
+    BiFunction<BlockJob, Pins, List<Entry>> fetcher =
+        (job, pins) ->
+            cache.getBlocks(job, new BlockCache.Origin(false, BlockPriority.BATCH), pins, computer)
+                .stream()
+                .map(CompletableFuture::join)
+                .toList();
+    var origin = new BlockCache.Origin(true, BlockPriority.BATCH);
+    CompletableFuture<Entry> entry;
+    try (Pins pins = cache.getMemory().openPins()) {
+      entry = cache.getBlocks(new CountedJob(), origin, pins, fetcher).getFirst();
+    }
+    if (hasSecondReader) {
+      cache.getBlocks(new CountedJob(), origin, cache.getMemory().openPins(), fetcher);
+    }
+
+    admission.complete(true);
+
+    assertThat(entry.handle((_, failure) -> failure == null).join()).isEqualTo(hasSecondReader);
+    assertThat(computationCount).hasValue(hasSecondReader ? 1 : 0);
   }
 
   private Pins readBlockInNewProcess() {
