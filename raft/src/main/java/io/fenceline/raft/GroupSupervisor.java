@@ -143,7 +143,7 @@ final class GroupSupervisor {
     }
     // The preferred member may have resigned because such a voter refused its snapshot.
     if (voters.stream().anyMatch(voter -> voter.phase() == VoteGate.Phase.CATCHING_UP)
- || !transferPolicy.allowsTransfer()) {
+        || !transferPolicy.allowsTransfer()) {
       return;
     }
     Address preferred = ElectionPolicy.rankMembers(member.getGroupId(), self.members()).getFirst();

@@ -3,8 +3,8 @@ package io.fenceline.raft;
 import io.fenceline.core.Times;
 
 /**
- * Decides when a coordinator returns groups to their preferred leaders. A successor has not compiled
- * a leader's code, so a transfer under load delays requests for seconds. Not thread-safe.
+ * Decides when a coordinator returns groups to their preferred leaders. A successor has not
+ * compiled a leader's code, so a transfer under load delays requests for seconds. Not thread-safe.
  */
 final class TransferPolicy {
   private static final long SAMPLE_NANOS = 5 * Times.SECOND;

@@ -1,6 +1,5 @@
 package io.fenceline.transport;
 
-import java.util.List;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.transport.codec.CompactCodec;
@@ -8,6 +7,7 @@ import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.Proxy;
 import java.net.Socket;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;

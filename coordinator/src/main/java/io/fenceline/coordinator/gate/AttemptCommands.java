@@ -16,6 +16,7 @@ import io.fenceline.raft.state.LogTime;
 import io.fenceline.transport.Ack;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /**
  * Starts attempts and recovers from those that end without completing.
@@ -195,12 +196,14 @@ final class AttemptCommands {
   }
 
   private Optional<Task> findTaskPastDeadline(LogTime time) {
-    return state
-        .tasks
-        .findOldestRecoveringTask()
-        .filter(task ->
+    Predicate<Task> isPastDeadline =
+        task ->
             requireNonNull(task.recovery()).getDurationNanos(time)
-                >= time.policy().recovery().timeoutNanos());
+                >= time.policy().recovery().timeoutNanos();
+    Optional<Task> oldest = state.tasks.findOldestRecoveringTask().filter(isPastDeadline);
+    return oldest.isEmpty() && time.policy().countsDeadlineFromRenewal()
+        ? state.tasks.findOldestRecoveringTaskByWallTime().filter(isPastDeadline)
+        : oldest;
   }
 
   private static RunFailure describeFailure(ErrorCode errorCode, Task task, String problem) {

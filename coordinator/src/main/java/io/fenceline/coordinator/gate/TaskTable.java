@@ -28,6 +28,10 @@ final class TaskTable {
       new TreeSet<>(
           Comparator.<Task>comparingLong(task -> requireNonNull(task.recovery()).startNanos())
               .thenComparingLong(Task::taskId));
+  private final NavigableSet<Task> recoveringTasksByWallTime =
+      new TreeSet<>(
+          Comparator.<Task>comparingLong(task -> requireNonNull(task.recovery()).startWallNanos())
+              .thenComparingLong(Task::taskId));
   private long nextTaskId;
 
   TaskTable(RecordStore records) {
@@ -52,6 +56,13 @@ final class TaskTable {
   /** Returns the task whose recovery started first. */
   Optional<Task> findOldestRecoveringTask() {
     return recoveringTasks.isEmpty() ? Optional.empty() : Optional.of(recoveringTasks.first());
+  }
+
+  /** The same by the wall clock, which also runs while the shard has no leader. */
+  Optional<Task> findOldestRecoveringTaskByWallTime() {
+    return recoveringTasksByWallTime.isEmpty()
+        ? Optional.empty()
+        : Optional.of(recoveringTasksByWallTime.first());
   }
 
   /** Returns a copy of a run's tasks, in order of creation. */
@@ -106,6 +117,7 @@ final class TaskTable {
     }
     if (task.hasDeadline()) {
       recoveringTasks.add(task);
+      recoveringTasksByWallTime.add(task);
     }
   }
 
@@ -115,6 +127,7 @@ final class TaskTable {
     }
     if (task.hasDeadline()) {
       recoveringTasks.remove(task);
+      recoveringTasksByWallTime.remove(task);
     }
   }
 }

@@ -45,9 +45,9 @@ final class TaskTransitions {
    */
   Task.Recovery interruptAttempt(
       Task task, AttemptEvent.Type type, RunFailure cause, long endNanos, LogTime time) {
-    endAttempt(task, type, cause.message(), time);
     Task.Attempt attempt = requireNonNull(task.attempt());
-    long endWallNanos = time.wallNanos() - (time.elapsedNanos() - endNanos);
+    long endWallNanos = computeEndWallNanos(attempt, endNanos, time);
+    endAttempt(task, type, cause.message(), time);
     Task.Recovery previous =
         Objects.requireNonNullElse(
             task.recovery(),
@@ -137,6 +137,20 @@ final class TaskTransitions {
         .orElseThrow(() ->
             new FencelineException(
                 ErrorCode.STALE_FENCE_TOKEN, lease + " is not the lease of a task"));
+  }
+
+  /**
+   * A lease does not age while its shard has no leader, so it can end later than its renewal
+   * implies. The deadline counts that time, up to one lease duration, so that a task survives a
+   * long outage.
+   */
+  private long computeEndWallNanos(Task.Attempt attempt, long endNanos, LogTime time) {
+    long endWallNanos = time.wallNanos() - (time.elapsedNanos() - endNanos);
+    Long renewalTime = state.leases.findRenewalTime(attempt.lease().fenceToken());
+    long leaseNanos = time.policy().leaseNanos();
+    return renewalTime == null || !time.policy().countsDeadlineFromRenewal()
+        ? endWallNanos
+        : Math.clamp(renewalTime + leaseNanos, endWallNanos - leaseNanos, endWallNanos);
   }
 
   private void endAttempt(Task task, AttemptEvent.Type type, String detail, LogTime time) {

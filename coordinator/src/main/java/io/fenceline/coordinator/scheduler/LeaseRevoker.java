@@ -84,8 +84,12 @@ final class LeaseRevoker {
   private static boolean isSilent(Placement attempt, long nowNanos) {
     PeerHealth health = attempt.worker.health;
     boolean isLive = attempt.kind == TaskKind.STREAM && attempt.run.spec.mode() == RunMode.LIVE;
+    long delayNanos = health.getDelayNanos(nowNanos);
+    // A range task has a hedge meanwhile. Its worker may be silent for as long as it had worked.
+    long workedNanos =
+        attempt.kind == TaskKind.RANGE ? nowNanos - delayNanos - attempt.startNanos : 0;
     return (isLive && health.isFailed(nowNanos) && attempt.run.hasReadyStandby(nowNanos))
-        || health.getDelayNanos(nowNanos) > extendForRetry(SILENCE_TIMEOUT_NANOS, attempt);
+        || delayNanos > Math.max(workedNanos, extendForRetry(SILENCE_TIMEOUT_NANOS, attempt));
   }
 
   /** The task itself can be the cause, such as of long garbage collections. */

@@ -125,6 +125,21 @@ class RecoveryTest {
     assertThat(entryTimes).hasSize(2);
   }
 
+  @ParameterizedTest
+  @CsvSource({"7, 47", "600, 44"})
+  void timeWithoutLeaderBeforeExpiryCountsTowardDeadlineUpToALimit(
+      long downSeconds, long remainingSeconds) {
+    gate.addDowntime(Duration.ofSeconds(downSeconds));
+    gate.advanceTime(Lease.DURATION);
+
+    gate.advanceTime(Duration.ofSeconds(remainingSeconds));
+    assertThat(gate.getRun(runId).state()).isEqualTo(RunState.RUNNING);
+    gate.advanceTime(Duration.ofSeconds(2));
+
+    assertThat(gate.getRun(runId).failure().errorCode())
+        .isEqualTo(ErrorCode.TASK_DEADLINE_EXCEEDED);
+  }
+
   @Test
   void downtimeOfAllReplicasCountsTowardDeadline() {
     gate.revokeLease(lease);

@@ -61,6 +61,18 @@ class RevocationTest {
   }
 
   @Test
+  void taskKeepsItsLeaseThroughAPauseShorterThanItsWork() {
+    cluster.advanceMillis(5_000);
+    victim.isPaused = true;
+
+    cluster.advanceMillis(5_000);
+    assertThat(cluster.countRevocations()).isZero();
+    cluster.advanceMillis(1_000);
+
+    assertThat(cluster.countRevocations()).isOne();
+  }
+
+  @Test
   void stalledTaskIsRevokedAlthoughItsWorkerReports() {
     victim.workUnitsPerTick = 0;
 

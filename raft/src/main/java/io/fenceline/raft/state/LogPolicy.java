@@ -104,6 +104,11 @@ public record LogPolicy(
     return isAtLeast(FeatureLevel.RELEASE_0_6);
   }
 
+  /** Whether a recovery deadline includes the time without a leader before its lease expired. */
+  public boolean countsDeadlineFromRenewal() {
+    return isAtLeast(FeatureLevel.RELEASE_0_6);
+  }
+
   @Override
   public boolean isAtLeast(int minFeatureLevel) {
     return featureLevel >= minFeatureLevel;

@@ -1,9 +1,5 @@
 package io.fenceline.worker.bars;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.BiFunction;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -23,15 +19,19 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiFunction;
 import java.util.function.IntConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
 class BlockCacheTest {
@@ -150,7 +150,8 @@ class BlockCacheTest {
         };
     BiFunction<BlockJob, Pins, List<Entry>> fetcher =
         (job, pins) ->
-            cache.getBlocks(job, new BlockCache.Origin(false, BlockPriority.BATCH), pins, computer)
+            cache
+                .getBlocks(job, new BlockCache.Origin(false, BlockPriority.BATCH), pins, computer)
                 .stream()
                 .map(CompletableFuture::join)
                 .toList();
