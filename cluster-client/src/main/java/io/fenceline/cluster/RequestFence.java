@@ -169,7 +169,7 @@ public final class RequestFence {
       }
       if (attemptCount > 1) {
         // The log time of an idle catalog can be before the start time of an unrecorded request.
-        groups.call(new CatalogCommand.ClaimTargets(List.of()));
+        groups.call(new CatalogCommand.StampTargets(List.of()));
       }
       token = readRenewedToken();
     }

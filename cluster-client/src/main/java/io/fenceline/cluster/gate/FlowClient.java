@@ -98,8 +98,8 @@ public final class FlowClient {
     }
   }
 
-  public void releaseRun(RunningRun run) {
-    groupClient.call(new GateCommand.ReleaseRun(run.status().runId(), run.retryCount()));
+  public void unblockRun(RunningRun run) {
+    groupClient.call(new GateCommand.UnblockRun(run.status().runId(), run.retryCount()));
   }
 
   public void failRun(RunningRun run, RunFailure failure) {

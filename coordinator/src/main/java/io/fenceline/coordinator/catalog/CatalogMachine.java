@@ -364,7 +364,7 @@ public final class CatalogMachine implements StateMachine<CatalogEntry> {
       case AppendBatch request -> producers.appendBatch(request, time);
       case CloseProducer request -> producers.closeProducer(request);
       case CatalogCommand.KeepUserTokens _ -> userTokens.keepTokens();
-      case CatalogCommand.ClaimTargets _ -> Ack.INSTANCE;
+      case CatalogCommand.StampTargets _ -> Ack.INSTANCE;
       case PutEntry request -> registry.putEntry(request, time.policy().catalog());
       case CatalogCommand.PutEntries request ->
           registry.putEntries(request.entries(), time.policy().catalog());

@@ -155,7 +155,7 @@ public final class GateMachine implements StateMachine<GateEntry> {
                   () -> applyRequest(fenced.command(), time));
       case GateCommand.SetRevertedGenerations set ->
           state.reverts.setGenerations(set.generations());
-      case GateCommand.ReleaseRun release -> runCommands.releaseRun(release, time);
+      case GateCommand.UnblockRun unblock -> runCommands.unblockRun(unblock, time);
       case GateCommand.FailRun failure -> runCommands.failSupervisedRun(failure, time);
       case CommitOutput commit ->
           commitCommands.commitOutput(commit, /* isVerified= */ false, time);

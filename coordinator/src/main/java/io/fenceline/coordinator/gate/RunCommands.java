@@ -70,7 +70,7 @@ final class RunCommands {
     return resumeRun(run, time);
   }
 
-  RunStatus releaseRun(GateCommand.ReleaseRun command, LogTime time) {
+  RunStatus unblockRun(GateCommand.UnblockRun command, LogTime time) {
     Run run = state.runs.requireRun(command.runId());
     if (run.state != RunState.RUNNING
         || !run.isBlocked()

@@ -168,7 +168,7 @@ final class WorkerPool {
     Predicate<WorkerState> isOnSweepHost = selectSweepHosts(tiers, run, task);
     Predicate<WorkerState> isExcluded =
         candidate ->
-            isHeld(candidate, run)
+            isReserved(candidate, run)
                 || !isOnSweepHost.test(candidate)
                 || (skipsNewcomers && slowStart.isRedundant(candidate));
     WorkerState worker =
@@ -225,7 +225,7 @@ final class WorkerPool {
     return flow.computePlacementKey(task.windows().start() + task.windows().getWindowCount() / 2);
   }
 
-  private boolean isHeld(WorkerState worker, RunDemand run) {
+  private boolean isReserved(WorkerState worker, RunDemand run) {
     return worker.equals(heldWorker) && !(holdExemptsShortPart && usesShortPart(worker, run));
   }
 

@@ -23,10 +23,10 @@ import io.fenceline.flow.operator.Kernel;
 import io.fenceline.flow.operator.Options;
 import io.fenceline.flow.operator.Scope;
 import io.fenceline.flow.plan.BarDemand;
+import io.fenceline.flow.plan.FirstReleaseRank;
+import io.fenceline.flow.plan.FirstReleaseSeparation;
 import io.fenceline.flow.plan.Node;
 import io.fenceline.flow.plan.Plan;
-import io.fenceline.flow.plan.ReleaseSeparation;
-import io.fenceline.flow.plan.ReleasedRank;
 import io.fenceline.flow.plan.Retentions;
 import io.fenceline.flow.plan.RowStorage;
 import io.fenceline.flow.portfolio.PortfolioKernel;
@@ -86,7 +86,7 @@ public final class NodeGraph {
       @Nullable Long firstStep,
       @Nullable GroupSink sink) {
     this.original = original;
-    var separation = ReleaseSeparation.of(original);
+    var separation = FirstReleaseSeparation.of(original);
     Plan plan = separation.plan();
     releaseHistory = findReleaseHistory(plan);
     lookbackBars = plan.getLookbackBars();
@@ -125,8 +125,8 @@ public final class NodeGraph {
                     requireNonNull(checkpoint).findLastBar(plan),
                     checkpoint.rows().get(state.index()));
             case Node.FirstRelease _ when storage[id] == RowStorage.RANKED -> {
-              ReleasedRank rank = ReleasedRank.find(plan, id).orElseThrow();
-              yield new ReleasedRankState(
+              FirstReleaseRank rank = FirstReleaseRank.find(plan, id).orElseThrow();
+              yield new FirstReleaseRankState(
                   spec, plan, rank.callIds(), (RankState) states.get(rank.rankId()));
             }
             case Node.CrossSection call

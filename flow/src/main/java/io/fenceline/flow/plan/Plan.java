@@ -47,7 +47,8 @@ public final class Plan {
   private final int outputRetention;
 
   /**
-   * The nodes that only checks read follow the others, except after a {@link ReleaseSeparation}.
+   * The nodes that only checks read follow the others, except after a {@link
+   * FirstReleaseSeparation}.
    */
   private final int valueNodeCount;
 

@@ -67,7 +67,7 @@ final class PlanEstimates {
           switch (storage[id]) {
             case STORED -> retentions[id] / period + 1L;
             case RANKED ->
-                ReleasedRank.RECENT_BAR_COUNT
+                FirstReleaseRank.RECENT_BAR_COUNT
                     + retentions[id] / (2 * keyCount > Character.MAX_VALUE ? 2 : 4);
             case SHIFTED, INLINED -> 1;
           };

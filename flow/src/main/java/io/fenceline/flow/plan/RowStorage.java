@@ -14,7 +14,7 @@ public enum RowStorage {
   SHIFTED,
   /** Not stored: its only reader computes them when it needs them. */
   INLINED,
-  /** As the ranks of a {@link ReleasedRank}, except in recent bars. */
+  /** As the ranks of a {@link FirstReleaseRank}, except in recent bars. */
   RANKED;
 
   /** Bounds the recursion when a node is read. */
@@ -66,8 +66,8 @@ public enum RowStorage {
       Node node = plan.getNodes().get(id);
       ids.set(
           id,
-          plan.getHistory(id) > 2 * ReleasedRank.RECENT_BAR_COUNT
-              && ReleasedRank.find(plan, id).isPresent());
+          plan.getHistory(id) > 2 * FirstReleaseRank.RECENT_BAR_COUNT
+              && FirstReleaseRank.find(plan, id).isPresent());
       if (!(node instanceof Node.Panel)) {
         node.arguments().forEach(ids::clear);
       }

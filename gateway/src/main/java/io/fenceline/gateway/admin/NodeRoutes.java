@@ -17,7 +17,7 @@ import io.fenceline.protocol.admin.AdminProtocol.ChangeMembership;
 import io.fenceline.protocol.admin.AdminProtocol.DrainNode;
 import io.fenceline.protocol.admin.AdminProtocol.ForgetNode;
 import io.fenceline.protocol.admin.AdminProtocol.ListVoters;
-import io.fenceline.protocol.catalog.CatalogCommand.ClaimTargets;
+import io.fenceline.protocol.catalog.CatalogCommand.StampTargets;
 import io.fenceline.protocol.catalog.FencedCatalogCommand;
 import io.fenceline.protocol.cluster.GroupRequest;
 import io.fenceline.protocol.cluster.MembershipProtocol;
@@ -40,7 +40,7 @@ public final class NodeRoutes implements RouteGroup {
   private final GroupClient groups;
 
   /** Sends one request's changes of a node under its fence. */
-  private record NodeChange(RequestFence fence, ClaimTargets fenceCommand) {
+  private record NodeChange(RequestFence fence, StampTargets fenceCommand) {
     void sendRequest(Function<FencedCatalogCommand, GroupRequest<Ack>> createRequest) {
       fence.sendCommand(
           token -> createRequest.apply(new FencedCatalogCommand(fenceCommand, token)));
@@ -71,7 +71,7 @@ public final class NodeRoutes implements RouteGroup {
   private NodeChange createChange(HttpCall call, NodeApi.NodeRequest request) {
     return new NodeChange(
         AuditLog.createUnrecordedFence(groups, call, List.of()),
-        new ClaimTargets(List.of("node\n" + request.node())));
+        new StampTargets(List.of("node\n" + request.node())));
   }
 
   private Empty addNode(NodeChange change, NodeStatus status) {

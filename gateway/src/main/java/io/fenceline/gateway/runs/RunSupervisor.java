@@ -221,7 +221,7 @@ final class RunSupervisor implements AutoCloseable {
             .flatMap(link -> upstreams.publishWindows(run, link, status.snapshotId()).stream())
             .toList();
     if (awaitedIds.isEmpty() && run.isBlocked()) {
-      flows.releaseRun(run);
+      flows.unblockRun(run);
     }
     return awaitedIds;
   }

@@ -207,7 +207,7 @@ final class ImportAttempt {
         // Fails if the row can be a later request's correction. One stored after this is a
         // conflict.
         var targets = List.of(FenceTargets.formatDataset(request.dataset()));
-        context.catalog().call(new CatalogCommand.ClaimTargets(targets));
+        context.catalog().call(new CatalogCommand.StampTargets(targets));
       }
       commitUnlessOverlapped(session, repeats, sources, checkedRowCount);
       return true;

@@ -38,21 +38,21 @@ public record ColumnMapping(
     List<String> keyNames =
         options.key().isEmpty() && fileKey == null ? List.of(ReadOptions.KEY) : options.key();
     List<Integer> eventTimeIndexes =
-        finder.claimTimeColumns(options.getEventTimeName(), "--event-time");
+        finder.assignTimeColumns(options.getEventTimeName(), "--event-time");
     return new ColumnMapping(
         finder.names,
         fileKey,
         keyNames.stream()
-            .map(name -> finder.claimColumn(name, "--key, or pass --key-from-filename"))
+            .map(name -> finder.assignColumn(name, "--key, or pass --key-from-filename"))
             .toList(),
         eventTimeIndexes,
         finder.isAbsent(options.knownTime(), ReadOptions.KNOWN_TIME)
             ? List.of()
-            : finder.claimTimeColumns(
+            : finder.assignTimeColumns(
                 requireNonNullElse(options.knownTime(), ReadOptions.KNOWN_TIME), "--known-time"),
-        finder.claimOptionalColumn(options.recordId(), ReadOptions.RECORD_ID, "--record-id"),
-        finder.claimOptionalColumn(options.deleted(), ReadOptions.DELETED, "--deleted"),
-        finder.claimValueColumns(options.columns()));
+        finder.assignOptionalColumn(options.recordId(), ReadOptions.RECORD_ID, "--record-id"),
+        finder.assignOptionalColumn(options.deleted(), ReadOptions.DELETED, "--deleted"),
+        finder.assignValueColumns(options.columns()));
   }
 
   /** Tells whether the file starts with the columns of an export, whose values need no checks. */
@@ -83,14 +83,14 @@ public record ColumnMapping(
   private static final class ColumnFinder {
     private final SourceFile file;
     private final List<String> names;
-    private final BitSet claimedIndexes = new BitSet();
+    private final BitSet assignedIndexes = new BitSet();
 
     ColumnFinder(SourceFile file, List<String> names) {
       this.file = file;
       this.names = names;
     }
 
-    int claimColumn(String name, String flag) {
+    int assignColumn(String name, String flag) {
       List<Integer> matches = ColumnNames.findMatches(names, name);
       if (matches.isEmpty()) {
         String listed = names.toString();
@@ -104,41 +104,41 @@ public record ColumnMapping(
             "duplicate column name '%s': columns %d and %d both have it"
                 .formatted(name, matches.get(0) + 1, matches.get(1) + 1));
       }
-      claimedIndexes.set(matches.getFirst());
+      assignedIndexes.set(matches.getFirst());
       return matches.getFirst();
     }
 
     /** Splits {@code name} at its commas, unless a column has that whole name. */
-    List<Integer> claimTimeColumns(String name, String flag) {
+    List<Integer> assignTimeColumns(String name, String flag) {
       boolean isWhole = !ColumnNames.findMatches(names, name).isEmpty();
       List<String> parts = isWhole ? List.of(name) : List.of(name.split(",", MAX_TIME_PART_COUNT));
-      return parts.stream().map(part -> claimColumn(part, flag)).toList();
+      return parts.stream().map(part -> assignColumn(part, flag)).toList();
     }
 
     boolean isAbsent(@Nullable String name, String defaultName) {
       return name == null && ColumnNames.findMatches(names, defaultName).isEmpty();
     }
 
-    int claimOptionalColumn(@Nullable String name, String defaultName, String flag) {
+    int assignOptionalColumn(@Nullable String name, String defaultName, String flag) {
       return isAbsent(name, defaultName)
           ? -1
-          : claimColumn(requireNonNullElse(name, defaultName), flag);
+          : assignColumn(requireNonNullElse(name, defaultName), flag);
     }
 
     /**
      * By default takes all that remain, except a data frame's index and an export's visible times.
      */
-    List<Integer> claimValueColumns(List<String> selectedNames) {
+    List<Integer> assignValueColumns(List<String> selectedNames) {
       int visibleTimeIndex = ExportLayout.findVisibleTimeIndex(names);
       List<String> valueNames =
           selectedNames.isEmpty()
               ? IntStream.range(0, names.size())
-                  .filter(index -> !claimedIndexes.get(index) && index != visibleTimeIndex)
+                  .filter(index -> !assignedIndexes.get(index) && index != visibleTimeIndex)
                   .mapToObj(names::get)
                   .filter(name -> !name.isBlank() && !name.startsWith("__index_level_"))
                   .toList()
               : selectedNames;
-      return valueNames.stream().map(name -> claimColumn(name, "--columns")).distinct().toList();
+      return valueNames.stream().map(name -> assignColumn(name, "--columns")).distinct().toList();
     }
   }
 }

@@ -262,7 +262,7 @@ public sealed interface CatalogCommand {
   /**
    * Writes all of {@code entries}, whose keys differ, or none.
    *
-   * @param targets order it against the commands of other requests, as in {@link ClaimTargets}
+   * @param targets order it against the commands of other requests, as in {@link StampTargets}
    */
   @TypeTag(85)
   record PutEntries(List<PutEntry> entries, List<String> targets)
@@ -397,5 +397,5 @@ public sealed interface CatalogCommand {
 
   /** Changes nothing. Under a request's fence, it orders a change outside the catalog's state. */
   @TypeTag(24)
-  record ClaimTargets(List<String> targets) implements CatalogCommand, CatalogRequest<Ack> {}
+  record StampTargets(List<String> targets) implements CatalogCommand, CatalogRequest<Ack> {}
 }

@@ -35,7 +35,7 @@ public record FenceTargets(List<String> changed, List<String> superseding) {
       case CatalogCommand.ChangeAccess change -> ofDatasetPart(change.datasetName(), "access");
       case CatalogCommand.OpenProducer open ->
           ofDatasetPart(open.datasetName(), "producer\n" + open.producerId());
-      case CatalogCommand.ClaimTargets claim -> of(claim.targets());
+      case CatalogCommand.StampTargets stamp -> of(stamp.targets());
       case CatalogCommand.PutEntries put -> of(put.targets());
       // Only the logs of release 0.5.0 have a version outside PutEntries.
       case CatalogCommand.PutEntry put when put.namespace().equals(FLOW_VERSIONS) ->

@@ -207,7 +207,7 @@ public sealed interface GateCommand {
 
   /** Lets a {@link Supervision#HELD} run get tasks, unless it was retried since it was listed. */
   @TypeTag(30)
-  record ReleaseRun(RunId runId, int retryCount) implements GateCommand, RunRequest<RunStatus> {}
+  record UnblockRun(RunId runId, int retryCount) implements GateCommand, RunRequest<RunStatus> {}
 
   /** Fails a running run, unless it was retried since it was listed. */
   @TypeTag(31)

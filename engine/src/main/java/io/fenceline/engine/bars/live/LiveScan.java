@@ -181,7 +181,7 @@ final class LiveScan {
     for (int index = 0; index < horizons.length; index++) {
       updates.add(new BarUpdateBuilder(nextStep, nextStep - horizons[index]));
     }
-    openBar.releaseCells(updates, reviser);
+    openBar.emitFirstReleaseCells(updates, reviser);
     reviser.moveRevisionsTo(updates);
     moveToStep(nextStep + 1);
     return updates;

@@ -77,7 +77,7 @@ final class OpenBar {
   }
 
   /** Moves the cells to the update of each aggregate, and their parts to {@code reviser}. */
-  void releaseCells(List<BarUpdateBuilder> updates, CellReviser reviser) {
+  void emitFirstReleaseCells(List<BarUpdateBuilder> updates, CellReviser reviser) {
     for (int index = 0; index < updates.size(); index++) {
       BarUpdateBuilder update = updates.get(index);
       for (int slot = foldedSlots.nextSetBit(0);

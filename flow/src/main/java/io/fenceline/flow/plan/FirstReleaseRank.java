@@ -12,14 +12,14 @@ import java.util.Optional;
  *
  * @param callIds the element-wise nodes from the rank up to the release
  */
-public record ReleasedRank(int rankId, List<Integer> callIds) {
+public record FirstReleaseRank(int rankId, List<Integer> callIds) {
   /**
    * The evaluator keeps the values of this many bars, and of older ones only the ranks, in a
    * quarter of the memory.
    */
   public static final int RECENT_BAR_COUNT = 64;
 
-  public static Optional<ReleasedRank> find(Plan plan, int nodeId) {
+  public static Optional<FirstReleaseRank> find(Plan plan, int nodeId) {
     List<Node> nodes = plan.getNodes();
     if (!(nodes.get(nodeId) instanceof Node.FirstRelease release)) {
       return Optional.empty();
@@ -41,7 +41,7 @@ public record ReleasedRank(int rankId, List<Integer> callIds) {
     return nodes.get(id) instanceof Node.CrossSection call
             && call.by().isEmpty()
             && call.operator().createKernel(call.options(), Kernel.class) instanceof RankKernel
-        ? Optional.of(new ReleasedRank(id, callIds))
+        ? Optional.of(new FirstReleaseRank(id, callIds))
         : Optional.empty();
   }
 }

@@ -1,22 +1,22 @@
 package io.fenceline.engine.graph;
 
-import static io.fenceline.flow.plan.ReleasedRank.RECENT_BAR_COUNT;
+import static io.fenceline.flow.plan.FirstReleaseRank.RECENT_BAR_COUNT;
 
 import io.fenceline.flow.kernel.ElementwiseKernel;
 import io.fenceline.flow.kernel.RankCodes;
 import io.fenceline.flow.operator.Options;
+import io.fenceline.flow.plan.FirstReleaseRank;
 import io.fenceline.flow.plan.Node;
 import io.fenceline.flow.plan.Plan;
-import io.fenceline.flow.plan.ReleasedRank;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A {@link ReleasedRank} that only panels read. An old bar keeps only its ranks, and its values are
- * computed again. Only recent bars have a {@link #getRow}.
+ * A {@link FirstReleaseRank} that only panels read. An old bar keeps only its ranks, and its values
+ * are computed again. Only recent bars have a {@link #getRow}.
  */
-final class ReleasedRankState extends FirstReleaseState {
+final class FirstReleaseRankState extends FirstReleaseState {
   /**
    * An element-wise node whose arguments are {@code constants}, or the previous result where they
    * are null.
@@ -31,7 +31,7 @@ final class ReleasedRankState extends FirstReleaseState {
 
   private long newestBar;
 
-  ReleasedRankState(NodeSpec spec, Plan plan, List<Integer> callIds, RankState ranks) {
+  FirstReleaseRankState(NodeSpec spec, Plan plan, List<Integer> callIds, RankState ranks) {
     super(spec.withRetention(RECENT_BAR_COUNT - 1));
     this.ranks = ranks;
     calls =

@@ -14,8 +14,8 @@ import java.util.stream.IntStream;
  * @param originalIds for each node, its id in the original plan
  * @param stepIds the nodes that are evaluated at every step
  */
-public record ReleaseSeparation(Plan plan, int[] originalIds, BitSet stepIds) {
-  public static ReleaseSeparation of(Plan original) {
+public record FirstReleaseSeparation(Plan plan, int[] originalIds, BitSet stepIds) {
+  public static FirstReleaseSeparation of(Plan original) {
     int nodeCount = original.getNodes().size();
     var atWindows = new BitSet();
     var atSteps = new BitSet();
@@ -35,10 +35,10 @@ public record ReleaseSeparation(Plan plan, int[] originalIds, BitSet stepIds) {
     }
     return atSteps.intersects(atWindows)
         ? copyNodes(original, atSteps, atWindows)
-        : new ReleaseSeparation(original, IntStream.range(0, nodeCount).toArray(), atSteps);
+        : new FirstReleaseSeparation(original, IntStream.range(0, nodeCount).toArray(), atSteps);
   }
 
-  private static ReleaseSeparation copyNodes(Plan original, BitSet atSteps, BitSet atWindows) {
+  private static FirstReleaseSeparation copyNodes(Plan original, BitSet atSteps, BitSet atWindows) {
     int[] originalIds = IntStream.concat(atSteps.stream(), atWindows.stream()).toArray();
     int[] newestCopyIds = new int[original.getNodes().size()];
     List<Node> nodes = new ArrayList<>();
@@ -65,7 +65,7 @@ public record ReleaseSeparation(Plan plan, int[] originalIds, BitSet stepIds) {
         original.getChecks().stream()
             .map(check -> check.withNode(newestCopyIds[check.node()]))
             .toList();
-    return new ReleaseSeparation(
+    return new FirstReleaseSeparation(
         new Plan(
             original.getHeader(),
             terms,
