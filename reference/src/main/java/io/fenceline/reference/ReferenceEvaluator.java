@@ -36,6 +36,7 @@ import java.util.stream.Stream;
  * not support plug-ins, or models with an attachment. Not thread-safe.
  */
 public final class ReferenceEvaluator {
+  private static final int MIN_PARALLEL_KEY_COUNT = 1_000;
   private static final Comparator<String> KEY_ORDER =
       Comparator.comparing(key -> key.getBytes(UTF_8), Arrays::compareUnsigned);
 
@@ -181,7 +182,7 @@ public final class ReferenceEvaluator {
         case Node.BarIndex _ -> mapKeys(_ -> (double) bar);
         case Node.BarOfSession _ -> mapKeys(_ -> schedule.getBarOfSession(bar));
         case Node.Aggregate aggregate ->
-            mapKeys(key -> view.evaluateAggregate(aggregate, keys.get(key), bar));
+            mapKeysInParallel(key -> view.evaluateAggregate(aggregate, keys.get(key), bar));
         case Node.BarDate date -> mapKeys(_ -> date.field().computeValue(schedule, bar));
         case Node.Elementwise call when call.operator().equals(OperatorCatalog.GROUP_PAIR) ->
             mapKeys(key -> encodePair(getArguments(node, key, bar)));
@@ -333,6 +334,15 @@ public final class ReferenceEvaluator {
     return ReferenceElementwise.isComplete(values)
         ? records.encodeString(values[0] + " " + values[1])
         : Double.NaN;
+  }
+
+  /** Aggregates are most of the work in a check of a whole market. */
+  private double[] mapKeysInParallel(IntToDoubleFunction valueOfKey) {
+    if (keys.size() < MIN_PARALLEL_KEY_COUNT) {
+      return mapKeys(valueOfKey);
+    }
+    double[] values = IntStream.range(0, keys.size()).parallel().mapToDouble(valueOfKey).toArray();
+    return mapKeys(key -> values[key]);
   }
 
   private double[] mapKeys(IntToDoubleFunction valueOfKey) {
