@@ -5,188 +5,200 @@ import io.fenceline.core.Urgency;
 import io.fenceline.core.trace.Phase;
 import io.fenceline.core.trace.Trace;
 import java.io.Closeable;
-import java.io.IOException;
-import java.io.RandomAccessFile;
-import java.nio.file.Files;
-import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.Map;
-import java.util.Objects;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import java.util.concurrent.locks.LockSupport;
-import java.util.concurrent.locks.ReentrantLock;
-import java.util.function.IntSupplier;
-import org.jspecify.annotations.Nullable;
+import java.util.function.LongSupplier;
 
 /**
- * Keeps a device's queue short, because an fsync waits several times for all requests ahead of it.
- * The less urgent a request is, the shorter the queue must be before it starts.
- *
- * <p>The length is the kernel's own count, so all processes of a host follow one order, and one
- * that is paused or killed holds nothing that others wait for. Where the kernel gives no count,
- * only this instance's requests are ordered.
- *
- * <p>A short run's copies keep all of a host's stores busy at once. So each also holds its less
- * urgent requests back entirely while it has short ones, for up to {@link #MAX_PREEMPTION_NANOS}
- * without a break.
+ * Keeps a device's queue short, because an fsync waits three or four times for all bytes ahead of
+ * it. Requests start in order of urgency and then of their blobs' arrival, in all processes of a
+ * {@link DeviceTable}. See docs/formats/store.md.
  *
  * <p>Invariant: however many threads wait and however slow the device is, a request starts beyond
  * its limit only while its process has no other of that urgency in flight. Thread-safe.
  */
 final class DeviceQueue {
-  static final long MAX_PREEMPTION_NANOS = 500 * Times.MILLISECOND;
-  private static final long POLL_INTERVAL_NANOS = Times.MILLISECOND / 2;
+  /** A smaller live request costs the device little more than a log's, and never waits. */
+  private static final int MIN_PACED_LIVE_BYTE_COUNT = 128 << 10;
 
-  /** A longer time between two short requests is a break. */
-  private static final long MAX_GAP_NANOS = 3 * Times.MILLISECOND;
+  /** The window is what the device completes in this time. */
+  private static final double WINDOW_NANOS = 2.0 * Times.MILLISECOND;
 
-  /**
-   * The requests of one urgency. The first starts when fewer than {@code maxRequestCount} are in
-   * flight, or once it has waited for {@code timeoutNanos} without one of its urgency in flight.
-   */
-  private static final class UrgencyQueue {
-    final int maxRequestCount;
-    final long timeoutNanos;
-    final ReentrantLock headLock = new ReentrantLock(true);
-    final AtomicInteger requestCount = new AtomicInteger();
-    volatile @Nullable Thread headThread;
+  /** Admits two pieces, so that the device stays busy while a thread prepares its next one. */
+  private static final long MIN_WINDOW_BYTE_COUNT = 3L * PacedDisk.PIECE_BYTE_COUNT / 2;
 
-    UrgencyQueue(int maxRequestCount, long timeoutMillis) {
-      this.maxRequestCount = maxRequestCount;
-      timeoutNanos = timeoutMillis * Times.MILLISECOND;
+  private static final long MAX_WINDOW_BYTE_COUNT = 6L * PacedDisk.PIECE_BYTE_COUNT;
+  private static final double SAMPLE_WEIGHT = 0.125;
+
+  /** No process can wake another, so the first waiting thread of each polls. */
+  private static final long POLL_INTERVAL_NANOS = Times.MILLISECOND / 4;
+
+  /** One request, from its wait until its end. */
+  final class Request implements Closeable {
+    private final Urgency urgency;
+    private final long byteCount;
+    private final long rank;
+    private final long sequence = nextSequence++;
+    private final long arrivalNanos = clock.getAsLong();
+    private final Thread thread = Thread.currentThread();
+    private long startNanos;
+    private long earlierByteCount;
+
+    private Request(Urgency urgency, long byteCount, long blobArrivalNanos) {
+      this.urgency = urgency;
+      this.byteCount = byteCount;
+      rank = ((long) urgency.compareTo(Urgency.LIVE) << 60) + (blobArrivalNanos >> 4);
+    }
+
+    /** Call it at the end of a transfer that has reached the device, to adapt the window. */
+    void recordTransfer() {
+      if (byteCount >= PacedDisk.PIECE_BYTE_COUNT / 2) {
+        addSample((double) (clock.getAsLong() - startNanos) / (earlierByteCount + byteCount));
+      }
+    }
+
+    @Override
+    public void close() {
+      finishRequest(this);
     }
   }
 
-  /**
-   * A live request never waits. A process can always have one short or long request, because the
-   * logs' small requests alone often fill a slow device's limit.
-   */
-  private final Map<Urgency, UrgencyQueue> queues =
-      new EnumMap<>(
-          Map.of(
-              Urgency.LIVE, new UrgencyQueue(Integer.MAX_VALUE, 0),
-              Urgency.SHORT, new UrgencyQueue(4, 0),
-              Urgency.LONG, new UrgencyQueue(3, 0),
-              Urgency.BACKGROUND, new UrgencyQueue(2, 60)));
-
-  private final IntSupplier deviceRequestCount;
-
-  // The present period of short requests. A race only shifts it.
-  private final AtomicInteger shortRequestCount = new AtomicInteger();
-  private volatile long shortStartNanos;
-  private volatile long shortEndNanos = System.nanoTime() - MAX_GAP_NANOS;
-
-  DeviceQueue(IntSupplier deviceRequestCount) {
-    this.deviceRequestCount = deviceRequestCount;
+  private final class UrgencyState {
+    int inFlightCount;
+    long lastFinishNanos = progressNanos;
   }
 
-  static DeviceQueue forDirectory(Path directory) throws IOException {
-    long device = (Long) Files.getAttribute(directory, "unix:dev");
-    // Linux's encoding of a device number, as in major(3) and minor(3).
-    long major = (device >> 8) & 0xfff;
-    long minor = (device & 0xff) | ((device >> 12) & 0xfff00);
-    Path counts = Path.of("/sys/dev/block/%d:%d/inflight".formatted(major, minor));
-    if (!Files.isReadable(counts)) {
-      return new DeviceQueue(() -> 0);
-    }
-    // The collector closes it. Unlike a channel, it survives the interrupt of a reader.
-    var file = new RandomAccessFile(counts.toFile(), "r");
-    return new DeviceQueue(() -> readRequestCount(file));
+  private final DeviceTable table;
+  private final LongSupplier clock;
+  private final NavigableSet<Request> waiters =
+      new TreeSet<>(
+          Comparator.<Request>comparingLong(request -> request.rank)
+              .thenComparingLong(request -> request.sequence));
+  private final Map<Urgency, UrgencyState> states = new EnumMap<>(Urgency.class);
+  private long nextSequence;
+  private long inFlightByteCount;
+  private long progressNanos;
+  private double nanosPerByte = WINDOW_NANOS / MIN_WINDOW_BYTE_COUNT;
+
+  /** {@code clock} is the host's monotonic clock. */
+  DeviceQueue(DeviceTable table, LongSupplier clock) {
+    this.table = table;
+    this.clock = clock;
+    progressNanos = clock.getAsLong();
   }
 
   /** Waits for the turn of one request, which ends when the result is closed. */
-  Closeable startRequest(Urgency urgency) {
-    UrgencyQueue queue = Objects.requireNonNull(queues.get(urgency));
-    if (urgency == Urgency.SHORT) {
-      shortStartNanos = hasShortRequests() ? shortStartNanos : System.nanoTime();
-      shortRequestCount.incrementAndGet();
-    }
-    if (urgency == Urgency.LIVE) {
-      queue.requestCount.incrementAndGet();
-    } else {
+  Request startRequest(Urgency urgency, long byteCount, long blobArrivalNanos) {
+    Request request = addRequest(urgency, byteCount, blobArrivalNanos);
+    if (!tryStart(request)) {
+      boolean isInterrupted = false;
       try (var _ = Trace.enterPhase(Phase.THROTTLE)) {
-        awaitTurn(queue, urgency != Urgency.SHORT);
+        do {
+          LockSupport.parkNanos(
+              isFirst(request) ? POLL_INTERVAL_NANOS : getTimeoutNanos(urgency) / 2);
+          isInterrupted |= Thread.interrupted();
+        } while (!tryStart(request));
+      }
+      if (isInterrupted) {
+        Thread.currentThread().interrupt();
       }
     }
-    return () -> {
-      if (urgency == Urgency.SHORT) {
-        shortEndNanos = System.nanoTime();
-        shortRequestCount.decrementAndGet();
-      }
-      queue.requestCount.decrementAndGet();
-      LockSupport.unpark(findFirstThread());
+    return request;
+  }
+
+  synchronized Request addRequest(Urgency urgency, long byteCount, long blobArrivalNanos) {
+    var request = new Request(urgency, byteCount, blobArrivalNanos);
+    waiters.add(request);
+    return request;
+  }
+
+  synchronized boolean tryStart(Request request) {
+    long nowNanos = clock.getAsLong();
+    DeviceTable.Load others = table.readLoad(request.rank, nowNanos);
+    long earlierByteCount = inFlightByteCount + others.inFlightByteCount();
+    long reservedByteCount = (long) others.earlierWaiterCount() * PacedDisk.PIECE_BYTE_COUNT;
+    boolean canStart =
+        (request.urgency == Urgency.LIVE && request.byteCount < MIN_PACED_LIVE_BYTE_COUNT)
+            || (isFirst(request) && earlierByteCount + reservedByteCount < getLimit(request.urgency))
+            || isOverdue(request, nowNanos);
+    if (canStart) {
+      waiters.remove(request);
+      request.startNanos = nowNanos;
+      request.earlierByteCount = earlierByteCount;
+      getState(request.urgency).inFlightCount++;
+      addBytesInFlight(request.byteCount, nowNanos);
+    } else {
+      publishLoad(nowNanos);
+    }
+    return canStart;
+  }
+
+  private synchronized void finishRequest(Request request) {
+    long nowNanos = clock.getAsLong();
+    getState(request.urgency).inFlightCount--;
+    getState(request.urgency).lastFinishNanos = nowNanos;
+    addBytesInFlight(-request.byteCount, nowNanos);
+  }
+
+  private void addBytesInFlight(long byteCount, long nowNanos) {
+    inFlightByteCount += byteCount;
+    progressNanos = nowNanos;
+    publishLoad(nowNanos);
+    if (!waiters.isEmpty()) {
+      LockSupport.unpark(waiters.first().thread);
+    }
+  }
+
+  private void publishLoad(long nowNanos) {
+    long rank = waiters.isEmpty() ? DeviceTable.NO_WAITER : waiters.first().rank;
+    table.publishLoad(inFlightByteCount, progressNanos, rank, nowNanos);
+  }
+
+  private synchronized boolean isFirst(Request request) {
+    return waiters.first().equals(request);
+  }
+
+  private synchronized void addSample(double sampleNanosPerByte) {
+    // One thread that has waited for a core must not close the window for long.
+    double limitedSample = Math.min(sampleNanosPerByte, 2 * WINDOW_NANOS / MIN_WINDOW_BYTE_COUNT);
+    nanosPerByte += SAMPLE_WEIGHT * (limitedSample - nanosPerByte);
+  }
+
+  /** Returns the bytes in flight below which a request starts. */
+  private long getLimit(Urgency urgency) {
+    long window =
+        Math.clamp((long) (WINDOW_NANOS / nanosPerByte), MIN_WINDOW_BYTE_COUNT, MAX_WINDOW_BYTE_COUNT);
+    return switch (urgency) {
+      case LIVE -> window + MIN_WINDOW_BYTE_COUNT;
+      case SHORT -> window;
+      case LONG, BACKGROUND -> Math.max(MIN_WINDOW_BYTE_COUNT, window * 2 / 3);
     };
   }
 
-  private void awaitTurn(UrgencyQueue queue, boolean isPreemptible) {
-    queue.headLock.lock();
-    try {
-      queue.headThread = Thread.currentThread();
-      long startNanos = System.nanoTime();
-      while (true) {
-        boolean isIdle = queue.requestCount.get() == 0;
-        startNanos = isIdle ? startNanos : System.nanoTime();
-        if (isPreemptible
-            && hasShortRequests()
-            && System.nanoTime() - shortStartNanos < MAX_PREEMPTION_NANOS) {
-          LockSupport.parkNanos(MAX_GAP_NANOS);
-        } else if ((isIdle && System.nanoTime() - startNanos >= queue.timeoutNanos)
-            || hasTurn(queue)) {
-          break;
-        } else {
-          LockSupport.parkNanos(POLL_INTERVAL_NANOS);
-        }
-      }
-      queue.requestCount.incrementAndGet();
-    } finally {
-      queue.headThread = null;
-      queue.headLock.unlock();
-    }
+  /** No urgency starves: each process gets one of its requests in each timeout. */
+  private boolean isOverdue(Request request, long nowNanos) {
+    UrgencyState state = getState(request.urgency);
+    long timeoutNanos = getTimeoutNanos(request.urgency);
+    Request previous = waiters.lower(request);
+    return state.inFlightCount == 0
+        && nowNanos - request.arrivalNanos >= timeoutNanos
+        && nowNanos - state.lastFinishNanos >= timeoutNanos
+        && (previous == null || previous.urgency != request.urgency);
   }
 
-  private boolean hasShortRequests() {
-    return shortRequestCount.get() > 0 || System.nanoTime() - shortEndNanos < MAX_GAP_NANOS;
+  static long getTimeoutNanos(Urgency urgency) {
+    return switch (urgency) {
+      case LIVE, SHORT -> 50 * Times.MILLISECOND;
+      case LONG -> 100 * Times.MILLISECOND;
+      case BACKGROUND -> 200 * Times.MILLISECOND;
+    };
   }
 
-  private boolean hasTurn(UrgencyQueue queue) {
-    int ownRequestCount = 0;
-    for (UrgencyQueue other : queues.values()) {
-      ownRequestCount += other.requestCount.get();
-    }
-    return Thread.currentThread().equals(findFirstThread())
-        && ownRequestCount < queue.maxRequestCount
-        && deviceRequestCount.getAsInt() < queue.maxRequestCount;
-  }
-
-  /** Returns the most urgent waiting thread. */
-  private @Nullable Thread findFirstThread() {
-    for (UrgencyQueue queue : queues.values()) {
-      Thread thread = queue.headThread;
-      if (thread != null) {
-        return thread;
-      }
-    }
-    return null;
-  }
-
-  /** The file has the numbers of reads and of writes. A failure only costs the ordering. */
-  private static int readRequestCount(RandomAccessFile file) {
-    byte[] text = new byte[32];
-    int length;
-    try {
-      synchronized (file) {
-        file.seek(0);
-        length = file.read(text);
-      }
-    } catch (IOException _) {
-      return 0;
-    }
-    int requestCount = 0;
-    for (int index = 0, number = 0; index < length; index++) {
-      boolean isDigit = Character.isDigit(text[index]);
-      requestCount += isDigit ? 0 : number;
-      number = isDigit ? 10 * number + text[index] - '0' : 0;
-    }
-    return requestCount;
+  private UrgencyState getState(Urgency urgency) {
+    return states.computeIfAbsent(urgency, _ -> new UrgencyState());
   }
 }

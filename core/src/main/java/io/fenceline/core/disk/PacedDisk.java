@@ -56,7 +56,7 @@ public final class PacedDisk {
   public PacedDisk(Path directory, FileLayer fileLayer) throws IOException {
     this.directory = directory;
     this.fileLayer = fileLayer;
-    queue = DeviceQueue.forDirectory(directory);
+    queue = new DeviceQueue(DeviceTable.forDirectory(directory), System::nanoTime);
     hasDirectIo = probeDirectIo();
   }
 
@@ -83,6 +83,7 @@ public final class PacedDisk {
   /** Copies a range of a file at background urgency. Bytes past the file's end are omitted. */
   public void copyRange(Path path, long offset, int byteCount, Caching caching, OutputStream output)
       throws IOException {
+    long arrivalNanos = System.nanoTime();
     ByteBuffer buffer = takeBuffer();
     byte[] bytes = new byte[Math.min(byteCount, COPY_BYTE_COUNT)];
     try (FileChannel channel = openChannel(path, isDirect(caching), StandardOpenOption.READ)) {
@@ -91,7 +92,7 @@ public final class PacedDisk {
         long start = position - position % BLOCK_BYTE_COUNT;
         buffer.clear().limit((int) Math.min(PIECE_BYTE_COUNT, alignUp(endOffset) - start));
         long readEnd;
-        try (var _ = startRequest(Urgency.BACKGROUND)) {
+        try (var _ = queue.startRequest(Urgency.BACKGROUND, buffer.limit(), arrivalNanos)) {
           readEnd = Math.min(endOffset, start + channel.read(buffer, start));
         }
         if (readEnd <= position) {
@@ -108,9 +109,13 @@ public final class PacedDisk {
     }
   }
 
-  /** Waits for the turn of one other request to the disk, which ends when the result is closed. */
-  public Closeable startRequest(Urgency urgency) {
-    return queue.startRequest(urgency);
+  /** Waits for the turn to free one piece's blocks, which ends when the result is closed. */
+  public Closeable startDiscard() {
+    return queue.startRequest(Urgency.BACKGROUND, PIECE_BYTE_COUNT, System.nanoTime());
+  }
+
+  DeviceQueue getQueue() {
+    return queue;
   }
 
   public long getWrittenByteCount(Urgency urgency) {

@@ -21,6 +21,10 @@ public final class PacedFile implements Closeable {
   private static final MemorySegment ZEROS =
       MemorySegment.ofArray(new byte[PacedDisk.BLOCK_BYTE_COUNT]);
 
+  private interface Transfer {
+    void run() throws IOException;
+  }
+
   private final PacedDisk disk;
   private final FileChannel channel;
   private final boolean isDirect;
@@ -28,12 +32,18 @@ public final class PacedFile implements Closeable {
   private @Nullable ByteBuffer piece;
   private long writtenByteCount;
   private long syncedByteCount;
+  private long blobArrivalNanos = System.nanoTime();
 
   PacedFile(PacedDisk disk, FileChannel channel, boolean isDirect, Urgency urgency) {
     this.disk = disk;
     this.channel = channel;
     this.isDirect = isDirect;
     this.urgency = urgency;
+  }
+
+  /** The next bytes follow those of their urgency that other files have already started. */
+  public void startBlob() {
+    blobArrivalNanos = System.nanoTime();
   }
 
   /** The bytes are durable after the next {@link #syncContent}. */
@@ -108,23 +118,36 @@ public final class PacedFile implements Closeable {
     if (piece != null) {
       buffers.addFirst(piece.flip());
     }
-    try (var _ = disk.startRequest(urgency)) {
-      while (!buffers.isEmpty() && buffers.getLast().hasRemaining()) {
-        long byteCount = channel.write(buffers.toArray(ByteBuffer[]::new));
-        writtenByteCount += byteCount;
-        disk.recordWrite(urgency, byteCount);
-      }
-      // Only the sync passes buffered bytes to the device.
-      syncIf(mustSync && !isDirect);
+    long byteCount = buffers.stream().mapToLong(ByteBuffer::remaining).sum();
+    if (isDirect) {
+      runTransfer(byteCount, () -> writeFully(buffers));
+    } else {
+      writeFully(buffers);
     }
-    syncIf(mustSync && isDirect);
+    writtenByteCount += byteCount;
+    disk.recordWrite(urgency, byteCount);
+    if (mustSync) {
+      // Only the sync passes buffered bytes to the device.
+      runTransfer(isDirect ? 0 : writtenByteCount - syncedByteCount, () -> channel.force(false));
+      syncedByteCount = writtenByteCount;
+    }
     releasePiece();
   }
 
-  private void syncIf(boolean mustSync) throws IOException {
-    if (mustSync) {
-      channel.force(false);
-      syncedByteCount = writtenByteCount;
+  private void runTransfer(long byteCount, Transfer transfer) throws IOException {
+    if (byteCount == 0) {
+      transfer.run();
+      return;
+    }
+    try (var request = disk.getQueue().startRequest(urgency, byteCount, blobArrivalNanos)) {
+      transfer.run();
+      request.recordTransfer();
+    }
+  }
+
+  private void writeFully(List<ByteBuffer> buffers) throws IOException {
+    while (!buffers.isEmpty() && buffers.getLast().hasRemaining()) {
+      channel.write(buffers.toArray(ByteBuffer[]::new));
     }
   }
 

@@ -99,7 +99,7 @@ public final class BlobDisk implements Closeable {
     index = new BlobIndex(timeSource, canPunchHoles);
     settledPacks = new SettledPacks(index);
     stallTimer = new StallTimer(timeSource);
-    directory = new PackDirectory(disk, index, settledPacks, stallTimer, new PackDeleter());
+    directory = new PackDirectory(disk, index, settledPacks, stallTimer, new PackDeleter(disk));
     List<OpenPacks> writers = new ArrayList<>();
     foregroundQueue = createQueue(Urgency.LIVE, writers);
     backgroundQueue = createQueue(Urgency.BACKGROUND, writers);

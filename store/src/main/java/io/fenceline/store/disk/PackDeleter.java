@@ -18,7 +18,12 @@ import java.util.concurrent.ConcurrentHashMap;
 final class PackDeleter {
   private static final long PIECE_BYTE_COUNT = PacedDisk.PIECE_BYTE_COUNT;
 
+  private final PacedDisk disk;
   private final Map<PackRecord, Integer> readerCounts = new ConcurrentHashMap<>();
+
+  PackDeleter(PacedDisk disk) {
+    this.disk = disk;
+  }
 
   /** Keeps a record whole for a reader that opens its pack before it closes the result. */
   Closeable pinRecord(PackRecord record) {
@@ -40,7 +45,9 @@ final class PackDeleter {
       long piecePermitCount = storedByteCount / Math.max(1, Math.ceilDiv(size, PIECE_BYTE_COUNT));
       for (; isLastLink && size > 0 && !isPinned(pack); size -= PIECE_BYTE_COUNT) {
         byteLimiter.acquirePermits(piecePermitCount);
-        channel.truncate(Math.max(0, size - PIECE_BYTE_COUNT));
+        try (var _ = disk.startDiscard()) {
+ channel.truncate(Math.max(0, size - PIECE_BYTE_COUNT));
+}
       }
     }
   }
@@ -71,7 +78,9 @@ final class PackDeleter {
           offset += PIECE_BYTE_COUNT) {
         long byteCount = Math.min(PIECE_BYTE_COUNT, end - offset);
         byteLimiter.acquirePermits(byteCount);
-        LinuxCalls.punchHole(pack.path(), offset, byteCount);
+        try (var _ = disk.startDiscard()) {
+ LinuxCalls.punchHole(pack.path(), offset, byteCount);
+}
       }
     }
     return true;

@@ -28,6 +28,7 @@ final class PackWriter implements Closeable {
 
   /** Writes a record, which is durable after the next {@link #syncRecords}. */
   PackRecord appendRecord(RecordHeader header, Payload.Source content) throws IOException {
+    file.startBlob();
     byte[] headerBytes = header.encode(pack.packId());
     if (content instanceof PagedContent) {
       file.alignEnd(headerBytes.length);
