@@ -1,5 +1,6 @@
 package io.fenceline.core.result;
 
+import java.util.Arrays;
 import java.nio.ByteBuffer;
 
 /**
@@ -11,8 +12,51 @@ record KeyRuns(int[] bounds) {
   private static final int DIGIT_BIT_COUNT = 7;
   private static final int DIGIT_MASK = (1 << DIGIT_BIT_COUNT) - 1;
 
-  /** Reads {@code boundCount} bounds that {@link #writeTo} wrote. */
-  static KeyRuns readFrom(ByteBuffer buffer, int boundCount) {
+  static final KeyRuns NONE = new KeyRuns(new int[0]);
+
+  /** Reads the keys that {@link #writeNext} wrote for the window after this one. */
+  KeyRuns readNext(ByteBuffer buffer) {
+    int count = buffer.getInt();
+    if (count >= 0) {
+      return readBounds(buffer, count);
+    }
+    return ~count == 0 ? this : toggleBounds(readBounds(buffer, ~count));
+  }
+
+  /** Writes the bounds of {@code next}, or those that only one of the two has if they are few. */
+  void writeNext(KeyRuns next, ByteBuffer buffer) {
+    KeyRuns changes = next.equals(this) ? NONE : toggleBounds(next);
+    // A change is farther from the previous one, and can take two bytes.
+    if (2 * changes.bounds.length <= next.bounds.length) {
+      changes.writeBounds(buffer.putInt(~changes.bounds.length));
+    } else {
+      next.writeBounds(buffer.putInt(next.bounds.length));
+    }
+  }
+
+  /** Returns the bounds that are in exactly one of the two. */
+  private KeyRuns toggleBounds(KeyRuns other) {
+    int[] left = bounds;
+    int[] right = other.bounds;
+    int[] result = new int[left.length + right.length];
+    int count = 0;
+    int leftIndex = 0;
+    int rightIndex = 0;
+    while (leftIndex < left.length && rightIndex < right.length) {
+      if (left[leftIndex] == right[rightIndex]) {
+        leftIndex++;
+        rightIndex++;
+      } else {
+        result[count++] = left[leftIndex] < right[rightIndex] ? left[leftIndex++] : right[rightIndex++];
+      }
+    }
+    System.arraycopy(left, leftIndex, result, count, left.length - leftIndex);
+    count += left.length - leftIndex;
+    System.arraycopy(right, rightIndex, result, count, right.length - rightIndex);
+    return new KeyRuns(Arrays.copyOf(result, count + right.length - rightIndex));
+  }
+
+  private static KeyRuns readBounds(ByteBuffer buffer, int boundCount) {
     int[] bounds = new int[boundCount];
     int code = 0;
     for (int index = 0; index < boundCount; index++) {
@@ -29,7 +73,7 @@ record KeyRuns(int[] bounds) {
   }
 
   /** Writes each bound as its difference from the previous one, in LEB128. */
-  void writeTo(ByteBuffer buffer) {
+  private void writeBounds(ByteBuffer buffer) {
     int previous = 0;
     for (int bound : bounds) {
       int difference = bound - previous;

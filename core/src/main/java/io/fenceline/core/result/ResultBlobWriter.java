@@ -122,16 +122,14 @@ public final class ResultBlobWriter {
     buffer.putInt(last.columnNames().size()).putInt(keys.keyCount());
     buffer.position(ResultIndex.HEADER_BYTE_COUNT).put(columnNames).put(keys.texts());
     Iterator<KeyRuns> newKeys = keys.lists().iterator();
+    KeyRuns previousRuns = KeyRuns.NONE;
     for (EncodedWindow window : windows) {
       ResultBlob.Entry entry = window.entry();
       buffer.put(entry.contentHash().toBytes()).putLong(entry.windowEnd());
       buffer.putLong(entry.asOfTime()).putInt(entry.rowCount());
-      if (window.hasNewKeys()) {
-        KeyRuns runs = newKeys.next();
-        runs.writeTo(buffer.putInt(runs.bounds().length));
-      } else {
-        buffer.putInt(ResultIndex.SAME_KEYS);
-      }
+      KeyRuns runs = window.hasNewKeys() ? newKeys.next() : previousRuns;
+      previousRuns.writeNext(runs, buffer);
+      previousRuns = runs;
       for (int field : window.chunkFields()) {
         buffer.putInt(field);
       }

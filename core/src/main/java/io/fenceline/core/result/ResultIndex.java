@@ -22,12 +22,10 @@ public final class ResultIndex {
   /** "FLRS" in little-endian order. */
   static final int MAGIC = 0x53524c46;
 
-  static final int FORMAT_VERSION = 2;
+  static final int FORMAT_VERSION = 3;
   static final int HEADER_BYTE_COUNT = 32;
   static final int BYTE_COUNT_OFFSET = 28;
 
-  /** In place of a window's bound count, for the keys of the previous window. */
-  static final int SAME_KEYS = -1;
 
   /** A smaller blob is read whole, which saves a round trip. */
   private static final int MIN_REFERENCED_BYTE_COUNT = 256 << 10;
@@ -67,11 +65,10 @@ public final class ResultIndex {
     chunkOffsets.add(buffer.getInt());
     columnNames = List.copyOf(ResultKeys.of(KeyTable.readFrom(buffer, columnCount)).toList());
     keyTable = KeyTable.readFrom(buffer, keyCount);
+    KeyRuns keys = KeyRuns.NONE;
     for (int index = 0; index < windowCount; index++) {
       ResultBlob.Entry entry = readEntry(buffer);
-      int boundCount = buffer.getInt();
-      KeyRuns keys =
-          boundCount == SAME_KEYS ? windows.getLast().keys() : KeyRuns.readFrom(buffer, boundCount);
+      keys = keys.readNext(buffer);
       windows.add(new Window(entry, keys, chunkChecksums.size()));
       for (int row = 0; row < entry.rowCount(); row += ValueCodec.CHUNK_ROW_COUNT) {
         chunkOffsets.add(chunkOffsets.topInt() + buffer.getInt());

@@ -8,7 +8,7 @@ import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /**
- * Encodes one column of a chunk without its nulls: as codes in a dictionary, as fractions, or as it
+ * Encodes one column of a chunk without its nulls: as codes in a dictionary, as fractions, with short exponents, or as it
  * is. See docs/formats/result.md. Not thread-safe.
  */
 final class ValueCodec {
@@ -24,6 +24,7 @@ final class ValueCodec {
   private static final int RAW = 0;
   private static final int FRACTIONS = 1;
   private static final int DICTIONARY = 2;
+  private static final int NARROW = 3;
   private static final int HAS_NULLS = 4;
 
   /** Fewer values would hardly pay for a header. */
@@ -61,6 +62,8 @@ final class ValueCodec {
       encoding = DICTIONARY;
     } else if (count >= MIN_PACKED_COUNT && writeFractions(count, buffer)) {
       encoding = FRACTIONS;
+    } else if (NarrowFloats.writeValues(values, count, integers, buffer)) {
+      encoding = NARROW;
     } else {
       buffer.asDoubleBuffer().put(values, 0, count);
       buffer.position(buffer.position() + count * Double.BYTES);
@@ -93,6 +96,10 @@ final class ValueCodec {
     int encoding = tag & ~HAS_NULLS;
     if (encoding == RAW) {
       buffer.position(buffer.position() + count * Double.BYTES);
+      return;
+    }
+    if (encoding == NARROW) {
+      NarrowFloats.skipValues(buffer, count);
       return;
     }
     int headerByteCount = encoding == FRACTIONS ? 2 * Integer.BYTES : buffer.get() * Long.BYTES;
@@ -192,6 +199,8 @@ final class ValueCodec {
     if (encoding == RAW) {
       buffer.asDoubleBuffer().get(target, offset, count);
       buffer.position(buffer.position() + count * Double.BYTES);
+    } else if (encoding == NARROW) {
+      NarrowFloats.readValues(buffer, target, offset, count);
     } else if (encoding == FRACTIONS) {
       double denominator = buffer.getInt();
       unpackIntegers(count, buffer.getInt(), buffer);

@@ -1,5 +1,7 @@
 package io.fenceline.core.result;
 
+import java.util.ArrayList;
+import java.util.BitSet;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -97,6 +99,27 @@ class ResultBlobTest {
     int valueByteCount = windows.stream().mapToInt(WindowResult::getRowCount).sum() * Double.BYTES;
 
     assertThat(writer.finish()).hasSizeLessThan(valueByteCount * 11 / 10);
+  }
+
+  @Test
+  void storesOnlyTheChangesOfAFragmentedUniverse() {
+    var random = new SplittableRandom(1);
+    var members = new BitSet();
+    random.ints(2_000, 0, 4_000).forEach(members::set);
+    List<WindowResult> windows = new ArrayList<>();
+    for (int window = 0; window < 200; window++) {
+      random.ints(window % 3 * 10, 0, 4_000).forEach(members::flip);
+      List<String> keys = members.stream().mapToObj("K%04d"::formatted).toList();
+      windows.add(createResult(window, keys, new double[keys.size()]));
+    }
+
+    byte[] bytes = encodeWindows(windows);
+
+    assertThat(bytes).hasSizeLessThan(windows.stream().mapToInt(WindowResult::getRowCount).sum() / 4);
+    ResultBlob blob = ResultBlob.open(bytes);
+    for (WindowResult expected : windows.reversed()) {
+      assertThat(expected.findDifference(blob.readWindow(expected.window()))).isEmpty();
+    }
   }
 
   /** Release 0.3.0 wrote these bytes. */

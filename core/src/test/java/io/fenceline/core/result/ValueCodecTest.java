@@ -1,5 +1,6 @@
 package io.fenceline.core.result;
 
+import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.ByteBuffer;
@@ -11,7 +12,16 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 class ValueCodecTest {
   enum Shape {
-    RANDOM(65, SplittableRandom::nextDouble),
+    RANDOM(58, SplittableRandom::nextDouble),
+    GAUSSIAN(59, random -> 1e-4 * random.nextGaussian()),
+    WITH_OUTLIERS(
+        65,
+        random ->
+            random.nextInt(10) > 0
+                ? random.nextGaussian()
+                : new double[] {0, -Double.MIN_VALUE, Double.MAX_VALUE, Double.NEGATIVE_INFINITY}
+                    [random.nextInt(4)]),
+    SUBNORMAL(58, random -> Double.longBitsToDouble(random.nextLong() >>> 10)),
     ANY_BITS(65, random -> Double.longBitsToDouble(random.nextLong())),
     EXTREMES(
         6,
@@ -55,6 +65,8 @@ class ValueCodecTest {
 
         assertThat(toBits(actual)).isEqualTo(toBits(expected));
         assertThat(buffer.hasRemaining()).isFalse();
+        new ValueCodec(rowCount).skipColumn(buffer.rewind(), rowCount);
+        assertThat(buffer.hasRemaining()).isFalse();
       }
     }
   }
@@ -80,7 +92,8 @@ class ValueCodecTest {
         ResultIndex.wrapBytes(
             new byte[values.length * Double.BYTES + ValueCodec.MAX_OVERHEAD_BYTE_COUNT]);
     new ValueCodec(values.length).encodeColumn(values, 0, values.length, buffer);
-    return buffer.flip();
+    // A blob's last column has no byte after it.
+    return ResultIndex.wrapBytes(Arrays.copyOf(buffer.array(), buffer.position()));
   }
 
   private static long[] toBits(double[] values) {
