@@ -22,17 +22,28 @@ public final class PackedWindowWriter {
   static final int UNCHANGED = -1;
 
   static final int MAX_SHORT_CODE_KEY_COUNT = 1 << Character.SIZE;
-  private static final int MIN_FRAME_BYTE_COUNT = 256 << 10;
+
+  /** The first frame is small, so that the receiver starts soon. Larger ones save wake-ups. */
+  private static final int FIRST_FRAME_BYTE_COUNT = 128 << 10;
+
+  private static final int FULL_FRAME_BYTE_COUNT = 512 << 10;
   private static final int WINDOW_HEADER_BYTE_COUNT = 2 * Long.BYTES + 2 * Integer.BYTES;
 
+  /** Takes a frame, which stays unchanged until the next call has returned. */
+  public interface FrameSink {
+    void writeFrame(ByteBuffer frame) throws IOException;
+  }
+
   private final List<String> outputNames;
-  private final WritableByteChannel output;
+  private final FrameSink output;
+  private int minFrameByteCount = FIRST_FRAME_BYTE_COUNT;
+  private ByteBuffer sentFrame = allocateFrame(Integer.BYTES);
   private ByteBuffer frame = allocateFrame(Integer.BYTES).putInt(0);
   private ResultKeys lastKeys = PackedRows.INITIAL_KEYS;
   private char[] codeScratch = {};
   private double[][] valueScratch;
 
-  public PackedWindowWriter(List<String> outputNames, WritableByteChannel output) {
+  public PackedWindowWriter(List<String> outputNames, FrameSink output) {
     this.outputNames = outputNames;
     this.output = output;
     valueScratch = new double[outputNames.size()][0];
@@ -81,7 +92,7 @@ public final class PackedWindowWriter {
       frame.asDoubleBuffer().put(column, 0, rowCount);
       frame.position(frame.position() + rowCount * Double.BYTES);
     }
-    if (frame.position() >= MIN_FRAME_BYTE_COUNT) {
+    if (frame.position() >= minFrameByteCount) {
       writeFrame();
     }
   }
@@ -118,15 +129,19 @@ public final class PackedWindowWriter {
 
   private ByteBuffer reserveBytes(int byteCount) {
     if (frame.remaining() < byteCount) {
-      int capacity = Math.max(2 * frame.capacity(), Math.addExact(frame.position(), byteCount));
+      // A frame ends with the window that fills it.
+      int capacity = Math.addExact(Math.max(frame.position(), minFrameByteCount), byteCount + byteCount / 4);
       frame = allocateFrame(capacity).put(frame.flip());
     }
     return frame;
   }
 
   private void writeFrame() throws IOException {
-    output.write(frame.putInt(0, frame.position() - Integer.BYTES).flip());
-    frame.clear().putInt(0);
+    ByteBuffer fullFrame = frame.putInt(0, frame.position() - Integer.BYTES).flip();
+    output.writeFrame(fullFrame);
+    frame = sentFrame.clear().putInt(0);
+    sentFrame = fullFrame;
+    minFrameByteCount = FULL_FRAME_BYTE_COUNT;
   }
 
   private static ByteBuffer allocateFrame(int capacity) {

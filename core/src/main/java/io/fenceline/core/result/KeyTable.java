@@ -211,6 +211,13 @@ public final class KeyTable {
     return offset;
   }
 
+  /** Copies a key's UTF-8 bytes to {@code target}, and returns their count. */
+  int copyKey(int code, byte[] target, int offset) {
+    int start = offsets[code] + Character.BYTES;
+    System.arraycopy(texts, start, target, offset, offsets[code + 1] - start);
+    return offsets[code + 1] - start;
+  }
+
   /** Returns the first two words of each text, whose first byte is the key's byte count. */
   private long[] getFirstWords() {
     long[] words = firstWords;

@@ -1,5 +1,6 @@
 package io.fenceline.gateway.results;
 
+import io.fenceline.gateway.table.BackgroundWriter;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.fenceline.client.TableFormat;
@@ -219,9 +220,8 @@ public final class ResultRoutes implements RouteGroup {
     if (request.format() == TableFormat.ARROW
         && hasWideWindows(source, request.key())
         && call.selectContentCoding(PackedWindowWriter.CONTENT_CODING)) {
-      var writer =
-          new PackedWindowWriter(
-              outputNames, call.openResponseBody(TableFormat.ARROW.getMediaType()));
+      try (var sender = new BackgroundWriter(call.openResponseBody(TableFormat.ARROW.getMediaType()))) {
+      var writer = new PackedWindowWriter(outputNames, frame -> sender.startWrite(List.of(frame)));
       WindowReader.WindowConsumer wholeWindows =
           (blob, window) -> {
             long rowCount = blob.getEntry(window).rowCount();
@@ -234,6 +234,8 @@ public final class ResultRoutes implements RouteGroup {
               ? wholeWindows
               : selectCells(request.key(), outputNames, memory, writer::addWindow));
       writer.finishTable();
+sender.finishWrites(List.of());
+}
     } else if (request.format() == TableFormat.ARROW) {
       try (var writer =
           new ArrowWindowWriter(

@@ -20,16 +20,15 @@ import org.jspecify.annotations.Nullable;
  * sends the previous one. Not thread-safe.
  */
 public final class ArrowWindowWriter implements AutoCloseable {
-  private final WritableByteChannel output;
+  private final BackgroundWriter writer;
   private final BufferAllocator allocator = new RootAllocator();
   private final List<ArrowBuf> buffers = new ArrayList<>();
   private ArrowBatchEncoder encoder;
   private ArrowBatchEncoder sentEncoder;
-  private CompletableFuture<@Nullable Void> write = CompletableFuture.completedFuture(null);
 
   public ArrowWindowWriter(List<String> outputNames, WritableByteChannel output)
       throws IOException {
-    this.output = output;
+    writer = new BackgroundWriter(output);
     output.write(ArrowMessages.encodeSchema(outputNames));
     encoder = new ArrowBatchEncoder(outputNames.size(), this::allocateBuffer);
     sentEncoder = new ArrowBatchEncoder(outputNames.size(), this::allocateBuffer);
@@ -43,17 +42,15 @@ public final class ArrowWindowWriter implements AutoCloseable {
   }
 
   public void finishTable() throws IOException {
-    awaitWrite();
-    if (!encoder.isEmpty()) {
-      writeParts(encoder.takeBatch());
-    }
-    output.write(ArrowMessages.encodeEnd());
+    List<ByteBuffer> parts = new ArrayList<>(encoder.isEmpty() ? List.of() : encoder.takeBatch());
+    parts.add(ArrowMessages.encodeEnd());
+    writer.finishWrites(parts);
   }
 
   @Override
   public void close() {
-    // The write in progress reads native memory. Its failure has been thrown, or is a later one.
-    write.exceptionally(_ -> null).join();
+    // The write in progress reads native memory.
+    writer.close();
     buffers.forEach(ArrowBuf::close);
     allocator.close();
   }
@@ -65,36 +62,8 @@ public final class ArrowWindowWriter implements AutoCloseable {
 
   private void startWrite() throws IOException {
     ArrowBatchEncoder fullEncoder = encoder;
-    List<ByteBuffer> parts = fullEncoder.takeBatch();
-    awaitWrite();
-    write =
-        CompletableFuture.runAsync(
-            () -> {
-              try {
-                writeParts(parts);
-              } catch (IOException e) {
-                throw new CompletionException(e);
-              }
-            },
-            Thread::startVirtualThread);
+    writer.startWrite(fullEncoder.takeBatch());
     encoder = sentEncoder;
     sentEncoder = fullEncoder;
-  }
-
-  private void writeParts(List<ByteBuffer> parts) throws IOException {
-    for (ByteBuffer part : parts) {
-      output.write(part);
-    }
-  }
-
-  private void awaitWrite() throws IOException {
-    try {
-      write.join();
-    } catch (CompletionException e) {
-      if (e.getCause() instanceof IOException cause) {
-        throw cause;
-      }
-      throw e;
-    }
   }
 }

@@ -92,8 +92,8 @@ class ArrowDownloadTest {
     ResultBlob blob = ResultBlob.open(blobWriter.finish());
     var expected = new ByteArrayOutputStream();
     var actual = new ByteArrayOutputStream();
-    var windowPacker = new PackedWindowWriter(outputs, Channels.newChannel(expected));
-    var blobPacker = new PackedWindowWriter(outputs, Channels.newChannel(actual));
+    var windowPacker = new PackedWindowWriter(outputs, Channels.newChannel(expected)::write);
+    var blobPacker = new PackedWindowWriter(outputs, Channels.newChannel(actual)::write);
 
     for (int window = 0; window < rowCounts.length; window++) {
       windowPacker.addWindow(blob.readWindow(window, outputs));
@@ -135,7 +135,7 @@ class ArrowDownloadTest {
 
   private static byte[] packWindows(List<WindowResult> windows) throws IOException {
     var bytes = new ByteArrayOutputStream();
-    var writer = new PackedWindowWriter(OUTPUTS, Channels.newChannel(bytes));
+    var writer = new PackedWindowWriter(OUTPUTS, Channels.newChannel(bytes)::write);
     for (WindowResult window : windows) {
       writer.addWindow(window);
     }
