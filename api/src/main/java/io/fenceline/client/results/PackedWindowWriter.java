@@ -7,7 +7,6 @@ import io.fenceline.core.result.WindowResult;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.nio.channels.WritableByteChannel;
 import java.util.Arrays;
 import java.util.List;
 
@@ -130,7 +129,8 @@ public final class PackedWindowWriter {
   private ByteBuffer reserveBytes(int byteCount) {
     if (frame.remaining() < byteCount) {
       // A frame ends with the window that fills it.
-      int capacity = Math.addExact(Math.max(frame.position(), minFrameByteCount), byteCount + byteCount / 4);
+      int capacity =
+          Math.addExact(Math.max(frame.position(), minFrameByteCount), byteCount + byteCount / 4);
       frame = allocateFrame(capacity).put(frame.flip());
     }
     return frame;

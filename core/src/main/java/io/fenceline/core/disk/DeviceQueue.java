@@ -123,7 +123,8 @@ final class DeviceQueue {
     long reservedByteCount = (long) others.earlierWaiterCount() * PacedDisk.PIECE_BYTE_COUNT;
     boolean canStart =
         (request.urgency == Urgency.LIVE && request.byteCount < MIN_PACED_LIVE_BYTE_COUNT)
-            || (isFirst(request) && earlierByteCount + reservedByteCount < getLimit(request.urgency))
+            || (isFirst(request)
+                && earlierByteCount + reservedByteCount < getLimit(request.urgency))
             || isOverdue(request, nowNanos);
     if (canStart) {
       waiters.remove(request);
@@ -171,7 +172,8 @@ final class DeviceQueue {
   /** Returns the bytes in flight below which a request starts. */
   private long getLimit(Urgency urgency) {
     long window =
-        Math.clamp((long) (WINDOW_NANOS / nanosPerByte), MIN_WINDOW_BYTE_COUNT, MAX_WINDOW_BYTE_COUNT);
+        Math.clamp(
+            (long) (WINDOW_NANOS / nanosPerByte), MIN_WINDOW_BYTE_COUNT, MAX_WINDOW_BYTE_COUNT);
     return switch (urgency) {
       case LIVE -> window + MIN_WINDOW_BYTE_COUNT;
       case SHORT -> window;

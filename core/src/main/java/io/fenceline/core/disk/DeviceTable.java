@@ -64,7 +64,8 @@ final class DeviceTable {
   static DeviceTable forDirectory(Path directory) {
     try {
       Object userId = Files.getAttribute(Path.of("/proc/self"), "unix:uid");
-      String name = "fenceline-disk-%s-%s".formatted(userId, Files.getAttribute(directory, "unix:dev"));
+      String name =
+          "fenceline-disk-%s-%s".formatted(userId, Files.getAttribute(directory, "unix:dev"));
       return new DeviceTable(mapFile(Path.of("/dev/shm", name), userId));
     } catch (IOException | UnsupportedOperationException _) {
       return new DeviceTable(allocateMemory());
@@ -114,7 +115,8 @@ final class DeviceTable {
     for (int index = 0; index < ENTRY_COUNT; index++) {
       long byteCount = getField(index, IN_FLIGHT_BYTE_COUNT);
       if (getField(index, OWNER) == ownerId
-          || (byteCount != 0 && !isRecent(index, PROGRESS_TIME, IN_FLIGHT_TIMEOUT_NANOS, nowNanos))) {
+          || (byteCount != 0
+              && !isRecent(index, PROGRESS_TIME, IN_FLIGHT_TIMEOUT_NANOS, nowNanos))) {
         continue;
       }
       inFlightByteCount += byteCount;
@@ -131,7 +133,8 @@ final class DeviceTable {
     for (int index = 0; index < ENTRY_COUNT; index++) {
       long owner = getField(index, OWNER);
       if ((owner == 0 || !isRecent(index, UPDATE_TIME, Times.SECOND, nowNanos))
-          && FIELDS.compareAndSet(memory, (long) index * ENTRY_BYTE_COUNT + OWNER, owner, ownerId)) {
+          && FIELDS.compareAndSet(
+              memory, (long) index * ENTRY_BYTE_COUNT + OWNER, owner, ownerId)) {
         entryIndex = index;
         return true;
       }

@@ -1,7 +1,7 @@
 package io.fenceline.core.result;
 
-import java.util.Arrays;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 
 /**
  * A window's keys as runs of consecutive codes.
@@ -47,7 +47,8 @@ record KeyRuns(int[] bounds) {
         leftIndex++;
         rightIndex++;
       } else {
-        result[count++] = left[leftIndex] < right[rightIndex] ? left[leftIndex++] : right[rightIndex++];
+        result[count++] =
+            left[leftIndex] < right[rightIndex] ? left[leftIndex++] : right[rightIndex++];
       }
     }
     System.arraycopy(left, leftIndex, result, count, left.length - leftIndex);

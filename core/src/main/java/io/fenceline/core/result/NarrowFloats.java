@@ -42,7 +42,8 @@ final class NarrowFloats {
     }
     int start = buffer.position() + HEADER_BYTE_COUNT;
     int escapeCount =
-        packValues(values, count, topExponent, buffer.array(), buffer.arrayOffset() + start, scratch);
+        packValues(
+            values, count, topExponent, buffer.array(), buffer.arrayOffset() + start, scratch);
     if (HEADER_BYTE_COUNT + escapeCount * Character.BYTES >= count) {
       return false;
     }

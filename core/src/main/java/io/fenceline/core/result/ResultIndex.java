@@ -26,7 +26,6 @@ public final class ResultIndex {
   static final int HEADER_BYTE_COUNT = 32;
   static final int BYTE_COUNT_OFFSET = 28;
 
-
   /** A smaller blob is read whole, which saves a round trip. */
   private static final int MIN_REFERENCED_BYTE_COUNT = 256 << 10;
 

@@ -85,7 +85,8 @@ public final class Utf8Keys {
         sourceRow++;
       }
       int offset = target.getOffset(row);
-      int length = Arrays.mismatch(target.codes, row, target.count, source.codes, sourceRow, source.count);
+      int length =
+          Arrays.mismatch(target.codes, row, target.count, source.codes, sourceRow, source.count);
       if (length == 0) {
         target.endOffsets[row++] = offset + table.copyKey(code, target.bytes, offset);
         continue;

@@ -8,8 +8,8 @@ import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /**
- * Encodes one column of a chunk without its nulls: as codes in a dictionary, as fractions, with short exponents, or as it
- * is. See docs/formats/result.md. Not thread-safe.
+ * Encodes one column of a chunk without its nulls: as codes in a dictionary, as fractions, with
+ * short exponents, or as it is. See docs/formats/result.md. Not thread-safe.
  */
 final class ValueCodec {
   /** The rows of a chunk, which is the unit that a reader fetches and verifies. */

@@ -10,9 +10,9 @@ import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.stream.Stream;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -21,7 +21,7 @@ class DeviceQueueTest {
   private static final int PIECE = PacedDisk.PIECE_BYTE_COUNT;
 
   private final MemorySegment memory = DeviceTable.allocateMemory();
-  private volatile long nowNanos = 10 * Times.SECOND;
+  private long nowNanos = 10 * Times.SECOND;
   private final DeviceQueue first = createQueue(memory);
   private final DeviceQueue second = createQueue(memory);
   private final DeviceQueue third = createQueue(memory);
@@ -46,7 +46,8 @@ class DeviceQueueTest {
     assertThat(List.of(second.tryStart(later), third.tryStart(earlier))).containsOnly(false);
 
     inFlight.getFirst().close();
-    assertThat(List.of(first.tryStart(longRequest), second.tryStart(later), third.tryStart(earlier)))
+    assertThat(
+            List.of(first.tryStart(longRequest), second.tryStart(later), third.tryStart(earlier)))
         .containsExactly(false, false, true);
     earlier.close();
     assertThat(List.of(first.tryStart(longRequest), second.tryStart(later)))

@@ -1,12 +1,12 @@
 package io.fenceline.core.result;
 
-import java.util.Arrays;
-import java.util.BitSet;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fenceline.core.ContentHash;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -49,7 +49,8 @@ class KeyTableTest {
     int[] codes = {};
     for (int series = 0; series < 4; series++) {
       String prefix = "Å".repeat(3 * series);
-      KeyTable table = KeyTable.of(IntStream.range(0, 2_000).mapToObj(code -> prefix + code).toList());
+      KeyTable table =
+          KeyTable.of(IntStream.range(0, 2_000).mapToObj(code -> prefix + code).toList());
       int mask = series % 2 * 8;
       for (int window = 0; window < 40; window++) {
         random.ints(changeCount, 0, 2_000).forEach(members::flip);
@@ -63,7 +64,8 @@ class KeyTableTest {
 
         int[] endOffsets = new int[codes.length];
         utf8Keys.copyEndOffsets(0, endOffsets, codes.length);
-        int[] expectedOffsets = keys.toList().stream().mapToInt(key -> key.getBytes(UTF_8).length).toArray();
+        int[] expectedOffsets =
+            keys.toList().stream().mapToInt(key -> key.getBytes(UTF_8).length).toArray();
         Arrays.parallelPrefix(expectedOffsets, Integer::sum);
         assertThat(endOffsets).isEqualTo(expectedOffsets);
         assertThat(utf8Keys.getBytes())

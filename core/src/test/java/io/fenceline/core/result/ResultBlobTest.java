@@ -1,13 +1,13 @@
 package io.fenceline.core.result;
 
-import java.util.ArrayList;
-import java.util.BitSet;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.ByteArrayOutputStream;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.BitSet;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -108,14 +108,15 @@ class ResultBlobTest {
     random.ints(2_000, 0, 4_000).forEach(members::set);
     List<WindowResult> windows = new ArrayList<>();
     for (int window = 0; window < 200; window++) {
-      random.ints(window % 3 * 10, 0, 4_000).forEach(members::flip);
+      random.ints(window % 3 * 10L, 0, 4_000).forEach(members::flip);
       List<String> keys = members.stream().mapToObj("K%04d"::formatted).toList();
       windows.add(createResult(window, keys, new double[keys.size()]));
     }
 
     byte[] bytes = encodeWindows(windows);
 
-    assertThat(bytes).hasSizeLessThan(windows.stream().mapToInt(WindowResult::getRowCount).sum() / 4);
+    assertThat(bytes)
+        .hasSizeLessThan(windows.stream().mapToInt(WindowResult::getRowCount).sum() / 4);
     ResultBlob blob = ResultBlob.open(bytes);
     for (WindowResult expected : windows.reversed()) {
       assertThat(expected.findDifference(blob.readWindow(expected.window()))).isEmpty();

@@ -1,6 +1,5 @@
 package io.fenceline.core.result;
 
-import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.ByteBuffer;
@@ -93,7 +92,7 @@ class ValueCodecTest {
             new byte[values.length * Double.BYTES + ValueCodec.MAX_OVERHEAD_BYTE_COUNT]);
     new ValueCodec(values.length).encodeColumn(values, 0, values.length, buffer);
     // A blob's last column has no byte after it.
-    return ResultIndex.wrapBytes(Arrays.copyOf(buffer.array(), buffer.position()));
+    return ResultIndex.wrapBytes(new byte[buffer.position()]).put(buffer.flip()).flip();
   }
 
   private static long[] toBits(double[] values) {

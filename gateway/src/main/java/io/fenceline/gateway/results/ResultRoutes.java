@@ -1,6 +1,5 @@
 package io.fenceline.gateway.results;
 
-import io.fenceline.gateway.table.BackgroundWriter;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.fenceline.client.TableFormat;
@@ -28,6 +27,7 @@ import io.fenceline.gateway.parquet.ParquetUrls;
 import io.fenceline.gateway.runs.Previews;
 import io.fenceline.gateway.runs.RunMetadata;
 import io.fenceline.gateway.table.ArrowWindowWriter;
+import io.fenceline.gateway.table.BackgroundWriter;
 import io.fenceline.gateway.table.TableWriter;
 import io.fenceline.protocol.gate.Publication;
 import io.fenceline.protocol.gate.RunStatus;
@@ -220,22 +220,24 @@ public final class ResultRoutes implements RouteGroup {
     if (request.format() == TableFormat.ARROW
         && hasWideWindows(source, request.key())
         && call.selectContentCoding(PackedWindowWriter.CONTENT_CODING)) {
-      try (var sender = new BackgroundWriter(call.openResponseBody(TableFormat.ARROW.getMediaType()))) {
-      var writer = new PackedWindowWriter(outputNames, frame -> sender.startWrite(List.of(frame)));
-      WindowReader.WindowConsumer wholeWindows =
-          (blob, window) -> {
-            long rowCount = blob.getEntry(window).rowCount();
-            memory.reserveAtLeast(BYTES_PER_CELL * rowCount * outputNames.size());
-            writer.addWindow(blob, window);
-          };
-      scan.readWindows(
-          selection,
-          request.key().isEmpty()
-              ? wholeWindows
-              : selectCells(request.key(), outputNames, memory, writer::addWindow));
-      writer.finishTable();
-sender.finishWrites(List.of());
-}
+      try (var sender =
+          new BackgroundWriter(call.openResponseBody(TableFormat.ARROW.getMediaType()))) {
+        var writer =
+            new PackedWindowWriter(outputNames, frame -> sender.startWrite(List.of(frame)));
+        WindowReader.WindowConsumer wholeWindows =
+            (blob, window) -> {
+              long rowCount = blob.getEntry(window).rowCount();
+              memory.reserveAtLeast(BYTES_PER_CELL * rowCount * outputNames.size());
+              writer.addWindow(blob, window);
+            };
+        scan.readWindows(
+            selection,
+            request.key().isEmpty()
+                ? wholeWindows
+                : selectCells(request.key(), outputNames, memory, writer::addWindow));
+        writer.finishTable();
+        sender.finishWrites(List.of());
+      }
     } else if (request.format() == TableFormat.ARROW) {
       try (var writer =
           new ArrowWindowWriter(

@@ -46,8 +46,8 @@ final class PackDeleter {
       for (; isLastLink && size > 0 && !isPinned(pack); size -= PIECE_BYTE_COUNT) {
         byteLimiter.acquirePermits(piecePermitCount);
         try (var _ = disk.startDiscard()) {
- channel.truncate(Math.max(0, size - PIECE_BYTE_COUNT));
-}
+          channel.truncate(Math.max(0, size - PIECE_BYTE_COUNT));
+        }
       }
     }
   }
@@ -79,8 +79,8 @@ final class PackDeleter {
         long byteCount = Math.min(PIECE_BYTE_COUNT, end - offset);
         byteLimiter.acquirePermits(byteCount);
         try (var _ = disk.startDiscard()) {
- LinuxCalls.punchHole(pack.path(), offset, byteCount);
-}
+          LinuxCalls.punchHole(pack.path(), offset, byteCount);
+        }
       }
     }
     return true;

@@ -2,6 +2,7 @@ package io.fenceline.store.disk;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fenceline.core.disk.PacedDisk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,7 +16,7 @@ class PackDeleterTest {
     Files.writeString(pack.path(), "records");
     Path link = Files.createLink(directory.resolve("link"), pack.path());
 
-    new PackDeleter().deletePack(pack, 7, new RateLimiter(Long.MAX_VALUE));
+    new PackDeleter(new PacedDisk(directory)).deletePack(pack, 7, new RateLimiter(Long.MAX_VALUE));
 
     assertThat(pack.path()).doesNotExist();
     assertThat(link).hasContent("records");
