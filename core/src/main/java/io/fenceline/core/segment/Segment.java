@@ -1,5 +1,6 @@
 package io.fenceline.core.segment;
 
+import java.util.function.Function;
 import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
 import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 
@@ -87,7 +88,7 @@ public final class Segment {
     ordinals = sections.get(9) == null ? null : new PackedLongs(section.apply(9));
     for (Schema.Column column : schema.columns()) {
       int first =
-          SegmentIndex.FIRST_COLUMN_SECTION + SegmentIndex.SECTIONS_PER_COLUMN * columns.size();
+          SegmentIndex.getFirstSection(columns.size());
       columns.add(
           sections.get(first) == null
               ? null
@@ -103,20 +104,24 @@ public final class Segment {
   /** Opens a segment in a mapped file. {@code verifier} throws if the disk has damaged it. */
   public static Segment open(
       MemorySegment memory, SegmentStatistics statistics, Runnable verifier) {
-    Supplier<List<? extends @Nullable MemorySegment>> sections = () -> FORMAT.splitSections(memory);
-    Segment segment = openSections(memory, sections, null, statistics, verifier);
-    if (!TimeColumns.needsConversion(statistics, segment.schema)) {
-      return segment;
+    Function<SegmentStatistics, Segment> opener =
+        each -> openSections(memory, () -> FORMAT.splitSections(memory), null, each, verifier);
+    if (statistics.needsConversion()) {
+      Segment stored = opener.apply(statistics.toStoredRows());
+      // A segment of release 0.5.0 shows only here whether it has stated times.
+      if (statistics.stated() != null || stored.schema.columns().contains(TimeColumns.STATED_TIME)) {
+        return TimeColumns.convertSegment(stored, statistics);
+      }
     }
-    RecordBatch rows;
-    try {
-      rows = openSections(memory, sections, null, statistics.toStoredRows(), verifier).readBatch();
-    } finally {
-      verifier.run();
+    if (statistics.getView() == SegmentView.COMPLETE && statistics.getCommitStamp() != StatedTimes.NO_STAMP) {
+      return openSections(
+          memory,
+          () -> TimeColumns.addStatedSections(opener.apply(statistics.toStoredRows())),
+          null,
+          statistics,
+          verifier);
     }
-    return SegmentWriter.openConvertedRows(
-        TimeColumns.convertRows(rows, statistics.getView(), statistics.getCommitStamp()),
-        statistics);
+    return opener.apply(statistics);
   }
 
   /**

@@ -1,5 +1,6 @@
 package io.fenceline.core.segment;
 
+import java.util.stream.Stream;
 import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
 import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 import static java.util.Objects.requireNonNull;
@@ -28,15 +29,15 @@ public final class SegmentIndex {
   static final int MIN_SEGMENT_BYTE_COUNT = 2 << 20;
 
   private static final SectionFormat FORMAT = new SectionFormat("FLSI", 1);
-  private static final int SCHEMA_SECTION = 1;
+  static final int SCHEMA_SECTION = 1;
   private static final int DELAY_SECTION = 7;
   private static final int[] BASE_SECTIONS = {0, 1, 2, 3, 6, 8};
   private static final int[] TIME_SECTIONS = {4, DELAY_SECTION};
   private static final int[] BASE_AND_TIME_SECTIONS = {0, 1, 2, 3, 4, 6, DELAY_SECTION, 8};
   private static final int[] KEY_SECTIONS = {2};
   private static final int[] ID_SECTIONS = {5, 9};
-  static final int FIRST_COLUMN_SECTION = 10;
-  static final int SECTIONS_PER_COLUMN = 4;
+  private static final int FIRST_COLUMN_SECTION = 10;
+  private static final int SECTIONS_PER_COLUMN = 4;
   private static final int BASE_PART = -2;
   private static final int TIME_PART = -1;
   private static final int BASE_AND_TIME_PART = 0;
@@ -167,7 +168,7 @@ public final class SegmentIndex {
   }
 
   private static int[] listSections(int part) {
-    int first = FIRST_COLUMN_SECTION + SECTIONS_PER_COLUMN * (part - FIRST_COLUMN_PART);
+    int first = getFirstSection(part - FIRST_COLUMN_PART);
     return switch (part) {
       case BASE_PART -> BASE_SECTIONS;
       case TIME_PART -> TIME_SECTIONS;
@@ -191,6 +192,18 @@ public final class SegmentIndex {
       crc.update(new byte[(int) (SectionFormat.align(section.byteSize()) - section.byteSize())]);
     }
     return (int) crc.getValue();
+  }
+
+  static int getFirstSection(int columnIndex) {
+    return FIRST_COLUMN_SECTION + SECTIONS_PER_COLUMN * columnIndex;
+  }
+
+  static MemorySegment encodeSchema(Schema schema) {
+    return StringTable.encode(
+            schema.columns().stream()
+                .flatMap(column -> Stream.of(column.name(), column.type().name()))
+                .toArray(String[]::new))
+        .memory();
   }
 
   static Schema decodeSchema(StringTable namesAndTypes) {

@@ -78,6 +78,12 @@ public record SegmentStatistics(
     return stated == null ? StatedTimes.NO_STAMP : stated.commitStamp();
   }
 
+  /** Tells whether {@link Segment#open} may encode the rows again, for which it needs all parts. */
+  public boolean needsConversion() {
+    return getView() == SegmentView.STATED
+        || (getView() == SegmentView.VISIBLE && stated != null && stated.hasSupersededRows());
+  }
+
   public LongRange getStatedTimes() {
     return stated == null ? new LongRange(minKnownTime, maxKnownTime) : stated.range();
   }
@@ -133,7 +139,7 @@ public record SegmentStatistics(
           stated == null ? new LongRange(Long.MIN_VALUE, maxKnownTime) : stated.range();
       builder.delays = null;
       builder.stated = null;
-      if (stated == null || stated.hasDelayedRows() || stated.hasSupersededRows()) {
+      if (stated == null || stated.hasDelayedRows()) {
         builder.index = null;
         builder.view = SegmentView.STATED;
       }

@@ -75,12 +75,8 @@ public final class SegmentWriter {
   private LongRange addSections(boolean hasKnownTimes) {
     LongRange ordinals = LongRange.of(batch.ordinals(), 0, batch.rowCount());
     long[] header = {batch.rowCount(), ordinals.min()};
-    String[] schema =
-        batch.schema().columns().stream()
-            .flatMap(column -> Stream.of(column.name(), column.type().name()))
-            .toArray(String[]::new);
     sections.add(MemorySegment.ofArray(header));
-    sections.add(StringTable.encode(schema).memory());
+    sections.add(SegmentIndex.encodeSchema(batch.schema()));
     sections.add(StringTable.encode(order.keys()).memory());
     sections.add(MemorySegment.ofArray(order.keyStarts()));
     sections.add(PackedLongsEncoder.encode(batch.eventTimes(), order.rows()));

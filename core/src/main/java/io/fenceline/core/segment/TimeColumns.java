@@ -1,5 +1,9 @@
 package io.fenceline.core.segment;
 
+import java.util.concurrent.Semaphore;
+import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
+import java.util.List;
 import io.fenceline.core.record.ColumnType;
 import io.fenceline.core.record.RecordBatch;
 import io.fenceline.core.record.RecordBatchBuilder;
@@ -28,6 +32,9 @@ public final class TimeColumns {
    */
   public static final Schema.Column SUPERSEDED_TIME =
       new Schema.Column("__superseded_time__", ColumnType.INT64);
+
+  /** A conversion holds all decoded rows of a segment. */
+  private static final Semaphore CONVERSION_PERMITS = new Semaphore(2, true);
 
   private TimeColumns() {}
 
@@ -64,31 +71,50 @@ public final class TimeColumns {
         : null;
   }
 
-  /** Tells whether {@link #convertRows} changes more than {@link Segment} does in place. */
-  static boolean needsConversion(SegmentStatistics statistics, Schema schema) {
-    StatedTimes stated = statistics.stated();
-    return switch (statistics.getView()) {
-      case VISIBLE -> stated != null && stated.hasSupersededRows();
-      case STATED ->
-          schema.columns().contains(STATED_TIME) || schema.columns().contains(SUPERSEDED_TIME);
-      case COMPLETE -> statistics.getCommitStamp() != StatedTimes.NO_STAMP;
-    };
+  /** Encodes the rows that {@code stored} has in the visible or stated view of {@code statistics}. */
+  static Segment convertSegment(Segment stored, SegmentStatistics statistics) {
+    CONVERSION_PERMITS.acquireUninterruptibly();
+    try {
+      RecordBatch rows;
+      try {
+        rows = stored.readBatch();
+      } finally {
+        stored.verifyReads();
+      }
+      long[] times = rows.knownTimes();
+      if (statistics.getView() == SegmentView.STATED) {
+        System.arraycopy(getStatedTimes(rows), 0, times, 0, rows.rowCount());
+      } else {
+        Arrays.setAll(times, row -> Math.max(times[row], statistics.getCommitStamp()));
+        rows = dropSupersededRows(rows);
+      }
+      return SegmentWriter.openConvertedRows(
+          rows.withColumn(STATED_TIME, null).withColumn(SUPERSEDED_TIME, null), statistics);
+    } finally {
+      CONVERSION_PERMITS.release();
+    }
   }
 
-  /** Converts stored rows, whose times it overwrites. */
-  static RecordBatch convertRows(RecordBatch rows, SegmentView view, long commitStamp) {
-    long[] statedTimes = getStatedTimes(rows).clone();
-    long[] times = rows.knownTimes();
-    for (int row = 0; row < rows.rowCount(); row++) {
-      times[row] =
-          view == SegmentView.STATED ? statedTimes[row] : Math.max(times[row], commitStamp);
+  /** Returns the sections of {@code stored}, with a {@link #STATED_TIME} in every row. */
+  static List<MemorySegment> addStatedSections(Segment stored) {
+    int rowCount = stored.getStatistics().rowCount();
+    long[] times = stored.readKnownTimes();
+    List<Schema.Column> columns = new ArrayList<>(stored.getSchema().columns());
+    List<MemorySegment> sections =
+        new ArrayList<>(Segment.FORMAT.splitSections(stored.getMemory()).subList(0, SegmentIndex.getFirstSection(columns.size())));
+    int index = columns.indexOf(STATED_TIME);
+    if (index >= 0) {
+      ValueColumn stated = stored.getColumn(index).readValues(0, rowCount);
+      Arrays.setAll(times, row -> stated.isNull(row) ? times[row] : stated.values()[row]);
+      columns.remove(index);
+      sections.subList(SegmentIndex.getFirstSection(index), SegmentIndex.getFirstSection(index + 1)).clear();
     }
-    return switch (view) {
-      case VISIBLE -> removeColumns(dropSupersededRows(rows));
-      case STATED -> removeColumns(rows);
-      case COMPLETE ->
-          rows.withColumn(STATED_TIME, new ValueColumn(ColumnType.INT64, statedTimes, null));
-    };
+    columns.add(STATED_TIME);
+    sections.set(SegmentIndex.SCHEMA_SECTION, SegmentIndex.encodeSchema(new Schema(columns)));
+    sections.addAll(
+        ColumnEncoder.encode(
+            new ValueColumn(ColumnType.INT64, times, null), IntStream.range(0, rowCount).toArray(), new long[rowCount]));
+    return sections;
   }
 
   private static RecordBatch dropSupersededRows(RecordBatch rows) {
@@ -103,7 +129,4 @@ public final class TimeColumns {
     return kept.build();
   }
 
-  private static RecordBatch removeColumns(RecordBatch rows) {
-    return rows.withColumn(STATED_TIME, null).withColumn(SUPERSEDED_TIME, null);
-  }
 }

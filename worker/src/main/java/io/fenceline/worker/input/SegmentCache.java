@@ -1,5 +1,7 @@
 package io.fenceline.worker.input;
 
+import java.util.function.BiFunction;
+import io.fenceline.core.segment.SegmentStatistics;
 import static java.util.Objects.requireNonNull;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
@@ -51,7 +53,7 @@ public final class SegmentCache implements SegmentLoader {
 
   private final Function<BlobRef, byte[]> blobReader;
   private final RangeReader rangeReader;
-  private final SingleFlightCache<BlobRef, MemorySegment> heapSegments;
+  private final SingleFlightCache<Content, MemorySegment> heapSegments;
   private final SingleFlightCache<SegmentRef, SegmentIndex> indexes;
   private final SegmentFiles files;
   private final Semaphore smallDownloadSlots = new Semaphore(MAX_DOWNLOAD_COUNT);
@@ -73,7 +75,7 @@ public final class SegmentCache implements SegmentLoader {
                 heapUse,
                 Caffeine.newBuilder()
                     .executor(Runnable::run)
-                    .weigher((BlobRef blob, MemorySegment _) -> blob.byteCount() + 512)),
+                    .weigher((Content content, MemorySegment _) -> content.blob().byteCount() + 512)),
             this::downloadToHeap);
     indexes =
         new SingleFlightCache<>(
@@ -114,20 +116,21 @@ public final class SegmentCache implements SegmentLoader {
 
   /** Downloads a whole segment to the heap, and does not cache it. */
   public Segment downloadSegment(SegmentRef segment) {
-    return FlowSegments.openSegment(downloadToHeap(segment.blob()), segment, () -> {});
+    return FlowSegments.openSegment(downloadToHeap(new Content(segment.blob(), null)), segment, () -> {});
   }
 
   /** Starts a download of the whole segment if one is needed. Never blocks. */
   public CompletableFuture<Segment> loadAsync(SegmentRef segment) {
-    BlobRef blob = segment.blob();
-    if (blob.byteCount() < MIN_MAPPED_BYTE_COUNT) {
-      return heapSegments
-          .getValue(blob)
-          .thenApply(memory -> FlowSegments.openSegment(memory, segment, () -> {}));
+    SegmentStatistics statistics = segment.statistics();
+    var content = new Content(segment.blob(), null, statistics.needsConversion() ? statistics : null);
+    BiFunction<MemorySegment, Runnable, Segment> opener =
+        statistics.needsConversion()
+            ? ConvertedSegments::open
+            : (memory, verifier) -> FlowSegments.openSegment(memory, segment, verifier);
+    if (segment.blob().byteCount() < MIN_MAPPED_BYTE_COUNT) {
+      return heapSegments.getValue(content).thenApply(memory -> opener.apply(memory, () -> {}));
     }
-    return files
-        .getMapping(new Content(blob, null))
-        .thenApply(copy -> FlowSegments.openSegment(copy.memory(), segment, copy.verifier()));
+    return files.getMapping(content).thenApply(copy -> opener.apply(copy.memory(), copy.verifier()));
   }
 
   public long getDownloadCount() {
@@ -169,10 +172,10 @@ public final class SegmentCache implements SegmentLoader {
         });
   }
 
-  private MemorySegment downloadToHeap(BlobRef blob) {
+  private MemorySegment downloadToHeap(Content content) {
     smallDownloadSlots.acquireUninterruptibly();
     try {
-      return MemorySegment.ofArray(countDownload(blobReader.apply(blob)));
+      return MemorySegment.ofArray(downloadContent(content));
     } finally {
       smallDownloadSlots.release();
     }
@@ -191,10 +194,12 @@ public final class SegmentCache implements SegmentLoader {
 
   private byte[] downloadContent(Content content) {
     SegmentIndex.Part part = content.part();
-    return countDownload(
+    byte[] bytes = countDownload(
         part == null
             ? blobReader.apply(content.blob())
             : rangeReader.readRanges(content.blob(), part.ranges(), part::hasContent));
+    SegmentStatistics conversion = content.conversion();
+    return conversion == null ? bytes : ConvertedSegments.encode(Segment.open(bytes, conversion));
   }
 
   private byte[] countDownload(byte[] bytes) {

@@ -1,5 +1,7 @@
 package io.fenceline.worker.input;
 
+import io.fenceline.core.Codec;
+import io.fenceline.core.segment.SegmentStatistics;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.fenceline.core.BlobRef;
 import io.fenceline.core.ContentHash;
@@ -31,9 +33,21 @@ final class SegmentFiles {
   private static final int MAX_DOWNLOAD_BYTE_COUNT = 256 << 20;
   private static final int MAX_DOWNLOAD_COUNT = 32;
 
-  /** What one file holds: a part of a segment, or all of it if {@code part} is null. */
-  record Content(BlobRef blob, SegmentIndex.@Nullable Part part) {
+  /**
+   * What one file holds: a part of a segment, or all of it if {@code part} is null.
+   *
+   * @param conversion if it is set, the file has the result of {@link ConvertedSegments#encode}
+   */
+  record Content(BlobRef blob, SegmentIndex.@Nullable Part part, @Nullable SegmentStatistics conversion) {
+    Content(BlobRef blob, SegmentIndex.@Nullable Part part) {
+      this(blob, part, null);
+    }
+
     CacheKey createKey() {
+      if (conversion != null) {
+        return new CacheKey(
+            CacheKey.Kind.SEGMENT, ContentHash.of(blob.contentHash() + " " + Codec.toJson(conversion)));
+      }
       return new CacheKey(
           CacheKey.Kind.SEGMENT,
           part == null

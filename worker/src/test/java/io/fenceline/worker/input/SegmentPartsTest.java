@@ -1,5 +1,8 @@
 package io.fenceline.worker.input;
 
+import java.util.stream.Stream;
+import java.util.stream.LongStream;
+import io.fenceline.core.segment.TimeColumns;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -76,6 +79,27 @@ class SegmentPartsTest {
             TestHostCaches.openUnavailableCache(),
             disk,
             MemoryUse.SMALL_SEGMENTS);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"100", "50000"})
+  void convertsEachViewOfALateSegmentOnce(int rowCount) {
+    var rows = new RecordBatchBuilder(new Schema(Stream.concat(SCHEMA.columns().stream(), Stream.of(TimeColumns.STATED_TIME, TimeColumns.SUPERSEDED_TIME)).toList()));
+    for (int row = 0; row < rowCount; row++) {
+      rows.addRow("A", row, 0, HOUR, false).setDouble(0, random.nextDouble()).setDouble(1, random.nextDouble()).setLong(6, row);
+    }
+    EncodedSegment encoded = SegmentWriter.write(rows.setLong(7, HOUR).build());
+    var blob = new BlobRef(new BlobId(GroupId.CATALOG, "late", 1, 0), ContentHash.of(encoded.bytes()), encoded.bytes().length, List.of());
+    blobs.put(blob, encoded.bytes());
+
+    for (int loadCount = 0; loadCount < 2; loadCount++) {
+      Segment visible = cache.load(new SegmentRef(blob, encoded.statistics()));
+      Segment stated = cache.load(new SegmentRef(blob, encoded.statistics().toStatedView(false)));
+
+      assertThat(visible.readKnownTimes()).hasSize(rowCount - 1).containsOnly(HOUR);
+      assertThat(stated.readKnownTimes()).isEqualTo(LongStream.range(0, rowCount).toArray());
+    }
+    assertThat(cache.getDownloadCount()).isEqualTo(2);
   }
 
   @Test
