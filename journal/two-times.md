@@ -18,7 +18,7 @@ The options were compared on paper, and only the last was built.
 | Store the newer version again after a late older one | The rows depend on the stream, as before |
 | **Leave out the versions that never win, when a segment is opened** | A version never wins if a later one is visible no later. Without those, the order by (visible time, ordinal) is the order by (known time, ordinal), so the engine keeps its one time and did not change. Old data has no such marks, so none of its views can change |
 
-The importer already compares a row with all versions of its record, under a check for conflicts. It records the least visible time of the row's successors, but only if one of them has a lower ordinal. It cannot record a flag, because the stamp is unknown until the commit. `Segment.open` applies a stamp in place, and encodes the rows again only if the segment has such a mark.
+The importer already compares a row with all versions of its record, under a check for conflicts. It records the least visible time of the row's successors, but only if one of them has a lower ordinal. It cannot record a flag, because the stamp is unknown until the commit. `Segment.open` applies a stamp in place, and encodes the rows again only if the segment has such a mark. A worker keeps the converted segment in its host's cache, so a host converts it once.
 
 `as stated` is a derived dataset id, whose manifest the catalog serves with the bounds of the known times. Flow ids, block ids, caches and the gate's revert fence then differ without knowing why.
 

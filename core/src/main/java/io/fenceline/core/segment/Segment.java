@@ -1,6 +1,5 @@
 package io.fenceline.core.segment;
 
-import java.util.function.Function;
 import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
 import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 
@@ -13,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -87,8 +87,7 @@ public final class Segment {
             statistics, delays == null ? requirePart(maxCodedDelay) : findMaxCodedDelay(delays));
     ordinals = sections.get(9) == null ? null : new PackedLongs(section.apply(9));
     for (Schema.Column column : schema.columns()) {
-      int first =
-          SegmentIndex.getFirstSection(columns.size());
+      int first = SegmentIndex.getFirstSection(columns.size());
       columns.add(
           sections.get(first) == null
               ? null
@@ -109,11 +108,13 @@ public final class Segment {
     if (statistics.needsConversion()) {
       Segment stored = opener.apply(statistics.toStoredRows());
       // A segment of release 0.5.0 shows only here whether it has stated times.
-      if (statistics.stated() != null || stored.schema.columns().contains(TimeColumns.STATED_TIME)) {
+      if (statistics.stated() != null
+          || stored.schema.columns().contains(TimeColumns.STATED_TIME)) {
         return TimeColumns.convertSegment(stored, statistics);
       }
     }
-    if (statistics.getView() == SegmentView.COMPLETE && statistics.getCommitStamp() != StatedTimes.NO_STAMP) {
+    if (statistics.getView() == SegmentView.COMPLETE
+        && statistics.getCommitStamp() != StatedTimes.NO_STAMP) {
       return openSections(
           memory,
           () -> TimeColumns.addStatedSections(opener.apply(statistics.toStoredRows())),

@@ -1,15 +1,15 @@
 package io.fenceline.core.segment;
 
-import java.util.concurrent.Semaphore;
-import java.lang.foreign.MemorySegment;
-import java.util.ArrayList;
-import java.util.List;
 import io.fenceline.core.record.ColumnType;
 import io.fenceline.core.record.RecordBatch;
 import io.fenceline.core.record.RecordBatchBuilder;
 import io.fenceline.core.record.Schema;
 import io.fenceline.core.record.ValueColumn;
+import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.Semaphore;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -71,7 +71,9 @@ public final class TimeColumns {
         : null;
   }
 
-  /** Encodes the rows that {@code stored} has in the visible or stated view of {@code statistics}. */
+  /**
+   * Encodes the rows that {@code stored} has in the visible or stated view of {@code statistics}.
+   */
   static Segment convertSegment(Segment stored, SegmentStatistics statistics) {
     CONVERSION_PERMITS.acquireUninterruptibly();
     try {
@@ -101,19 +103,26 @@ public final class TimeColumns {
     long[] times = stored.readKnownTimes();
     List<Schema.Column> columns = new ArrayList<>(stored.getSchema().columns());
     List<MemorySegment> sections =
-        new ArrayList<>(Segment.FORMAT.splitSections(stored.getMemory()).subList(0, SegmentIndex.getFirstSection(columns.size())));
+        new ArrayList<>(
+            Segment.FORMAT
+                .splitSections(stored.getMemory())
+                .subList(0, SegmentIndex.getFirstSection(columns.size())));
     int index = columns.indexOf(STATED_TIME);
     if (index >= 0) {
       ValueColumn stated = stored.getColumn(index).readValues(0, rowCount);
       Arrays.setAll(times, row -> stated.isNull(row) ? times[row] : stated.values()[row]);
       columns.remove(index);
-      sections.subList(SegmentIndex.getFirstSection(index), SegmentIndex.getFirstSection(index + 1)).clear();
+      sections
+          .subList(SegmentIndex.getFirstSection(index), SegmentIndex.getFirstSection(index + 1))
+          .clear();
     }
     columns.add(STATED_TIME);
     sections.set(SegmentIndex.SCHEMA_SECTION, SegmentIndex.encodeSchema(new Schema(columns)));
     sections.addAll(
         ColumnEncoder.encode(
-            new ValueColumn(ColumnType.INT64, times, null), IntStream.range(0, rowCount).toArray(), new long[rowCount]));
+            new ValueColumn(ColumnType.INT64, times, null),
+            IntStream.range(0, rowCount).toArray(),
+            new long[rowCount]));
     return sections;
   }
 
@@ -128,5 +137,4 @@ public final class TimeColumns {
     }
     return kept.build();
   }
-
 }

@@ -231,7 +231,7 @@ class FeedRepeatIT {
       cluster.runCli("dataset", "revert", name, "--to", snapshotId).requireOutput();
     } else {
       // An earlier release's `dataset open` left the state that a feed does.
-      writeRows("feed", name, formatRows(7)).requireOutput();
+      writeRows("feed", name, formatRows(7).replace("\nA,", "\nB,")).requireOutput();
     }
     if (command.endsWith("close")) {
       cluster.runCli("dataset", "close", name).requireOutput();

@@ -31,7 +31,9 @@ final class ConvertedSegments {
       long byteCount = content.get(JAVA_LONG_UNALIGNED, endOffset);
       byte[] statistics = content.asSlice(byteCount, endOffset - byteCount).toArray(JAVA_BYTE);
       return Segment.open(
-          content.asSlice(0, byteCount), Codec.decode(statistics, SegmentStatistics.class), verifier);
+          content.asSlice(0, byteCount),
+          Codec.decode(statistics, SegmentStatistics.class),
+          verifier);
     } catch (RuntimeException e) {
       verifier.run();
       throw e;

@@ -1,7 +1,5 @@
 package io.fenceline.worker.input;
 
-import java.util.function.BiFunction;
-import io.fenceline.core.segment.SegmentStatistics;
 import static java.util.Objects.requireNonNull;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
@@ -15,6 +13,7 @@ import io.fenceline.core.segment.Segment;
 import io.fenceline.core.segment.SegmentIndex;
 import io.fenceline.core.segment.SegmentLoader;
 import io.fenceline.core.segment.SegmentRef;
+import io.fenceline.core.segment.SegmentStatistics;
 import io.fenceline.core.segment.StringTable;
 import io.fenceline.engine.bars.block.SegmentUsage;
 import io.fenceline.worker.input.SegmentFiles.Content;
@@ -28,6 +27,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
@@ -75,7 +75,8 @@ public final class SegmentCache implements SegmentLoader {
                 heapUse,
                 Caffeine.newBuilder()
                     .executor(Runnable::run)
-                    .weigher((Content content, MemorySegment _) -> content.blob().byteCount() + 512)),
+                    .weigher(
+                        (Content content, MemorySegment _) -> content.blob().byteCount() + 512)),
             this::downloadToHeap);
     indexes =
         new SingleFlightCache<>(
@@ -116,13 +117,15 @@ public final class SegmentCache implements SegmentLoader {
 
   /** Downloads a whole segment to the heap, and does not cache it. */
   public Segment downloadSegment(SegmentRef segment) {
-    return FlowSegments.openSegment(downloadToHeap(new Content(segment.blob(), null)), segment, () -> {});
+    return FlowSegments.openSegment(
+        downloadToHeap(new Content(segment.blob(), null)), segment, () -> {});
   }
 
   /** Starts a download of the whole segment if one is needed. Never blocks. */
   public CompletableFuture<Segment> loadAsync(SegmentRef segment) {
     SegmentStatistics statistics = segment.statistics();
-    var content = new Content(segment.blob(), null, statistics.needsConversion() ? statistics : null);
+    var content =
+        new Content(segment.blob(), null, statistics.needsConversion() ? statistics : null);
     BiFunction<MemorySegment, Runnable, Segment> opener =
         statistics.needsConversion()
             ? ConvertedSegments::open
@@ -130,7 +133,9 @@ public final class SegmentCache implements SegmentLoader {
     if (segment.blob().byteCount() < MIN_MAPPED_BYTE_COUNT) {
       return heapSegments.getValue(content).thenApply(memory -> opener.apply(memory, () -> {}));
     }
-    return files.getMapping(content).thenApply(copy -> opener.apply(copy.memory(), copy.verifier()));
+    return files
+        .getMapping(content)
+        .thenApply(copy -> opener.apply(copy.memory(), copy.verifier()));
   }
 
   public long getDownloadCount() {
@@ -194,10 +199,11 @@ public final class SegmentCache implements SegmentLoader {
 
   private byte[] downloadContent(Content content) {
     SegmentIndex.Part part = content.part();
-    byte[] bytes = countDownload(
-        part == null
-            ? blobReader.apply(content.blob())
-            : rangeReader.readRanges(content.blob(), part.ranges(), part::hasContent));
+    byte[] bytes =
+        countDownload(
+            part == null
+                ? blobReader.apply(content.blob())
+                : rangeReader.readRanges(content.blob(), part.ranges(), part::hasContent));
     SegmentStatistics conversion = content.conversion();
     return conversion == null ? bytes : ConvertedSegments.encode(Segment.open(bytes, conversion));
   }

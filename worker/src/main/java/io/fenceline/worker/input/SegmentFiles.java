@@ -1,9 +1,8 @@
 package io.fenceline.worker.input;
 
-import io.fenceline.core.Codec;
-import io.fenceline.core.segment.SegmentStatistics;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.fenceline.core.BlobRef;
+import io.fenceline.core.Codec;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
@@ -11,6 +10,7 @@ import io.fenceline.core.memory.HeapAccount;
 import io.fenceline.core.memory.MemoryUse;
 import io.fenceline.core.segment.MappedCopy;
 import io.fenceline.core.segment.SegmentIndex;
+import io.fenceline.core.segment.SegmentStatistics;
 import io.fenceline.worker.memory.CacheKey;
 import io.fenceline.worker.memory.CachedFile;
 import io.fenceline.worker.memory.DiskCache;
@@ -38,7 +38,8 @@ final class SegmentFiles {
    *
    * @param conversion if it is set, the file has the result of {@link ConvertedSegments#encode}
    */
-  record Content(BlobRef blob, SegmentIndex.@Nullable Part part, @Nullable SegmentStatistics conversion) {
+  record Content(
+      BlobRef blob, SegmentIndex.@Nullable Part part, @Nullable SegmentStatistics conversion) {
     Content(BlobRef blob, SegmentIndex.@Nullable Part part) {
       this(blob, part, null);
     }
@@ -46,7 +47,8 @@ final class SegmentFiles {
     CacheKey createKey() {
       if (conversion != null) {
         return new CacheKey(
-            CacheKey.Kind.SEGMENT, ContentHash.of(blob.contentHash() + " " + Codec.toJson(conversion)));
+            CacheKey.Kind.SEGMENT,
+            ContentHash.of(blob.contentHash() + " " + Codec.toJson(conversion)));
       }
       return new CacheKey(
           CacheKey.Kind.SEGMENT,

@@ -1,8 +1,5 @@
 package io.fenceline.worker.input;
 
-import java.util.stream.Stream;
-import java.util.stream.LongStream;
-import io.fenceline.core.segment.TimeColumns;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -20,6 +17,7 @@ import io.fenceline.core.segment.EncodedSegment;
 import io.fenceline.core.segment.Segment;
 import io.fenceline.core.segment.SegmentRef;
 import io.fenceline.core.segment.SegmentWriter;
+import io.fenceline.core.segment.TimeColumns;
 import io.fenceline.engine.bars.block.BarBlock;
 import io.fenceline.engine.bars.block.BarBlockComputer;
 import io.fenceline.engine.bars.block.BarBlockGroup;
@@ -43,6 +41,8 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -84,12 +84,26 @@ class SegmentPartsTest {
   @ParameterizedTest
   @CsvSource({"100", "50000"})
   void convertsEachViewOfALateSegmentOnce(int rowCount) {
-    var rows = new RecordBatchBuilder(new Schema(Stream.concat(SCHEMA.columns().stream(), Stream.of(TimeColumns.STATED_TIME, TimeColumns.SUPERSEDED_TIME)).toList()));
+    var rows =
+        new RecordBatchBuilder(
+            new Schema(
+                Stream.concat(
+                        SCHEMA.columns().stream(),
+                        Stream.of(TimeColumns.STATED_TIME, TimeColumns.SUPERSEDED_TIME))
+                    .toList()));
     for (int row = 0; row < rowCount; row++) {
-      rows.addRow("A", row, 0, HOUR, false).setDouble(0, random.nextDouble()).setDouble(1, random.nextDouble()).setLong(6, row);
+      rows.addRow("A", row, 0, HOUR, false)
+          .setDouble(0, random.nextDouble())
+          .setDouble(1, random.nextDouble())
+          .setLong(6, row);
     }
     EncodedSegment encoded = SegmentWriter.write(rows.setLong(7, HOUR).build());
-    var blob = new BlobRef(new BlobId(GroupId.CATALOG, "late", 1, 0), ContentHash.of(encoded.bytes()), encoded.bytes().length, List.of());
+    var blob =
+        new BlobRef(
+            new BlobId(GroupId.CATALOG, "late", 1, 0),
+            ContentHash.of(encoded.bytes()),
+            encoded.bytes().length,
+            List.of());
     blobs.put(blob, encoded.bytes());
 
     for (int loadCount = 0; loadCount < 2; loadCount++) {
