@@ -53,6 +53,28 @@ class GateBatchTest {
   }
 
   @Test
+  void publishesALeasesSlicesInOrderUpToTheFirstGap() {
+    var commit =
+        new CommitSharedBlob(
+            firstLease,
+            GateFixture.stageBlob(firstLease.getBlobId(0), "abcd"),
+            List.of(
+                createSlice(firstLease, 0, "a"),
+                createSlice(firstLease, 1, "b"),
+                createSlice(firstLease, 3, "c"),
+                createSlice(firstLease, 4, "d")));
+
+    for (int sendCount = 0; sendCount < 2; sendCount++) {
+      assertThat(gate.call(commit))
+          .extracting(outcome -> outcome.result() != null)
+          .containsExactly(true, true, false, false);
+      assertThat(gate.listPublications())
+          .extracting(Publication::blob)
+          .isEqualTo(commit.listSliceRefs().subList(0, 2));
+    }
+  }
+
+  @Test
   void publishesNoSliceOfABlobThatWasDead() {
     gate.revokeLease(firstLease);
     CommitSharedBlob commit = createSharedCommit(firstLease, "ab");

@@ -1,5 +1,6 @@
 package io.fenceline.gateway.results;
 
+import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 
 import com.github.benmanes.caffeine.cache.AsyncCache;
@@ -30,6 +31,9 @@ import java.util.function.Supplier;
 final class ResultFetcher {
   /** Most live windows are smaller. */
   static final int MAX_SHARED_BLOB_BYTES = 1 << 20;
+
+  /** A stream that is behind publishes a few windows together. */
+  private static final int MAX_LATE_WINDOW_COUNT = 4;
 
   private static final int MAX_PREFETCHED_BYTES = 48 << 20;
 
@@ -82,6 +86,10 @@ final class ResultFetcher {
     }
     var blobs = new CompletableFuture<List<ResultBlob>>();
     if (!isShared(publications)) {
+      List<ResultBlob> recent = findRecentBlobs(publications);
+      if (recent != null) {
+        return CompletableFuture.completedFuture(recent);
+      }
       return blobs.completeAsync(
           () -> readIfPresent(() -> readSelection(publications, selection)), executor);
     }
@@ -121,6 +129,9 @@ final class ResultFetcher {
   void prefetchWindows(List<List<Publication>> pages) {
     List<BlobRef> missing =
         pages.stream()
+            .filter(page -> page.size() <= MAX_LATE_WINDOW_COUNT)
+            .flatMap(List::stream)
+            .map(List::of)
             .filter(ResultFetcher::isShared)
             .map(page -> page.getFirst().blob())
             .distinct()
@@ -138,6 +149,20 @@ final class ResultFetcher {
     return blobs.isEmpty()
         ? List.of()
         : storage.readBlobs(blobs).stream().map(ResultBlob::open).toList();
+  }
+
+  /** Returns null unless each publication's blob has been read already. */
+  private @Nullable List<ResultBlob> findRecentBlobs(List<Publication> publications) {
+    List<ResultBlob> blobs = new ArrayList<>();
+    for (Publication publication : publications) {
+      CompletableFuture<List<ResultBlob>> recent =
+          isShared(List.of(publication)) ? recentBlobs.getIfPresent(publication.blob()) : null;
+      if (recent == null || recent.state() != Future.State.SUCCESS || recent.join().isEmpty()) {
+        return null;
+      }
+      blobs.addAll(recent.join());
+    }
+    return blobs;
   }
 
   private List<ResultBlob> readSelection(List<Publication> publications, RowSelection selection) {

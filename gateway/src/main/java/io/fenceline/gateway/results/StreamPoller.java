@@ -1,5 +1,6 @@
 package io.fenceline.gateway.results;
 
+import io.fenceline.core.TimeSource;
 import io.fenceline.cluster.Batcher;
 import io.fenceline.cluster.NodeContext;
 import io.fenceline.cluster.gate.GateClient;
@@ -30,7 +31,15 @@ import org.slf4j.LoggerFactory;
  */
 final class StreamPoller {
   /** Subscribers arrive as they finish a step's windows, and have this long to join a poll. */
-  static final Duration JOIN_DELAY = Duration.ofMillis(250);
+  private static final Duration JOIN_DELAY = Duration.ofMillis(250);
+
+  /** Subscribers whose windows are overdue wait only while others keep arriving. */
+  private static final Duration LATE_JOIN_GAP = Duration.ofMillis(2);
+
+  private static final Duration LATE_JOIN_DELAY = Duration.ofMillis(20);
+
+  /** A subscriber that is further behind gets large pages, and reads them itself. */
+  private static final Duration MAX_LAG = Duration.ofSeconds(8);
 
   private static final Logger LOGGER = LoggerFactory.getLogger(StreamPoller.class);
   private static final int MAX_READ_COUNT = 1_000;
@@ -47,7 +56,8 @@ final class StreamPoller {
   private final GateClient gate;
   private final ResultFetcher fetcher;
   private final NodeContext node;
-  private final Batcher<GroupId, Waiter> batcher = new Batcher<>(JOIN_DELAY);
+  private final Batcher<GroupId, Waiter> earlyBatcher = new Batcher<>(JOIN_DELAY);
+  private final Batcher<GroupId, Waiter> lateBatcher = new Batcher<>(LATE_JOIN_GAP, LATE_JOIN_DELAY);
 
   StreamPoller(GateClient gate, ResultFetcher fetcher, NodeContext node) {
     this.node = node;
@@ -55,8 +65,16 @@ final class StreamPoller {
     this.fetcher = fetcher;
   }
 
+  /** Tells whether a subscriber whose next window has {@code asOfTime} should share a poll. */
+  static boolean canJoinPoll(long asOfTime) {
+    return asOfTime > TimeSource.SYSTEM.getWallNanos() - MAX_LAG.toNanos();
+  }
+
   /** Returns the answer to {@code read}, or nothing if its wait ended first or the poll failed. */
-  Optional<RunPage> awaitPage(ReadRun read) {
+  Optional<RunPage> awaitPage(ReadRun read, long asOfTime) {
+    // A stream publishes only after an as-of time, so until then a later poll costs no lag.
+    Batcher<GroupId, Waiter> batcher =
+        asOfTime > TimeSource.SYSTEM.getWallNanos() + 2 * JOIN_DELAY.toNanos() ? earlyBatcher : lateBatcher;
     var waiter = new Waiter(read, new CompletableFuture<>());
     List<Waiter> batch =
         batcher.joinBatch(read.groupId(), waiter, waiters -> waiters.size() >= MAX_READ_COUNT);

@@ -237,17 +237,14 @@ final class SubscriptionSession {
     }
     return poller
         .awaitPage(
-            new ReadRun(runId, windows, PAGE_SIZE, EventWriter.HEARTBEAT_INTERVAL.toMillis()))
+            new ReadRun(runId, windows, PAGE_SIZE, EventWriter.HEARTBEAT_INTERVAL.toMillis()), source.schedule().getAsOfTime(windows.start()))
         .orElseGet(() -> gate.readRun(runId, windows, PAGE_SIZE, Duration.ZERO));
   }
 
-  /** A stream publishes only after an as-of time, so until then a later poll costs no lag. */
   private boolean canJoinPoll() {
     return cursor.getFollowedRun().mode() == RunMode.LIVE
         && cursor.getNextWindow() < source.schedule().getLastWindow()
-        && (double) source.schedule().getAsOfTime(cursor.getNextWindow())
-                - TimeSource.SYSTEM.getWallNanos()
-            > 2 * StreamPoller.JOIN_DELAY.toNanos();
+        && StreamPoller.canJoinPoll(source.schedule().getAsOfTime(cursor.getNextWindow()));
   }
 
   private void sendPublishedWindows(WindowSender sender, long end) throws IOException {

@@ -95,40 +95,76 @@ final class OutputCommitter {
   void addPart(ResultPart part) {
     parts.addPart(part);
     if (!assignment.isPublished() && !assignment.run().isPreview()) {
-      // A live stream usually commits its newest part at once, and stages it on the same thread.
+      // A live stream usually commits its parts at once, in a blob that it shares with others.
       boolean defersPart = assignment.run().mode() == RunMode.LIVE && !lease.isRevoked();
-      stageParts(parts.getPartCount() - (defersPart ? 1 : 0), Thread::startVirtualThread);
+      if (!defersPart || !stagedParts.isEmpty() || !StreamPublisher.canShare(parts)) {
+        stageParts(parts.getPartCount() - (defersPart ? 1 : 0), Thread::startVirtualThread);
+      }
     }
   }
 
   /** Publishes or verifies all parts, and returns the index after their last window. */
   long commitParts() {
-    WindowRange windows = parts.getWindows();
-    Address previewGateway = assignment.run().previewGateway();
-    List<WindowRange> overlaps = List.of();
-    if (previewGateway != null) {
-      try (var _ = Trace.enterPhase(Phase.STAGING)) {
-        parts.listParts().forEach(part -> deliverPart(previewGateway, part));
-      }
-    } else {
-      overlaps = assignment.isPublished() ? List.of(windows) : publishParts();
+    long endWindow = parts.getWindows().end();
+    boolean isLive = assignment.run().mode() == RunMode.LIVE;
+    List<ResultPart> liveParts = isLive ? List.copyOf(parts.listParts()) : List.of();
+    if (isLive && canShareBlob()) {
+      publishSharedParts();
     }
+    if (!isEmpty()) {
+      commitOwnParts();
+    }
+    if (isLive) {
+      PhaseTimes times = Trace.takeTimes();
+      long commitTime = services.timeSource().getWallNanos();
+      liveParts.forEach(part -> lags.recordPart(part, times, commitTime));
+    }
+    parts.clear();
+    stagedParts.clear();
+    startNanos = System.nanoTime();
+    inputNanos = 0;
+    return endWindow;
+  }
+
+  private boolean canShareBlob() {
+    return stagedParts.isEmpty()
+        && !assignment.isPublished()
+        && !assignment.run().isPreview()
+        && !lease.isRevoked()
+        && StreamPublisher.canShare(parts);
+  }
+
+  /** Removes the parts that a shared blob has committed. Only the last of them can overlap. */
+  private void publishSharedParts() {
+    StreamPublisher.Outcome outcome =
+        services.streamPublisher().publishParts(assignment.lease(), writer, List.copyOf(parts.listParts()));
+    if (outcome.partCount() > 0) {
+      confirmOverlaps(parts.listParts().get(outcome.partCount() - 1).windows(), outcome.overlaps());
+    }
+    for (int index = 0; index < outcome.partCount(); index++) {
+      parts.removeOldestPart();
+    }
+  }
+
+  private void confirmOverlaps(WindowRange windows, List<WindowRange> overlaps) {
     if (!overlaps.isEmpty()) {
       try (var _ = Trace.enterPhase(Phase.COMMIT)) {
         overlaps.forEach(this::verifyOverlap);
         lease.callGate(new ConfirmWindows(assignment.lease(), windows, readTrace()));
       }
     }
-    if (assignment.run().mode() == RunMode.LIVE) {
-      PhaseTimes times = Trace.takeTimes();
-      long commitTime = services.timeSource().getWallNanos();
-      parts.listParts().forEach(part -> lags.recordPart(part, times, commitTime));
+  }
+
+  private void commitOwnParts() {
+    WindowRange windows = parts.getWindows();
+    Address previewGateway = assignment.run().previewGateway();
+    if (previewGateway != null) {
+      try (var _ = Trace.enterPhase(Phase.STAGING)) {
+        parts.listParts().forEach(part -> deliverPart(previewGateway, part));
+      }
+    } else {
+      confirmOverlaps(windows, assignment.isPublished() ? List.of(windows) : publishParts());
     }
-    parts.clear();
-    stagedParts.clear();
-    startNanos = System.nanoTime();
-    inputNanos = 0;
-    return windows.end();
   }
 
   /** All parts must be committed, because a lease commits its blobs in order. */
@@ -160,16 +196,6 @@ final class OutputCommitter {
   }
 
   private List<WindowRange> publishParts() {
-    if (stagedParts.isEmpty() && !lease.isRevoked()) {
-      // This is a live stream's only part.
-      GateCommand.CommitResult result =
-          services
-              .streamPublisher()
-              .publishPart(assignment.lease(), writer, parts.listParts().getFirst());
-      if (result != null) {
-        return result.overlaps();
-      }
-    }
     long evaluatedNanos = System.nanoTime();
     return writer.commitBlobs(
         finishStaging(),

@@ -1,5 +1,6 @@
 package io.fenceline.worker.session;
 
+import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.cluster.Batcher;
 import io.fenceline.cluster.GroupClient;
 import io.fenceline.cluster.WaitHistogram;
@@ -35,7 +36,7 @@ import org.slf4j.LoggerFactory;
  * of one blob, which is staged under the first stream's lease. Each keeps its own token, hash and
  * publication.
  *
- * <p>A stream whose slice is not committed publishes its part alone, so a stale token or a rejected
+ * <p>A stream whose slice is not committed publishes its parts alone, so a stale token or a rejected
  * commit affects no other stream's outcome. Thread-safe.
  */
 final class StreamPublisher {
@@ -49,13 +50,27 @@ final class StreamPublisher {
   /** Keeps a batch below the size of a bulk request, which would queue behind batch results. */
   private static final int FULL_BYTE_COUNT = 512 << 10;
 
+  /** The first {@code partCount} parts are committed, and the last of them has {@code overlaps}. */
+  record Outcome(int partCount, List<WindowRange> overlaps) {
+    private static final Outcome NOT_COMMITTED = new Outcome(0, List.of());
+
+    /** The gate takes a lease's slices only in order, so a committed one implies those before it. */
+    static Outcome of(List<SliceOutcome> slices) {
+      for (int count = slices.size(); count > 0; count--) {
+        CommitResult result = slices.get(count - 1).result();
+        if (result != null) {
+          return new Outcome(count, result.overlaps());
+        }
+      }
+      return NOT_COMMITTED;
+    }
+  }
+
   private record Submission(
       Lease lease,
       BlobWriter writer,
-      ResultPart part,
-      CompletableFuture<Timed<SliceOutcome>> outcome) {}
-
-  private static final SliceOutcome NOT_COMMITTED = new SliceOutcome(null);
+      List<ResultPart> parts,
+      CompletableFuture<Timed<Outcome>> outcome) {}
 
   private final GroupClient groupClient;
   private final WaitHistogram commitLatencies;
@@ -73,27 +88,28 @@ final class StreamPublisher {
     lease.onEnded(() -> streamCounts.merge(groupId, -1, Integer::sum));
   }
 
+  static boolean canShare(PartBuffer parts) {
+    return parts.getByteCount() < FULL_BYTE_COUNT;
+  }
+
   /**
-   * Blocks until the part's batch has ended, and returns null if the part is certain not to be
-   * committed.
+   * Blocks until the batch has ended. The parts after the outcome's are certain not to be committed.
+   * A stream that is behind has several, since each step has its own provenance.
    *
    * @throws FencelineException if the gate has not answered
    */
-  @Nullable CommitResult publishPart(Lease lease, BlobWriter writer, ResultPart part) {
-    if (part.content().length >= FULL_BYTE_COUNT) {
-      return null;
-    }
-    var submission = new Submission(lease, writer, part, new CompletableFuture<>());
+  Outcome publishParts(Lease lease, BlobWriter writer, List<ResultPart> parts) {
+    var submission = new Submission(lease, writer, parts, new CompletableFuture<>());
     long startNanos = System.nanoTime();
     try (var span = Trace.enterPhase(Phase.QUEUE)) {
       List<Submission> batch = batcher.joinBatch(lease.groupId(), submission, this::isFull);
       if (!batch.isEmpty()) {
         publishBatch(batch);
       }
-      Timed<SliceOutcome> outcome = Futures.await(submission.outcome());
+      Timed<Outcome> outcome = Futures.await(submission.outcome());
       long otherNanos = System.nanoTime() - startNanos - outcome.times().sumNanos();
       span.divideBy(outcome.times().addNanos(Phase.QUEUE, otherNanos));
-      return outcome.value().result();
+      return outcome.value();
     }
   }
 
@@ -104,12 +120,17 @@ final class StreamPublisher {
 
   private void publishBatch(List<Submission> batch) {
     try (var _ = Trace.startElapsed(Phase.STAGING)) {
-      CommitSharedBlob commit = batch.size() > 1 ? stageBatch(batch) : null;
-      List<SliceOutcome> outcomes =
-          commit == null ? Collections.nCopies(batch.size(), NOT_COMMITTED) : sendCommit(commit);
+      boolean isShared = batch.size() > 1 || batch.getFirst().parts().size() > 1;
+      CommitSharedBlob commit = isShared ? stageBatch(batch) : null;
+      List<SliceOutcome> slices = commit == null ? null : sendCommit(commit);
       PhaseTimes times = Trace.readTimes();
-      for (int index = 0; index < batch.size(); index++) {
-        batch.get(index).outcome().complete(new Timed<>(outcomes.get(index), times));
+      int endIndex = 0;
+      for (Submission submission : batch) {
+        int startIndex = endIndex;
+        endIndex += submission.parts().size();
+        Outcome outcome =
+            slices == null ? Outcome.NOT_COMMITTED : Outcome.of(slices.subList(startIndex, endIndex));
+        submission.outcome().complete(new Timed<>(outcome, times));
       }
     } catch (RuntimeException | Error e) {
       batch.forEach(submission -> submission.outcome().completeExceptionally(e));
@@ -121,13 +142,14 @@ final class StreamPublisher {
     var content = ByteBuffer.allocate(countBytes(batch));
     List<SliceCommit> slices = new ArrayList<>();
     for (Submission submission : batch) {
-      int offset = content.position();
-      content.put(submission.part().content());
-      // The hash is that of the very bytes whose receipts the stores sign.
-      MessageDigest digest = ContentHash.createDigest();
-      digest.update(content.array(), offset, content.position() - offset);
-      slices.add(
-          submission.part().toSliceCommit(submission.lease(), ContentHash.fromDigest(digest)));
+      for (ResultPart part : submission.parts()) {
+        int offset = content.position();
+        content.put(part.content());
+        // The hash is that of the very bytes whose receipts the stores sign.
+        MessageDigest digest = ContentHash.createDigest();
+        digest.update(content.array(), offset, content.position() - offset);
+        slices.add(part.toSliceCommit(submission.lease(), ContentHash.fromDigest(digest)));
+      }
     }
     Submission first = batch.getFirst();
     try {
@@ -146,6 +168,6 @@ final class StreamPublisher {
   }
 
   private static int countBytes(List<Submission> batch) {
-    return batch.stream().mapToInt(submission -> submission.part().content().length).sum();
+    return batch.stream().flatMap(submission -> submission.parts().stream()).mapToInt(part -> part.content().length).sum();
   }
 }
