@@ -28,7 +28,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>An aggregator's series are fixed. For other series, or after a failure, a thread loads the
  * next aggregator beside the current one, which stops once the next has caught up. Thread-safe: its
- * monitor guards all state, and is notified of every change.
+ * monitor guards all state, and is notified of every change but an advance between steps.
  */
 final class PartitionHost implements RunningAggregator.Listener {
   private static final Logger LOGGER = LoggerFactory.getLogger(PartitionHost.class);
@@ -59,6 +59,7 @@ final class PartitionHost implements RunningAggregator.Listener {
   private long loadingTime;
   private long time = Long.MIN_VALUE;
   private long newestTime = Long.MIN_VALUE;
+  private long awaitedTime = Long.MAX_VALUE;
   private long lastStartNanos;
   private int failureCount;
   private @Nullable FencelineException repeatedFailure;
@@ -156,6 +157,12 @@ final class PartitionHost implements RunningAggregator.Listener {
     return remainingNanos > 0;
   }
 
+  /** As {@link #awaitChange}, for which reaching {@code dueTime} counts as a change too. */
+  synchronized boolean awaitTime(long dueTime, long deadlineNanos) {
+    awaitedTime = Math.min(awaitedTime, dueTime);
+    return awaitChange(deadlineNanos);
+  }
+
   @Override
   public synchronized long chooseStartTime(Map<Series, Demand> demands, long frontier) {
     boolean resumes = time >= Schedule.subtractSaturating(frontier, MAX_RESUMED_NANOS);
@@ -187,7 +194,11 @@ final class PartitionHost implements RunningAggregator.Listener {
       }
     }
     time = Math.max(time, newTime);
-    notifyAll();
+    // Most advances are between two steps, and would wake each caller's thread in vain.
+    if (!updates.isEmpty() || time >= awaitedTime) {
+      awaitedTime = Long.MAX_VALUE;
+      notifyAll();
+    }
   }
 
   @Override

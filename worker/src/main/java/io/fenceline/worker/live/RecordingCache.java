@@ -129,7 +129,12 @@ final class RecordingCache {
       }
       SegmentLoader loader = createTailLoader(cachedAfterTime);
       if (dataset.tails.snapshots().isEmpty() && required.size() < segments.size()) {
+        long startNanos = System.nanoTime();
         dataset.tails = KeyTails.computeLastTails(required, loader);
+        LOGGER.info(
+            "Built the key tails of {} segments in {} ms",
+            required.size(),
+            (System.nanoTime() - startNanos) / Times.MILLISECOND);
         dataset.completionNanos = System.nanoTime() + COMPLETION_DELAY_NANOS;
       } else {
         dataset.tails = dataset.tails.addSegments(segments, loader);

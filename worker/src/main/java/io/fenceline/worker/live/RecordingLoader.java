@@ -1,5 +1,8 @@
 package io.fenceline.worker.live;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import io.fenceline.core.Futures;
 import io.fenceline.core.Times;
 import io.fenceline.core.schedule.Schedule;
@@ -26,6 +29,9 @@ record RecordingLoader(
     HostServices services, PartitionId partition, List<Input> inputs, Map<Series, Demand> demands) {
   /** Older segments of a long lookback are downloaded when a revision needs them. */
   private static final long MAX_PREFETCH_BYTE_COUNT = 1536 << 20;
+
+  /** With more at once, each of a machine's hosts would download what the others are downloading. */
+  private static final long MAX_LOADING_BYTE_COUNT = 64 << 20;
 
   /** Exceeds the time by which an aggregator's start can precede the frontier. */
   private static final long START_MARGIN = 2 * Times.MINUTE;
@@ -97,7 +103,7 @@ record RecordingLoader(
             Recording.of(manifest.segments(), dataset.frontier(), range.afterTime());
         long lookbackStart = findLookbackStart(dataset.name(), dataset.frontier(), startTime);
         downloads.add(
-            Futures.startAsync(() -> download(recording.listArchivedSegments(lookbackStart))));
+            CompletableFuture.runAsync(() -> download(recording.listArchivedSegments(lookbackStart)), Thread::startVirtualThread));
         if (reach > 0) {
           // A revision deep in a long lookback finds its earlier records without tails.
           long firstTime =
@@ -141,7 +147,7 @@ record RecordingLoader(
   }
 
   /** Caches the newest of {@code segments}, which are in the order of a manifest. */
-  private SegmentLoader download(List<SegmentRef> segments) {
+  private void download(List<SegmentRef> segments) {
     List<SegmentRef> newest = new ArrayList<>();
     long byteCount = 0;
     for (SegmentRef segment : segments.reversed()) {
@@ -153,6 +159,16 @@ record RecordingLoader(
     }
     // A machine's hosts then mostly download different segments, and share them.
     Collections.shuffle(newest);
-    return services.inputs().segments().loadAll(newest);
+    Queue<Map.Entry<SegmentRef, Future<?>>> loads = new ArrayDeque<>();
+    long loadingByteCount = 0;
+    for (SegmentRef segment : newest) {
+      while (loadingByteCount > MAX_LOADING_BYTE_COUNT) {
+        Futures.await(loads.element().getValue());
+        loadingByteCount -= loads.remove().getKey().blob().byteCount();
+      }
+      loads.add(Map.entry(segment, services.inputs().segments().loadAsync(segment)));
+      loadingByteCount += segment.blob().byteCount();
+    }
+    loads.forEach(load -> Futures.await(load.getValue()));
   }
 }

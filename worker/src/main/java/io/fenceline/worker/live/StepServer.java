@@ -36,7 +36,8 @@ import org.slf4j.LoggerFactory;
 /** Answers one request to a {@link PartitionHost}. */
 record StepServer(PartitionHost host, Interest interest) {
   private static final Logger LOGGER = LoggerFactory.getLogger(StepServer.class);
-  private static final long POLL_NANOS = 250 * Times.MILLISECOND;
+  private static final long POLL_NANOS = 600 * Times.MILLISECOND;
+  private static final long FETCH_NANOS = 250 * Times.MILLISECOND;
   private static final long MAX_REPLY_BYTE_COUNT = 8 << 20;
   private static final int MAX_REPLY_STEP_COUNT = 8192;
 
@@ -79,7 +80,7 @@ record StepServer(PartitionHost host, Interest interest) {
             : Series.findNextAsOfTime(
                 registrations.stream().map(each -> each.hosted().series).toList(), afterTime);
     long deadlineNanos = System.nanoTime() + POLL_NANOS;
-    while (host.getTime() < dueTime && host.awaitChange(deadlineNanos)) {
+    while (host.getTime() < dueTime && host.awaitTime(dueTime, deadlineNanos)) {
       host.checkAvailable();
     }
     List<Step> steps = new ArrayList<>();
@@ -140,7 +141,7 @@ record StepServer(PartitionHost host, Interest interest) {
 
   Reply fetchSteps(Registration registration, StepRange range, FetchMode mode) {
     HostedSeries hosted = registration.hosted();
-    long deadlineNanos = System.nanoTime() + POLL_NANOS;
+    long deadlineNanos = System.nanoTime() + FETCH_NANOS;
     CompletableFuture<?> computation = null;
     while (true) {
       long coveredTime = host.findCoveredTime(hosted.series, registration.demand());
