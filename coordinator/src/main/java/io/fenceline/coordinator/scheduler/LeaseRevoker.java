@@ -2,6 +2,7 @@ package io.fenceline.coordinator.scheduler;
 
 import io.fenceline.coordinator.gate.WorkProtocol.Revocation;
 import io.fenceline.core.Times;
+import io.fenceline.protocol.gate.FlowDescriptor;
 import io.fenceline.protocol.gate.RunMode;
 import io.fenceline.protocol.gate.TaskKind;
 import io.fenceline.transport.PeerHealth;
@@ -9,8 +10,8 @@ import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides which leases to end before they expire. A brief silence moves only a stream whose standby
- * is ready, because a range task is hedged instead.
+ * Decides which leases to end before they expire. A brief silence moves only a stream that another
+ * worker can continue at once, because a range task is hedged instead.
  */
 final class LeaseRevoker {
   private static final long SILENCE_TIMEOUT_NANOS = 2 * Times.SECOND;
@@ -81,15 +82,27 @@ final class LeaseRevoker {
             || attempt.stallNanos > timeoutNanos + OVER_BUDGET_DELAY_NANOS);
   }
 
-  private static boolean isSilent(Placement attempt, long nowNanos) {
+  private boolean isSilent(Placement attempt, long nowNanos) {
     PeerHealth health = attempt.worker.health;
     boolean isLive = attempt.kind == TaskKind.STREAM && attempt.run.spec.mode() == RunMode.LIVE;
     long delayNanos = health.getDelayNanos(nowNanos);
     // A range task has a hedge meanwhile. Its worker may be silent for as long as it had worked.
     long workedNanos =
         attempt.kind == TaskKind.RANGE ? nowNanos - delayNanos - attempt.startNanos : 0;
-    return (isLive && health.isFailed(nowNanos) && attempt.run.hasReadyStandby(nowNanos))
+    return (isLive && health.isFailed(nowNanos) && canMoveQuickly(attempt, nowNanos))
         || delayNanos > Math.max(workedNanos, extendForRetry(SILENCE_TIMEOUT_NANOS, attempt));
+  }
+
+  /**
+   * A worker that follows the inputs builds a small state about as fast as an idle standby does.
+   */
+  private boolean canMoveQuickly(Placement stream, long nowNanos) {
+    FlowDescriptor flow = stream.run.spec.flow();
+    return stream.run.hasReadyStandby(nowNanos)
+        || (flow.cost().hasSmallState()
+            && stream.attemptIndex < MAX_BACKOFF_EXPONENT
+            && workers.listWorkers().stream()
+                .anyMatch(other -> other.canRunStream(flow) && other.hasStreamOn(flow)));
   }
 
   /** The task itself can be the cause, such as of long garbage collections. */

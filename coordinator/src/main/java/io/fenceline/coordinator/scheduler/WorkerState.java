@@ -199,6 +199,11 @@ final class WorkerState {
     return memory.fitsTask(flow) && canRunKernel(flow);
   }
 
+  /** Tells whether it runs streams, and follows the inputs of {@code flow}. */
+  boolean hasStreamOn(FlowDescriptor flow) {
+    return streamCount > 0 && streamLoad.hasStreamOn(flow.inputKey());
+  }
+
   /** Returns whether the worker has a flow's kernel version and, without standbys, its memory. */
   boolean canRunStream(FlowDescriptor flow) {
     return canRunWithin(flow, memory.getUsableBytes(true));

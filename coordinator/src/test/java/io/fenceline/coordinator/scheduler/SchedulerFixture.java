@@ -55,6 +55,7 @@ final class SchedulerFixture {
     long incarnation;
     int warmUpCount;
     boolean isPaused;
+    boolean reportsReadyStandbys = true;
     boolean isPolling = true;
     boolean isDraining;
     boolean isWaitingForMemory;
@@ -249,7 +250,10 @@ final class SchedulerFixture {
               worker.isWaitingForMemory));
     }
     scheduler.recordProgress(
-        new ReportProgress(worker.workerId, progress, List.copyOf(worker.standbyRunIds)));
+        new ReportProgress(
+            worker.workerId,
+            progress,
+            worker.reportsReadyStandbys ? List.copyOf(worker.standbyRunIds) : List.of()));
   }
 
   void exchangeMessages() {

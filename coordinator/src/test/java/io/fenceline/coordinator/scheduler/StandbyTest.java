@@ -83,6 +83,29 @@ class StandbyTest {
   }
 
   @Test
+  void smallStreamWithoutReadyStandbyMovesEarlyToAWorkerWithItsInputs() {
+    for (int index = 0; index < 6; index++) {
+      cluster.submitRun(
+          "alice",
+          RunMode.LIVE,
+          WindowRange.startingAt(0),
+          "quotes",
+          new CostEstimate(0, Times.SECOND, 1));
+    }
+    cluster.advanceMillis(40_000);
+    SchedulerFixture.Worker other = cluster.workers.get(2);
+    int streamCount = other.assignments.size();
+    assertThat(streamCount).isPositive();
+    cluster.workers.forEach(worker -> worker.reportsReadyStandbys = false);
+    cluster.advanceMillis(5_000);
+
+    other.isPaused = true;
+    cluster.advanceMillis(600);
+
+    assertThat(cluster.countRevocations()).isEqualTo(streamCount);
+  }
+
+  @Test
   void holderWithRecentPausesKeepsStream() {
     for (int index = 0; index < 30; index++) {
       pauseHolder(600);

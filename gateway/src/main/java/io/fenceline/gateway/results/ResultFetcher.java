@@ -1,6 +1,5 @@
 package io.fenceline.gateway.results;
 
-import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 
 import com.github.benmanes.caffeine.cache.AsyncCache;
@@ -26,6 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Fetches the blobs of publications, or the parts of them that a reader needs. Thread-safe. */
 final class ResultFetcher {

@@ -1,12 +1,12 @@
 package io.fenceline.gateway.results;
 
-import io.fenceline.core.TimeSource;
 import io.fenceline.cluster.Batcher;
 import io.fenceline.cluster.NodeContext;
 import io.fenceline.cluster.gate.GateClient;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Futures;
 import io.fenceline.core.GroupId;
+import io.fenceline.core.TimeSource;
 import io.fenceline.core.Times;
 import io.fenceline.protocol.gate.GateBatch.ReadyPage;
 import io.fenceline.protocol.gate.GateQuery.ReadRun;
@@ -57,7 +57,8 @@ final class StreamPoller {
   private final ResultFetcher fetcher;
   private final NodeContext node;
   private final Batcher<GroupId, Waiter> earlyBatcher = new Batcher<>(JOIN_DELAY);
-  private final Batcher<GroupId, Waiter> lateBatcher = new Batcher<>(LATE_JOIN_GAP, LATE_JOIN_DELAY);
+  private final Batcher<GroupId, Waiter> lateBatcher =
+      new Batcher<>(LATE_JOIN_GAP, LATE_JOIN_DELAY);
 
   StreamPoller(GateClient gate, ResultFetcher fetcher, NodeContext node) {
     this.node = node;
@@ -74,7 +75,9 @@ final class StreamPoller {
   Optional<RunPage> awaitPage(ReadRun read, long asOfTime) {
     // A stream publishes only after an as-of time, so until then a later poll costs no lag.
     Batcher<GroupId, Waiter> batcher =
-        asOfTime > TimeSource.SYSTEM.getWallNanos() + 2 * JOIN_DELAY.toNanos() ? earlyBatcher : lateBatcher;
+        asOfTime > TimeSource.SYSTEM.getWallNanos() + 2 * JOIN_DELAY.toNanos()
+            ? earlyBatcher
+            : lateBatcher;
     var waiter = new Waiter(read, new CompletableFuture<>());
     List<Waiter> batch =
         batcher.joinBatch(read.groupId(), waiter, waiters -> waiters.size() >= MAX_READ_COUNT);

@@ -237,7 +237,8 @@ final class SubscriptionSession {
     }
     return poller
         .awaitPage(
-            new ReadRun(runId, windows, PAGE_SIZE, EventWriter.HEARTBEAT_INTERVAL.toMillis()), source.schedule().getAsOfTime(windows.start()))
+            new ReadRun(runId, windows, PAGE_SIZE, EventWriter.HEARTBEAT_INTERVAL.toMillis()),
+            source.schedule().getAsOfTime(windows.start()))
         .orElseGet(() -> gate.readRun(runId, windows, PAGE_SIZE, Duration.ZERO));
   }
 

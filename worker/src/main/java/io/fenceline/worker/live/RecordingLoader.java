@@ -1,12 +1,8 @@
 package io.fenceline.worker.live;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.ArrayDeque;
-import java.util.Queue;
 import io.fenceline.core.Futures;
 import io.fenceline.core.Times;
 import io.fenceline.core.schedule.Schedule;
-import io.fenceline.core.segment.SegmentLoader;
 import io.fenceline.core.segment.SegmentRef;
 import io.fenceline.engine.bars.live.Demand;
 import io.fenceline.engine.bars.live.Recording;
@@ -17,11 +13,14 @@ import io.fenceline.protocol.catalog.Manifest;
 import io.fenceline.worker.input.ManifestRanges;
 import io.fenceline.worker.live.PartitionProtocol.PartitionId;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 
 /** Prepares the recordings from which some series of a partition are folded. Thread-safe. */
@@ -30,7 +29,9 @@ record RecordingLoader(
   /** Older segments of a long lookback are downloaded when a revision needs them. */
   private static final long MAX_PREFETCH_BYTE_COUNT = 1536 << 20;
 
-  /** With more at once, each of a machine's hosts would download what the others are downloading. */
+  /**
+   * With more at once, each of a machine's hosts would download what the others are downloading.
+   */
   private static final long MAX_LOADING_BYTE_COUNT = 64 << 20;
 
   /** Exceeds the time by which an aggregator's start can precede the frontier. */
@@ -103,7 +104,9 @@ record RecordingLoader(
             Recording.of(manifest.segments(), dataset.frontier(), range.afterTime());
         long lookbackStart = findLookbackStart(dataset.name(), dataset.frontier(), startTime);
         downloads.add(
-            CompletableFuture.runAsync(() -> download(recording.listArchivedSegments(lookbackStart)), Thread::startVirtualThread));
+            CompletableFuture.runAsync(
+                () -> download(recording.listArchivedSegments(lookbackStart)),
+                Thread::startVirtualThread));
         if (reach > 0) {
           // A revision deep in a long lookback finds its earlier records without tails.
           long firstTime =

@@ -137,7 +137,9 @@ final class OutputCommitter {
   /** Removes the parts that a shared blob has committed. Only the last of them can overlap. */
   private void publishSharedParts() {
     StreamPublisher.Outcome outcome =
-        services.streamPublisher().publishParts(assignment.lease(), writer, List.copyOf(parts.listParts()));
+        services
+            .streamPublisher()
+            .publishParts(assignment.lease(), writer, List.copyOf(parts.listParts()));
     if (outcome.partCount() > 0) {
       confirmOverlaps(parts.listParts().get(outcome.partCount() - 1).windows(), outcome.overlaps());
     }

@@ -1,6 +1,5 @@
 package io.fenceline.worker.session;
 
-import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.cluster.Batcher;
 import io.fenceline.cluster.GroupClient;
 import io.fenceline.cluster.WaitHistogram;
@@ -9,6 +8,7 @@ import io.fenceline.core.ContentHash;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Futures;
 import io.fenceline.core.GroupId;
+import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.core.trace.Phase;
 import io.fenceline.core.trace.PhaseTimes;
 import io.fenceline.core.trace.Trace;
@@ -22,7 +22,6 @@ import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -36,8 +35,8 @@ import org.slf4j.LoggerFactory;
  * of one blob, which is staged under the first stream's lease. Each keeps its own token, hash and
  * publication.
  *
- * <p>A stream whose slice is not committed publishes its parts alone, so a stale token or a rejected
- * commit affects no other stream's outcome. Thread-safe.
+ * <p>A stream whose slice is not committed publishes its parts alone, so a stale token or a
+ * rejected commit affects no other stream's outcome. Thread-safe.
  */
 final class StreamPublisher {
   private static final Logger LOGGER = LoggerFactory.getLogger(StreamPublisher.class);
@@ -54,7 +53,9 @@ final class StreamPublisher {
   record Outcome(int partCount, List<WindowRange> overlaps) {
     private static final Outcome NOT_COMMITTED = new Outcome(0, List.of());
 
-    /** The gate takes a lease's slices only in order, so a committed one implies those before it. */
+    /**
+     * The gate takes a lease's slices only in order, so a committed one implies those before it.
+     */
     static Outcome of(List<SliceOutcome> slices) {
       for (int count = slices.size(); count > 0; count--) {
         CommitResult result = slices.get(count - 1).result();
@@ -93,8 +94,8 @@ final class StreamPublisher {
   }
 
   /**
-   * Blocks until the batch has ended. The parts after the outcome's are certain not to be committed.
-   * A stream that is behind has several, since each step has its own provenance.
+   * Blocks until the batch has ended. The parts after the outcome's are certain not to be
+   * committed. A stream that is behind has several, since each step has its own provenance.
    *
    * @throws FencelineException if the gate has not answered
    */
@@ -129,7 +130,9 @@ final class StreamPublisher {
         int startIndex = endIndex;
         endIndex += submission.parts().size();
         Outcome outcome =
-            slices == null ? Outcome.NOT_COMMITTED : Outcome.of(slices.subList(startIndex, endIndex));
+            slices == null
+                ? Outcome.NOT_COMMITTED
+                : Outcome.of(slices.subList(startIndex, endIndex));
         submission.outcome().complete(new Timed<>(outcome, times));
       }
     } catch (RuntimeException | Error e) {
@@ -168,6 +171,9 @@ final class StreamPublisher {
   }
 
   private static int countBytes(List<Submission> batch) {
-    return batch.stream().flatMap(submission -> submission.parts().stream()).mapToInt(part -> part.content().length).sum();
+    return batch.stream()
+        .flatMap(submission -> submission.parts().stream())
+        .mapToInt(part -> part.content().length)
+        .sum();
   }
 }
