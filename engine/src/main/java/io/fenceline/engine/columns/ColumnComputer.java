@@ -1,5 +1,6 @@
 package io.fenceline.engine.columns;
 
+import java.util.stream.IntStream;
 import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.engine.JobRunner;
 import io.fenceline.engine.bars.BarSource;
@@ -14,7 +15,6 @@ import io.fenceline.engine.staged.StagedSource;
 import io.fenceline.flow.fragment.Column;
 import io.fenceline.flow.plan.Plan;
 import io.fenceline.flow.plan.Revisions;
-import java.util.Arrays;
 import java.util.List;
 
 /** Computes one block of a column. It is a pure function. */
@@ -31,8 +31,10 @@ public final class ColumnComputer {
     Plan plan = column.fragment().plan();
     this.graph = graph;
     nodeId = graph.getPlan().getOutputs().getFirst().node();
-    String[] keys = new String[plan.isSummary() ? 1 : source.getKeyCount()];
-    Arrays.setAll(keys, slot -> plan.isSummary() ? "" : source.getKey(slot));
+    String[] keys =
+        plan.isSummary()
+            ? new String[] {""}
+            : IntStream.range(0, source.getKeyCount()).mapToObj(source::getKey).toArray(String[]::new);
     slotCount = keys.length;
     boolean isCumulative =
         range.bucket().count() == 1

@@ -50,9 +50,9 @@ final class KeySlots {
     }
   }
 
-  /** Rounds up by at most 1/16, so that evaluators with similar key counts share pooled rows. */
+  /** Rounds up by at most 1/8, so that evaluators with similar key counts share pooled rows. */
   private static int roundWidth(int minWidth) {
-    int unit = Math.max(1, Integer.highestOneBit(minWidth) / 16);
+    int unit = Math.max(1, Integer.highestOneBit(minWidth) / 8);
     return Lanes.padLength(Math.ceilDiv(minWidth - unit / 2, unit) * unit + unit / 2);
   }
 

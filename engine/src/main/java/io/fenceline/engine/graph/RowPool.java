@@ -1,5 +1,6 @@
 package io.fenceline.engine.graph;
 
+import java.util.BitSet;
 import io.fenceline.core.memory.HeapAccount;
 import io.fenceline.core.memory.MemoryUse;
 import java.util.ArrayList;
@@ -10,16 +11,24 @@ import java.util.SequencedMap;
 /**
  * Passes the rows of closed evaluators on to new ones. A task's state is tens of megabytes that
  * live for tens of milliseconds, which every young collection would otherwise copy. When the pool
- * is full, it drops rows of the least recently used width. Thread-safe.
+ * is full, it drops rows of the least recently used width.
+ *
+ * <p>The collector copies a new row that the pool keeps, but not one that it refuses. So a pool that
+ * has overflowed takes only a few of the new rows. Thread-safe.
  */
 public final class RowPool {
   public static final RowPool SHARED =
       HeapAccount.PROCESS.addCache(MemoryUse.REUSABLE_ROWS, new RowPool(0), RowPool::setLimit);
 
+  /** One in this many new rows replaces an old one. journal/task-overheads.md has the trials. */
+  private static final int REPLACEMENT_INTERVAL = 16;
+
   private final SequencedMap<Integer, List<double[]>> rowsByWidth =
       new LinkedHashMap<>(16, 0.75f, /* accessOrder= */ true);
   private long limit;
   private long byteCount;
+  private boolean hasOverflowed;
+  private int offeredRowCount;
 
   RowPool(long limit) {
     this.limit = limit;
@@ -34,6 +43,7 @@ public final class RowPool {
 
     private final int width;
     private final List<double[]> rows = new ArrayList<>();
+    private final BitSet newIndexes = new BitSet();
     private int usedCount;
 
     private Lease(int width) {
@@ -46,6 +56,7 @@ public final class RowPool {
         int targetCount = usedCount + Math.clamp(usedCount / 32, 1, MAX_BATCH_ROW_COUNT);
         rows.addAll(removeRows(width, targetCount - usedCount));
         while (rows.size() < targetCount) {
+          newIndexes.set(rows.size());
           rows.add(new double[width]);
         }
       }
@@ -54,8 +65,9 @@ public final class RowPool {
 
     /** The caller must not use its rows again. */
     public void releaseRows() {
-      addRows(width, rows);
+      addRows(width, rows, newIndexes);
       rows.clear();
+      newIndexes.clear();
       usedCount = 0;
     }
   }
@@ -69,9 +81,14 @@ public final class RowPool {
     dropExcessRows();
   }
 
-  private synchronized void addRows(int width, List<double[]> rows) {
-    rowsByWidth.computeIfAbsent(width, _ -> new ArrayList<>()).addAll(rows);
-    byteCount += rows.size() * getByteCount(width);
+  private synchronized void addRows(int width, List<double[]> rows, BitSet newIndexes) {
+    for (int index = 0; index < rows.size(); index++) {
+      if (!hasOverflowed || !newIndexes.get(index) || ++offeredRowCount % REPLACEMENT_INTERVAL == 0) {
+        rowsByWidth.computeIfAbsent(width, _ -> new ArrayList<>()).add(rows.get(index));
+        byteCount += getByteCount(width);
+      }
+    }
+    hasOverflowed |= byteCount > limit;
     dropExcessRows();
   }
 

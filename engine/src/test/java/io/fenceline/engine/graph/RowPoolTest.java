@@ -31,6 +31,19 @@ class RowPoolTest {
   }
 
   @Test
+  void keepsItsOldRowsAndFewNewOnesOnceItHasOverflowed() {
+    var pool = new RowPool(20_000);
+    useRows(pool, 10, 1_000);
+    Set<double[]> oldRows = useRows(pool, 10, 100);
+
+    Set<double[]> newRows = useRows(pool, 20, 160);
+
+    assertThat(oldRows.containsAll(useRows(pool, 10, 100))).isTrue();
+    newRows.retainAll(useRows(pool, 20, 160));
+    assertThat(newRows.size()).isEqualTo(10);
+  }
+
+  @Test
   void keepsMoreRowsOnlyWhileMemoryIsSpare() {
     var pool = new RowPool(0);
     pool.setLimit(1_000);
@@ -53,6 +66,14 @@ class RowPoolTest {
       assertThat(rows).hasSize(2_000);
       leases.forEach(RowPool.Lease::releaseRows);
     }
+  }
+
+  private static Set<double[]> useRows(RowPool pool, int width, int count) {
+    Set<double[]> rows = Collections.newSetFromMap(new IdentityHashMap<>());
+    RowPool.Lease lease = pool.openLease(width);
+    IntStream.range(0, count).forEach(_ -> rows.add(lease.acquireRow()));
+    lease.releaseRows();
+    return rows;
   }
 
   private static double[] useRow(RowPool pool, int width) {
