@@ -1,5 +1,10 @@
 package io.fenceline.engine.staged;
 
+import java.util.stream.IntStream;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import io.fenceline.flow.kernel.Lanes;
+import io.fenceline.flow.kernel.Rows;
+import io.fenceline.engine.state.ResumedSource;
 import io.fenceline.engine.bars.BarSource;
 import io.fenceline.engine.graph.NodeGraph;
 import io.fenceline.flow.plan.Node;
@@ -42,19 +47,37 @@ final class StatisticTable {
     revisionsByBar = new IntArrayList[baseValues.length];
     Arrays.setAll(revisionsByBar, _ -> new IntArrayList());
     earlierBarCounts = layout.countEarlierBars();
-    NodeGraph graph = NodeGraph.createReporting(plan, source, this::addValue);
+    var node = (Node.CrossSection) plan.getNodes().get(plan.getOutputs().getFirst().node());
+    int[] sourceSlots = sortSlotsByGroup(plan, node, source);
+    List<String> keys = Arrays.stream(sourceSlots).mapToObj(source::getKey).toList();
+    NodeGraph graph =
+        NodeGraph.createReporting(
+            plan, node.by().isEmpty() ? source : new ResumedSource(plan, source, keys), this::addValue);
     try {
       for (step = 0; step < earlierBarCounts.length; step++) {
         onProgress.run();
         graph.advanceTo(layout.clock().bars[step]);
       }
-      var node = (Node.CrossSection) plan.getNodes().get(plan.getOutputs().getFirst().node());
       if (node.by().isPresent() && step > 0) {
-        lastGroups = graph.getRow(node.by().getAsInt()).clone();
+        lastGroups = new double[sourceSlots.length];
+        Rows.scatterValues(
+            graph.getRow(node.by().getAsInt()), sourceSlots, 0, lastGroups, sourceSlots.length);
       }
     } finally {
       graph.releaseRows();
     }
+  }
+
+  /** A revision reads its group's cells of a bar, which then fill few cache lines. */
+  private int[] sortSlotsByGroup(Plan plan, Node.CrossSection node, BarSource source) {
+    int[] slots = IntStream.range(0, source.getKeyCount()).toArray();
+    int leafIndex = node.by().isEmpty() ? -1 : NodeGraph.indexLeaves(plan)[node.by().getAsInt()];
+    if (leafIndex >= 0 && earlierBarCounts.length > 0) {
+      double[] groups = new double[Lanes.padLength(slots.length + 1)];
+      source.readBar(leafIndex, layout.clock().bars[earlierBarCounts.length / 2], groups);
+      IntArrays.stableSort(slots, (left, right) -> Double.compare(groups[left], groups[right]));
+    }
+    return slots;
   }
 
   private void addValue(long absoluteBar, double code, double value) {
