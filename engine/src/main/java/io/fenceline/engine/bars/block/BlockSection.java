@@ -27,6 +27,10 @@ final class BlockSection {
     bytes = memory.asByteBuffer();
   }
 
+  MemorySegment getMemory() {
+    return memory;
+  }
+
   int getIntCount() {
     return bytes.capacity() / Integer.BYTES;
   }

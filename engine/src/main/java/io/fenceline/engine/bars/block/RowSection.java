@@ -1,5 +1,6 @@
 package io.fenceline.engine.bars.block;
 
+import io.fenceline.flow.kernel.StoredRows;
 import io.fenceline.flow.kernel.Decimals;
 import io.fenceline.flow.kernel.Rows;
 import java.lang.foreign.MemorySegment;
@@ -13,6 +14,9 @@ import java.util.Optional;
 final class RowSection {
   /** Stands for words of 8 bytes. */
   static final long NO_DIVISOR = 0;
+
+  /** The words after the last row, which let a vector be loaded from any value. */
+  static final int SPARE_WORD_COUNT = 8;
 
   private static final long MAX_DIVISOR = 1_000_000;
   private static final int CHUNK_LENGTH = 1024;
@@ -58,7 +62,7 @@ final class RowSection {
         bar = -1;
       } else if (length > 0) {
         if (codes.length == 0) {
-          codes = new int[rowStarts[barCount]];
+          codes = new int[rowStarts[barCount] + SPARE_WORD_COUNT];
           bitmaps = new long[barCount * bitmapLength];
         }
         System.arraycopy(rowCodes, 0, codes, rowStarts[bar] + wordCount, length - wordCount);
@@ -68,7 +72,7 @@ final class RowSection {
       }
     }
     // Rows with few cells would grow by the bitmaps.
-    return codes.length > 4 * bitmaps.length
+    return codes.length - SPARE_WORD_COUNT > 4 * bitmaps.length
         ? Optional.of(new Packed(divisor, codes, bitmaps))
         : Optional.empty();
   }
@@ -114,6 +118,21 @@ final class RowSection {
       Decimals.decodeValues(scratch.codes, divisor, scratch.values, 0, length);
       Rows.scatterValues(scratch.values, targetIndexes, start, target, length);
     }
+  }
+
+  /** Loads the words [start, end) into the cache in order, which is faster than a tile's strides. */
+  int prefetchWords(int start, int end) {
+    int intsPerWord = isPacked() ? 1 : 2;
+    int sum = 0;
+    for (int index = start * intsPerWord; index < end * intsPerWord; index += 16) {
+      sum += words.getInt(index);
+    }
+    return sum;
+  }
+
+  /** See {@link StoredRows#StoredRows}. */
+  StoredRows openRows(int[] valueIndexes, long[][] rowBitmaps) {
+    return new StoredRows(words.getMemory(), divisor, valueIndexes, rowBitmaps);
   }
 
   private boolean isPacked() {
