@@ -1,6 +1,5 @@
 package io.fenceline.engine.bars;
 
-import java.util.Optional;
 import io.fenceline.flow.kernel.Tiles;
 import java.util.BitSet;
 import java.util.List;
@@ -11,22 +10,6 @@ public interface TileSource extends BarSource {
   @FunctionalInterface
   interface TileRevisionSink {
     void accept(long step, long bar, int position, double value);
-  }
-
-  /** Gives the tiles of some slots in order. */
-  @FunctionalInterface
-  interface TileCursor {
-    void readNextTile(double[] tile);
-  }
-
-  /**
-   * As {@link #readTiles}, but it reports the revisions first, and the cursor then gives the first
-   * releases. Returns nothing, and reports nothing, unless that is faster and the revisions are
-   * few.
-   */
-  default Optional<TileCursor> openTiles(
-      int aggregateIndex, long[] bars, long lastStep, int[] slots, TileRevisionSink sink) {
-    return Optional.empty();
   }
 
   /** Partitions the slots into ascending sets that are stored together. */

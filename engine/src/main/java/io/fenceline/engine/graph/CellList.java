@@ -45,13 +45,12 @@ final class CellList {
     count += added.getCount();
   }
 
-  /** Reads the cells that are {@code barOffset} bars after the listed ones. */
-  void gatherValues(NodeState node, int barOffset, double[] values) {
+  void gatherValues(NodeState node, double[] values) {
     // The only slot of a global node is 0.
     int slotMask = node.selection.getWidth() == 1 ? 0 : -1;
     for (int index = 0; index < count; ) {
       long bar = bars[index];
-      double[] row = node.getRow(bar + barOffset);
+      double[] row = node.getRow(bar);
       for (; index < count && bars[index] == bar; index++) {
         values[index] = row[slots[index] & slotMask];
       }

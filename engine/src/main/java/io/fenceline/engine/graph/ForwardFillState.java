@@ -92,7 +92,6 @@ final class ForwardFillState extends DerivedState {
 
   @Override
   void reviseBars(long firstBar, long previousStep, long step) {
-    prefetchCells(firstBar, previousStep);
     arguments[0].changes.forEachBar((slots, bar) -> {
       long start = Math.max(bar, firstBar);
       long last = Math.min(findLastReachedBar(bar), previousStep);
@@ -100,26 +99,6 @@ final class ForwardFillState extends DerivedState {
         fillSlot(slots.getSlot(index), start, last);
       }
     });
-  }
-
-  /** Loads the cells that most revisions read into the cache, in loops whose misses overlap. */
-  private void prefetchCells(long firstBar, long previousStep) {
-    CellList cells = context.cells;
-    int capacity = selection.getMaxSparseCount();
-    cells.clear(capacity);
-    arguments[0].changes.forEachBar((slots, bar) -> {
-      if (bar >= firstBar
-          && bar < Math.min(findLastReachedBar(bar), previousStep)
-          && isNeeded(bar)
-          && cells.getCount() + slots.getCount() <= capacity) {
-        cells.addCells(bar, slots);
-      }
-    });
-    selection.selectCells(cells.getCount());
-    double[] scratch = selection.allocateRow();
-    cells.gatherValues(this, 0, scratch);
-    cells.gatherValues(arguments[0], 1, scratch);
-    cells.clear(0);
   }
 
   private void fillSlot(int slot, long start, long last) {

@@ -187,7 +187,7 @@ abstract class NodeState {
   /** Returns the values of {@code cells} in a scratch row of the key selection. */
   double[] readCells(CellList cells) {
     double[] values = context.keySelection.allocateRow();
-    cells.gatherValues(this, 0, values);
+    cells.gatherValues(this, values);
     return values;
   }
 

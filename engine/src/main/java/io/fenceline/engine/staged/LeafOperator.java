@@ -1,14 +1,10 @@
 package io.fenceline.engine.staged;
 
-import org.jspecify.annotations.Nullable;
-import java.util.function.IntFunction;
 import io.fenceline.engine.bars.TileSource;
 import io.fenceline.flow.kernel.Tiles;
 
 /** Reads an aggregate or a column for a group of tiles, and then gives one tile after another. */
 final class LeafOperator extends TileOperator implements TileSource.TileRevisionSink {
-
-  private static final double[][] NO_TILES = {};
 
   private final TileSource source;
   private final int sourceIndex;
@@ -23,12 +19,6 @@ final class LeafOperator extends TileOperator implements TileSource.TileRevision
 
   private int[] tileStarts = {};
 
-  // With a cursor, the revisions that a tile's base values include, and their indexes by tile.
-  private TileSource.@Nullable TileCursor cursor;
-  private final RevisedCells baseCells = new RevisedCells();
-  private int[] baseOrder = {};
-  private int[] baseStarts = {};
-
   LeafOperator(SeriesLayout layout, TileSource source, int sourceIndex, boolean isGlobal) {
     super(layout, isGlobal);
     this.source = source;
@@ -37,26 +27,17 @@ final class LeafOperator extends TileOperator implements TileSource.TileRevision
     oldestBars = layout.findOldestBars();
   }
 
-  /** A global column has the one slot 0. {@code tileSupplier} takes a number of tiles. */
-  void loadGroup(int[] slots, IntFunction<double[][]> tileSupplier) {
-    int tileCount = Math.ceilDiv(slots.length, Tiles.WIDTH);
-    long[] bars = layout.axis().bars;
-    long[] steps = layout.clock().bars;
+  /** A global column has the one slot 0. */
+  void loadGroup(int[] slots, double[][] groupTiles) {
+    tiles = groupTiles;
     cells.clear();
-    baseCells.clear();
-    tiles = NO_TILES;
-    cursor =
-        bars.length == 0
-            ? null
-            : source.openTiles(sourceIndex, bars, steps[steps.length - 1], slots, this).orElse(null);
-    tiles = tileSupplier.apply(cursor == null ? tileCount : 1);
-    if (cursor == null && bars.length > 0) {
-      source.readTiles(sourceIndex, bars, steps[steps.length - 1], slots, tiles, this);
+    long[] steps = layout.clock().bars;
+    if (layout.getBarCount() > 0) {
+      source.readTiles(
+          sourceIndex, layout.axis().bars, steps[steps.length - 1], slots, tiles, this);
     }
-    tileStarts = new int[tileCount + 1];
+    tileStarts = new int[tiles.length + 1];
     order = cells.sortByTileAndStep(steps.length, tileStarts);
-    baseStarts = new int[tileCount + 1];
-    baseOrder = baseCells.sortByTileAndStep(1, baseStarts);
     nextTile = 0;
   }
 
@@ -64,28 +45,16 @@ final class LeafOperator extends TileOperator implements TileSource.TileRevision
   public void accept(long step, long bar, int position, double value) {
     int index = layout.axis().findIndex(bar);
     int stepIndex = layout.clock().findCeiling(step);
-    if (index < earlierBarCounts[stepIndex]) {
-      if (index >= oldestBars[stepIndex]) {
-        cells.addCell(stepIndex, index, position, value);
-      }
-    } else if (tiles.length == 0) {
-      baseCells.addCell(0, index, position, value);
-    } else {
+    if (index >= earlierBarCounts[stepIndex]) {
       tiles[position / Tiles.WIDTH][index * Tiles.WIDTH + position % Tiles.WIDTH] = value;
+    } else if (index >= oldestBars[stepIndex]) {
+      cells.addCell(stepIndex, index, position, value);
     }
   }
 
   @Override
   void computeTile(TileBuffers buffers) {
-    double[] values = tiles[cursor == null ? nextTile : 0];
-    if (cursor != null) {
-      cursor.readNextTile(values);
-      for (int index = baseStarts[nextTile]; index < baseStarts[nextTile + 1]; index++) {
-        int cell = baseOrder[index];
-        values[baseCells.bars[cell] * Tiles.WIDTH + baseCells.positions[cell] % Tiles.WIDTH] =
-            baseCells.values[cell];
-      }
-    }
+    double[] values = tiles[nextTile];
     output.values = values;
     int start = tileStarts[nextTile++];
     int end = tileStarts[nextTile];

@@ -88,7 +88,7 @@ final class TileProgram {
     operator.output.values = buffers.acquireTile(operator.layout.getBarCount() + 1);
     operator.output.readerCount = Integer.MAX_VALUE;
     if (operator instanceof LeafOperator leaf) {
-      leaf.loadGroup(new int[] {0}, _ -> new double[][] {operator.output.values});
+      leaf.loadGroup(new int[] {0}, new double[][] {operator.output.values});
     }
     operator.computeTile(buffers);
     operator.output.extractScalars();
@@ -105,9 +105,7 @@ final class TileProgram {
     for (int index = 0; index < leaves.size(); index++) {
       LeafOperator leaf = leaves.get(index);
       onProgress.run();
-      int leafIndex = index;
-      leaf.loadGroup(
-          slots, count -> buffers.getLeafTiles(leafIndex, count, leaf.layout.getBarCount() + 1));
+      leaf.loadGroup(slots, buffers.getLeafTiles(index, tileCount, leaf.layout.getBarCount() + 1));
     }
     writers.forEach(writer -> writer.moveToTile(firstTile));
     for (int tile = 0; tile < tileCount; tile++) {

@@ -11,12 +11,12 @@ import jdk.incubator.vector.VectorSpecies;
 
 /** Converts between values and int32 codes, where a value is exactly {@code code / divisor}. */
 public final class Decimals {
-  static final int NULL_CODE = Integer.MIN_VALUE;
+  private static final int NULL_CODE = Integer.MIN_VALUE;
 
   /** Adding it rounds to an integer, which the low bits of the sum then hold. */
   private static final double ROUNDING_ADDEND = 0x1.8p52;
 
-  static final VectorSpecies<Integer> INTS =
+  private static final VectorSpecies<Integer> INTS =
       VectorShape.forBitSize(Math.max(Long.SIZE, SPECIES.length() * Integer.SIZE))
           .withLanes(int.class);
 

@@ -11,7 +11,7 @@ import java.util.stream.IntStream;
  * which docs/formats/bar-blocks.md specifies. Immutable and thread-safe.
  */
 public final class BarBlock {
-  static final SectionFormat FORMAT = new SectionFormat("FLBB", 8);
+  static final SectionFormat FORMAT = new SectionFormat("FLBB", 7);
   static final SectionFormat PARTITIONED_FORMAT = new SectionFormat("FLBP", FORMAT.version());
 
   /** Equals the usual number of buckets of a column, each of which then reads one partition. */

@@ -1,6 +1,5 @@
 package io.fenceline.engine.bars.block;
 
-import java.util.Optional;
 import static java.util.Objects.requireNonNull;
 
 import io.fenceline.core.ContentHash;
@@ -181,38 +180,20 @@ public final class BlockBarSource implements TileSource {
       int[] slots,
       double[][] tiles,
       TileRevisionSink sink) {
-    List<List<TileReader.Partition>> series = listPartitions(aggregateIndex, slots);
-    var reader = new TileReader(slots, findRowIndexes(aggregateIndex, bars));
-    reader.readBars(series, tiles);
-    if (!windowColumns.get(aggregateIndex)) {
-      reader.readRevisions(series, lastStep, sink);
-    }
-  }
-
-  @Override
-  public Optional<TileCursor> openTiles(
-      int aggregateIndex, long[] bars, long lastStep, int[] slots, TileRevisionSink sink) {
-    List<List<TileReader.Partition>> series = listPartitions(aggregateIndex, slots);
-    var reader = new TileReader(slots, findRowIndexes(aggregateIndex, bars));
-    Optional<TileCursor> cursor = reader.openCursor(series);
-    if (cursor.isPresent() && !windowColumns.get(aggregateIndex)) {
-      reader.readRevisions(series, lastStep, sink);
-    }
-    return cursor;
-  }
-
-  private List<List<TileReader.Partition>> listPartitions(int aggregateIndex, int[] slots) {
     int bucketIndex =
         keys.getKeyCount() == 0 ? 0 : keys.findBucket(slots[0], BarBlock.PARTITION_COUNT);
-    return seriesByIndex.get(aggregateIndex).stream()
-        .map(each -> each.listPartitions(bucketIndex))
-        .toList();
-  }
-
-  private long[] findRowIndexes(int aggregateIndex, long[] bars) {
-    return windowColumns.get(aggregateIndex)
-        ? Arrays.stream(bars).map(this::findWindow).toArray()
-        : bars;
+    List<List<TileReader.Partition>> series =
+        seriesByIndex.get(aggregateIndex).stream()
+            .map(each -> each.listPartitions(bucketIndex))
+            .toList();
+    if (windowColumns.get(aggregateIndex)) {
+      new TileReader(slots, Arrays.stream(bars).map(this::findWindow).toArray(), tiles)
+          .readBars(series);
+    } else {
+      var reader = new TileReader(slots, bars, tiles);
+      reader.readBars(series);
+      reader.readRevisions(series, lastStep, sink);
+    }
   }
 
   private long findWindow(long bar) {

@@ -28,7 +28,7 @@ record BlockContent(
     byte[] bytes =
         BarBlock.FORMAT.joinSections(
             smallSections,
-            (long) Long.BYTES * (rowStarts[rowStarts.length - 1] + RowSection.SPARE_WORD_COUNT),
+            (long) Long.BYTES * rowStarts[rowStarts.length - 1],
             (long) Integer.BYTES * revisions.getRevisionCount(),
             (long) Double.BYTES * revisions.getRevisionCount());
     List<BlockSection> largeSections =

@@ -1,7 +1,5 @@
 package io.fenceline.engine.bars.block;
 
-import io.fenceline.flow.kernel.Tiles;
-import io.fenceline.flow.kernel.StoredRows;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 
 import io.fenceline.core.ContentHash;
@@ -20,7 +18,6 @@ import java.util.Iterator;
  * step. Immutable and thread-safe.
  */
 final class BlockPartition {
-  private int prefetchedSum;
   private final MemorySegment memory;
   private final long firstBar;
   private final long lastBar;
@@ -198,59 +195,28 @@ final class BlockPartition {
    * firstWord + wordCount), and those words. Returns the number of values.
    */
   int copyWords(long bar, int firstWord, int wordCount, long[] words, double[] values) {
-    int start = copyBitmap(bar, firstWord, wordCount, words);
+    int rowIndex = (int) (bar - firstBar);
+    int start = rowStarts.getInt(rowIndex);
     int count = 0;
-    for (int index = 0; index < wordCount; index++) {
-      count += Long.bitCount(words[index]);
+    if (isDense(bar)) {
+      Arrays.fill(words, 0, wordCount, -1);
+      start += firstWord * Long.SIZE;
+      count = Math.min(wordCount * Long.SIZE, keyCount - firstWord * Long.SIZE);
+    } else if (getRowLength(bar) == 0) {
+      Arrays.fill(words, 0, wordCount, 0);
+    } else {
+      int skippedCount = 0;
+      for (int index = 0; index < firstWord; index++) {
+        skippedCount += Long.bitCount(rows.getBitmapWord(rowIndex, start, index));
+      }
+      for (int index = 0; index < wordCount; index++) {
+        words[index] = rows.getBitmapWord(rowIndex, start, firstWord + index);
+        count += Long.bitCount(words[index]);
+      }
+      start += Math.ceilDiv(keyCount, Long.SIZE) + skippedCount;
     }
     rows.readValues(start, values, 0, count);
     return count;
-  }
-
-  /** Copies some words of a bar's bitmap, and returns the index of their first value. */
-  private int copyBitmap(long bar, int firstWord, int wordCount, long[] words) {
-    int rowIndex = (int) (bar - firstBar);
-    int start = rowStarts.getInt(rowIndex);
-    if (getRowLength(bar) == 0) {
-      Arrays.fill(words, 0, wordCount, 0);
-      return start;
-    }
-    if (isDense(bar)) {
-      for (int index = 0; index < wordCount; index++) {
-        words[index] = -1L >>> Math.max(0, (firstWord + index + 1) * Long.SIZE - keyCount);
-      }
-      return start + firstWord * Long.SIZE;
-    }
-    int valueIndex = start + Math.ceilDiv(keyCount, Long.SIZE);
-    for (int index = 0; index < firstWord; index++) {
-      valueIndex += Long.bitCount(rows.getBitmapWord(rowIndex, start, index));
-    }
-    for (int index = 0; index < wordCount; index++) {
-      words[index] = rows.getBitmapWord(rowIndex, start, firstWord + index);
-    }
-    return valueIndex;
-  }
-
-  /** Returns the rows of {@code bars[start]} to {@code bars[end - 1]}, from the first selected key on. */
-  StoredRows openRows(SelectedKeys selected, long[] bars, int start, int end) {
-    int[] valueIndexes = new int[end - start];
-    long[][] bitmaps = new long[selected.wordCount + 2][end - start];
-    long[] words = new long[selected.wordCount];
-    long skippedBits = (1L << (selected.layouts[0] >>> Tiles.WIDTH)) - 1;
-    for (int row = 0; row < valueIndexes.length; row++) {
-      valueIndexes[row] =
-          copyBitmap(bars[start + row], selected.firstWord, words.length, words)
-              + Long.bitCount(words[0] & skippedBits);
-      for (int index = 0; index < words.length; index++) {
-        bitmaps[index][row] = words[index];
-      }
-    }
-    prefetchedSum = rows.prefetchWords(valueIndexes[0], valueIndexes[valueIndexes.length - 1]);
-    return rows.openRows(valueIndexes, bitmaps);
-  }
-
-  int getRevisionCount() {
-    return revisedPositions.getIntCount();
   }
 
   /**

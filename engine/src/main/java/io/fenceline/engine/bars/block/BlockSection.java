@@ -27,10 +27,6 @@ final class BlockSection {
     bytes = memory.asByteBuffer();
   }
 
-  MemorySegment getMemory() {
-    return memory;
-  }
-
   int getIntCount() {
     return bytes.capacity() / Integer.BYTES;
   }

@@ -1,6 +1,5 @@
 package io.fenceline.engine.bars.block;
 
-import io.fenceline.flow.kernel.StoredRows;
 import io.fenceline.flow.kernel.Decimals;
 import io.fenceline.flow.kernel.Rows;
 import java.lang.foreign.MemorySegment;
@@ -14,9 +13,6 @@ import java.util.Optional;
 final class RowSection {
   /** Stands for words of 8 bytes. */
   static final long NO_DIVISOR = 0;
-
-  /** The words after the last row, which let a vector be loaded from any value. */
-  static final int SPARE_WORD_COUNT = 8;
 
   private static final long MAX_DIVISOR = 1_000_000;
   private static final int CHUNK_LENGTH = 1024;
@@ -62,7 +58,7 @@ final class RowSection {
         bar = -1;
       } else if (length > 0) {
         if (codes.length == 0) {
-          codes = new int[rowStarts[barCount] + SPARE_WORD_COUNT];
+          codes = new int[rowStarts[barCount]];
           bitmaps = new long[barCount * bitmapLength];
         }
         System.arraycopy(rowCodes, 0, codes, rowStarts[bar] + wordCount, length - wordCount);
@@ -72,7 +68,7 @@ final class RowSection {
       }
     }
     // Rows with few cells would grow by the bitmaps.
-    return codes.length - SPARE_WORD_COUNT > 4 * bitmaps.length
+    return codes.length > 4 * bitmaps.length
         ? Optional.of(new Packed(divisor, codes, bitmaps))
         : Optional.empty();
   }
@@ -118,21 +114,6 @@ final class RowSection {
       Decimals.decodeValues(scratch.codes, divisor, scratch.values, 0, length);
       Rows.scatterValues(scratch.values, targetIndexes, start, target, length);
     }
-  }
-
-  /** Loads the words [start, end) into the cache in order, which is faster than a tile's strides. */
-  int prefetchWords(int start, int end) {
-    int intsPerWord = isPacked() ? 1 : 2;
-    int sum = 0;
-    for (int index = start * intsPerWord; index < end * intsPerWord; index += 16) {
-      sum += words.getInt(index);
-    }
-    return sum;
-  }
-
-  /** See {@link StoredRows#StoredRows}. */
-  StoredRows openRows(int[] valueIndexes, long[][] rowBitmaps) {
-    return new StoredRows(words.getMemory(), divisor, valueIndexes, rowBitmaps);
   }
 
   private boolean isPacked() {

@@ -1,8 +1,5 @@
 package io.fenceline.engine.bars.block;
 
-import io.fenceline.engine.bars.TileSource.TileCursor;
-import io.fenceline.flow.kernel.StoredRows;
-import java.util.Optional;
 import io.fenceline.engine.bars.TileSource.TileRevisionSink;
 import io.fenceline.engine.bars.fold.StringCodes;
 import io.fenceline.flow.kernel.Lanes;
@@ -31,14 +28,11 @@ final class TileReader {
     }
   }
 
-  /** A cursor's reader holds the revisions that it would otherwise write into the tiles. */
-  private static final int MAX_CURSOR_REVISION_COUNT = 1 << 17;
-
   private final int[] slots;
   private final int[] order;
   private final IdentityHashMap<SlotMap, SelectedKeys> keysByMap = new IdentityHashMap<>();
   private final long[] bars;
-  private double[][] tiles = {};
+  private final double[][] tiles;
 
   // One row of the selected words: its bitmap, its stored values, and its values by offset.
   private long[] words = {};
@@ -46,41 +40,16 @@ final class TileReader {
   private double[] row = {};
 
   /** Creates a reader of the first release of {@code bars[i]} into the vector i of each tile. */
-  TileReader(int[] slots, long[] bars) {
+  TileReader(int[] slots, long[] bars, double[][] tiles) {
     this.slots = slots;
     order = IntStream.range(0, slots.length).toArray();
     IntArrays.stableSort(order, (left, right) -> Integer.compare(slots[left], slots[right]));
     this.bars = bars;
-  }
-
-  /** Returns a cursor if the keys are consecutive in each block, and have few revisions. */
-  Optional<TileCursor> openCursor(List<List<Partition>> series) {
-    if (series.size() != 1 || !StoredRows.IS_SUPPORTED) {
-      return Optional.empty();
-    }
-    var cursor = new PartitionCursor(bars);
-    long revisionCount = 0;
-    for (Partition partition : series.getFirst()) {
-      BlockPartition block = partition.block;
-      int start = findCeiling(block.getFirstBar());
-      int end = findCeiling(block.getLastBar() + 1);
-      if (findCeiling(block.getFirstRevisedBar()) < end) {
-        revisionCount += block.getRevisionCount();
-      }
-      if (start < end) {
-        SelectedKeys keys = selectKeys(partition);
-        if (keys.layouts.length == 0 || block.isCumulative() || partition.hasStrings()) {
-          return Optional.empty();
-        }
-        cursor.addBlock(block, keys, start, end);
-      }
-    }
-    return revisionCount <= MAX_CURSOR_REVISION_COUNT ? Optional.of(cursor) : Optional.empty();
+    this.tiles = tiles;
   }
 
   /** {@code series} has the partitions that can have the keys, by bucket and then by bar. */
-  void readBars(List<List<Partition>> series, double[][] targetTiles) {
-    tiles = targetTiles;
+  void readBars(List<List<Partition>> series) {
     boolean isOnlyBucket = series.size() == 1;
     int filledCount = 0;
     if (!isOnlyBucket) {
