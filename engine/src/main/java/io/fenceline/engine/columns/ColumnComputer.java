@@ -1,6 +1,5 @@
 package io.fenceline.engine.columns;
 
-import java.util.stream.IntStream;
 import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.engine.JobRunner;
 import io.fenceline.engine.bars.BarSource;
@@ -16,6 +15,7 @@ import io.fenceline.flow.fragment.Column;
 import io.fenceline.flow.plan.Plan;
 import io.fenceline.flow.plan.Revisions;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** Computes one block of a column. It is a pure function. */
 public final class ColumnComputer {
@@ -34,7 +34,9 @@ public final class ColumnComputer {
     String[] keys =
         plan.isSummary()
             ? new String[] {""}
-            : IntStream.range(0, source.getKeyCount()).mapToObj(source::getKey).toArray(String[]::new);
+            : IntStream.range(0, source.getKeyCount())
+                .mapToObj(source::getKey)
+                .toArray(String[]::new);
     slotCount = keys.length;
     boolean isCumulative =
         range.bucket().count() == 1

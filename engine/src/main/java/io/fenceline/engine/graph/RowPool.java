@@ -1,9 +1,9 @@
 package io.fenceline.engine.graph;
 
-import java.util.BitSet;
 import io.fenceline.core.memory.HeapAccount;
 import io.fenceline.core.memory.MemoryUse;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
@@ -13,8 +13,8 @@ import java.util.SequencedMap;
  * live for tens of milliseconds, which every young collection would otherwise copy. When the pool
  * is full, it drops rows of the least recently used width.
  *
- * <p>The collector copies a new row that the pool keeps, but not one that it refuses. So a pool that
- * has overflowed takes only a few of the new rows. Thread-safe.
+ * <p>The collector copies a new row that the pool keeps, but not one that it refuses. So a pool
+ * that has overflowed takes only a few of the new rows. Thread-safe.
  */
 public final class RowPool {
   public static final RowPool SHARED =
@@ -83,7 +83,9 @@ public final class RowPool {
 
   private synchronized void addRows(int width, List<double[]> rows, BitSet newIndexes) {
     for (int index = 0; index < rows.size(); index++) {
-      if (!hasOverflowed || !newIndexes.get(index) || ++offeredRowCount % REPLACEMENT_INTERVAL == 0) {
+      if (!hasOverflowed
+          || !newIndexes.get(index)
+          || ++offeredRowCount % REPLACEMENT_INTERVAL == 0) {
         rowsByWidth.computeIfAbsent(width, _ -> new ArrayList<>()).add(rows.get(index));
         byteCount += getByteCount(width);
       }

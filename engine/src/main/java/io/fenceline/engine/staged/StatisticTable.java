@@ -1,18 +1,18 @@
 package io.fenceline.engine.staged;
 
-import java.util.stream.IntStream;
-import it.unimi.dsi.fastutil.ints.IntArrays;
-import io.fenceline.flow.kernel.Lanes;
-import io.fenceline.flow.kernel.Rows;
-import io.fenceline.engine.state.ResumedSource;
 import io.fenceline.engine.bars.BarSource;
 import io.fenceline.engine.graph.NodeGraph;
+import io.fenceline.engine.state.ResumedSource;
+import io.fenceline.flow.kernel.Lanes;
+import io.fenceline.flow.kernel.Rows;
 import io.fenceline.flow.plan.Node;
 import io.fenceline.flow.plan.Plan;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * All versions of a cross-sectional statistic, with one value for each group. A group is the code
@@ -52,7 +52,9 @@ final class StatisticTable {
     List<String> keys = Arrays.stream(sourceSlots).mapToObj(source::getKey).toList();
     NodeGraph graph =
         NodeGraph.createReporting(
-            plan, node.by().isEmpty() ? source : new ResumedSource(plan, source, keys), this::addValue);
+            plan,
+            node.by().isEmpty() ? source : new ResumedSource(plan, source, keys),
+            this::addValue);
     try {
       for (step = 0; step < earlierBarCounts.length; step++) {
         onProgress.run();

@@ -34,7 +34,7 @@ class RowPoolTest {
   void keepsItsOldRowsAndFewNewOnesOnceItHasOverflowed() {
     var pool = new RowPool(20_000);
     useRows(pool, 10, 1_000);
-    Set<double[]> oldRows = useRows(pool, 10, 100);
+    Set<double[]> oldRows = useRows(pool, 10, 190);
 
     Set<double[]> newRows = useRows(pool, 20, 160);
 
