@@ -79,7 +79,7 @@ public final class FaultCampaign implements Callable<Integer> {
           FaultTrial.runTrial(
               builder,
               bucket,
-              seed,
+              seed, /* evictsResults= */ true,
               concurrentFaultCount,
               Duration.ofSeconds(durationSeconds),
               directory);

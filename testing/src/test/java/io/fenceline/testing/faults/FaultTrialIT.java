@@ -20,7 +20,7 @@ class FaultTrialIT {
         FaultTrial.runTrial(
             TestCluster.builder(),
             null,
-            SEED,
+            SEED, /* evictsResults= */ false,
             CONCURRENT_FAULT_COUNT,
             Duration.ofSeconds(24),
             Path.of("target", "fault-trial"));

@@ -62,6 +62,9 @@ public sealed interface Event {
   /** The expressions that a run shares with other flows. */
   record SharedColumns(String runId, List<String> expressions) implements Event {}
 
+  /** The runs that have recomputed evicted windows for a read. */
+  record Recomputations(int runCount) implements Event {}
+
   record HashesRead(
       Span span,
       String runId,

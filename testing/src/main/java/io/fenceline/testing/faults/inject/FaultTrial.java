@@ -80,6 +80,7 @@ public final class FaultTrial {
       TestCluster.Builder builder,
       @Nullable TestBucket bucket,
       long seed,
+ boolean evictsResults,
       int concurrentFaultCount,
       Duration duration,
       Path outputDirectory)
@@ -106,7 +107,7 @@ public final class FaultTrial {
       LoadRecorder.recordHistory(
           config,
           historyFile,
-          seed,
+          seed, evictsResults,
           trial::awaitGateQuorums,
           () -> {
             trial.injectFaults(duration.dividedBy(2));
