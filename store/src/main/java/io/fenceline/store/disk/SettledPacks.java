@@ -1,5 +1,6 @@
 package io.fenceline.store.disk;
 
+import java.util.Set;
 import io.fenceline.core.BlobId;
 import io.fenceline.core.GroupId;
 import io.fenceline.core.Times;
@@ -44,7 +45,7 @@ public final class SettledPacks {
    * {@code writeTime} is the wall time of the pack's last write, and {@code number} is never
    * reused.
    */
-  public record SettledPack(int number, long writeTime, long liveByteCount) {}
+  public record SettledPack(int number, long writeTime, long liveByteCount, Set<GroupId> groupIds) {}
 
   private record Pack(PackIndexFile indexFile, int blobCount, SettledPack description) {}
 
@@ -243,7 +244,7 @@ public final class SettledPacks {
         new SettledPack(
             nextPackNumber.getAndIncrement(),
             indexFile.pack().path().toFile().lastModified() * Times.MILLISECOND,
-            summary.usage().liveByteCount());
+            summary.usage().liveByteCount(), Set.copyOf(summary.maxFenceTokens().keySet()));
     packs.put(pack.number(), new Pack(indexFile, summary.hashes().length, pack));
     if (!table.addBlobs(pack.number(), summary)) {
       packs.remove(pack.number());

@@ -51,12 +51,18 @@ final class MoveQueue {
   /** Includes the packs. */
   private final NavigableMap<Long, Long> byteCountsBySecond = new TreeMap<>();
 
+  private long totalByteCount;
+
+  synchronized long getByteCount() {
+    return totalByteCount;
+  }
+
   /** Adds a blob unless it is queued. */
   synchronized void addBlob(BlobId blobId, int byteCount, long second) {
     if (entries.putIfAbsent(blobId, new Entry(second, byteCount)) == null) {
       getBlobIds(blobId.groupId()).computeIfAbsent(second, _ -> new LinkedHashSet<>()).add(blobId);
       addCount(blobCountsBySecond, second, 1);
-      addCount(byteCountsBySecond, second, byteCount);
+      addBytes(second, byteCount);
     }
   }
 
@@ -68,7 +74,7 @@ final class MoveQueue {
               entry.second(),
               (_, blobIds) -> blobIds.remove(blobId) && blobIds.isEmpty() ? null : blobIds);
       addCount(blobCountsBySecond, entry.second(), -1);
-      addCount(byteCountsBySecond, entry.second(), -entry.byteCount());
+      addBytes(entry.second(), -entry.byteCount());
     }
   }
 
@@ -76,14 +82,14 @@ final class MoveQueue {
     var pack = new PackEntry(second, number, byteCount);
     packsByNumber.put(number, pack);
     packs.add(pack);
-    addCount(byteCountsBySecond, second, byteCount);
+    addBytes(second, byteCount);
   }
 
   /** Returns the pack's second. */
   synchronized long removePack(int number) {
     PackEntry pack = requireNonNull(packsByNumber.remove(number));
     packs.remove(pack);
-    addCount(byteCountsBySecond, pack.second(), -pack.byteCount());
+    addBytes(pack.second(), -pack.byteCount());
     return pack.second();
   }
 
@@ -151,6 +157,11 @@ final class MoveQueue {
       remainder -= entry.getValue();
     }
     return second;
+  }
+
+  private void addBytes(long second, long byteCount) {
+    addCount(byteCountsBySecond, second, byteCount);
+    totalByteCount += byteCount;
   }
 
   private static void addCount(Map<Long, Long> countsBySecond, long second, long count) {

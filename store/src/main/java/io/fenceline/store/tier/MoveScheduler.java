@@ -35,7 +35,12 @@ final class MoveScheduler implements SettledPacks.Listener {
   private final TierSettings settings;
   private final BlobDisk disk;
   private final LocalCopies copies;
-  private final MoveQueue queue = new MoveQueue();
+
+  /** The catalog's blobs, which runs and a feed's checks read again. */
+  private final MoveQueue inputs = new MoveQueue();
+
+  /** Also has the settled packs with blobs of both kinds. */
+  private final MoveQueue results = new MoveQueue();
 
   /** Takes each stored blob's age from its pack, which is never older than the blob. */
   MoveScheduler(NodeContext context, TierSettings settings, BlobDisk disk, LocalCopies copies)
@@ -51,13 +56,13 @@ final class MoveScheduler implements SettledPacks.Listener {
 
   @Override
   public void onSettled(SettledPack pack, List<BlobId> blobIds) {
-    queue.addPack(pack.number(), pack.liveByteCount(), convertTime(pack.writeTime()));
-    blobIds.forEach(queue::removeBlob);
+    selectQueue(pack).addPack(pack.number(), pack.liveByteCount(), convertTime(pack.writeTime()));
+    blobIds.forEach(this::removeBlob);
   }
 
   @Override
   public void onLoaded(SettledPack pack, List<BlobId> blobIds) {
-    addBlobs(blobIds, queue.removePack(pack.number()));
+    addBlobs(blobIds, selectQueue(pack).removePack(pack.number()));
   }
 
   /**
@@ -68,7 +73,12 @@ final class MoveScheduler implements SettledPacks.Listener {
         Math.max(
             blobCount,
             (long) MoveQueue.OBJECT_BLOB_COUNT * context.getConfig().listGroupIds().size());
-    long cutoffSecond = findCutoffSecond(getPercentByteCount());
+    long percentByteCount = getPercentByteCount();
+    return loadDuePacks(inputs, limit, percentByteCount).or(loadDuePacks(results, limit, percentByteCount));
+  }
+
+  private Predicate<BlobId> loadDuePacks(MoveQueue queue, long limit, long percentByteCount) {
+    long cutoffSecond = findCutoffSecond(queue, percentByteCount);
     for (Integer number; (number = queue.findPackToLoad(cutoffSecond, limit)) != null; ) {
       disk.getSettledPacks().loadPack(number);
     }
@@ -77,15 +87,15 @@ final class MoveScheduler implements SettledPacks.Listener {
   }
 
   void addBlob(BlobId blobId) {
-    queue.addBlob(blobId, disk.getByteCount(blobId), getCurrentSecond());
+    selectQueue(blobId.groupId()).addBlob(blobId, disk.getByteCount(blobId), getCurrentSecond());
     // The copy may have been dropped meanwhile, and no later call would remove it.
     if (!copies.isCommitted(blobId)) {
-      queue.removeBlob(blobId);
+      removeBlob(blobId);
     }
   }
 
   void removeBlob(BlobId blobId) {
-    queue.removeBlob(blobId);
+    selectQueue(blobId.groupId()).removeBlob(blobId);
   }
 
   /** Returns whether an object is due, whichever store moves it. */
@@ -117,10 +127,11 @@ final class MoveScheduler implements SettledPacks.Listener {
   private List<BlobId> listDueBlobs(GroupId groupId, Set<BlobId> skippedBlobIds) {
     long percentByteCount = getPercentByteCount();
     long dueSecond = getCurrentSecond() - settings.moveAfterSeconds();
+    MoveQueue queue = selectQueue(groupId);
     MoveQueue.Batch batch =
         queue.selectBatch(
             groupId,
-            findCutoffSecond(percentByteCount),
+            findCutoffSecond(queue, percentByteCount),
             blobId -> !skippedBlobIds.contains(blobId) && isReadable(blobId));
     boolean isOverdue =
         batch.oldestSecond() <= dueSecond - settings.scaleDelay(MAX_PACKING_DELAY).toSeconds();
@@ -132,15 +143,30 @@ final class MoveScheduler implements SettledPacks.Listener {
   }
 
   /** Returns the second up to which blobs are due. */
-  private long findCutoffSecond(long percentByteCount) {
+  private long findCutoffSecond(MoveQueue queue, long percentByteCount) {
     boolean hasExcessBlobs =
         disk.getIndexWeight() * 100L / settings.localPercent() > copies.getMaxBlobCount();
-    long excessByteCount = disk.countRetainedBytes() - settings.localPercent() * percentByteCount;
+    long localByteCount = settings.localPercent() * percentByteCount;
+    long excessByteCount = disk.countRetainedBytes() - localByteCount;
+    long inputByteCount = countExcessInputBytes(excessByteCount, localByteCount, inputs.getByteCount(), results.getByteCount());
     return hasExcessBlobs
         ? getCurrentSecond()
         : Math.max(
             getCurrentSecond() - settings.moveAfterSeconds(),
-            queue.findCutoffSecond(excessByteCount));
+            queue.findCutoffSecond(queue.equals(inputs) ? inputByteCount : excessByteCount - inputByteCount));
+  }
+
+  /** Results move first, while inputs take at most half of {@code localByteCount}. */
+  static long countExcessInputBytes(long excessByteCount, long localByteCount, long inputByteCount, long resultByteCount) {
+    return Math.max(0, Math.max(Math.min(excessByteCount, inputByteCount - localByteCount / 2), excessByteCount - resultByteCount));
+  }
+
+  private MoveQueue selectQueue(GroupId groupId) {
+    return groupId.isCatalog() ? inputs : results;
+  }
+
+  private MoveQueue selectQueue(SettledPack pack) {
+    return pack.groupIds().stream().allMatch(GroupId::isCatalog) ? inputs : results;
   }
 
   private long getPercentByteCount() {
@@ -148,7 +174,7 @@ final class MoveScheduler implements SettledPacks.Listener {
   }
 
   private void addBlobs(List<BlobId> blobIds, long second) {
-    blobIds.forEach(blobId -> queue.addBlob(blobId, disk.getByteCount(blobId), second));
+    blobIds.forEach(blobId -> selectQueue(blobId.groupId()).addBlob(blobId, disk.getByteCount(blobId), second));
   }
 
   private long convertTime(long wallTime) {
@@ -166,7 +192,7 @@ final class MoveScheduler implements SettledPacks.Listener {
     List<Verdict> verdicts = copies.dropMovedCopies(groupId, blobIds);
     for (int index = 0; index < blobIds.size(); index++) {
       if (verdicts.get(index) == Verdict.UNKNOWN) {
-        queue.removeBlob(blobIds.get(index));
+        removeBlob(blobIds.get(index));
       }
     }
   }
