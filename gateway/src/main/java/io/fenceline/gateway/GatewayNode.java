@@ -95,7 +95,8 @@ public final class GatewayNode implements AutoCloseable {
                 users.getUrlSigner(),
                 context.getMetrics(),
                 cluster.memory(),
-                context.getTimeSource()));
+                context.getTimeSource(),
+                context::isDraining));
   }
 
   private void addAnalystRoutes(

@@ -79,7 +79,8 @@ public final class FaultCampaign implements Callable<Integer> {
           FaultTrial.runTrial(
               builder,
               bucket,
-              seed, /* evictsResults= */ true,
+              seed,
+              /* evictsResults= */ true,
               concurrentFaultCount,
               Duration.ofSeconds(durationSeconds),
               directory);

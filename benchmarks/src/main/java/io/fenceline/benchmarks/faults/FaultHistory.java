@@ -45,7 +45,8 @@ public final class FaultHistory implements Callable<Integer> {
       LoadRecorder.recordHistory(
           ClientConfig.read(configFile),
           historyFile,
-          seed, /* evictsResults= */ true,
+          seed,
+          /* evictsResults= */ true,
           // A client cannot tell a lost quorum from lost gateways, so no outage is excused.
           () -> {},
           () -> {

@@ -45,6 +45,7 @@ public final class HttpCall implements Caller {
 
   private final Supplier<Principal> accessCheck;
   private final List<Runnable> furtherChecks = new ArrayList<>();
+  private GatewayDrain.@Nullable Handover handover;
   private @Nullable Record jsonResponse;
   private @Nullable String changeOutcome = "";
   private long lastCheckNanos = System.nanoTime();
@@ -70,6 +71,17 @@ public final class HttpCall implements Caller {
     }
     furtherChecks.forEach(Runnable::run);
     lastCheckNanos = System.nanoTime();
+  }
+
+  void setHandover(GatewayDrain.Handover newHandover) {
+    handover = newHandover;
+  }
+
+  /** Ends a subscription that can resume, once its gateway's drain has reached it. */
+  public void enableHandover() {
+    if (handover != null) {
+      addAccessCheck(handover::checkNotDue);
+    }
   }
 
   /** Calls {@link #recheckAccess} unless that succeeded within the last 500 ms. */

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.fenceline.client.http.Endpoint;
 import io.fenceline.client.http.Permission;
+import io.fenceline.client.results.ResultApi;
 import io.fenceline.cluster.HostMonitor;
 import io.fenceline.cluster.NodeMetrics;
 import io.fenceline.core.ErrorCode;
@@ -19,6 +20,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeoutException;
+import java.util.function.BooleanSupplier;
 import org.eclipse.jetty.io.QuietException;
 import org.eclipse.jetty.util.UrlEncoded;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +43,7 @@ public final class RequestDispatcher {
   private final RequestLimiter limiter;
   private final MemoryBudget memory;
   private final HostMonitor hostMonitor;
+  private final GatewayDrain drain;
   private final PauseMonitor pauseMonitor = PauseMonitor.startMonitor();
 
   public RequestDispatcher(
@@ -48,7 +51,10 @@ public final class RequestDispatcher {
       UrlSigner urlSigner,
       NodeMetrics metrics,
       MemoryBudget memory,
-      TimeSource timeSource) {
+      TimeSource timeSource,
+      BooleanSupplier isDraining) {
+    drain = new GatewayDrain(isDraining, timeSource);
+    metrics.registerGauge("is_drained", () -> drain.isDrained() ? 1 : 0);
     this.memory = memory;
     hostMonitor = HostMonitor.register(metrics);
     metrics.registerGauge("buffered_bytes", memory::getUsedByteCount);
@@ -61,7 +67,7 @@ public final class RequestDispatcher {
   <Q extends Record> void dispatchRequest(Router.Route<Q> route, Context context) {
     Endpoint<Q, ?> endpoint = route.endpoint();
     metrics.getCounter("http_requests_total").increment();
-    if (hostMonitor.isHostSlow()) {
+    if (hostMonitor.isHostSlow() || drain.isDraining()) {
       context.header(Endpoint.SLOW_HOST_HEADER, "1");
     }
     var call = new HttpCall(context, memory, () -> Principal.ANONYMOUS);
@@ -70,7 +76,11 @@ public final class RequestDispatcher {
         call = new HttpCall(context, memory, () -> authorizeCaller(context, endpoint));
       }
       try (var _ = limiter.admitRequest(call.getPrincipal(), RequestClass.of(endpoint));
-          var _ = call.getMemory()) {
+          var _ = call.getMemory();
+          var handover = endpoint.equals(ResultApi.SUBSCRIBE) ? drain.addSubscription() : null) {
+        if (handover != null) {
+          call.setHandover(handover);
+        }
         if (endpoint.method().equals("GET")) {
           call.checkConnectionIfDelayed();
         } else {

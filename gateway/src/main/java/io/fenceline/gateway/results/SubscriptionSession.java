@@ -93,6 +93,7 @@ final class SubscriptionSession {
   }
 
   void serveSubscriber(HttpCall call) throws IOException {
+    call.enableHandover();
     serveEvents(call, events -> sendPublications(call, events));
   }
 

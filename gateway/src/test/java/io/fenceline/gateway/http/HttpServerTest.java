@@ -131,7 +131,8 @@ class HttpServerTest {
             /* urlSigner= */ null,
             new NodeMetrics(),
             MemoryBudget.createForHeap(),
-            TimeSource.SYSTEM));
+            TimeSource.SYSTEM,
+            () -> false));
   }
 
   private Size receiveUpload(HttpCall call) throws IOException {

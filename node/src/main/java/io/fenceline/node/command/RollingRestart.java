@@ -35,8 +35,8 @@ public final class RollingRestart {
   private final Consumer<String> progress;
 
   /**
-   * @param pause after each coordinator and worker, in which it warms up and takes its groups or
-   *     standbys back
+   * @param pause after each node but a store, in which it warms up and takes its groups or standbys
+   *     back
    */
   public RollingRestart(
       LocalCluster cluster, NodeContext context, Duration pause, Consumer<String> progress) {
@@ -67,12 +67,12 @@ public final class RollingRestart {
       awaitSafety(status.node());
     }
     boolean drains =
-        role == NodeRole.WORKER
+        (role == NodeRole.WORKER || role == NodeRole.GATEWAY)
             && !status.isDraining()
             && new StopCheck(context).checkNode(status.node()).isSafe();
     try {
       if (drains) {
-        drainWorker(status.node());
+        drainNode(status.node());
       }
       progress.accept("Restarting %s...".formatted(node));
       cluster.stopNodes(List.of(node));
@@ -104,13 +104,13 @@ public final class RollingRestart {
     }
   }
 
-  private void drainWorker(NodeInfo worker) {
-    progress.accept("Draining %s...".formatted(worker.nodeId()));
-    context.getGroupClient().call(new DrainNode(worker.nodeId(), true, null));
+  private void drainNode(NodeInfo node) {
+    progress.accept("Draining %s...".formatted(node.nodeId()));
+    context.getGroupClient().call(new DrainNode(node.nodeId(), true, null));
     long startNanos = System.nanoTime();
     while (context
                 .getTransport()
-                .call(worker.address(), new GetMetrics())
+                .call(node.address(), new GetMetrics())
                 .getOrDefault("is_drained", 0L)
             == 0
         && System.nanoTime() - startNanos < DRAIN_TIMEOUT.toNanos()) {

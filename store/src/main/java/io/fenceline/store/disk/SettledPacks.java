@@ -1,6 +1,5 @@
 package io.fenceline.store.disk;
 
-import java.util.Set;
 import io.fenceline.core.BlobId;
 import io.fenceline.core.GroupId;
 import io.fenceline.core.Times;
@@ -13,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
@@ -45,7 +45,8 @@ public final class SettledPacks {
    * {@code writeTime} is the wall time of the pack's last write, and {@code number} is never
    * reused.
    */
-  public record SettledPack(int number, long writeTime, long liveByteCount, Set<GroupId> groupIds) {}
+  public record SettledPack(
+      int number, long writeTime, long liveByteCount, Set<GroupId> groupIds) {}
 
   private record Pack(PackIndexFile indexFile, int blobCount, SettledPack description) {}
 
@@ -244,7 +245,8 @@ public final class SettledPacks {
         new SettledPack(
             nextPackNumber.getAndIncrement(),
             indexFile.pack().path().toFile().lastModified() * Times.MILLISECOND,
-            summary.usage().liveByteCount(), Set.copyOf(summary.maxFenceTokens().keySet()));
+            summary.usage().liveByteCount(),
+            Set.copyOf(summary.maxFenceTokens().keySet()));
     packs.put(pack.number(), new Pack(indexFile, summary.hashes().length, pack));
     if (!table.addBlobs(pack.number(), summary)) {
       packs.remove(pack.number());

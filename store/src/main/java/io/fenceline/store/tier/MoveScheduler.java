@@ -74,7 +74,8 @@ final class MoveScheduler implements SettledPacks.Listener {
             blobCount,
             (long) MoveQueue.OBJECT_BLOB_COUNT * context.getConfig().listGroupIds().size());
     long percentByteCount = getPercentByteCount();
-    return loadDuePacks(inputs, limit, percentByteCount).or(loadDuePacks(results, limit, percentByteCount));
+    return loadDuePacks(inputs, limit, percentByteCount)
+        .or(loadDuePacks(results, limit, percentByteCount));
   }
 
   private Predicate<BlobId> loadDuePacks(MoveQueue queue, long limit, long percentByteCount) {
@@ -148,17 +149,25 @@ final class MoveScheduler implements SettledPacks.Listener {
         disk.getIndexWeight() * 100L / settings.localPercent() > copies.getMaxBlobCount();
     long localByteCount = settings.localPercent() * percentByteCount;
     long excessByteCount = disk.countRetainedBytes() - localByteCount;
-    long inputByteCount = countExcessInputBytes(excessByteCount, localByteCount, inputs.getByteCount(), results.getByteCount());
+    long inputByteCount =
+        countExcessInputBytes(
+            excessByteCount, localByteCount, inputs.getByteCount(), results.getByteCount());
     return hasExcessBlobs
         ? getCurrentSecond()
         : Math.max(
             getCurrentSecond() - settings.moveAfterSeconds(),
-            queue.findCutoffSecond(queue.equals(inputs) ? inputByteCount : excessByteCount - inputByteCount));
+            queue.findCutoffSecond(
+                queue.equals(inputs) ? inputByteCount : excessByteCount - inputByteCount));
   }
 
   /** Results move first, while inputs take at most half of {@code localByteCount}. */
-  static long countExcessInputBytes(long excessByteCount, long localByteCount, long inputByteCount, long resultByteCount) {
-    return Math.max(0, Math.max(Math.min(excessByteCount, inputByteCount - localByteCount / 2), excessByteCount - resultByteCount));
+  static long countExcessInputBytes(
+      long excessByteCount, long localByteCount, long inputByteCount, long resultByteCount) {
+    return Math.max(
+        0,
+        Math.max(
+            Math.min(excessByteCount, inputByteCount - localByteCount / 2),
+            excessByteCount - resultByteCount));
   }
 
   private MoveQueue selectQueue(GroupId groupId) {
@@ -174,7 +183,8 @@ final class MoveScheduler implements SettledPacks.Listener {
   }
 
   private void addBlobs(List<BlobId> blobIds, long second) {
-    blobIds.forEach(blobId -> selectQueue(blobId.groupId()).addBlob(blobId, disk.getByteCount(blobId), second));
+    blobIds.forEach(
+        blobId -> selectQueue(blobId.groupId()).addBlob(blobId, disk.getByteCount(blobId), second));
   }
 
   private long convertTime(long wallTime) {

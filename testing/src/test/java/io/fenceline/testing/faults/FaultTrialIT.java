@@ -20,7 +20,8 @@ class FaultTrialIT {
         FaultTrial.runTrial(
             TestCluster.builder(),
             null,
-            SEED, /* evictsResults= */ false,
+            SEED,
+            /* evictsResults= */ false,
             CONCURRENT_FAULT_COUNT,
             Duration.ofSeconds(24),
             Path.of("target", "fault-trial"));

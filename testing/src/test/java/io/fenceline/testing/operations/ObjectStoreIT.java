@@ -1,6 +1,5 @@
 package io.fenceline.testing.operations;
 
-import io.fenceline.testing.bucket.BucketProxy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -14,6 +13,7 @@ import io.fenceline.protocol.cluster.NodeRole;
 import io.fenceline.protocol.tier.TierQuery;
 import io.fenceline.protocol.tier.TierState;
 import io.fenceline.store.tier.BucketCredentials;
+import io.fenceline.testing.bucket.BucketProxy;
 import io.fenceline.testing.bucket.BucketProxy.Fault;
 import io.fenceline.testing.bucket.TestBucket;
 import io.fenceline.testing.cluster.TestCluster;
@@ -124,16 +124,25 @@ class ObjectStoreIT {
     directory.writeTopology(directory.readTopology().withStoreCapacity(8_000_000L));
     try (var tier = TieredCluster.start(cluster, BUCKET, "inputs", Duration.ofDays(7))) {
       tier.importPrices("wide", 40_000);
-      Path flow = cluster.writeFile("wide.flow", "flow wide\ninput wide\nbar 1m\noutput price = latest(wide.price, 5d) * bar_index()");
+      Path flow =
+          cluster.writeFile(
+              "wide.flow",
+              "flow wide\ninput wide\nbar 1m\noutput price = latest(wide.price, 5d) * bar_index()");
       for (int hour = 0; hour < 16; hour += 2) {
         Instant start = Instant.parse("2024-01-01T00:00:00Z").plus(Duration.ofHours(hour));
-        cluster.runCli("run", flow, "--from=" + start, "--to=" + start.plus(Duration.ofHours(2))).requireOutput();
+        cluster
+            .runCli("run", flow, "--from=" + start, "--to=" + start.plus(Duration.ofHours(2)))
+            .requireOutput();
       }
-      await().atMost(TieredCluster.TIMEOUT).until(() -> tier.listStates().getLast().objectCount() > 0);
+      await()
+          .atMost(TieredCluster.TIMEOUT)
+          .until(() -> tier.listStates().getLast().objectCount() > 0);
 
       BUCKET.getProxy().setFault(BucketProxy.Fault.DOWN);
       try {
-        Path row = cluster.writeFile("late.csv", "symbol,event_time,record_id,size\nK1,2024-01-01T00:00Z,777777,1.5\n");
+        Path row =
+            cluster.writeFile(
+                "late.csv", "symbol,event_time,record_id,size\nK1,2024-01-01T00:00Z,777777,1.5\n");
         assertThat(tier.listStates().getFirst().objectCount()).isZero();
         cluster.runCli("feed", "send", "wide", row).requireOutput();
       } finally {

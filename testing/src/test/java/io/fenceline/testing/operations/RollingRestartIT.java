@@ -24,7 +24,13 @@ class RollingRestartIT {
   @Test
   void restartsEveryNodeWithoutFailingARunOrStream() {
     try (TestCluster cluster =
-            TestCluster.builder().coordinators(3).stores(3).gateShards(1).workers(2).start();
+            TestCluster.builder()
+                .coordinators(3)
+                .stores(3)
+                .gateShards(1)
+                .workers(2)
+                .gateways(2)
+                .start();
         var load = new SteadyLoad(cluster.getClient(), 2)) {
       List<Long> pids = listPids(cluster);
       new RollingRestart(cluster.getLauncher(), cluster.getContext(), Duration.ZERO, _ -> {})

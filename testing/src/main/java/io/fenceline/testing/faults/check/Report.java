@@ -115,7 +115,8 @@ public record Report(
           counter.accept("windows downloaded by shape: " + read.flow().shape(), windowCount);
         }
         case SharedColumns _ -> counter.accept("runs with shared columns", 1);
-        case Event.Recomputations runs -> counter.accept("runs that recomputed evicted windows", runs.runCount());
+        case Event.Recomputations runs ->
+            counter.accept("runs that recomputed evicted windows", runs.runCount());
         case HashesRead read -> counter.accept("window hashes read", read.hashes().size());
         case Attempt attempt ->
             attempt

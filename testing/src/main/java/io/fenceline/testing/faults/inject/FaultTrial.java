@@ -80,7 +80,7 @@ public final class FaultTrial {
       TestCluster.Builder builder,
       @Nullable TestBucket bucket,
       long seed,
- boolean evictsResults,
+      boolean evictsResults,
       int concurrentFaultCount,
       Duration duration,
       Path outputDirectory)
@@ -107,7 +107,8 @@ public final class FaultTrial {
       LoadRecorder.recordHistory(
           config,
           historyFile,
-          seed, evictsResults,
+          seed,
+          evictsResults,
           trial::awaitGateQuorums,
           () -> {
             trial.injectFaults(duration.dividedBy(2));

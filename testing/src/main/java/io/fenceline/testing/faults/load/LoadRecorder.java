@@ -57,7 +57,7 @@ public final class LoadRecorder {
       ClientConfig config,
       Path historyFile,
       long seed,
- boolean evictsResults,
+      boolean evictsResults,
       Runnable quorumWait,
       Runnable faultInjection)
       throws IOException {
@@ -67,7 +67,9 @@ public final class LoadRecorder {
         recorder.startImportLoad();
         recorder.startLiveLoad();
         new FeatureLoad(recorder.clients, recorder.random.split()).startLoad();
- if (evictsResults) { new RetentionLoad(recorder.clients, new SplittableRandom(~seed)).startLoad(); }
+        if (evictsResults) {
+          new RetentionLoad(recorder.clients, new SplittableRandom(~seed)).startLoad();
+        }
         recorder.clients.startLoop(Duration.ofMillis(500), () -> recorder.recordOutage(quorumWait));
         faultInjection.run();
         recorder.clients.awaitStreamsAfterFaults();

@@ -2,13 +2,13 @@ package io.fenceline.testing.faults.load;
 
 import io.fenceline.core.Times;
 import io.fenceline.testing.faults.history.Event;
+import io.fenceline.testing.faults.history.Event.Seal;
 import io.fenceline.testing.faults.history.FlowSpec;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
-import io.fenceline.testing.faults.history.Event.Seal;
 
 /** Runs whose rows are evicted after a second, and recomputed by later reads. Not thread-safe. */
 final class RetentionLoad {
@@ -34,17 +34,27 @@ final class RetentionLoad {
 
   void startLoad() {
     clients.addFinalRead(dataset::exportVersions);
-    dataset.importPeriod(clients.createGenerator(random.split(), VersionGenerator.KEYS.size()), START_TIME, END_TIME);
+    dataset.importPeriod(
+        clients.createGenerator(random.split(), VersionGenerator.KEYS.size()),
+        START_TIME,
+        END_TIME);
     Seal snapshot = dataset.sealSnapshot();
     clients.startLoop(
         Duration.ofSeconds(3),
         () -> {
-          var run = new RunClient(dataset, createFlow(runs.size()), START_TIME, END_TIME, Map.of("snapshot_id", snapshot.snapshotId(), "retain", "PT1S"));
+          var run =
+              new RunClient(
+                  dataset,
+                  createFlow(runs.size()),
+                  START_TIME,
+                  END_TIME,
+                  Map.of("snapshot_id", snapshot.snapshotId(), "retain", "PT1S"));
           run.awaitSuccess();
           readResults(run);
           clients.addFinalRead(() -> readResults(run));
           runs.add(run);
-          readResults(runs.get(random.nextInt(Math.max(0, runs.size() - READ_RUN_COUNT), runs.size())));
+          readResults(
+              runs.get(random.nextInt(Math.max(0, runs.size() - READ_RUN_COUNT), runs.size())));
         });
     clients.addFinalRead(this::countRecomputations);
   }
@@ -62,7 +72,12 @@ final class RetentionLoad {
   /** Every other run of these flows was started by the read of an evicted window. */
   private void countRecomputations() {
     int runCount =
-        dataset.api().get("runs?limit=1000&flow=" + createFlow(0).getFlowName()).parseJson().required("runs").size();
+        dataset
+            .api()
+            .get("runs?limit=1000&flow=" + createFlow(0).getFlowName())
+            .parseJson()
+            .required("runs")
+            .size();
     dataset.history().writeEvent(new Event.Recomputations(runCount - runs.size()));
   }
 }
