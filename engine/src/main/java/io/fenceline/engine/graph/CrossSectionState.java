@@ -7,6 +7,7 @@ import io.fenceline.flow.kernel.CrossSectionKernel.Transform;
 import io.fenceline.flow.kernel.Nulls;
 import io.fenceline.flow.kernel.Rows;
 import io.fenceline.flow.kernel.SlopeKernel;
+import io.fenceline.flow.kernel.SumKernel;
 import io.fenceline.flow.plan.Node;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.BitSet;
@@ -17,6 +18,7 @@ class CrossSectionState extends GroupedState {
   private final CrossSectionKernel kernel;
   private final BitSet revisedGroups = new BitSet();
   private final @Nullable SharedSlopes sharedSlopes;
+  private final @Nullable GroupSums sums;
 
   CrossSectionState(NodeSpec spec, Node.CrossSection node, CrossSectionKernel kernel) {
     super(spec, node);
@@ -27,13 +29,36 @@ class CrossSectionState extends GroupedState {
                 new SharedSlopes.Key(slope.fitter(), spec.arguments(), isGrouped),
                 _ -> new SharedSlopes())
             : null;
+    sums =
+        kernel instanceof SumKernel sum
+                && retention > 0
+                && spec.barNumbers() == null
+                && arguments[0].selection == context.keySelection
+            ? new GroupSums(sum, this)
+            : null;
+  }
+
+  @Override
+  void widenRows() {
+    super.widenRows();
+    if (sums != null) {
+      sums.discardSums();
+    }
+  }
+
+  @Override
+  void invalidateCaches() {
+    super.invalidateCaches();
+    if (sums != null) {
+      sums.reviseSums();
+    }
   }
 
   @Override
   void computeRow(long bar, double[] result) {
     double[][] rows = updateMembers(bar);
     if (!isGrouped && kernel instanceof Statistic statistic) {
-      Rows.fillValues(result, computeStatistic(statistic, bar, null));
+      Rows.fillValues(result, computeStatistic(statistic, bar, SINGLE_GROUP));
     } else if (!isGrouped && kernel instanceof Fit fit) {
       applyFitToRows(fit, rows, result);
     } else {
@@ -60,7 +85,7 @@ class CrossSectionState extends GroupedState {
         group = revisedGroups.nextSetBit(group + 1)) {
       IntArrayList slots = getGroupSlots(group);
       if (kernel instanceof Statistic statistic) {
-        reviseStatistic(bar, slots, computeStatistic(statistic, bar, slots));
+        reviseStatistic(bar, slots, computeStatistic(statistic, bar, group));
       } else {
         fillSlots(slots, Double.NaN, values);
         computeGroup(bar, group, values);
@@ -115,7 +140,7 @@ class CrossSectionState extends GroupedState {
     IntArrayList slots = getGroupSlots(group);
     if (kernel instanceof Statistic statistic) {
       if (!slots.isEmpty()) {
-        fillSlots(slots, computeStatistic(statistic, bar, slots), result);
+        fillSlots(slots, computeStatistic(statistic, bar, group), result);
       }
       return;
     }
@@ -133,30 +158,31 @@ class CrossSectionState extends GroupedState {
     Rows.scatterValues(transformed, members.getSlots(), 0, result, count);
   }
 
-  /** {@code slots} are those of a group that has a key, or null for all keys. */
-  final double computeStatistic(Statistic statistic, long bar, @Nullable IntArrayList slots) {
+  /** With {@code by}, the group must have a key. */
+  final double computeStatistic(Statistic statistic, long bar, int group) {
+    if (sums != null && sums.keepsBar(bar)) {
+      return sums.computeValue(bar, group);
+    }
     if (sharedSlopes != null && statistic instanceof SlopeKernel(var fitter, int position)) {
       double[] slopes =
           sharedSlopes.getSlopes(
-              bar, slots == null ? -1 : slots.getInt(0), () -> computeSlopes(fitter, slots));
+              bar,
+              isGrouped ? getGroupSlots(group).getInt(0) : -1,
+              () -> computeSlopes(fitter, group));
       return slopes.length == 0 ? Double.NaN : Nulls.toFiniteOrNull(slopes[position - 1]);
     }
-    double[][] values = gatherMembers(slots);
+    double[][] values = gatherMembers(group);
     return members.getCount() == 0
         ? Double.NaN
         : Nulls.toFiniteOrNull(statistic.computeValue(values, members.getCount()));
   }
 
   /** Returns no slopes if there is no member. */
-  private double[] computeSlopes(SlopeKernel.Fitter fitter, @Nullable IntArrayList slots) {
-    double[][] values = gatherMembers(slots);
+  private double[] computeSlopes(SlopeKernel.Fitter fitter, int group) {
+    double[][] values = gatherMembers(group);
     return members.getCount() == 0
         ? new double[0]
         : fitter.computeSlopes(values, members.getCount());
-  }
-
-  private double[][] gatherMembers(@Nullable IntArrayList slots) {
-    return slots == null ? members.gatherAllValues() : members.gatherValues(slots);
   }
 
   private static void fillSlots(IntArrayList slots, double value, double[] row) {

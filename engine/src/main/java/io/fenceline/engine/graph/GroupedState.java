@@ -95,6 +95,11 @@ abstract class GroupedState extends DerivedState {
     return group < groups.slotsByGroup.size() ? groups.slotsByGroup.get(group) : IntArrayList.of();
   }
 
+  /** Lists the {@link #members} of a group, and returns their values in key order. */
+  final double[][] gatherMembers(int group) {
+    return isGrouped ? members.gatherValues(getGroupSlots(group)) : members.gatherAllValues();
+  }
+
   /** Returns whether the last step changed a key's group at {@code bar}. */
   final boolean hasChangedGroups(long bar) {
     return isGrouped && arguments[arguments.length - 1].changes.hasBar(bar);

@@ -24,28 +24,28 @@ final class ReportedStatisticState extends CrossSectionState {
   void appendBar(long bar) {
     updateMembers(bar);
     if (!isGrouped) {
-      sink.accept(bar, 0, computeStatistic(statistic, bar, null));
+      sink.accept(bar, 0, computeStatistic(statistic, bar, SINGLE_GROUP));
       return;
     }
     for (int group = 1; group <= getGroupCount(); group++) {
-      reportGroup(bar, getGroupSlots(group));
+      reportGroup(bar, group);
     }
   }
 
   @Override
   void reviseBar(long bar, SlotSet changedSlots) {
     if (canReviseGroups(bar, changedSlots)) {
-      findRevisedGroups(bar, changedSlots).stream()
-          .forEach(group -> reportGroup(bar, getGroupSlots(group)));
+      findRevisedGroups(bar, changedSlots).stream().forEach(group -> reportGroup(bar, group));
     } else {
       appendBar(bar);
     }
   }
 
-  private void reportGroup(long bar, IntArrayList slots) {
+  private void reportGroup(long bar, int group) {
+    IntArrayList slots = getGroupSlots(group);
     if (!slots.isEmpty()) {
-      double group = arguments[arguments.length - 1].getRow(bar)[slots.getInt(0)];
-      sink.accept(bar, group, computeStatistic(statistic, bar, slots));
+      double code = arguments[arguments.length - 1].getRow(bar)[slots.getInt(0)];
+      sink.accept(bar, code, computeStatistic(statistic, bar, group));
     }
   }
 }

@@ -15,7 +15,6 @@ final class QuantileOperator extends LookbackOperator {
   private final QuantileSamples samples;
   private final int[] positionsByInputBar;
   private final double[] added = new double[Tiles.WIDTH];
-  private final double[] quantiles = new double[Tiles.WIDTH];
   private final int nullBar;
 
   // The sampled range.
@@ -60,11 +59,12 @@ final class QuantileOperator extends LookbackOperator {
   @Override
   void computeBar(int bar, int target) {
     moveSamples(observations.starts[bar], observations.ends[bar]);
+    double[] values = target < 0 ? output.revisedValues : output.values;
+    int offset = (target < 0 ? ~target : target) * Tiles.WIDTH;
     for (int lane = 0; lane < Tiles.WIDTH; lane++) {
-      quantiles[lane] =
+      values[offset + lane] =
           samples.getSize(lane) < lookback.minCount() ? Double.NaN : samples.computeQuantile(lane);
     }
-    output.storeVector(quantiles, 0, target);
   }
 
   private void moveSamples(int newStart, int newEnd) {

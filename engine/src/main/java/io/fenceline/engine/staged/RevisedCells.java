@@ -36,7 +36,7 @@ final class RevisedCells {
     if (count >= MAX_COUNT && Arrays.stream(steps).anyMatch(step -> step != newStep)) {
       throw new RevisionLimitException();
     }
-    steps = Arrays.copyOf(steps, Math.max(256, 2 * count));
+    steps = Arrays.copyOf(steps, Math.max(8, 2 * count));
     bars = Arrays.copyOf(bars, steps.length);
     positions = Arrays.copyOf(positions, steps.length);
     values = Arrays.copyOf(values, steps.length);

@@ -13,6 +13,8 @@ final class StagedColumn {
   /** The revisions that one thread has found, with their order by step. */
   private record SortedCells(RevisedCells cells, int[] order, int[] starts) {}
 
+  private static final int PREFETCHED_BAR_COUNT = 128;
+
   final SeriesLayout layout;
 
   /** The bars before it were read in the previous chunk, so that only their revisions are kept. */
@@ -39,6 +41,9 @@ final class StagedColumn {
     private final int[] oldestBars = StagedColumn.this.layout.findOldestBars();
     private final RevisedCells cells = new RevisedCells();
 
+    @SuppressWarnings("UnusedVariable") // Keeps the JIT from removing the loads.
+    private long prefetchedBits;
+
     /** {@code input} must have the column's axis. */
     Writer(TileOperator input) {
       super(input);
@@ -49,8 +54,12 @@ final class StagedColumn {
 
     @Override
     void writeTile(TileSeries input, int tile, TileBuffers buffers) {
-      for (int bar = firstStoredBar; bar < rows.length; bar++) {
-        Tiles.copyVector(input.values, bar, rows[bar], tile);
+      for (int start = firstStoredBar; start < rows.length; start += PREFETCHED_BAR_COUNT) {
+        int end = Math.min(rows.length, start + PREFETCHED_BAR_COUNT);
+        prefetchedBits = prefetchVectors(start, end, tile);
+        for (int bar = start; bar < end; bar++) {
+          Tiles.copyVector(input.values, bar, rows[bar], tile);
+        }
       }
       if (StagedColumn.this.layout.retention() == 0) {
         return;
@@ -71,6 +80,18 @@ final class StagedColumn {
         }
       }
     }
+  }
+
+  /** The cache misses of loads overlap, and those of stores hardly do. */
+  private long prefetchVectors(int startBar, int endBar, int tile) {
+    long bits = 0;
+    for (int bar = startBar; bar < endBar; bar++) {
+      double[] row = rows[bar];
+      bits ^=
+          Double.doubleToRawLongBits(row[tile * Tiles.WIDTH])
+              ^ Double.doubleToRawLongBits(row[(tile + 1) * Tiles.WIDTH - 1]);
+    }
+    return bits;
   }
 
   /** Runs after the last tile. */

@@ -2,12 +2,16 @@ package io.fenceline.engine.staged;
 
 import io.fenceline.flow.kernel.Tiles;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
 
-/** Gives each key the value of its group in a {@link StatisticTable}. The input is the group. */
+/**
+ * Gives each key the value of its group in a {@link StatisticTable}. The input is the group. A step
+ * revises a bar once for each of the tile's groups that it changes.
+ */
 final class StatisticOperator extends TileOperator {
   private final StatisticTable table;
   private final RevisionReplay replay;
-  private final StepRevisions revised;
+  private final int[] oldestBars;
 
   /** The groups that the tile's keys have in any version, and their next unread revisions. */
   private final IntArrayList groups = new IntArrayList();
@@ -19,7 +23,7 @@ final class StatisticOperator extends TileOperator {
     super(layout, groupInput);
     this.table = table;
     replay = new RevisionReplay(inputs);
-    revised = new StepRevisions(layout);
+    oldestBars = layout.findOldestBars();
   }
 
   @Override
@@ -30,64 +34,84 @@ final class StatisticOperator extends TileOperator {
     addGroups(input.values, barCount);
     addGroups(input.revisedValues, input.revisionCount);
     cursors = new int[groups.size()];
-    for (int index = 0; index < barCount * Tiles.WIDTH; index++) {
-      output.values[index] = table.getBaseValue(index / Tiles.WIDTH, input.values[index]);
+    Tiles.fillVectors(output.values, 0, barCount, Double.NaN);
+    for (int group : groups) {
+      for (int bar = 0; bar < barCount; bar++) {
+        Tiles.fillLanes(output.values, bar, input.values, group, table.getBaseValue(bar, group));
+      }
     }
     replay.startTile(buffers);
     current = buffers.getScratchTile(1, barCount);
     Tiles.copyVectors(output.values, 0, current, 0, barCount);
     for (int step = findNextStep(); step != RevisionReplay.NO_STEP; step = findNextStep()) {
-      reviseStep(step);
+      if (step == replay.getNextStep()) {
+        reviseGroups(step);
+      }
+      for (int index = 0; index < cursors.length; index++) {
+        cursors[index] = reviseValues(groups.getInt(index), cursors[index], step);
+      }
     }
   }
 
   private void addGroups(double[] codes, int vectorCount) {
-    for (int index = 0; index < vectorCount * Tiles.WIDTH; index++) {
-      boolean isRepeat = index >= Tiles.WIDTH && codes[index] == codes[index - Tiles.WIDTH];
-      if (!isRepeat && !Double.isNaN(codes[index]) && !groups.contains((int) codes[index])) {
+    int end = vectorCount * Tiles.WIDTH;
+    for (int index = 0; index < end; index = findNewCode(codes, index + 1, end)) {
+      if (!Double.isNaN(codes[index]) && !groups.contains((int) codes[index])) {
         groups.add((int) codes[index]);
       }
     }
   }
 
+  /** Returns the first index from {@code start} on whose lane had another code one bar before. */
+  private static int findNewCode(double[] codes, int start, int end) {
+    if (start < Tiles.WIDTH) {
+      return start;
+    }
+    int offset = Arrays.mismatch(codes, start, end, codes, start - Tiles.WIDTH, end - Tiles.WIDTH);
+    return offset < 0 ? end : start + offset;
+  }
+
   private int findNextStep() {
     int step = replay.getNextStep();
     for (int index = 0; index < cursors.length; index++) {
-      IntArrayList revisions = table.getRevisions(groups.getInt(index));
-      if (cursors[index] < revisions.size()) {
-        step = Math.min(step, table.revisions.steps[revisions.getInt(cursors[index])]);
+      RevisedCells revisions = table.getRevisions(groups.getInt(index));
+      if (cursors[index] < revisions.count) {
+        step = Math.min(step, revisions.steps[cursors[index]]);
       }
     }
     return step;
   }
 
-  private void reviseStep(int step) {
-    int firstRevision = output.revisionCount;
-    revised.startStep(output, step);
-    double[] codes = replay.values[0];
-    for (int index = 0, count = step == replay.getNextStep() ? replay.applyStep() : 0;
-        index < count;
-        index++) {
+  private void reviseGroups(int step) {
+    for (int index = 0, count = replay.applyStep(); index < count; index++) {
       int bar = replay.getChangedBars()[index];
       for (int cell = bar * Tiles.WIDTH; cell < (bar + 1) * Tiles.WIDTH; cell++) {
-        current[cell] = table.findValue(bar, codes[cell], step);
+        current[cell] = table.findValue(bar, replay.values[0][cell], step);
       }
-      revised.addBar(output, bar);
-    }
-    RevisedCells cells = table.revisions;
-    for (int index = 0; index < cursors.length; index++) {
-      IntArrayList revisions = table.getRevisions(groups.getInt(index));
-      int cursor = cursors[index];
-      for (; cursor < revisions.size() && cells.steps[revisions.getInt(cursor)] == step; cursor++) {
-        int cell = revisions.getInt(cursor);
-        Tiles.fillLanes(
-            current, cells.bars[cell], codes, cells.positions[cell], cells.values[cell]);
-        revised.addBar(output, cells.bars[cell]);
+      if (bar >= oldestBars[step]) {
+        output.storeVector(current, bar, ~output.addRevision(step, bar));
       }
-      cursors[index] = cursor;
     }
-    for (int revision = firstRevision; revision < output.revisionCount; revision++) {
-      Tiles.copyVector(current, output.bars[revision], output.revisedValues, revision);
+  }
+
+  /** Applies a group's revisions at {@code step} from {@code start} on, and returns their end. */
+  private int reviseValues(int group, int start, int step) {
+    RevisedCells revisions = table.getRevisions(group);
+    int end = start;
+    while (end < revisions.count && revisions.steps[end] == step) {
+      end++;
     }
+    int first = output.addRevisions(step, revisions.bars, start, end);
+    Tiles.reviseLanes(
+        current,
+        replay.values[0],
+        group,
+        revisions.bars,
+        revisions.values,
+        start,
+        end,
+        output.revisedValues,
+        first);
+    return end;
   }
 }

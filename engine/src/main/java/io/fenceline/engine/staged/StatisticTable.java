@@ -5,10 +5,12 @@ import io.fenceline.engine.graph.NodeGraph;
 import io.fenceline.engine.state.ResumedSource;
 import io.fenceline.flow.kernel.Lanes;
 import io.fenceline.flow.kernel.Rows;
+import io.fenceline.flow.kernel.SumKernel;
+import io.fenceline.flow.operator.Kernel;
 import io.fenceline.flow.plan.Node;
 import io.fenceline.flow.plan.Plan;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -19,10 +21,8 @@ import java.util.stream.IntStream;
  * of a string, or 0 without {@code by}. A row graph of its own computes it. Immutable afterwards.
  */
 final class StatisticTable {
-  private static final IntArrayList NO_REVISIONS = new IntArrayList();
-
-  /** The revisions in step order. A position is a group. */
-  final RevisedCells revisions = new RevisedCells();
+  private static final long MAX_VALUE_COUNT = 5L * RevisedCells.MAX_COUNT;
+  private static final RevisedCells NO_REVISIONS = new RevisedCells();
 
   private final SeriesLayout layout;
 
@@ -32,8 +32,12 @@ final class StatisticTable {
   /** By bar and group, the value at the current step, while the table is computed. */
   private final double[][] currentValues;
 
-  private final List<IntArrayList> revisionsByGroup = new ArrayList<>();
-  private final IntArrayList[] revisionsByBar;
+  /** Each is in step order. A position is the index of the cell's previous revision, or -1. */
+  private final List<RevisedCells> revisionsByGroup = new ArrayList<>();
+
+  /** The index of the newest revision of each cell that has one, by its bar and group. */
+  private final Long2IntOpenHashMap newestRevisions = new Long2IntOpenHashMap();
+
   private final int[] earlierBarCounts;
   private double[] lastGroups = {};
   private long valueCount;
@@ -44,17 +48,20 @@ final class StatisticTable {
     this.layout = layout;
     baseValues = new double[layout.getBarCount()][0];
     currentValues = new double[baseValues.length][0];
-    revisionsByBar = new IntArrayList[baseValues.length];
-    Arrays.setAll(revisionsByBar, _ -> new IntArrayList());
+    newestRevisions.defaultReturnValue(-1);
     earlierBarCounts = layout.countEarlierBars();
     var node = (Node.CrossSection) plan.getNodes().get(plan.getOutputs().getFirst().node());
-    int[] sourceSlots = sortSlotsByGroup(plan, node, source);
+    boolean revisesGroups =
+        node.by().isPresent()
+            && !(node.operator().createKernel(node.options(), Kernel.class) instanceof SumKernel);
+    int[] sourceSlots = IntStream.range(0, source.getKeyCount()).toArray();
+    if (revisesGroups) {
+      sortSlotsByGroup(sourceSlots, NodeGraph.indexLeaves(plan)[node.by().getAsInt()], source);
+    }
     List<String> keys = Arrays.stream(sourceSlots).mapToObj(source::getKey).toList();
     NodeGraph graph =
         NodeGraph.createReporting(
-            plan,
-            node.by().isEmpty() ? source : new ResumedSource(plan, source, keys),
-            this::addValue);
+            plan, revisesGroups ? new ResumedSource(plan, source, keys) : source, this::addValue);
     try {
       for (step = 0; step < earlierBarCounts.length; step++) {
         onProgress.run();
@@ -71,15 +78,12 @@ final class StatisticTable {
   }
 
   /** A revision reads its group's cells of a bar, which then fill few cache lines. */
-  private int[] sortSlotsByGroup(Plan plan, Node.CrossSection node, BarSource source) {
-    int[] slots = IntStream.range(0, source.getKeyCount()).toArray();
-    int leafIndex = node.by().isEmpty() ? -1 : NodeGraph.indexLeaves(plan)[node.by().getAsInt()];
+  private void sortSlotsByGroup(int[] slots, int leafIndex, BarSource source) {
     if (leafIndex >= 0 && earlierBarCounts.length > 0) {
       double[] groups = new double[Lanes.padLength(slots.length + 1)];
       source.readBar(leafIndex, layout.clock().bars[earlierBarCounts.length / 2], groups);
       IntArrays.stableSort(slots, (left, right) -> Double.compare(groups[left], groups[right]));
     }
-    return slots;
   }
 
   private void addValue(long absoluteBar, double code, double value) {
@@ -94,11 +98,26 @@ final class StatisticTable {
       return;
     }
     while (revisionsByGroup.size() <= group) {
-      revisionsByGroup.add(new IntArrayList());
+      revisionsByGroup.add(NO_REVISIONS);
     }
-    revisionsByGroup.get(group).add(revisions.count);
-    revisionsByBar[bar].add(revisions.count);
-    revisions.addCell(step, bar, group, value);
+    if (revisionsByGroup.get(group).count == 0) {
+      revisionsByGroup.set(group, new RevisedCells());
+    }
+    RevisedCells revisions = revisionsByGroup.get(group);
+    revisions.addCell(step, bar, newestRevisions.put(packCell(bar, group), revisions.count), value);
+    // A revision takes as much memory as four values.
+    countValues(4);
+  }
+
+  private static long packCell(int bar, int group) {
+    return (long) bar << Integer.SIZE | group;
+  }
+
+  private void countValues(int count) {
+    valueCount += count;
+    if (valueCount > MAX_VALUE_COUNT && step > 1) {
+      throw new RevisionLimitException();
+    }
   }
 
   private double[] setValue(double[] values, int group, double value) {
@@ -106,10 +125,7 @@ final class StatisticTable {
     if (group >= values.length) {
       result = Arrays.copyOf(values, Math.max(group + 1, values.length * 3 / 2));
       Arrays.fill(result, values.length, result.length, Double.NaN);
-      valueCount += result.length - values.length;
-      if (valueCount > 2L * RevisedCells.MAX_COUNT && step > 1) {
-        throw new RevisionLimitException();
-      }
+      countValues(result.length - values.length);
     }
     result[group] = value;
     return result;
@@ -124,19 +140,18 @@ final class StatisticTable {
     return getValue(baseValues[bar], code);
   }
 
+  /** Returns null if {@code code} is. */
   double findValue(int bar, double code, int lastStep) {
-    double value = getBaseValue(bar, code);
-    for (int index = 0; index < revisionsByBar[bar].size(); index++) {
-      int revision = revisionsByBar[bar].getInt(index);
-      if (revisions.steps[revision] <= lastStep && revisions.positions[revision] == code) {
-        value = revisions.values[revision];
-      }
+    RevisedCells revisions = getRevisions((int) code);
+    int revision = Double.isNaN(code) ? -1 : newestRevisions.get(packCell(bar, (int) code));
+    while (revision >= 0 && revisions.steps[revision] > lastStep) {
+      revision = revisions.positions[revision];
     }
-    return value;
+    return revision < 0 ? getBaseValue(bar, code) : revisions.values[revision];
   }
 
-  /** Returns the indexes of the revisions of {@code group}, for reading only. */
-  IntArrayList getRevisions(int group) {
+  /** Returns the revisions of {@code group} in step order, for reading only. */
+  RevisedCells getRevisions(int group) {
     return group < revisionsByGroup.size() ? revisionsByGroup.get(group) : NO_REVISIONS;
   }
 

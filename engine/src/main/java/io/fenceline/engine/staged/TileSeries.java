@@ -36,6 +36,17 @@ final class TileSeries {
     return revisionCount++;
   }
 
+  /**
+   * Adds a revision of each of {@code revisedBars[start..end)}, and returns the first one's index.
+   */
+  int addRevisions(int step, int[] revisedBars, int start, int end) {
+    int first = revisionCount;
+    for (int index = start; index < end; index++) {
+      addRevision(step, revisedBars[index]);
+    }
+    return first;
+  }
+
   /** {@code target} is a bar's index for its base value, or the complement of a revision's. */
   void storeVector(double[] source, int sourceIndex, int target) {
     Tiles.copyVector(

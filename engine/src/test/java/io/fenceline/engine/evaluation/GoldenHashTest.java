@@ -3,6 +3,10 @@ package io.fenceline.engine.evaluation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fenceline.core.ContentHash;
+import io.fenceline.flow.CompiledFlow;
+import io.fenceline.flow.FlowCompiler;
+import io.fenceline.flow.FlowDefinition;
+import io.fenceline.flow.FlowSource;
 import io.fenceline.flow.plan.Plan;
 import io.fenceline.reference.TestCatalog;
 import io.fenceline.reference.conformance.Conformance;
@@ -10,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -22,17 +27,39 @@ import org.junit.jupiter.params.provider.ValueSource;
 class GoldenHashTest {
   private static final Path EXPECTED_FILE = Conformance.DIRECTORY.resolve("golden-hashes.txt");
 
-  /** Prints each case's name, flow id and the hash of its window hashes. */
+  /**
+   * Prints each case's name, flow id and the hash of its window hashes, and the same in language
+   * version 4 if that has another id.
+   */
   public static void main(String[] arguments) {
     TestCatalog catalog = Conformance.loadCatalog();
     for (String caseName : Conformance.CASES) {
-      Plan plan = Conformance.compileCase(caseName, catalog);
-      List<ContentHash> hashes =
-          Driver.BATCH.computeHashes(
-              plan, catalog, Conformance.findWindows(plan), new SplittableRandom(1));
-      System.out.println(
-          caseName + " " + plan.getFlowId() + " " + ContentHash.of(hashes.toString()));
+      CompiledFlow flow =
+          FlowCompiler.compile(
+              FlowSource.load(Conformance.getFlowFile(caseName)), Map.of(), catalog);
+      printHashes(caseName, flow.plan(), catalog);
+      FlowDefinition current = flow.definition();
+      Plan stored =
+          FlowCompiler.compile(
+              new FlowDefinition(
+                  4,
+                  current.source(),
+                  Map.of(),
+                  current.datasets(),
+                  current.calendars(),
+                  Map.of(),
+                  Map.of()));
+      if (!stored.getFlowId().equals(flow.plan().getFlowId())) {
+        printHashes(caseName + "@4", stored, catalog);
+      }
     }
+  }
+
+  private static void printHashes(String label, Plan plan, TestCatalog catalog) {
+    List<ContentHash> hashes =
+        Driver.BATCH.computeHashes(
+            plan, catalog, Conformance.findWindows(plan), new SplittableRandom(1));
+    System.out.println(label + " " + plan.getFlowId() + " " + ContentHash.of(hashes.toString()));
   }
 
   @ParameterizedTest

@@ -1,5 +1,10 @@
 package io.fenceline.flow.kernel;
 
+import static io.fenceline.flow.kernel.Lanes.SPECIES;
+import static jdk.incubator.vector.VectorOperators.GT;
+
+import jdk.incubator.vector.DoubleVector;
+
 /** The sample statistics that follow from {@link Moments}. */
 public enum MomentStatistic {
   VARIANCE(1),
@@ -17,56 +22,51 @@ public enum MomentStatistic {
     this.variableCount = variableCount;
   }
 
-  /** Returns the statistic of each sample. It is not finite where a divisor is 0. */
+  /**
+   * Returns the statistic of each sample of the padded {@code state}. It is not finite where a
+   * divisor is 0.
+   */
   public double[] computeValues(double[][] state, Workspace workspace) {
     var moments = new Moments(variableCount);
-    int count = workspace.getCount();
-    double[] values = moments.computeComoments(state, variableCount - 1, 0, workspace);
-    switch (this) {
-      case VARIANCE, COVARIANCE -> divideByDegreesOfFreedom(values, state[0], count);
-      case DEVIATION -> computeDeviations(values, state[0], count);
-      case UNCLAMPED_CORRELATION -> divideByNorms(values, moments, state, count);
-      case CORRELATION -> {
-        divideByNorms(values, moments, state, count);
-        clampCorrelations(values, count);
-      }
-      case BETA ->
-          Rows.divideRows(values, moments.computeComoments(state, 1, 1, workspace), values, count);
-    }
-    return values;
-  }
-
-  private static void divideByDegreesOfFreedom(double[] values, double[] counts, int count) {
-    for (int index = 0; index < count; index++) {
-      values[index] /= counts[index] - 1;
-    }
-  }
-
-  private static void computeDeviations(double[] values, double[] counts, int count) {
-    for (int index = 0; index < count; index++) {
-      values[index] = Math.sqrt(values[index] / (counts[index] - 1));
-    }
-  }
-
-  /** An infinity becomes null, not a bound. */
-  private static void clampCorrelations(double[] values, int count) {
-    for (int index = 0; index < count; index++) {
-      values[index] = Math.min(Math.max(values[index], -1), 1) + values[index] * 0.0;
-    }
-  }
-
-  private static void divideByNorms(double[] values, Moments moments, double[][] state, int count) {
+    int last = variableCount - 1;
+    double[] values = workspace.allocateRow();
     double[] counts = state[0];
     double[] xSums = state[moments.getSumIndex(0)];
-    double[] ySums = state[moments.getSumIndex(1)];
+    double[] ySums = state[moments.getSumIndex(last)];
+    double[] products = state[moments.getProductIndex(last, 0)];
     double[] xSquares = state[moments.getProductIndex(0, 0)];
-    double[] ySquares = state[moments.getProductIndex(1, 1)];
-    for (int index = 0; index < count; index++) {
-      double x =
-          Moments.computeComoment(xSquares[index], xSums[index], xSums[index], counts[index]);
-      double y =
-          Moments.computeComoment(ySquares[index], ySums[index], ySums[index], counts[index]);
-      values[index] /= Math.sqrt(x) * Math.sqrt(y);
+    double[] ySquares = state[moments.getProductIndex(last, last)];
+    boolean isCorrelation = this == CORRELATION || this == UNCLAMPED_CORRELATION;
+    DoubleVector zero = DoubleVector.zero(SPECIES);
+    for (int index = 0, end = workspace.getCount(); index < end; index += SPECIES.length()) {
+      DoubleVector n = DoubleVector.fromArray(SPECIES, counts, index);
+      DoubleVector x = DoubleVector.fromArray(SPECIES, xSums, index);
+      DoubleVector y = DoubleVector.fromArray(SPECIES, ySums, index);
+      DoubleVector value = DoubleVector.fromArray(SPECIES, products, index).sub(x.mul(y).div(n));
+      // A comoment that overflows is null.
+      value = value.add(value.mul(zero));
+      DoubleVector divisor = n.sub(1.0);
+      if (isCorrelation || this == BETA) {
+        y = DoubleVector.fromArray(SPECIES, ySquares, index).sub(y.mul(y).div(n));
+        divisor = y.add(y.mul(zero));
+      }
+      if (isCorrelation) {
+        x = DoubleVector.fromArray(SPECIES, xSquares, index).sub(x.mul(x).div(n));
+        divisor = x.add(x.mul(zero)).sqrt().mul(divisor.sqrt());
+      }
+      value = value.div(divisor);
+      if (this == DEVIATION) {
+        value = value.sqrt();
+      } else if (this == CORRELATION) {
+        // An infinity becomes null, and not a bound.
+        value =
+            value
+                .blend(1.0, value.compare(GT, 1.0))
+                .blend(-1.0, value.lt(-1.0))
+                .add(value.mul(zero));
+      }
+      value.intoArray(values, index);
     }
+    return values;
   }
 }

@@ -1,7 +1,5 @@
 package io.fenceline.flow.kernel;
 
-import java.util.Arrays;
-
 /**
  * Computes the second moments of several variables, in states with an element for each sample.
  *
@@ -29,10 +27,12 @@ public record Moments(int variableCount) {
     return 1 + 2 * variableCount + first * (first + 1) / 2 + second;
   }
 
-  /** Converts the components of one sample to a state. */
+  /** Converts the components of one sample to a padded state. */
   public static double[][] createState(double[] components) {
-    double[][] state = new double[components.length][];
-    Arrays.setAll(state, component -> new double[] {components[component]});
+    double[][] state = new double[components.length][Lanes.MAX_COUNT];
+    for (int component = 0; component < components.length; component++) {
+      state[component][0] = components[component];
+    }
     return state;
   }
 

@@ -44,7 +44,14 @@ public final class Rows {
 
   /** A quotient that is not finite is null. */
   public static void divideRows(double[] x, double[] y, double[] result, int count) {
-    for (int index = 0; index < count; index++) {
+    // The JIT's own vectorized loop has dozens of scalar divisions before and after it.
+    int index = 0;
+    for (; index < SPECIES.loopBound(count); index += SPECIES.length()) {
+      DoubleVector quotient =
+          DoubleVector.fromArray(SPECIES, x, index).div(DoubleVector.fromArray(SPECIES, y, index));
+      quotient.add(quotient.mul(0.0).add(0.0)).intoArray(result, index);
+    }
+    for (; index < count; index++) {
       result[index] = Nulls.toFiniteOrNull(x[index] / y[index]);
     }
   }

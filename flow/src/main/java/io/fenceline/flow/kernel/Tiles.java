@@ -87,6 +87,32 @@ public final class Tiles {
     }
   }
 
+  /**
+   * Applies {@link #fillLanes} with {@code indexes[i]} and {@code values[i]} for each i in [start,
+   * end), and copies each result to the next vector of {@code copies} from {@code firstCopy} on.
+   */
+  public static void reviseLanes(
+      double[] tile,
+      double[] codes,
+      double code,
+      int[] indexes,
+      double[] values,
+      int start,
+      int end,
+      double[] copies,
+      int firstCopy) {
+    for (int index = start; index < end; index++) {
+      for (int lane = 0; lane < WIDTH; lane += SPECIES.length()) {
+        int position = indexes[index] * WIDTH + lane;
+        DoubleVector revised =
+            DoubleVector.fromArray(SPECIES, tile, position)
+                .blend(values[index], DoubleVector.fromArray(SPECIES, codes, position).eq(code));
+        revised.intoArray(tile, position);
+        revised.intoArray(copies, (firstCopy + index - start) * WIDTH + lane);
+      }
+    }
+  }
+
   /** Fills the vector {@code indexes[i]} with {@code values[i]}, for each i in [start, end). */
   public static void broadcastValues(
       double[] values, int[] indexes, int start, int end, double[] tile) {

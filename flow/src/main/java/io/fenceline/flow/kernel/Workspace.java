@@ -12,7 +12,7 @@ public interface Workspace {
 
       @Override
       public double[] allocateRow() {
-        return new double[1];
+        return new double[Lanes.MAX_COUNT];
       }
     };
   }

@@ -5,6 +5,7 @@ import io.fenceline.flow.kernel.CrossSectionKernels;
 import io.fenceline.flow.kernel.MomentStatistic;
 import io.fenceline.flow.kernel.RankKernel;
 import io.fenceline.flow.kernel.SlopeKernel;
+import io.fenceline.flow.kernel.SumKernel;
 import io.fenceline.flow.kernel.TopKernel;
 import io.fenceline.flow.kernel.WeightedRegressions;
 import io.fenceline.flow.portfolio.PortfolioKernel;
@@ -16,15 +17,18 @@ final class CrossSectionOperators {
   static final int MAX_FACTOR_COUNT = 64;
   static final List<OperatorDefinition> DEFINITIONS =
       OperatorDefinition.buildAll(
-          defineStatistic("cs_sum", "The sum.", "x").kernel(_ -> CrossSectionKernels.createSum()),
+          defineStatistic("cs_sum", "The sum.", "x")
+              .since(LanguageVersion.V5)
+              .kernel(_ -> new SumKernel(false)),
           defineStatistic(
                   "cs_mean",
                   "The mean. With a weight, that of the members whose weight is positive.",
                   "x")
+              .since(LanguageVersion.V5)
               .kernel(options ->
                   options.contains("weight")
                       ? WeightedRegressions.createMean()
-                      : CrossSectionKernels.createMean())
+                      : new SumKernel(true))
               .parameters(Parameter.WEIGHT),
           defineStatistic("cs_median", "The quantile 0.5.", "x")
               .since(LanguageVersion.V5)

@@ -4,6 +4,7 @@ import io.fenceline.flow.kernel.CrossSectionKernels;
 import io.fenceline.flow.kernel.ElementwiseKernel;
 import io.fenceline.flow.kernel.LogicKernels;
 import io.fenceline.flow.kernel.MomentStatistic;
+import io.fenceline.flow.kernel.WeightedRegressions;
 import io.fenceline.flow.kernel.panel.PanelKernel;
 import io.fenceline.flow.kernel.series.Lookback;
 import io.fenceline.flow.kernel.series.MomentKernel;
@@ -29,6 +30,14 @@ final class SupersededOperators {
           TimeSeriesOperators.defineForecast(Family.PANEL, "panel_forecast", "Sums in key order.")
               .kernel(_ -> PanelKernel.ORDERED_SUMS)
               .typing(TypingRule.ANY_REGRESSOR),
+          CrossSectionOperators.defineStatistic("cs_sum", "Sums in key order.", "x")
+              .kernel(_ -> CrossSectionKernels.createSum()),
+          CrossSectionOperators.defineStatistic("cs_mean", "Sums in key order.", "x")
+              .kernel(options ->
+                  options.contains("weight")
+                      ? WeightedRegressions.createMean()
+                      : CrossSectionKernels.createMean())
+              .parameters(Parameter.WEIGHT),
           CrossSectionOperators.defineStatistic("cs_corr", "Can exceed 1 by rounding.", "x", "y")
               .kernel(_ ->
                   CrossSectionKernels.createMomentStatistic(

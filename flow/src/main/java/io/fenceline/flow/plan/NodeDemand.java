@@ -1,6 +1,7 @@
 package io.fenceline.flow.plan;
 
 import io.fenceline.flow.kernel.RankKernel;
+import io.fenceline.flow.kernel.SumKernel;
 import io.fenceline.flow.kernel.series.ForwardFillKernel;
 import io.fenceline.flow.kernel.series.Lookback;
 import io.fenceline.flow.kernel.series.QuantileKernel;
@@ -82,6 +83,14 @@ record NodeDemand(
       long orderRowCount = 3 * (retention + 2L) / 2;
       return new NodeDemand(
           memberRowCount + orderRowCount, argumentCount, RANK_NANOS, MEMBER_NANOS);
+    }
+    if (kernel instanceof SumKernel && retention > 0) {
+      long copiedRowCount = Math.min(retention, SumKernel.MAX_KEPT_AGE) + 1L;
+      return new NodeDemand(
+          memberRowCount + copiedRowCount,
+          2L * argumentCount,
+          MEMBER_NANOS * argumentCount,
+          call.by().isPresent() ? CELL_NANOS : 0);
     }
     return new NodeDemand(memberRowCount, 2L * argumentCount, MEMBER_NANOS * argumentCount);
   }

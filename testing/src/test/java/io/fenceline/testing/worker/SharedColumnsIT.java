@@ -20,6 +20,8 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Flows with a common library, on a cluster. A recomputation shares nothing, and fails if any byte
@@ -136,6 +138,36 @@ class SharedColumnsIT {
                 .runFlow(RunRequest.builder(flow + "param unused = 1").setRecompute(true).build())
                 .executor())
         .isEqualTo(Run.Executor.ROWS);
+    assertThat(recomputed.computedWindowCount()).isPositive().isEqualTo(run.publishedWindowCount());
+  }
+
+  /** A ratio of one of a few keys revises all 2,000 bars of its tile on most days. */
+  @ParameterizedTest
+  @ValueSource(strings = {"let y = x", "state y = coalesce(prior(y), 0) + coalesce(x, 0)"})
+  void continuesByRowsIfStagesHaveTooManyRevisions(String definition) {
+    String flow =
+        """
+        input prices
+        bar 6h
+        start 2023-01-01
+        window 1d
+        delay 0s
+        let close = last(prices.close)
+        let ratio = if(prices.volume < 125, prices.close / 10, null)
+        let adjusted = split_invariant(close / adjustment_factor(ratio))
+        let x = ts_sum(adjusted, 2000, min_count = 1) + ts_corr(close, lag(close, 4), 12000, min_count = 10)
+        %s
+        output score = cs_rank(y)
+        """
+            .formatted(definition);
+
+    Run run = client.runFlow(RunRequest.builder(flow).build()).checkNotFailed();
+    Run recomputed =
+        client.runFlow(RunRequest.builder(flow).setRecompute(true).build()).checkNotFailed();
+
+    assertThat(cluster.listNodes(NodeRole.WORKER))
+        .anyMatch(worker -> worker.readLogTail().contains(run.runId() + " has too many revisions"));
+    assertThat(run.executor()).isEqualTo(Run.Executor.ROWS);
     assertThat(recomputed.computedWindowCount()).isPositive().isEqualTo(run.publishedWindowCount());
   }
 

@@ -76,9 +76,6 @@ public final class TaskEvaluator implements AutoCloseable {
       reservedStringByteCount = stringByteCount;
       plan = fragment.plan();
       stagedPlan = staged;
-      if (staged.hasStages()) {
-        task.recordStages();
-      }
       slices =
           task.getPlan().hasStates()
               ? List.of(windows)
@@ -204,11 +201,22 @@ public final class TaskEvaluator implements AutoCloseable {
         });
   }
 
-  private static void evaluateSlice(
+  private void evaluateSlice(
       Evaluator evaluator, WindowRange windows, CoreJobs jobs, Consumer<WindowResult> consumer) {
     for (long window = windows.start(); window < windows.end(); window++) {
       jobs.yieldBeforeWindow();
-      consumer.accept(evaluator.evaluateWindow(window));
+      WindowResult result = evaluator.evaluateWindow(window);
+      if (window == windows.start()) {
+        recordExecutor();
+      }
+      consumer.accept(result);
+    }
+  }
+
+  /** Runs once a window has been evaluated, because stages can give up before their first. */
+  private synchronized void recordExecutor() {
+    if (requireNonNull(stagedPlan).hasStages()) {
+      task.recordStages();
     }
   }
 }

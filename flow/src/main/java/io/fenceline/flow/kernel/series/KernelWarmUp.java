@@ -1,6 +1,7 @@
 package io.fenceline.flow.kernel.series;
 
 import io.fenceline.flow.kernel.Decimals;
+import io.fenceline.flow.kernel.ExactSum;
 import io.fenceline.flow.kernel.Lanes;
 import io.fenceline.flow.kernel.LogarithmKernel;
 import io.fenceline.flow.kernel.LogicKernels;
@@ -11,8 +12,10 @@ import io.fenceline.flow.kernel.Quantile;
 import io.fenceline.flow.kernel.Rows;
 import io.fenceline.flow.kernel.Tiles;
 import io.fenceline.flow.kernel.TopKernel;
+import io.fenceline.flow.kernel.Workspace;
 import io.fenceline.flow.kernel.panel.BarMoments;
 import io.fenceline.flow.kernel.panel.BarSummarizer;
+import io.fenceline.flow.operator.Scope;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -84,6 +87,10 @@ public final class KernelWarmUp {
     bands.setWidth(WIDTH);
     var sorted = new SortedSamples(new Quantile(0.5), arguments);
     sorted.setWidth(WIDTH);
+    List<MomentStatistic> statistics = List.of(MomentStatistic.values());
+    var lookback = new Lookback(2, 1, 0, Scope.ALL);
+    Workspace workspace = Workspace.createScalar();
+    var exactSum = new ExactSum();
     var logarithm = new LogarithmKernel();
     double[][] tails = {
       new double[WIDTH - 3], new double[WIDTH - 2], new double[WIDTH - 1], new double[WIDTH]
@@ -102,6 +109,12 @@ public final class KernelWarmUp {
         parts.queueMerge(0, parts.getPartCount() - 8 * (round % 2), 0);
         parts.runMerges();
       }
+      Rows.fillValues(state[0], 0.1);
+      exactSum.setValues(state[0], WIDTH);
+      MomentStatistic statistic = statistics.get(round % statistics.size());
+      lookback.applyMinCount(
+          statistic.computeValues(state, workspace), row, state[0], Lanes.MAX_COUNT - round % 2);
+      Rows.divideRows(row, row, state[0], WIDTH - round % 2);
       TopKernel.findBoundary(row, state[0], round % 2);
       kernels.forEach(kernel -> kernel.mergeParts(simpleParts, skipsNulls, state, 0, WIDTH));
       momentParts.forEach(parts -> moments.mergeParts(parts, skipsNulls, state, 0, WIDTH));
@@ -134,6 +147,7 @@ public final class KernelWarmUp {
 
     Tiles.expandVectors(tile, WORDS, LAYOUTS, scratch, index);
     Tiles.fillLanes(scratch[0], index, tile, 1, 0);
+    Tiles.reviseLanes(scratch[0], tile, 1, INDEXES, tile, index, 2, scratch[1], 0);
     Tiles.broadcastValues(tile, INDEXES, index, 2, scratch[0]);
     Tiles.copyVector(tile, index, scratch[0], 0);
     Tiles.replaceVector(tile, index, scratch[0], index);

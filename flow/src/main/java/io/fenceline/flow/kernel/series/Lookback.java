@@ -1,8 +1,13 @@
 package io.fenceline.flow.kernel.series;
 
+import static io.fenceline.flow.kernel.Lanes.SPECIES;
+
 import io.fenceline.flow.kernel.Nulls;
 import io.fenceline.flow.operator.Options;
 import io.fenceline.flow.operator.Scope;
+import jdk.incubator.vector.DoubleVector;
+import jdk.incubator.vector.VectorMask;
+import jdk.incubator.vector.VectorOperators;
 
 /**
  * The bars that a time-series operator covers.
@@ -46,7 +51,20 @@ public record Lookback(int barCount, int minCount, int horizon, Scope scope) {
   /** Copies {@code values}, with null for those that are infinite or have too few observations. */
   public void applyMinCount(double[] values, double[] counts, double[] result, int count) {
     double least = minCount;
-    for (int index = 0; index < count; index++) {
+    int index = 0;
+    for (; index < SPECIES.loopBound(count); index += SPECIES.length()) {
+      DoubleVector x = DoubleVector.fromArray(SPECIES, values, index);
+      VectorMask<Double> isKept =
+          x.abs()
+              .lt(Double.POSITIVE_INFINITY)
+              .and(
+                  DoubleVector.fromArray(SPECIES, counts, index)
+                      .compare(VectorOperators.GE, least));
+      DoubleVector.broadcast(SPECIES, Double.NaN)
+          .blend(x.add(0.0), isKept)
+          .intoArray(result, index);
+    }
+    for (; index < count; index++) {
       result[index] = Nulls.keepUnlessNegative(counts[index] - least, values[index]);
     }
   }
