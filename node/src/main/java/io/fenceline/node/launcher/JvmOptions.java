@@ -57,6 +57,8 @@ public final class JvmOptions {
   private static final List<String> THREAD_PRIORITY_OPTIONS =
       List.of(
           "-XX:ThreadPriorityPolicy=1",
+          // Under root, that policy would give each compiler 2.4 times the weight of a stream.
+          "-XX:CompilerThreadPriority=0",
           "-XX:JavaPriority1_To_OSPriority=10",
           "-XX:JavaPriority2_To_OSPriority=5");
 

@@ -1,5 +1,7 @@
 package io.fenceline.worker.live;
 
+import io.fenceline.core.TimeSource;
+import io.fenceline.core.Times;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.schedule.Schedule;
@@ -28,6 +30,8 @@ public final class StepSubscription implements AutoCloseable {
       super(cause.getMessage(), cause);
     }
   }
+
+  private static final long MIN_PAST_STEP_AGE = 10 * Times.SECOND;
 
   private final TaskContext task;
   private final FeedMirror mirror;
@@ -128,7 +132,12 @@ public final class StepSubscription implements AutoCloseable {
     for (long step = Math.max(schedule.getFirstBar(), windowBar - task.getPlan().getLookbackBars());
         step <= lastStep;
         step++) {
-      awaitTime(schedule.getBarEnd(step) + schedule.getDelay());
+      long asOfTime = schedule.getBarEnd(step) + schedule.getDelay();
+      // Hosts that are still loading can already fold the steps that are past.
+      if (mirror.getTime() > Long.MIN_VALUE
+          || asOfTime > TimeSource.SYSTEM.getWallNanos() - MIN_PAST_STEP_AGE) {
+        awaitTime(asOfTime);
+      }
       readEntries(step, windowBar, true, (_, _) -> {});
     }
   }
@@ -174,8 +183,8 @@ public final class StepSubscription implements AutoCloseable {
       Series series = reader.mirrored.series;
       int lookback = reader.demand.horizon();
       long firstStep = Math.max(step, windowBar - lookback);
-      var range =
-          new StepRange(firstStep, series.findNextStep(mirror.getTime()) - 1, windowBar, lookback);
+      long lastStep = Math.max(step, series.findNextStep(mirror.getTime()) - 1);
+      var range = new StepRange(firstStep, lastStep, windowBar, lookback);
       for (int index = 0; index < mirror.getPartitions().size(); index++) {
         int partitionIndex = index;
         if (firstStep <= range.lastStep()
