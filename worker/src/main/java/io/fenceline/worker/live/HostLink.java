@@ -103,18 +103,21 @@ final class HostLink {
   private void addSteps(List<MirroredSeries.Request> series, Reply reply, int[] slots) {
     for (Step step : reply.steps()) {
       MirroredSeries.Reader first = series.get(step.seriesIndex()).first();
-      BarUpdate update = BarUpdate.decode(step.update().getBytes(), slots);
-      first
-          .mirrored
-          .getLog(partition.keys().index())
-          .addEntry(
-              new StepLog.Entry<>(
-                  update.getStep(),
-                  update.getMinBar(),
-                  step.isAllKeys() ? null : first.demand.keys(),
-                  step.inputs(),
-                  update.getByteCount(),
-                  update));
+      StepLog<BarUpdate> log = first.mirrored.getLog(partition.keys().index());
+      Set<String> stepKeys = step.isAllKeys() ? null : first.demand.keys();
+      byte[] bytes = step.update().getBytes();
+      // Each step arrives from both hosts.
+      if (log.findEntry(BarUpdate.readStep(bytes), BarUpdate.readMinBar(bytes), stepKeys) == null) {
+        BarUpdate update = BarUpdate.decode(bytes, slots);
+        log.addEntry(
+            new StepLog.Entry<>(
+                update.getStep(),
+                update.getMinBar(),
+                stepKeys,
+                step.inputs(),
+                update.getByteCount(),
+                update));
+      }
     }
   }
 }

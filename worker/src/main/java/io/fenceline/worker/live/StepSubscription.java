@@ -1,9 +1,9 @@
 package io.fenceline.worker.live;
 
-import io.fenceline.core.TimeSource;
-import io.fenceline.core.Times;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
+import io.fenceline.core.TimeSource;
+import io.fenceline.core.Times;
 import io.fenceline.core.schedule.Schedule;
 import io.fenceline.engine.bars.live.BarUpdate;
 import io.fenceline.engine.bars.live.LiveBarSource;

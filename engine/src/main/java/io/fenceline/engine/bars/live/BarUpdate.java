@@ -60,6 +60,16 @@ public final class BarUpdate {
     return builder.buildUpdate(new StringTable(MemorySegment.ofBuffer(buffer)).toArray());
   }
 
+  /** Returns the step of an encoded update. */
+  public static long readStep(byte[] bytes) {
+    return ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN).getLong(0);
+  }
+
+  /** Returns the {@link #getMinBar} of an encoded update. */
+  public static long readMinBar(byte[] bytes) {
+    return ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN).getLong(Long.BYTES);
+  }
+
   public byte[] encode() {
     byte[] table = StringTable.encode(strings).memory().toArray(ValueLayout.JAVA_BYTE);
     ByteBuffer buffer =
