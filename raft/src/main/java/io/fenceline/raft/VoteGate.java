@@ -6,6 +6,7 @@ import com.google.protobuf.Message;
 import io.fenceline.raft.storage.GroupSeeder;
 import io.fenceline.raft.storage.LogPosition;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
 
 /**
@@ -17,7 +18,8 @@ import java.util.function.LongConsumer;
  * own log has reached the bound.
  *
  * <p>Invariant: if one member still has a committed entry, every later leader has it. Deterministic
- * and thread-safe.
+ * and thread-safe. Only changes of the phase take its monitor, because they call JRaft, which asks
+ * the gate while it holds its own lock.
  */
 public final class VoteGate {
   /** How far a replica is in its recovery. */
@@ -32,9 +34,12 @@ public final class VoteGate {
 
   private final boolean hadState;
   private volatile Phase phase = Phase.CLOSED;
-  private LogPosition minPosition = LogPosition.EMPTY;
-  private long minVoteTerm;
-  private long quorumTerm;
+
+  // Both are written before the phase that makes them apply.
+  private volatile LogPosition minPosition = LogPosition.EMPTY;
+  private volatile long minVoteTerm;
+
+  private final AtomicLong quorumTerm = new AtomicLong();
 
   /** With {@code hadState}, the replica knows that the group is not new, and never founds it. */
   public VoteGate(boolean hadState) {
@@ -64,8 +69,7 @@ public final class VoteGate {
   }
 
   /** Returns whether the replica may vote for a candidate, itself included. */
-  public synchronized boolean allowsVote(
-      long term, LogPosition candidatePosition, boolean isPreVote) {
+  public boolean allowsVote(long term, LogPosition candidatePosition, boolean isPreVote) {
     return phase == Phase.OPEN
         && (isPreVote || term >= minVoteTerm)
         && candidatePosition.isAtLeast(minPosition);
@@ -76,13 +80,13 @@ public final class VoteGate {
    * that a voter that loses its disk can bound the term of its vote. A quorum has elected the
    * leader of each entry's term.
    */
-  public synchronized boolean allowsCandidacy(long term, long lastEntryTerm) {
-    return term <= Math.max(quorumTerm, lastEntryTerm) + 1;
+  public boolean allowsCandidacy(long term, long lastEntryTerm) {
+    return term <= Math.max(quorumTerm.get(), lastEntryTerm) + 1;
   }
 
   /** Records that a quorum has reported at least {@code term}. */
-  public synchronized void recordQuorumTerm(long term) {
-    quorumTerm = Math.max(quorumTerm, term);
+  public void recordQuorumTerm(long term) {
+    quorumTerm.accumulateAndGet(term, Math::max);
   }
 
   /**

@@ -7,6 +7,8 @@ import io.fenceline.raft.storage.LogPosition;
 import io.fenceline.transport.Address;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -131,6 +133,30 @@ class VoteGateTest {
 
     assertThat(gate.getPhase()).isEqualTo(Phase.OPEN);
     assertThat(quarantinedGate.getPhase()).isEqualTo(Phase.CLOSED);
+  }
+
+  /** JRaft's election timer asks while it holds the lock that adopting a term needs. */
+  @Test
+  void answersOtherThreadsWhileItAdoptsTerm() {
+    List<ReplicaState> replicas =
+        IntStream.range(0, 3).mapToObj(index -> createReplica(index, LogPosition.EMPTY)).toList();
+    List<Boolean> answers = new ArrayList<>();
+    Runnable queries =
+        () -> {
+          gate.recordQuorumTerm(1);
+          answers.add(gate.allowsVote(1, LogPosition.EMPTY, true));
+          answers.add(gate.allowsCandidacy(2, 0));
+        };
+
+    gate.updatePhase(
+        replicas.getFirst(),
+        replicas,
+        _ ->
+            CompletableFuture.runAsync(queries, Thread::startVirtualThread)
+                .orTimeout(1, TimeUnit.MINUTES)
+                .join());
+
+    assertThat(answers).containsExactly(false, true);
   }
 
   private void updateGate(VoteGate target, ReplicaState... replicas) {
