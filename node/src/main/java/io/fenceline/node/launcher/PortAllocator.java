@@ -2,6 +2,8 @@ package io.fenceline.node.launcher;
 
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
+import io.fenceline.core.TimeSource;
+import io.fenceline.core.Times;
 import io.fenceline.node.config.NodeSpec;
 import io.fenceline.node.config.Topology;
 import io.fenceline.transport.Address;
@@ -10,15 +12,17 @@ import java.net.DatagramSocket;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Finds free ports outside the ephemeral range, where no outgoing connection can take the port of a
@@ -30,6 +34,7 @@ import java.util.stream.IntStream;
 final class PortAllocator {
   private static final int FIRST_PORT = 11_000;
   private static final int PORT_COUNT = 21_000;
+  private static final long NANOS_PER_PORT = 50 * Times.MILLISECOND;
   private static final Path EPHEMERAL_RANGE_FILE =
       Path.of("/proc/sys/net/ipv4/ip_local_port_range");
 
@@ -38,17 +43,24 @@ final class PortAllocator {
   private final Iterator<Integer> candidatePorts;
 
   PortAllocator(String host, Topology topology) {
-    this(host, topology, EPHEMERAL_RANGE_FILE, ThreadLocalRandom.current().nextInt(PORT_COUNT));
+    this(host, topology, EPHEMERAL_RANGE_FILE, TimeSource.SYSTEM.getWallNanos());
   }
 
-  /** Begins at {@code offset} from the first port, and tries ephemeral ports last. */
-  PortAllocator(String host, Topology topology, Path ephemeralRangeFile, int offset) {
+  /**
+   * Begins at a port that advances with {@code wallNanos}, so that it avoids the ports of recent
+   * clusters' restarting nodes. It uses ephemeral ports only if there are no others.
+   */
+  PortAllocator(String host, Topology topology, Path ephemeralRangeFile, long wallNanos) {
     this.host = host;
-    IntPredicate isEphemeral = readEphemeralRange(ephemeralRangeFile);
+    Map<Boolean, List<Integer>> portsByIsEphemeral =
+        IntStream.range(FIRST_PORT, FIRST_PORT + PORT_COUNT)
+            .boxed()
+            .collect(Collectors.partitioningBy(readEphemeralRange(ephemeralRangeFile)::test));
     candidatePorts =
-        IntStream.range(offset, offset + PORT_COUNT)
-            .mapToObj(index -> FIRST_PORT + index % PORT_COUNT)
-            .sorted(Comparator.comparing(isEphemeral::test))
+        Stream.of(false, true)
+            .map(isEphemeral -> portsByIsEphemeral.getOrDefault(isEphemeral, List.of()))
+            .flatMap(ports -> rotatePorts(ports, wallNanos / NANOS_PER_PORT))
+            .toList()
             .iterator();
     for (NodeSpec node : topology.nodes()) {
       reservedPorts.add(node.address().port());
@@ -69,6 +81,11 @@ final class PortAllocator {
         ErrorCode.UNAVAILABLE,
         "No port from %d to %d is free on %s"
             .formatted(FIRST_PORT, FIRST_PORT + PORT_COUNT - 1, host));
+  }
+
+  private static Stream<Integer> rotatePorts(List<Integer> ports, long offset) {
+    return IntStream.range(0, ports.size())
+        .mapToObj(index -> ports.get(Math.floorMod(offset + index, ports.size())));
   }
 
   /** Systems without this file begin their range at 32768 or later by default. */
