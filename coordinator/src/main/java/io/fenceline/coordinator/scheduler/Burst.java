@@ -1,6 +1,7 @@
 package io.fenceline.coordinator.scheduler;
 
 import io.fenceline.core.Times;
+import io.fenceline.protocol.gate.RunSpec;
 import java.util.LinkedHashSet;
 import java.util.Set;
 
@@ -32,6 +33,9 @@ final class Burst {
   int arrivalCount;
   int slotCount;
 
+  /** That of its latest run. */
+  ShortRunBudget.Admission admission = ShortRunBudget.Admission.NORMAL;
+
   /** The work that its runs were estimated to need, and the CPU time that their tasks used. */
   double estimatedNanos;
 
@@ -52,6 +56,13 @@ final class Burst {
   /** Returns the CPU time by which its runs are ranked. It never falls. */
   double getWorkNanos() {
     return Math.max(estimatedNanos, usedNanos);
+  }
+
+  /** Returns the work by which workers rank its tasks. */
+  double getCoreRankNanos() {
+    return admission == ShortRunBudget.Admission.DEMOTED && getSlotClass() == SlotClass.SHORT
+        ? RunSpec.MAX_SHORT_RUN_NANOS + getWorkNanos()
+        : getWorkNanos();
   }
 
   /** Returns whether it has had several runs, which usually read the same inputs. */

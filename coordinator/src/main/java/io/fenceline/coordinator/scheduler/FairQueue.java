@@ -31,6 +31,7 @@ final class FairQueue {
   private final SlotCounts usedSlots = new SlotCounts();
   private final Map<String, RunOwner> owners = new HashMap<>();
   private final Set<RunOwner> competingOwners = new LinkedHashSet<>();
+  private final ShortRunBudget shortRuns = new ShortRunBudget();
   final CostScale costScale = new CostScale();
   private final Map<SlotClass, RunIndex> indexes = new EnumMap<>(SlotClass.class);
 
@@ -52,6 +53,10 @@ final class FairQueue {
     burst.runs.add(run);
     if (!spec.isStream()) {
       addWork(burst, spec.estimateWorkNanos(), 0);
+      if (burst.getSlotClass() == SlotClass.SHORT) {
+        burst.admission =
+            shortRuns.admitRun(owner, spec.estimateWorkNanos() * burst.costScale, nowNanos);
+      }
     }
     return run;
   }
@@ -94,6 +99,19 @@ final class FairQueue {
     changedRuns.add(run);
   }
 
+  /** Returns whether short runs have a backlog on {@code slotCount} slots. Visits all runs. */
+  boolean updateBacklog(int slotCount) {
+    shortRuns.updateBacklog(
+        competingOwners.stream()
+            .flatMap(owner -> owner.bursts.stream())
+            .filter(burst -> burst.getSlotClass() == SlotClass.SHORT)
+            .flatMap(burst -> burst.runs.stream())
+            .mapToDouble(RunDemand::estimateQueuedTaskNanos)
+            .sum(),
+        slotCount);
+    return shortRuns.hasBacklog();
+  }
+
   /** Returns whether owners have recently competed for slots. */
   boolean isContended(long nowNanos) {
     return competingOwners.size() > 1 || nowNanos < contendedUntilNanos;
@@ -106,6 +124,9 @@ final class FairQueue {
 
   /** With many owners the cores are the limit, and further tasks would only share them. */
   private boolean isUnderserved(Burst burst, int slotCount, int workerCount) {
+    if (burst.admission == ShortRunBudget.Admission.PREFERRED) {
+      return burst.slotCount == 0;
+    }
     int share = computeBurstShare(burst, slotCount);
     // Only another burst can keep one from its share.
     if (share < slotCount

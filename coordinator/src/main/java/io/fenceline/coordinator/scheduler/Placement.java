@@ -126,7 +126,7 @@ final class Placement {
         assignedWindows,
         isPublished,
         attemptIndex,
-        (long) run.burst.getWorkNanos(),
+        (long) run.burst.getCoreRankNanos(),
         parallelism.sliceCount(),
         parallelism.threadCount());
   }

@@ -130,6 +130,11 @@ final class RunDemand {
     return countUnreservedWindows() * getWindowNanos();
   }
 
+  /** As {@link #getQueuedNanos}, with the setup of one task. */
+  double estimateQueuedTaskNanos() {
+    return countUnreservedWindows() == 0 ? 0 : getSetupNanos() + getQueuedNanos();
+  }
+
   double getWindowNanos() {
     return Math.max(1, spec.flow().cost().windowNanos()) * burst.costScale;
   }

@@ -17,6 +17,17 @@ final class RunOwner {
    */
   private double usageRank = Double.NEGATIVE_INFINITY;
 
+  private double submittedNanos;
+  private long lastSubmissionNanos;
+
+  /** Adds the work of a short run, and returns the decayed sum of them all. */
+  double addSubmittedWork(double workNanos, long nowNanos) {
+    double ageNanos = (double) Math.max(0, nowNanos - lastSubmissionNanos);
+    submittedNanos = submittedNanos * Math.pow(0.5, ageNanos / USAGE_HALF_LIFE_NANOS) + workNanos;
+    lastSubmissionNanos = nowNanos;
+    return submittedNanos;
+  }
+
   double getUsageRank() {
     return usageRank;
   }

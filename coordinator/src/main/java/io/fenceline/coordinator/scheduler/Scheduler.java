@@ -43,6 +43,7 @@ public final class Scheduler {
   private static final long RETRY_BACKOFF_NANOS = 100 * Times.MILLISECOND;
   private static final int MAX_BACKOFF_EXPONENT = 5;
   private static final long FORECAST_INTERVAL_NANOS = 100 * Times.MILLISECOND;
+  private static final long BACKLOG_INTERVAL_NANOS = 250 * Times.MILLISECOND;
 
   /** Streams that started together roll up together; this leaves most slots to analysts. */
   private static final int SLOTS_PER_ROLL_UP = 4;
@@ -58,10 +59,12 @@ public final class Scheduler {
   private final StandbyPlanner standbyPlanner;
   private @Nullable QueueForecast forecast;
   private long forecastNanos;
+  private long nextBacklogCheckNanos;
 
   /** Creates a scheduler whose {@code clock} returns monotonic nanoseconds. */
   public Scheduler(int shardCount, LongSupplier clock) {
     this.clock = clock;
+    nextBacklogCheckNanos = clock.getAsLong();
     workers = new WorkerPool(clock.getAsLong());
     standbyPlanner = new StandbyPlanner(workers, clock.getAsLong());
     shards =
@@ -116,6 +119,10 @@ public final class Scheduler {
    */
   public void detectFailures() {
     long nowNanos = clock.getAsLong();
+    if (nowNanos - nextBacklogCheckNanos >= 0) {
+      nextBacklogCheckNanos = nowNanos + BACKLOG_INTERVAL_NANOS;
+      workers.slowStart.hasBacklog = queue.updateBacklog(countSlots(WorkerTier::getSlotCount));
+    }
     workers.updateHealth(nowNanos);
     for (WorkerState worker : workers.listWorkers()) {
       if (worker.isRegistered() && !Objects.equals(worker.directives.isSpare, worker.isSpare())) {

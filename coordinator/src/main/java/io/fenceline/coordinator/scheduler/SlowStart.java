@@ -52,11 +52,14 @@ final class SlowStart {
   private final List<WorkerTier> allTiers = List.of(warm, warming, waiting, spare);
   private long nextOfferNanos = Long.MIN_VALUE;
 
+  /** Whether short runs queue for the cores. */
+  boolean hasBacklog;
+
   /** Must follow each change of a worker's availability, load or warmth. */
   void updateWorker(WorkerState worker) {
     WorkerTier coldTier = warming.listWorkers().contains(worker) ? warming : waiting;
     WorkerTier activeTier = worker.isWarm() ? warm : coldTier;
-    WorkerTier target = worker.isSpare() ? spare : activeTier;
+    WorkerTier target = worker.isSpare() || isDeferred(worker) ? spare : activeTier;
     for (WorkerTier tier : allTiers) {
       if (worker.isAvailable() && tier.equals(target)) {
         tier.putWorker(worker);
@@ -74,7 +77,16 @@ final class SlowStart {
   }
 
   void expireNewcomers(long nowNanos) {
+    startNanosByNewcomer.replaceAll(
+        (worker, startNanos) -> isDeferred(worker) ? nowNanos : startNanos);
+    List<WorkerState> newcomers = List.copyOf(startNanosByNewcomer.keySet());
     startNanosByNewcomer.values().removeIf(startNanos -> nowNanos - startNanos > NEWCOMER_NANOS);
+    newcomers.forEach(this::updateWorker);
+  }
+
+  /** On a saturated host, compiling a further process's code only takes cores from warm ones. */
+  private boolean isDeferred(WorkerState worker) {
+    return hasBacklog && isRedundant(worker);
   }
 
   boolean isAvoided(WorkerState worker, SlotClass slotClass) {

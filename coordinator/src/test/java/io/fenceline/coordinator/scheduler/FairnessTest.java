@@ -64,6 +64,25 @@ class FairnessTest {
   }
 
   @Test
+  void duringABacklogOnlyLightUsersKeepTheirPriorityAndGetReservedSlots() {
+    cluster.addWorkers(1, 4);
+    for (int index = 0; index < 60; index++) {
+      cluster.submitBatch("early-" + index, 200);
+    }
+    cluster.listAssignments().forEach(cluster::finishTask);
+    cluster.advanceMillis(300);
+
+    cluster.submitBatch("heavy", 210);
+    cluster.submitBatch("light", 10);
+
+    assertThat(listTasks("light")).singleElement().matches(task -> !task.isLong());
+    while (listTasks("heavy").isEmpty()) {
+      cluster.finishTask(cluster.listAssignments().getFirst());
+    }
+    assertThat(listTasks("heavy")).allMatch(Assignment::isMedium);
+  }
+
+  @Test
   void shortRunGetsEverySlotWhileLongRunsHoldTheirs() {
     cluster.addWorkers(2, 4);
     for (int index = 0; index < 20; index++) {

@@ -139,6 +139,28 @@ class HostSlotsTest {
   }
 
   @Test
+  void newWorkerOfASaturatedHostCompilesNothingUntilItsPeerFails() {
+    addHost("host", 4, 1, 4);
+    cluster.workers.getFirst().warmUpCount = 30;
+    for (int index = 0; index < 60; index++) {
+      cluster.submitBatch("user-" + index, 200);
+    }
+    cluster.advanceMillis(300);
+    addHost("host", 4, 1, 4);
+    SchedulerFixture.Worker newcomer = cluster.workers.getLast();
+
+    cluster.submitBatch("long", 100_000);
+    cluster.advanceMillis(40_000);
+    cluster.finishTask(cluster.listAssignments().getFirst());
+    assertThat(newcomer.assignments).isEmpty();
+    assertThat(newcomer.warmUpCount).isZero();
+
+    cluster.killWorker(cluster.workers.getFirst());
+    cluster.advanceMillis(300);
+    assertThat(newcomer.assignments).isNotEmpty();
+  }
+
+  @Test
   void spareGetsATaskThatFitsNoOtherWorker() {
     addHost("host", 4, 2, 4);
     cluster.addWorker(
