@@ -183,7 +183,7 @@ public final class FragmentPlanner {
         Math.clamp(MAX_BLOCK_BYTE_COUNT / (Double.BYTES * Math.max(1, width)), 1, 1 << 16));
   }
 
-  private static int roundRetention(int retention) {
+  static int roundRetention(int retention) {
     int rounded = retention == 0 ? 0 : MIN_SHARED_RETENTION;
     while (rounded < retention) {
       rounded = Math.multiplyExact(rounded, RETENTION_GROWTH_FACTOR);

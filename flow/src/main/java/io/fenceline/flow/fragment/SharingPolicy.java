@@ -30,6 +30,13 @@ public final class SharingPolicy {
   /** A node that costs less than this many reads is not worth its memory. */
   private static final int MIN_READ_RATIO = 4;
 
+  private static final int MIN_RESTATED_READ_RATIO = 8;
+
+  // A signal that two or three flows have had is seldom used again, and a run within a mask waits
+  // long for a column of all keys. journal/task-overheads.md has the trials.
+  private static final int MASKED_FACTOR = 2;
+  private static final int WIDENING_FACTOR = 3;
+
   /**
    * A restated column is computed for more bars than its reader needs, and stored for several
    * retentions.
@@ -126,15 +133,23 @@ public final class SharingPolicy {
     double storeNanos = maskedIds.get(id) ? Masks.SELECTED_FRACTION * fullNanos : fullNanos;
     double saving = privateNanos - readNanos;
     int retention = plan.getRevisions(id) == Revisions.NONE ? 0 : cones.getRetention(id);
-    if (retention
-        > FragmentPlanner.findMaxBlockWindowCount(plan.getTyping(id).global() ? 1 : keyCount)) {
+    if (FragmentPlanner.roundRetention(retention)
+        >= FragmentPlanner.findMaxBlockWindowCount(plan.getTyping(id).global() ? 1 : keyCount)) {
       // Each block would be mostly warm-up.
       return 0;
     }
-    int factor = retention > 0 ? RESTATEMENT_FACTOR : 1;
-    return privateNanos >= MIN_READ_RATIO * readNanos && useCount * saving >= factor * storeNanos
+    int minReadRatio = retention > 0 ? MIN_RESTATED_READ_RATIO : MIN_READ_RATIO;
+    return privateNanos >= minReadRatio * readNanos
+            && useCount * saving >= choosePaybackFactor(id, retention) * storeNanos
         ? saving
         : 0;
+  }
+
+  private int choosePaybackFactor(int id, int retention) {
+    if (retention > 0) {
+      return RESTATEMENT_FACTOR;
+    }
+    return maskedIds.get(id) ? MASKED_FACTOR : wideIds.get(id) ? 1 : WIDENING_FACTOR;
   }
 
   private double estimateReadNanos(int id) {
