@@ -82,11 +82,6 @@ public interface BarSource {
     }
   }
 
-  /** Returns an upper bound of {@code step - bar} over the revisions from {@code firstStep} on. */
-  default int findMaxRevisionAge(long firstStep) {
-    return Integer.MAX_VALUE;
-  }
-
   /** Fills {@code rows[i]} with the bar {@code firstBar + i} at {@code step}, for a warm-up. */
   default void readRestatedBars(int aggregateIndex, long firstBar, long step, double[][] rows) {
     RevisionSink sink = RevisionSink.overwriteRows(firstBar, rows);

@@ -73,19 +73,6 @@ public final class ColumnComputer {
         stages.releaseRows();
       }
     }
-    long firstStep = plan.getSchedule().getLastBarOfWindow(range.findFirstEvaluatedWindow(plan));
-    NodeGraph compact = NodeGraph.createCompact(plan, source, firstStep);
-    try {
-      BarBlock block = evaluateRange(column, range, source, compact, onWindow);
-      if (!compact.hasReadExpiredRow()) {
-        return block;
-      }
-    } catch (RuntimeException e) {
-      if (!compact.hasReadExpiredRow()) {
-        throw e;
-      }
-      compact.releaseRows();
-    }
     return evaluateRange(column, range, source, new NodeGraph(plan, source), onWindow);
   }
 

@@ -8,12 +8,7 @@ import java.util.stream.LongStream;
 final class AggregateState extends NodeState {
   private static final int MAX_PENDING_COUNT = 128;
 
-  /** The rows that it loads at once if they expire. Each load searches the revisions again. */
-  private static final int CHUNK_BAR_COUNT = 128;
-
   private final int aggregateIndex;
-  private long loadedStep;
-  private long lastLoadedBar;
 
   // Revisions are applied in batches, so that their cache misses overlap.
   private final long[] pendingBars = new long[MAX_PENDING_COUNT];
@@ -70,23 +65,7 @@ final class AggregateState extends NodeState {
 
   @Override
   void loadBars(long firstBar, long step) {
-    loadedStep = step;
-    // A plug-in's failure depends on the slots that are known to have values when it occurs.
-    boolean isLazy = hasExpiringRows() && !context.usedSlots.isTracking();
-    loadRows(firstBar, isLazy ? Math.min(step, firstBar + CHUNK_BAR_COUNT - 1) : step);
-  }
-
-  @Override
-  void appendBar(long bar) {
-    if (bar > lastLoadedBar) {
-      loadRows(bar, Math.min(loadedStep, bar + CHUNK_BAR_COUNT - 1));
-    }
-  }
-
-  private void loadRows(long firstBar, long lastBar) {
-    long step = loadedStep;
-    lastLoadedBar = lastBar;
-    for (long bar = firstBar; bar <= lastBar && selection == context.keySelection; bar++) {
+    for (long bar = firstBar; bar <= step && selection == context.keySelection; bar++) {
       Rows.fillValues(getRow(bar), context.keys.getKeyCount(), selection.getWidth(), Double.NaN);
     }
     if (firstBar == step) {
@@ -96,11 +75,9 @@ final class AggregateState extends NodeState {
           aggregateIndex,
           firstBar,
           step,
-          LongStream.rangeClosed(firstBar, lastBar)
-              .mapToObj(this::getRow)
-              .toArray(double[][]::new));
+          LongStream.rangeClosed(firstBar, step).mapToObj(this::getRow).toArray(double[][]::new));
     }
-    for (long bar = firstBar; bar <= lastBar && selection == context.keySelection; bar++) {
+    for (long bar = firstBar; bar <= step && selection == context.keySelection; bar++) {
       context.usedSlots.addRow(getRow(bar));
     }
   }

@@ -31,37 +31,13 @@ final class BlockCache {
   private final @Nullable Block[][] blocksByLevel;
   private long stepIndex;
 
-  /**
-   * The bars before it are computed only once, so their blocks pass through a short ring of their
-   * own, which follows the others in each level.
-   */
-  private final long firstRevisedBar;
-
-  private final int[] shortRingLengths;
-
-  BlockCache(
-      Lookback lookback,
-      int retention,
-      @Nullable RowExpiry expiry,
-      int rowCount,
-      Selection selection) {
+  BlockCache(Lookback lookback, int retention, int rowCount, Selection selection) {
     this.selection = selection;
     this.rowCount = rowCount;
     minLevel = lookback.getMinBlockLevel();
     blocksByLevel = new Block[lookback.getBlockLevelCount()][];
-    boolean isShortened = expiry != null && expiry.revisedAge() < retention;
-    int revisedAge = expiry == null ? retention : Math.min(retention, expiry.revisedAge());
-    firstRevisedBar =
-        expiry != null && isShortened
-            ? expiry.firstRevisedBar() - lookback.barCount()
-            : Long.MIN_VALUE;
-    shortRingLengths = new int[blocksByLevel.length];
     Arrays.setAll(
-        shortRingLengths, level -> isShortened ? lookback.getCachedBlockCount(level, 1) : 0);
-    Arrays.setAll(
-        blocksByLevel,
-        level ->
-            new Block[lookback.getCachedBlockCount(level, revisedAge) + shortRingLengths[level]]);
+        blocksByLevel, level -> new Block[lookback.getCachedBlockCount(level, retention)]);
   }
 
   /** Returns the block from {@code start}. All its slots are stale if it was not cached. */
@@ -101,10 +77,7 @@ final class BlockCache {
   }
 
   private int getBlockIndex(int level, long bar) {
-    int ringLength = blocksByLevel[level].length - shortRingLengths[level];
-    return bar >> level < firstRevisedBar >> level
-        ? ringLength + Math.floorMod(bar >> level, shortRingLengths[level])
-        : Math.floorMod(bar >> level, ringLength);
+    return Math.floorMod(bar >> level, blocksByLevel[level].length);
   }
 
   void widenRows() {

@@ -30,9 +30,6 @@ final class GraphContext {
   final UsedSlots usedSlots = new UsedSlots();
   final Map<SharedSlopes.Key, SharedSlopes> sharedSlopes = new HashMap<>();
 
-  /** See {@link NodeGraph#hasReadExpiredRow}. */
-  boolean hasReadExpiredRow;
-
   GraphContext(Schedule schedule, BarSource source) {
     this.schedule = schedule;
     this.source = source;

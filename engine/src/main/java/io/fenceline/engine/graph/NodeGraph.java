@@ -63,28 +63,16 @@ public final class NodeGraph {
 
   /** The keys of {@code checkpoint} must be the first slots of {@code source}. */
   public NodeGraph(Plan original, BarSource source, @Nullable Checkpoint checkpoint) {
-    this(original, source, checkpoint, null, null);
-  }
-
-  /**
-   * Creates a graph that starts at {@code firstStep}, has only this source, and keeps only the rows
-   * that its revisions can reach. The caller must check {@link #hasReadExpiredRow}.
-   */
-  public static NodeGraph createCompact(Plan plan, BarSource source, long firstStep) {
-    return new NodeGraph(plan, source, null, firstStep, null);
+    this(original, source, checkpoint, null);
   }
 
   /** Creates the graph of a column whose output, a statistic, goes only to {@code sink}. */
   public static NodeGraph createReporting(Plan plan, BarSource source, GroupSink sink) {
-    return new NodeGraph(plan, source, null, null, sink);
+    return new NodeGraph(plan, source, null, sink);
   }
 
   private NodeGraph(
-      Plan original,
-      BarSource source,
-      @Nullable Checkpoint checkpoint,
-      @Nullable Long firstStep,
-      @Nullable GroupSink sink) {
+      Plan original, BarSource source, @Nullable Checkpoint checkpoint, @Nullable GroupSink sink) {
     this.original = original;
     var separation = FirstReleaseSeparation.of(original);
     Plan plan = separation.plan();
@@ -95,11 +83,6 @@ public final class NodeGraph {
     int[] sourceIndexes = indexLeaves(original);
     int[] retentions = Retentions.computeRetentions(plan);
     RowStorage[] storage = RowStorage.chooseStorage(plan);
-    RowExpiry[] expiries =
-        firstStep == null || !RowExpiry.isApplicable(plan)
-            ? null
-            : RowExpiry.computeExpiries(
-                plan, retentions, storage, firstStep, source.findMaxRevisionAge(firstStep + 1));
     BitSet periodicIds = BarDemand.findPeriodicNodes(plan);
     BitSet windowBarNumbers =
         periodicIds.isEmpty() ? null : BarDemand.findWindowBarNumbers(plan.getSchedule());
@@ -114,8 +97,7 @@ public final class NodeGraph {
               plan.getHistory(id),
               retentions[id],
               plan.getReach(id),
-              periodicIds.get(id) && retentions[id] > 0 ? windowBarNumbers : null,
-              expiries == null ? null : expiries[id]);
+              periodicIds.get(id) && retentions[id] > 0 ? windowBarNumbers : null);
       int originalId = separation.originalIds()[id];
       states.add(
           switch (node) {
@@ -319,14 +301,6 @@ public final class NodeGraph {
         sink.accept(bar, slots.getSlot(index), row[slots.getSlot(index)]);
       }
     });
-  }
-
-  /**
-   * Tells whether a compact graph has needed a row that it had reused, as it can if few sessions
-   * have a window at some time of day. Its values and exceptions are then void.
-   */
-  public boolean hasReadExpiredRow() {
-    return context.hasReadExpiredRow;
   }
 
   /** Returns the number of slots in a row, of which at least one has no key. */

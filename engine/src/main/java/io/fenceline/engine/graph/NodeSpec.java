@@ -14,7 +14,6 @@ import org.jspecify.annotations.Nullable;
  * @param reach the greatest age at which it reads its arguments
  * @param barNumbers the numbers in their sessions of the bars at which it is needed, or null for
  *     all bars
- * @param expiry null if revisions can have any age
  */
 record NodeSpec(
     GraphContext context,
@@ -24,11 +23,10 @@ record NodeSpec(
     int history,
     int retention,
     int reach,
-    @Nullable BitSet barNumbers,
-    @Nullable RowExpiry expiry) {
+    @Nullable BitSet barNumbers) {
   NodeSpec withRetention(int newRetention) {
     return new NodeSpec(
-        context, node, arguments, isGlobal, history, newRetention, reach, barNumbers, expiry);
+        context, node, arguments, isGlobal, history, newRetention, reach, barNumbers);
   }
 
   /** See {@link Options#getMaxFitAge}. */

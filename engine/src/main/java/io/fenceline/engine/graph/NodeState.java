@@ -28,16 +28,12 @@ abstract class NodeState {
   private final long calendarFirstBar;
   private final @Nullable BitSet barNumbers;
   private final double[][] rows;
-  private final @Nullable RowExpiry expiry;
 
-  /** The rows that bars which are not needed or have expired have left in the ring. */
+  /** The rows that bars which are not needed have left in the ring. */
   private final Deque<double[]> spareRows = new ArrayDeque<>();
 
   private long firstNewBar;
   private long lastBar = Long.MIN_VALUE;
-
-  /** The rows of earlier bars have been reused. */
-  private long firstUnexpiredBar = Long.MIN_VALUE;
 
   /**
    * The newest bar that maps to element 0 of the ring of rows, which saves a division for each
@@ -55,11 +51,6 @@ abstract class NodeState {
     calendarFirstBar = context.schedule.getFirstBar();
     changes = new ChangedCells(selection, retention);
     rows = new double[retention + 1][];
-    RowExpiry specified = spec.expiry();
-    expiry =
-        specified != null && barNumbers == null && specified.shortensRetention(retention)
-            ? specified
-            : null;
   }
 
   /** Revises to {@code step} the bars that windows from {@code windowBar} on need. */
@@ -89,25 +80,11 @@ abstract class NodeState {
     if (bar < firstNewBar) {
       return;
     }
-    if (expiry != null) {
-      expireRows(expiry.findFirstNeededBar(bar, lastBar));
-    }
     if (isNeeded(bar)) {
       appendBar(bar);
     } else {
       releaseRow(bar);
     }
-  }
-
-  final boolean hasExpiringRows() {
-    return expiry != null;
-  }
-
-  private void expireRows(long firstNeededBar) {
-    for (long bar = Math.max(firstUnexpiredBar, lastBar - retention); bar < firstNeededBar; bar++) {
-      releaseRow(bar);
-    }
-    firstUnexpiredBar = Math.max(firstUnexpiredBar, firstNeededBar);
   }
 
   private void releaseRow(long bar) {
@@ -163,10 +140,6 @@ abstract class NodeState {
     }
     int index = getRowIndex(bar);
     if (rows[index] == null) {
-      if (bar < firstUnexpiredBar) {
-        context.hasReadExpiredRow = true;
-        throw new IllegalStateException("The row of bar=%d has expired".formatted(bar));
-      }
       rows[index] = spareRows.isEmpty() ? selection.acquireRow() : spareRows.pop();
     }
     return rows[index];

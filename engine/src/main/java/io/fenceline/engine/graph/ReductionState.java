@@ -53,13 +53,7 @@ class ReductionState extends DerivedState {
     readsBarsInPlace = kernel.readsBarsInPlace(arguments.length);
     state = new double[kernel.getComponentCount(arguments.length)][];
     parts = new RowParts(arguments.length, state.length);
-    blocks =
-        new BlockCache(
-            lookback,
-            maxMergedAge,
-            spec.getMaxFitAge() == 0 ? spec.expiry() : null,
-            state.length - firstCachedComponent,
-            selection);
+    blocks = new BlockCache(lookback, maxMergedAge, state.length - firstCachedComponent, selection);
   }
 
   @Override

@@ -201,16 +201,6 @@ public final class BlockBarSource implements TileSource {
   }
 
   @Override
-  public int findMaxRevisionAge(long firstStep) {
-    return seriesByIndex.stream()
-        .flatMap(List::stream)
-        .distinct()
-        .mapToInt(series -> series.findMaxRevisionAge(firstStep))
-        .max()
-        .orElse(0);
-  }
-
-  @Override
   public void readRestatedBars(int aggregateIndex, long firstBar, long step, double[][] rows) {
     for (int index = 0; index < rows.length; index++) {
       readBar(aggregateIndex, firstBar + index, rows[index]);

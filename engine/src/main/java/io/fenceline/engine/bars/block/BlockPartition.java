@@ -159,20 +159,6 @@ final class BlockPartition {
         0, steps.getIntCount(), index -> getRevisionStep(index) >= minStep);
   }
 
-  /** Returns the greatest {@code step - bar} of the revisions from {@code firstStep} on. */
-  int findMaxRevisionAge(long firstStep) {
-    long maxAge = 0;
-    for (int stepIndex = findStepIndex(firstStep); stepIndex < steps.getIntCount(); stepIndex++) {
-      long firstBarAge = getRevisionStep(stepIndex) - firstRevisedBar;
-      int end = stepStarts.getInt(stepIndex + 1);
-      for (int index = stepStarts.getInt(stepIndex); index < end && firstBarAge > maxAge; index++) {
-        maxAge =
-            Math.max(maxAge, firstBarAge - (revisedPositions.getInt(index) & ((1 << barBits) - 1)));
-      }
-    }
-    return Math.clamp(maxAge, 0, Integer.MAX_VALUE);
-  }
-
   /**
    * Reports the revisions at the steps with the indexes [fromIndex, toIndex) of the bars from
    * {@code minBar} on, in step order. It omits the keys without a slot.

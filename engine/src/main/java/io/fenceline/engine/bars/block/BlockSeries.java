@@ -221,14 +221,6 @@ final class BlockSeries {
     }
   }
 
-  int findMaxRevisionAge(long firstStep) {
-    return blocks.stream()
-        .flatMap(mapped -> Stream.of(mapped.partitions))
-        .mapToInt(partition -> partition.block.findMaxRevisionAge(firstStep))
-        .max()
-        .orElse(0);
-  }
-
   private PartitionJoiner joinPartitions(MappedBlock mapped) {
     if (joiner == null) {
       joiner = new PartitionJoiner(slotCount);
