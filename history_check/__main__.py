@@ -14,7 +14,7 @@ from pathlib import Path
 from random import Random
 
 from history_check.checks import CHECKS, Model
-from history_check.cluster import LocalCluster
+from history_check.cluster import BUCKET_BACKUP, LocalCluster
 from history_check.faults import FAULT_WEIGHTS, FaultInjector
 from history_check.load import Load
 from history_check.mutations import count_missed_mutations
@@ -52,9 +52,7 @@ def parse_options() -> argparse.Namespace:
 
 def record_campaign(options: argparse.Namespace, history_file: Path) -> None:
     history = History(history_file)
-    cluster, restored = (
-        LocalCluster(options.output_directory / name, history) for name in ("cluster", "restored")
-    )
+    cluster = LocalCluster(options.output_directory / "cluster", history)
     kinds = [] if options.faults == "none" else options.faults.split(",")
     try:
         cluster.create_cluster(
@@ -73,12 +71,13 @@ def record_campaign(options: argparse.Namespace, history_file: Path) -> None:
                 4,
                 "--gate-shards",
                 3,
-                *(cluster.create_bucket() if "bucket" in kinds else []),
+                *(cluster.create_bucket() if {"bucket", "follower"} & set(kinds) else []),
             ],
             "clock" in kinds,
         )
         api = Api(cluster.config_file, history)
         api.send_request("health/ready")
+        cluster.start_nodes(["follower"] if "follower" in kinds else [])
         faults = FaultInjector(
             cluster, api, kinds, options.idle_seconds, options.allow_delayed_requests
         )
@@ -101,22 +100,26 @@ def record_campaign(options: argparse.Namespace, history_file: Path) -> None:
         faults.restart_crashed_nodes()
         api.send_request("health/ready")
         time.sleep(15 if kinds else 0)
+        backups: list[tuple[list[str], int]] = []
+        if "follower" in kinds:
+            backups.append((BUCKET_BACKUP, faults.kill_follower()))
+        if faults.backup_time:
+            backups.append(([str(faults.backup_directory)], faults.backup_time))
         load.stop_clients()
         load.read_final_state(history_file)
-        cluster.kill_nodes(list(cluster.processes))
-        if faults.backup_time:
-            restored.environment["FENCELINE_WORKER_JAVA_OPTIONS"] = "-Xms256m -Xmx950m"
-            restored.run_command(
-                "cluster", "restore", faults.backup_directory, "--dir", restored.directory
-            )
-            load.read_restored_state(history_file, restored.config_file, faults.backup_time)
+        cluster.kill_nodes(cluster.list_nodes())
+        for index, (source, backup_time) in enumerate(backups):
+            restored = LocalCluster(options.output_directory / f"restored-{index}", history)
+            restored.environment = cluster.environment | {
+                "FENCELINE_WORKER_JAVA_OPTIONS": "-Xms256m -Xmx950m"
+            }
+            with restored.restore_backup(source):
+                load.read_restored_state(history_file, restored.config_file, backup_time)
     except Exception:
         history.write_event("client_error", error=traceback.format_exc()[-1500:])
         traceback.print_exc()
     finally:
         cluster.kill_nodes(list(cluster.processes))
-        if restored.directory.exists():
-            restored.run_command("cluster", "down", "--dir", restored.directory, is_checked=False)
 
 
 def count_violations(history_file: Path, print_count: int) -> int:

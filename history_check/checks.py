@@ -206,7 +206,7 @@ class Model:
 def check_flow_values(item: tuple[str, Observations]) -> list[Violation]:
     text, observations = item
     evaluator, problems = shared_model.oracle.get_evaluator(json.loads(text)), []
-    for (window_end, content_hash, rows_hash, keys), source in sorted(
+    for (window_end, content_hash, rows_hash, keys, columns), source in sorted(
         observations.items(), key=lambda each: each[0][0]
     ):
         if evaluator.schedule.list_window_ends(window_end - 1, window_end) != [window_end]:
@@ -220,7 +220,7 @@ def check_flow_values(item: tuple[str, Observations]) -> list[Violation]:
         rows = evaluator.compute_rows(window_end)
         selected_rows = [row for row in rows if not keys or row[0] in keys]
         if evaluator.hash_rows(window_end, rows) != content_hash or (
-            rows_hash and evaluator.hash_rows(window_end, selected_rows) != rows_hash
+            rows_hash and evaluator.hash_rows(window_end, selected_rows, columns) != rows_hash
         ):
             actual = json.loads(shared_model.rows.get(rows_hash, "null"))
             difference = (
@@ -234,8 +234,8 @@ def check_flow_values(item: tuple[str, Observations]) -> list[Violation]:
             options = shared_model.submits.get(source, {}).get("options")
             problems.append(
                 (
-                    "B5 B6 L1",
-                    f"{source} {options} window_end={format_time(window_end)} hash={content_hash} "
+                    "B5 B6 L1 R12 C25 C27",
+                    f"{source} {options} columns={columns} window_end={format_time(window_end)} hash={content_hash} "
                     f"rows_hash={rows_hash} {difference}",
                 )
             )
@@ -257,7 +257,8 @@ def check_values(model: Model) -> Violations:
     texts: dict[int, str] = {}
     for read, flow, window in model.list_windows():
         text = texts.get(id(flow)) or texts.setdefault(id(flow), json.dumps(flow))
-        observations[text].setdefault((*window[:3], tuple(read["keys"] or ())), read["source"])
+        selection = tuple(read["keys"] or ()), tuple(read["columns"] or ())
+        observations[text].setdefault((*window[:3], *selection), read["source"])
         model.counts["window observations"] += 1
     model.counts["flows"] = len(observations)
     model.counts["distinct windows"] = sum(
@@ -298,7 +299,7 @@ def check_immutability(model: Model) -> Violations:
             ]
             if missing:
                 yield (
-                    "B2 G1 O16",
+                    "B2 G1 O16 O24",
                     f"{read['source']} at {format_time(read['time'])} lacks {len(missing)} "
                     f"windows that were visible, from {format_time(min(missing))}",
                 )
@@ -359,6 +360,7 @@ def check_contiguity(model: Model) -> Violations:
                 and submit["run"]["mode"] == "live"
                 and not submit["start"]
                 and not read["start"]
+                and not read.get("is_lookup")
             )
             if is_default_start and (
                 ends[0] < submit["start_time"] - 5 * SECOND
@@ -369,6 +371,43 @@ def check_contiguity(model: Model) -> Violations:
                     f"{read['source']}, submitted at {format_time(submit['time'])}, starts at "
                     f"{format_time(ends[0])}",
                 )
+
+
+def check_lookups(model: Model) -> Violations:
+    """The newest window of a lookup is at least the newest that a client had received before."""
+    first_times: dict[str, dict[int, int]] = defaultdict(dict)
+    for read in model.events["read"]:
+        for window in read["windows"]:
+            first_times[read["source"]].setdefault(window[0], read["time"])
+
+    def find_newest_end(run_id: str, time: int) -> int:
+        return max((end for end, first in first_times[run_id].items() if first < time), default=0)
+
+    for read in model.events["read"]:
+        if read.get("is_lookup") and read["windows"]:
+            model.counts["subscriptions at the newest window"] += 1
+            if read["windows"][0][0] < find_newest_end(read["source"], read["start_time"]):
+                yield "C26", f"{read['source']} began at {format_time(read['windows'][0][0])}"
+    for lookup in model.events["lookup"]:
+        run_id, count = lookup["run_id"], lookup["count"]
+        evaluator = model.oracle.get_evaluator(model.flows[run_id])
+        ends, min_end = sorted(first_times[run_id]), find_newest_end(run_id, lookup["start_time"])
+        max_end = lookup["time"] + CLOCK_TOLERANCE - evaluator.schedule.delay
+        candidates = (
+            [
+                evaluator.hash_rows(end, rows, lookup["columns"])
+                for end in ends[max(0, length - count) : length]
+                if (rows := evaluator.compute_rows(end))
+            ]
+            for length, newest_end in enumerate([0, *ends])
+            if min_end <= newest_end <= max_end
+        )
+        if lookup["hashes"] not in candidates:
+            yield (
+                "C26",
+                f"{run_id} at {format_time(lookup['time'])} gave {lookup['hashes']}, which are not "
+                f"{count} windows that end at or after {format_time(min_end)}",
+            )
 
 
 def check_aliases(model: Model) -> Violations:
@@ -833,6 +872,7 @@ CHECKS = [
     check_values,
     check_immutability,
     check_contiguity,
+    check_lookups,
     check_aliases,
     check_known_times,
     check_snapshots,

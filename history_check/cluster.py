@@ -8,12 +8,17 @@ import os
 import signal
 import subprocess
 import time
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
 from pathlib import Path
 
 from history_check.record import History
 
 LAUNCHER = Path("bin/fenceline").absolute()
 BUCKET_PORT = 9900
+BUCKET_ENDPOINT = f"http://127.0.0.1:{BUCKET_PORT}"
+BUCKET_BACKUP = ["s3://history/backup", "--backup-endpoint", BUCKET_ENDPOINT]
 FIRST_GROUP_ID = 45000  # Each node has its own group id, by which nftables marks its connections.
 
 
@@ -71,7 +76,7 @@ class LocalCluster:
             "--object-store",
             "s3://history/cluster",
             "--s3-endpoint",
-            f"http://127.0.0.1:{BUCKET_PORT}",
+            BUCKET_ENDPOINT,
             "--move-after",
             "5s",
             "--delete-after",
@@ -90,6 +95,23 @@ class LocalCluster:
                 self.clock_files[name] = self.directory / f"{name}.clock"
                 self.set_clock_offset(name, 0)
         self.start_nodes(self.list_nodes())
+
+    @contextmanager
+    def restore_backup(self, source: list[str]) -> Iterator[None]:
+        """Yields while the restore is still running, because it serves reads before it ends."""
+        try:
+            with ThreadPoolExecutor(1) as executor:
+                restore = executor.submit(
+                    self.run_command, "cluster", "restore", *source, "--dir", self.directory
+                )
+                while not self.config_file.exists() and not restore.done():
+                    time.sleep(0.5)
+                try:
+                    yield
+                finally:
+                    restore.result()
+        finally:
+            self.run_command("cluster", "down", "--dir", self.directory, is_checked=False)
 
     def set_clock_offset(self, name: str, seconds: int) -> None:
         temporary_file = self.clock_files[name].with_suffix(".next")
@@ -116,6 +138,9 @@ class LocalCluster:
                     f"127.0.0.1:{BUCKET_PORT}",
                     self.directory.parent / "minio",
                 ]
+            elif role == "follower":
+                command = [LAUNCHER, "cluster", "backup", *BUCKET_BACKUP, "--follow"]
+                command += ["--dir", self.directory]
             else:
                 command = [
                     LAUNCHER,

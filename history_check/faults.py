@@ -13,7 +13,7 @@ from random import Random
 from typing import Any
 
 from history_check.cluster import LocalCluster
-from history_check.record import Api, Response
+from history_check.record import SECOND, Api, Response
 from history_check.types import JsonObject
 
 FAULT_WEIGHTS = {
@@ -27,10 +27,12 @@ FAULT_WEIGHTS = {
     "bucket": 2,
     "power": 0.4,
     "backup": 0.5,
+    "follower": 1,
 }
 ROLES = ["coordinator", "store", "gateway", "worker", "worker"]
 RECOVERY_TIMEOUT_SECONDS = 240
 BURST_SECONDS = 18
+MAX_BACKUP_AGE_SECONDS = 15
 
 
 class NodeBusy(Exception):
@@ -99,7 +101,7 @@ class FaultInjector:
             self.busy_nodes.difference_update(names)
 
     def restart_crashed_nodes(self) -> None:
-        for name in self.cluster.list_nodes():
+        for name in [*self.cluster.list_nodes(), "follower"]:
             with self.lock:
                 if (
                     name not in self.busy_nodes
@@ -163,6 +165,24 @@ class FaultInjector:
 
     def inject_bucket(self, generator: Random) -> None:
         generator.choice([self.inject_kill, self.inject_pause])(generator, ["bucket"])
+
+    def inject_follower(self, generator: Random) -> None:
+        generator.choice([self.inject_kill, self.inject_pause])(generator, ["follower"])
+
+    def kill_follower(self) -> int:
+        """Returns a time before which the status says that the continuous backup has everything."""
+        backup_times: list[int] = []
+
+        def is_current() -> bool:
+            response = self.api.send_request("cluster", timeout=15)
+            age_seconds = response.parse_json()["backup_age_seconds"]
+            if age_seconds is not None and age_seconds < MAX_BACKUP_AGE_SECONDS:
+                backup_times.append(response.start_time - (age_seconds + 1) * SECOND)
+            return bool(backup_times)
+
+        self.wait_until(is_current, f"backup_age_seconds below {MAX_BACKUP_AGE_SECONDS}")
+        self.cluster.kill_nodes(["follower"])
+        return backup_times[0]
 
     def inject_partition(self, generator: Random) -> None:
         names = self.cluster.list_nodes()

@@ -38,6 +38,7 @@ class FlowGenerator:
         start: int | None = None,
         has_param: bool = False,
         allows_summary: bool = False,
+        is_costly: bool = False,
     ) -> Flow:
         choose = self.random.choice
         bar = choose([250, 500, 1000, 1000, 2000, 5000])
@@ -56,8 +57,8 @@ class FlowGenerator:
         }
         flow |= {field: schedule[field] for field in ("bar", "window", "delay")} if schedule else {}
         outputs = [self.create_expression(flow, choose([0, 1, 2, 3])) for _ in range(3)]
-        if (
-            IS_LARGE and "main" in inputs and not schedule and self.random.random() < 0.35
+        if "main" in inputs and (
+            is_costly or (IS_LARGE and not schedule and self.random.random() < 0.35)
         ):  # Costly enough to become a shared column.
             flow |= {"bar": 250, "window": choose([250, 250, 500]), "delay": 300}
             median = [
@@ -91,7 +92,14 @@ class FlowGenerator:
                 choose([3000, 15000, 20000]),
             ]
         if has_param:
-            outputs[0] = ["ts", "ts_sum", outputs[0], "n", 1, None]
+            operand, parameter = outputs[0], ["constant", "n"]
+            outputs[0] = choose(
+                [
+                    ["ts", "ts_sum", operand, "n", 1, None],
+                    ["ts", "ts_max", ["+", operand, parameter], "n", 1, None],
+                    ["if", ["cs_top", operand, "n"], ["-", operand, parameter]],
+                ]
+            )
         if start:
             value = self.create_aggregate(flow, choose(list(inputs)))
             flow["states"] = {

@@ -63,6 +63,7 @@ class Load:
         self.flows = FlowGenerator(Random(seed + 1), self.columns)
         self.snapshots: dict[str, JsonObject] = {}
         self.versions: dict[str, list[JsonObject]] = defaultdict(list)
+        self.long_streams: list[tuple[str, Flow]] = []
         self.tokens: dict[str, str | None] = {"admin": None}
         self.start_time = time.time_ns() // SECOND * SECOND
         self.history_frontier = self.calendar_cursor = HISTORY_START + 100 * SECOND
@@ -116,6 +117,7 @@ class Load:
             (self.create_calendar_editor, 1, "history"),
             (self.create_record_reader, 2),
             (self.create_stated_client, 2),
+            (self.create_sweep_client, 3),
             (self.create_user_manager, 3),
             (self.create_generation_client, 0.5, "vintages"),
             (self.create_generation_client, 0.5, "marks"),
@@ -128,6 +130,7 @@ class Load:
                 for family in ("live", "history")
             ),
             *((self.create_long_stream, 0.1, index) for index in range(3)),
+            (self.create_lookup_client, 0.3),
             *((self.create_short_streams, 1, user) for user in ("alice", "bob", "alice", "admin")),
         ]
         for index, (create_client, interval_seconds, *arguments) in enumerate(clients):
@@ -307,7 +310,7 @@ class Load:
         client = self.create_analyst()
         paths = [
             f"datasets/{name}/compact"
-            for name in [*LIVE_DATASETS, "ticks", "history", "vintages", "marks"]
+            for name in [*LIVE_DATASETS, "ticks", "history", "vintages", "marks", "notices"]
         ] + ["admin/caches/drop"]
         return lambda: client.api.send_once(client.random.choice(paths), {}, timeout=20)
 
@@ -434,6 +437,24 @@ class Load:
 
         return run_flow
 
+    def create_sweep_client(self) -> Operation:
+        """Runs sweeps with a costly common expression, which the cluster shares as a column."""
+        client = self.create_analyst("alice")
+
+        def run_sweep() -> None:
+            family = client.random.choice(["live", "history"])
+            flow = self.create_flow(
+                client, family, "sweep", allows_calendar=False, has_param=True, is_costly=True
+            )
+            client.run_flow(
+                flow,
+                self.snapshots[family],
+                self.start_time - 80 * SECOND if family == "live" else HISTORY_START + 15 * SECOND,
+                operation=client.random.choice(["batch", "batch", "cancel", "follow", "retain"]),
+            )
+
+        return run_sweep
+
     def start_stream(
         self, client: Analyst, flow: Flow, start: int | None
     ) -> tuple[str, str] | tuple[None, None]:
@@ -461,6 +482,7 @@ class Load:
                 break
         if run_id is None:
             raise RuntimeError(f"20 flows were refused for long{index}")
+        self.long_streams.append((run_id, flow))
 
         def follow_stream() -> None:
             nonlocal after
@@ -468,6 +490,10 @@ class Load:
             self.history.write_event("cursor", run_id=run_id, after=after)
 
         return follow_stream
+
+    def create_lookup_client(self) -> Operation:
+        client = self.create_analyst("bob")
+        return lambda: client.look_up_latest(*client.random.choice(self.long_streams))
 
     def create_short_streams(self, user: str) -> Operation:
         client = self.create_analyst(user)

@@ -116,6 +116,14 @@ def refuse_last_delivery(events: Events) -> None:
     events["import"].append(delivery | {"code": "BEHIND_FRONTIER"})
 
 
+def repeat_first_lookup(events: Events) -> None:
+    """A stream's first answer then seems to have been given again at the end."""
+    run_id = events["cursor"][-1]["run_id"]
+    lookup = next(each for each in events["lookup"] if each["run_id"] == run_id and each["hashes"])
+    end_time = events["cursor"][-1]["time"]
+    events["lookup"].append(lookup | {"start_time": end_time, "time": end_time})
+
+
 def set_item(items: list[Any], index: Any, value: object) -> None:
     items[index] = value
 
@@ -147,6 +155,15 @@ MUTATIONS: dict[str, tuple[Callable[[checks.Model], Violations], Callable[[Event
         lambda events: find_read(events, "subscription")["windows"].reverse(),
     ),
     "ignored calendar changes": (checks.check_contiguity, undo_calendar_changes),
+    "columns in another order": (
+        checks.check_values,
+        lambda events: next(
+            read["columns"]
+            for read in events["read"]
+            if len(read["columns"] or []) > 1 and any(window[2] for window in read["windows"])
+        ).reverse(),
+    ),
+    "an outdated lookup": (checks.check_lookups, repeat_first_lookup),
     "lost alias moves": (
         checks.check_aliases,
         lambda events: set_item(events["alias_history"][0]["moves"], slice(1, None), []),

@@ -8,7 +8,7 @@ import hashlib
 import json
 import struct
 import warnings
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from typing import Any
 
 import numpy as np
@@ -211,10 +211,19 @@ class Evaluator:
             if any(value is not None for value in row)
         ]
 
-    def hash_rows(self, window_end: int, rows: list[list[Any]]) -> str:
+    def hash_rows(
+        self, window_end: int, rows: list[list[Any]], columns: Sequence[str] | None = None
+    ) -> str:
+        """`rows` have all outputs, of which `columns` selects some."""
+        names = list(self.flow["outputs"])
+        if columns:
+            rows = [[row[0], *(row[1 + names.index(name)] for name in columns)] for row in rows]
         return hash_window(
-            window_end, window_end + self.schedule.delay, list(self.flow["outputs"]), rows
+            window_end, window_end + self.schedule.delay, list(columns or names), rows
         )
+
+    def get_number(self, number_or_parameter: int | str) -> int:
+        return int(self.flow["params"].get(number_or_parameter, number_or_parameter))
 
     def get_table(self, alias: str) -> tuple[Table, list[str] | None]:
         source = self.flow["inputs"][alias]
@@ -434,7 +443,7 @@ class Evaluator:
 
         match expression:
             case ["constant", number]:
-                return np.full((len(bars), KEY_COUNT), float(number))
+                return np.full((len(bars), KEY_COUNT), float(self.get_number(number)))
             case ["state", name]:
                 return np.array([self.compute_state(name, bar) for bar in bars])
             case ["aggregate", name, alias, value, where]:
@@ -452,7 +461,7 @@ class Evaluator:
             case ["ts", name, value, count, min_count, scope]:
                 return reduce_values(
                     name,
-                    self.stack_ages(value, self.flow["params"].get(count, count), scope, *bounds),
+                    self.stack_ages(value, self.get_number(count), scope, *bounds),
                     min_count,
                 )
             case ["lag", value, count, scope]:
@@ -485,9 +494,8 @@ class Evaluator:
                 return result
             case ["cs_top", value, count]:
                 values = evaluate(value)
-                return np.where(
-                    np.isnan(values), np.nan, np.argsort(np.argsort(-values, kind="stable")) < count
-                )
+                ranks = np.argsort(np.argsort(-values, kind="stable"))
+                return np.where(np.isnan(values), np.nan, ranks < self.get_number(count))
             case ["at_key", value, key]:
                 return np.repeat(evaluate(value)[:, KEY_CODES[key], None], KEY_COUNT, 1)
             case ["if", condition, value]:

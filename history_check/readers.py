@@ -1,17 +1,13 @@
 """Clients that run flows and read results."""
 
-import csv
-import io
 import json
 import time
 import uuid
-from collections.abc import Sequence
+from collections import deque
 from random import Random
 from typing import Any, TypeVar
 
-import pyarrow
-import pyarrow.parquet
-
+from history_check.downloads import TABLE_FORMATS, download_windows
 from history_check.flows import KEYS, get_delay, list_datasets, render_flow
 from history_check.oracle import hash_window
 from history_check.record import (
@@ -25,38 +21,20 @@ from history_check.record import (
 from history_check.types import Flow, JsonObject, Window
 
 RUN_TIMEOUT_SECONDS = 300
+EVICTION_SECONDS = 10
 OptionalTime = TypeVar("OptionalTime", int, int | None)
-
-
-def decode_rows(content: bytes, table_format: str) -> Sequence[Sequence[Any]]:
-    """Returns [window_end, as_of, key, value, ...] for each row."""
-    if table_format in ("arrow", "parquet"):
-        table = (
-            pyarrow.ipc.open_stream(content).read_all()
-            if table_format == "arrow"
-            else pyarrow.parquet.ParquetFile(io.BytesIO(content)).read(use_threads=False)
-        )
-        columns = [
-            column.cast(pyarrow.timestamp("ns", "UTC")).cast("int64") if index < 2 else column
-            for index, column in enumerate(table.columns)
-        ]
-        return list(zip(*(column.to_pylist() for column in columns), strict=False))
-    if table_format == "jsonl":
-        rows = [list(json.loads(line).values()) for line in content.splitlines()]
-    else:
-        rows = [
-            [*row[:3], *(float(value) if value else None for value in row[3:])]
-            for row in list(csv.reader(content.decode().splitlines()))[1:]
-        ]
-    return [[parse_time(row[0]), parse_time(row[1]), *row[2:]] for row in rows]
 
 
 class Analyst:
     def __init__(self, api: Api, generator: Random, user: str) -> None:
         self.api, self.random, self.user, self.history = api, generator, user, api.history
+        # For each run with a retention: when its rows should have been evicted, its id and flow.
+        self.expiring_runs: deque[tuple[float, str, Flow]] = deque()
 
-    def store_rows(self, flow: Flow, window_end: int, as_of: int, rows: list[list[Any]]) -> str:
-        rows_hash = hash_window(window_end, as_of, list(flow["outputs"]), rows)
+    def store_rows(
+        self, columns: list[str], window_end: int, as_of: int, rows: list[list[Any]]
+    ) -> str:
+        rows_hash = hash_window(window_end, as_of, columns, rows)
         if rows_hash not in self.history.stored_hashes:
             self.history.stored_hashes.add(rows_hash)
             self.history.write_event("rows", hash=rows_hash, text=json.dumps(rows))
@@ -164,13 +142,22 @@ class Analyst:
                     return
                 if (run["error"] or {}).get("code") == "HASH_MISMATCH":
                     break
-                self.read_results(run_id, flow)
+                self.read_results(run_id, flow, allows_url=False)
                 time.sleep(3 if run["state"] == "failed" else 0)
                 self.retry_run(run_id)
         raise RequestError(f"run_id={run_id} did not succeed: {run}")
 
     def retry_run(self, run_id: str) -> None:
         self.api.send_request(f"runs/{run_id}/retry", {}, ["INVALID_STATE", "LIMIT_EXCEEDED"])
+
+    def select_keys(self, flow: Flow) -> list[str] | None:
+        has_keys = self.random.random() < 0.15 and not flow["is_summary"]
+        return self.random.sample(KEYS[:15], 3) if has_keys else None
+
+    def select_columns(self, flow: Flow) -> list[str] | None:
+        if self.random.random() < 0.2:
+            return self.random.sample(list(flow["outputs"]), self.random.randint(1, 3))
+        return None
 
     def read_results(
         self,
@@ -180,6 +167,7 @@ class Analyst:
         end: int | None = None,
         is_complete: bool = False,
         has_rows: bool = True,
+        allows_url: bool = True,
         **fields: Any,
     ) -> list[Window]:
         bounds: JsonObject = {"from_": start and format_time(start), "to": end and format_time(end)}
@@ -188,27 +176,18 @@ class Analyst:
             [parse_time(line.split()[0]), line.split()[1][:20], None]
             for line in response.get_text().splitlines()
         ]
-        keys = (
-            self.random.sample(KEYS[:15], 3)
-            if self.random.random() < 0.15 and not flow["is_summary"]
-            else None
-        )
-        table_format = self.random.choice(["csv", "jsonl", "arrow", "parquet"])
+        keys, columns = self.select_keys(flow), self.select_columns(flow)
+        has_url = allows_url and not keys and not columns
+        table_format = self.random.choice(TABLE_FORMATS + ["url"] * has_url)
         if windows and has_rows:
             bounds["to"] = format_time(windows[-1][0])
-            content = self.api.send_request(
-                f"results/{source}", format=table_format, key=keys, timeout=40, **bounds
-            ).content
-            rows: dict[int, list[list[Any]]] = {}
-            as_of_times: dict[int, int] = {}
-            for window_end, as_of_times[window_end], *row in decode_rows(content, table_format):
-                rows.setdefault(window_end, []).append(row)
+            rows_by_end = download_windows(
+                self.api, source, table_format, key=keys, column=columns, **bounds
+            )
             for window in windows:
+                as_of, rows = rows_by_end.get(window[0], (window[0] + get_delay(flow), []))
                 window[2] = self.store_rows(
-                    flow,
-                    window[0],
-                    as_of_times.get(window[0], window[0] + get_delay(flow)),
-                    rows.get(window[0], []),
+                    columns or list(flow["outputs"]), window[0], as_of, rows
                 )
         self.history.write_event(
             "read",
@@ -218,14 +197,61 @@ class Analyst:
             end=end,
             is_complete=is_complete,
             keys=keys,
+            columns=columns,
             format=table_format,
             windows=windows,
             **fields,
         )
         return windows
 
+    def look_up_latest(self, run_id: str, flow: Flow) -> None:
+        if self.random.random() < 0.2:
+            self.follow_source(run_id, flow, None, 1, starts_at_latest=True)
+            return
+        start_time, count = time.time_ns(), self.random.choice([1, 1, 2, 7])
+        columns = self.select_columns(flow)
+        windows = download_windows(
+            self.api,
+            run_id,
+            self.random.choice(TABLE_FORMATS),
+            latest_window_count=count,
+            column=columns,
+        )
+        self.history.write_event(
+            "lookup",
+            start_time=start_time,
+            run_id=run_id,
+            count=count,
+            columns=columns,
+            hashes=[
+                self.store_rows(columns or list(flow["outputs"]), window_end, *window)
+                for window_end, window in windows.items()
+            ],
+        )
+
+    def read_expired_run(self) -> None:
+        """Reads the oldest run whose retention has ended, which recomputes its evicted windows."""
+        if not self.expiring_runs or self.expiring_runs[0][0] > time.monotonic():
+            return
+        _, run_id, flow = self.expiring_runs.popleft()
+        match self.random.choice(["download", "download", "subscription", "lookup", "pin"]):
+            case "subscription":
+                self.follow_source(run_id, flow, None, 30)
+            case "lookup":
+                self.look_up_latest(run_id, flow)
+            case "pin":
+                self.api.send_request(f"runs/{run_id}/pin", {}, timeout=50)
+        self.read_results(run_id, flow, is_complete=True)
+        self.history.write_event("expired_read", run_id=run_id)
+
     def follow_source(
-        self, source: str, flow: Flow, after: OptionalTime, seconds: int, end: int | None = None
+        self,
+        source: str,
+        flow: Flow,
+        after: OptionalTime,
+        seconds: int,
+        end: int | None = None,
+        starts_at_latest: bool = False,
     ) -> tuple[OptionalTime, JsonObject | None]:
         """Subscribes across gateways for `seconds`. Returns the last window's end, and the final
         event if there was one.
@@ -233,12 +259,17 @@ class Analyst:
         deadline, outcome = time.monotonic() + seconds, None
         while time.monotonic() < deadline and outcome is None:
             windows, start_time = [], time.time_ns()
+            keys, columns = self.select_keys(flow), self.select_columns(flow)
+            names, is_lookup = columns or list(flow["outputs"]), starts_at_latest and not after
             try:
                 with self.api.open_response(
                     f"results/{source}/subscription",
                     timeout=3,
                     after=after and format_time(after),
                     to=end and format_time(end),
+                    key=keys,
+                    column=columns,
+                    start_at_latest="true" if is_lookup else None,
                 ) as stream:
                     while time.monotonic() < deadline and (
                         line := stream.readline()
@@ -251,13 +282,13 @@ class Analyst:
                                 list(row)
                                 for row in zip(
                                     window["keys"],
-                                    *(window["values"][name] for name in flow["outputs"]),
+                                    *(window["values"][name] for name in names),
                                     strict=False,
                                 )
                             ]
                             window_end = parse_time(window["window_end"])
                             rows_hash = self.store_rows(
-                                flow, window_end, parse_time(window["as_of"]), rows
+                                names, window_end, parse_time(window["as_of"]), rows
                             )
                             windows.append(
                                 [
@@ -289,7 +320,9 @@ class Analyst:
                     start=after,
                     end=end,
                     is_complete=is_complete,
-                    keys=None,
+                    keys=keys,
+                    columns=columns,
+                    is_lookup=is_lookup,
                     format="subscription",
                     windows=windows,
                 )
@@ -365,6 +398,7 @@ class Analyst:
         operation: str | None = None,
     ) -> str | None:
         """Runs a flow over a random range of a snapshot. Returns its version, if it has one."""
+        self.read_expired_run()
         choose = self.random.choice
         operation = operation or choose(
             [
@@ -378,6 +412,8 @@ class Analyst:
                 "preview",
                 "follow",
                 "verify",
+                "retain",
+                "retain",
             ]
         )
         frontier = min(snapshot["datasets"][name]["frontier"] for name in list_datasets(flow))
@@ -396,8 +432,9 @@ class Analyst:
             "paced": {"mode": "replay", "speed": (end - start) / SECOND / 5},
             "recompute": {"recompute": True},
             "preview": {"preview": True},
+            "retain": {"retain": choose(["PT1S", "PT4S"])},
         }.get(operation, {})
-        grid = [flow["params"]["n"], 7, 11] if flow["params"] else None
+        grid = [flow["params"]["n"], *range(7, choose([9, 9, 18]))] if flow["params"] else None
         runs = self.submit_runs(
             flow, start, end, grid, snapshot_id=snapshot["snapshot_id"], **options
         )
@@ -410,7 +447,13 @@ class Analyst:
             ):
                 self.follow_source(run_id, run_flow, start, 30, end)
             self.wait_for_success(run_id, run_flow)
-            windows = self.read_results(run_id, run_flow, is_complete=True)
+            windows = self.read_results(
+                run_id, run_flow, is_complete=True, allows_url=operation != "preview"
+            )
+            if operation == "retain":
+                self.expiring_runs.append((time.monotonic() + EVICTION_SECONDS, run_id, run_flow))
+            elif operation != "preview" and self.random.random() < 0.2:
+                self.look_up_latest(run_id, run_flow)
             if operation != "preview" and self.random.random() < 0.4:
                 self.inspect_run(run_id, windows)
             if operation == "verify":

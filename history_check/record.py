@@ -22,6 +22,7 @@ from history_check.types import Events, JsonObject
 MILLISECOND = 10**6
 SECOND = 10**9
 NO_ANSWER = 0
+SUCCESS_STATUSES = (200, 206)
 RETRYABLE_STATUSES = (NO_ANSWER, 429, 503)
 RETRY_TIMEOUT_SECONDS = 300
 TRANSPORT_ERRORS = (OSError, http.client.HTTPException)
@@ -79,6 +80,7 @@ class Response:
     status: int
     content: bytes
     start_time: int
+    content_coding: str | None = None
     attempt_count: int = 1
 
     def parse_json(self) -> Any:
@@ -88,7 +90,7 @@ class Response:
         return self.content.decode(errors="replace")
 
     def get_code(self) -> str | None:
-        if self.status == 200:
+        if self.status in SUCCESS_STATUSES:
             return None
         return self.parse_json().get("code") if self.content.startswith(b"{") else "NO_ANSWER"
 
@@ -114,6 +116,7 @@ class Api:
         body: JsonObject | bytes | None = None,
         timeout: float = 6,
         method: str | None = None,
+        headers: dict[str, str] | None = None,
         **query: Any,
     ) -> http.client.HTTPResponse:
         if time.monotonic() > self.failure_time + 10:
@@ -124,7 +127,7 @@ class Api:
             method or ("GET" if body is None else "POST"),
             f"/v1/{path}?{urlencode(query, doseq=True)}".rstrip("?"),
             json.dumps(body).encode() if isinstance(body, dict) else body,
-            {"Authorization": f"Bearer {self.token}", "Connection": "close"},
+            {"Authorization": f"Bearer {self.token}", "Connection": "close"} | (headers or {}),
         )
         return connection.getresponse()
 
@@ -134,10 +137,11 @@ class Api:
         start_time = time.time_ns()
         try:
             with self.open_response(path, body, **options) as stream:
-                response = Response(stream.status, stream.read(), start_time)
+                content_coding = stream.getheader("Content-Encoding")
+                response = Response(stream.status, stream.read(), start_time, content_coding)
         except TRANSPORT_ERRORS as error:
             response = Response(NO_ANSWER, repr(error).encode(), start_time)
-        if response.status != 200:
+        if response.status not in SUCCESS_STATUSES:
             self.history.write_event(
                 "request_error",
                 start_time=start_time,
@@ -171,7 +175,7 @@ class Api:
             time.sleep(min(1, 0.1 * attempt_count))
             attempt_count += 1
         response.start_time, response.attempt_count = start_time, attempt_count
-        if response.status != 200 and response.get_code() not in allowed_codes:
+        if response.status not in SUCCESS_STATUSES and response.get_code() not in allowed_codes:
             raise RequestError(
                 f"{path} {options} gave {response.status} at attempt {attempt_count}: "
                 f"{response.get_text()[:600]}"
