@@ -235,8 +235,8 @@ def check_flow_values(item: tuple[str, Observations]) -> list[Violation]:
             problems.append(
                 (
                     "B5 B6 L1 R12 C25 C27",
-                    f"{source} {options} columns={columns} window_end={format_time(window_end)} hash={content_hash} "
-                    f"rows_hash={rows_hash} {difference}",
+                    f"{source} {options} columns={columns} window_end={format_time(window_end)} "
+                    f"hash={content_hash} rows_hash={rows_hash} {difference}",
                 )
             )
     problems.sort(key=lambda problem: "got" not in problem[1])

@@ -61,6 +61,8 @@ class FlowGenerator:
             is_costly or (IS_LARGE and not schedule and self.random.random() < 0.35)
         ):  # Costly enough to become a shared column.
             flow |= {"bar": 250, "window": choose([250, 250, 500]), "delay": 300}
+            # With few keys, only many bars make it save enough time.
+            flow |= {} if IS_LARGE else {"bar": 50, "window": 2000}
             median = [
                 "ts",
                 "ts_median",
