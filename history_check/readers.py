@@ -11,6 +11,7 @@ from history_check.downloads import TABLE_FORMATS, download_windows
 from history_check.flows import KEYS, get_delay, list_datasets, render_flow
 from history_check.oracle import hash_window
 from history_check.record import (
+    MILLISECOND,
     SECOND,
     TRANSPORT_ERRORS,
     Api,
@@ -179,6 +180,10 @@ class Analyst:
         keys, columns = self.select_keys(flow), self.select_columns(flow)
         has_url = allows_url and not keys and not columns
         table_format = self.random.choice(TABLE_FORMATS + ["url"] * has_url)
+        if source.endswith("@production") and start and windows:
+            # A move with `from` can pass a lagging stream, and a download is refused at that gap.
+            step = flow["window"] * MILLISECOND
+            has_rows = len(windows) == windows[-1][0] // step - start // step
         if windows and has_rows:
             bounds["to"] = format_time(windows[-1][0])
             rows_by_end = download_windows(
