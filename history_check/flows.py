@@ -62,7 +62,7 @@ class FlowGenerator:
         ):  # Costly enough to become a shared column.
             flow |= {"bar": 250, "window": choose([250, 250, 500]), "delay": 300}
             # With few keys, only many bars make it save enough time.
-            flow |= {} if IS_LARGE else {"bar": 50, "window": 2000}
+            flow |= {} if IS_LARGE else {"bar": 25, "window": 2000}
             median = [
                 "ts",
                 "ts_median",

@@ -451,6 +451,7 @@ class Load:
                 self.snapshots[family],
                 self.start_time - 80 * SECOND if family == "live" else HISTORY_START + 15 * SECOND,
                 operation=client.random.choice(["batch", "batch", "cancel", "follow", "retain"]),
+                window_count=100,
             )
 
         return run_sweep

@@ -401,6 +401,7 @@ class Analyst:
         earliest_time: int,
         latest_time: int | None = None,
         operation: str | None = None,
+        window_count: int | None = None,
     ) -> str | None:
         """Runs a flow over a random range of a snapshot. Returns its version, if it has one."""
         self.read_expired_run()
@@ -425,11 +426,8 @@ class Analyst:
         end = min(frontier - get_delay(flow), latest_time or frontier) - choose(
             [0, 0, 0, self.random.randrange(40 * SECOND)]
         )
-        start = max(
-            earliest_time,
-            end
-            - flow["window"] * 10**6 * choose([3, 20, 20, 60, 250 if operation != "paced" else 40]),
-        )
+        window_count = window_count or choose([3, 20, 20, 60, 250 if operation != "paced" else 40])
+        start = max(earliest_time, end - flow["window"] * MILLISECOND * window_count)
         if start >= end:
             return None
         options = {
