@@ -127,7 +127,7 @@ class Api:
             method or ("GET" if body is None else "POST"),
             f"/v1/{path}?{urlencode(query, doseq=True)}".rstrip("?"),
             json.dumps(body).encode() if isinstance(body, dict) else body,
-            {"Authorization": f"Bearer {self.token}", "Connection": "close"} | (headers or {}),
+            {"Authorization": f"Bearer {self.token}", "Connection": "close", **(headers or {})},
         )
         return connection.getresponse()
 
