@@ -143,13 +143,13 @@ class SharedColumnsIT {
 
   /** A ratio of one of a few keys revises all 2,000 bars of its tile on most days. */
   @ParameterizedTest
-  @ValueSource(strings = {"let y = x", "state y = coalesce(prior(y), 0) + coalesce(x, 0)"})
+  @ValueSource(
+      strings = {"let y = x", "start 2023-01-01\nstate y = coalesce(prior(y), 0) + coalesce(x, 0)"})
   void continuesByRowsIfStagesHaveTooManyRevisions(String definition) {
     String flow =
         """
         input prices
         bar 6h
-        start 2023-01-01
         window 1d
         delay 0s
         let close = last(prices.close)
