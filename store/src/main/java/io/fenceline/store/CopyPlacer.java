@@ -1,5 +1,8 @@
 package io.fenceline.store;
 
+import io.fenceline.core.Urgency;
+import java.util.stream.Stream;
+import java.util.function.BooleanSupplier;
 import static java.util.Objects.requireNonNull;
 
 import io.fenceline.cluster.NodeContext;
@@ -50,18 +53,31 @@ final class CopyPlacer {
   private final LongAdder repairedBlobCount;
   private final RateLimiter limiter = new RateLimiter(MAX_COPY_BYTES_PER_SECOND);
 
+  private final RepairPace pace;
+
   CopyPlacer(NodeContext context, BlobDisk disk, Scrubber scrubber, CopyVerifier verifier) {
     this.context = context;
     this.disk = disk;
     this.scrubber = scrubber;
     this.verifier = verifier;
+    pace =
+        new RepairPace(
+            System::nanoTime,
+            () ->
+                Stream.of(Urgency.LIVE, Urgency.SHORT, Urgency.LONG)
+                    .mapToLong(disk::getWrittenByteCount)
+                    .sum());
     repairedBlobCount = context.getMetrics().getCounter("repaired_blob_count");
   }
 
-  /** Sends the missing copies, and returns each blob's confirmed holders among {@code stores}. */
+  /**
+   * Sends the missing copies while {@code isViewCurrent} holds, and returns each blob's confirmed
+   * holders among {@code stores}.
+   */
   Map<BlobId, Set<NodeInfo>> replicateBlobs(
-      List<BlobId> blobIds, List<NodeInfo> stores, int copyCount) {
-    Map<BlobId, Set<NodeInfo>> holders = placeCopies(blobIds, stores, copyCount);
+      List<BlobId> blobIds, List<NodeInfo> stores, int copyCount, BooleanSupplier isViewCurrent) {
+    pace.sampleLoad();
+    Map<BlobId, Set<NodeInfo>> holders = placeCopies(blobIds, stores, copyCount, isViewCurrent);
     removeCorruptHolders(holders, copyCount);
     return holders;
   }
@@ -86,7 +102,7 @@ final class CopyPlacer {
 
   /** Returns each blob's confirmed holders among the best stores that hold or can write a copy. */
   private Map<BlobId, Set<NodeInfo>> placeCopies(
-      List<BlobId> blobIds, List<NodeInfo> stores, int copyCount) {
+      List<BlobId> blobIds, List<NodeInfo> stores, int copyCount, BooleanSupplier isViewCurrent) {
     Map<BlobId, Set<NodeInfo>> holders = new HashMap<>();
     Map<BlobId, List<NodeInfo>> candidates = new HashMap<>();
     Set<BlobId> pendingBlobIds = new LinkedHashSet<>(blobIds);
@@ -107,6 +123,7 @@ final class CopyPlacer {
             ensureCopies(
                 target,
                 targetBlobIds,
+                isViewCurrent,
                 blobId -> holders.computeIfAbsent(blobId, _ -> new HashSet<>()).add(target));
         for (BlobId blobId : targetBlobIds) {
           if (!isWritable && !holders.getOrDefault(blobId, Set.of()).contains(target)) {
@@ -124,7 +141,7 @@ final class CopyPlacer {
    * full or read-only disk. After any other failure, the remaining blobs wait for the next round.
    */
   private boolean ensureCopies(
-      NodeInfo target, List<BlobId> blobIds, Consumer<BlobId> copyListener) {
+      NodeInfo target, List<BlobId> blobIds, BooleanSupplier isViewCurrent, Consumer<BlobId> copyListener) {
     if (isSelf(target)) {
       blobIds.forEach(copyListener);
     } else if (context.getTransport().isResponsive(target.address())) {
@@ -132,6 +149,9 @@ final class CopyPlacer {
       try {
         List<BlobId> missingBlobIds = findMissingBlobs(target, blobIds, copyListener);
         for (List<BlobId> batch : BlobBatches.splitBlobs(missingBlobIds, disk::getByteCount)) {
+          if (!isViewCurrent.getAsBoolean()) {
+            break;
+          }
           // Another holder may have sent some since the first lookup.
           List<BlobId> sentBlobIds = findMissingBlobs(target, batch, copyListener);
           isWriting = true;
@@ -151,9 +171,8 @@ final class CopyPlacer {
   /** Sends all copies before it waits for any, so that they share the target's fsyncs. */
   private void sendCopies(NodeInfo target, List<BlobId> blobIds) {
     limiter.acquirePermits(
-        blobIds.stream()
-            .mapToLong(blobId -> COPY_OVERHEAD_BYTE_COUNT + disk.getByteCount(blobId))
-            .sum());
+        blobIds.size() * COPY_OVERHEAD_BYTE_COUNT
+            + pace.chargeCopies(blobIds.stream().mapToLong(disk::getByteCount).sum()));
     List<CompletableFuture<Ack>> replies = new ArrayList<>();
     for (BlobId blobId : blobIds) {
       disk.getReader()

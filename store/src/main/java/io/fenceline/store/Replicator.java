@@ -43,6 +43,7 @@ final class Replicator {
   private static final long REPLACEMENT_DELAY_MILLIS = 30_000;
 
   private static final long FIRST_CHECK_TIMEOUT_NANOS = 5 * Times.SECOND;
+  private static final long VIEW_CHECK_INTERVAL_NANOS = Times.SECOND;
   private static final int BATCH_SIZE = 4_000;
 
   /** The share of the backlog that one round checks. See journal/scale-out.md. */
@@ -89,6 +90,8 @@ final class Replicator {
   private volatile Set<StoreState> lastView = Set.of();
   private volatile boolean isOutsideLastView;
   private boolean hasDroppedCopy;
+  private long viewCheckNanos;
+  private boolean isViewOutdated;
 
   Replicator(NodeContext context, BlobDisk disk, Inventory inventory, CopyPlacer placer) {
     this.context = context;
@@ -260,8 +263,19 @@ final class Replicator {
     }
     hasDroppedCopy = false;
     lastView = view;
+    viewCheckNanos = System.nanoTime();
+    isViewOutdated = false;
     isOutsideLastView = isDraining;
     return stores;
+  }
+
+  /** A round can send gigabytes, which are needless once an absent store has returned. */
+  private boolean isViewCurrent() {
+    if (!isViewOutdated && System.nanoTime() - viewCheckNanos >= VIEW_CHECK_INTERVAL_NANOS) {
+      viewCheckNanos = System.nanoTime();
+      isViewOutdated = !readView(context.isDraining()).equals(lastView);
+    }
+    return !isViewOutdated;
   }
 
   private List<BlobId> listUnscheduledRecoveryBlobs() {
@@ -272,7 +286,7 @@ final class Replicator {
 
   private void repairBatch(List<BlobId> blobIds, List<NodeInfo> stores) {
     int copyCount = context.getConfig().copyCount();
-    Map<BlobId, Set<NodeInfo>> holders = placer.replicateBlobs(blobIds, stores, copyCount);
+    Map<BlobId, Set<NodeInfo>> holders = placer.replicateBlobs(blobIds, stores, copyCount, this::isViewCurrent);
     long domainCount = stores.stream().map(NodeInfo::failureDomain).distinct().count();
     for (BlobId blobId : blobIds) {
       Set<NodeInfo> blobHolders = holders.getOrDefault(blobId, Set.of());
