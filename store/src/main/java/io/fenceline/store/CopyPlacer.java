@@ -1,8 +1,5 @@
 package io.fenceline.store;
 
-import io.fenceline.core.Urgency;
-import java.util.stream.Stream;
-import java.util.function.BooleanSupplier;
 import static java.util.Objects.requireNonNull;
 
 import io.fenceline.cluster.NodeContext;
@@ -12,6 +9,7 @@ import io.fenceline.core.BlobId;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Futures;
+import io.fenceline.core.Urgency;
 import io.fenceline.protocol.blob.StoreProtocol.CopyBlob;
 import io.fenceline.protocol.blob.StoreProtocol.FindBlobs;
 import io.fenceline.protocol.blob.StoreProtocol.ScrubBlob;
@@ -29,7 +27,9 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -141,7 +141,10 @@ final class CopyPlacer {
    * full or read-only disk. After any other failure, the remaining blobs wait for the next round.
    */
   private boolean ensureCopies(
-      NodeInfo target, List<BlobId> blobIds, BooleanSupplier isViewCurrent, Consumer<BlobId> copyListener) {
+      NodeInfo target,
+      List<BlobId> blobIds,
+      BooleanSupplier isViewCurrent,
+      Consumer<BlobId> copyListener) {
     if (isSelf(target)) {
       blobIds.forEach(copyListener);
     } else if (context.getTransport().isResponsive(target.address())) {

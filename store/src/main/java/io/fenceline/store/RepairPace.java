@@ -36,13 +36,16 @@ final class RepairPace {
     long elapsedNanos = clock.getAsLong() - sampleNanos;
     if (elapsedNanos >= 2 * Times.SECOND) {
       long byteCount = foregroundByteCount.getAsLong();
-      isBusy = byteCount - sampleByteCount >= MIN_BUSY_BYTES_PER_SECOND * elapsedNanos / Times.SECOND;
+      isBusy =
+          byteCount - sampleByteCount >= MIN_BUSY_BYTES_PER_SECOND * elapsedNanos / Times.SECOND;
       sampleNanos += elapsedNanos;
       sampleByteCount = byteCount;
     }
   }
 
-  /** Records copies of {@code byteCount} bytes, and returns what they count toward the rate limit. */
+  /**
+   * Records copies of {@code byteCount} bytes, and returns what they count toward the rate limit.
+   */
   long chargeCopies(long byteCount) {
     sampleLoad();
     long nowNanos = clock.getAsLong();

@@ -286,7 +286,8 @@ final class Replicator {
 
   private void repairBatch(List<BlobId> blobIds, List<NodeInfo> stores) {
     int copyCount = context.getConfig().copyCount();
-    Map<BlobId, Set<NodeInfo>> holders = placer.replicateBlobs(blobIds, stores, copyCount, this::isViewCurrent);
+    Map<BlobId, Set<NodeInfo>> holders =
+        placer.replicateBlobs(blobIds, stores, copyCount, this::isViewCurrent);
     long domainCount = stores.stream().map(NodeInfo::failureDomain).distinct().count();
     for (BlobId blobId : blobIds) {
       Set<NodeInfo> blobHolders = holders.getOrDefault(blobId, Set.of());

@@ -129,7 +129,7 @@ class StoreNodeTest {
   void writesThePartsOfALargeResultAsLongWork(double totalByteCount, String expectedName) {
     StagedBlob blob =
         BlobWriter.forLease(client, LEASE, SpacePriority.BULK, Urgency.SHORT)
-            .stageBlob(new byte[1 << 20], totalByteCount);
+            .stageBlob(new byte[1 << 20], totalByteCount, 0);
 
     String holder = blob.receipts().getFirst().storeId().name();
     assertThat(fixture.getContext(holder).getMetrics().listWaitSeries())

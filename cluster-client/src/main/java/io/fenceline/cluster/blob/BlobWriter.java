@@ -29,16 +29,20 @@ public final class BlobWriter {
   /** Three copies of more would keep other short runs from a disk for over 0.1 s. */
   private static final long MAX_SHORT_BYTE_COUNT = 40 << 20;
 
+  /** Exceeds the blobs of any task whose positions differ. */
+  private static final long PARTS_PER_POSITION = 1 << 20;
+
+  private interface IdAllocator {
+    BlobId allocateId(byte[] content, long position);
+  }
+
   private final BlobClient blobs;
   private final SpacePriority priority;
   private final Urgency urgency;
-  private final Function<byte[], BlobId> idAllocator;
+  private final IdAllocator idAllocator;
 
   private BlobWriter(
-      BlobClient blobs,
-      SpacePriority priority,
-      Urgency urgency,
-      Function<byte[], BlobId> idAllocator) {
+      BlobClient blobs, SpacePriority priority, Urgency urgency, IdAllocator idAllocator) {
     this.priority = priority;
     this.urgency = urgency;
     this.blobs = blobs;
@@ -50,7 +54,12 @@ public final class BlobWriter {
       BlobClient blobs, Lease lease, SpacePriority priority, Urgency urgency) {
     var nextPart = new AtomicLong();
     return new BlobWriter(
-        blobs, priority, urgency, _ -> lease.getBlobId(nextPart.getAndIncrement()));
+        blobs,
+        priority,
+        urgency,
+        (_, position) ->
+            lease.getBlobId(
+                Math.multiplyExact(position, PARTS_PER_POSITION) + nextPart.getAndIncrement()));
   }
 
   /**
@@ -62,19 +71,27 @@ public final class BlobWriter {
         blobs,
         SpacePriority.FEED,
         Urgency.LIVE,
-        content -> lease.getBlobId(part, ContentHash.of(content)));
+        (content, _) -> lease.getBlobId(part, ContentHash.of(content)));
   }
 
   /** Blocks until {@code content} is durable, and fails as {@link BlobClient#stage} does. */
   public StagedBlob stageBlob(byte[] content) {
-    return stageBlob(content, content.length);
+    return stageBlob(content, content.length, 0);
   }
 
-  /** {@code totalByteCount} is the estimated size of the result of which this is a part. */
-  public StagedBlob stageBlob(byte[] content, double totalByteCount) {
+  /**
+   * Stages a part of a result.
+   *
+   * @param totalByteCount the estimated size of that result
+   * @param position blobs can be staged in any order, if they are committed in the order of this
+   */
+  public StagedBlob stageBlob(byte[] content, double totalByteCount, long position) {
     boolean isLong = urgency == Urgency.SHORT && totalByteCount > MAX_SHORT_BYTE_COUNT;
     return blobs.stage(
-        idAllocator.apply(content), Payload.of(content), priority, isLong ? Urgency.LONG : urgency);
+        idAllocator.allocateId(content, position),
+        Payload.of(content),
+        priority,
+        isLong ? Urgency.LONG : urgency);
   }
 
   /**

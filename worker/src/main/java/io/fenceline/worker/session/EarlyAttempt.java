@@ -67,6 +67,11 @@ final class EarlyAttempt implements TaskAttempt {
   }
 
   @Override
+  public void prestagePart(WindowRange windows, byte[] resultBlob) {
+    callOrDefer(leased -> leased.prestagePart(windows, resultBlob));
+  }
+
+  @Override
   public void commitParts() {
     awaitLease().commitParts();
   }

@@ -44,6 +44,11 @@ final class LeasedAttempt implements TaskAttempt {
   }
 
   @Override
+  public void prestagePart(WindowRange windows, byte[] resultBlob) {
+    committer.prestagePart(windows, resultBlob);
+  }
+
+  @Override
   public void commitParts() {
     if (committer.isEmpty()) {
       return;

@@ -28,14 +28,17 @@ import io.fenceline.protocol.gate.TaskTimes;
 import io.fenceline.transport.Address;
 import io.fenceline.transport.Payload;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Runs the commit protocol for an attempt's uncommitted parts. Their bytes are kept until the
- * commit, to verify overlaps. Not thread-safe.
+ * commit, to verify overlaps. Only {@link #prestagePart} is thread-safe.
  */
 final class OutputCommitter {
   private static final int MAX_CHECKPOINT_COUNT = 64;
@@ -45,6 +48,11 @@ final class OutputCommitter {
   private final SessionServices services;
   private final PartBuffer parts = new PartBuffer();
   private final List<CompletableFuture<Timed<StagedBlob>>> stagedParts = new ArrayList<>();
+
+  /** By the identity of their contents. */
+  private final Map<byte[], CompletableFuture<Timed<StagedBlob>>> prestagedParts =
+      Collections.synchronizedMap(new IdentityHashMap<>());
+
   private final BlobWriter writer;
   private final LagRecorder lags;
 
@@ -101,6 +109,17 @@ final class OutputCommitter {
         stageParts(parts.getPartCount() - (defersPart ? 1 : 0), Thread::startVirtualThread);
       }
     }
+  }
+
+  void prestagePart(WindowRange windows, byte[] content) {
+    if (hasSlices() && !assignment.isPublished() && !assignment.run().isPreview()) {
+      prestagedParts.put(content, startStaging(windows, content, Thread::startVirtualThread));
+    }
+  }
+
+  /** Such an attempt has no checkpoints, so its windows can order its blobs. */
+  private boolean hasSlices() {
+    return assignment.sliceCount() > 1;
   }
 
   /** Publishes or verifies all parts, and returns the index after their last window. */
@@ -182,17 +201,25 @@ final class OutputCommitter {
   /** Starts staging those of the first {@code partCount} parts that it has not started. */
   private void stageParts(int partCount, Executor executor) {
     for (ResultPart part : parts.listParts().subList(stagedParts.size(), partCount)) {
-      stagedParts.add(CompletableFuture.supplyAsync(() -> stagePart(part), executor));
+      CompletableFuture<Timed<StagedBlob>> prestaged = prestagedParts.remove(part.content());
+      stagedParts.add(
+          prestaged != null ? prestaged : startStaging(part.windows(), part.content(), executor));
     }
   }
 
-  private Timed<StagedBlob> stagePart(ResultPart part) {
+  private CompletableFuture<Timed<StagedBlob>> startStaging(
+      WindowRange windows, byte[] content, Executor executor) {
+    return CompletableFuture.supplyAsync(() -> stagePart(windows, content), executor);
+  }
+
+  private Timed<StagedBlob> stagePart(WindowRange windows, byte[] content) {
     double runByteCount =
-        (double) part.content().length
-            / part.windows().getWindowCount()
+        (double) content.length
+            / windows.getWindowCount()
             * assignment.run().windows().getWindowCount();
+    long position = hasSlices() ? windows.start() - assignment.windows().start() : 0;
     Timed<StagedBlob> blob =
-        Trace.measureCall(Phase.STAGING, () -> writer.stageBlob(part.content(), runByteCount));
+        Trace.measureCall(Phase.STAGING, () -> writer.stageBlob(content, runByteCount, position));
     lease.addProgress(blob.value().byteCount());
     return blob;
   }

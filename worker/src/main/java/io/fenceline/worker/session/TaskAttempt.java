@@ -38,6 +38,12 @@ public interface TaskAttempt {
   void stagePart(WindowRange windows, byte[] resultBlob, DatasetReads reads, InputState inputs);
 
   /**
+   * May start staging a part that is ahead of earlier windows. Only a later {@link #stagePart} with
+   * the same array makes it part of a commit. Thread-safe.
+   */
+  default void prestagePart(WindowRange windows, byte[] resultBlob) {}
+
+  /**
    * Blocks until the staged parts, if any, are published or verified against the published version.
    *
    * @throws io.fenceline.core.FencelineException which the caller must pass to {@link

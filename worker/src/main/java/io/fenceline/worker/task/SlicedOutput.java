@@ -10,8 +10,8 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Passes the windows that several threads evaluate to a {@link TaskOutput}, in order. A thread that
- * is ahead encodes its own windows, unless they are too few for a part. Whichever thread closes a
- * gap appends what follows it, so that staging overlaps the slowest slice. Thread-safe.
+ * is ahead encodes and stages its own windows, unless they are too few for a part. Whichever thread
+ * closes a gap appends what follows it. Thread-safe.
  */
 public final class SlicedOutput {
   /** Encoding less in order takes no longer than staging another part. */
@@ -47,7 +47,7 @@ public final class SlicedOutput {
       if (resultByteCount >= MIN_PART_BYTE_COUNT) {
         results.forEach(writer::append);
         results.clear();
-        if (writer.estimateByteCount() >= TaskOutput.MAX_PART_BYTE_COUNT) {
+        if (writer.estimateByteCount() >= output.getPartByteCount()) {
           flush();
         }
       }
@@ -58,6 +58,7 @@ public final class SlicedOutput {
       if (writer.getWindowCount() > 0) {
         var windows = new WindowRange(nextWindow - writer.getWindowCount(), nextWindow);
         byte[] resultBlob = writer.finish();
+        output.prestagePart(windows, resultBlob);
         pendingAppends.put(windows.start(), () -> output.appendPart(windows, resultBlob));
         writer = new ResultBlobWriter();
       }

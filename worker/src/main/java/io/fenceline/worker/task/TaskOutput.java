@@ -6,6 +6,7 @@ import io.fenceline.core.Times;
 import io.fenceline.core.result.ResultBlobWriter;
 import io.fenceline.core.result.WindowResult;
 import io.fenceline.core.schedule.WindowRange;
+import io.fenceline.protocol.gate.Assignment;
 import io.fenceline.protocol.gate.DatasetReads;
 import io.fenceline.protocol.gate.InputState;
 import io.fenceline.worker.session.TaskAttempt;
@@ -120,6 +121,21 @@ public final class TaskOutput {
     checkNotCancelled();
   }
 
+  /** A short run's slices end together, so only their earlier parts are written while they run. */
+  int getPartByteCount() {
+    Assignment assignment = attempt.getAssignment();
+    return assignment.sliceCount() > 1 && !assignment.isLong()
+        ? MAX_PART_BYTE_COUNT / 2
+        : MAX_PART_BYTE_COUNT;
+  }
+
+  /** Announces a later {@link #appendPart}. Any thread may call it. */
+  void prestagePart(WindowRange windows, byte[] resultBlob) {
+    if (!hasFailed) {
+      attempt.prestagePart(windows, resultBlob);
+    }
+  }
+
   /** Appends the next {@code windows} of a flow without states, which are already encoded. */
   void appendPart(WindowRange windows, byte[] resultBlob) {
     if (windows.start() != nextWindow) {
@@ -151,7 +167,7 @@ public final class TaskOutput {
     nextWindow++;
     attempt.addProgress(writer.estimateByteCount() - oldByteCount);
     if (attempt.isRevoked()
-        || writer.estimateByteCount() >= MAX_PART_BYTE_COUNT
+        || writer.estimateByteCount() >= getPartByteCount()
         || System.nanoTime() - partStartNanos >= MAX_PART_NANOS) {
       writePart(false);
     }

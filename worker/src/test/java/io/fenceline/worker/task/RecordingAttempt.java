@@ -21,6 +21,7 @@ import java.util.stream.LongStream;
 public final class RecordingAttempt implements TaskAttempt {
   public final List<String> calls = new ArrayList<>();
   public final CompletableFuture<Void> revocation = new CompletableFuture<>();
+  final List<WindowRange> prestagedParts = new ArrayList<>();
   final List<Long> stagedWindows = new ArrayList<>();
   List<Long> committedWindows = List.of();
   RuntimeException commitFailure;
@@ -75,6 +76,11 @@ public final class RecordingAttempt implements TaskAttempt {
   public void stagePart(
       WindowRange part, byte[] resultBlob, DatasetReads reads, InputState inputs) {
     stagePart(part, resultBlob, reads);
+  }
+
+  @Override
+  public void prestagePart(WindowRange part, byte[] resultBlob) {
+    prestagedParts.add(part);
   }
 
   @Override

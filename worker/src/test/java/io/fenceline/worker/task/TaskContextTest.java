@@ -13,6 +13,7 @@ import io.fenceline.core.record.ColumnType;
 import io.fenceline.core.record.Schema;
 import io.fenceline.core.result.ResultKeys;
 import io.fenceline.core.result.WindowResult;
+import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.flow.CompiledFlow;
 import io.fenceline.flow.DatasetBinding;
 import io.fenceline.flow.FlowCompiler;
@@ -70,6 +71,7 @@ class TaskContextTest {
     CompletableFuture.runAsync(() -> appendSlice(output, 4, 44, KEYS)).join();
     appendSlice(output, 46, 48, KEYS);
     assertThat(attempt.stagedWindows).isEmpty();
+    assertThat(attempt.prestagedParts).extracting(WindowRange::start).contains(4L);
     appendSlice(output, 1, 4, KEYS);
     task.getOutput().commitWindows();
 
