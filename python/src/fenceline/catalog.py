@@ -106,6 +106,11 @@ class CatalogClient:
     def list_datasets(self) -> list[Json]:
         return list(self._transport.fetch_json(Request(build_path("datasets")))["datasets"])
 
+    def list_specs(self, dataset: str) -> list[Json]:
+        """Return the stored specifications by which imports read the sources of `dataset`."""
+        request = Request(build_path("datasets", dataset, "specs"))
+        return list(self._transport.fetch_json(request)["specs"])
+
     def open_dataset(self, dataset: str) -> None:
         """Make `dataset` live: its frontier follows the cluster's clock."""
         self._transport.post_json(build_path("datasets", dataset, "open"), {})

@@ -12,7 +12,7 @@ from fenceline.transport import Request, Transport
 
 _CHUNK_BYTE_COUNT = 1 << 20
 _IMPORT_TIMEOUT_SECONDS = 3_600
-_LIST_OPTIONS = {"key", "columns", "null_values", "column_names"}
+_LIST_OPTIONS = {"key", "columns", "null_values", "column_names", "skip_prefixes"}
 _TIME_COLUMN_OPTIONS = {"event_time", "known_time"}
 _REQUEST_OPTIONS = {
     "known_delay",
@@ -24,6 +24,7 @@ _REQUEST_OPTIONS = {
     "sparse",
     "private",
     "stop_streams",
+    "spec",
 }
 
 
@@ -54,6 +55,9 @@ class ReadOptions(TypedDict, total=False):
     column_null_values: Mapping[str, str | Sequence[str]]
     column_names: Sequence[str]
     header_rows: int
+    footer_rows: int
+    skip_prefixes: str | Sequence[str]
+    period: Literal["start", "end"]
     event_time_shift: str
     session_close: str
 
@@ -75,6 +79,7 @@ class ImportOptions(ReadOptions, total=False):
     sparse: bool
     private: bool
     stop_streams: bool
+    spec: str
 
 
 def encode_read_options(options: Mapping[str, Any]) -> Json:

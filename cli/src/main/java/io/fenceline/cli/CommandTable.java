@@ -126,6 +126,7 @@ final class CommandTable {
     COMMANDS.put("dataset history", DatasetCommands.History.class);
     COMMANDS.put("dataset list", DatasetCommands.ListDatasets.class);
     COMMANDS.put("dataset open", DatasetCommands.Open.class);
+    COMMANDS.put("dataset specs", DatasetCommands.Specs.class);
     COMMANDS.put("dataset close", DatasetCommands.Close.class);
     COMMANDS.put("dataset read", DatasetCommands.Read.class);
     COMMANDS.put("dataset show", DatasetCommands.Show.class);

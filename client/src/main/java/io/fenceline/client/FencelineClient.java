@@ -98,6 +98,11 @@ public final class FencelineClient {
     return new ImportClient(connection).importFiles(request, files);
   }
 
+  /** Returns the stored specifications of a dataset's sources. */
+  public List<ImportApi.SourceSpec> listSpecs(String dataset) {
+    return connection.call(ImportApi.LIST_SPECS, new ImportApi.SpecsRequest(dataset)).specs();
+  }
+
   /** Opens an exactly-once producer, which fences any other that has {@code producerId}. */
   public FeedProducer openProducer(String dataset, String producerId) {
     return new FeedProducer(connection, dataset, producerId);

@@ -29,6 +29,14 @@ public final class ImportApi {
               CompactResult.class)
           .withReadTimeout(Duration.ofHours(1));
 
+  public static final Endpoint<SpecsRequest, SourceSpecList> LIST_SPECS =
+      Endpoint.get(
+          "/v1/datasets/{dataset}/specs",
+          Permission.READ,
+          "List the stored specifications of a dataset's sources",
+          SpecsRequest.class,
+          SourceSpecList.class);
+
   /** The unit in which the gateway stores and hashes a file. File ids depend on it. */
   public static final int BLOCK_BYTE_COUNT = 4 << 20;
 
@@ -38,6 +46,18 @@ public final class ImportApi {
   public static long findTailOffset(long byteCount) {
     return Math.max(0, byteCount / BLOCK_BYTE_COUNT - 1) * BLOCK_BYTE_COUNT;
   }
+
+  public record SpecsRequest(String dataset) {}
+
+  public record SourceSpecList(List<SourceSpec> specs) {}
+
+  /**
+   * How a dataset reads the files of one source.
+   *
+   * @param flags all of its settings, as the arguments of a shell command
+   * @param options those that describe the cells, which a feed or a Kafka source can use too
+   */
+  public record SourceSpec(String name, String flags, ReadOptions options) {}
 
   public record CompactRequest(String dataset) {}
 
@@ -74,6 +94,7 @@ public final class ImportApi {
    * @param knownDelay a duration such as {@code 15m}, for files without known times
    * @param tailFirstByteCount the size of a single file whose bytes from {@link #findTailOffset} on
    *     precede the others. With its footer, the gateway can decode the file while it arrives
+   * @param spec the name of the {@link SourceSpec} to read by, and to store this request's flags in
    */
   public record ImportRequest(
       String dataset,
@@ -89,7 +110,12 @@ public final class ImportApi {
       @Nullable MissingColumns missingColumns,
       boolean sparse,
       boolean isPrivate,
-      boolean stopStreams) {
+      boolean stopStreams,
+      @Nullable String spec) {
+    public ImportRequest withSpec(@Nullable String value) {
+      return Records.replaceComponent(this, "spec", value);
+    }
+
     /** Lets a backfill stop the live streams that read the dataset. */
     public ImportRequest withStopStreams(boolean value) {
       return Records.replaceComponent(this, "stopStreams", value);
@@ -161,6 +187,7 @@ public final class ImportApi {
    * @param skippedFiles the files whose content the dataset already had
    * @param columns the value columns of the added files
    * @param notes what the importer assumed or renamed
+   * @param spec the specification that the import read by or stored, if any
    */
   public record ImportResult(
       String dataset,
@@ -169,5 +196,11 @@ public final class ImportApi {
       List<String> skippedFiles,
       List<Schema.Column> columns,
       List<String> notes,
-      long skippedRowCount) {}
+      long skippedRowCount,
+      @Nullable SourceSpec spec,
+      boolean storedSpec) {
+    public ImportResult withSpec(SourceSpec value, boolean isStored) {
+      return Records.replaceComponent(Records.replaceComponent(this, "spec", value), "storedSpec", isStored);
+    }
+  }
 }

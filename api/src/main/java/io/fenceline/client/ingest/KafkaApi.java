@@ -1,5 +1,6 @@
 package io.fenceline.client.ingest;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.fenceline.client.http.Empty;
 import io.fenceline.client.http.Endpoint;
 import io.fenceline.client.http.Permission;
@@ -47,12 +48,14 @@ public final class KafkaApi {
   private KafkaApi() {}
 
   /**
-   * A topic whose record values are JSON objects, each one row.
+   * A topic whose record values are JSON objects or Avro records, each one row.
    *
    * @param name identifies the source, and its committed offsets, within the dataset
    * @param propertiesFile a file of consumer properties, such as credentials, on every gateway
    * @param skipInvalid drop a record that is not a valid row, instead of stopping before it
    * @param absentAsNull a field that a revision omits is null, instead of stopping the source
+   * @param schemaRegistry the URL of the registry with the schemas of Avro values that start with an id
+   * @param avroSchema the schema, as JSON text, of Avro values without an id
    */
   public record KafkaSource(
       String dataset,
@@ -63,7 +66,9 @@ public final class KafkaApi {
       @Nullable String propertiesFile,
       boolean skipInvalid,
       @Nullable Repeats repeats,
-      boolean absentAsNull) {
+      boolean absentAsNull,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String schemaRegistry,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String avroSchema) {
     public static KafkaSource of(
         String dataset, String name, String bootstrapServers, String topic) {
       return Records.createRecord(KafkaSource.class, dataset, name, bootstrapServers, topic);
@@ -75,6 +80,14 @@ public final class KafkaApi {
 
     public KafkaSource withPropertiesFile(@Nullable String value) {
       return Records.replaceComponent(this, "propertiesFile", value);
+    }
+
+    public KafkaSource withSchemaRegistry(@Nullable String value) {
+      return Records.replaceComponent(this, "schemaRegistry", value);
+    }
+
+    public KafkaSource withAvroSchema(@Nullable String value) {
+      return Records.replaceComponent(this, "avroSchema", value);
     }
 
     public KafkaSource withSkipInvalid(boolean value) {

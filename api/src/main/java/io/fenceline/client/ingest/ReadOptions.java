@@ -1,5 +1,6 @@
 package io.fenceline.client.ingest;
 
+import io.fenceline.core.Records;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
@@ -52,7 +53,10 @@ public record ReadOptions(
     @Nullable String knownTimeOfDay,
     @Nullable String knownAt,
     @Nullable String knownTimeFromFilename,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, List<String>> columnNullValues) {
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, List<String>> columnNullValues,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer footerRows,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> skipPrefixes,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String period) {
   public static final String KEY = "symbol";
   public static final String EVENT_TIME = "event_time";
   public static final String KNOWN_TIME = "known_time";
@@ -68,11 +72,24 @@ public record ReadOptions(
     types = Map.copyOf(requireNonNullElse(types, Map.of()));
     nullValues = List.copyOf(requireNonNullElse(nullValues, List.of()));
     columnNames = List.copyOf(requireNonNullElse(columnNames, List.of()));
+    skipPrefixes = List.copyOf(requireNonNullElse(skipPrefixes, List.of()));
     var sortedNullValues = new TreeMap<>(requireNonNullElse(columnNullValues, Map.of()));
     sortedNullValues.replaceAll((_, values) -> List.copyOf(values));
     columnNullValues = Collections.unmodifiableMap(sortedNullValues);
     if (headerRows != null && (headerRows < 0 || headerRows > MAX_HEADER_ROWS)) {
       throw createError("--header-rows", headerRows.toString(), "0 to " + MAX_HEADER_ROWS);
+    }
+    if (footerRows != null && (footerRows < 0 || footerRows > MAX_HEADER_ROWS)) {
+      throw createError("--footer-rows", footerRows.toString(), "0 to " + MAX_HEADER_ROWS);
+    }
+    if (skipPrefixes.contains("")) {
+      throw createError("--skip-prefix", "", "at least one character");
+    }
+    if (period != null && !List.of("start", "end").contains(period)) {
+      throw createError("--period", period, "start or end");
+    }
+    if (period != null && timeUnit != null) {
+      throw createError("--period", period, "no --time-unit beside it; use --known-time-unit");
     }
     if (keySeparator != null && keySeparator.isEmpty()) {
       throw createError("--key-separator", "", "at least one character");
@@ -96,6 +113,11 @@ public record ReadOptions(
     return options == null ? createDefault() : options;
   }
 
+  /** Returns these options for a feed, whose rows are known when they arrive. */
+  public ReadOptions withoutFileTime() {
+    return Records.replaceComponent(Records.replaceComponent(this, "knownAt", null), "knownTimeFromFilename", null);
+  }
+
   public String getEventTimeName() {
     return requireNonNullElse(eventTime, EVENT_TIME);
   }
@@ -103,6 +125,10 @@ public record ReadOptions(
   /** Returns the number of header rows: by default 1, or 0 if {@code columnNames} are given. */
   public int getHeaderRowCount() {
     return requireNonNullElse(headerRows, columnNames.isEmpty() ? 1 : 0);
+  }
+
+  public int getFooterRowCount() {
+    return requireNonNullElse(footerRows, 0);
   }
 
   public String getKeySeparator() {

@@ -1,5 +1,6 @@
 package io.fenceline.cli.datasets;
 
+import io.fenceline.client.ingest.ImportApi.SourceSpec;
 import io.fenceline.cli.ClientCommand;
 import io.fenceline.cli.JsonOption;
 import io.fenceline.cli.OutputOptions;
@@ -80,6 +81,16 @@ public final class DatasetCommands {
     protected void execute() {
       Dataset dataset = createClient().openDataset(name);
       printStatus("Dataset %s is live, with frontier %s".formatted(name, dataset.frontier()));
+    }
+  }
+
+  @Command(description = "List the stored specifications by which imports read the dataset's sources.")
+  public static final class Specs extends DatasetCommand {
+    @Override
+    protected void execute() throws IOException {
+      for (SourceSpec spec : createClient().listSpecs(name)) {
+        printLine((spec.name() + ": " + spec.flags()).strip());
+      }
     }
   }
 

@@ -1,5 +1,6 @@
 package io.fenceline.cli.ingest;
 
+import io.fenceline.ingest.table.Decompression;
 import static java.util.Objects.requireNonNullElse;
 
 import io.fenceline.cli.ClientCommand;
@@ -73,6 +74,7 @@ public final class FeedSendCommand extends ClientCommand {
   @Mixin private RepeatsOption repeats;
   @Mixin private PrivateOption privacy;
 
+  @Mixin private SpecOption spec;
   @Mixin private ReadFlags readFlags;
 
   @Override
@@ -84,13 +86,13 @@ public final class FeedSendCommand extends ClientCommand {
     if (!isStdin()) {
       ImportClient.requireReadableFile(file);
     }
-    ReadOptions options = readFlags.toOptions();
+    ReadOptions options = spec.resolveOptions(readFlags, () -> createClient().listSpecs(dataset));
     var feed = new LazyFeed(createClient());
     try (feed) {
       Set<String> notes = new HashSet<>();
       var decoder =
           new FeedDecoder(new Schema(feed.schema.columns()), options)
-              .reportNotes(note -> {
+              .skipHolidayRows().reportNotes(note -> {
                 if (notes.add(note)) {
                   printStatus("Note: " + note);
                 }
@@ -120,7 +122,7 @@ public final class FeedSendCommand extends ClientCommand {
       return;
     }
     options.checkUnnamedSource("Standard input");
-    InputStream input = SourceFile.decompressIfGzip(getTerminal().in());
+    InputStream input = Decompression.openStream(getTerminal().in());
     input.mark(MAGIC_BYTE_COUNT);
     InputFormat format =
         requireNonNullElse(

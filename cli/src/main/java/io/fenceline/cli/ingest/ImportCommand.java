@@ -1,5 +1,6 @@
 package io.fenceline.cli.ingest;
 
+import io.fenceline.client.ingest.ImportApi.SourceSpec;
 import io.fenceline.cli.ClientCommand;
 import io.fenceline.cli.PrivateOption;
 import io.fenceline.client.ingest.ImportApi.ImportRequest;
@@ -27,8 +28,14 @@ public final class ImportCommand extends ClientCommand {
       index = "1..*",
       arity = "1..*",
       paramLabel = "FILE",
-      description = "Delimited text (also gzip), Parquet, Arrow IPC or JSON Lines.")
+      description = "Delimited text or JSON Lines, also in gzip, Zstandard or ZIP; Parquet; Arrow IPC.")
   private List<Path> files;
+
+  @Option(
+      names = "--spec",
+      paramLabel = "NAME",
+      description = "Read by the dataset's specification of this name, and store any other flags in it.")
+  private @Nullable String specName;
 
   @Mixin private ReadFlags readFlags;
 
@@ -86,7 +93,7 @@ public final class ImportCommand extends ClientCommand {
     var request =
         ImportRequest.of(dataset)
             .withOptions(readFlags.toOptions())
-            .withKnownDelay(knownDelay)
+            .withSpec(specName).withKnownDelay(knownDelay)
             .withRepeats(repeats.getValue())
             .withBackfill(isBackfill)
             .withTies(ties)
@@ -97,6 +104,10 @@ public final class ImportCommand extends ClientCommand {
             .withStopStreams(stopsStreams);
     ImportResult result = createClient().importFiles(request, files);
     result.notes().forEach(note -> printStatus("Note: " + note));
+    SourceSpec spec = result.spec();
+    if (spec != null && !spec.flags().isEmpty()) {
+      printStatus("%s the specification '%s': %s".formatted(result.storedSpec() ? "Stored" : "Read by", spec.name(), spec.flags()));
+    }
     result.skippedFiles().forEach(file -> printStatus("Skipped " + file + ": already imported"));
     if (result.skippedRowCount() > 0) {
       printStatus(

@@ -1,5 +1,6 @@
 package io.fenceline.cli.ingest;
 
+import java.nio.file.Files;
 import static java.util.Objects.requireNonNullElse;
 
 import io.fenceline.cli.ClientCommand;
@@ -64,21 +65,34 @@ public final class KafkaCommands {
     private boolean readsAbsentAsNull;
 
     @Mixin private RepeatsOption repeats;
+    @Option(
+        names = "--schema-registry",
+        paramLabel = "URL",
+        description = "The registry with the schemas of Avro records that start with a schema id.")
+    private @Nullable String schemaRegistry;
+
+    @Option(
+        names = "--avro-schema",
+        paramLabel = "FILE",
+        description = "The schema of Avro records that have no schema id.")
+    private @Nullable Path avroSchemaFile;
+
+    @Mixin private SpecOption spec;
     @Mixin private ReadFlags readFlags;
 
     @Override
-    protected void execute() {
+    protected void execute() throws IOException {
       var source =
           new KafkaSource(
               dataset,
               requireNonNullElse(name, topic),
               bootstrapServers,
               topic,
-              readFlags.toOptions(),
+              spec.resolveOptions(readFlags, () -> createClient().listSpecs(dataset)),
               propertiesFile == null ? null : propertiesFile.toAbsolutePath().toString(),
               skipsInvalid,
               repeats.getValue(),
-              readsAbsentAsNull);
+              readsAbsentAsNull, schemaRegistry, avroSchemaFile == null ? null : Files.readString(avroSchemaFile));
       callEndpoint(KafkaApi.ADD, source);
       printStatus("Source %s feeds %s from topic %s".formatted(source.name(), dataset, topic));
     }

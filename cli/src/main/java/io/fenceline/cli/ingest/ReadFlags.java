@@ -54,7 +54,7 @@ final class ReadFlags {
       names = "--record-id",
       paramLabel = "COLUMN",
       description =
-          "An integer that separates records with one key and event time. Default: record_id.")
+          "Separates records with one key and event time. Text needs --type COLUMN=string. Default: record_id.")
   private @Nullable String recordId;
 
   @Option(
@@ -143,6 +143,24 @@ final class ReadFlags {
   private @Nullable Integer headerRows;
 
   @Option(
+      names = "--footer-rows",
+      paramLabel = "COUNT",
+      description = "The number of rows after the data of delimited text, such as a total.")
+  private @Nullable Integer footerRows;
+
+  @Option(
+      names = "--skip-prefix",
+      paramLabel = "TEXT",
+      description = "Skip each row of delimited text that starts with this text.")
+  private List<String> skipPrefixes = new ArrayList<>();
+
+  @Option(
+      names = "--period",
+      paramLabel = "start|end",
+      description = "The event times are months, quarters or years, and mean their first or last day.")
+  private @Nullable String period;
+
+  @Option(
       names = "--event-time-shift",
       paramLabel = "DURATION",
       description = "Added to each event time, such as 1m for minute bars stamped at their open.")
@@ -220,7 +238,7 @@ final class ReadFlags {
         knownTimeOfDay,
         knownAt,
         knownTimeFromFilename,
-        groupColumnNullValues());
+        groupColumnNullValues(), footerRows, skipPrefixes, period);
   }
 
   private Map<String, List<String>> groupColumnNullValues() {

@@ -1,5 +1,6 @@
 package io.fenceline.gateway.ingest;
 
+import io.fenceline.ingest.importer.SpecRegistry;
 import io.fenceline.client.datasets.DatasetApi;
 import io.fenceline.client.datasets.SnapshotSummary;
 import io.fenceline.client.ingest.ImportApi;
@@ -52,6 +53,7 @@ final class HistoryRoutes implements RouteGroup {
   @Override
   public void registerRoutes(Router router) {
     router.add(ImportApi.IMPORT, this::importFiles);
+    router.add(ImportApi.LIST_SPECS, (_, request) -> new ImportApi.SourceSpecList(new SpecRegistry(context).describeSpecs(request.dataset())));
     router.add(DatasetApi.REVERT_DATASET, this::revertDataset);
   }
 

@@ -1,5 +1,7 @@
 package io.fenceline.ingest.feed;
 
+import java.util.BitSet;
+import io.fenceline.ingest.mapping.HolidayRows;
 import io.fenceline.client.ingest.FeedApi;
 import io.fenceline.client.ingest.InputFormat;
 import io.fenceline.client.ingest.ReadOptions;
@@ -44,6 +46,7 @@ public final class FeedDecoder {
   private final ReadOptions options;
   private final BooleanSupplier hasTypedKeys;
   private boolean checksKnownColumns;
+  private boolean skipsHolidayRows;
 
   /** Whether this decoder has read all rows of the dataset, and they are all at midnight. */
   private boolean hasOnlyMidnights;
@@ -92,6 +95,12 @@ public final class FeedDecoder {
     return this;
   }
 
+  /** Leaves out the {@link HolidayRows}. */
+  public FeedDecoder skipHolidayRows() {
+    skipsHolidayRows = true;
+    return this;
+  }
+
   /** Passes the notes on valid rows to {@code notes}, once for each batch that they concern. */
   public FeedDecoder reportNotes(Consumer<String> notes) {
     this.notes = notes;
@@ -117,6 +126,10 @@ public final class FeedDecoder {
       for (SourceChunk chunk = table.readChunk(selectedIndexes);
           chunk != null;
           chunk = table.readChunk(selectedIndexes)) {
+        chunk = removeHolidayRows(mapping, chunk);
+        if (chunk.rowCount() == 0) {
+          continue;
+        }
         Map<String, Integer> untypedIndexes = new LinkedHashMap<>(valueIndexes);
         untypedIndexes.keySet().removeAll(knownColumns.keySet());
         resolver.inferTypes(untypedIndexes, mapping, chunk);
@@ -225,6 +238,19 @@ public final class FeedDecoder {
             .anyMatch(row ->
                 batch.columns().get(index).getValue(row) instanceof Double value
                     && !ValueColumn.isExactInteger(value));
+  }
+
+  /** A batch needs a row, so only {@code feed send} skips rows. */
+  private SourceChunk removeHolidayRows(ColumnMapping mapping, SourceChunk chunk) {
+    if (!skipsHolidayRows || options.sessionClose() == null) {
+      return chunk;
+    }
+    BitSet rows = HolidayRows.findRows(TimeRules.createForFeed(options), mapping, chunk);
+    if (rows.isEmpty()) {
+      return chunk;
+    }
+    notes.accept(HolidayRows.NOTE);
+    return chunk.selectRows(HolidayRows.listOtherRows(rows, chunk));
   }
 
   private void addKnownColumns(Schema schema) {

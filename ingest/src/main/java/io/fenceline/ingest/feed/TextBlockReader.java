@@ -1,5 +1,6 @@
 package io.fenceline.ingest.feed;
 
+import java.util.List;
 import io.fenceline.client.ingest.InputFormat;
 import io.fenceline.client.ingest.ReadOptions;
 import io.fenceline.core.ErrorCode;
@@ -23,6 +24,7 @@ public final class TextBlockReader {
   private final String name;
   private final Reader input;
   private final Charset charset;
+  private final List<String> skipPrefixes;
   private final char[] buffer = new char[BLOCK_CHARACTER_COUNT];
 
   /** Null in JSON Lines, where a quote never spans lines. */
@@ -53,6 +55,11 @@ public final class TextBlockReader {
     this.name = name;
     charset = options.getCharset();
     this.input = new InputStreamReader(input, SourceFile.createDecoder(charset));
+    if (options.getFooterRowCount() > 0) {
+      throw new FencelineException(
+          ErrorCode.INVALID_ARGUMENT, name + " has no last rows for --footer-rows; use --skip-prefix");
+    }
+    skipPrefixes = options.skipPrefixes();
     if (format == InputFormat.CSV) {
       delimiters = options.listCandidateDelimiters();
       missingHeaderRowCount = options.getHeaderRowCount();
@@ -126,7 +133,7 @@ public final class TextBlockReader {
   private void endRow() {
     String text = row.append('\n').toString();
     if (missingHeaderRowCount > 0) {
-      missingHeaderRowCount -= text.isBlank() ? 0 : 1;
+      missingHeaderRowCount -= text.isBlank() || skipPrefixes.stream().anyMatch(text::startsWith) ? 0 : 1;
       header.append(text);
       headerLineCount = lineCount;
       if (delimiters != null && missingHeaderRowCount == 0) {

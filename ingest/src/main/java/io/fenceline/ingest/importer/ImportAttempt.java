@@ -1,5 +1,6 @@
 package io.fenceline.ingest.importer;
 
+import io.fenceline.core.ContentHash;
 import io.fenceline.client.ingest.ImportApi.ImportRequest;
 import io.fenceline.client.ingest.ImportApi.ImportResult;
 import io.fenceline.core.ErrorCode;
@@ -113,6 +114,11 @@ final class ImportAttempt {
     }
   }
 
+  /** Returns the id of a file that the dataset has after {@link #importFiles}. */
+  ContentHash getFileId(List<Upload> uploads) {
+    return rules.computeFileId(files.getNewUploads().isEmpty() ? uploads.getFirst() : files.getNewUploads().getFirst());
+  }
+
   /** Starts again if a column of an export proves to be int64 after its first values. */
   private ImportResult importNewFiles(ScratchSpace uploadSpace) {
     Set<String> integerNames = new HashSet<>();
@@ -180,7 +186,7 @@ final class ImportAttempt {
           (readNanos - startNanos) / Times.MILLISECOND,
           (System.nanoTime() - readNanos) / Times.MILLISECOND);
       notes.addAll(repeats.getNotes());
-      long rowCount = readRowCount - repeats.getSkippedRowCount();
+      long rowCount = readRowCount - repeats.getSkippedRowCount() - sources.getSkippedRows().getHolidayCount();
       context.addToCounter("imported_row_count", rowCount);
       return createResult(rowCount, repeats.getSkippedRowCount(), sources.getSchema());
     }
@@ -380,6 +386,6 @@ final class ImportAttempt {
         files.getSkippedFileNames(),
         schema.columns(),
         List.copyOf(notes),
-        skippedRowCount);
+        skippedRowCount, null, false);
   }
 }

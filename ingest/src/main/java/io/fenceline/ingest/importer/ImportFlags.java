@@ -30,7 +30,7 @@ record ImportFlags(SortedMap<String, String> valuesByName) {
 
   private static final Map<String, String> SINGULAR_NAMES =
       Map.of(
-          "types", "type", "null_values", "null_value", "column_null_values", "column_null_value");
+          "skip_prefixes", "skip_prefix", "types", "type", "null_values", "null_value", "column_null_values", "column_null_value");
 
   private static final Set<String> KNOWN_TIME_NAMES =
       Set.of(
@@ -98,9 +98,7 @@ record ImportFlags(SortedMap<String, String> valuesByName) {
     List<String> differences =
         names.stream()
             .map(name ->
-                "--%s was %s and is now %s"
-                    .formatted(
-                        SINGULAR_NAMES.getOrDefault(name, name).replace('_', '-'),
+                "%s was %s and is now %s".formatted(formatFlag(name),
                         earlier.getOrDefault(name, "not given"),
                         valuesByName.getOrDefault(name, "not given")))
             .toList();
@@ -110,6 +108,10 @@ record ImportFlags(SortedMap<String, String> valuesByName) {
                 + " --to SNAPSHOT` with a snapshot from before that import, or `--to empty`, and"
                 + " import again. To keep its rows, leave the file out")
             .formatted(fileName, String.join("; ", differences), dataset));
+  }
+
+  static String formatFlag(String name) {
+    return "--" + SINGULAR_NAMES.getOrDefault(name, name).replace('_', '-');
   }
 
   /** Omits a default value, so that a release that adds a flag finds no difference. */

@@ -1,5 +1,9 @@
 package io.fenceline.ingest.importer;
 
+import java.util.concurrent.atomic.LongAdder;
+import java.util.Arrays;
+import java.util.BitSet;
+import io.fenceline.ingest.mapping.HolidayRows;
 import static java.util.Objects.requireNonNull;
 
 import io.fenceline.client.ingest.ImportApi.Repeats;
@@ -48,6 +52,8 @@ final class ImportSources {
   private final Set<String> notes = new LinkedHashSet<>();
   private final NavigableMap<Long, Source> sourcesByFirstOrdinal = new TreeMap<>();
   private final Set<String> valueNotes = new ConcurrentSkipListSet<>();
+  private final SkippedRows skippedRows = new SkippedRows();
+  private final LongAdder prefixedRowCount = new LongAdder();
   private final Schema schema;
   private final Schema batchSchema;
   private volatile boolean hasPartialRows;
@@ -85,7 +91,9 @@ final class ImportSources {
       }
     }
     notes.addAll(resolver.listNotes());
-    schema = resolver.buildSchema(ColumnType.FLOAT64);
+    // An export's columns all exist in its dataset, so its copy keeps them.
+    boolean isExport = samples.stream().allMatch(sample -> sample.mapping().hasExportLayout());
+    schema = resolver.buildSchema(isExport ? ColumnType.FLOAT64 : null);
     List<String> untypedNames =
         sources.stream()
             .flatMap(source -> source.valueIndexesByName().keySet().stream())
@@ -94,7 +102,7 @@ final class ImportSources {
             .toList();
     if (!untypedNames.isEmpty()) {
       notes.add(
-          "The columns %s have only markers of missing values, so the dataset gets each with its first value. To add one before that, import with its --type"
+          "The columns %s have only missing values, so the dataset gets each with its first value. To add one before that, import with its --type"
               .formatted(untypedNames));
     }
     batchSchema =
@@ -141,6 +149,10 @@ final class ImportSources {
     return readRowCount;
   }
 
+  SkippedRows getSkippedRows() {
+    return skippedRows;
+  }
+
   IncomingKeys getKeys() {
     return keys;
   }
@@ -172,6 +184,7 @@ final class ImportSources {
   /** Converts every row, passing batches to {@code consumer} in parallel. Returns the row count. */
   long readRows(TaskGroup tasks, Consumer<RecordBatch> consumer) {
     long rowCount = 0;
+    prefixedRowCount.reset();
     try {
       for (Source source : sources) {
         sourcesByFirstOrdinal.put(rowCount, source);
@@ -184,6 +197,12 @@ final class ImportSources {
     FileTimes.checkOutliers(sources.stream().map(source -> source.sample().times()).toList());
     rules.times().findNote().ifPresent(notes::add);
     notes.addAll(valueNotes);
+    if (skippedRows.getHolidayCount() > 0) {
+      notes.add(HolidayRows.NOTE + ": " + skippedRows.getHolidayCount());
+    }
+    if (prefixedRowCount.sum() > 0) {
+      notes.add("Rows with a --skip-prefix were skipped: " + prefixedRowCount.sum());
+    }
     readRowCount = rowCount;
     return rowCount;
   }
@@ -234,7 +253,10 @@ final class ImportSources {
         (chunk, firstRow) -> {
           SourceChunk rows = hasNumberedRows() ? chunk.withoutFieldSets() : chunk;
           executor.execute(() -> {
-            RecordBatch batch = converter.convertChunk(rows, firstOrdinal + firstRow);
+            RecordBatch batch = convertRows(source, converter, rows, firstOrdinal + firstRow);
+            if (batch == null) {
+              return;
+            }
             List<Integer> undecidedIndexes = source.sample().undecidedIndexes();
             if (!undecidedIndexes.isEmpty()) {
               TimeOfDayCheck.checkColumns(
@@ -249,6 +271,23 @@ final class ImportSources {
           });
           return true;
         });
+  }
+
+  /** Leaves out the {@link HolidayRows}, and returns null if there are no others. */
+  private @Nullable RecordBatch convertRows(
+      Source source, RecordConverter converter, SourceChunk chunk, long firstOrdinal) {
+    BitSet holidayRows = HolidayRows.findRows(rules.times(), source.sample().mapping(), chunk);
+    if (holidayRows.isEmpty()) {
+      return converter.convertChunk(chunk, firstOrdinal);
+    }
+    holidayRows.stream().forEach(row -> skippedRows.addHolidayRow(firstOrdinal + row));
+    int[] rows = HolidayRows.listOtherRows(holidayRows, chunk);
+    if (rows.length == 0) {
+      return null;
+    }
+    RecordBatch batch = converter.convertChunk(chunk.selectRows(rows), firstOrdinal);
+    Arrays.setAll(batch.ordinals(), row -> firstOrdinal + rows[row]);
+    return batch;
   }
 
   private interface ChunkVisitor {
@@ -267,6 +306,7 @@ final class ImportSources {
         rowCount += chunk.rowCount();
         chunk = table.readChunk(columnIndexes);
       }
+      prefixedRowCount.add(table.getSkippedRowCount());
     }
     return rowCount;
   }

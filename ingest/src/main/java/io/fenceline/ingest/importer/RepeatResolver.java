@@ -30,7 +30,7 @@ final class RepeatResolver {
 
   private final RepeatRules rules;
   private final StoredRecords storedRecords;
-  private final SkippedRows skippedRows = new SkippedRows();
+  private final SkippedRows skippedRows;
   private final Set<String> keys = ConcurrentHashMap.newKeySet();
   private final Set<LongRange> eventTimeRanges = ConcurrentHashMap.newKeySet();
   private final Set<String> notes = new ConcurrentSkipListSet<>();
@@ -50,6 +50,7 @@ final class RepeatResolver {
       StoredRecords storedRecords,
       boolean isLive) {
     records = isLive ? new RecordFilter() : null;
+    skippedRows = sources.getSkippedRows();
     Schema imported = sources.getSchema();
     Stream<Schema.Column> omitted =
         storedRecords.schema().columns().stream()
@@ -110,7 +111,7 @@ final class RepeatResolver {
             () -> rules.sources().getRowCount() + restatedRowCount.getAndIncrement());
     RecordBatch rows = resolver.resolveRows(storedRecords);
     maxHiddenOrdinal.accumulateAndGet(resolver.getMaxHiddenOrdinal(), Math::max);
-    if (isSecondPass) {
+    if (isSecondPass || (skippedRows.getHolidayCount() > 0 && !needsSecondPass())) {
       skippedRows.renumberRows(rows);
     }
     if (rows.rowCount() == 0) {

@@ -5,29 +5,48 @@ import io.fenceline.core.segment.LongRange;
 import java.util.Arrays;
 
 /**
- * The rows of an import that equal earlier ones, by ordinal. It takes two bits a row, and nothing
+ * The rows of an import that equal earlier ones or are empty on a holiday, by ordinal. It takes two bits a row, and nothing
  * while it is empty. Thread-safe.
  */
 final class SkippedRows {
   private long[] words = {};
   private long[] countsBeforeWord = {};
   private long count;
+  private long holidayCount;
   private LongRange eventTimes = new LongRange(Long.MAX_VALUE, Long.MIN_VALUE);
 
   /** Adds a row, unless it has been added. */
   synchronized void addRow(long ordinal, long eventTime) {
-    int wordIndex = Math.toIntExact(ordinal / Long.SIZE);
-    if (wordIndex >= words.length) {
-      words = Arrays.copyOf(words, 2 * wordIndex + 1);
-    }
-    count += ~words[wordIndex] >>> ordinal & 1;
-    words[wordIndex] |= 1L << ordinal;
+    addOrdinal(ordinal);
     eventTimes =
         new LongRange(Math.min(eventTimes.min(), eventTime), Math.max(eventTimes.max(), eventTime));
   }
 
+  /** Adds a row that the sorter does not get, before any row that equals another. */
+  synchronized void addHolidayRow(long ordinal) {
+    addOrdinal(ordinal);
+    holidayCount++;
+  }
+
+  private void addOrdinal(long ordinal) {
+    int wordIndex = Math.toIntExact(ordinal / Long.SIZE);
+    if (wordIndex >= words.length) {
+      words = Arrays.copyOf(words, 2 * wordIndex + 1);
+    }
+    if ((words[wordIndex] >>> ordinal & 1) == 0) {
+      count++;
+      words[wordIndex] |= 1L << ordinal;
+      countsBeforeWord = new long[0];
+    }
+  }
+
+  /** Counts the rows that equal earlier ones. */
   synchronized long getCount() {
-    return count;
+    return count - holidayCount;
+  }
+
+  synchronized long getHolidayCount() {
+    return holidayCount;
   }
 
   synchronized LongRange getEventTimes() {

@@ -1,5 +1,6 @@
 package io.fenceline.ingest.kafka;
 
+import io.fenceline.client.ingest.KafkaApi.KafkaSource;
 import io.fenceline.client.ingest.ReadOptions;
 import io.fenceline.core.Codec;
 import io.fenceline.core.ErrorCode;
@@ -30,7 +31,7 @@ import tools.jackson.core.json.JsonReadFeature;
 import tools.jackson.databind.ObjectReader;
 
 /**
- * Decodes records whose values are JSON objects.
+ * Decodes records whose values a {@link KafkaValueReader} turns into JSON objects.
  *
  * <p>Invariant: records are decoded together only if that gives the rows of decoding them one after
  * another, so that the boundaries of polls change nothing. Thread-safe.
@@ -41,13 +42,15 @@ final class KafkaRecordDecoder {
       Codec.getJsonMapper().reader().with(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS);
 
   private final ReadOptions options;
+  private final KafkaValueReader valueReader;
   private final OptionalFields optionalFields;
 
   /** {@code presentNames} are the selected fields that at least one of the records has. */
   record DecodedRecords(RecordBatch batch, List<String> presentNames, List<String> notes) {}
 
-  KafkaRecordDecoder(ReadOptions options) {
-    this.options = options;
+  KafkaRecordDecoder(KafkaSource source) {
+    options = ReadOptions.orDefault(source.options());
+    valueReader = new KafkaValueReader(source);
     optionalFields = new OptionalFields(options);
   }
 
@@ -63,11 +66,14 @@ final class KafkaRecordDecoder {
     String name = describeRecord(records.getFirst());
     try {
       Map<String, Integer> countsByField = new HashMap<>();
+      List<byte[]> values = new ArrayList<>();
       for (ConsumerRecord<byte[], byte[]> record : records) {
-        if (!countFields(record.value(), countsByField)) {
+        byte[] value = valueReader.readJson(name, record.value(), !schema.columns().isEmpty());
+        if (value == null || !countFields(value, countsByField)) {
           throw new FencelineException(
               ErrorCode.INVALID_INPUT, name + ": the value is not one JSON object with fields");
         }
+        values.add(value);
       }
       if (!isSingle && hasMixedSpellings(countsByField, records.size())) {
         return Optional.empty();
@@ -78,7 +84,7 @@ final class KafkaRecordDecoder {
           name,
           countsByField.keySet(),
           isSingle ? Stream.concat(seenNames.stream(), presentNames.stream()).toList() : seenNames);
-      var file = SourceFile.of(name, joinValues(records));
+      var file = SourceFile.of(name, joinValues(values));
       List<String> notes = new ArrayList<>();
       RecordBatch batch =
           new FeedDecoder(schema, options)
@@ -130,10 +136,9 @@ final class KafkaRecordDecoder {
   }
 
   /** Returns JSON Lines. */
-  private static byte[] joinValues(List<ConsumerRecord<byte[], byte[]>> records) {
+  private static byte[] joinValues(List<byte[]> values) {
     var lines = new ByteArrayOutputStream();
-    for (ConsumerRecord<byte[], byte[]> record : records) {
-      byte[] value = record.value();
+    for (byte[] value : values) {
       int start = 0;
       while (start < value.length - 1 && value[start] != '{') {
         start++;
@@ -145,10 +150,7 @@ final class KafkaRecordDecoder {
   }
 
   /** Returns false unless {@code value} is one JSON object with at least one field. */
-  private boolean countFields(byte @Nullable [] value, Map<String, Integer> countsByField) {
-    if (value == null) {
-      return false;
-    }
+  private boolean countFields(byte[] value, Map<String, Integer> countsByField) {
     try (JsonParser parser = JSON.createParser(value)) {
       if (parser.nextToken() != JsonToken.START_OBJECT) {
         return false;

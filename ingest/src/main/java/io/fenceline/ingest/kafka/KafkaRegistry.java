@@ -54,6 +54,7 @@ public final class KafkaRegistry {
     ReadOptions options = ReadOptions.orDefault(source.options());
     options.checkUnnamedSource("A Kafka source");
     RecordConverter.checkOptions(options);
+    var _ = new KafkaValueReader(source);
     KafkaCheckpoint.TopicIdentity identity;
     try (var connection = new TopicConnection(source)) {
       connection.createConsumer(TopicReader.TARGET_POLL_BYTE_COUNT).close();

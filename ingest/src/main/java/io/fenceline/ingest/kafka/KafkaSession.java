@@ -67,7 +67,7 @@ final class KafkaSession {
     this.revisionChecks = revisionChecks;
     this.registry = registry;
     this.source = source;
-    decoder = new KafkaRecordDecoder(ReadOptions.orDefault(source.options()));
+    decoder = new KafkaRecordDecoder(source);
     producer = registry.acquireLease(source, UUID.randomUUID().toString(), false);
     position = new SourcePosition(context.catalog(), source, producer);
     checkpoint = position.getCheckpoint();

@@ -1,5 +1,6 @@
 package io.fenceline.ingest.kafka;
 
+import org.apache.commons.lang3.exception.ExceptionUtils;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -147,7 +148,10 @@ class TopicConnection implements AutoCloseable {
   }
 
   private static String describeCause(Exception failure) {
-    return requireNonNullElse(failure.getCause(), failure).toString();
+    return ExceptionUtils.getThrowableList(requireNonNullElse(failure.getCause(), failure)).stream()
+        .map(cause -> requireNonNullElse(cause.getMessage(), cause.toString()))
+        .distinct()
+        .collect(Collectors.joining(": "));
   }
 
   private Properties loadProperties() throws IOException {

@@ -55,12 +55,20 @@ record ColumnCells(String name, SourceColumn column, SourceChunk chunk) {
     return part;
   }
 
+  /** As {@link #getKeyPart}, for a part after the first, which can be empty. */
+  String getOptionalKeyPart(int row) {
+    return ColumnNames.trimText(requireNonNullElse(column.getText(row), ""));
+  }
+
   static CellException createMissingValueError() {
     return new CellException("is empty, but every row needs a value in this column");
   }
 
   FencelineException locateError(int row, CellException error) {
-    return createError(ErrorCode.INVALID_INPUT, row, String.valueOf(error.getMessage()));
+    // A footer has a word or nothing in place of a key or time.
+    boolean hasDigit = requireNonNullElse(column.getText(row), "").chars().anyMatch(Character::isDigit);
+    return createError(
+        ErrorCode.INVALID_INPUT, row, error.getMessage() + (hasDigit ? "" : chunk.footerRemedy().apply(row)));
   }
 
   FencelineException createError(ErrorCode errorCode, int row, String reason) {

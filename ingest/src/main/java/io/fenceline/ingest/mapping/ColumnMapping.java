@@ -50,13 +50,13 @@ public record ColumnMapping(
             ? List.of()
             : finder.assignTimeColumns(
                 requireNonNullElse(options.knownTime(), ReadOptions.KNOWN_TIME), "--known-time"),
-        finder.assignOptionalColumn(options.recordId(), ReadOptions.RECORD_ID, "--record-id"),
+        finder.assignRecordIdColumn(options),
         finder.assignOptionalColumn(options.deleted(), ReadOptions.DELETED, "--deleted"),
         finder.assignValueColumns(options.columns()));
   }
 
   /** Tells whether the file starts with the columns of an export, whose values need no checks. */
-  boolean hasExportLayout() {
+  public boolean hasExportLayout() {
     return ExportLayout.hasExportNames(names) && deletedIndex == ExportLayout.DELETED_INDEX;
   }
 
@@ -117,6 +117,15 @@ public record ColumnMapping(
 
     boolean isAbsent(@Nullable String name, String defaultName) {
       return name == null && ColumnNames.findMatches(names, defaultName).isEmpty();
+    }
+
+    /** A record id of text is stored as a hash, so its column stays a value too. */
+    int assignRecordIdColumn(ReadOptions options) {
+      int index = assignOptionalColumn(options.recordId(), ReadOptions.RECORD_ID, "--record-id");
+      if (index >= 0 && TextRecordIds.isDeclared(options, names.get(index))) {
+        assignedIndexes.clear(index);
+      }
+      return index;
     }
 
     int assignOptionalColumn(@Nullable String name, String defaultName, String flag) {

@@ -1,5 +1,7 @@
 package io.fenceline.ingest.mapping;
 
+import io.fenceline.ingest.table.SourceColumn;
+import java.util.regex.Pattern;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Times;
@@ -15,6 +17,8 @@ public final class EpochOutliers {
   // The range starts before the epoch for time zones, and for placeholders of -1.
   private static final long OUTLIER_START = Times.parse("1969-12-30");
   private static final long OUTLIER_END = Times.parse("1971-01-01");
+  private static final long PLACEHOLDER_END = Times.parse("1970-01-03");
+  private static final Pattern TIME_AFTER_MIDNIGHT = Pattern.compile("[^:]*?(?<!\\d)(?!00?:00(?![:.\\d]*[1-9]))\\d\\d?:");
   private static final long DISTANT_START = Times.parse("1991-01-01");
 
   private final TimeNotation notation;
@@ -61,7 +65,7 @@ public final class EpochOutliers {
       if (isDistant(times[row])) {
         hasDistant = true;
       } else if (isNearEpoch(times[row])) {
-        outlierRow = row;
+        outlierRow = isWrittenDate(times[row], cells, row) ? outlierRow : row;
       } else {
         hasNear = true;
       }
@@ -76,6 +80,13 @@ public final class EpochOutliers {
                 ErrorCode.INVALID_INPUT, outlierRow, describeOutlier(times[outlierRow]));
       }
     }
+  }
+
+  /** A date after the first days of 1970 is neither a placeholder nor a number in another unit. */
+  private boolean isWrittenDate(long time, ColumnCells cells, int row) {
+    return time >= PLACEHOLDER_END
+        && (!hasUnit() || cells.column() instanceof SourceColumn.Timestamps)
+        && !TIME_AFTER_MIDNIGHT.matcher(String.valueOf(cells.column().getText(row))).lookingAt();
   }
 
   private String describeOutlier(long time) {

@@ -18,7 +18,7 @@ public final class FileKeys {
   private static final Pattern DIRECTORY_AND_EXTENSION =
       Pattern.compile(
           "(?i)^.*[/\\\\]|(\\.(csv|tsv|psv|txt|dat|jsonl|ndjson|json|parquet|pq|arrows?|feather|ipc))?"
-              + "(\\.gz)?$");
+              + "(\\.(gz|zst|zip))?$");
 
   /** The names that Arrow, Spark, Dask, DuckDB, Polars and Hive give to the parts of a table. */
   private static final Pattern PART_NAME =

@@ -36,6 +36,7 @@ public final class RecordConverter {
   private final Schema schema;
   private final FileTimes times;
   private final String keySeparator;
+  private final boolean hasTextRecordIds;
   private final BooleanSupplier hasTypedKeys;
   private final ValueConverter valueConverter;
   private final Set<String> notes = new ConcurrentSkipListSet<>();
@@ -58,6 +59,8 @@ public final class RecordConverter {
     this.schema = schema;
     this.times = times;
     keySeparator = options.getKeySeparator();
+    hasTextRecordIds =
+        mapping.recordIdIndex() >= 0 && TextRecordIds.isDeclared(options, mapping.names().get(mapping.recordIdIndex()));
     Origin origin =
         mapping.hasExportLayout()
             ? Origin.EXPORT
@@ -111,7 +114,8 @@ public final class RecordConverter {
     int rowCount = chunk.rowCount();
     ValueColumn keys = convertKeys(chunk);
     FileTimes.ChunkTimes chunkTimes = times.convertChunk(chunk, firstOrdinal);
-    long[] recordIds = convertRecordIds(chunk);
+    SourceChunk dataRows = chunk.withoutFooterRemedy();
+    long[] recordIds = convertRecordIds(dataRows);
     times.restoreStoredTimes(
         chunkTimes,
         rowCount,
@@ -126,8 +130,7 @@ public final class RecordConverter {
         recordIds,
         chunkTimes.knownTimes(),
         listOrdinals(firstOrdinal, rowCount),
-        convertDeleted(chunk),
-        convertColumns(chunk));
+        convertDeleted(dataRows), convertColumns(dataRows));
   }
 
   private List<ValueColumn> convertColumns(SourceChunk chunk) {
@@ -182,13 +185,16 @@ public final class RecordConverter {
     var dictionary = new StringDictionary();
     long[] codes =
         cells.convertCells(row -> {
-          String part = cells.getKeyPart(row);
+          String part = prefixes == null ? cells.getKeyPart(row) : cells.getOptionalKeyPart(row);
           if (!isLastPart && part.contains(keySeparator)) {
             throw new CellException(
                 "contains '%s', which joins the key's parts. Choose another --key-separator"
                     .formatted(keySeparator));
           }
           String key = prefixes == null ? part : prefixes.getValue(row) + keySeparator + part;
+          if (isLastPart && part.isEmpty() && !isValidKey(key)) {
+            throw new CellException("is empty, so the key would end with a space. Choose another --key-separator");
+          }
           return dictionary.intern(ValueConverter.requireValidString(key, MAX_KEY_LENGTH));
         });
     return new ValueColumn(ColumnType.STRING, codes, null, dictionary.toArray());
@@ -214,7 +220,10 @@ public final class RecordConverter {
       return new long[chunk.rowCount()];
     }
     ColumnCells cells = ColumnCells.decode(mapping, chunk, mapping.recordIdIndex());
-    ValueColumn ids = valueConverter.convertValues(cells, ColumnType.INT64);
+    ValueColumn ids =
+        hasTextRecordIds
+            ? new ValueColumn(ColumnType.INT64, TextRecordIds.convertIds(cells), null)
+            : convertIntegerIds(cells);
     int nullRow = findNull(ids, chunk.rowCount());
     if (nullRow >= 0) {
       throw cells.createError(
@@ -229,6 +238,18 @@ public final class RecordConverter {
       }
     }
     return ids.values();
+  }
+
+  private ValueColumn convertIntegerIds(ColumnCells cells) {
+    try {
+      return valueConverter.convertValues(cells, ColumnType.INT64);
+    } catch (FencelineException e) {
+      throw new FencelineException(
+          e.getErrorCode(),
+          String.valueOf(e.getMessage())
+              .replace(TextValues.WIDENING_REMEDY, "For record ids of text, pass --type '%s=string'".formatted(cells.name())),
+          e);
+    }
   }
 
   private boolean[] convertDeleted(SourceChunk chunk) {

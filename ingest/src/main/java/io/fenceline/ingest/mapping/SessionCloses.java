@@ -87,6 +87,21 @@ final class SessionCloses implements TimeMeaning {
         date.isBefore(firstDate) ? assumeClose(date) : findClose(date), shiftNanos);
   }
 
+  /** Takes the period's session that is nearest to {@code date}. */
+  @Override
+  public long resolvePeriod(LocalDate date, LocalDate otherEnd, @Nullable TimeZoneRules zone) {
+    LocalDate sessionDate = date;
+    while (isHoliday(sessionDate) && !sessionDate.equals(otherEnd)) {
+      sessionDate = sessionDate.plusDays(date.isBefore(otherEnd) ? 1 : -1);
+    }
+    return resolveDate(sessionDate, zone);
+  }
+
+  /** Tells whether the calendar covers {@code date}, and has no session on it. */
+  boolean isHoliday(LocalDate date) {
+    return date.isAfter(firstDate) && date.isBefore(lastDate) && !sessionsByDate.containsKey(date);
+  }
+
   @Override
   public long resolveInstant(long time) {
     throw new CellException(

@@ -20,6 +20,7 @@ final class TextValues {
   private static final Set<String> TRUE_WORDS = Set.of("true", "t", "yes", "y", "1", "1.0");
   private static final Set<String> FALSE_WORDS = Set.of("false", "f", "no", "n", "0", "0.0");
   private static final Pattern INFINITY = Pattern.compile("(?i)[+-]?inf(inity)?");
+  static final String WIDENING_REMEDY = "A value column can be widened with --type COLUMN=float64";
   private static final int MAX_NUMBER_LENGTH = 400;
   private static final String OTHER_FIXES =
       "Correct it, declare it null with --null-value, or make a new column text with --type COLUMN=string";
@@ -116,7 +117,7 @@ final class TextValues {
 
   static CellException createIntegerError() {
     return new CellException(
-        "is not a 64-bit integer, which this column holds. A value column can be widened with --type COLUMN=float64");
+        "is not a 64-bit integer, which this column holds. " + WIDENING_REMEDY);
   }
 
   /** Returns the text in Java's syntax, refusing what only Java reads as a number, like "1d". */

@@ -69,11 +69,21 @@ final class TimeConverter {
           && TimeSampleChecks.countDates(this, cells) < cells.chunk().rowCount()) {
         return withMeaning(new TimeMeaning.EventTime(shiftNanos, false)).convertColumn(cells);
       }
+      // A data frame's date stays one where the zone skips or repeats that midnight.
+      if (meaning instanceof TimeMeaning.EventTime(long shiftNanos, _)
+          && shiftNanos == 0
+          && cells.chunk().rowCount() > 1
+          && TimeSampleChecks.countDates(this, cells) == cells.chunk().rowCount()) {
+        return withMeaning(new TimeMeaning.EventDate()).convertColumn(cells);
+      }
       throw e;
     }
   }
 
   private long[] convertColumn(ColumnCells cells) {
+    if (notation.period() != null) {
+      return cells.convertCells(row -> parsePeriod(cells.getRequiredText(row)));
+    }
     return switch (cells.column()) {
       case SourceColumn.Timestamps timestamps -> convertTimestamps(cells, timestamps);
       case SourceColumn.Typed(ValueColumn column, _)
@@ -90,6 +100,33 @@ final class TimeConverter {
 
   /** Throws {@link CellException} if {@code text} is no valid time. */
   long parseTime(String text) {
+    try {
+      return parseInstantOrDate(text);
+    } catch (CellException e) {
+      if (notation.isEventTime() && unitNanos.isEmpty() && findPeriod(text) != null) {
+        throw new CellException(
+            e.getMessage() + ". If it is a month, quarter or year, pass --period end or --period start");
+      }
+      throw e;
+    }
+  }
+
+  private @Nullable CalendarPeriod findPeriod(String text) {
+    return formatter == null ? CalendarPeriod.parse(text) : CalendarPeriod.parse(text, formatter);
+  }
+
+  private long parsePeriod(String text) {
+    CalendarPeriod period = findPeriod(text);
+    if (period == null) {
+      throw new CellException(
+          "is no month, quarter or year such as 2024-01, 2024Q1 or 2024. Omit --period, or describe the period with --time-format");
+    }
+    return "start".equals(notation.period())
+        ? meaning.resolvePeriod(period.firstDate(), period.getLastDate(), zone)
+        : meaning.resolvePeriod(period.getLastDate(), period.firstDate(), zone);
+  }
+
+  private long parseInstantOrDate(String text) {
     TemporalAccessor fields = formatter == null ? null : TimeFormats.tryParse(formatter, text);
     if (fields != null) {
       return resolvePatternFields(fields, text);

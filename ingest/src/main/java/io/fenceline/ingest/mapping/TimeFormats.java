@@ -116,16 +116,22 @@ final class TimeFormats {
   }
 
   private static void appendDirectives(DateTimeFormatterBuilder builder, String pattern) {
-    // Without separators between them, numbers need their full width.
-    boolean isCompact = Pattern.compile("%[YymdHIMS]%[YymdHIMS]").matcher(pattern).find();
     for (int index = 0; index < pattern.length(); index++) {
       if (pattern.charAt(index) != '%' || index + 1 == pattern.length()) {
         builder.appendLiteral(pattern.charAt(index));
       } else {
+        // Without a separator beside it, a number needs its full width.
+        boolean isCompact = isNumberDirective(pattern, index - 2) || isNumberDirective(pattern, index + 2);
         index++;
         appendDirective(builder, pattern.charAt(index), isCompact ? 2 : 1);
       }
     }
+  }
+
+  private static boolean isNumberDirective(String pattern, int index) {
+    return pattern.startsWith("%", index)
+        && index + 1 < pattern.length()
+        && "YymdHIMSqFT".indexOf(pattern.charAt(index + 1)) >= 0;
   }
 
   private static void appendDirective(DateTimeFormatterBuilder builder, char directive, int width) {
@@ -133,6 +139,7 @@ final class TimeFormats {
       case 'Y' -> builder.appendValue(ChronoField.YEAR, 4);
       case 'y' -> builder.appendValueReduced(ChronoField.YEAR, 2, 2, 1969);
       case 'm' -> builder.appendPattern("M".repeat(width));
+      case 'q' -> builder.appendPattern("Q");
       case 'd' -> builder.appendPattern("d".repeat(width));
       case 'H' -> builder.appendPattern("H".repeat(width));
       case 'I' -> builder.appendPattern("h".repeat(width));

@@ -8,6 +8,11 @@ import org.jspecify.annotations.Nullable;
 interface TimeMeaning {
   long resolveDate(LocalDate date, @Nullable TimeZoneRules zone);
 
+  /** Resolves the period from {@code date} to {@code otherEnd}, which can be before it. */
+  default long resolvePeriod(LocalDate date, LocalDate otherEnd, @Nullable TimeZoneRules zone) {
+    return resolveDate(date, zone);
+  }
+
   default long resolveInstant(long time) {
     return time;
   }
@@ -71,6 +76,19 @@ interface TimeMeaning {
     @Override
     public boolean keepsInstants() {
       return shiftNanos == 0;
+    }
+  }
+
+  /** The event times of a column that has only midnights, which stand for dates. */
+  record EventDate() implements TimeMeaning {
+    @Override
+    public long resolveDate(LocalDate date, @Nullable TimeZoneRules zone) {
+      return TimeRange.toNanos(requireZone(zone).findFirstInstant(date.atStartOfDay()));
+    }
+
+    @Override
+    public long resolveLocalMidnight(LocalDate date, TimeZoneRules zone) {
+      return resolveDate(date, zone);
     }
   }
 

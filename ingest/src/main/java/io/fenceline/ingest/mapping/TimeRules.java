@@ -87,7 +87,11 @@ public final class TimeRules {
   }
 
   Optional<SessionCloses> findMovedCloses() {
-    return eventMeaning instanceof SessionCloses closes && closes.hasFormerCloses()
+    return findSessionCloses().filter(SessionCloses::hasFormerCloses);
+  }
+
+  Optional<SessionCloses> findSessionCloses() {
+    return eventMeaning instanceof SessionCloses closes
         ? Optional.of(closes)
         : Optional.empty();
   }

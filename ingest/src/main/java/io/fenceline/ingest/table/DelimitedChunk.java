@@ -1,5 +1,6 @@
 package io.fenceline.ingest.table;
 
+import java.util.function.IntFunction;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -20,6 +21,7 @@ final class DelimitedChunk {
   private final Dialect dialect;
   private final DelimitedSplitter.Block block;
   private final List<Integer> columnIndexes;
+  private final IntFunction<String> footerRemedy;
   private @Nullable Rows parsedRows;
 
   DelimitedChunk(
@@ -27,7 +29,8 @@ final class DelimitedChunk {
       DelimitedReader.Header header,
       Dialect dialect,
       DelimitedSplitter.Block block,
-      List<Integer> columnIndexes) {
+      List<Integer> columnIndexes, IntFunction<String> footerRemedy) {
+    this.footerRemedy = footerRemedy;
     this.file = file;
     this.header = header;
     this.dialect = dialect;
@@ -117,7 +120,7 @@ final class DelimitedChunk {
     @Override
     public void endRow(long lineNumber, int fieldCount, int nonEmptyWidth) {
       if (fieldCount < columns.length || nonEmptyWidth > columns.length) {
-        throw file.createLineError(lineNumber, describeWidth(fieldCount));
+        throw file.createLineError(lineNumber, describeWidth(fieldCount) + footerRemedy.apply(rowCount));
       }
       if (hasEnclosedRows) {
         throw file.createLineError(

@@ -1,5 +1,6 @@
 package io.fenceline.ingest.table;
 
+import java.util.function.IntFunction;
 import io.fenceline.client.ingest.ReadOptions;
 import java.io.IOException;
 import java.util.List;
@@ -12,6 +13,8 @@ final class DelimitedReader implements FormatReader {
   private final Dialect dialect;
   private final List<String> columnNames;
   private final DelimitedSplitter splitter;
+  private final @Nullable Footer footer;
+  private long remainingRowCount;
 
   /**
    * The layout of the data rows.
@@ -46,10 +49,19 @@ final class DelimitedReader implements FormatReader {
                     ? name.substring(1)
                     : name)
             .toList();
-    splitter = new DelimitedSplitter(file, options.getCharset(), header.delimiter());
+    footer = options.getFooterRowCount() == 0 ? null : Footer.find(file, options, header);
+    remainingRowCount = footer == null ? Long.MAX_VALUE : footer.dataRowCount();
+    splitter = openData(file, options, header);
+  }
+
+  /** Returns a splitter that is at the first row after {@code header}. */
+  static DelimitedSplitter openData(SourceFile file, ReadOptions options, Header header)
+      throws IOException {
+    var splitter = new DelimitedSplitter(file, options, header.delimiter());
     for (int count = 0; count < header.rowCount(); count++) {
       splitter.readBlock(1);
     }
+    return splitter;
   }
 
   @Override
@@ -60,12 +72,26 @@ final class DelimitedReader implements FormatReader {
   @Override
   public @Nullable SourceChunk readChunk(List<Integer> columnIndexes, int maxRowCount)
       throws IOException {
-    DelimitedSplitter.Block block = splitter.readBlock(maxRowCount);
+    if (footer != null && remainingRowCount == 0) {
+      footer.checkRows(splitter);
+      return null;
+    }
+    DelimitedSplitter.Block block = splitter.readBlock((int) Math.min(maxRowCount, remainingRowCount));
     if (block == null) {
       return null;
     }
-    var chunk = new DelimitedChunk(file, header, dialect, block, columnIndexes);
-    return new SourceChunk(block.rowCount(), chunk::decodeColumn, chunk::describeRow);
+    remainingRowCount -= block.rowCount();
+    boolean isLast = footer == null ? splitter.isAtEnd() : remainingRowCount == 0;
+    int footerRowCount = footer == null ? 0 : footer.options().getFooterRowCount();
+    IntFunction<String> footerRemedy =
+        row -> isLast && row > 0 ? Footer.suggestFlag(block.rowCount() - row - 1 + footerRowCount) : "";
+    var chunk = new DelimitedChunk(file, header, dialect, block, columnIndexes, footerRemedy);
+    return new SourceChunk(block.rowCount(), chunk::decodeColumn, chunk::describeRow, null, footerRemedy);
+  }
+
+  @Override
+  public long getSkippedRowCount() {
+    return splitter.getSkippedRowCount();
   }
 
   @Override

@@ -1,5 +1,7 @@
 package io.fenceline.ingest.table;
 
+import io.fenceline.client.ingest.ReadOptions;
+import java.util.List;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.Reader;
@@ -24,6 +26,8 @@ final class DelimitedSplitter implements Closeable {
   private final SourceFile file;
   private final Reader input;
   private final char delimiter;
+  private final List<String> skipPrefixes;
+  private long skippedRowCount;
 
   /** Starts with the current block. */
   private char[] buffer = new char[READ_CHARACTER_COUNT];
@@ -34,10 +38,11 @@ final class DelimitedSplitter implements Closeable {
   private int rowStart;
   private long rowLineNumber;
 
-  DelimitedSplitter(SourceFile file, Charset charset, char delimiter) throws IOException {
+  DelimitedSplitter(SourceFile file, ReadOptions options, char delimiter) throws IOException {
+    skipPrefixes = options.skipPrefixes();
     this.file = file;
     this.delimiter = delimiter;
-    input = file.openText(charset);
+    input = file.openText(options.getCharset());
   }
 
   /** Returns the next 1 to {@code maxRowCount} rows, or null at the end. */
@@ -46,7 +51,9 @@ final class DelimitedSplitter implements Closeable {
       long firstLineNumber = lineNumber;
       int rowCount = 0;
       while (rowCount < maxRowCount && position < BLOCK_CHARACTER_COUNT && hasCharacter()) {
-        skipRow();
+        if (skipPrefixes.isEmpty() || !erasePrefixedLine()) {
+          skipRow();
+        }
         rowCount += isRowBlank() ? 0 : 1;
       }
       if (rowCount > 0) {
@@ -67,6 +74,42 @@ final class DelimitedSplitter implements Closeable {
     System.arraycopy(buffer, position, buffer, 0, limit);
     position = 0;
     return hasCharacter();
+  }
+
+  /** Returns the number of lines so far that had a prefix to skip. */
+  long getSkippedRowCount() {
+    return skippedRowCount;
+  }
+
+  boolean isAtEnd() throws IOException {
+    rowStart = position;
+    return !hasCharacter();
+  }
+
+  /** Moves past a line that has a prefix to skip, and makes it blank. Its quotes have no meaning. */
+  private boolean erasePrefixedLine() throws IOException {
+    rowStart = position;
+    rowLineNumber = lineNumber;
+    for (String prefix : skipPrefixes) {
+      if (startsWith(prefix)) {
+        while (hasCharacter() && buffer[position] != '\n' && buffer[position] != '\r') {
+          buffer[position++] = ' ';
+        }
+        readQuoteOrLineEnd();
+        skippedRowCount++;
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean startsWith(String prefix) throws IOException {
+    int matchedCount = 0;
+    while (matchedCount < prefix.length() && skipCharacter(prefix.charAt(matchedCount))) {
+      matchedCount++;
+    }
+    position = rowStart;
+    return matchedCount == prefix.length();
   }
 
   private void skipRow() throws IOException {

@@ -22,6 +22,11 @@ interface FormatReader extends Closeable {
     return List.of();
   }
 
+  /** Returns the number of rows so far that {@code --skip-prefix} left out. */
+  default long getSkippedRowCount() {
+    return 0;
+  }
+
   /** Adds columns that every row omits, if the format has optional fields. */
   default void addAbsentColumns(UnaryOperator<List<String>> listAbsentNames) {}
 

@@ -49,7 +49,7 @@ final class HeaderFinder {
     for (char delimiter : options.listCandidateDelimiters().toCharArray()) {
       rows.clear();
       characterCount = 0;
-      try (var splitter = new DelimitedSplitter(file, options.getCharset(), delimiter)) {
+      try (var splitter = new DelimitedSplitter(file, options, delimiter)) {
         Header header =
             hasGivenNames ? applyGivenNames(splitter, delimiter) : findNames(splitter, delimiter);
         if (header != null) {
@@ -210,7 +210,7 @@ final class HeaderFinder {
     throw new FencelineException(
         ErrorCode.INVALID_ARGUMENT,
         line
-            + ": this row holds data, but is above the header. Move the header to the top, or skip the rows with --column-names and --header-rows");
+            + ": this row holds data, but is above the header. Move the header to the top, or skip the rows with --column-names and --header-rows, or with --skip-prefix");
   }
 
   /**

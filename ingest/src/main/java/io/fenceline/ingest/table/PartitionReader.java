@@ -65,7 +65,7 @@ final class PartitionReader implements FormatReader {
               var fields = (BitSet) fieldSets.apply(row).clone();
               fields.set(firstIndex, firstIndex + addedNames.size());
               return fields;
-            });
+            }, chunk.footerRemedy());
   }
 
   @Override
@@ -78,6 +78,11 @@ final class PartitionReader implements FormatReader {
   @Override
   public void addAbsentColumns(UnaryOperator<List<String>> listAbsentNames) {
     reader.addAbsentColumns(_ -> listAbsentNames.apply(getColumnNames()));
+  }
+
+  @Override
+  public long getSkippedRowCount() {
+    return reader.getSkippedRowCount();
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.fenceline.ingest.table;
 
+import java.util.Arrays;
 import io.fenceline.core.record.ColumnType;
 import io.fenceline.core.record.ValueColumn;
 import java.math.BigDecimal;
@@ -14,6 +15,50 @@ import org.jspecify.annotations.Nullable;
 public sealed interface SourceColumn {
   /** Returns the cell as text, or null if the file has no value there. */
   @Nullable String getText(int row);
+
+  /** Returns the cells of {@code rows}, in that order. */
+  default SourceColumn selectRows(int[] rows) {
+    return switch (this) {
+      case Text text -> {
+        var jsonNumbers = new BitSet();
+        for (int row = 0; row < rows.length; row++) {
+          jsonNumbers.set(row, text.jsonNumbers().get(rows[row]));
+        }
+        yield new Text(
+            text.characters(),
+            Arrays.stream(rows).map(row -> text.starts()[row]).toArray(),
+            Arrays.stream(rows).map(row -> text.ends()[row]).toArray(),
+            selectFlags(text.isLiteral(), rows),
+            jsonNumbers,
+            text.hasExportedString());
+      }
+      case Typed(ValueColumn column, int floatBitCount) ->
+          new Typed(
+              new ValueColumn(
+                  column.type(),
+                  selectValues(column.values(), rows),
+                  selectFlags(column.nulls(), rows),
+                  column.dictionary()),
+              floatBitCount);
+      case Decimals decimals ->
+          new Decimals(Arrays.stream(rows).mapToObj(row -> decimals.cells()[row]).toArray(BigDecimal[]::new));
+      case Timestamps times ->
+          new Timestamps(
+              selectValues(times.counts(), rows), selectFlags(times.nulls(), rows), times.unit(), times.isLocal());
+    };
+  }
+
+  private static long[] selectValues(long[] values, int[] rows) {
+    return Arrays.stream(rows).mapToLong(row -> values[row]).toArray();
+  }
+
+  private static boolean[] selectFlags(boolean @Nullable [] flags, int[] rows) {
+    boolean[] selected = new boolean[rows.length];
+    for (int row = 0; flags != null && row < rows.length; row++) {
+      selected[row] = flags[rows[row]];
+    }
+    return selected;
+  }
 
   /**
    * Cells of a text format, whose type is not declared. A cell is the range [start, end) of {@code

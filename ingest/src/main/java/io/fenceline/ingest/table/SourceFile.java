@@ -29,7 +29,6 @@ import org.apache.commons.io.IOUtils;
  * @param lineOffset added to reported line numbers, if this is one block of a longer text
  */
 public record SourceFile(String name, long lineOffset, Content content) {
-  private static final int BUFFER_BYTE_COUNT = 1 << 16;
 
   /** Half a surrogate pair, which no valid bytes give alone, unlike U+FFFD. */
   private static final char MALFORMED_MARK = Character.MAX_LOW_SURROGATE;
@@ -55,39 +54,19 @@ public record SourceFile(String name, long lineOffset, Content content) {
     }
   }
 
-  boolean isGzip() throws IOException {
-    try (InputStream input = Channels.newInputStream(content.openChannel())) {
-      return startsWithGzipMagic(input);
-    }
-  }
-
-  private static boolean startsWithGzipMagic(InputStream input) throws IOException {
-    byte[] magic = input.readNBytes(2);
-    return GzipCompressorInputStream.matches(magic, magic.length);
+  boolean isCompressed() throws IOException {
+    return Decompression.isCompressed(readMagic());
   }
 
   InputStream openStream() throws IOException {
-    return decompressIfGzip(Channels.newInputStream(content.openChannel()));
+    return Decompression.isZip(readMagic())
+        ? Decompression.openZipEntry(this)
+        : Decompression.openStream(Channels.newInputStream(content.openChannel()));
   }
 
-  /** Takes over {@code source}. The returned stream supports {@code mark}. */
-  public static InputStream decompressIfGzip(InputStream source) throws IOException {
-    var input = new BufferedInputStream(source, BUFFER_BYTE_COUNT);
-    try {
-      input.mark(2);
-      boolean isGzip = startsWithGzipMagic(input);
-      input.reset();
-      // GZIPInputStream would take a member with a damaged header for the end of the file.
-      return isGzip
-          ? new BufferedInputStream(
-              GzipCompressorInputStream.builder()
-                  .setInputStream(input)
-                  .setDecompressConcatenated(true)
-                  .get())
-          : input;
-    } catch (IOException e) {
-      input.close();
-      throw e;
+  private byte[] readMagic() throws IOException {
+    try (InputStream input = Channels.newInputStream(content.openChannel())) {
+      return input.readNBytes(Decompression.MAGIC_BYTE_COUNT);
     }
   }
 

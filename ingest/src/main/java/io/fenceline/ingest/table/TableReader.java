@@ -30,11 +30,11 @@ public final class TableReader implements AutoCloseable {
   private static final String PARQUET_MAGIC = "PAR1";
   private static final Map<String, String> REFUSALS_BY_MAGIC =
       Map.of(
-          "PK\3\4", "a ZIP archive or a spreadsheet. Extract its files, or save it as CSV",
+          "PK\3\4", "a ZIP archive inside another file. Extract its files",
           "\320\317\21\340", "a spreadsheet. Save it as CSV",
           "BZh", "a bzip2 file. Decompress it, or use gzip",
           "\3757zXZ", "an xz file. Decompress it, or use gzip",
-          "(\265/\375", "a Zstandard file. Decompress it, or use gzip",
+          "(\265/\375", "a Zstandard file inside another file. Decompress it",
           "FEA1\0", "a Feather file of version 1. Write version 2");
   private static final Pattern JSON_START = Pattern.compile("[\\s\\[]*\\{");
 
@@ -102,6 +102,11 @@ public final class TableReader implements AutoCloseable {
     return reader.listNotes(columnIndexes);
   }
 
+  /** Returns the number of rows so far that {@code --skip-prefix} left out. */
+  public long getSkippedRowCount() {
+    return reader.getSkippedRowCount();
+  }
+
   /** In JSON Lines, adds the columns that {@code listAbsentNames} returns for the present ones. */
   public void addAbsentColumns(UnaryOperator<List<String>> listAbsentNames) {
     reader.addAbsentColumns(listAbsentNames);
@@ -146,8 +151,8 @@ public final class TableReader implements AutoCloseable {
         }
       });
       if ((magic.startsWith(PARQUET_MAGIC) || magic.startsWith(ArrowIpcReader.FILE_MAGIC))
-          && file.isGzip()) {
-        throw file.createError("this is a Parquet or Arrow file inside gzip. Decompress it");
+          && file.isCompressed()) {
+        throw file.createError("this is a Parquet or Arrow file inside gzip, Zstandard or ZIP. Decompress it");
       }
       return identifyFormat(prefix);
     } catch (IOException e) {

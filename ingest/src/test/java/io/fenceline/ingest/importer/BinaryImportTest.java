@@ -124,7 +124,8 @@ class BinaryImportTest {
 
     assertThat(fixture.importFile(FIXTURES.resolve(name)))
         .containsExactly(
-            "1.2345678E7|2016-10-12T11:33:20.123456789Z|2016-10-17T01:59:59.999999999Z|1152921504606846977|false|9.007199254740992E15|null");
+            "1.2345678E7|2016-10-12T11:33:20.123456789Z|2016-10-17T01:59:59.999999999Z|1152921504606846977|false|9.007199254740992E15");
+    assertThat(fixture.getNotes()).anyMatch(note -> note.contains("only missing values"));
     assertThat(fixture.getSchema().columns().getLast().type()).isEqualTo(ColumnType.FLOAT64);
   }
 
@@ -212,12 +213,12 @@ class BinaryImportTest {
 
   @ParameterizedTest
   @CsvSource({
-    "504b0304, ZIP archive",
-    "28b52ffd, Zstandard",
+    "504b0304, Zip",
+    "28b52ffd, Zstd",
     "fd377a585a00, xz",
     "1f8b08000000000002030b700c320400a508424204000000, inside gzip"
   })
-  void namesAnUnsupportedContainer(String hexPrefix, String expectedName) {
+  void namesAnUnsupportedOrTruncatedContainer(String hexPrefix, String expectedName) {
     assertThatThrownBy(
             () -> new ImportFixture(UTC).importBytes("t", HexFormat.of().parseHex(hexPrefix)))
         .hasMessageContaining(expectedName);

@@ -114,13 +114,14 @@ class IdentifierImportTest {
   }
 
   @Test
-  void trimsEachPartOfAKeyAndRefusesABlankOne() {
+  void trimsEachPartOfAKeyAndRefusesABlankFirstOne() {
     String text = "a,b,event_time,known_time\n\"X \",\" Y \",@,@\n".replace("@", TIME);
     var fixture = new ImportFixture("'key': ['a', 'b']");
 
     assertThat(fixture.importText(text).getFirst()).startsWith("X:Y|");
-    assertThatThrownBy(() -> fixture.importText(text.replace("Y", "")))
-        .hasMessageContaining("column 'b': '  ' is empty");
+    assertThatThrownBy(() -> fixture.importText(text.replace("X", "")))
+        .hasMessageContaining("column 'a': ' ' is empty");
+    assertThat(fixture.importText(text.replace("Y", "")).getFirst()).startsWith("X:|");
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.fenceline.ingest.kafka;
 
+import io.fenceline.client.ingest.KafkaApi.KafkaSource;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -18,6 +19,7 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.junit.jupiter.api.Test;
 
 class KafkaRecordDecoderTest {
+  private static final KafkaSource SOURCE = KafkaSource.of("trades", "trades", "broker:9092", "trades");
   private static final Schema PRICES =
       new Schema(List.of(new Schema.Column("price", ColumnType.FLOAT64)));
 
@@ -112,7 +114,7 @@ class KafkaRecordDecoderTest {
                     .getBytes(UTF_8))
             .map(value -> new ConsumerRecord<>("trades", 0, 7, new byte[0], value))
             .toList();
-    return new KafkaRecordDecoder(ReadOptions.fromJson(options.replace('\'', '"')))
+    return new KafkaRecordDecoder(SOURCE.withOptions(ReadOptions.fromJson(options.replace('\'', '"'))))
         .decodeRecords(records, PRICES, seenNames)
         .map(KafkaRecordDecoder.DecodedRecords::batch);
   }
@@ -141,7 +143,7 @@ class KafkaRecordDecoderTest {
     byte[] value = "{\"isin\": \"A\", \"event_time\": \"2024-01-01T12:00Z\"}".getBytes(UTF_8);
 
     RecordBatch batch =
-        new KafkaRecordDecoder(options)
+        new KafkaRecordDecoder(SOURCE.withOptions(options))
             .decodeRecords(
                 List.of(new ConsumerRecord<>("trades", 0, 7, new byte[0], value)), PRICES, Set.of())
             .orElseThrow()

@@ -1,5 +1,6 @@
 package io.fenceline.ingest.table;
 
+import io.fenceline.client.ingest.ReadOptions;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -92,7 +93,7 @@ class DelimitedSplitterTest {
       throws IOException {
     var file = SourceFile.of("t", text.getBytes(UTF_8));
     var collector = new RowCollector();
-    try (var splitter = new DelimitedSplitter(file, UTF_8, delimiter)) {
+    try (var splitter = new DelimitedSplitter(file, ReadOptions.createDefault(), delimiter)) {
       for (DelimitedSplitter.Block block; (block = splitter.readBlock(maxRowCount)) != null; ) {
         DelimitedParser.parseBlock(file, block, delimiter, collector);
       }

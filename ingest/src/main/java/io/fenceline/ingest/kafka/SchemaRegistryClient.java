@@ -1,0 +1,84 @@
+package io.fenceline.ingest.kafka;
+
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
+import io.fenceline.core.Codec;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.HttpURLConnection;
+import java.net.URI;
+import java.util.Base64;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import io.fenceline.client.ingest.KafkaApi.KafkaSource;
+import org.apache.avro.AvroRuntimeException;
+import org.apache.avro.Schema;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+
+/** Reads schemas by id from a registry with Confluent's HTTP interface. Thread-safe. */
+final class SchemaRegistryClient {
+  private static final int TIMEOUT_MILLIS = 5_000;
+  private static final int MAX_RESPONSE_BYTE_COUNT = 4 << 20;
+  private static final String CREDENTIALS_PROPERTY = "basic.auth.user.info";
+
+  private final KafkaSource source;
+  private final String url;
+  private final Map<Integer, Optional<Schema>> schemasById = new ConcurrentHashMap<>();
+
+  SchemaRegistryClient(KafkaSource source, String url) {
+    this.source = source;
+    this.url = url.replaceFirst("/$", "");
+    if (!url.matches("https?://[^@\\s]+")) {
+      throw new FencelineException(
+          ErrorCode.INVALID_ARGUMENT,
+          "Invalid --schema-registry: expected an http or https URL without credentials, which belong in the property %s of --properties-file"
+              .formatted(CREDENTIALS_PROPERTY));
+    }
+  }
+
+  /** Returns nothing for the id of a JSON schema. A failure is the fault of the source's options. */
+  Optional<Schema> findAvroSchema(int id) {
+    return schemasById.computeIfAbsent(id, this::fetchSchema);
+  }
+
+  private Optional<Schema> fetchSchema(int id) {
+    try {
+      JsonNode response = fetchResponse(id);
+      String type = response.hasNonNull("schemaType") ? response.get("schemaType").asString() : "AVRO";
+      return switch (type) {
+        case "JSON" -> Optional.empty();
+        case "AVRO" -> Optional.of(new Schema.Parser().parse(response.path("schema").asString()));
+        default -> throw new IOException("its type is %s, but only AVRO and JSON are read".formatted(type));
+      };
+    } catch (IOException | JacksonException | AvroRuntimeException | IllegalArgumentException e) {
+      throw new FencelineException(
+          ErrorCode.INVALID_ARGUMENT, "Cannot read schema %d from %s: %s".formatted(id, url, e.getMessage()), e);
+    }
+  }
+
+  private JsonNode fetchResponse(int id) throws IOException {
+    var connection = (HttpURLConnection) URI.create(url + "/schemas/ids/" + id).toURL().openConnection();
+    connection.setConnectTimeout(TIMEOUT_MILLIS);
+    connection.setReadTimeout(TIMEOUT_MILLIS);
+    connection.setInstanceFollowRedirects(false);
+    String credentials =
+        KafkaClients.loadProperties(Map.of(), source.propertiesFile(), source.bootstrapServers()).getProperty(CREDENTIALS_PROPERTY);
+    if (credentials != null) {
+      connection.setRequestProperty("Authorization", "Basic " + Base64.getEncoder().encodeToString(credentials.getBytes(UTF_8)));
+    }
+    try {
+      if (connection.getResponseCode() != HttpURLConnection.HTTP_OK) {
+        throw new IOException("the HTTP status is " + connection.getResponseCode());
+      }
+      try (InputStream body = connection.getInputStream()) {
+        return Codec.getJsonMapper().readTree(body.readNBytes(MAX_RESPONSE_BYTE_COUNT));
+      }
+    } finally {
+      connection.disconnect();
+    }
+  }
+}
