@@ -37,6 +37,8 @@ The first log entry of this release turns each hold into a sealed frontier, in t
 
 The catalog has no lower bound for the known times in a segment of 0.5.0. For a dataset that was ever held, a read as stated therefore lists each such segment with an open lower bound, and loads it whole.
 
+An export of 0.5.0 shows a deferred row's visible time. `DeferredVersions` therefore stays, for datasets that were ever held: it gives a row with that time, also a rounded or edited one, the known time of the stored version. The first version matched only equal rows at the exact time, and a reviewer, a model, saw that a rounded export could undo a correction again.
+
 ## Tests
 
 | Test | Covers |

@@ -12,4 +12,4 @@
 - **Wrong guess:** that one version for each stored and source time is enough. `--missing-columns keep` stores several, and the random test found that at its first seed. Each row now prefers an equal version that no other row has taken.
 - **Second find:** Another tester, a model, rewrote the export with microseconds, as Polars and DuckDB do, and the correction was undone again. A row with a whole micro- or millisecond now matches an equal version whose stored time rounds to it. Whole seconds do not match, because a source can really return to a value within the second of its import. `RepeatRulesTest.skipsTheExportOfDeferredRowsWithRoundedTimes` covers it.
 - **Test:** `RepeatRulesTest.skipsTheExportOfADeferredRowThatWasCorrectedSince` and the two after it. `ImportOrderTest` imports the export after every step, and passed 3,000 seeds once.
-- **Cost:** An edited export of a superseded version is refused under a stream, like any late older version.
+- **Cost:** An edited export of a superseded version is stored, but no view has it.

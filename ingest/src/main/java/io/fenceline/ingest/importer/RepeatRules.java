@@ -1,5 +1,6 @@
 package io.fenceline.ingest.importer;
 
+import java.util.Objects;
 import io.fenceline.client.ingest.ImportApi.ImportRequest;
 import io.fenceline.client.ingest.ImportApi.MissingColumns;
 import io.fenceline.client.ingest.ImportApi.Overlap;
@@ -90,7 +91,7 @@ record RepeatRules(
     Set<Long> assignedIds = findPossiblyAssignedIds(stored);
     for (RowVersion version : imported) {
       History history = histories.computeIfAbsent(getIdentity(version), _ -> new History());
-      boolean isNew = history.resolveRow(version, needsRecordId, outcomes);
+      boolean isNew = history.resolveRow(history.restoreSourceTime(version), needsRecordId, outcomes);
       if (isNew && assignedIds.contains(version.getRecordId())) {
         outcomes.refuseRow(version, () -> AssignedIds.describeLegacyId(version.getRecordId()));
       }
@@ -163,6 +164,8 @@ record RepeatRules(
     private final List<RowVersion> versions = new ArrayList<>();
     private final Map<Long, RowVersion> lastByKnownTime = new HashMap<>();
 
+    private @Nullable DeferredVersions deferredVersions;
+
     /** Holds the versions before the current file. */
     private @Nullable VersionMatcher matcher;
 
@@ -173,6 +176,12 @@ record RepeatRules(
     void addVersion(RowVersion version) {
       versions.add(version);
       lastByKnownTime.put(version.sourceKnownTime(), version);
+      if (legacyRows.hasDeferredExports()
+          && version.isStored()
+          && version.getKnownTime() != version.sourceKnownTime()) {
+        deferredVersions = Objects.requireNonNullElseGet(deferredVersions, DeferredVersions::new);
+        deferredVersions.addVersion(version);
+      }
       if (policy == RepeatPolicy.NUMBER_AS_RECORD) {
         nextRecordId = Math.max(nextRecordId, findIdAfter(version));
       }
@@ -191,6 +200,13 @@ record RepeatRules(
                   || id < nextIndex
                   || (id == nextIndex && legacyRows.containsRow(version)));
       return isIndex ? AssignedIds.START + id + 1 : AssignedIds.SEQUENCE_START;
+    }
+
+    RowVersion restoreSourceTime(RowVersion version) {
+      return deferredVersions == null
+          ? version
+          : deferredVersions.restoreSourceTime(
+              version, getIgnoredColumns(version), lastByKnownTime.get(version.sourceKnownTime()));
     }
 
     /** Returns false if {@code version} repeats an earlier one. */

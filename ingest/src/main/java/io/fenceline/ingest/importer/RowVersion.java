@@ -1,5 +1,6 @@
 package io.fenceline.ingest.importer;
 
+import java.util.Objects;
 import io.fenceline.core.record.RecordBatch;
 import io.fenceline.core.record.Schema;
 import io.fenceline.core.record.ValueColumn;
@@ -66,6 +67,12 @@ record RowVersion(
   /** Returns the visible time of a stored version. */
   long getKnownTime() {
     return batch.knownTimes()[row];
+  }
+
+  /** Changes the source time in {@code batch}, which has that column, and returns the new row. */
+  RowVersion setSourceKnownTime(long time) {
+    Objects.requireNonNull(batch.findColumn(TimeColumns.STATED_TIME)).values()[row] = time;
+    return new RowVersion(batch, row, isStored, time, values, omittedColumns);
   }
 
   boolean isDeleted() {

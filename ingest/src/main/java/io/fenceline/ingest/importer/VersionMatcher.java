@@ -51,9 +51,6 @@ final class VersionMatcher {
         omitted.or(legacyRows.findPossibleOmissions(version));
       }
       addVersion(version, version.sourceKnownTime(), omitted);
-      if (legacyRows.hasDeferredExports() && version.getKnownTime() != version.sourceKnownTime()) {
-        addVersion(version, version.getKnownTime(), omitted);
-      }
       if (legacyRows.hasUnknownSourceTime(version)) {
         addVersion(version, UNKNOWN_TIME, omitted);
       }

@@ -112,7 +112,11 @@ final class ImportFixture {
 
   /** Opens the dataset, and commits the next imports at {@code seconds}. */
   ImportFixture withStamp(long seconds) {
-    stamp = seconds * Times.SECOND;
+    return withStampNanos(seconds * Times.SECOND);
+  }
+
+  ImportFixture withStampNanos(long time) {
+    stamp = time;
     isBackfill = false;
     return this;
   }

@@ -1,5 +1,7 @@
 package io.fenceline.ingest.importer;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -300,6 +302,32 @@ class RepeatRulesTest {
 
     assertThat(fixture.withStamp(30).importText(export)).isEmpty();
     assertThat(fixture.withBackfill().importText(export)).isEmpty();
+  }
+
+  /** Polars and DuckDB keep microseconds, and JavaScript milliseconds. */
+  @ParameterizedTest
+  @ValueSource(strings = {"10.123456", "10.123457", "10.123"})
+  void skipsTheExportOfDeferredRowsWithRoundedTimes(String knownTime) {
+    fixture.withDeferredExports().withRepeats(Repeats.REVISIONS);
+    fixture.withStampNanos(10_123_456_789L).importText(CLOSE + "B,1,2,998\nB,1,3,999");
+    fixture.withStamp(20).importText(CLOSE + "B,1,4,101");
+    String export = HEADER + "record_id,close\nB,1,%1$s,0,998\nB,1,%1$s,0,999".formatted(knownTime);
+
+    assertThat(fixture.withStamp(30).importText(export)).isEmpty();
+    assertThat(fixture.importText(CLOSE + "B,1,10.125,999")).hasSize(1);
+  }
+
+  @Test
+  void editedOldExportOfADeferredRowKeepsItsOrder() {
+    fixture.withDeferredExports().withRepeats(Repeats.REVISIONS);
+    fixture.withStamp(10).importText(CLOSE + "B,1,3,999");
+    String header = HEADER + "record_id,close\n";
+
+    fixture.withStamp(20).importText(header + "B,1,10,0,998");
+    fixture.withStamp(30).importText(CLOSE + "B,1,4,101");
+    fixture.withStamp(40).importText(header + "B,1,10,0,997");
+
+    assertThat(readCloses(10, 20, 30, 40)).containsExactly(999.0, 998.0, 101.0, 101.0);
   }
 
   @Test
