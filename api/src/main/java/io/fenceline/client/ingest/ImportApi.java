@@ -200,7 +200,8 @@ public final class ImportApi {
       @Nullable SourceSpec spec,
       boolean storedSpec) {
     public ImportResult withSpec(SourceSpec value, boolean isStored) {
-      return Records.replaceComponent(Records.replaceComponent(this, "spec", value), "storedSpec", isStored);
+      return Records.replaceComponent(
+          Records.replaceComponent(this, "spec", value), "storedSpec", isStored);
     }
   }
 }

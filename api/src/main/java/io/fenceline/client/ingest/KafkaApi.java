@@ -54,7 +54,8 @@ public final class KafkaApi {
    * @param propertiesFile a file of consumer properties, such as credentials, on every gateway
    * @param skipInvalid drop a record that is not a valid row, instead of stopping before it
    * @param absentAsNull a field that a revision omits is null, instead of stopping the source
-   * @param schemaRegistry the URL of the registry with the schemas of Avro values that start with an id
+   * @param schemaRegistry the URL of the registry with the schemas of Avro values that start with
+   *     an id
    * @param avroSchema the schema, as JSON text, of Avro values without an id
    */
   public record KafkaSource(

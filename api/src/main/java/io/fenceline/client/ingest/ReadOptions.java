@@ -1,6 +1,5 @@
 package io.fenceline.client.ingest;
 
-import io.fenceline.core.Records;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
@@ -8,6 +7,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import io.fenceline.core.Codec;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
+import io.fenceline.core.Records;
 import io.fenceline.core.record.ColumnType;
 import java.nio.charset.Charset;
 import java.util.Collections;
@@ -115,7 +115,8 @@ public record ReadOptions(
 
   /** Returns these options for a feed, whose rows are known when they arrive. */
   public ReadOptions withoutFileTime() {
-    return Records.replaceComponent(Records.replaceComponent(this, "knownAt", null), "knownTimeFromFilename", null);
+    return Records.replaceComponent(
+        Records.replaceComponent(this, "knownAt", null), "knownTimeFromFilename", null);
   }
 
   public String getEventTimeName() {

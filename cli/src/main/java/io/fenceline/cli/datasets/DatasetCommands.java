@@ -1,6 +1,5 @@
 package io.fenceline.cli.datasets;
 
-import io.fenceline.client.ingest.ImportApi.SourceSpec;
 import io.fenceline.cli.ClientCommand;
 import io.fenceline.cli.JsonOption;
 import io.fenceline.cli.OutputOptions;
@@ -8,6 +7,7 @@ import io.fenceline.cli.TextTable;
 import io.fenceline.cli.ValidityOption;
 import io.fenceline.client.datasets.Dataset;
 import io.fenceline.client.datasets.DatasetApi;
+import io.fenceline.client.ingest.ImportApi.SourceSpec;
 import io.fenceline.client.results.ParquetApi;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.record.Schema;
@@ -84,7 +84,8 @@ public final class DatasetCommands {
     }
   }
 
-  @Command(description = "List the stored specifications by which imports read the dataset's sources.")
+  @Command(
+      description = "List the stored specifications by which imports read the dataset's sources.")
   public static final class Specs extends DatasetCommand {
     @Override
     protected void execute() throws IOException {

@@ -1,6 +1,5 @@
 package io.fenceline.cli.ingest;
 
-import io.fenceline.ingest.table.Decompression;
 import static java.util.Objects.requireNonNullElse;
 
 import io.fenceline.cli.ClientCommand;
@@ -19,6 +18,7 @@ import io.fenceline.core.record.Schema;
 import io.fenceline.ingest.feed.FeedDecoder;
 import io.fenceline.ingest.feed.RecordNumbering;
 import io.fenceline.ingest.feed.TextBlockReader;
+import io.fenceline.ingest.table.Decompression;
 import io.fenceline.ingest.table.SourceFile;
 import io.fenceline.ingest.table.TableReader;
 import java.io.EOFException;
@@ -92,7 +92,8 @@ public final class FeedSendCommand extends ClientCommand {
       Set<String> notes = new HashSet<>();
       var decoder =
           new FeedDecoder(new Schema(feed.schema.columns()), options)
-              .skipHolidayRows().reportNotes(note -> {
+              .skipHolidayRows()
+              .reportNotes(note -> {
                 if (notes.add(note)) {
                   printStatus("Note: " + note);
                 }

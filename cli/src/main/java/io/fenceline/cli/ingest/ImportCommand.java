@@ -1,12 +1,12 @@
 package io.fenceline.cli.ingest;
 
-import io.fenceline.client.ingest.ImportApi.SourceSpec;
 import io.fenceline.cli.ClientCommand;
 import io.fenceline.cli.PrivateOption;
 import io.fenceline.client.ingest.ImportApi.ImportRequest;
 import io.fenceline.client.ingest.ImportApi.ImportResult;
 import io.fenceline.client.ingest.ImportApi.MissingColumns;
 import io.fenceline.client.ingest.ImportApi.Overlap;
+import io.fenceline.client.ingest.ImportApi.SourceSpec;
 import io.fenceline.client.ingest.ImportApi.Ties;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -28,13 +28,15 @@ public final class ImportCommand extends ClientCommand {
       index = "1..*",
       arity = "1..*",
       paramLabel = "FILE",
-      description = "Delimited text or JSON Lines, also in gzip, Zstandard or ZIP; Parquet; Arrow IPC.")
+      description =
+          "Delimited text or JSON Lines, also in gzip, Zstandard or ZIP; Parquet; Arrow IPC.")
   private List<Path> files;
 
   @Option(
       names = "--spec",
       paramLabel = "NAME",
-      description = "Read by the dataset's specification of this name, and store any other flags in it.")
+      description =
+          "Read by the dataset's specification of this name, and store any other flags in it.")
   private @Nullable String specName;
 
   @Mixin private ReadFlags readFlags;
@@ -93,7 +95,8 @@ public final class ImportCommand extends ClientCommand {
     var request =
         ImportRequest.of(dataset)
             .withOptions(readFlags.toOptions())
-            .withSpec(specName).withKnownDelay(knownDelay)
+            .withSpec(specName)
+            .withKnownDelay(knownDelay)
             .withRepeats(repeats.getValue())
             .withBackfill(isBackfill)
             .withTies(ties)
@@ -106,7 +109,9 @@ public final class ImportCommand extends ClientCommand {
     result.notes().forEach(note -> printStatus("Note: " + note));
     SourceSpec spec = result.spec();
     if (spec != null && !spec.flags().isEmpty()) {
-      printStatus("%s the specification '%s': %s".formatted(result.storedSpec() ? "Stored" : "Read by", spec.name(), spec.flags()));
+      printStatus(
+          "%s the specification '%s': %s"
+              .formatted(result.storedSpec() ? "Stored" : "Read by", spec.name(), spec.flags()));
     }
     result.skippedFiles().forEach(file -> printStatus("Skipped " + file + ": already imported"));
     if (result.skippedRowCount() > 0) {

@@ -1,6 +1,5 @@
 package io.fenceline.cli.ingest;
 
-import java.nio.file.Files;
 import static java.util.Objects.requireNonNullElse;
 
 import io.fenceline.cli.ClientCommand;
@@ -14,6 +13,7 @@ import io.fenceline.client.ingest.KafkaApi.KafkaSourceStatus;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -65,6 +65,7 @@ public final class KafkaCommands {
     private boolean readsAbsentAsNull;
 
     @Mixin private RepeatsOption repeats;
+
     @Option(
         names = "--schema-registry",
         paramLabel = "URL",
@@ -92,7 +93,9 @@ public final class KafkaCommands {
               propertiesFile == null ? null : propertiesFile.toAbsolutePath().toString(),
               skipsInvalid,
               repeats.getValue(),
-              readsAbsentAsNull, schemaRegistry, avroSchemaFile == null ? null : Files.readString(avroSchemaFile));
+              readsAbsentAsNull,
+              schemaRegistry,
+              avroSchemaFile == null ? null : Files.readString(avroSchemaFile));
       callEndpoint(KafkaApi.ADD, source);
       printStatus("Source %s feeds %s from topic %s".formatted(source.name(), dataset, topic));
     }

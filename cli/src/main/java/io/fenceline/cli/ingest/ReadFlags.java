@@ -157,7 +157,8 @@ final class ReadFlags {
   @Option(
       names = "--period",
       paramLabel = "start|end",
-      description = "The event times are months, quarters or years, and mean their first or last day.")
+      description =
+          "The event times are months, quarters or years, and mean their first or last day.")
   private @Nullable String period;
 
   @Option(
@@ -238,7 +239,10 @@ final class ReadFlags {
         knownTimeOfDay,
         knownAt,
         knownTimeFromFilename,
-        groupColumnNullValues(), footerRows, skipPrefixes, period);
+        groupColumnNullValues(),
+        footerRows,
+        skipPrefixes,
+        period);
   }
 
   private Map<String, List<String>> groupColumnNullValues() {

@@ -1,9 +1,9 @@
 package io.fenceline.cli.ingest;
 
-import io.fenceline.core.ErrorCode;
-import io.fenceline.core.FencelineException;
 import io.fenceline.client.ingest.ImportApi.SourceSpec;
 import io.fenceline.client.ingest.ReadOptions;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +35,8 @@ final class SpecOption {
             .orElseThrow(() ->
                 new FencelineException(
                     ErrorCode.NOT_FOUND,
-                    "The dataset has no specification '%s', only %s".formatted(name, specs.stream().map(SourceSpec::name).toList())))
+                    "The dataset has no specification '%s', only %s"
+                        .formatted(name, specs.stream().map(SourceSpec::name).toList())))
             .options();
     return stored.withoutFileTime();
   }

@@ -1,6 +1,5 @@
 package io.fenceline.gateway.ingest;
 
-import io.fenceline.ingest.importer.SpecRegistry;
 import io.fenceline.client.datasets.DatasetApi;
 import io.fenceline.client.datasets.SnapshotSummary;
 import io.fenceline.client.ingest.ImportApi;
@@ -22,6 +21,7 @@ import io.fenceline.ingest.IngestContext;
 import io.fenceline.ingest.importer.ImportAuthority;
 import io.fenceline.ingest.importer.Importer;
 import io.fenceline.ingest.importer.Reverter;
+import io.fenceline.ingest.importer.SpecRegistry;
 import io.fenceline.ingest.mapping.TimeZoneRules;
 import io.fenceline.protocol.catalog.Author;
 import io.fenceline.protocol.catalog.CatalogCommand;
@@ -53,7 +53,11 @@ final class HistoryRoutes implements RouteGroup {
   @Override
   public void registerRoutes(Router router) {
     router.add(ImportApi.IMPORT, this::importFiles);
-    router.add(ImportApi.LIST_SPECS, (_, request) -> new ImportApi.SourceSpecList(new SpecRegistry(context).describeSpecs(request.dataset())));
+    router.add(
+        ImportApi.LIST_SPECS,
+        (_, request) ->
+            new ImportApi.SourceSpecList(
+                new SpecRegistry(context).describeSpecs(request.dataset())));
     router.add(DatasetApi.REVERT_DATASET, this::revertDataset);
   }
 

@@ -1,7 +1,5 @@
 package io.fenceline.ingest.feed;
 
-import java.util.BitSet;
-import io.fenceline.ingest.mapping.HolidayRows;
 import io.fenceline.client.ingest.FeedApi;
 import io.fenceline.client.ingest.InputFormat;
 import io.fenceline.client.ingest.ReadOptions;
@@ -16,6 +14,7 @@ import io.fenceline.core.record.ValueColumn;
 import io.fenceline.ingest.SourceMetadata;
 import io.fenceline.ingest.mapping.AmbiguousPoints;
 import io.fenceline.ingest.mapping.ColumnMapping;
+import io.fenceline.ingest.mapping.HolidayRows;
 import io.fenceline.ingest.mapping.KnownTimeRule;
 import io.fenceline.ingest.mapping.RecordConverter;
 import io.fenceline.ingest.mapping.SchemaResolver;
@@ -26,6 +25,7 @@ import io.fenceline.ingest.table.SourceFile;
 import io.fenceline.ingest.table.TableReader;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;

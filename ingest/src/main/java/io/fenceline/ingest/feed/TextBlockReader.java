@@ -1,6 +1,5 @@
 package io.fenceline.ingest.feed;
 
-import java.util.List;
 import io.fenceline.client.ingest.InputFormat;
 import io.fenceline.client.ingest.ReadOptions;
 import io.fenceline.core.ErrorCode;
@@ -11,6 +10,7 @@ import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.io.Reader;
 import java.nio.charset.Charset;
+import java.util.List;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -57,7 +57,8 @@ public final class TextBlockReader {
     this.input = new InputStreamReader(input, SourceFile.createDecoder(charset));
     if (options.getFooterRowCount() > 0) {
       throw new FencelineException(
-          ErrorCode.INVALID_ARGUMENT, name + " has no last rows for --footer-rows; use --skip-prefix");
+          ErrorCode.INVALID_ARGUMENT,
+          name + " has no last rows for --footer-rows; use --skip-prefix");
     }
     skipPrefixes = options.skipPrefixes();
     if (format == InputFormat.CSV) {
@@ -133,7 +134,8 @@ public final class TextBlockReader {
   private void endRow() {
     String text = row.append('\n').toString();
     if (missingHeaderRowCount > 0) {
-      missingHeaderRowCount -= text.isBlank() || skipPrefixes.stream().anyMatch(text::startsWith) ? 0 : 1;
+      missingHeaderRowCount -=
+          text.isBlank() || skipPrefixes.stream().anyMatch(text::startsWith) ? 0 : 1;
       header.append(text);
       headerLineCount = lineCount;
       if (delimiters != null && missingHeaderRowCount == 0) {

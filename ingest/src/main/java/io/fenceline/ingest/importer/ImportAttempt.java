@@ -1,8 +1,8 @@
 package io.fenceline.ingest.importer;
 
-import io.fenceline.core.ContentHash;
 import io.fenceline.client.ingest.ImportApi.ImportRequest;
 import io.fenceline.client.ingest.ImportApi.ImportResult;
+import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Times;
@@ -116,7 +116,8 @@ final class ImportAttempt {
 
   /** Returns the id of a file that the dataset has after {@link #importFiles}. */
   ContentHash getFileId(List<Upload> uploads) {
-    return rules.computeFileId(files.getNewUploads().isEmpty() ? uploads.getFirst() : files.getNewUploads().getFirst());
+    return rules.computeFileId(
+        files.getNewUploads().isEmpty() ? uploads.getFirst() : files.getNewUploads().getFirst());
   }
 
   /** Starts again if a column of an export proves to be int64 after its first values. */
@@ -186,7 +187,8 @@ final class ImportAttempt {
           (readNanos - startNanos) / Times.MILLISECOND,
           (System.nanoTime() - readNanos) / Times.MILLISECOND);
       notes.addAll(repeats.getNotes());
-      long rowCount = readRowCount - repeats.getSkippedRowCount() - sources.getSkippedRows().getHolidayCount();
+      long rowCount =
+          readRowCount - repeats.getSkippedRowCount() - sources.getSkippedRows().getHolidayCount();
       context.addToCounter("imported_row_count", rowCount);
       return createResult(rowCount, repeats.getSkippedRowCount(), sources.getSchema());
     }
@@ -386,6 +388,8 @@ final class ImportAttempt {
         files.getSkippedFileNames(),
         schema.columns(),
         List.copyOf(notes),
-        skippedRowCount, null, false);
+        skippedRowCount,
+        null,
+        false);
   }
 }

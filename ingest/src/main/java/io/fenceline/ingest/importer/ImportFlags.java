@@ -30,7 +30,14 @@ record ImportFlags(SortedMap<String, String> valuesByName) {
 
   private static final Map<String, String> SINGULAR_NAMES =
       Map.of(
-          "skip_prefixes", "skip_prefix", "types", "type", "null_values", "null_value", "column_null_values", "column_null_value");
+          "skip_prefixes",
+          "skip_prefix",
+          "types",
+          "type",
+          "null_values",
+          "null_value",
+          "column_null_values",
+          "column_null_value");
 
   private static final Set<String> KNOWN_TIME_NAMES =
       Set.of(
@@ -98,7 +105,9 @@ record ImportFlags(SortedMap<String, String> valuesByName) {
     List<String> differences =
         names.stream()
             .map(name ->
-                "%s was %s and is now %s".formatted(formatFlag(name),
+                "%s was %s and is now %s"
+                    .formatted(
+                        formatFlag(name),
                         earlier.getOrDefault(name, "not given"),
                         valuesByName.getOrDefault(name, "not given")))
             .toList();

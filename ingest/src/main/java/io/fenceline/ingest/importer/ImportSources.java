@@ -1,9 +1,5 @@
 package io.fenceline.ingest.importer;
 
-import java.util.concurrent.atomic.LongAdder;
-import java.util.Arrays;
-import java.util.BitSet;
-import io.fenceline.ingest.mapping.HolidayRows;
 import static java.util.Objects.requireNonNull;
 
 import io.fenceline.client.ingest.ImportApi.Repeats;
@@ -15,6 +11,7 @@ import io.fenceline.ingest.keys.IncomingKeys;
 import io.fenceline.ingest.mapping.ColumnMapping;
 import io.fenceline.ingest.mapping.FileKeys;
 import io.fenceline.ingest.mapping.FileTimes;
+import io.fenceline.ingest.mapping.HolidayRows;
 import io.fenceline.ingest.mapping.KnownMidnightCheck;
 import io.fenceline.ingest.mapping.RecordConverter;
 import io.fenceline.ingest.mapping.SchemaResolver;
@@ -24,6 +21,8 @@ import io.fenceline.ingest.table.SourceChunk;
 import io.fenceline.ingest.table.SourceFile;
 import io.fenceline.ingest.table.TableReader;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +32,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;

@@ -1,17 +1,16 @@
 package io.fenceline.ingest.importer;
 
-import io.fenceline.client.ingest.ReadOptions;
-import io.fenceline.ingest.importer.SpecRegistry.Spec;
-import io.fenceline.core.ContentHash;
-import org.jspecify.annotations.Nullable;
 import io.fenceline.client.ingest.ImportApi.ImportRequest;
 import io.fenceline.client.ingest.ImportApi.ImportResult;
+import io.fenceline.client.ingest.ReadOptions;
 import io.fenceline.cluster.RequestFence;
+import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Futures;
 import io.fenceline.core.schedule.Calendar;
 import io.fenceline.ingest.IngestContext;
+import io.fenceline.ingest.importer.SpecRegistry.Spec;
 import io.fenceline.ingest.keys.KeySpellingCheck;
 import io.fenceline.ingest.mapping.TimeContext;
 import io.fenceline.ingest.sort.ScratchSpace;
@@ -25,6 +24,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -72,7 +72,8 @@ public final class Importer {
     if (request.spec() != null && !request.spec().matches("[\\w.-]{1,64}")) {
       throw new FencelineException(
           ErrorCode.INVALID_ARGUMENT,
-          "Invalid --spec '%.80s': expected up to 64 letters, digits, points, hyphens or underscores".formatted(request.spec()));
+          "Invalid --spec '%.80s': expected up to 64 letters, digits, points, hyphens or underscores"
+              .formatted(request.spec()));
     }
     long earlierRowCount =
         RequestFence.readBeforeLaterRequests(() -> context.findDataset(request.dataset()))
@@ -82,7 +83,10 @@ public final class Importer {
         var receiver = new UploadReceiver(body, uploadSpace)) {
       List<Upload> uploads = receiver.receiveFiles(request);
       List<Spec> specs = specRegistry.listSpecs(request.dataset());
-      Spec spec = uploads.isEmpty() ? null : SpecSelector.selectSpec(request, specs, uploads.getFirst().file()).orElse(null);
+      Spec spec =
+          uploads.isEmpty()
+              ? null
+              : SpecSelector.selectSpec(request, specs, uploads.getFirst().file()).orElse(null);
       ImportRequest resolved = spec == null ? request : spec.flags().applyTo(request);
       if (request.fileName() == null && !request.bundle()) {
         ReadOptions.orDefault(resolved.options()).checkUnnamedSource("An upload without file_name");
@@ -97,7 +101,8 @@ public final class Importer {
   }
 
   /** Stores the specification that {@code request} names, or the dataset's first. */
-  private ImportResult storeSpec(ImportRequest request, List<Spec> specs, @Nullable Spec usedSpec, Outcome outcome) {
+  private ImportResult storeSpec(
+      ImportRequest request, List<Spec> specs, @Nullable Spec usedSpec, Outcome outcome) {
     String dataset = request.dataset();
     for (Spec spec : specs) {
       if (!spec.isStored()) {
@@ -111,11 +116,16 @@ public final class Importer {
       boolean isFirst = specs.isEmpty() && !specRegistry.listSpecs(dataset).isEmpty();
       name = isFirst ? SpecRegistry.DEFAULT_NAME : null;
     }
-    if (name != null && outcome.fileId() != null && !hasSpec(specs, name, flags) && hasFile(dataset, outcome.fileId())) {
+    if (name != null
+        && outcome.fileId() != null
+        && !hasSpec(specs, name, flags)
+        && hasFile(dataset, outcome.fileId())) {
       specRegistry.storeSpec(dataset, name, outcome.fileId());
       return outcome.result().withSpec(flags.describe(name), true);
     }
-    return usedSpec == null ? outcome.result() : outcome.result().withSpec(usedSpec.describe(), false);
+    return usedSpec == null
+        ? outcome.result()
+        : outcome.result().withSpec(usedSpec.describe(), false);
   }
 
   private static boolean hasSpec(List<Spec> specs, String name, SpecFlags flags) {
@@ -124,18 +134,23 @@ public final class Importer {
 
   /** The catalog does not record a file that adds no row. */
   private boolean hasFile(String dataset, ContentHash fileId) {
-    return context.findDataset(dataset).isPresent() && !context.catalog().findImportedFiles(dataset, List.of(fileId)).isEmpty();
+    return context.findDataset(dataset).isPresent()
+        && !context.catalog().findImportedFiles(dataset, List.of(fileId)).isEmpty();
   }
 
-  private static FencelineException describeSpec(FencelineException error, ImportRequest request, List<Spec> specs, @Nullable Spec usedSpec) {
-    boolean isUnknown = request.spec() != null && usedSpec == null && !SpecFlags.of(request).hasKeyOrTimeFlag();
+  private static FencelineException describeSpec(
+      FencelineException error, ImportRequest request, List<Spec> specs, @Nullable Spec usedSpec) {
+    boolean isUnknown =
+        request.spec() != null && usedSpec == null && !SpecFlags.of(request).hasKeyOrTimeFlag();
     if ((usedSpec == null && !isUnknown)
-        || (error.getErrorCode() != ErrorCode.INVALID_INPUT && error.getErrorCode() != ErrorCode.INVALID_ARGUMENT)) {
+        || (error.getErrorCode() != ErrorCode.INVALID_INPUT
+            && error.getErrorCode() != ErrorCode.INVALID_ARGUMENT)) {
       return error;
     }
     String detail =
         usedSpec == null
-            ? "The dataset has no specification '%s', only %s".formatted(request.spec(), specs.stream().map(Spec::name).toList())
+            ? "The dataset has no specification '%s', only %s"
+                .formatted(request.spec(), specs.stream().map(Spec::name).toList())
             : "The import read by the specification '%s'. A flag for the key or a time replaces all of it, so repeat the others: %s"
                 .formatted(usedSpec.name(), usedSpec.describe().flags());
     return new FencelineException(error.getErrorCode(), error.getMessage() + ". " + detail, error);
@@ -152,7 +167,15 @@ public final class Importer {
     for (int attemptCount = 1; ; attemptCount++) {
       Supplier<Outcome> attempt =
           () -> {
-            var started = new ImportAttempt(context, keyCheck, request, authority, createTimeContext(), legacyRows, earlierRowCount);
+            var started =
+                new ImportAttempt(
+                    context,
+                    keyCheck,
+                    request,
+                    authority,
+                    createTimeContext(),
+                    legacyRows,
+                    earlierRowCount);
             ImportResult result = started.importFiles(uploads, uploadSpace);
             return new Outcome(result, uploads.isEmpty() ? null : started.getFileId(uploads));
           };

@@ -1,6 +1,5 @@
 package io.fenceline.ingest.importer;
 
-import java.util.Objects;
 import io.fenceline.client.ingest.ImportApi.ImportRequest;
 import io.fenceline.client.ingest.ImportApi.MissingColumns;
 import io.fenceline.client.ingest.ImportApi.Overlap;
@@ -17,6 +16,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -91,7 +91,8 @@ record RepeatRules(
     Set<Long> assignedIds = findPossiblyAssignedIds(stored);
     for (RowVersion version : imported) {
       History history = histories.computeIfAbsent(getIdentity(version), _ -> new History());
-      boolean isNew = history.resolveRow(history.restoreSourceTime(version), needsRecordId, outcomes);
+      boolean isNew =
+          history.resolveRow(history.restoreSourceTime(version), needsRecordId, outcomes);
       if (isNew && assignedIds.contains(version.getRecordId())) {
         outcomes.refuseRow(version, () -> AssignedIds.describeLegacyId(version.getRecordId()));
       }

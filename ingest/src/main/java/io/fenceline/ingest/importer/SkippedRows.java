@@ -5,8 +5,8 @@ import io.fenceline.core.segment.LongRange;
 import java.util.Arrays;
 
 /**
- * The rows of an import that equal earlier ones or are empty on a holiday, by ordinal. It takes two bits a row, and nothing
- * while it is empty. Thread-safe.
+ * The rows of an import that equal earlier ones or are empty on a holiday, by ordinal. It takes two
+ * bits a row, and nothing while it is empty. Thread-safe.
  */
 final class SkippedRows {
   private long[] words = {};

@@ -1,10 +1,9 @@
 package io.fenceline.ingest.importer;
 
-import java.util.stream.Stream;
-import io.fenceline.core.Codec;
 import io.fenceline.client.ingest.ImportApi.ImportRequest;
 import io.fenceline.client.ingest.ImportApi.SourceSpec;
 import io.fenceline.client.ingest.ReadOptions;
+import io.fenceline.core.Codec;
 import java.lang.reflect.RecordComponent;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -14,6 +13,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.node.ObjectNode;
@@ -28,8 +28,19 @@ record SpecFlags(SortedMap<String, String> valuesByName) {
   /** An import with one of these describes its source itself. */
   private static final Set<String> KEY_AND_TIME_NAMES =
       Set.of(
-          "key", "key_from_filename", "event_time", "known_time", "known_delay", "known_time_from_filename",
-          "time_unit", "time_format", "timezone", "event_time_shift", "session_close", "period", "column_names");
+          "key",
+          "key_from_filename",
+          "event_time",
+          "known_time",
+          "known_delay",
+          "known_time_from_filename",
+          "time_unit",
+          "time_format",
+          "timezone",
+          "event_time_shift",
+          "session_close",
+          "period",
+          "column_names");
 
   private static final Set<String> REQUEST_NAMES =
       Set.of("known_delay", "repeats", "ties", "overlap", "missing_columns");
@@ -62,9 +73,14 @@ record SpecFlags(SortedMap<String, String> valuesByName) {
     return valuesByName.containsKey(KNOWN_AT);
   }
 
-  /** Returns {@code request} with these flags. Its own override them, or extend a list of markers or types. */
+  /**
+   * Returns {@code request} with these flags. Its own override them, or extend a list of markers or
+   * types.
+   */
   ImportRequest applyTo(ImportRequest request) {
-    ObjectNode tree = Codec.getJsonMapper().valueToTree(request.withOptions(ReadOptions.orDefault(request.options())));
+    ObjectNode tree =
+        Codec.getJsonMapper()
+            .valueToTree(request.withOptions(ReadOptions.orDefault(request.options())));
     Set<String> givenNames = ImportFlags.of(request).valuesByName().keySet();
     valuesByName.forEach((name, text) -> {
       ObjectNode parent = REQUEST_NAMES.contains(name) ? tree : tree.withObjectProperty("options");
@@ -88,22 +104,32 @@ record SpecFlags(SortedMap<String, String> valuesByName) {
       if (value.isBoolean()) {
         arguments.add(flag);
       } else {
-        listArguments(flagName, value).forEach(argument -> arguments.add(flag + (argument.startsWith("-") ? "=" : " ") + quoteArgument(argument)));
+        listArguments(flagName, value)
+            .forEach(argument ->
+                arguments.add(
+                    flag + (argument.startsWith("-") ? "=" : " ") + quoteArgument(argument)));
       }
     });
     return new SourceSpec(
-        name, String.join(" ", arguments), ReadOptions.orDefault(applyTo(ImportRequest.of(name)).options()));
+        name,
+        String.join(" ", arguments),
+        ReadOptions.orDefault(applyTo(ImportRequest.of(name)).options()));
   }
 
   private static JsonNode mergeValues(JsonNode stored, JsonNode given) {
     if (stored instanceof ObjectNode object) {
-      given.properties().forEach(property ->
-          object.set(
-              property.getKey(),
-              object.path(property.getKey()).isArray() ? mergeValues(object.get(property.getKey()), property.getValue()) : property.getValue()));
+      given
+          .properties()
+          .forEach(property ->
+              object.set(
+                  property.getKey(),
+                  object.path(property.getKey()).isArray()
+                      ? mergeValues(object.get(property.getKey()), property.getValue())
+                      : property.getValue()));
       return object;
     }
-    return Codec.getJsonMapper().valueToTree(Stream.of(stored, given).flatMap(JsonNode::valueStream).distinct().toList());
+    return Codec.getJsonMapper()
+        .valueToTree(Stream.of(stored, given).flatMap(JsonNode::valueStream).distinct().toList());
   }
 
   private static JsonNode parseValue(String name, String text) {
@@ -117,14 +143,23 @@ record SpecFlags(SortedMap<String, String> valuesByName) {
     if (value.isObject()) {
       return value
           .propertyStream()
-          .flatMap(property -> listArguments(name, property.getValue()).stream().map(item -> property.getKey() + "=" + item))
+          .flatMap(property ->
+              listArguments(name, property.getValue()).stream()
+                  .map(item -> property.getKey() + "=" + item))
           .toList();
     }
-    List<String> items = value.isArray() ? value.valueStream().map(JsonNode::asString).toList() : List.of(value.asString());
-    return Set.of("key", "columns", "column_names").contains(name) ? List.of(String.join(",", items)) : items;
+    List<String> items =
+        value.isArray()
+            ? value.valueStream().map(JsonNode::asString).toList()
+            : List.of(value.asString());
+    return Set.of("key", "columns", "column_names").contains(name)
+        ? List.of(String.join(",", items))
+        : items;
   }
 
   private static String quoteArgument(String argument) {
-    return argument.matches("[\\w%+,./:=@-]+") ? argument : "'" + argument.replace("'", "'\\''") + "'";
+    return argument.matches("[\\w%+,./:=@-]+")
+        ? argument
+        : "'" + argument.replace("'", "'\\''") + "'";
   }
 }

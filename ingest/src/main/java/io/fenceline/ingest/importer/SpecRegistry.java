@@ -1,14 +1,15 @@
 package io.fenceline.ingest.importer;
 
-import io.fenceline.core.ErrorCode;
-import io.fenceline.core.FencelineException;
-import io.fenceline.protocol.catalog.ImportedFile;
-import io.fenceline.protocol.catalog.RegistryEntry;
-import io.fenceline.protocol.catalog.CatalogCommand;
-import io.fenceline.protocol.catalog.CatalogQuery;
-import io.fenceline.ingest.IngestContext;
+import io.fenceline.client.ingest.ImportApi.SourceSpec;
 import io.fenceline.core.Codec;
 import io.fenceline.core.ContentHash;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
+import io.fenceline.ingest.IngestContext;
+import io.fenceline.protocol.catalog.CatalogCommand;
+import io.fenceline.protocol.catalog.CatalogQuery;
+import io.fenceline.protocol.catalog.ImportedFile;
+import io.fenceline.protocol.catalog.RegistryEntry;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -16,7 +17,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
-import io.fenceline.client.ingest.ImportApi.SourceSpec;
 
 /**
  * The specifications of each dataset's sources. Thread-safe.
@@ -59,16 +59,23 @@ public final class SpecRegistry {
     }
     List<Version> versions = decodeVersions(context.catalog().findEntry(NAMESPACE, dataset));
     Map<ContentHash, ImportedFile> filesById =
-        context.catalog().findImportedFiles(dataset, versions.stream().map(Version::fileId).distinct().toList()).stream()
+        context
+            .catalog()
+            .findImportedFiles(dataset, versions.stream().map(Version::fileId).distinct().toList())
+            .stream()
             .collect(Collectors.toMap(ImportedFile::fileId, file -> file));
     Map<String, Spec> specsByName = new LinkedHashMap<>();
     for (Version version : versions) {
       ImportedFile file = filesById.get(version.fileId());
       if (file != null && file.details() != null) {
-        specsByName.put(version.name(), new Spec(version.name(), SpecFlags.of(file.details().flags()), file.fileId(), true));
+        specsByName.put(
+            version.name(),
+            new Spec(version.name(), SpecFlags.of(file.details().flags()), file.fileId(), true));
       }
     }
-    return specsByName.isEmpty() ? deriveDefault(dataset).stream().toList() : List.copyOf(specsByName.values());
+    return specsByName.isEmpty()
+        ? deriveDefault(dataset).stream().toList()
+        : List.copyOf(specsByName.values());
   }
 
   /** Names the flags with which the dataset imported the file {@code fileId}. */
@@ -78,7 +85,8 @@ public final class SpecRegistry {
       List<Version> versions = new ArrayList<>(decodeVersions(entry));
       versions.remove(new Version(name, fileId));
       versions.add(new Version(name, fileId));
-      List<Version> ownVersions = versions.stream().filter(version -> version.name().equals(name)).toList();
+      List<Version> ownVersions =
+          versions.stream().filter(version -> version.name().equals(name)).toList();
       if (ownVersions.size() > MAX_VERSION_COUNT) {
         versions.remove(ownVersions.getFirst());
       }
@@ -102,7 +110,8 @@ public final class SpecRegistry {
   /** The flags that all of a dataset's files share are its default. */
   private Optional<Spec> deriveDefault(String dataset) {
     Spec spec = null;
-    for (ImportedFile file : context.catalog().streamImportedFiles(dataset).limit(MAX_COMPARED_FILE_COUNT).toList()) {
+    for (ImportedFile file :
+        context.catalog().streamImportedFiles(dataset).limit(MAX_COMPARED_FILE_COUNT).toList()) {
       if (file.details() == null) {
         return Optional.empty();
       }

@@ -1,13 +1,13 @@
 package io.fenceline.ingest.importer;
 
-import io.fenceline.core.ErrorCode;
-import io.fenceline.core.FencelineException;
-import io.fenceline.ingest.mapping.ColumnMapping;
-import io.fenceline.ingest.table.TableReader;
-import io.fenceline.ingest.table.SourceFile;
 import io.fenceline.client.ingest.ImportApi.ImportRequest;
 import io.fenceline.client.ingest.ReadOptions;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
 import io.fenceline.ingest.importer.SpecRegistry.Spec;
+import io.fenceline.ingest.mapping.ColumnMapping;
+import io.fenceline.ingest.table.SourceFile;
+import io.fenceline.ingest.table.TableReader;
 import java.util.List;
 import java.util.Optional;
 
@@ -15,7 +15,9 @@ import java.util.Optional;
 final class SpecSelector {
   private SpecSelector() {}
 
-  /** Returns nothing if {@code request} is read by its own flags alone. {@code file} is its first. */
+  /**
+   * Returns nothing if {@code request} is read by its own flags alone. {@code file} is its first.
+   */
   static Optional<Spec> selectSpec(ImportRequest request, List<Spec> specs, SourceFile file) {
     SpecFlags given = SpecFlags.of(request);
     if (given.hasKeyOrTimeFlag()) {
@@ -24,7 +26,8 @@ final class SpecSelector {
     if (request.spec() != null) {
       return specs.stream().filter(spec -> spec.name().equals(request.spec())).findFirst();
     }
-    List<Spec> candidates = specs.stream().filter(spec -> spec.flags().hasKnownAt() || !given.hasKnownAt()).toList();
+    List<Spec> candidates =
+        specs.stream().filter(spec -> spec.flags().hasKnownAt() || !given.hasKnownAt()).toList();
     if (candidates.stream().allMatch(spec -> spec.flags().valuesByName().isEmpty())) {
       return Optional.empty();
     }
@@ -35,8 +38,13 @@ final class SpecSelector {
     if (ownMapping.isEmpty() && candidates.size() == 1) {
       return Optional.of(candidates.getFirst());
     }
-    List<Spec> matches = candidates.stream().filter(spec -> matchesFile(spec.flags().applyTo(request), file, ownMapping)).toList();
-    if (matches.isEmpty() ? ownMapping.isEmpty() : matches.stream().map(Spec::flags).distinct().count() > 1) {
+    List<Spec> matches =
+        candidates.stream()
+            .filter(spec -> matchesFile(spec.flags().applyTo(request), file, ownMapping))
+            .toList();
+    if (matches.isEmpty()
+        ? ownMapping.isEmpty()
+        : matches.stream().map(Spec::flags).distinct().count() > 1) {
       throw new FencelineException(
           ErrorCode.INVALID_ARGUMENT,
           "%s has the columns of %s of the specifications %s of dataset '%s'. Choose one with --spec NAME, or describe the file with its own flags"
@@ -49,8 +57,12 @@ final class SpecSelector {
     return matches.stream().findFirst();
   }
 
-  /** A file that needs no flags matches only if {@code request} takes its key and times from the same columns. */
-  private static boolean matchesFile(ImportRequest request, SourceFile file, Optional<ColumnMapping> ownMapping) {
+  /**
+   * A file that needs no flags matches only if {@code request} takes its key and times from the
+   * same columns.
+   */
+  private static boolean matchesFile(
+      ImportRequest request, SourceFile file, Optional<ColumnMapping> ownMapping) {
     boolean hasHeader = ReadOptions.orDefault(request.options()).columnNames().isEmpty();
     return findMapping(request, file)
         .filter(mapping ->
@@ -64,11 +76,16 @@ final class SpecSelector {
         .isPresent();
   }
 
-  /** Returns nothing unless {@code request} finds its columns, and exactly one source of known times. */
+  /**
+   * Returns nothing unless {@code request} finds its columns, and exactly one source of known
+   * times.
+   */
   private static Optional<ColumnMapping> findMapping(ImportRequest request, SourceFile file) {
     ReadOptions options = ReadOptions.orDefault(request.options());
     boolean hasKnownTimeFlag =
-        request.knownDelay() != null || options.knownAt() != null || options.knownTimeFromFilename() != null;
+        request.knownDelay() != null
+            || options.knownAt() != null
+            || options.knownTimeFromFilename() != null;
     try (TableReader table = TableReader.open(file, options)) {
       return Optional.of(ColumnMapping.resolve(table, options))
           .filter(mapping -> mapping.knownTimeIndexes().isEmpty() == hasKnownTimeFlag);

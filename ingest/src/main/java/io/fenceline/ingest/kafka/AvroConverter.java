@@ -1,8 +1,8 @@
 package io.fenceline.ingest.kafka;
 
-import io.fenceline.core.Codec;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.fenceline.core.Codec;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -38,9 +38,12 @@ final class AvroConverter {
     this.byteCount = byteCount;
   }
 
-  /** Converts the bytes of {@code value} from {@code offset} on, which must be exactly one datum. */
+  /**
+   * Converts the bytes of {@code value} from {@code offset} on, which must be exactly one datum.
+   */
   static byte[] convertToJson(Schema schema, byte[] value, int offset) throws IOException {
-    BinaryDecoder input = DecoderFactory.get().binaryDecoder(value, offset, value.length - offset, null);
+    BinaryDecoder input =
+        DecoderFactory.get().binaryDecoder(value, offset, value.length - offset, null);
     var json = new ByteArrayOutputStream();
     try (JsonGenerator output = Codec.getJsonMapper().createGenerator(json)) {
       new AvroConverter(input, output, value.length).convertValue(schema);
@@ -134,16 +137,20 @@ final class AvroConverter {
   private void writeInteger(Schema schema, long value) {
     String type = schema.getLogicalType() == null ? "" : schema.getLogicalType().getName();
     ChronoUnit unit =
-        type.endsWith("millis") ? ChronoUnit.MILLIS : type.endsWith("micros") ? ChronoUnit.MICROS : ChronoUnit.NANOS;
+        type.endsWith("millis")
+            ? ChronoUnit.MILLIS
+            : type.endsWith("micros") ? ChronoUnit.MICROS : ChronoUnit.NANOS;
     if (type.equals("date")) {
       output.writeString(LocalDate.ofEpochDay(value).toString());
     } else if (type.startsWith("timestamp-")) {
       output.writeString(Instant.EPOCH.plus(value, unit).toString());
     } else if (type.startsWith("local-timestamp-")) {
       output.writeString(
-          DateTimeFormatter.ISO_LOCAL_DATE_TIME.format(LocalDateTime.ofInstant(Instant.EPOCH.plus(value, unit), ZoneOffset.UTC)));
+          DateTimeFormatter.ISO_LOCAL_DATE_TIME.format(
+              LocalDateTime.ofInstant(Instant.EPOCH.plus(value, unit), ZoneOffset.UTC)));
     } else if (type.startsWith("time-")) {
-      output.writeString(DateTimeFormatter.ISO_LOCAL_TIME.format(LocalTime.MIDNIGHT.plus(value, unit)));
+      output.writeString(
+          DateTimeFormatter.ISO_LOCAL_TIME.format(LocalTime.MIDNIGHT.plus(value, unit)));
     } else {
       output.writeNumber(value);
     }

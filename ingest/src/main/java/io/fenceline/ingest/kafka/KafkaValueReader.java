@@ -1,8 +1,8 @@
 package io.fenceline.ingest.kafka;
 
+import io.fenceline.client.ingest.KafkaApi.KafkaSource;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
-import io.fenceline.client.ingest.KafkaApi.KafkaSource;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.DateTimeException;
@@ -13,7 +13,10 @@ import org.apache.avro.Schema;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 
-/** Turns a record's value into JSON: it removes a schema registry's prefix, and converts Avro. Thread-safe. */
+/**
+ * Turns a record's value into JSON: it removes a schema registry's prefix, and converts Avro.
+ * Thread-safe.
+ */
 final class KafkaValueReader {
   /** A zero, and a schema id of four bytes. */
   private static final int PREFIX_BYTE_COUNT = 5;
@@ -24,13 +27,19 @@ final class KafkaValueReader {
   /** Refuses invalid options, and makes no request. */
   KafkaValueReader(KafkaSource source) {
     if (source.avroSchema() != null && source.schemaRegistry() != null) {
-      throw new FencelineException(ErrorCode.INVALID_ARGUMENT, "--avro-schema cannot be combined with --schema-registry");
+      throw new FencelineException(
+          ErrorCode.INVALID_ARGUMENT, "--avro-schema cannot be combined with --schema-registry");
     }
-    registry = source.schemaRegistry() == null ? null : new SchemaRegistryClient(source, source.schemaRegistry());
+    registry =
+        source.schemaRegistry() == null
+            ? null
+            : new SchemaRegistryClient(source, source.schemaRegistry());
     try {
-      fixedSchema = source.avroSchema() == null ? null : new Schema.Parser().parse(source.avroSchema());
+      fixedSchema =
+          source.avroSchema() == null ? null : new Schema.Parser().parse(source.avroSchema());
     } catch (AvroRuntimeException | IllegalArgumentException e) {
-      throw new FencelineException(ErrorCode.INVALID_ARGUMENT, "Invalid --avro-schema: " + e.getMessage(), e);
+      throw new FencelineException(
+          ErrorCode.INVALID_ARGUMENT, "Invalid --avro-schema: " + e.getMessage(), e);
     }
   }
 
@@ -56,18 +65,30 @@ final class KafkaValueReader {
           "%s: the value starts with the schema id %d, and is not JSON. For Avro, add the source again with --schema-registry URL"
               .formatted(name, schemaId));
     }
-    Optional<Schema> schema = registry == null ? Optional.empty() : registry.findAvroSchema(schemaId);
+    Optional<Schema> schema =
+        registry == null ? Optional.empty() : registry.findAvroSchema(schemaId);
     return schema.isPresent()
         ? convertAvro(name, schema.get(), value, PREFIX_BYTE_COUNT, errorCode)
         : Arrays.copyOfRange(value, PREFIX_BYTE_COUNT, value.length);
   }
 
-  private static byte[] convertAvro(String name, Schema schema, byte[] value, int offset, ErrorCode errorCode) {
+  private static byte[] convertAvro(
+      String name, Schema schema, byte[] value, int offset, ErrorCode errorCode) {
     try {
       return AvroConverter.convertToJson(schema, value, offset);
-    } catch (IOException | AvroRuntimeException | JacksonException | DateTimeException | ArithmeticException | IndexOutOfBoundsException | NumberFormatException | UnsupportedOperationException e) {
+    } catch (IOException
+        | AvroRuntimeException
+        | JacksonException
+        | DateTimeException
+        | ArithmeticException
+        | IndexOutOfBoundsException
+        | NumberFormatException
+        | UnsupportedOperationException e) {
       throw new FencelineException(
-          errorCode, "%s: the value is not an Avro record of schema '%s': %s".formatted(name, schema.getFullName(), e), e);
+          errorCode,
+          "%s: the value is not an Avro record of schema '%s': %s"
+              .formatted(name, schema.getFullName(), e),
+          e);
     }
   }
 }

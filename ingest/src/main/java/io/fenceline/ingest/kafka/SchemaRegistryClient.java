@@ -1,10 +1,11 @@
 package io.fenceline.ingest.kafka;
 
-import io.fenceline.core.ErrorCode;
-import io.fenceline.core.FencelineException;
-import io.fenceline.core.Codec;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.fenceline.client.ingest.KafkaApi.KafkaSource;
+import io.fenceline.core.Codec;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.HttpURLConnection;
@@ -13,7 +14,6 @@ import java.util.Base64;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
-import io.fenceline.client.ingest.KafkaApi.KafkaSource;
 import org.apache.avro.AvroRuntimeException;
 import org.apache.avro.Schema;
 import tools.jackson.core.JacksonException;
@@ -40,7 +40,9 @@ final class SchemaRegistryClient {
     }
   }
 
-  /** Returns nothing for the id of a JSON schema. A failure is the fault of the source's options. */
+  /**
+   * Returns nothing for the id of a JSON schema. A failure is the fault of the source's options.
+   */
   Optional<Schema> findAvroSchema(int id) {
     return schemasById.computeIfAbsent(id, this::fetchSchema);
   }
@@ -48,27 +50,36 @@ final class SchemaRegistryClient {
   private Optional<Schema> fetchSchema(int id) {
     try {
       JsonNode response = fetchResponse(id);
-      String type = response.hasNonNull("schemaType") ? response.get("schemaType").asString() : "AVRO";
+      String type =
+          response.hasNonNull("schemaType") ? response.get("schemaType").asString() : "AVRO";
       return switch (type) {
         case "JSON" -> Optional.empty();
         case "AVRO" -> Optional.of(new Schema.Parser().parse(response.path("schema").asString()));
-        default -> throw new IOException("its type is %s, but only AVRO and JSON are read".formatted(type));
+        default ->
+            throw new IOException(
+                "its type is %s, but only AVRO and JSON are read".formatted(type));
       };
     } catch (IOException | JacksonException | AvroRuntimeException | IllegalArgumentException e) {
       throw new FencelineException(
-          ErrorCode.INVALID_ARGUMENT, "Cannot read schema %d from %s: %s".formatted(id, url, e.getMessage()), e);
+          ErrorCode.INVALID_ARGUMENT,
+          "Cannot read schema %d from %s: %s".formatted(id, url, e.getMessage()),
+          e);
     }
   }
 
   private JsonNode fetchResponse(int id) throws IOException {
-    var connection = (HttpURLConnection) URI.create(url + "/schemas/ids/" + id).toURL().openConnection();
+    var connection =
+        (HttpURLConnection) URI.create(url + "/schemas/ids/" + id).toURL().openConnection();
     connection.setConnectTimeout(TIMEOUT_MILLIS);
     connection.setReadTimeout(TIMEOUT_MILLIS);
     connection.setInstanceFollowRedirects(false);
     String credentials =
-        KafkaClients.loadProperties(Map.of(), source.propertiesFile(), source.bootstrapServers()).getProperty(CREDENTIALS_PROPERTY);
+        KafkaClients.loadProperties(Map.of(), source.propertiesFile(), source.bootstrapServers())
+            .getProperty(CREDENTIALS_PROPERTY);
     if (credentials != null) {
-      connection.setRequestProperty("Authorization", "Basic " + Base64.getEncoder().encodeToString(credentials.getBytes(UTF_8)));
+      connection.setRequestProperty(
+          "Authorization",
+          "Basic " + Base64.getEncoder().encodeToString(credentials.getBytes(UTF_8)));
     }
     try {
       if (connection.getResponseCode() != HttpURLConnection.HTTP_OK) {

@@ -28,15 +28,24 @@ record CalendarPeriod(LocalDate firstDate, int monthCount) {
         match.group(3) == null ? 0 : Integer.parseInt(match.group(3)));
   }
 
-  /** Returns null unless {@code text} matches, and {@code formatter} has no field below the month. */
+  /**
+   * Returns null unless {@code text} matches, and {@code formatter} has no field below the month.
+   */
   static @Nullable CalendarPeriod parse(String text, DateTimeFormatter formatter) {
     try {
       TemporalAccessor fields = formatter.parse(text);
       CalendarPeriod period =
           create(
               fields.get(ChronoField.YEAR),
-              fields.isSupported(IsoFields.QUARTER_OF_YEAR) ? IsoFields.QUARTER_OF_YEAR.range().checkValidIntValue(fields.getLong(IsoFields.QUARTER_OF_YEAR), IsoFields.QUARTER_OF_YEAR) : 0,
-              fields.isSupported(ChronoField.MONTH_OF_YEAR) ? fields.get(ChronoField.MONTH_OF_YEAR) : 0);
+              fields.isSupported(IsoFields.QUARTER_OF_YEAR)
+                  ? IsoFields.QUARTER_OF_YEAR
+                      .range()
+                      .checkValidIntValue(
+                          fields.getLong(IsoFields.QUARTER_OF_YEAR), IsoFields.QUARTER_OF_YEAR)
+                  : 0,
+              fields.isSupported(ChronoField.MONTH_OF_YEAR)
+                  ? fields.get(ChronoField.MONTH_OF_YEAR)
+                  : 0);
       // It throws if the pattern has a week, a day or a time.
       var _ = formatter.format(YearMonth.from(period.firstDate));
       return period;

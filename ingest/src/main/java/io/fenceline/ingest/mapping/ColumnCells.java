@@ -66,9 +66,12 @@ record ColumnCells(String name, SourceColumn column, SourceChunk chunk) {
 
   FencelineException locateError(int row, CellException error) {
     // A footer has a word or nothing in place of a key or time.
-    boolean hasDigit = requireNonNullElse(column.getText(row), "").chars().anyMatch(Character::isDigit);
+    boolean hasDigit =
+        requireNonNullElse(column.getText(row), "").chars().anyMatch(Character::isDigit);
     return createError(
-        ErrorCode.INVALID_INPUT, row, error.getMessage() + (hasDigit ? "" : chunk.footerRemedy().apply(row)));
+        ErrorCode.INVALID_INPUT,
+        row,
+        error.getMessage() + (hasDigit ? "" : chunk.footerRemedy().apply(row)));
   }
 
   FencelineException createError(ErrorCode errorCode, int row, String reason) {

@@ -1,12 +1,12 @@
 package io.fenceline.ingest.mapping;
 
-import io.fenceline.ingest.table.SourceColumn;
-import java.util.regex.Pattern;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Times;
+import io.fenceline.ingest.table.SourceColumn;
 import java.util.List;
 import java.util.Objects;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,7 +18,8 @@ public final class EpochOutliers {
   private static final long OUTLIER_START = Times.parse("1969-12-30");
   private static final long OUTLIER_END = Times.parse("1971-01-01");
   private static final long PLACEHOLDER_END = Times.parse("1970-01-03");
-  private static final Pattern TIME_AFTER_MIDNIGHT = Pattern.compile("[^:]*?(?<!\\d)(?!00?:00(?![:.\\d]*[1-9]))\\d\\d?:");
+  private static final Pattern TIME_AFTER_MIDNIGHT =
+      Pattern.compile("[^:]*?(?<!\\d)(?!00?:00(?![:.\\d]*[1-9]))\\d\\d?:");
   private static final long DISTANT_START = Times.parse("1991-01-01");
 
   private final TimeNotation notation;

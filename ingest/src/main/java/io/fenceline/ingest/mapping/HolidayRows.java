@@ -7,7 +7,9 @@ import java.time.LocalDate;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
-/** Finds the rows that have no value, and a date on which {@code --session-close} has no session. */
+/**
+ * Finds the rows that have no value, and a date on which {@code --session-close} has no session.
+ */
 public final class HolidayRows {
   public static final String NOTE =
       "Rows without values were skipped on the days without a session in --session-close";
@@ -24,7 +26,10 @@ public final class HolidayRows {
     rows.set(0, chunk.rowCount());
     for (int index : mapping.valueIndexes()) {
       if (!rows.isEmpty()) {
-        clearRowsWithValues(rows, chunk.decoder().apply(index), new NullMarkers(rules.getOptions(), mapping.names().get(index)));
+        clearRowsWithValues(
+            rows,
+            chunk.decoder().apply(index),
+            new NullMarkers(rules.getOptions(), mapping.names().get(index)));
       }
     }
     if (rows.isEmpty()) {
@@ -35,7 +40,8 @@ public final class HolidayRows {
         rules
             .getEventConverter()
             .withMeaning(new HolidayIndicator(closes))
-            .convertTimes(TimeCells.decode(mapping, chunk.selectRows(emptyRows), mapping.eventTimeIndexes()));
+            .convertTimes(
+                TimeCells.decode(mapping, chunk.selectRows(emptyRows), mapping.eventTimeIndexes()));
     for (int index = 0; index < emptyRows.length; index++) {
       rows.set(emptyRows[index], indicators[index] == 1);
     }
@@ -53,9 +59,11 @@ public final class HolidayRows {
     for (int row = rows.nextSetBit(0); row >= 0; row = rows.nextSetBit(row + 1)) {
       // The text of a float is slow to format.
       boolean hasValue =
-          column instanceof SourceColumn.Typed typed && typed.column().getValue(row) instanceof Double value
+          column instanceof SourceColumn.Typed typed
+                  && typed.column().getValue(row) instanceof Double value
               ? !value.isNaN()
-              : column.getText(row) instanceof String text && !markers.isNull(text, false, ColumnType.FLOAT64);
+              : column.getText(row) instanceof String text
+                  && !markers.isNull(text, false, ColumnType.FLOAT64);
       rows.set(row, !hasValue);
     }
   }

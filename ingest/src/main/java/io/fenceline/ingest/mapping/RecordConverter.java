@@ -60,7 +60,8 @@ public final class RecordConverter {
     this.times = times;
     keySeparator = options.getKeySeparator();
     hasTextRecordIds =
-        mapping.recordIdIndex() >= 0 && TextRecordIds.isDeclared(options, mapping.names().get(mapping.recordIdIndex()));
+        mapping.recordIdIndex() >= 0
+            && TextRecordIds.isDeclared(options, mapping.names().get(mapping.recordIdIndex()));
     Origin origin =
         mapping.hasExportLayout()
             ? Origin.EXPORT
@@ -130,7 +131,8 @@ public final class RecordConverter {
         recordIds,
         chunkTimes.knownTimes(),
         listOrdinals(firstOrdinal, rowCount),
-        convertDeleted(dataRows), convertColumns(dataRows));
+        convertDeleted(dataRows),
+        convertColumns(dataRows));
   }
 
   private List<ValueColumn> convertColumns(SourceChunk chunk) {
@@ -193,7 +195,8 @@ public final class RecordConverter {
           }
           String key = prefixes == null ? part : prefixes.getValue(row) + keySeparator + part;
           if (isLastPart && part.isEmpty() && !isValidKey(key)) {
-            throw new CellException("is empty, so the key would end with a space. Choose another --key-separator");
+            throw new CellException(
+                "is empty, so the key would end with a space. Choose another --key-separator");
           }
           return dictionary.intern(ValueConverter.requireValidString(key, MAX_KEY_LENGTH));
         });
@@ -247,7 +250,9 @@ public final class RecordConverter {
       throw new FencelineException(
           e.getErrorCode(),
           String.valueOf(e.getMessage())
-              .replace(TextValues.WIDENING_REMEDY, "For record ids of text, pass --type '%s=string'".formatted(cells.name())),
+              .replace(
+                  TextValues.WIDENING_REMEDY,
+                  "For record ids of text, pass --type '%s=string'".formatted(cells.name())),
           e);
     }
   }

@@ -104,7 +104,10 @@ public final class SchemaResolver {
     unusedNullValueNames.removeIf(name -> ColumnNames.hasMatch(mapping.names(), name));
     unusedTypeNames.removeIf(name ->
         ColumnNames.findMatches(mapping.names(), name).stream()
-            .anyMatch(index -> mapping.keyIndexes().contains(index) || (index == mapping.recordIdIndex() && options.types().get(name) == ColumnType.STRING)));
+            .anyMatch(index ->
+                mapping.keyIndexes().contains(index)
+                    || (index == mapping.recordIdIndex()
+                        && options.types().get(name) == ColumnType.STRING)));
     usedNames.addAll(indexesByName.keySet());
     indexesByName.keySet().stream()
         .filter(name -> !knownNames.contains(name))

@@ -1,7 +1,7 @@
 package io.fenceline.ingest.mapping;
 
-import io.fenceline.core.ContentHash;
 import io.fenceline.client.ingest.ReadOptions;
+import io.fenceline.core.ContentHash;
 import io.fenceline.core.record.ColumnType;
 import java.math.BigDecimal;
 import java.util.regex.Pattern;

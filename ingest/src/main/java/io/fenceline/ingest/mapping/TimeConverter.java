@@ -105,7 +105,8 @@ final class TimeConverter {
     } catch (CellException e) {
       if (notation.isEventTime() && unitNanos.isEmpty() && findPeriod(text) != null) {
         throw new CellException(
-            e.getMessage() + ". If it is a month, quarter or year, pass --period end or --period start");
+            e.getMessage()
+                + ". If it is a month, quarter or year, pass --period end or --period start");
       }
       throw e;
     }

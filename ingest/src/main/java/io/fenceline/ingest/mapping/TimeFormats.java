@@ -121,7 +121,8 @@ final class TimeFormats {
         builder.appendLiteral(pattern.charAt(index));
       } else {
         // Without a separator beside it, a number needs its full width.
-        boolean isCompact = isNumberDirective(pattern, index - 2) || isNumberDirective(pattern, index + 2);
+        boolean isCompact =
+            isNumberDirective(pattern, index - 2) || isNumberDirective(pattern, index + 2);
         index++;
         appendDirective(builder, pattern.charAt(index), isCompact ? 2 : 1);
       }

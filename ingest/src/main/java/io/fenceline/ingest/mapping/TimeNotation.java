@@ -9,25 +9,43 @@ import org.jspecify.annotations.Nullable;
  * @param period the value of {@code --period}, which applies only to event times
  */
 record TimeNotation(
-    @Nullable String unit, @Nullable String pattern, String unitFlag, String patternFlag, @Nullable String period, boolean isEventTime) {
+    @Nullable String unit,
+    @Nullable String pattern,
+    String unitFlag,
+    String patternFlag,
+    @Nullable String period,
+    boolean isEventTime) {
   private static final String KNOWN_UNIT_FLAG = "--known-time-unit";
   private static final String KNOWN_PATTERN_FLAG = "--known-time-format";
 
   static TimeNotation ofEventTime(ReadOptions options) {
     return new TimeNotation(
-        options.timeUnit(), options.timeFormat(), "--time-unit", "--time-format", options.period(), true);
+        options.timeUnit(),
+        options.timeFormat(),
+        "--time-unit",
+        "--time-format",
+        options.period(),
+        true);
   }
 
   /** Inherits the event time's notation, unless the known time has a unit or format of its own. */
   static TimeNotation ofKnownTimeColumn(ReadOptions options) {
-    return options.knownTimeUnit() == null && options.knownTimeFormat() == null && options.period() == null
-        ? new TimeNotation(options.timeUnit(), options.timeFormat(), "--time-unit", "--time-format", null, false)
+    return options.knownTimeUnit() == null
+            && options.knownTimeFormat() == null
+            && options.period() == null
+        ? new TimeNotation(
+            options.timeUnit(), options.timeFormat(), "--time-unit", "--time-format", null, false)
         : ofKnownTime(options);
   }
 
   static TimeNotation ofKnownTime(ReadOptions options) {
     return new TimeNotation(
-        options.knownTimeUnit(), options.knownTimeFormat(), KNOWN_UNIT_FLAG, KNOWN_PATTERN_FLAG, null, false);
+        options.knownTimeUnit(),
+        options.knownTimeFormat(),
+        KNOWN_UNIT_FLAG,
+        KNOWN_PATTERN_FLAG,
+        null,
+        false);
   }
 
   /** Returns the end of an error message about a number that is not in {@code unit}. */

@@ -91,9 +91,7 @@ public final class TimeRules {
   }
 
   Optional<SessionCloses> findSessionCloses() {
-    return eventMeaning instanceof SessionCloses closes
-        ? Optional.of(closes)
-        : Optional.empty();
+    return eventMeaning instanceof SessionCloses closes ? Optional.of(closes) : Optional.empty();
   }
 
   /** Describes what was assumed for the rows that were converted so far. */

@@ -1,6 +1,6 @@
 package io.fenceline.ingest.table;
 
-import com.github.luben.zstd.ZstdInputStream;
+import org.apache.commons.compress.compressors.zstandard.ZstdCompressorInputStream;
 import java.io.BufferedInputStream;
 import java.io.FilterInputStream;
 import java.io.IOException;
@@ -45,7 +45,7 @@ public final class Decompression {
       byte[] magic = input.readNBytes(MAGIC_BYTE_COUNT);
       input.reset();
       if (ZstdUtils.matches(magic, magic.length)) {
-        return new BufferedInputStream(new ZstdInputStream(input), BUFFER_BYTE_COUNT);
+        return new BufferedInputStream(new ZstdCompressorInputStream(input), BUFFER_BYTE_COUNT);
       }
       // GZIPInputStream would take a member with a damaged header for the end of the file.
       return GzipCompressorInputStream.matches(magic, magic.length)
@@ -95,7 +95,8 @@ public final class Decompression {
             .toList();
     if (entries.size() != 1) {
       throw file.createError(
-          "this ZIP archive has %d files, but must have one. Extract them".formatted(entries.size()));
+          "this ZIP archive has %d files, but must have one. Extract them"
+              .formatted(entries.size()));
     }
     return entries.getFirst();
   }

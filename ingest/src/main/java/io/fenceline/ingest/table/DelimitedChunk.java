@@ -1,6 +1,5 @@
 package io.fenceline.ingest.table;
 
-import java.util.function.IntFunction;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -8,6 +7,7 @@ import io.fenceline.ingest.table.DelimitedReader.Dialect;
 import java.nio.CharBuffer;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +29,8 @@ final class DelimitedChunk {
       DelimitedReader.Header header,
       Dialect dialect,
       DelimitedSplitter.Block block,
-      List<Integer> columnIndexes, IntFunction<String> footerRemedy) {
+      List<Integer> columnIndexes,
+      IntFunction<String> footerRemedy) {
     this.footerRemedy = footerRemedy;
     this.file = file;
     this.header = header;
@@ -120,7 +121,8 @@ final class DelimitedChunk {
     @Override
     public void endRow(long lineNumber, int fieldCount, int nonEmptyWidth) {
       if (fieldCount < columns.length || nonEmptyWidth > columns.length) {
-        throw file.createLineError(lineNumber, describeWidth(fieldCount) + footerRemedy.apply(rowCount));
+        throw file.createLineError(
+            lineNumber, describeWidth(fieldCount) + footerRemedy.apply(rowCount));
       }
       if (hasEnclosedRows) {
         throw file.createLineError(

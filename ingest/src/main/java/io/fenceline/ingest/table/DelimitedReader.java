@@ -1,9 +1,9 @@
 package io.fenceline.ingest.table;
 
-import java.util.function.IntFunction;
 import io.fenceline.client.ingest.ReadOptions;
 import java.io.IOException;
 import java.util.List;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Reads CSV and other delimited text. */
@@ -76,7 +76,8 @@ final class DelimitedReader implements FormatReader {
       footer.checkRows(splitter);
       return null;
     }
-    DelimitedSplitter.Block block = splitter.readBlock((int) Math.min(maxRowCount, remainingRowCount));
+    DelimitedSplitter.Block block =
+        splitter.readBlock((int) Math.min(maxRowCount, remainingRowCount));
     if (block == null) {
       return null;
     }
@@ -84,9 +85,13 @@ final class DelimitedReader implements FormatReader {
     boolean isLast = footer == null ? splitter.isAtEnd() : remainingRowCount == 0;
     int footerRowCount = footer == null ? 0 : footer.options().getFooterRowCount();
     IntFunction<String> footerRemedy =
-        row -> isLast && row > 0 ? Footer.suggestFlag(block.rowCount() - row - 1 + footerRowCount) : "";
+        row ->
+            isLast && row > 0
+                ? Footer.suggestFlag(block.rowCount() - row - 1 + footerRowCount)
+                : "";
     var chunk = new DelimitedChunk(file, header, dialect, block, columnIndexes, footerRemedy);
-    return new SourceChunk(block.rowCount(), chunk::decodeColumn, chunk::describeRow, null, footerRemedy);
+    return new SourceChunk(
+        block.rowCount(), chunk::decodeColumn, chunk::describeRow, null, footerRemedy);
   }
 
   @Override

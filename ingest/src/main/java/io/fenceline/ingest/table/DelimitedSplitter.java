@@ -1,12 +1,11 @@
 package io.fenceline.ingest.table;
 
 import io.fenceline.client.ingest.ReadOptions;
-import java.util.List;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.Reader;
-import java.nio.charset.Charset;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -86,7 +85,9 @@ final class DelimitedSplitter implements Closeable {
     return !hasCharacter();
   }
 
-  /** Moves past a line that has a prefix to skip, and makes it blank. Its quotes have no meaning. */
+  /**
+   * Moves past a line that has a prefix to skip, and makes it blank. Its quotes have no meaning.
+   */
   private boolean erasePrefixedLine() throws IOException {
     rowStart = position;
     rowLineNumber = lineNumber;

@@ -11,7 +11,8 @@ import java.util.List;
  *
  * @param dataRowCount the number of rows between the header and the footer
  */
-record Footer(SourceFile file, ReadOptions options, Header header, long dataRowCount, HeaderRow firstRow) {
+record Footer(
+    SourceFile file, ReadOptions options, Header header, long dataRowCount, HeaderRow firstRow) {
   private static final int MAX_SUGGESTED_ROW_COUNT = 10;
 
   /** Counts the rows of the file. */
@@ -60,7 +61,8 @@ record Footer(SourceFile file, ReadOptions options, Header header, long dataRowC
     String name = options.getEventTimeName();
     List<Integer> timeIndexes =
         ColumnNames.findMatches(
-            header.names(), ColumnNames.hasMatch(header.names(), name) ? name : name.split(",", 2)[0]);
+            header.names(),
+            ColumnNames.hasMatch(header.names(), name) ? name : name.split(",", 2)[0]);
     return row.cells().size() >= header.names().size()
         && timeIndexes.stream().allMatch(index -> row.hasTime(index, firstRow));
   }

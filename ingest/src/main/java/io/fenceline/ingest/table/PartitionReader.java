@@ -65,7 +65,8 @@ final class PartitionReader implements FormatReader {
               var fields = (BitSet) fieldSets.apply(row).clone();
               fields.set(firstIndex, firstIndex + addedNames.size());
               return fields;
-            }, chunk.footerRemedy());
+            },
+        chunk.footerRemedy());
   }
 
   @Override

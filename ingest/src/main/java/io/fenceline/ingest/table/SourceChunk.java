@@ -19,7 +19,11 @@ public record SourceChunk(
     IntFunction<String> locator,
     @Nullable IntFunction<BitSet> fieldSets,
     IntFunction<String> footerRemedy) {
-  public SourceChunk(int rowCount, IntFunction<SourceColumn> decoder, IntFunction<String> locator, @Nullable IntFunction<BitSet> fieldSets) {
+  public SourceChunk(
+      int rowCount,
+      IntFunction<SourceColumn> decoder,
+      IntFunction<String> locator,
+      @Nullable IntFunction<BitSet> fieldSets) {
     this(rowCount, decoder, locator, fieldSets, _ -> "");
   }
 

@@ -1,6 +1,5 @@
 package io.fenceline.ingest.table;
 
-import java.util.Arrays;
 import io.fenceline.core.record.ColumnType;
 import io.fenceline.core.record.ValueColumn;
 import java.math.BigDecimal;
@@ -8,6 +7,7 @@ import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.temporal.ChronoUnit;
+import java.util.Arrays;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
@@ -41,10 +41,16 @@ public sealed interface SourceColumn {
                   column.dictionary()),
               floatBitCount);
       case Decimals decimals ->
-          new Decimals(Arrays.stream(rows).mapToObj(row -> decimals.cells()[row]).toArray(BigDecimal[]::new));
+          new Decimals(
+              Arrays.stream(rows)
+                  .mapToObj(row -> decimals.cells()[row])
+                  .toArray(BigDecimal[]::new));
       case Timestamps times ->
           new Timestamps(
-              selectValues(times.counts(), rows), selectFlags(times.nulls(), rows), times.unit(), times.isLocal());
+              selectValues(times.counts(), rows),
+              selectFlags(times.nulls(), rows),
+              times.unit(),
+              times.isLocal());
     };
   }
 

@@ -2,7 +2,6 @@ package io.fenceline.ingest.table;
 
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
-import java.io.BufferedInputStream;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
@@ -17,7 +16,6 @@ import java.nio.charset.CodingErrorAction;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
-import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 import org.apache.commons.compress.utils.SeekableInMemoryByteChannel;
 import org.apache.commons.io.ByteOrderMark;
 import org.apache.commons.io.IOUtils;

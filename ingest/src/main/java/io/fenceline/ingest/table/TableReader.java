@@ -152,7 +152,8 @@ public final class TableReader implements AutoCloseable {
       });
       if ((magic.startsWith(PARQUET_MAGIC) || magic.startsWith(ArrowIpcReader.FILE_MAGIC))
           && file.isCompressed()) {
-        throw file.createError("this is a Parquet or Arrow file inside gzip, Zstandard or ZIP. Decompress it");
+        throw file.createError(
+            "this is a Parquet or Arrow file inside gzip, Zstandard or ZIP. Decompress it");
       }
       return identifyFormat(prefix);
     } catch (IOException e) {

@@ -407,7 +407,8 @@ class MisreadTest {
   void readsTimesAndValuesFromPartitionDirectories(
       String eventTime, String expectedTime, String time) {
     String options =
-        "'event_time': '%s', 'timezone': 'UTC', 'columns': ['venue', 'lot'], 'types': {'lot': 'float64'}".formatted(eventTime);
+        "'event_time': '%s', 'timezone': 'UTC', 'columns': ['venue', 'lot'], 'types': {'lot': 'float64'}"
+            .formatted(eventTime);
     SourceFile file =
         createFile(
             "date=2024-01-02/venue=X/lot=__HIVE_DEFAULT_PARTITION__/0.csv",

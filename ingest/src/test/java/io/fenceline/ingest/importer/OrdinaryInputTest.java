@@ -1,6 +1,5 @@
 package io.fenceline.ingest.importer;
 
-import io.fenceline.core.ErrorCode;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -8,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.github.luben.zstd.Zstd;
 import io.fenceline.client.ingest.ImportApi.Repeats;
+import io.fenceline.core.ErrorCode;
 import io.fenceline.core.record.ColumnType;
 import io.fenceline.core.record.Schema;
 import io.fenceline.ingest.table.SourceFile;
@@ -38,7 +38,10 @@ class OrdinaryInputTest {
     fixture.importText(HEADER + "A,2024-01-02,\n");
     assertThat(fixture.getNotes()).singleElement().asString().contains("[x]", "first value");
 
-    assertThat(fixture.importText(HEADER + "A,2024-01-03," + value)).singleElement().asString().contains(value);
+    assertThat(fixture.importText(HEADER + "A,2024-01-03," + value))
+        .singleElement()
+        .asString()
+        .contains(value);
     assertThat(fixture.getSchema().columns()).containsExactly(new Schema.Column("x", type));
     assertThat(fixture.importText(HEADER + "A,2024-01-02,\n")).isEmpty();
   }
@@ -56,18 +59,25 @@ class OrdinaryInputTest {
   @Test
   void skipsTheFooterOfSeveralChunks() {
     String rows =
-        IntStream.range(0, 120_000).mapToObj("K%d,2024-01-02,1\n"::formatted).collect(Collectors.joining());
+        IntStream.range(0, 120_000)
+            .mapToObj("K%d,2024-01-02,1\n"::formatted)
+            .collect(Collectors.joining());
 
-    assertThat(createFixture("'footer_rows': 2").importText(HEADER + rows + "T,120000\nEnd")).hasSize(120_000);
+    assertThat(createFixture("'footer_rows': 2").importText(HEADER + rows + "T,120000\nEnd"))
+        .hasSize(120_000);
   }
 
   @Test
   void skipsRowsByPrefixAndKeepsLineNumbers() {
     var fixture = createFixture("'skip_prefixes': ['HDR,', 'Total', '#']");
-    String text = "HDR,2024-01-02,7\r\n" + HEADER + ROW + "Total,2024-01-02,1\n#,\"open\nT,2024-01-02,2\n";
+    String text =
+        "HDR,2024-01-02,7\r\n" + HEADER + ROW + "Total,2024-01-02,1\n#,\"open\nT,2024-01-02,2\n";
 
-    assertThatThrownBy(() -> fixture.importText(text + "B,2024-01-02,x")).hasMessageContaining("line 7");
-    assertThat(fixture.importText(text + "Total")).extracting(row -> row.charAt(0)).containsExactly('A', 'T');
+    assertThatThrownBy(() -> fixture.importText(text + "B,2024-01-02,x"))
+        .hasMessageContaining("line 7");
+    assertThat(fixture.importText(text + "Total"))
+        .extracting(row -> row.charAt(0))
+        .containsExactly('A', 'T');
     assertThat(fixture.getNotes()).containsExactly("Rows with a --skip-prefix were skipped: 4");
   }
 
@@ -76,13 +86,22 @@ class OrdinaryInputTest {
     var fixture = new ImportFixture(CLOSES).withKnownDelay("0s");
     String text = HEADER + "A,2024-01-12,1\nA,2024-01-15,.\nA,2024-01-16,\nA,2024-01-17,2\n";
 
-    assertThat(fixture.importText(text)).hasSize(3).last().asString().contains("2024-01-17T21:00:00Z").endsWith("2.0");
+    assertThat(fixture.importText(text))
+        .hasSize(3)
+        .last()
+        .asString()
+        .contains("2024-01-17T21:00:00Z")
+        .endsWith("2.0");
     assertThat(fixture.getNotes()).singleElement().asString().endsWith(": 1");
-    assertThat(fixture.importText(text + "A,2024-01-20,\nA,2024-01-22,3\n")).singleElement().asString().endsWith("3.0");
+    assertThat(fixture.importText(text + "A,2024-01-20,\nA,2024-01-22,3\n"))
+        .singleElement()
+        .asString()
+        .endsWith("3.0");
     assertThat(fixture.getSkippedRowCount()).isEqualTo(3);
     assertThat(fixture.importText(HEADER + "B,2024-01-15,\n")).isEmpty();
     for (String row : List.of("B,2024-01-15,1", "B,2100-01-04,")) {
-      assertThatThrownBy(() -> fixture.importText(HEADER + row)).hasMessageContaining("not the day of a session");
+      assertThatThrownBy(() -> fixture.importText(HEADER + row))
+          .hasMessageContaining("not the day of a session");
     }
   }
 
@@ -105,7 +124,10 @@ class OrdinaryInputTest {
           2/1/2024 0930    | 'time_format': '%d/%m/%Y %H%M'            | 2024-01-02T09:30:00Z
           """)
   void readsAnEventTime(String text, String options, String expected) {
-    assertThat(createFixture(options).importText(HEADER + "A," + text + ",1")).singleElement().asString().contains(expected);
+    assertThat(createFixture(options).importText(HEADER + "A," + text + ",1"))
+        .singleElement()
+        .asString()
+        .contains(expected);
   }
 
   @ParameterizedTest
@@ -123,7 +145,8 @@ class OrdinaryInputTest {
           2024112    | 'time_format': '%Y%m%d'
           """)
   void refusesATimeOfAnotherForm(String text, String options) {
-    assertThatThrownBy(() -> createFixture(options).importText(HEADER + "A," + text + ",1")).hasMessageContaining("line 2");
+    assertThatThrownBy(() -> createFixture(options).importText(HEADER + "A," + text + ",1"))
+        .hasMessageContaining("line 2");
   }
 
   @ParameterizedTest
@@ -131,18 +154,29 @@ class OrdinaryInputTest {
   void takesTheNearestSessionOfAPeriod(String period, String expected) {
     var fixture = new ImportFixture(CLOSES + ", 'period': '" + period + "'").withKnownDelay("0s");
 
-    assertThat(fixture.importText(HEADER + "A,2024Q1,1")).singleElement().asString().contains(expected);
+    assertThat(fixture.importText(HEADER + "A,2024Q1,1"))
+        .singleElement()
+        .asString()
+        .contains(expected);
   }
 
   @ParameterizedTest
-  @CsvSource({"1970-10-01,true", "1970-01-20 00:00:00,true", "1970-01-01,false", "1970-01-20 17:23:25,false", "1970-01-20T00:00:05,false", "1970-01-20T00:10,false"})
+  @CsvSource({
+    "1970-10-01,true",
+    "1970-01-20 00:00:00,true",
+    "1970-01-01,false",
+    "1970-01-20 17:23:25,false",
+    "1970-01-20T00:00:05,false",
+    "1970-01-20T00:10,false"
+  })
   void acceptsOnlyAWrittenDateIn1970BesideRecentTimes(String time, boolean isAccepted) {
     String text = HEADER + ROW + "B," + time + ",1";
 
     if (isAccepted) {
       assertThat(createFixture("").importText(text)).hasSize(2);
     } else {
-      assertThatThrownBy(() -> createFixture("").importText(text)).hasMessageContaining("decades later");
+      assertThatThrownBy(() -> createFixture("").importText(text))
+          .hasMessageContaining("decades later");
     }
   }
 
@@ -151,9 +185,13 @@ class OrdinaryInputTest {
     var fixture = new ImportFixture("'timezone': 'Africa/Cairo'").withKnownDelay("1d");
     String text = HEADER + "A,2024-04-26T00:00:00,1\nA,2024-04-27T";
 
-    assertThatThrownBy(() -> fixture.importText(text + "00:01:00,2")).hasMessageContaining("does not exist");
+    assertThatThrownBy(() -> fixture.importText(text + "00:01:00,2"))
+        .hasMessageContaining("does not exist");
     assertThat(fixture.importText(text + "00:00:00,2"))
-        .isEqualTo(new ImportFixture("'timezone': 'Africa/Cairo'").withKnownDelay("1d").importText(HEADER + "A,2024-04-26,1\nA,2024-04-27,2"));
+        .isEqualTo(
+            new ImportFixture("'timezone': 'Africa/Cairo'")
+                .withKnownDelay("1d")
+                .importText(HEADER + "A,2024-04-26,1\nA,2024-04-27,2"));
   }
 
   @Test
@@ -164,20 +202,30 @@ class OrdinaryInputTest {
     assertThat(fixture.importText(header + "A,,,2024-01-02\nA,x,,2024-01-02\nA,,x,2024-01-02"))
         .extracting(row -> row.split("\\|", 2)[0])
         .containsExactly("A::", "A:x:", "A::x");
-    assertThatThrownBy(() -> fixture.importText(header + ",x,y,2024-01-02")).hasMessageContaining("is empty");
+    assertThatThrownBy(() -> fixture.importText(header + ",x,y,2024-01-02"))
+        .hasMessageContaining("is empty");
   }
 
   @Test
   void identifiesARecordByItsTextId() {
-    var fixture = new ImportFixture("'record_id': 'id', 'types': {'id': 'string'}").withRepeats(Repeats.REVISIONS);
+    var fixture =
+        new ImportFixture("'record_id': 'id', 'types': {'id': 'string'}")
+            .withRepeats(Repeats.REVISIONS);
     String header = "symbol,event_time,known_time,id,x\n";
     String row = "A,2024-01-02T10:00Z,2024-01-02T1%d:00Z,%s,%d\n";
 
-    List<String> first = fixture.importText(header + row.formatted(1, "e-7", 1) + row.formatted(1, "e-8", 1) + row.formatted(1, "12", 1));
+    List<String> first =
+        fixture.importText(
+            header
+                + row.formatted(1, "e-7", 1)
+                + row.formatted(1, "e-8", 1)
+                + row.formatted(1, "12", 1));
     String revision = fixture.importText(header + row.formatted(2, "e-7", 2)).getFirst();
 
     // Stored ids depend on these hashes.
-    assertThat(first).extracting(OrdinaryInputTest::getRecordId).containsExactly("7401607336168464480", "7461230186724515019", "12");
+    assertThat(first)
+        .extracting(OrdinaryInputTest::getRecordId)
+        .containsExactly("7401607336168464480", "7461230186724515019", "12");
     assertThat(getRecordId(revision)).isEqualTo(getRecordId(first.getFirst()));
     assertThat(revision).contains("e-7");
   }
@@ -188,10 +236,14 @@ class OrdinaryInputTest {
     List<String> expected = createFixture("").importText(HEADER + ROW);
 
     assertThat(createFixture("").importBytes("t", Zstd.compress(text))).isEqualTo(expected);
-    assertThat(createFixture("").importBytes("t", createZip("d/", "d/t.csv", "__MACOSX/._t.csv"))).isEqualTo(expected);
+    assertThat(createFixture("").importBytes("t", createZip("d/", "d/t.csv", "__MACOSX/._t.csv")))
+        .isEqualTo(expected);
     assertThat(
             createFixture("'key_from_filename': true, 'columns': ['x']")
-                .importFiles(List.of(SourceFile.of("B.csv.zip", createZip("t")), SourceFile.of("C.zst", Zstd.compress(text)))))
+                .importFiles(
+                    List.of(
+                        SourceFile.of("B.csv.zip", createZip("t")),
+                        SourceFile.of("C.zst", Zstd.compress(text)))))
         .extracting(row -> row.split("\\|", 2)[0])
         .containsExactly("B", "C");
   }
@@ -202,8 +254,14 @@ class OrdinaryInputTest {
     byte[] zip = createZip("t.csv");
     zip[new String(zip, ISO_8859_1).indexOf(ROW)] = 'B';
 
-    for (byte[] bytes : List.of(Arrays.copyOf(zstd, zstd.length - 2), zip, createZip("a.csv", "b.csv"), Arrays.copyOf(zip, 60))) {
-      assertThatThrownBy(() -> createFixture("").importBytes("t", bytes)).hasFieldOrPropertyWithValue("errorCode", ErrorCode.INVALID_INPUT);
+    for (byte[] bytes :
+        List.of(
+            Arrays.copyOf(zstd, zstd.length - 2),
+            zip,
+            createZip("a.csv", "b.csv"),
+            Arrays.copyOf(zip, 60))) {
+      assertThatThrownBy(() -> createFixture("").importBytes("t", bytes))
+          .hasFieldOrPropertyWithValue("errorCode", ErrorCode.INVALID_INPUT);
     }
   }
 
@@ -224,6 +282,7 @@ class OrdinaryInputTest {
   }
 
   private static ImportFixture createFixture(String options) {
-    return new ImportFixture("'timezone': 'UTC'" + (options.isEmpty() ? "" : ", " + options)).withKnownDelay("1d");
+    return new ImportFixture("'timezone': 'UTC'" + (options.isEmpty() ? "" : ", " + options))
+        .withKnownDelay("1d");
   }
 }

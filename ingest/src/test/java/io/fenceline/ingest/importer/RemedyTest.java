@@ -1,13 +1,13 @@
 package io.fenceline.ingest.importer;
 
-import io.fenceline.core.Codec;
-import io.fenceline.core.FencelineException;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import io.fenceline.client.ingest.ImportApi.ImportRequest;
 import io.fenceline.client.ingest.ReadOptions;
+import io.fenceline.core.Codec;
+import io.fenceline.core.FencelineException;
 import io.fenceline.ingest.table.SourceFile;
 import java.util.List;
 import java.util.Map;
@@ -19,8 +19,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 class RemedyTest {
   /**
    * The columns are the files, separated by {@code >}, with {@code /} for a line end; the flags of
-   * all imports; and the remedy for the last file. {@code H} is a header with the default names, and
-   * {@code E} and {@code K} are an event time and a known time.
+   * all imports; and the remedy for the last file. {@code H} is a header with the default names,
+   * and {@code E} and {@code K} are an event time and a known time.
    */
   @ParameterizedTest
   @CsvSource(
@@ -88,10 +88,15 @@ class RemedyTest {
     texts.subList(0, texts.size() - 1).forEach(text -> importText(fixture, text, values));
 
     FencelineException error =
-        catchThrowableOfType(FencelineException.class, () -> importText(fixture, texts.getLast(), values));
+        catchThrowableOfType(
+            FencelineException.class, () -> importText(fixture, texts.getLast(), values));
     values.putAll(parseFlags(remedy));
 
-    assertThat(error).hasMessageContainingAll(parseFlags(remedy).keySet().stream().map(ImportFlags::formatFlag).toArray(String[]::new));
+    assertThat(error)
+        .hasMessageContainingAll(
+            parseFlags(remedy).keySet().stream()
+                .map(ImportFlags::formatFlag)
+                .toArray(String[]::new));
     assertThat(importText(fixture, texts.getLast(), values)).isNotEmpty();
   }
 
@@ -103,17 +108,25 @@ class RemedyTest {
     return values;
   }
 
-  private static List<String> importText(ImportFixture fixture, String text, Map<String, String> flags) {
+  private static List<String> importText(
+      ImportFixture fixture, String text, Map<String, String> flags) {
     Map<String, String> values = new TreeMap<>(flags);
     String knownAt = values.remove("known_at");
     ImportRequest request =
         new SpecFlags(new TreeMap<>(values))
-            .applyTo(ImportRequest.of("d").withOptions(ReadOptions.fromJson(Codec.toJson(knownAt == null ? Map.of() : Map.of("known_at", knownAt)))));
+            .applyTo(
+                ImportRequest.of("d")
+                    .withOptions(
+                        ReadOptions.fromJson(
+                            Codec.toJson(
+                                knownAt == null ? Map.of() : Map.of("known_at", knownAt)))));
     String content =
         text.replaceAll("\\bH\\b", "symbol,event_time,known_time,x")
             .replaceAll("\\bE\\b", "2024-01-02T10:00Z")
             .replaceAll("\\bK\\b", "2024-01-03T10:00Z")
             .replace('/', '\n');
-    return fixture.withRequest(_ -> request).importFiles(List.of(SourceFile.of("A_2024-02-01.csv", content.getBytes(ISO_8859_1))));
+    return fixture
+        .withRequest(_ -> request)
+        .importFiles(List.of(SourceFile.of("A_2024-02-01.csv", content.getBytes(ISO_8859_1))));
   }
 }

@@ -255,7 +255,8 @@ class TextImportTest {
         """
             .replace("@", TIME);
 
-    assertThat(new ImportFixture("'types': {'size': 'float64'}").importText(text).getFirst()).endsWith("|61.5|null");
+    assertThat(new ImportFixture("'types': {'size': 'float64'}").importText(text).getFirst())
+        .endsWith("|61.5|null");
     assertThatThrownBy(() -> new ImportFixture("").importText("[" + text + "]"))
         .hasMessageContaining("expected one JSON object a line");
   }

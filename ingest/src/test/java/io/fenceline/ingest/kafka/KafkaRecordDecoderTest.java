@@ -1,10 +1,10 @@
 package io.fenceline.ingest.kafka;
 
-import io.fenceline.client.ingest.KafkaApi.KafkaSource;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.fenceline.client.ingest.KafkaApi.KafkaSource;
 import io.fenceline.client.ingest.ReadOptions;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.record.ColumnType;
@@ -19,7 +19,8 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.junit.jupiter.api.Test;
 
 class KafkaRecordDecoderTest {
-  private static final KafkaSource SOURCE = KafkaSource.of("trades", "trades", "broker:9092", "trades");
+  private static final KafkaSource SOURCE =
+      KafkaSource.of("trades", "trades", "broker:9092", "trades");
   private static final Schema PRICES =
       new Schema(List.of(new Schema.Column("price", ColumnType.FLOAT64)));
 
@@ -114,7 +115,8 @@ class KafkaRecordDecoderTest {
                     .getBytes(UTF_8))
             .map(value -> new ConsumerRecord<>("trades", 0, 7, new byte[0], value))
             .toList();
-    return new KafkaRecordDecoder(SOURCE.withOptions(ReadOptions.fromJson(options.replace('\'', '"'))))
+    return new KafkaRecordDecoder(
+            SOURCE.withOptions(ReadOptions.fromJson(options.replace('\'', '"'))))
         .decodeRecords(records, PRICES, seenNames)
         .map(KafkaRecordDecoder.DecodedRecords::batch);
   }

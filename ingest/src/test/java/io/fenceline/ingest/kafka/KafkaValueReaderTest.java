@@ -1,14 +1,14 @@
 package io.fenceline.ingest.kafka;
 
-import io.fenceline.core.Codec;
-import io.fenceline.core.FencelineException;
-import io.fenceline.core.ErrorCode;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpServer;
 import io.fenceline.client.ingest.KafkaApi.KafkaSource;
+import io.fenceline.core.Codec;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.math.BigInteger;
@@ -51,7 +51,8 @@ class KafkaValueReaderTest {
 
   @Test
   void convertsAvroByAGivenSchema() throws IOException {
-    assertThat(readJson(new KafkaValueReader(SOURCE.withAvroSchema(SCHEMA)), encodeTrade())).isEqualTo(JSON);
+    assertThat(readJson(new KafkaValueReader(SOURCE.withAvroSchema(SCHEMA)), encodeTrade()))
+        .isEqualTo(JSON);
   }
 
   @Test
@@ -67,24 +68,39 @@ class KafkaValueReaderTest {
   @Test
   void readsEachSchemaOnceFromARegistry(@TempDir Path directory) throws IOException {
     Map<String, Map<String, String>> responses =
-        Map.of("/schemas/ids/1", Map.of("schema", SCHEMA), "/schemas/ids/2", Map.of("schemaType", "JSON"));
+        Map.of(
+            "/schemas/ids/1",
+            Map.of("schema", SCHEMA),
+            "/schemas/ids/2",
+            Map.of("schemaType", "JSON"));
     List<String> authorizations = new CopyOnWriteArrayList<>();
-    HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
-    server.createContext("/", exchange -> {
-      authorizations.add(exchange.getRequestHeaders().getFirst("Authorization"));
-      Map<String, String> response = responses.getOrDefault(exchange.getRequestURI().getPath(), Map.of());
-      exchange.sendResponseHeaders(response.isEmpty() ? 404 : 200, 0);
-      exchange.getResponseBody().write(Codec.toJson(response).getBytes(UTF_8));
-      exchange.close();
-    });
+    HttpServer server =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    server.createContext(
+        "/",
+        exchange -> {
+          authorizations.add(exchange.getRequestHeaders().getFirst("Authorization"));
+          Map<String, String> response =
+              responses.getOrDefault(exchange.getRequestURI().getPath(), Map.of());
+          exchange.sendResponseHeaders(response.isEmpty() ? 404 : 200, 0);
+          exchange.getResponseBody().write(Codec.toJson(response).getBytes(UTF_8));
+          exchange.close();
+        });
     server.start();
     try {
       Path properties = Files.writeString(directory.resolve("p"), "basic.auth.user.info=a:b");
       var reader =
           new KafkaValueReader(
-              SOURCE.withSchemaRegistry("http://localhost:%d/".formatted(server.getAddress().getPort())).withPropertiesFile(properties.toString()));
+              SOURCE
+                  .withSchemaRegistry(
+                      "http://localhost:%d/".formatted(server.getAddress().getPort()))
+                  .withPropertiesFile(properties.toString()));
 
-      for (byte[] value : List.of(addPrefix(1, encodeTrade()), addPrefix(1, encodeTrade()), addPrefix(2, JSON.getBytes(UTF_8)))) {
+      for (byte[] value :
+          List.of(
+              addPrefix(1, encodeTrade()),
+              addPrefix(1, encodeTrade()),
+              addPrefix(2, JSON.getBytes(UTF_8)))) {
         assertThat(readJson(reader, value)).isEqualTo(JSON);
       }
       assertThat(authorizations).containsExactly("Basic YTpi", "Basic YTpi");
@@ -129,7 +145,11 @@ class KafkaValueReaderTest {
             """
                 .formatted(directory.resolve("token").toUri()));
 
-    assertThatThrownBy(() -> new TopicConnection(KafkaSource.of("d", "n", "localhost:1", "t").withPropertiesFile(properties.toString())).close())
+    assertThatThrownBy(() ->
+            new TopicConnection(
+                    KafkaSource.of("d", "n", "localhost:1", "t")
+                        .withPropertiesFile(properties.toString()))
+                .close())
         .hasMessageContaining("oauthbearer.allowed.urls");
   }
 
@@ -156,7 +176,8 @@ class KafkaValueReaderTest {
             .set("tags", Map.of("a", 0.5f))
             .build();
     var bytes = new ByteArrayOutputStream();
-    new GenericDatumWriter<>(schema).write(trade, EncoderFactory.get().directBinaryEncoder(bytes, null));
+    new GenericDatumWriter<>(schema)
+        .write(trade, EncoderFactory.get().directBinaryEncoder(bytes, null));
     return bytes.toByteArray();
   }
 }

@@ -1,6 +1,5 @@
 package io.fenceline.ingest.table;
 
-import io.fenceline.client.ingest.ReadOptions;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -9,6 +8,7 @@ import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.CsvRecordHandler;
 import de.siegmar.fastcsv.reader.FieldModifier;
+import io.fenceline.client.ingest.ReadOptions;
 import io.fenceline.core.FencelineException;
 import java.io.IOException;
 import java.util.ArrayList;

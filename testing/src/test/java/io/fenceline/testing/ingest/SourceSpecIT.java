@@ -1,12 +1,12 @@
 package io.fenceline.testing.ingest;
 
-import io.fenceline.protocol.catalog.CatalogCommand;
-import io.fenceline.cluster.catalog.CatalogClient;
-import io.fenceline.testing.cluster.CliResult;
-import io.fenceline.testing.cluster.TestCluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fenceline.client.ingest.ImportApi.SourceSpec;
+import io.fenceline.cluster.catalog.CatalogClient;
+import io.fenceline.protocol.catalog.CatalogCommand;
+import io.fenceline.testing.cluster.CliResult;
+import io.fenceline.testing.cluster.TestCluster;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -28,50 +28,90 @@ class SourceSpecIT {
 
   @Test
   void readsLaterFilesAndFeedsByTheFirstImportsFlags() {
-    assertThat(requireStatus(importText("first", formatRow(2, "1"), VENDOR_FLAGS))).contains("Stored the specification 'default': " + VENDOR_FLAGS);
-    assertThat(requireStatus(importText("first", formatRow(3, "-999"), ""))).contains("Read by the specification 'default'");
-    assertThat(importText("first", formatRow(4, "?"), "").stderr()).contains("--null-value", VENDOR_FLAGS);
+    assertThat(requireStatus(importText("first", formatRow(2, "1"), VENDOR_FLAGS)))
+        .contains("Stored the specification 'default': " + VENDOR_FLAGS);
+    assertThat(requireStatus(importText("first", formatRow(3, "-999"), "")))
+        .contains("Read by the specification 'default'");
+    assertThat(importText("first", formatRow(4, "?"), "").stderr())
+        .contains("--null-value", VENDOR_FLAGS);
     requireStatus(importText("first", formatRow(4, "?") + "B,2024-01-04,-999", "--null-value ?"));
-    cluster.runCli("feed", "send", "first", cluster.writeFile("feed.csv", formatRow(5, "5")), "--spec=default", "--repeats=revisions").requireOutput();
+    cluster
+        .runCli(
+            "feed",
+            "send",
+            "first",
+            cluster.writeFile("feed.csv", formatRow(5, "5")),
+            "--spec=default",
+            "--repeats=revisions")
+        .requireOutput();
 
-    assertThat(cluster.runCli("dataset", "specs", "first").requireOutput()).isEqualTo("default: " + VENDOR_FLAGS);
+    assertThat(cluster.runCli("dataset", "specs", "first").requireOutput())
+        .isEqualTo("default: " + VENDOR_FLAGS);
     assertThat(exportRows("first"))
         .containsExactly(
-            "A 2024-01-01T16:00:00Z 1", "A 2024-01-02T16:00:00Z ", "A 2024-01-03T16:00:00Z ", "B 2024-01-03T16:00:00Z ", "A 2024-01-04T16:00:00Z 5");
+            "A 2024-01-01T16:00:00Z 1",
+            "A 2024-01-02T16:00:00Z ",
+            "A 2024-01-03T16:00:00Z ",
+            "B 2024-01-03T16:00:00Z ",
+            "A 2024-01-04T16:00:00Z 5");
   }
 
   @Test
   void readsAFileWithItsOwnTimeFlagsOrDefaultColumnsAsBefore() {
     requireStatus(importText("own", formatRow(2, "1"), VENDOR_FLAGS));
 
-    requireStatus(importText("own", formatRow(3, "-999"), "--key Ticker --event-time Date --timezone UTC --known-delay 0s"));
-    requireStatus(importText("own", "symbol,event_time,known_time,x\nA,2024-01-04T10:00Z,2024-01-04T10:00Z,-999", ""));
+    requireStatus(
+        importText(
+            "own",
+            formatRow(3, "-999"),
+            "--key Ticker --event-time Date --timezone UTC --known-delay 0s"));
+    requireStatus(
+        importText(
+            "own",
+            "symbol,event_time,known_time,x\nA,2024-01-04T10:00Z,2024-01-04T10:00Z,-999",
+            ""));
 
-    assertThat(exportRows("own")).endsWith("A 2024-01-03T00:00:00Z -999", "A 2024-01-04T10:00:00Z -999");
+    assertThat(exportRows("own"))
+        .endsWith("A 2024-01-03T00:00:00Z -999", "A 2024-01-04T10:00:00Z -999");
     assertThat(listFlags("own")).containsExactly(VENDOR_FLAGS);
   }
 
   @Test
   void importsAnExportWithoutTheSpecification() {
     String header = "symbol,event_time,known_time,x\n";
-    requireStatus(importText("shifted", header + "A,2024-01-02T10:00Z,2024-01-02T12:00Z,1", "--event-time-shift 1h"));
+    requireStatus(
+        importText(
+            "shifted",
+            header + "A,2024-01-02T10:00Z,2024-01-02T12:00Z,1",
+            "--event-time-shift 1h"));
     requireStatus(importText("shifted", header + "A,2024-01-03T10:00Z,2024-01-03T12:00Z,1", ""));
 
     requireStatus(importText("shifted", exportText("shifted") + "\n", ""));
 
-    assertThat(exportRows("shifted")).containsExactly("A 2024-01-02T11:00:00Z 1", "A 2024-01-03T11:00:00Z 1");
+    assertThat(exportRows("shifted"))
+        .containsExactly("A 2024-01-02T11:00:00Z 1", "A 2024-01-03T11:00:00Z 1");
   }
 
   @Test
   void selectsASecondSourceByItsColumnsOrItsName() {
     requireStatus(importText("two", formatRow(2, "1"), VENDOR_FLAGS));
-    requireStatus(importText("two", "id,day,x\nB,2024-01-02,2", "--spec b --key id --event-time day --timezone UTC --known-delay 0s"));
-    assertThat(requireStatus(importText("two", "id,day,x\nB,2024-01-03,2", ""))).contains("specification 'b'");
-    assertThat(importText("two", "other,x\nB,2", "").stderr()).contains("none of the specifications [default, b]");
-    assertThat(importText("two", formatRow(3, "1"), "--spec c").stderr()).contains("no specification 'c'");
-    requireStatus(importText("two", formatRow(3, "1"), "--spec c " + VENDOR_FLAGS.replace("Asia/Tokyo", "UTC")));
+    requireStatus(
+        importText(
+            "two",
+            "id,day,x\nB,2024-01-02,2",
+            "--spec b --key id --event-time day --timezone UTC --known-delay 0s"));
+    assertThat(requireStatus(importText("two", "id,day,x\nB,2024-01-03,2", "")))
+        .contains("specification 'b'");
+    assertThat(importText("two", "other,x\nB,2", "").stderr())
+        .contains("none of the specifications [default, b]");
+    assertThat(importText("two", formatRow(3, "1"), "--spec c").stderr())
+        .contains("no specification 'c'");
+    requireStatus(
+        importText(
+            "two", formatRow(3, "1"), "--spec c " + VENDOR_FLAGS.replace("Asia/Tokyo", "UTC")));
 
-    assertThat(importText("two", formatRow(4, "1"), "").stderr()).contains("[default, c]", "--spec NAME");
+    assertThat(importText("two", formatRow(4, "1"), "").stderr())
+        .contains("[default, c]", "--spec NAME");
     requireStatus(importText("two", formatRow(4, "1"), "--spec c"));
     assertThat(exportRows("two")).endsWith("A 2024-01-04T01:00:00Z 1");
   }
@@ -118,7 +158,8 @@ class SourceSpecIT {
   }
 
   private static void deleteSpecs(String dataset) {
-    new CatalogClient(cluster.getContext()).call(new CatalogCommand.DeleteEntry("source-specs", dataset));
+    new CatalogClient(cluster.getContext())
+        .call(new CatalogCommand.DeleteEntry("source-specs", dataset));
   }
 
   private static List<String> listFlags(String dataset) {
@@ -127,7 +168,9 @@ class SourceSpecIT {
 
   /** Returns each row's key, event time and value. */
   private static List<String> exportRows(String dataset) {
-    return exportText(dataset).lines().skip(1)
+    return exportText(dataset)
+        .lines()
+        .skip(1)
         .map(line -> line.replace("\"", "").split(",", -1))
         .map(cells -> String.join(" ", cells[0], cells[1], cells[cells.length - 1]))
         .toList();
@@ -148,7 +191,10 @@ class SourceSpecIT {
   }
 
   private static CliResult importText(String dataset, String text, String flags) {
-    List<Object> arguments = new ArrayList<>(List.of("import", dataset, cluster.writeFile(FILE_COUNT.incrementAndGet() + ".csv", text)));
+    List<Object> arguments =
+        new ArrayList<>(
+            List.of(
+                "import", dataset, cluster.writeFile(FILE_COUNT.incrementAndGet() + ".csv", text)));
     arguments.addAll(flags.isEmpty() ? List.of() : List.of(flags.split(" ", -1)));
     return cluster.runCli(arguments.toArray());
   }
