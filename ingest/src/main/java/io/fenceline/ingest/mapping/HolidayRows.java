@@ -57,15 +57,18 @@ public final class HolidayRows {
 
   private static void clearRowsWithValues(BitSet rows, SourceColumn column, NullMarkers markers) {
     for (int row = rows.nextSetBit(0); row >= 0; row = rows.nextSetBit(row + 1)) {
-      // The text of a float is slow to format.
-      boolean hasValue =
-          column instanceof SourceColumn.Typed typed
-                  && typed.column().getValue(row) instanceof Double value
-              ? !value.isNaN()
-              : column.getText(row) instanceof String text
-                  && !markers.isNull(text, false, ColumnType.FLOAT64);
-      rows.set(row, !hasValue);
+      rows.set(row, isMissing(column, row, markers));
     }
+  }
+
+  private static boolean isMissing(SourceColumn column, int row, NullMarkers markers) {
+    // The text of a float is slow to format.
+    if (column instanceof SourceColumn.Typed typed
+        && typed.column().getValue(row) instanceof Double value) {
+      return value.isNaN();
+    }
+    String text = column.getText(row);
+    return text == null || markers.isNull(text, false, ColumnType.FLOAT64);
   }
 
   /** Gives 1 for a date without a session, and 0 for any other time. */
