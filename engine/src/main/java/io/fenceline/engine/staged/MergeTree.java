@@ -1,19 +1,24 @@
 package io.fenceline.engine.staged;
 
 import io.fenceline.flow.kernel.series.Lookback;
+import io.fenceline.flow.kernel.series.TilePartList;
 import io.fenceline.flow.kernel.series.TileParts;
 import io.fenceline.flow.operator.Scope;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.List;
 
-/** The parts that each bar and each block of a reduction merges. */
+/**
+ * The parts that each bar and each block of a reduction merges. Immutable, and shared by the
+ * reductions with equal lookbacks, so that it stays in the cache.
+ */
 final class MergeTree {
   static final int NO_BLOCK = -1;
 
   /** A merge is its range of parts, and its range of {@link #children}. */
   static final int MERGE_LENGTH = 4;
 
+  final TilePartList parts = new TilePartList();
   final int[] barMerges;
   final int[] blockMerges;
 
@@ -39,7 +44,6 @@ final class MergeTree {
   private final Lookback lookback;
   private final long[] bars;
   private final int[] observedBars;
-  private final TileParts parts;
 
   /** By level and by its first position divided by 2^level, a block. */
   private final int[][] blocksByLevel;
@@ -50,18 +54,11 @@ final class MergeTree {
   private final IntArrayList childList = new IntArrayList();
   private final IntArrayList parentList = new IntArrayList();
 
-  /** Adds all parts to {@code parts}. */
-  MergeTree(
-      Lookback lookback,
-      Observations observations,
-      int[] observedBars,
-      int inputBarCount,
-      TileParts parts) {
+  MergeTree(Lookback lookback, Observations observations, BarAxis inputAxis) {
     this.lookback = lookback;
-    this.observedBars = observedBars;
-    this.parts = parts;
+    observedBars = observations.findIndexes(inputAxis);
     bars = observations.bars;
-    smallestBlocks = new int[inputBarCount + 1];
+    smallestBlocks = new int[inputAxis.getCount() + 1];
     Arrays.fill(smallestBlocks, NO_BLOCK);
     blocksByLevel = new int[lookback.getBlockLevelCount()][];
     for (int level = 0; level < blocksByLevel.length; level++) {
@@ -108,7 +105,7 @@ final class MergeTree {
         addBlock(position, level);
       }
     }
-    int firstPart = parts.getPartCount();
+    int firstPart = parts.getCount();
     int firstChild = childList.size();
     for (int position = start, level; position < end && hasBlocks; position += 1 << level) {
       level = findLevel(position, end, maxLevel);
@@ -120,7 +117,7 @@ final class MergeTree {
       }
     }
     merges.add(hasBlocks ? firstPart : start);
-    merges.add(hasBlocks ? parts.getPartCount() : end);
+    merges.add(hasBlocks ? parts.getCount() : end);
     merges.add(firstChild);
     merges.add(childList.size());
   }

@@ -34,6 +34,8 @@ final class OperatorBuilder {
 
   private record AxisKey(Demand demand, BarAxis axis) {}
 
+  private record TreeKey(BarAxis axis, BarAxis inputAxis, Lookback lookback, int maxFitAge) {}
+
   /** The operators, each after its inputs. */
   final List<TileOperator> operators = new ArrayList<>();
 
@@ -47,6 +49,7 @@ final class OperatorBuilder {
   private final Map<Demand, TileOperator> operatorsByDemand = new HashMap<>();
 
   private final Map<AxisKey, TileOperator> operatorsByAxis = new HashMap<>();
+  private final Map<TreeKey, MergeTree> trees = new HashMap<>();
 
   OperatorBuilder(StageDemands demands, TileSource source) {
     plan = demands.plan;
@@ -216,11 +219,20 @@ final class OperatorBuilder {
                   .map(bar -> sessions.findFirstBarInScope(bar, lookback))
                   .toArray());
       case ReductionKernel kernel ->
-          new ReductionOperator(spec, kernel, arguments.length, isForecast);
+          new ReductionOperator(spec, openTree(spec, call), kernel, arguments.length, isForecast);
       case QuantileKernel kernel -> new QuantileOperator(spec, kernel);
       case WindowKernels.Rank kernel -> new RankOperator(spec, kernel);
       default -> throw new IllegalArgumentException("A stage cannot compute node=" + call);
     };
+  }
+
+  private MergeTree openTree(LookbackOperator.Spec spec, Node.TimeSeries call) {
+    Lookback lookback = spec.lookback();
+    BarAxis inputAxis = spec.inputs()[0].layout.axis();
+    return trees.computeIfAbsent(
+        new TreeKey(
+            spec.layout().axis(), inputAxis, lookback, call.options().getMaxFitAge(schedule)),
+        _ -> new MergeTree(lookback, spec.observations(), inputAxis));
   }
 
   /** Returns the inputs of a {@link ReductionOperator}, which for most calls are the arguments. */

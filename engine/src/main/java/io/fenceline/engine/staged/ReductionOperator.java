@@ -39,13 +39,13 @@ final class ReductionOperator extends LookbackOperator implements History {
    * The inputs are those of {@code Parts.getBarRow}, and then, if {@code readsHistory}, the
    * arguments without their horizon.
    */
-  ReductionOperator(Spec spec, ReductionKernel kernel, int argumentCount, boolean readsHistory) {
+  ReductionOperator(
+      Spec spec, MergeTree tree, ReductionKernel kernel, int argumentCount, boolean readsHistory) {
     super(spec);
     this.kernel = kernel;
     this.argumentCount = argumentCount;
-    parts = new TileParts(argumentCount, kernel, lookback.skipsNulls());
-    tree =
-        new MergeTree(lookback, observations, observedBars, inputs[0].layout.getBarCount(), parts);
+    this.tree = tree;
+    parts = new TileParts(tree.parts, argumentCount, kernel, lookback.skipsNulls());
     state = new double[kernel.getComponentCount(argumentCount)][];
     currentFlags = new byte[tree.getBlockCount() + 1];
     currentArguments = new double[readsHistory ? argumentCount : 0][];

@@ -10,6 +10,7 @@ import io.fenceline.engine.bars.TileSource;
 import io.fenceline.engine.graph.NodeGraph;
 import io.fenceline.engine.staged.StageCuts.Cut;
 import io.fenceline.flow.fragment.Fragment;
+import io.fenceline.flow.plan.Node;
 import io.fenceline.flow.plan.Plan;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -31,6 +32,14 @@ public final class StagedPlan {
    * journal/staged-executor.md has the measurements.
    */
   private static final long MIN_SAVED_BYTE_COUNT = 96 << 20;
+
+  /**
+   * With this many lookbacks for each series that it transposes, a stage is also faster than a row
+   * graph whose state only exceeds a core's share of the level 3 cache.
+   */
+  private static final int MANY_LOOKBACKS_PER_SERIES = 6;
+
+  private static final long MIN_SAVED_BYTE_COUNT_WITH_MANY_LOOKBACKS = 16 << 20;
 
   final Plan plan;
   final List<Cut> cuts;
@@ -57,19 +66,40 @@ public final class StagedPlan {
   public static StagedPlan of(Fragment fragment, long keyCount) {
     Plan plan = fragment.plan();
     long byteCount = fragment.allowsStages() ? plan.estimateMemoryBytes(fragment.keyCount()) : 0;
-    if (byteCount >= MIN_SAVED_BYTE_COUNT) {
+    // A stage has at least one input and one result.
+    if (byteCount >= MIN_SAVED_BYTE_COUNT
+        || (byteCount >= MIN_SAVED_BYTE_COUNT_WITH_MANY_LOOKBACKS
+            && countLookbacks(plan.getNodes()) >= 2 * MANY_LOOKBACKS_PER_SERIES)) {
       long maxRowCount = MAX_ROW_BYTE_COUNT / (Double.BYTES * Math.max(1, keyCount));
       // Each chunk repeats the warm-up, which a row graph does only once.
       double minWindowCount =
           plan.getLookbackBars() / 2.0 / plan.getSchedule().getMaxBarsPerWindow();
       var staged = new StagedPlan(plan, maxRowCount, Segmentation.USUAL_LENGTH, minWindowCount);
+      List<Node> nodes = staged.findStagedIds().stream().mapToObj(plan.getNodes()::get).toList();
       if (byteCount - staged.rowPlan.estimateMemoryBytes(fragment.keyCount())
-              >= MIN_SAVED_BYTE_COUNT
+              >= findMinSavedByteCount(nodes, staged.cuts.size())
           && staged.sizes.countChunkWindows() >= Math.max(1, minWindowCount)) {
         return staged;
       }
     }
     return withoutStages(plan);
+  }
+
+  /** {@code nodes} are those of stages that have {@code resultCount} results. */
+  private static long findMinSavedByteCount(List<Node> nodes, int resultCount) {
+    long leafCount =
+        nodes.stream()
+            .filter(node -> node instanceof Node.Aggregate || node instanceof Node.Column)
+            .count();
+    return countLookbacks(nodes) >= MANY_LOOKBACKS_PER_SERIES * (leafCount + resultCount)
+        ? MIN_SAVED_BYTE_COUNT_WITH_MANY_LOOKBACKS
+        : MIN_SAVED_BYTE_COUNT;
+  }
+
+  private static long countLookbacks(List<Node> nodes) {
+    return nodes.stream()
+        .filter(node -> node instanceof Node.TimeSeries call && !StageCuts.isShift(call))
+        .count();
   }
 
   public static StagedPlan withoutStages(Plan plan) {

@@ -42,6 +42,8 @@ class EvaluatorFuzzTest {
         "ffill(x, 6)",
         "ts_sum(ffill(cs_demean(x), 3), 5, min_count = 1)",
         "ts_sum(cs_mean(x, by = sign(last(trades.size))), 20, min_count = 1)",
+        "ts_sum(cs_sum(if(x > 3, x / 7, null)), 40, min_count = 1) + x",
+        "ts_sum(cs_mean(x / 7, by = last(trades.venue)), 20, min_count = 1)",
         "ts_sum(cs_top(x, 7), 30, min_count = 1)",
         "ts_sum(cs_top(floor(x / 3), 7), 30, min_count = 1)",
         "ts_sum(cs_top(x, 12, by = sign(last(trades.size))), 30, min_count = 1)",

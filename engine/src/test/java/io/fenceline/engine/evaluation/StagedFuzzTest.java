@@ -9,12 +9,16 @@ import io.fenceline.engine.fixture.ParallelJobs;
 import io.fenceline.engine.staged.RevisionLimitException;
 import io.fenceline.engine.staged.StagedPlan;
 import io.fenceline.engine.state.StateCursor;
+import io.fenceline.flow.fragment.Fragment;
 import io.fenceline.flow.plan.Plan;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -53,6 +57,7 @@ class StagedFuzzTest {
         "ts_corr(x, cs_mean(x, by = last(trades.venue)), 30, min_count = 3)",
         "diff(ts_std(x - cs_max(cs_rank(lag(x, 2)), by = first(trades.venue)), 9, min_count = 2), 3)",
         "ts_mean(x * cs_slope(x, [first_release(ts_sum(x, 3))], 1), 3, min_count = 1, scope = \"time_of_day\")",
+        "ts_std(x, 12, min_count = 2) + ts_sum(x, 12, min_count = 2) + ts_mean(ts_max(x, 12, min_count = 2), 3)",
         "ts_forecast(x, [bar_index()], 30, min_count = 3, weight = last(trades.size))",
         "panel_forecast(ts_sum(x, 4), [first_release(cs_rank(ts_mean(x, 5)))], 20, horizon = 3, min_count = 3)"
       })
@@ -137,6 +142,21 @@ class StagedFuzzTest {
                 .evaluateWindow(1_690);
           }
         });
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3000, 12, true", "3000, 11, false", "100, 12, false"})
+  void stagesManyLookbacksOfOneSeriesIfTheirRowsExceedTheCache(
+      int keyCount, int lookbackCount, boolean expected) {
+    String text =
+        "input trades\nbar 1m\nlet x = last(trades.price)\noutput y = "
+            + IntStream.range(60, 60 + lookbackCount)
+                .mapToObj("ts_corr(x, bar_index(), %d)"::formatted)
+                .collect(Collectors.joining(" + "));
+    Plan plan = NestedCase.generate(0, _ -> text).plan();
+
+    assertThat(StagedPlan.of(Fragment.of(plan, keyCount), keyCount).hasStages())
+        .isEqualTo(expected);
   }
 
   /** Evaluates random tasks in random chunks, and returns whether any had a stage. */

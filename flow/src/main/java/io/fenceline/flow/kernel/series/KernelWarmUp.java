@@ -105,8 +105,8 @@ public final class KernelWarmUp {
       WindowKernels.Rank.addComparisons(row, state, 8, state[8], state[9], WIDTH);
       runTileKernels(row, state, round % 2);
       for (TileParts parts : tileParts) {
-        parts.queueMerge(round % 2, parts.getPartCount(), 0);
-        parts.queueMerge(0, parts.getPartCount() - 8 * (round % 2), 0);
+        parts.queueMerge(round % 2, LEVELS.length, 0);
+        parts.queueMerge(0, LEVELS.length - 8 * (round % 2), 0);
         parts.runMerges();
       }
       Rows.fillValues(state[0], 0.1);
@@ -160,8 +160,9 @@ public final class KernelWarmUp {
 
   private static TileParts createTileParts(
       int argumentCount, ReductionKernel kernel, boolean skipsNulls, double[] tile) {
-    var parts = new TileParts(argumentCount, kernel, skipsNulls);
-    Arrays.stream(LEVELS).forEach(level -> parts.addPart(1, level));
+    var list = new TilePartList();
+    Arrays.stream(LEVELS).forEach(level -> list.addPart(1, level));
+    var parts = new TileParts(list, argumentCount, kernel, skipsNulls);
     parts.setRows(new double[][] {tile, tile, tile, tile}, new double[MAX_COMPONENT_COUNT][WIDTH]);
     return parts;
   }

@@ -1,7 +1,8 @@
 package io.fenceline.flow.kernel.series;
 
+import static io.fenceline.flow.kernel.series.TilePartList.LEVEL_BIT_COUNT;
+
 import io.fenceline.flow.kernel.Lanes;
-import java.util.Arrays;
 
 /**
  * The parts of many merges for one tile of {@link Lanes#MAX_COUNT} keys. Each argument and each
@@ -10,7 +11,6 @@ import java.util.Arrays;
  * Not thread-safe.
  */
 public final class TileParts extends Parts {
-  private static final int LEVEL_BIT_COUNT = 5;
   private static final int LANE_MASK = Lanes.MAX_COUNT - 1;
 
   /** A merge is its first part, its end part, its target and one unused element. */
@@ -20,35 +20,22 @@ public final class TileParts extends Parts {
 
   private final PartMerger merger;
   private final boolean skipsNulls;
+  private final int[] codes;
   private final int[] queue = new int[MERGE_LENGTH * MAX_QUEUED_COUNT];
   private int[] merges = queue;
   private int targetShift;
 
-  /** For each part, its offset and then its level. */
-  private int[] codes = {};
-
   private double[][] barRows = {};
   private double[][] blockRows = {};
-  private int partCount;
   private int queuedCount;
 
-  public TileParts(int argumentCount, ReductionKernel kernel, boolean skipsNulls) {
+  /** {@code list} must be complete. */
+  public TileParts(
+      TilePartList list, int argumentCount, ReductionKernel kernel, boolean skipsNulls) {
     super(argumentCount);
+    codes = list.codes;
     merger = kernel.createTileMerger();
     this.skipsNulls = skipsNulls;
-  }
-
-  public int getPartCount() {
-    return partCount;
-  }
-
-  /** Adds a part of 2^level bars, which is the vector {@code vectorIndex} of its rows. */
-  public void addPart(int vectorIndex, int level) {
-    if (partCount == codes.length) {
-      codes = Arrays.copyOf(codes, 2 * partCount + 64);
-    }
-    codes[partCount++] =
-        Math.multiplyExact(vectorIndex, Lanes.MAX_COUNT << LEVEL_BIT_COUNT) | level;
   }
 
   /** Sets the rows of the single bars, and those of the blocks, which also receive the merges. */
