@@ -109,7 +109,9 @@ The manual in `docs/` describes the current design, and has the current figures.
 
 - [Store layout and repair](store-layout.md). *Partly superseded by [disk-path](disk-path.md).*
 - [The disk path](disk-path.md). *Partly superseded by [disk-order](disk-order.md) and [result-path](result-path.md).*
-- [The order of writes on a slow disk](disk-order.md)
+- [The order of writes on a slow disk](disk-order.md). *Partly superseded by [disk-window](disk-window.md).*
+- [A window of bytes for a host's disk](disk-window.md)
+- [Results in 7.2 bytes a row](narrow-results.md)
 - [The CPU time of a result's bytes](result-path.md)
 - [Twenty million blobs in a store](settled-packs.md)
 - [One writer for all blobs](blob-writer.md)
@@ -130,6 +132,7 @@ The manual in `docs/` describes the current design, and has the current figures.
 - [One declaration for each endpoint, and streams that cannot pass for complete](http-api.md)
 - [Result downloads and submission latency](result-downloads.md)
 - [One disk write before a run starts](submission-path.md)
+- [Evaluating before the lease](early-start.md)
 - [Selecting outputs and the newest window](result-selection.md)
 - [Parquet URLs, and the speed of a dataset's view](parquet-urls.md)
 - [The Kafka sink](kafka-sink.md)

@@ -7,7 +7,7 @@ This supersedes the kernel's count and the limits of [The order of writes on a s
 Two thirds of the wait of the slowest interactive runs was `fsync`, or a phase with a sync of the coordinators' log. Live windows waited for the same syncs.
 
 **The device.** A sampler read `/sys/block/vda/stat` every 2 ms during the whole desk at afdccbc7. The device never stalled: the longest time without a completion was 31 ms. In its slow mode, a probe's direct writes of
-1 MiB took 0.5 and 3.7 ms in turn, and its syncs 0.2 ms. So that mode is a serial 470 MB/s, with 3 ms for each new 2 MiB, and probably the host's first touch of a huge page. It covered 14 of that trial's 50 seconds.
+1 MiB took 0.5 and 3.7 ms in turn, and its syncs 0.2 ms. So that mode is a serial 470 MB/s, with 3 ms for each new 2 MiB, and probably the host's first touch of a huge page. It covered about 15 of that trial's 50 seconds.
 
 **Our queue** then held 12 to 16 requests on average, and up to 45. A request took 7 to 13 ms, and a flush 3 to 10. An append with its sync is three round trips, and waits for the flush in progress. A commit also waits for the log's previous sync. That makes 70 to 100 ms.
 The limit of 4 requests had no effect, because each store could always start one piece of each urgency, and live blobs never waited.
@@ -18,16 +18,16 @@ The limit of 4 requests had no effect, because each store could always start one
 |---|---|---|---|---|---|
 | 150 | 120, and 400 at a peak | 35, and 110 in the burst | 25, and 90 after the burst | 200 to 440 | 1.5 |
 
-**Wrong guesses:** that syncs were too many, that padding or snapshots mattered, and that the device paused. A coordinator makes about 50 syncs a second, which all of its groups already share, and the host 400. The device's bytes exceed the stores' by under 2%. JRaft already
+**Wrong guesses:** that syncs were too many, that padding or snapshots mattered, and that the device paused. A coordinator makes about 50 syncs a second, which all of its groups already share, and the host 400. The device's bytes exceed the stores' by about 2%. JRaft already
 replicates while its leader syncs, and commits on any two disks.
 
 ## Changes
 
 | change | its own effect |
 |---|---|
-| **Stores share a table of their bytes in flight** and their first waiting piece, and start pieces in one order (2717b90d). The window is 2 ms of the device's recent rate | In the slow intervals of two trials, a write took 1.9 to 3.2 ms instead of 7 to 13, and a flush 0.9 to 1.9 instead of 3 to 10. The queue held 4 to 11 requests. `commit` of the eight slowest interactive runs was at most 32 ms, and had been up to 221 |
-| **Result blob version 3** (e6a8d971): exponents of 3 bits, and only the changes of a key list | With seed 511, the stores grew by 19.5 GB instead of 21.7 for the same 13.9 GB of Arrow. That includes the feed and repair. The first 10 s wrote 134 MB/s of short results instead of 151 |
-| Repair starts at a quarter of its rate on a busy store, and a round ends when the stores change | RESULT_REPAIR |
+| **Stores share a table of their bytes in flight** and their first waiting piece, and start pieces in one order (2717b90d). The window is 2 ms of the device's recent rate | In intervals of 2 s with the disk at least 85% busy, a write took 1.9 to 3.2 ms instead of 7 to 13, and a flush 0.9 to 1.9 instead of 3 to 10. The queue held 4 to 11 requests. `commit` of the eight slowest interactive runs was at most 32 ms, and had been up to 221 |
+| **[Result blob version 3](narrow-results.md)**: exponents of 3 bits, and only the changes of a key list | With seed 511, the stores grew by 19.5 GB instead of 21.7 for the same 13.9 GB of Arrow. That includes the feed and repair. The first 10 s wrote 134 MB/s of short results instead of 151 |
+| Repair starts at a quarter of its rate on a busy store, and a round ends when the stores change | Not measured yet |
 
 A shared table had been [rejected](disk-path.md), because a paused holder would block the others. Its entries now expire after 25 ms, and a waiter's after 3 ms. No process wakes another, so the first waiter of each polls every 250 µs. Pieces are ordered by their
 blobs' arrival, so the same threads usually continue without a wake-up.

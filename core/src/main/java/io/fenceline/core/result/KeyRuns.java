@@ -12,6 +12,9 @@ record KeyRuns(int[] bounds) {
   private static final int DIGIT_BIT_COUNT = 7;
   private static final int DIGIT_MASK = (1 << DIGIT_BIT_COUNT) - 1;
 
+  /** Longer stretches between changes are searched and copied instead of merged. */
+  private static final int MIN_STRETCH_LENGTH = 16;
+
   static final KeyRuns NONE = new KeyRuns(new int[0]);
 
   /** Reads the keys that {@link #writeNext} wrote for the window after this one. */
@@ -44,11 +47,20 @@ record KeyRuns(int[] bounds) {
     int rightIndex = 0;
     while (leftIndex < left.length && rightIndex < right.length) {
       if (left[leftIndex] == right[rightIndex]) {
-        leftIndex++;
-        rightIndex++;
+        int length = Arrays.mismatch(left, leftIndex, left.length, right, rightIndex, right.length);
+        length = length < 0 ? left.length - leftIndex : length;
+        leftIndex += length;
+        rightIndex += length;
+      } else if (left[leftIndex] > right[rightIndex]) {
+        result[count++] = right[rightIndex++];
+      } else if (right.length > left.length / MIN_STRETCH_LENGTH) {
+        result[count++] = left[leftIndex++];
       } else {
-        result[count++] =
-            left[leftIndex] < right[rightIndex] ? left[leftIndex++] : right[rightIndex++];
+        int found = Arrays.binarySearch(left, leftIndex, left.length, right[rightIndex]);
+        int length = (found < 0 ? ~found : found) - leftIndex;
+        System.arraycopy(left, leftIndex, result, count, length);
+        leftIndex += length;
+        count += length;
       }
     }
     System.arraycopy(left, leftIndex, result, count, left.length - leftIndex);

@@ -6,21 +6,23 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 
 /**
- * Stores float64 values of similar magnitudes in 7 bytes each, with exponents of 3 bits. See
- * docs/formats/result.md. The buffers must have arrays.
+ * Stores up to 256 float64 values of similar magnitudes in 7 bytes each. A value's <i>word</i> has
+ * its sign at the bottom and its exponent's excess over a base at the top, so the highest byte is
+ * usually 0. See docs/formats/result.md. The buffers must have arrays.
  */
 final class NarrowFloats {
   /** With fewer values, the header would take most of the gain. */
   private static final int MIN_COUNT = 16;
 
-  private static final int HEADER_BYTE_COUNT = 2 * Character.BYTES;
+  private static final int HEADER_BYTE_COUNT = Character.BYTES + 1;
   private static final int VALUE_BYTE_COUNT = 7;
-  private static final int MANTISSA_BIT_COUNT = 52;
-  private static final long MANTISSA_MASK = (1L << MANTISSA_BIT_COUNT) - 1;
+  private static final int ESCAPE_BYTE_COUNT = 2;
+  private static final int EXPONENT_SHIFT = 53;
   private static final int EXPONENT_MASK = 0x7FF;
+  private static final int HIGH_BYTE_SHIFT = VALUE_BYTE_COUNT * Byte.SIZE;
 
-  /** The code of an exponent that follows the values. */
-  private static final int ESCAPE = 7;
+  /** Of the 8 exponents that need no escape, one is above the greatest of a sample. */
+  private static final int BASE_DISTANCE = 6;
 
   private static final VarHandle WORDS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
@@ -36,75 +38,78 @@ final class NarrowFloats {
       return false;
     }
     // A sample is cheaper than the true maximum, and less often an outlier.
-    int topExponent = 0;
+    int maxExponent = 0;
     for (int index = 0; index < count; index += count / MIN_COUNT) {
-      topExponent = Math.max(topExponent, getExponent(Double.doubleToRawLongBits(values[index])));
+      maxExponent = Math.max(maxExponent, (int) (toWord(values[index], 0) >>> EXPONENT_SHIFT));
     }
+    int baseExponent = (maxExponent - BASE_DISTANCE) & EXPONENT_MASK;
+    long base = (long) baseExponent << EXPONENT_SHIFT;
     int start = buffer.position() + HEADER_BYTE_COUNT;
     int escapeCount =
-        packValues(
-            values, count, topExponent, buffer.array(), buffer.arrayOffset() + start, scratch);
-    if (HEADER_BYTE_COUNT + escapeCount * Character.BYTES >= count) {
+        packValues(values, count, base, buffer.array(), buffer.arrayOffset() + start, scratch);
+    if (HEADER_BYTE_COUNT + escapeCount * ESCAPE_BYTE_COUNT >= count) {
       return false;
     }
-    buffer.putChar((char) topExponent).putChar((char) escapeCount);
+    buffer.putChar((char) baseExponent).put((byte) escapeCount);
     buffer.position(start + count * VALUE_BYTE_COUNT);
-    for (int index = 0; index < escapeCount; index++) {
-      buffer.putChar((char) scratch[index]);
+    for (int escape = 0; escape < escapeCount; escape++) {
+      int index = scratch[escape];
+      buffer.put((byte) index).put((byte) (toWord(values[index], base) >>> HIGH_BYTE_SHIFT));
     }
     return true;
   }
 
   static void readValues(ByteBuffer buffer, double[] target, int offset, int count) {
-    int topExponent = buffer.getChar();
+    long base = (long) buffer.getChar() << EXPONENT_SHIFT;
+    int escapeCount = buffer.get();
     byte[] bytes = buffer.array();
-    // Each word starts one byte before its value, so that none reaches past the last value.
-    int start = buffer.arrayOffset() + buffer.position() + Character.BYTES - 1;
-    buffer.position(buffer.position() + Character.BYTES + count * VALUE_BYTE_COUNT);
-    for (int index = 0; index < count; index++) {
-      long word = (long) WORDS.get(bytes, start + index * VALUE_BYTE_COUNT);
-      int code = (int) (word >>> (Byte.SIZE + MANTISSA_BIT_COUNT)) & ESCAPE;
-      long exponent = code == ESCAPE ? buffer.getChar() : topExponent - code;
-      target[offset + index] =
-          Double.longBitsToDouble(
-              (word & Long.MIN_VALUE)
-                  | (exponent << MANTISSA_BIT_COUNT)
-                  | ((word >>> Byte.SIZE) & MANTISSA_MASK));
+    int start = buffer.arrayOffset() + buffer.position();
+    unpackValues(bytes, start, base, target, offset, count);
+    buffer.position(buffer.position() + count * VALUE_BYTE_COUNT);
+    for (int escape = 0; escape < escapeCount; escape++) {
+      int index = Byte.toUnsignedInt(buffer.get());
+      long highByte = (long) buffer.get() << HIGH_BYTE_SHIFT;
+      target[offset + index] = readValue(bytes, start + index * VALUE_BYTE_COUNT, base + highByte);
     }
   }
 
   static void skipValues(ByteBuffer buffer, int count) {
-    int escapeCount = buffer.getChar(buffer.position() + Character.BYTES);
+    int escapeCount = buffer.get(buffer.position() + Character.BYTES);
     buffer.position(
         buffer.position()
             + HEADER_BYTE_COUNT
             + count * VALUE_BYTE_COUNT
-            + escapeCount * Character.BYTES);
+            + escapeCount * ESCAPE_BYTE_COUNT);
   }
 
-  /** Returns the count of the exponents that it has put into {@code escapes}. */
+  /** Returns the count of the indexes that it has put into {@code escapes}. Has no branch. */
   private static int packValues(
-      double[] values, int count, int topExponent, byte[] bytes, int start, int[] escapes) {
+      double[] values, int count, long base, byte[] bytes, int start, int[] escapes) {
     int escapeCount = 0;
     for (int index = 0; index < count; index++) {
-      long bits = Double.doubleToRawLongBits(values[index]);
-      int code = topExponent - getExponent(bits);
-      if (code < 0 || code >= ESCAPE) {
-        escapes[escapeCount++] = getExponent(bits);
-        code = ESCAPE;
-      }
+      long word = toWord(values[index], base);
       // The next value overwrites the eighth byte.
-      WORDS.set(
-          bytes,
-          start + index * VALUE_BYTE_COUNT,
-          ((bits & Long.MIN_VALUE) >>> Byte.SIZE)
-              | ((long) code << MANTISSA_BIT_COUNT)
-              | (bits & MANTISSA_MASK));
+      WORDS.set(bytes, start + index * VALUE_BYTE_COUNT, word);
+      escapes[escapeCount] = index;
+      escapeCount += (int) (-(word >>> HIGH_BYTE_SHIFT) >>> (Long.SIZE - 1));
     }
     return escapeCount;
   }
 
-  private static int getExponent(long bits) {
-    return (int) (bits >>> MANTISSA_BIT_COUNT) & EXPONENT_MASK;
+  private static void unpackValues(
+      byte[] bytes, int start, long base, double[] target, int offset, int count) {
+    for (int index = 0; index < count; index++) {
+      target[offset + index] = readValue(bytes, start + index * VALUE_BYTE_COUNT, base);
+    }
+  }
+
+  /** The load starts one byte before the value, so that none reaches past the last value. */
+  private static double readValue(byte[] bytes, int position, long base) {
+    long word = (long) WORDS.get(bytes, position - 1) >>> Byte.SIZE;
+    return Double.longBitsToDouble(Long.rotateRight(word + base, 1));
+  }
+
+  private static long toWord(double value, long base) {
+    return Long.rotateLeft(Double.doubleToRawLongBits(value), 1) - base;
   }
 }
