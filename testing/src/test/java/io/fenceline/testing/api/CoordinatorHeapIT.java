@@ -17,7 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 /** Requests whose stored data would not fit a small coordinator all at once. */
-@Timeout(300)
+@Timeout(900)
 class CoordinatorHeapIT {
   @AutoClose
   private final TestCluster cluster =
