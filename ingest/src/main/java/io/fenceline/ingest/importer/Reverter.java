@@ -20,7 +20,9 @@ import io.fenceline.protocol.catalog.Manifest;
 import io.fenceline.protocol.catalog.SegmentFilter;
 import io.fenceline.protocol.catalog.Snapshot;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Reverts datasets. Thread-safe. */
@@ -104,12 +106,11 @@ public final class Reverter {
   }
 
   private static boolean hasWidenedColumn(Schema schema, Schema earlierSchema) {
+    Set<Schema.Column> earlierColumns = new HashSet<>(earlierSchema.columns());
     return schema.columns().stream()
         .anyMatch(column ->
             column.type() == ColumnType.FLOAT64
-                && earlierSchema
-                    .columns()
-                    .contains(new Schema.Column(column.name(), ColumnType.INT64)));
+                && earlierColumns.contains(new Schema.Column(column.name(), ColumnType.INT64)));
   }
 
   /** Stages the rows of {@code target} that a compaction has merged with later ones. */

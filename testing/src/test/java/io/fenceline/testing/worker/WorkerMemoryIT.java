@@ -215,17 +215,18 @@ class WorkerMemoryIT {
     int versionCount = 80;
     String treePrefix =
         "Tree=0\nsplit_feature=0\nthreshold=1.5\ndecision_type=2\nleft_child=-1\nright_child=-2\nleaf_value=0 ";
-    Function<Integer, Object> addVersion = version -> {
-      String text =
-          "tree\nnum_class=1\nmax_feature_idx=0\nobjective=regression\n%send of trees\n"
-              .formatted((treePrefix + version + "\n\n").repeat(8_000));
-      Instant knownTime = END.minus(Duration.ofDays(versionCount - version));
-      return cluster
-          .getClient()
-          .addModel(
-              ExtensionApi.AddModelRequest.of("ranker").withKnownInstant(knownTime),
-              cluster.writeFile("model-%d.txt".formatted(version), text));
-    };
+    Function<Integer, Object> addVersion =
+        version -> {
+          String text =
+              "tree\nnum_class=1\nmax_feature_idx=0\nobjective=regression\n%send of trees\n"
+                  .formatted((treePrefix + version + "\n\n").repeat(8_000));
+          Instant knownTime = END.minus(Duration.ofDays(versionCount - version));
+          return cluster
+              .getClient()
+              .addModel(
+                  ExtensionApi.AddModelRequest.of("ranker").withKnownInstant(knownTime),
+                  cluster.writeFile("model-%d.txt".formatted(version), text));
+        };
     // The gateway has two processors, so more uploads at once would only approach their timeout.
     IntStream.rangeClosed(1, versionCount)
         .boxed()
