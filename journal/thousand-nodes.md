@@ -9,6 +9,9 @@ workers that cover its cores, and where does its time go?
 
 The first trial left a second question: with columns kept on their hosts, do the links still limit the runs?
 
+The third trial left these, which need real links and 1,000 processes. Do minute runs still wait for bars once each partition of keys is computed on the host that keeps it? Does a coordinator's
+restart still delay submissions, now that its groups stay where they are under load? Do whole runs reach 180,000 commits a minute beside zombies? And do all checks of values pass?
+
 ## The design
 
 An idle JVM does not use its heap. So every worker of a crowded host is sized as if only the active ones existed, and the others are spares of 160 to 190 MB. A host of 8 vCPUs then has one
