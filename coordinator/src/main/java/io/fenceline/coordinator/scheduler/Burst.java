@@ -22,6 +22,9 @@ final class Burst {
   /** The CPU time that is worth sending a sweep's inputs to a further host. */
   private static final double WORK_NANOS_PER_HOST = 20 * Times.SECOND;
 
+  /** However little it computes, a run holds a slot through its grant, staging and commit. */
+  private static final double RUNS_PER_HOST = 50;
+
   /** A sweep's hosts double in this time, because they may be busy or lack the memory. */
   private static final double HOST_DOUBLING_NANOS = 10 * Times.SECOND;
 
@@ -72,7 +75,9 @@ final class Burst {
 
   long computeMaxHostCount(long nowNanos) {
     double growth = Math.pow(2, (nowNanos - firstArrivalNanos) / HOST_DOUBLING_NANOS);
-    return (long) (growth * Math.max(MIN_SWEEP_HOST_COUNT, getWorkNanos() / WORK_NANOS_PER_HOST));
+    double neededCount =
+        Math.max(getWorkNanos() / WORK_NANOS_PER_HOST, arrivalCount / RUNS_PER_HOST);
+    return (long) (growth * Math.max(MIN_SWEEP_HOST_COUNT, neededCount));
   }
 
   SlotClass getSlotClass() {

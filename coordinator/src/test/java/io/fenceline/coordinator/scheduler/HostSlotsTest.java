@@ -235,6 +235,17 @@ class HostSlotsTest {
     assertThat(Set.copyOf(listHolders())).hasSize(8);
   }
 
+  @Test
+  void burstOfVeryManyTinyRunsGetsMoreHostsAtOnce() {
+    IntStream.range(0, 12).forEach(index -> addHost("host-" + index, 4, 1, 4));
+
+    for (int index = 0; index < 500; index++) {
+      cluster.submitBatch("alice", 1);
+    }
+
+    assertThat(Set.copyOf(listHolders())).hasSize(10);
+  }
+
   private List<NodeId> listHolders() {
     return cluster.listAssignments().stream().map(task -> task.lease().holder()).toList();
   }

@@ -19,6 +19,7 @@ import io.fenceline.gateway.ClusterClients;
 import io.fenceline.gateway.VersionedRecords;
 import io.fenceline.gateway.runs.RunMetadata;
 import io.fenceline.protocol.catalog.CatalogCommand.PutEntry;
+import io.fenceline.protocol.catalog.CatalogCommand.StampTargets;
 import io.fenceline.protocol.catalog.CatalogQuery;
 import io.fenceline.protocol.catalog.FenceTargets;
 import io.fenceline.protocol.catalog.RegistryEntry;
@@ -36,7 +37,9 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -99,7 +102,7 @@ public final class FlowRegistry {
 
   /**
    * Gives the definitions of {@code runs} versions of {@code flow}, unless they have one, and makes
-   * the last one the latest. That is at most one catalog command.
+   * the last one the latest. Without a conflict, that is at most one catalog command.
    *
    * @param isRepeat if true, this only completes a submission that failed after its runs had
    *     started
@@ -112,18 +115,40 @@ public final class FlowRegistry {
       RequestFence fence,
       List<String> targets) {
     History history = histories.get(flow);
-    synchronized (history) {
-      while (true) {
-        var submissions = Futures.startAsync(history::findSubmissionEntry);
+    Predicate<List<PutEntry>> tryWrite =
+        writes ->
+            writes.isEmpty()
+                || fence.runAction(
+                    () -> VersionedRecords.putAll(cluster.catalog(), writes, targets));
+    RunStatus run = runs.getLast();
+    boolean isStamped = false;
+    while (true) {
+      Future<Optional<RegistryEntry>> stored;
+      synchronized (history) {
+        stored = Futures.startAsync(history::findSubmissionEntry);
         fence.renewIfConnected();
         history.reloadVersions();
         List<PutEntry> writes = listVersionWrites(history, runs);
-        createSubmissionWrite(history, Futures.await(submissions), runs.getLast(), isRepeat)
-            .ifPresent(writes::add);
-        if (writes.isEmpty()
-            || fence.runAction(() -> VersionedRecords.putAll(cluster.catalog(), writes, targets))) {
-          return;
+        if (!writes.isEmpty()) {
+          createSubmissionWrite(history, Futures.await(stored), run, isRepeat)
+              .ifPresent(writes::add);
+          if (tryWrite.test(writes)) {
+            return;
+          }
+          continue;
         }
+      }
+      Optional<RegistryEntry> entry = Futures.await(stored);
+      if ((isStamped && SubmissionHistory.decode(entry, Long.MIN_VALUE).supersedes(run))
+          || tryWrite.test(
+              createSubmissionWrite(history, entry, run, isRepeat).stream().toList())) {
+        return;
+      }
+      // Concurrent runs of one definition need not each write the entry. The stamp cannot conflict,
+      // and fences the abandoned requests that could change the entry after its next read.
+      if (!isStamped) {
+        fence.runAction(() -> cluster.catalog().call(new StampTargets(targets)));
+        isStamped = true;
       }
     }
   }

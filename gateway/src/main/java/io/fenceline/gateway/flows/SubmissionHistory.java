@@ -35,6 +35,13 @@ record SubmissionHistory(List<Entry> submissions, long maxSubmitTime) {
         || submissions.stream().anyMatch(entry -> entry.runId().equals(run.runId()));
   }
 
+  /** Returns whether the newest submission is a later one of the definition of {@code run}. */
+  boolean supersedes(RunStatus run) {
+    return run.submitTime() < maxSubmitTime
+        && !submissions.isEmpty()
+        && submissions.getFirst().flowId().equals(run.flowId());
+  }
+
   SubmissionHistory withRun(RunStatus run) {
     return new SubmissionHistory(
         Stream.concat(Stream.of(new Entry(run.flowId(), run.runId())), submissions.stream())

@@ -13,6 +13,7 @@ import io.fenceline.cluster.catalog.CatalogClient;
 import io.fenceline.cluster.gate.GateClient;
 import io.fenceline.core.Codec;
 import io.fenceline.core.ContentHash;
+import io.fenceline.core.Futures;
 import io.fenceline.core.schedule.BuiltInCalendars;
 import io.fenceline.gateway.ClusterClients;
 import io.fenceline.gateway.VersionedRecords;
@@ -98,6 +99,30 @@ class FlowVersionIT {
     pipelines.runFlow("input \"pinned@2\" as f\nbar 1d\noutput x = last(f.x)");
 
     assertThat(pipelines.readRows("pinned@latest")).containsExactly("A,12.0");
+  }
+
+  @Test
+  void repeatsOfConcurrentSubmissionsDoNotMoveLatestBack() {
+    FencelineClient client = cluster.getClient();
+    runVersion("concurrent", 31);
+    runVersion("concurrent", 32);
+    List<RunRequest> requests =
+        IntStream.range(0, 24)
+            .mapToObj(index ->
+                RunRequest.builder(FLOW.formatted("concurrent", 31))
+                    .setIdempotencyKey("concurrent-" + index)
+                    .build())
+            .toList();
+
+    requests.stream()
+        .map(request -> Futures.startAsync(() -> client.runFlow(request)))
+        .toList()
+        .forEach(Futures::await);
+    assertThat(pipelines.readRows("concurrent@latest")).containsExactly("A,31.0");
+
+    runVersion("concurrent", 32);
+    requests.forEach(client::runFlow);
+    assertThat(pipelines.readRows("concurrent@latest")).containsExactly("A,32.0");
   }
 
   @Test

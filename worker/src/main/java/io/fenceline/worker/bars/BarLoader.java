@@ -190,10 +190,8 @@ public final class BarLoader {
       long keyCount = REPLAN_FACTOR * key.getChoice().keyCount();
       try (var _ = Trace.enterPhase(Phase.INPUTS)) {
         // Buckets are the only way in which a task with one thread can use several cores.
-        // Their blocks also outlive an attempt, so a task that is often interrupted still advances.
         Optional<Fragment> unsplit =
             replanCount == 0
-                    && !task.isInterruptedRepeatedly()
                     && evaluator.allowsStages()
                     && task.getRun().flow().cost().allowsThreads()
                 ? service.findUnsplitFragment(key, lastWindow + 1 - firstWindow)

@@ -103,11 +103,6 @@ public final class TaskContext {
     return attempt.getAssignment().attemptIndex() > 0 && output.getNextWindow() == firstWindow;
   }
 
-  /** Tells whether it is recovering from at least two attempts without a finished window. */
-  public boolean isInterruptedRepeatedly() {
-    return isRecovering() && attempt.getAssignment().attemptIndex() > 1;
-  }
-
   public void addInputTime(long nanos) {
     attempt.addInputTime(nanos);
   }
