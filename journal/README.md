@@ -86,6 +86,7 @@ The manual in `docs/` describes the current design, and has the current figures.
 - [Identifiers, headers and corrupt files](reading-ordinary-files.md)
 - [Repeated rows](repeated-rows.md)
 - [Two times for each version](two-times.md)
+- [One stored specification for each source](source-specs.md)
 - [Leads on imports and feeds that changed no code](import-leads.md)
 
 ## Coordination

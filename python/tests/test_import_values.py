@@ -109,3 +109,55 @@ def test_producer_logs_a_merged_spelling_once(client, caplog):
             producer.append_frame(create_daily_table(**{name: [1.0, 2.0]}))
 
     assert caplog.messages == ["Column 'size' is stored as 'Size'"]
+
+
+def test_reads_later_frames_by_the_stored_specification(client):
+    def create_frame(month, **values):
+        return pa.table({"series": ["CPI"], "month": [month], **values})
+
+    options = {"key": "series", "event_time": "month", "timezone": "UTC", "known_delay": "15d"}
+    with pytest.warns(UserWarning, match="only missing values"):
+        client.import_frame("months", create_frame("2024-01", flag=[None]), period="end", **options)
+    result = client.import_frame("months", create_frame("2024-02", flag=["p"]))
+
+    assert client.list_specs("months") == [result["spec"]]
+    assert "--period end" in result["spec"]["flags"]
+    assert export_columns(client, "months", "event_time", "flag") == {
+        "event_time": [datetime(2024, 1, 31, tzinfo=UTC), datetime(2024, 2, 29, tzinfo=UTC)],
+        "flag": [None, "p"],
+    }
+
+
+@pytest.mark.parametrize(
+    ("dataset", "values", "marker"),
+    [
+        ("marked_integers", [-1, 5], "-1"),
+        ("marked_floats", [-99.5, 5.5], "-99.5"),
+        ("marked_decimals", [Decimal("-9.90"), Decimal("5.00")], "-9.9"),
+        ("marked_strings", ["C", "B"], "C"),
+        ("marked_dates", [date(9999, 12, 31), date(2024, 1, 2)], "9999-12-31"),
+    ],
+)
+def test_applies_a_null_marker_to_one_typed_column(client, dataset, values, marker):
+    event_times = [datetime(2024, 1, 2, 10, tzinfo=UTC)] * 2
+    table = pa.table({"symbol": ["A", "B"], "event_time": event_times, "x": values, "y": values})
+
+    client.import_frame(dataset, table, known_delay="0s", column_null_values={"x": marker})
+
+    columns = export_columns(client, dataset, "x", "y")
+    assert columns["y"][0] is not None
+    assert columns["x"] == [None, columns["y"][1]]
+
+
+def test_reads_a_late_delivery_as_it_arrived_and_as_stated(client):
+    import_row(client, "late_rows", 2, x=[1.0])
+    client.seal_snapshot("late_rows")
+    client.open_dataset("late_rows")
+    with pytest.warns(UserWarning, match="as stated"):
+        import_row(client, "late_rows", 3, x=[2.0])
+    client.close_dataset("late_rows")
+    client.seal_snapshot("late_rows")
+
+    for as_stated, expected in [(False, [1.0]), (True, [1.0, 2.0])]:
+        rows = client.read_dataset("late_rows", date(2024, 1, 3), as_stated=as_stated)
+        assert rows.to_arrow()["x"].to_pylist() == expected

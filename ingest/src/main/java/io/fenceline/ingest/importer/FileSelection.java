@@ -1,5 +1,6 @@
 package io.fenceline.ingest.importer;
 
+import java.util.function.Predicate;
 import io.fenceline.client.ingest.ImportApi.ImportRequest;
 import io.fenceline.cluster.catalog.CatalogClient;
 import io.fenceline.core.ContentHash;
@@ -28,12 +29,15 @@ final class FileSelection {
   private final CatalogClient catalog;
   private final ImportRequest request;
   private final ImportRules rules;
+  private final Predicate<String> isCompared;
   private final List<Upload> newUploads = new ArrayList<>();
   private final List<String> skippedFileNames = new ArrayList<>();
   private final Set<String> notes = new LinkedHashSet<>();
   private boolean hasUnconfirmedFiles;
 
-  FileSelection(CatalogClient catalog, ImportRequest request, ImportRules rules) {
+  /** A file that the dataset has is refused if it differs in a flag whose name {@code isCompared}. */
+  FileSelection(CatalogClient catalog, ImportRequest request, ImportRules rules, Predicate<String> isCompared) {
+    this.isCompared = isCompared;
     this.catalog = catalog;
     this.request = request;
     this.rules = rules;
@@ -127,8 +131,7 @@ final class FileSelection {
     } else {
       ImportFlags.of(request)
           .checkSameFlags(
-              ImportFlags.addDatasetRule(earlier.flags(), file.datasetRule()),
-              request.dataset(),
+              ImportFlags.addDatasetRule(earlier.flags(), file.datasetRule()), isCompared, request.dataset(),
               fileName);
     }
   }

@@ -1,5 +1,6 @@
 package io.fenceline.ingest.importer;
 
+import java.util.function.Predicate;
 import io.fenceline.client.ingest.ImportApi.ImportRequest;
 import io.fenceline.client.ingest.ImportApi.ImportResult;
 import io.fenceline.core.ContentHash;
@@ -64,6 +65,7 @@ final class ImportAttempt {
   /**
    * Reads the dataset's state.
    *
+   * @param isComparedFlag that of {@link FileSelection}
    * @param earlierRowCount the dataset's rows below this ordinal are from no later request
    */
   ImportAttempt(
@@ -73,6 +75,7 @@ final class ImportAttempt {
       ImportAuthority authority,
       TimeContext timeContext,
       LegacyRowRegistry legacyRegistry,
+      Predicate<String> isComparedFlag,
       long earlierRowCount) {
     this.earlierRowCount = earlierRowCount;
     this.keyCheck = keyCheck;
@@ -89,7 +92,7 @@ final class ImportAttempt {
             request,
             context.findRepeats(request.dataset(), null),
             timeContext.withStoredKeys(this::listStoredKeys));
-    files = new FileSelection(context.catalog(), request, rules);
+    files = new FileSelection(context.catalog(), request, rules, isComparedFlag);
     frontiers =
         dataset
             .map(info -> ImportFrontiers.of(info, request.backfill()))

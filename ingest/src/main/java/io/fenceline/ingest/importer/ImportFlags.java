@@ -1,5 +1,6 @@
 package io.fenceline.ingest.importer;
 
+import java.util.function.Predicate;
 import io.fenceline.client.ingest.ImportApi.ImportRequest;
 import io.fenceline.core.Codec;
 import io.fenceline.core.ErrorCode;
@@ -91,10 +92,11 @@ record ImportFlags(SortedMap<String, String> valuesByName) {
   }
 
   /** Refuses to skip a file that was imported with other flags. */
-  void checkSameFlags(Map<String, String> earlier, String dataset, String fileName) {
+  void checkSameFlags(Map<String, String> earlier, Predicate<String> isCompared, String dataset, String fileName) {
     Set<String> names = new TreeSet<>(valuesByName.keySet());
     names.addAll(earlier.keySet());
     names.remove(KEY_PATH);
+    names.removeIf(isCompared.negate());
     names.removeIf(name ->
         Objects.equals(earlier.get(name), valuesByName.get(name))
             || (RESOLVING_NAMES.contains(name)

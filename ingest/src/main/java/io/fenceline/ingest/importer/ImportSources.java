@@ -76,6 +76,7 @@ final class ImportSources {
       FileKeys.checkDirectories(files);
     }
     var resolver = new SchemaResolver(datasetSchema, rules.options());
+    resolver.acceptOmittedColumns();
     integerNames.forEach(resolver::addIntegerColumn);
     List<FileSample> samples =
         readSamples(files, file -> FileSample.read(file, rules, resolver), tasks);

@@ -1,5 +1,7 @@
 package io.fenceline.ingest.importer;
 
+import io.fenceline.protocol.catalog.ImportedFile;
+import java.util.function.Predicate;
 import io.fenceline.client.ingest.ImportApi.ImportRequest;
 import io.fenceline.client.ingest.ImportApi.ImportResult;
 import io.fenceline.client.ingest.ReadOptions;
@@ -69,12 +71,6 @@ public final class Importer {
 
   public ImportResult importFiles(
       ImportRequest request, ImportAuthority authority, InputStream body) throws IOException {
-    if (request.spec() != null && !request.spec().matches("[\\w.-]{1,64}")) {
-      throw new FencelineException(
-          ErrorCode.INVALID_ARGUMENT,
-          "Invalid --spec '%.80s': expected up to 64 letters, digits, points, hyphens or underscores"
-              .formatted(request.spec()));
-    }
     long earlierRowCount =
         RequestFence.readBeforeLaterRequests(() -> context.findDataset(request.dataset()))
             .map(info -> info.statistics().rowCount())
@@ -82,86 +78,22 @@ public final class Importer {
     try (ScratchSpace uploadSpace = context.workspace().createScratchSpace();
         var receiver = new UploadReceiver(body, uploadSpace)) {
       List<Upload> uploads = receiver.receiveFiles(request);
-      List<Spec> specs = specRegistry.listSpecs(request.dataset());
-      Spec spec =
-          uploads.isEmpty()
-              ? null
-              : SpecSelector.selectSpec(request, specs, uploads.getFirst().file()).orElse(null);
-      ImportRequest resolved = spec == null ? request : spec.flags().applyTo(request);
-      if (request.fileName() == null && !request.bundle()) {
-        ReadOptions.orDefault(resolved.options()).checkUnnamedSource("An upload without file_name");
-      }
+      var spec = new ImportSpec(specRegistry, request, uploads);
       try {
-        Outcome outcome = runAttempts(resolved, authority, uploads, uploadSpace, earlierRowCount);
-        return storeSpec(resolved, specs, spec, outcome);
+        Outcome outcome =
+            runAttempts(spec.getRequest(), authority, uploads, uploadSpace, spec::isComparedFlag, earlierRowCount);
+        return spec.storeFlags(outcome.result(), outcome.fileId());
       } catch (FencelineException e) {
-        throw describeSpec(e, request, specs, spec);
+        throw spec.extendError(e);
       }
     }
-  }
-
-  /** Stores the specification that {@code request} names, or the dataset's first. */
-  private ImportResult storeSpec(
-      ImportRequest request, List<Spec> specs, @Nullable Spec usedSpec, Outcome outcome) {
-    String dataset = request.dataset();
-    for (Spec spec : specs) {
-      if (!spec.isStored()) {
-        specRegistry.storeSpec(dataset, spec.name(), spec.fileId());
-      }
-    }
-    SpecFlags flags = SpecFlags.of(request);
-    String name = request.spec();
-    if (name == null) {
-      // Of a dataset's earlier sources, none is the default.
-      boolean isFirst = specs.isEmpty() && !specRegistry.listSpecs(dataset).isEmpty();
-      name = isFirst ? SpecRegistry.DEFAULT_NAME : null;
-    }
-    if (name != null
-        && outcome.fileId() != null
-        && !hasSpec(specs, name, flags)
-        && hasFile(dataset, outcome.fileId())) {
-      specRegistry.storeSpec(dataset, name, outcome.fileId());
-      return outcome.result().withSpec(flags.describe(name), true);
-    }
-    return usedSpec == null
-        ? outcome.result()
-        : outcome.result().withSpec(usedSpec.describe(), false);
-  }
-
-  private static boolean hasSpec(List<Spec> specs, String name, SpecFlags flags) {
-    return specs.stream().anyMatch(spec -> spec.name().equals(name) && spec.flags().equals(flags));
-  }
-
-  /** The catalog does not record a file that adds no row. */
-  private boolean hasFile(String dataset, ContentHash fileId) {
-    return context.findDataset(dataset).isPresent()
-        && !context.catalog().findImportedFiles(dataset, List.of(fileId)).isEmpty();
-  }
-
-  private static FencelineException describeSpec(
-      FencelineException error, ImportRequest request, List<Spec> specs, @Nullable Spec usedSpec) {
-    boolean isUnknown =
-        request.spec() != null && usedSpec == null && !SpecFlags.of(request).hasKeyOrTimeFlag();
-    if ((usedSpec == null && !isUnknown)
-        || (error.getErrorCode() != ErrorCode.INVALID_INPUT
-            && error.getErrorCode() != ErrorCode.INVALID_ARGUMENT)) {
-      return error;
-    }
-    String detail =
-        usedSpec == null
-            ? "The dataset has no specification '%s', only %s"
-                .formatted(request.spec(), specs.stream().map(Spec::name).toList())
-            : "The import read by the specification '%s'. A flag for the key or a time replaces all of it, so repeat the others: %s"
-                .formatted(usedSpec.name(), usedSpec.describe().flags());
-    return new FencelineException(error.getErrorCode(), error.getMessage() + ". " + detail, error);
   }
 
   private Outcome runAttempts(
       ImportRequest request,
       ImportAuthority authority,
       List<Upload> uploads,
-      ScratchSpace uploadSpace,
-      long earlierRowCount) {
+      ScratchSpace uploadSpace, Predicate<String> isComparedFlag, long earlierRowCount) {
     int faultCount = 0;
     int conflictCount = 0;
     for (int attemptCount = 1; ; attemptCount++) {
@@ -174,8 +106,7 @@ public final class Importer {
                     request,
                     authority,
                     createTimeContext(),
-                    legacyRows,
-                    earlierRowCount);
+                    legacyRows, isComparedFlag, earlierRowCount);
             ImportResult result = started.importFiles(uploads, uploadSpace);
             return new Outcome(result, uploads.isEmpty() ? null : started.getFileId(uploads));
           };

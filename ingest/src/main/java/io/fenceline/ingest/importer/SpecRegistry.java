@@ -128,4 +128,12 @@ public final class SpecRegistry {
   private static List<Version> decodeVersions(Optional<RegistryEntry> entry) {
     return entry.map(each -> each.decodeValue(Entry.class).versions()).orElse(List.of());
   }
+
+  /** Tells whether the dataset has a file, which it lacks if that added no row, with these flags. */
+  boolean hasFile(String dataset, ContentHash fileId, SpecFlags flags) {
+    return context.findDataset(dataset).isPresent()
+        && context.catalog().findImportedFiles(dataset, List.of(fileId)).stream()
+            .map(ImportedFile::details)
+            .anyMatch(details -> details != null && SpecFlags.of(details.flags()).equals(flags));
+  }
 }

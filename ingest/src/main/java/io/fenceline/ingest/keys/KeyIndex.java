@@ -23,6 +23,7 @@ final class KeyIndex {
   private final Object scanLock = new Object();
   private long scannedRowCount;
   private volatile boolean hasUnnormalizedKey;
+  private volatile KeyStyles styles = KeyStyles.ANY;
   private volatile boolean hasTypedSpelling;
   private volatile boolean hasFraction;
   private volatile boolean hasInteger;
@@ -61,6 +62,11 @@ final class KeyIndex {
     return hasUnnormalizedKey;
   }
 
+  /** Covers the rows that were read so far. */
+  KeyStyles getStyles() {
+    return styles;
+  }
+
   boolean hasTypedSpelling(long rowCount) {
     if (!hasTypedSpelling) {
       scanNewRows(rowCount, _ -> hasTypedSpelling);
@@ -95,6 +101,7 @@ final class KeyIndex {
     if (!addHash(key)) {
       return;
     }
+    styles = styles.addKey(key);
     String normalized = KeySpellings.normalizeKey(key);
     if (!normalized.equals(key)) {
       hasUnnormalizedKey = true;

@@ -32,8 +32,9 @@ import java.util.stream.IntStream;
 /**
  * Finds a new key that is another spelling of a stored one, and so would split its history.
  *
- * <p>Invariant: a dataset's registry entry is not false once it has a key that differs from its
- * normalized spelling. While it is false, normalized keys read no segment. Thread-safe.
+  * <p>Invariant: if a dataset's registry entry has {@link KeyStyles}, every key that was ever
+ * committed has them. If it is false, every such key is normalized. Keys that keep it so read no
+ * segment, and their commits do not conflict. Thread-safe.
  */
 public final class KeySpellingCheck {
   private static final int MAX_HASH_COUNT = 1_500_000;
@@ -67,17 +68,21 @@ public final class KeySpellingCheck {
     if (keys.isEmpty()) {
       return Outcome.NO_NEW_KEYS;
     }
-    boolean hasUnnormalizedKey =
-        keys.stream().anyMatch(key -> !KeySpellings.normalizeKey(key).equals(key));
     Optional<RegistryEntry> entry =
         context.catalog().findEntry(KeySetVersion.NAMESPACE, datasetName);
-    boolean isMixed = entry.map(each -> each.decodeValue(Boolean.class)).orElse(false);
-    if (!hasUnnormalizedKey && entry.isPresent() && !isMixed) {
-      return new Outcome(null, new KeySetVersion(entry.get().version(), false));
+    long version = entry.map(RegistryEntry::version).orElse(RegistryEntry.ABSENT);
+    Object state = entry.map(KeySpellingCheck::decodeState).orElse(null);
+    KeyStyles styles = state instanceof KeyStyles stored ? stored.addKeys(keys) : KeyStyles.MIXED;
+    if (styles.hasCommonStyle() ? styles.equals(state) : Boolean.FALSE.equals(state) && areNormalized(keys)) {
+      return new Outcome(null, new KeySetVersion(version, false));
+    }
+    if (styles.hasCommonStyle()) {
+      writeEntry(datasetName, styles, version);
+      return compareKeys(datasetName, incoming, options);
     }
     Optional<DatasetInfo> dataset = context.findDataset(datasetName);
     Lookup lookup =
-        dataset.map(info -> lookUpKeys(info, keys)).orElse(new Lookup(keys, false, false));
+        dataset.map(info -> lookUpKeys(info, keys)).orElse(new Lookup(keys, false, false, KeyStyles.ANY));
     if (lookup.newKeys().isEmpty()) {
       return Outcome.NO_NEW_KEYS;
     }
@@ -90,17 +95,35 @@ public final class KeySpellingCheck {
                 .matchAnyKey(0, isConflict))) {
       return new Outcome(errors.getFirst(), null);
     }
-    if (isMixed) {
+    // A later generation lacks the keys that an undone revert would bring back.
+    if ((state == null || state.equals(true)) && dataset.filter(info -> info.generation() > 1).isEmpty()) {
+      writeEntry(datasetName, lookup.styles().addKeys(keys), version);
+      return compareKeys(datasetName, incoming, options);
+    }
+    if (Boolean.TRUE.equals(state) || KeyStyles.MIXED.equals(state)) {
       Supplier<Outcome> fullCheck = () -> compareKeys(datasetName, incoming, options);
       return new Outcome(
           null,
-          new KeySetVersion(entry.orElseThrow().version(), true),
+          new KeySetVersion(version, true),
           dataset.isEmpty()
               ? null
               : () -> compareLaterKeys(dataset.orElseThrow(), isConflict, fullCheck));
     }
-    writeEntry(datasetName, hasUnnormalizedKey || lookup.hasUnnormalizedKey());
+    writeEntry(
+        datasetName,
+        state instanceof KeyStyles ? KeyStyles.MIXED : !areNormalized(keys) || lookup.hasUnnormalizedKey(),
+        version);
     return compareKeys(datasetName, incoming, options);
+  }
+
+  private static boolean areNormalized(Set<String> keys) {
+    return keys.stream().allMatch(key -> KeySpellings.normalizeKey(key).equals(key));
+  }
+
+  /** Returns {@link KeyStyles}, or a boolean that tells whether a key is not normalized. */
+  private static Object decodeState(RegistryEntry entry) {
+    Object value = entry.decodeValue(Object.class);
+    return value instanceof Boolean ? value : entry.decodeValue(KeyStyles.class);
   }
 
   /** Its time does not grow with the incoming keys, so that a large batch does not starve. */
@@ -110,6 +133,7 @@ public final class KeySpellingCheck {
         context.catalog().findEntry(KeySetVersion.NAMESPACE, checked.name());
     DatasetInfo current = context.findDataset(checked.name()).orElse(null);
     if (entry.isEmpty()
+        || (decodeState(entry.get()) instanceof KeyStyles styles && styles.hasCommonStyle())
         || current == null
         || !current.datasetId().equals(checked.datasetId())
         || new StoredKeyScanner(context, current.datasetId())
@@ -122,7 +146,7 @@ public final class KeySpellingCheck {
         () -> compareLaterKeys(current, isConflict, fullCheck));
   }
 
-  private record Lookup(Set<String> newKeys, boolean mayConflict, boolean hasUnnormalizedKey) {}
+  private record Lookup(Set<String> newKeys, boolean mayConflict, boolean hasUnnormalizedKey, KeyStyles styles) {}
 
   private Lookup lookUpKeys(DatasetInfo dataset, Set<String> keys) {
     return readIndex(
@@ -132,7 +156,7 @@ public final class KeySpellingCheck {
           return new Lookup(
               newKeys,
               newKeys.stream().anyMatch(index::mayHaveOtherSpelling),
-              index.hasUnnormalizedKey());
+              index.hasUnnormalizedKey(), index.getStyles());
         });
   }
 
@@ -148,15 +172,15 @@ public final class KeySpellingCheck {
     }
   }
 
-  /** False never replaces an entry. */
-  private void writeEntry(String datasetName, boolean value) {
+  /** Writes nothing if the entry no longer has {@code expectedVersion}. */
+  private void writeEntry(String datasetName, Object value, long expectedVersion) {
     try {
       context.callUnfenced(
           new CatalogCommand.PutEntry(
               KeySetVersion.NAMESPACE,
               datasetName,
               Codec.encode(value),
-              value ? RegistryEntry.ANY_VERSION : RegistryEntry.ABSENT,
+              expectedVersion,
               ThreadLocalRandom.current().nextLong()));
     } catch (FencelineException e) {
       if (e.getErrorCode() != ErrorCode.SEQUENCE_CONFLICT) {

@@ -1,5 +1,11 @@
 package io.fenceline.ingest.keys;
 
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import org.jspecify.annotations.Nullable;
+import java.util.regex.Matcher;
+import java.util.List;
+import java.util.ArrayList;
 import java.math.BigDecimal;
 import java.util.Locale;
 import java.util.regex.MatchResult;
@@ -21,7 +27,86 @@ final class KeySpellings {
           """,
           Pattern.COMMENTS);
 
+  /** Stored masks depend on the meaning of each style. */
+  static final int STYLE_COUNT = 10;
+
+  private static final int NUMBER = 0;
+  private static final int BOOLEAN = 1;
+  private static final int TIME = 2;
+  private static final int KIND_COUNT = 3;
+
+  /**
+   * A number, boolean or time in a key.
+   *
+   * @param slot is 3 times the count of the key's earlier tokens of its kind, plus that kind
+   */
+  record Token(int slot, String text, String normalized) {
+    /** Returns those of the styles in {@code mask} that give this spelling. */
+    int selectStyles(int mask) {
+      int selected = 0;
+      for (int style = 0; style < STYLE_COUNT; style++) {
+        if ((mask >> style & 1) != 0 && spellToken(style).equals(text)) {
+          selected |= 1 << style;
+        }
+      }
+      return selected;
+    }
+
+    private String spellToken(int style) {
+      return switch (slot % KIND_COUNT) {
+        case NUMBER -> style == STYLE_COUNT - 1 ? Double.valueOf(normalized).toString() : padDecimals(style);
+        case BOOLEAN ->
+            switch (style) {
+              case 1 -> normalized.equals("true") ? "True" : "False";
+              case 2 -> normalized.toUpperCase(Locale.ROOT);
+              default -> normalized;
+            };
+        default -> {
+          boolean addsMidnight = (style & 1) != 0 && !normalized.contains("T");
+          String time = addsMidnight ? normalized + "T00:00:00" : normalized;
+          yield (style & 2) != 0 ? time.replace('T', ' ') : time;
+        }
+      };
+    }
+
+    private String padDecimals(int minCount) {
+      int pointIndex = normalized.indexOf('.');
+      int count = pointIndex < 0 ? 0 : normalized.length() - pointIndex - 1;
+      return count >= minCount ? normalized : normalized + (pointIndex < 0 ? "." : "") + "0".repeat(minCount - count);
+    }
+  }
+
   private KeySpellings() {}
+
+  /** Returns null if the normalized key has other tokens, as 2024.0-01-02 has, which becomes a date. */
+  static @Nullable List<Token> listTokens(String key) {
+    List<Token> tokens = new ArrayList<>();
+    int[] countsByKind = new int[KIND_COUNT];
+    var normalized = new StringBuilder();
+    var starts = new IntArrayList();
+    int end = 0;
+    boolean isNormalized = true;
+    for (Matcher match = TOKEN.matcher(key); match.find(); ) {
+      int kind = match.group("number") != null ? NUMBER : match.group("date") != null ? TIME : BOOLEAN;
+      var token = new Token(KIND_COUNT * countsByKind[kind]++ + kind, match.group(), normalizeToken(match));
+      isNormalized &= token.text().equals(token.normalized());
+      tokens.add(token);
+      starts.add(normalized.append(key, end, match.start()).length());
+      normalized.append(token.normalized());
+      end = match.end();
+    }
+    return isNormalized || hasTokens(normalized.append(key, end, key.length()), tokens, starts) ? tokens : null;
+  }
+
+  private static boolean hasTokens(CharSequence normalizedKey, List<Token> tokens, IntList starts) {
+    Matcher match = TOKEN.matcher(normalizedKey);
+    for (int index = 0; index < tokens.size(); index++) {
+      if (!match.find() || match.start() != starts.getInt(index) || !match.group().equals(tokens.get(index).normalized())) {
+        return false;
+      }
+    }
+    return !match.find();
+  }
 
   static boolean hasOtherSpellings(String key) {
     // A symbol such as AAPL needs no regular expression.

@@ -1,5 +1,6 @@
 package io.fenceline.ingest.mapping;
 
+import java.util.function.Predicate;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toSet;
 
@@ -74,6 +75,15 @@ public final class SchemaResolver {
         .stream()
         .filter(names -> names.size() > 1)
         .forEach(distinctNameSets::add);
+  }
+
+  /** Lets the files omit a column that a flag names, if the dataset has it with that flag's type. */
+  public void acceptOmittedColumns() {
+    for (String knownName : knownNames) {
+      Predicate<String> isKnown = name -> ColumnNames.hasMatch(List.of(knownName), name);
+      unusedTypeNames.removeIf(isKnown.and(name -> options.types().get(name) == fixedTypes.get(knownName)));
+      unusedNullValueNames.removeIf(isKnown);
+    }
   }
 
   /** Makes a new column int64, whatever its first values are. */

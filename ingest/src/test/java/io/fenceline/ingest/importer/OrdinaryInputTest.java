@@ -57,6 +57,18 @@ class OrdinaryInputTest {
   }
 
   @Test
+  void letsALaterFileOmitAColumnThatAFlagNames() {
+    var fixture = createFixture("'types': {'x': 'int64'}, 'column_null_values': {'x': ['?']}");
+    String narrowText = "symbol,event_time\nB,2024-01-02";
+    assertThatThrownBy(() -> fixture.importText(narrowText)).hasMessageContaining("--type names [x]");
+    fixture.importText(HEADER + ROW);
+
+    assertThat(fixture.importText(narrowText)).hasSize(1);
+    assertThatThrownBy(() -> fixture.withOptions("'timezone': 'UTC', 'types': {'x': 'float64'}").importText(narrowText))
+        .hasMessageContaining("--type names [x]");
+  }
+
+  @Test
   void skipsTheFooterOfSeveralChunks() {
     String rows =
         IntStream.range(0, 120_000)

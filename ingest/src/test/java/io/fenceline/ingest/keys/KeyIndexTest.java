@@ -1,5 +1,8 @@
 package io.fenceline.ingest.keys;
 
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -71,5 +74,41 @@ class KeyIndexTest {
                 .peek(scannedKeys::add)
                 .anyMatch(predicate),
         maxHashCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "A:152.5 A:150.0 B:7.0, true",
+    "A:150.00 A:152.50 A:0.125, true",
+    "1.0E7 5.0, true",
+    "10:150.0:True 11:7.5:False, true",
+    "2024-03-15T00:00:00 2024-03-15T09:30:00, true",
+    "A:150.0 A:7, false",
+    "A:150.0 A:7.00, false",
+    "True true, false",
+    "2024-03-15T00:00:00 2024-03-16, false",
+    "2024.0-01-02, false"
+  })
+  void findsTheCommonStyleOfKeys(String keys, boolean expected) {
+    assertThat(KeyStyles.ANY.addKeys(List.of(keys.split(" ", -1))).hasCommonStyle()).isEqualTo(expected);
+  }
+
+  @Test
+  void givesNoCommonStyleToTwoSpellingsOfOneKey() {
+    List<String> parts =
+        List.of(
+            "1", "1.0", "1.00", "1.5", "1.50", "1.0E7", "10000000", "1e+07", "0.1", "0.10000000149011612", "true", "True", "TRUE",
+            "2024", "2024.0", "01-02", "2024-01-02", "2024-01-02T00:00:00", "2024-01-02 00:00:00", "00:00:00", "10:00:00Z", "10:00:00+00:00");
+    Map<String, List<String>> keysBySpelling =
+        parts.stream()
+            .flatMap(first -> Stream.of(":", "-", " ", "T", ".").flatMap(separator -> parts.stream().map(second -> first + separator + second)))
+            .distinct()
+            .collect(Collectors.groupingBy(KeySpellings::normalizeKey));
+
+    assertThat(keysBySpelling.values())
+        .anyMatch(keys -> keys.size() > 1)
+        .allSatisfy(keys ->
+            keys.forEach(key ->
+                assertThat(keys).filteredOn(other -> !other.equals(key)).noneMatch(other -> KeyStyles.ANY.addKey(key).addKey(other).hasCommonStyle())));
   }
 }

@@ -1,5 +1,8 @@
 package io.fenceline.testing.ingest;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import io.fenceline.protocol.catalog.RegistryEntry;
+import io.fenceline.core.Codec;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -124,7 +127,7 @@ class KeySpellingIT {
 
   @Test
   void commitsManyNewKeysBesideAProducerThatAddsKeys() {
-    cluster.runCli("feed", "send", "chain", writeRows("Z:1.0")).requireOutput();
+    cluster.runCli("feed", "send", "chain", writeRows("Z:1.0", "Z:2")).requireOutput();
     Path file =
         writeRows(
             IntStream.range(0, 100_000)
@@ -148,6 +151,27 @@ class KeySpellingIT {
 
     send.join().requireOutput();
     assertThat(cluster.getClient().getDataset("chain").rowCount()).isEqualTo(100_001 + keyCount);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void addsKeysOfTheStoredStyleWithoutAConflict(boolean isUpgraded) {
+    String dataset = "styled_" + isUpgraded;
+    var catalog = new CatalogClient(cluster.getContext());
+    cluster.runCli("feed", "send", dataset, writeRows("A:152.5")).requireOutput();
+    cluster.runCli("feed", "send", dataset, writeRows("A:150.0")).requireOutput();
+    if (isUpgraded) {
+      catalog.putEntry("key-spelling", dataset, Codec.encode(true), RegistryEntry.ANY_VERSION);
+      cluster.runCli("feed", "send", dataset, writeRows("A:151.0")).requireOutput();
+    }
+    long version = catalog.findEntry("key-spelling", dataset).orElseThrow().version();
+
+    cluster.runCli("feed", "send", dataset, writeRows("A:155.0", "B:7.5")).requireOutput();
+
+    assertThat(catalog.findEntry("key-spelling", dataset).orElseThrow().version()).isEqualTo(version);
+    assertRefused(cluster.runCli("feed", "send", dataset, writeRows("A:155")), "A:155.0");
+    cluster.runCli("feed", "send", dataset, writeRows("A:160")).requireOutput();
+    assertRefused(cluster.runCli("feed", "send", dataset, writeRows("A:160.0")), "A:160");
   }
 
   @Test
