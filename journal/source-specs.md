@@ -22,8 +22,6 @@ Merging an import's flags with the stored ones was the first plan. It would sile
 
 A dataset with a key such as `150.0` had to compare every new key, under a version that each such commit advanced. Its registry entry now holds the [styles](../docs/formats/ingest.md#key-spellings) that all its keys have in common. Two keys of one style cannot be spellings of each other, so their commits neither read segments nor conflict. A dataset that mixes styles, or that had a second generation before it got them, is still compared key by key.
 
-FIGURES
-
 ## Decisions on inputs
 
 - **A period needs `--period`.** `2024-01` is also what a truncated file ends with, and its start would make a month's value known before the month is over.

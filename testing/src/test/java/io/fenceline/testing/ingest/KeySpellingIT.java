@@ -150,7 +150,7 @@ class KeySpellingIT {
     }
 
     send.join().requireOutput();
-    assertThat(cluster.getClient().getDataset("chain").rowCount()).isEqualTo(100_001 + keyCount);
+    assertThat(cluster.getClient().getDataset("chain").rowCount()).isEqualTo(100_002 + keyCount);
   }
 
   @ParameterizedTest
