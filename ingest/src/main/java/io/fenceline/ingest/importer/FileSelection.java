@@ -1,6 +1,5 @@
 package io.fenceline.ingest.importer;
 
-import java.util.function.Predicate;
 import io.fenceline.client.ingest.ImportApi.ImportRequest;
 import io.fenceline.cluster.catalog.CatalogClient;
 import io.fenceline.core.ContentHash;
@@ -18,6 +17,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -35,8 +35,14 @@ final class FileSelection {
   private final Set<String> notes = new LinkedHashSet<>();
   private boolean hasUnconfirmedFiles;
 
-  /** A file that the dataset has is refused if it differs in a flag whose name {@code isCompared}. */
-  FileSelection(CatalogClient catalog, ImportRequest request, ImportRules rules, Predicate<String> isCompared) {
+  /**
+   * A file that the dataset has is refused if it differs in a flag whose name {@code isCompared}.
+   */
+  FileSelection(
+      CatalogClient catalog,
+      ImportRequest request,
+      ImportRules rules,
+      Predicate<String> isCompared) {
     this.isCompared = isCompared;
     this.catalog = catalog;
     this.request = request;
@@ -131,7 +137,9 @@ final class FileSelection {
     } else {
       ImportFlags.of(request)
           .checkSameFlags(
-              ImportFlags.addDatasetRule(earlier.flags(), file.datasetRule()), isCompared, request.dataset(),
+              ImportFlags.addDatasetRule(earlier.flags(), file.datasetRule()),
+              isCompared,
+              request.dataset(),
               fileName);
     }
   }

@@ -1,6 +1,5 @@
 package io.fenceline.ingest.importer;
 
-import java.util.function.Predicate;
 import io.fenceline.client.ingest.ImportApi.ImportRequest;
 import io.fenceline.core.Codec;
 import io.fenceline.core.ErrorCode;
@@ -16,6 +15,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.cfg.JsonNodeFeature;
@@ -92,7 +92,8 @@ record ImportFlags(SortedMap<String, String> valuesByName) {
   }
 
   /** Refuses to skip a file that was imported with other flags. */
-  void checkSameFlags(Map<String, String> earlier, Predicate<String> isCompared, String dataset, String fileName) {
+  void checkSameFlags(
+      Map<String, String> earlier, Predicate<String> isCompared, String dataset, String fileName) {
     Set<String> names = new TreeSet<>(valuesByName.keySet());
     names.addAll(earlier.keySet());
     names.remove(KEY_PATH);

@@ -1,11 +1,11 @@
 package io.fenceline.ingest.importer;
 
-import io.fenceline.core.ErrorCode;
-import io.fenceline.core.FencelineException;
-import io.fenceline.core.ContentHash;
 import io.fenceline.client.ingest.ImportApi.ImportRequest;
 import io.fenceline.client.ingest.ImportApi.ImportResult;
 import io.fenceline.client.ingest.ReadOptions;
+import io.fenceline.core.ContentHash;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
 import io.fenceline.ingest.importer.SpecRegistry.Spec;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -23,13 +23,20 @@ final class ImportSpec {
     if (name != null && !name.matches("[\\w.-]{1,64}")) {
       throw new FencelineException(
           ErrorCode.INVALID_ARGUMENT,
-          "Invalid --spec '%.80s': expected up to 64 letters, digits, points, hyphens or underscores".formatted(name));
+          "Invalid --spec '%.80s': expected up to 64 letters, digits, points, hyphens or underscores"
+              .formatted(name));
     }
     this.registry = registry;
     this.givenRequest = givenRequest;
     specs = registry.listSpecs(givenRequest.dataset());
-    usedSpec = uploads.isEmpty() ? null : SpecSelector.selectSpec(givenRequest, specs, uploads.getFirst().file()).orElse(null);
-    if (name != null && usedSpec == null && !SpecFlags.of(givenRequest).hasKeyOrTimeFlag() && !specs.isEmpty()) {
+    usedSpec =
+        uploads.isEmpty()
+            ? null
+            : SpecSelector.selectSpec(givenRequest, specs, uploads.getFirst().file()).orElse(null);
+    if (name != null
+        && usedSpec == null
+        && !SpecFlags.of(givenRequest).hasKeyOrTimeFlag()
+        && !specs.isEmpty()) {
       throw new FencelineException(
           ErrorCode.INVALID_ARGUMENT,
           "Dataset '%s' has no specification '%s', only %s. To add it, describe the file with flags, such as --key symbol"
@@ -51,12 +58,18 @@ final class ImportSpec {
     return usedSpec == null || ImportFlags.of(givenRequest).valuesByName().containsKey(name);
   }
 
-  /** Stores the specification that the request names, or the dataset's first, after the commit of {@code fileId}. */
+  /**
+   * Stores the specification that the request names, or the dataset's first, after the commit of
+   * {@code fileId}.
+   */
   ImportResult storeFlags(ImportResult result, @Nullable ContentHash fileId) {
     String dataset = request.dataset();
-    specs.stream().filter(spec -> !spec.isStored()).forEach(spec -> registry.storeSpec(dataset, spec.name(), spec.fileId()));
+    specs.stream()
+        .filter(spec -> !spec.isStored())
+        .forEach(spec -> registry.storeSpec(dataset, spec.name(), spec.fileId()));
     // Of a dataset's earlier sources, none is the default.
-    boolean isFirst = request.spec() == null && specs.isEmpty() && !registry.listSpecs(dataset).isEmpty();
+    boolean isFirst =
+        request.spec() == null && specs.isEmpty() && !registry.listSpecs(dataset).isEmpty();
     String name = isFirst ? SpecRegistry.DEFAULT_NAME : request.spec();
     SpecFlags flags = SpecFlags.of(request);
     if (name != null
@@ -72,7 +85,8 @@ final class ImportSpec {
   /** Adds the specification to the refusal of a file. */
   FencelineException extendError(FencelineException error) {
     if (usedSpec == null
-        || (error.getErrorCode() != ErrorCode.INVALID_INPUT && error.getErrorCode() != ErrorCode.INVALID_ARGUMENT)) {
+        || (error.getErrorCode() != ErrorCode.INVALID_INPUT
+            && error.getErrorCode() != ErrorCode.INVALID_ARGUMENT)) {
       return error;
     }
     String detail =

@@ -1,10 +1,7 @@
 package io.fenceline.ingest.importer;
 
-import io.fenceline.protocol.catalog.ImportedFile;
-import java.util.function.Predicate;
 import io.fenceline.client.ingest.ImportApi.ImportRequest;
 import io.fenceline.client.ingest.ImportApi.ImportResult;
-import io.fenceline.client.ingest.ReadOptions;
 import io.fenceline.cluster.RequestFence;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
@@ -12,7 +9,6 @@ import io.fenceline.core.FencelineException;
 import io.fenceline.core.Futures;
 import io.fenceline.core.schedule.Calendar;
 import io.fenceline.ingest.IngestContext;
-import io.fenceline.ingest.importer.SpecRegistry.Spec;
 import io.fenceline.ingest.keys.KeySpellingCheck;
 import io.fenceline.ingest.mapping.TimeContext;
 import io.fenceline.ingest.sort.ScratchSpace;
@@ -25,6 +21,7 @@ import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -81,7 +78,13 @@ public final class Importer {
       var spec = new ImportSpec(specRegistry, request, uploads);
       try {
         Outcome outcome =
-            runAttempts(spec.getRequest(), authority, uploads, uploadSpace, spec::isComparedFlag, earlierRowCount);
+            runAttempts(
+                spec.getRequest(),
+                authority,
+                uploads,
+                uploadSpace,
+                spec::isComparedFlag,
+                earlierRowCount);
         return spec.storeFlags(outcome.result(), outcome.fileId());
       } catch (FencelineException e) {
         throw spec.extendError(e);
@@ -93,7 +96,9 @@ public final class Importer {
       ImportRequest request,
       ImportAuthority authority,
       List<Upload> uploads,
-      ScratchSpace uploadSpace, Predicate<String> isComparedFlag, long earlierRowCount) {
+      ScratchSpace uploadSpace,
+      Predicate<String> isComparedFlag,
+      long earlierRowCount) {
     int faultCount = 0;
     int conflictCount = 0;
     for (int attemptCount = 1; ; attemptCount++) {
@@ -106,7 +111,9 @@ public final class Importer {
                     request,
                     authority,
                     createTimeContext(),
-                    legacyRows, isComparedFlag, earlierRowCount);
+                    legacyRows,
+                    isComparedFlag,
+                    earlierRowCount);
             ImportResult result = started.importFiles(uploads, uploadSpace);
             return new Outcome(result, uploads.isEmpty() ? null : started.getFileId(uploads));
           };

@@ -129,7 +129,9 @@ public final class SpecRegistry {
     return entry.map(each -> each.decodeValue(Entry.class).versions()).orElse(List.of());
   }
 
-  /** Tells whether the dataset has a file, which it lacks if that added no row, with these flags. */
+  /**
+   * Tells whether the dataset has a file, which it lacks if that added no row, with these flags.
+   */
   boolean hasFile(String dataset, ContentHash fileId, SpecFlags flags) {
     return context.findDataset(dataset).isPresent()
         && context.catalog().findImportedFiles(dataset, List.of(fileId)).stream()

@@ -32,7 +32,7 @@ import java.util.stream.IntStream;
 /**
  * Finds a new key that is another spelling of a stored one, and so would split its history.
  *
-  * <p>Invariant: if a dataset's registry entry has {@link KeyStyles}, every key that was ever
+ * <p>Invariant: if a dataset's registry entry has {@link KeyStyles}, every key that was ever
  * committed has them. If it is false, every such key is normalized. Keys that keep it so read no
  * segment, and their commits do not conflict. Thread-safe.
  */
@@ -73,7 +73,9 @@ public final class KeySpellingCheck {
     long version = entry.map(RegistryEntry::version).orElse(RegistryEntry.ABSENT);
     Object state = entry.map(KeySpellingCheck::decodeState).orElse(null);
     KeyStyles styles = state instanceof KeyStyles stored ? stored.addKeys(keys) : KeyStyles.MIXED;
-    if (styles.hasCommonStyle() ? styles.equals(state) : Boolean.FALSE.equals(state) && areNormalized(keys)) {
+    if (styles.hasCommonStyle()
+        ? styles.equals(state)
+        : Boolean.FALSE.equals(state) && areNormalized(keys)) {
       return new Outcome(null, new KeySetVersion(version, false));
     }
     if (styles.hasCommonStyle()) {
@@ -82,7 +84,9 @@ public final class KeySpellingCheck {
     }
     Optional<DatasetInfo> dataset = context.findDataset(datasetName);
     Lookup lookup =
-        dataset.map(info -> lookUpKeys(info, keys)).orElse(new Lookup(keys, false, false, KeyStyles.ANY));
+        dataset
+            .map(info -> lookUpKeys(info, keys))
+            .orElse(new Lookup(keys, false, false, KeyStyles.ANY));
     if (lookup.newKeys().isEmpty()) {
       return Outcome.NO_NEW_KEYS;
     }
@@ -96,7 +100,8 @@ public final class KeySpellingCheck {
       return new Outcome(errors.getFirst(), null);
     }
     // A later generation lacks the keys that an undone revert would bring back.
-    if ((state == null || state.equals(true)) && dataset.filter(info -> info.generation() > 1).isEmpty()) {
+    if ((state == null || state.equals(true))
+        && dataset.filter(info -> info.generation() > 1).isEmpty()) {
       writeEntry(datasetName, lookup.styles().addKeys(keys), version);
       return compareKeys(datasetName, incoming, options);
     }
@@ -111,7 +116,9 @@ public final class KeySpellingCheck {
     }
     writeEntry(
         datasetName,
-        state instanceof KeyStyles ? KeyStyles.MIXED : !areNormalized(keys) || lookup.hasUnnormalizedKey(),
+        state instanceof KeyStyles
+            ? KeyStyles.MIXED
+            : !areNormalized(keys) || lookup.hasUnnormalizedKey(),
         version);
     return compareKeys(datasetName, incoming, options);
   }
@@ -146,7 +153,8 @@ public final class KeySpellingCheck {
         () -> compareLaterKeys(current, isConflict, fullCheck));
   }
 
-  private record Lookup(Set<String> newKeys, boolean mayConflict, boolean hasUnnormalizedKey, KeyStyles styles) {}
+  private record Lookup(
+      Set<String> newKeys, boolean mayConflict, boolean hasUnnormalizedKey, KeyStyles styles) {}
 
   private Lookup lookUpKeys(DatasetInfo dataset, Set<String> keys) {
     return readIndex(
@@ -156,7 +164,8 @@ public final class KeySpellingCheck {
           return new Lookup(
               newKeys,
               newKeys.stream().anyMatch(index::mayHaveOtherSpelling),
-              index.hasUnnormalizedKey(), index.getStyles());
+              index.hasUnnormalizedKey(),
+              index.getStyles());
         });
   }
 

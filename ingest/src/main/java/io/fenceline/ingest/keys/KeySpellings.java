@@ -1,16 +1,16 @@
 package io.fenceline.ingest.keys;
 
-import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import org.jspecify.annotations.Nullable;
-import java.util.regex.Matcher;
-import java.util.List;
-import java.util.ArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Locale;
 import java.util.regex.MatchResult;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The numbers, booleans and times in a key, which each format spells its own way. Thread-safe. */
 final class KeySpellings {
@@ -54,7 +54,8 @@ final class KeySpellings {
 
     private String spellToken(int style) {
       return switch (slot % KIND_COUNT) {
-        case NUMBER -> style == STYLE_COUNT - 1 ? Double.valueOf(normalized).toString() : padDecimals(style);
+        case NUMBER ->
+            style == STYLE_COUNT - 1 ? Double.valueOf(normalized).toString() : padDecimals(style);
         case BOOLEAN ->
             switch (style) {
               case 1 -> normalized.equals("true") ? "True" : "False";
@@ -72,36 +73,46 @@ final class KeySpellings {
     private String padDecimals(int minCount) {
       int pointIndex = normalized.indexOf('.');
       int count = pointIndex < 0 ? 0 : normalized.length() - pointIndex - 1;
-      return count >= minCount ? normalized : normalized + (pointIndex < 0 ? "." : "") + "0".repeat(minCount - count);
+      return count >= minCount
+          ? normalized
+          : normalized + (pointIndex < 0 ? "." : "") + "0".repeat(minCount - count);
     }
   }
 
   private KeySpellings() {}
 
-  /** Returns null if the normalized key has other tokens, as 2024.0-01-02 has, which becomes a date. */
+  /**
+   * Returns null if the normalized key has other tokens, as 2024.0-01-02 has, which becomes a date.
+   */
   static @Nullable List<Token> listTokens(String key) {
     List<Token> tokens = new ArrayList<>();
     int[] countsByKind = new int[KIND_COUNT];
     var normalized = new StringBuilder();
     var starts = new IntArrayList();
-    int end = 0;
+    int gapStart = 0;
     boolean isNormalized = true;
     for (Matcher match = TOKEN.matcher(key); match.find(); ) {
-      int kind = match.group("number") != null ? NUMBER : match.group("date") != null ? TIME : BOOLEAN;
-      var token = new Token(KIND_COUNT * countsByKind[kind]++ + kind, match.group(), normalizeToken(match));
+      int kind =
+          match.group("number") != null ? NUMBER : match.group("date") != null ? TIME : BOOLEAN;
+      var token =
+          new Token(KIND_COUNT * countsByKind[kind]++ + kind, match.group(), normalizeToken(match));
       isNormalized &= token.text().equals(token.normalized());
       tokens.add(token);
-      starts.add(normalized.append(key, end, match.start()).length());
+      starts.add(normalized.append(key, gapStart, match.start()).length());
       normalized.append(token.normalized());
-      end = match.end();
+      gapStart = match.end();
     }
-    return isNormalized || hasTokens(normalized.append(key, end, key.length()), tokens, starts) ? tokens : null;
+    return isNormalized || hasTokens(normalized.append(key, gapStart, key.length()), tokens, starts)
+        ? tokens
+        : null;
   }
 
   private static boolean hasTokens(CharSequence normalizedKey, List<Token> tokens, IntList starts) {
     Matcher match = TOKEN.matcher(normalizedKey);
     for (int index = 0; index < tokens.size(); index++) {
-      if (!match.find() || match.start() != starts.getInt(index) || !match.group().equals(tokens.get(index).normalized())) {
+      if (!match.find()
+          || match.start() != starts.getInt(index)
+          || !match.group().equals(tokens.get(index).normalized())) {
         return false;
       }
     }

@@ -5,8 +5,8 @@ import java.util.Collection;
 import java.util.List;
 
 /**
- * The styles in which all keys of a dataset spell their numbers, booleans and times. A style turns a
- * normalized token into one spelling, so two keys with a common style are never spellings of each
+ * The styles in which all keys of a dataset spell their numbers, booleans and times. A style turns
+ * a normalized token into one spelling, so two keys with a common style are never spellings of each
  * other, and need no comparison.
  *
  * @param masks the remaining styles of each {@link KeySpellings.Token#slot slot}, as bits

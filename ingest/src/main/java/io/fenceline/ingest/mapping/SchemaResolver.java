@@ -1,6 +1,5 @@
 package io.fenceline.ingest.mapping;
 
-import java.util.function.Predicate;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toSet;
 
@@ -25,6 +24,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -77,11 +77,14 @@ public final class SchemaResolver {
         .forEach(distinctNameSets::add);
   }
 
-  /** Lets the files omit a column that a flag names, if the dataset has it with that flag's type. */
+  /**
+   * Lets the files omit a column that a flag names, if the dataset has it with that flag's type.
+   */
   public void acceptOmittedColumns() {
     for (String knownName : knownNames) {
       Predicate<String> isKnown = name -> ColumnNames.hasMatch(List.of(knownName), name);
-      unusedTypeNames.removeIf(isKnown.and(name -> options.types().get(name) == fixedTypes.get(knownName)));
+      unusedTypeNames.removeIf(
+          isKnown.and(name -> options.types().get(name) == fixedTypes.get(knownName)));
       unusedNullValueNames.removeIf(isKnown);
     }
   }

@@ -60,11 +60,15 @@ class OrdinaryInputTest {
   void letsALaterFileOmitAColumnThatAFlagNames() {
     var fixture = createFixture("'types': {'x': 'int64'}, 'column_null_values': {'x': ['?']}");
     String narrowText = "symbol,event_time\nB,2024-01-02";
-    assertThatThrownBy(() -> fixture.importText(narrowText)).hasMessageContaining("--type names [x]");
+    assertThatThrownBy(() -> fixture.importText(narrowText))
+        .hasMessageContaining("--type names [x]");
     fixture.importText(HEADER + ROW);
 
     assertThat(fixture.importText(narrowText)).hasSize(1);
-    assertThatThrownBy(() -> fixture.withOptions("'timezone': 'UTC', 'types': {'x': 'float64'}").importText(narrowText))
+    assertThatThrownBy(() ->
+            fixture
+                .withOptions("'timezone': 'UTC', 'types': {'x': 'float64'}")
+                .importText(narrowText))
         .hasMessageContaining("--type names [x]");
   }
 

@@ -1,13 +1,13 @@
 package io.fenceline.ingest.keys;
 
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -90,18 +90,41 @@ class KeyIndexTest {
     "2024.0-01-02, false"
   })
   void findsTheCommonStyleOfKeys(String keys, boolean expected) {
-    assertThat(KeyStyles.ANY.addKeys(List.of(keys.split(" ", -1))).hasCommonStyle()).isEqualTo(expected);
+    assertThat(KeyStyles.ANY.addKeys(List.of(keys.split(" ", -1))).hasCommonStyle())
+        .isEqualTo(expected);
   }
 
   @Test
   void givesNoCommonStyleToTwoSpellingsOfOneKey() {
     List<String> parts =
         List.of(
-            "1", "1.0", "1.00", "1.5", "1.50", "1.0E7", "10000000", "1e+07", "0.1", "0.10000000149011612", "true", "True", "TRUE",
-            "2024", "2024.0", "01-02", "2024-01-02", "2024-01-02T00:00:00", "2024-01-02 00:00:00", "00:00:00", "10:00:00Z", "10:00:00+00:00");
+            "1",
+            "1.0",
+            "1.00",
+            "1.5",
+            "1.50",
+            "1.0E7",
+            "10000000",
+            "1e+07",
+            "0.1",
+            "0.10000000149011612",
+            "true",
+            "True",
+            "TRUE",
+            "2024",
+            "2024.0",
+            "01-02",
+            "2024-01-02",
+            "2024-01-02T00:00:00",
+            "2024-01-02 00:00:00",
+            "00:00:00",
+            "10:00:00Z",
+            "10:00:00+00:00");
     Map<String, List<String>> keysBySpelling =
         parts.stream()
-            .flatMap(first -> Stream.of(":", "-", " ", "T", ".").flatMap(separator -> parts.stream().map(second -> first + separator + second)))
+            .flatMap(first ->
+                Stream.of(":", "-", " ", "T", ".")
+                    .flatMap(separator -> parts.stream().map(second -> first + separator + second)))
             .distinct()
             .collect(Collectors.groupingBy(KeySpellings::normalizeKey));
 
@@ -109,6 +132,8 @@ class KeyIndexTest {
         .anyMatch(keys -> keys.size() > 1)
         .allSatisfy(keys ->
             keys.forEach(key ->
-                assertThat(keys).filteredOn(other -> !other.equals(key)).noneMatch(other -> KeyStyles.ANY.addKey(key).addKey(other).hasCommonStyle())));
+                assertThat(keys)
+                    .filteredOn(other -> !other.equals(key))
+                    .noneMatch(other -> KeyStyles.ANY.addKey(key).addKey(other).hasCommonStyle())));
   }
 }

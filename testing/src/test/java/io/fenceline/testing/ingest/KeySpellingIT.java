@@ -1,14 +1,12 @@
 package io.fenceline.testing.ingest;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import io.fenceline.protocol.catalog.RegistryEntry;
-import io.fenceline.core.Codec;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fenceline.client.ingest.FeedApi;
 import io.fenceline.client.ingest.ReadOptions;
 import io.fenceline.cluster.catalog.CatalogClient;
+import io.fenceline.core.Codec;
 import io.fenceline.core.Times;
 import io.fenceline.core.record.RecordBatchBuilder;
 import io.fenceline.core.record.Schema;
@@ -19,6 +17,7 @@ import io.fenceline.ingest.keys.IncomingKeys;
 import io.fenceline.ingest.keys.KeySpellingCheck;
 import io.fenceline.ingest.table.SourceFile;
 import io.fenceline.protocol.catalog.CatalogCommand;
+import io.fenceline.protocol.catalog.RegistryEntry;
 import io.fenceline.testing.cluster.CliResult;
 import io.fenceline.testing.cluster.TestCluster;
 import java.nio.file.Path;
@@ -31,6 +30,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class KeySpellingIT {
   private static final Path PARQUET_FILE =
@@ -168,7 +168,8 @@ class KeySpellingIT {
 
     cluster.runCli("feed", "send", dataset, writeRows("A:155.0", "B:7.5")).requireOutput();
 
-    assertThat(catalog.findEntry("key-spelling", dataset).orElseThrow().version()).isEqualTo(version);
+    assertThat(catalog.findEntry("key-spelling", dataset).orElseThrow().version())
+        .isEqualTo(version);
     assertRefused(cluster.runCli("feed", "send", dataset, writeRows("A:155")), "A:155.0");
     cluster.runCli("feed", "send", dataset, writeRows("A:160")).requireOutput();
     assertRefused(cluster.runCli("feed", "send", dataset, writeRows("A:160.0")), "A:160");

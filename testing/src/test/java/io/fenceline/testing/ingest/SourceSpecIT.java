@@ -122,8 +122,10 @@ class SourceSpecIT {
     String snapshotId = cluster.runCli("snapshot", "seal", "reverted").requireOutput();
     requireStatus(importText("reverted", formatRow(3, "?"), "--spec default --null-value ?"));
     assertThat(listFlags("reverted")).singleElement().asString().contains("=-999 --null-value '?'");
-    assertThat(requireStatus(importText("reverted", formatRow(2, "1"), ""))).contains("already imported");
-    assertThat(importText("reverted", formatRow(2, "1"), "--null-value 1").stderr()).contains("other flags");
+    assertThat(requireStatus(importText("reverted", formatRow(2, "1"), "")))
+        .contains("already imported");
+    assertThat(importText("reverted", formatRow(2, "1"), "--null-value 1").stderr())
+        .contains("other flags");
 
     cluster.runCli("dataset", "revert", "reverted", "--to", snapshotId).requireOutput();
     assertThat(listFlags("reverted")).containsExactly(VENDOR_FLAGS);
