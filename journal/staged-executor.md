@@ -75,8 +75,8 @@ The two executors can give a null another sign bit in a column's block. No resul
 
 A chunk with too many revisions was at first always halved. The releases in one step's lookback can exceed the limit alone, so a
 random flow of a tester never ended. A task now continues by rows, from its last checkpoint if it has states, and that run takes 4.7 s.
-A cluster test of a flow without states reached this fallback and equaled a recomputation. It took 68 s on the loaded machine, so it
-is not in the suite. No test has reached the fallback of a flow with states. `runs show` still says `staged` after a fallback.
+A cluster test of a flow without states reached this fallback and equaled a recomputation. It took 68 s on the loaded machine.
+`SharedColumnsIT` now has a shorter one, with and without states.
 
 ## What is left
 

@@ -48,6 +48,7 @@ class LargeIntegerTest {
           output x = last(coalesce(t.id, t.price))                          | 10
           output x = last(previous(t.id, 90s))                              | 11
           output x = cs_mean(price, by = id)                                | 10
+          output x = cs_max(price, by = id)                                 | 10
           output x = cs_mean(price, by = [price > 0, id])                   | 10
           output x = ts_mean(cs_rank(id), 2)                                | 11
           output x = id == 9007199254740993                                 | 10
@@ -64,7 +65,9 @@ class LargeIntegerTest {
 
     Plan rounding = compileText(createText(body).replace("t.id", "float64(t.id)"), 5);
 
-    assertThat(plan.getFlowId()).isEqualTo(stored.getFlowId()).isNotEqualTo(rounding.getFlowId());
+    // Of these operators, only cs_mean has a new version.
+    assertThat(plan.getFlowId().equals(stored.getFlowId())).isEqualTo(!body.contains("cs_mean"));
+    assertThat(plan.getFlowId()).isNotEqualTo(rounding.getFlowId());
     assertThat(stored.checksIntegers()).isTrue();
     for (int minute = 9; minute <= 15; minute++) {
       WindowRange window = getWindows(plan, minute, minute);

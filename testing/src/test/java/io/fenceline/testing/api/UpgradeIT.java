@@ -1,6 +1,7 @@
 package io.fenceline.testing.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 import static org.awaitility.Awaitility.await;
 
 import com.github.luben.zstd.ZstdInputStream;
@@ -64,13 +65,14 @@ class UpgradeIT {
       assertResubmissionsKeepIdsAndHashes(cluster);
       assertRepeatedBatchGetsFirstResponse(cluster);
       continueFeedAndStream(cluster);
-      assertRecomputationsAgree(cluster, _ -> true, 6);
+      // The resubmission of the flow with cs_mean is the seventh.
+      assertRecomputationsAgree(cluster, _ -> true, 7);
 
       cluster.runCli("dataset", "compact", "prices").requireOutput();
       cluster.killAllNodes();
       cluster.startAllNodes();
       assertRecordedData(cluster);
-      assertRecomputationsAgree(cluster, _ -> true, 6);
+      assertRecomputationsAgree(cluster, _ -> true, 7);
     }
   }
 
@@ -287,9 +289,42 @@ class UpgradeIT {
 
       Run repeat = client.runFlow(request.setRecompute(true).build());
 
-      assertThat(repeat.flowId()).as(run.flowName()).isEqualTo(run.flowId());
-      assertThat(client.readHashes(repeat.runId())).isEqualTo(client.readHashes(run.runId()));
+      if (flow.flow().text().contains("cs_mean")) {
+        assertThat(repeat.flowId()).as(run.flowName()).isNotEqualTo(run.flowId());
+        assertOnlyMeansDiffer(cluster, repeat, run);
+      } else {
+        assertThat(repeat.flowId()).as(run.flowName()).isEqualTo(run.flowId());
+        assertThat(client.readHashes(repeat.runId())).isEqualTo(client.readHashes(run.runId()));
+      }
     }
+  }
+
+  /** The {@code cs_mean} of language version 5 is exact, which changes its last bits. */
+  private static void assertOnlyMeansDiffer(TestCluster cluster, Run repeat, Run released) {
+    List<String[]> actual = readCells(cluster, repeat);
+    List<String[]> expected = readCells(cluster, released);
+    int meanColumn = List.of(expected.getFirst()).indexOf("sector_return");
+    assertThat(meanColumn).isPositive();
+    assertThat(actual).hasSameSizeAs(expected).hasSizeGreaterThan(1);
+    for (int row = 0; row < expected.size(); row++) {
+      String[] cells = actual.get(row);
+      String mean = expected.get(row)[meanColumn];
+      if (!cells[meanColumn].equals(mean)) {
+        assertThat(Double.parseDouble(cells[meanColumn]))
+            .isCloseTo(Double.parseDouble(mean), within(1e-15));
+        cells[meanColumn] = mean;
+      }
+      assertThat(cells).isEqualTo(expected.get(row));
+    }
+  }
+
+  private static List<String[]> readCells(TestCluster cluster, Run run) {
+    return cluster
+        .runCli("results", "get", run.runId())
+        .requireOutput()
+        .lines()
+        .map(line -> line.split(",", -1))
+        .toList();
   }
 
   private static void assertRepeatedBatchGetsFirstResponse(TestCluster cluster) throws IOException {

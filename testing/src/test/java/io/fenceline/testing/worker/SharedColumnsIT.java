@@ -1,5 +1,6 @@
 package io.fenceline.testing.worker;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fenceline.client.FencelineClient;
@@ -141,10 +142,13 @@ class SharedColumnsIT {
     assertThat(recomputed.computedWindowCount()).isPositive().isEqualTo(run.publishedWindowCount());
   }
 
-  /** A ratio of one of a few keys revises all 2,000 bars of its tile on most days. */
+  /**
+   * A ratio revises all 7,000 bars of a tile on about half of the days. The releases in the
+   * lookback of any window then exceed the limit, however the run is divided into tasks.
+   */
   @ParameterizedTest
   @ValueSource(
-      strings = {"let y = x", "start 2023-01-01\nstate y = coalesce(prior(y), 0) + coalesce(x, 0)"})
+      strings = {"let y = x", "start 2024-02-01\nstate y = coalesce(prior(y), 0) + coalesce(x, 0)"})
   void continuesByRowsIfStagesHaveTooManyRevisions(String definition) {
     String flow =
         """
@@ -152,21 +156,23 @@ class SharedColumnsIT {
         bar 6h
         window 1d
         delay 0s
-        let close = last(prices.close)
         let ratio = if(prices.volume < 125, prices.close / 10, null)
-        let adjusted = split_invariant(close / adjustment_factor(ratio))
-        let x = ts_sum(adjusted, 2000, min_count = 1) + ts_corr(close, lag(close, 4), 12000, min_count = 10)
+        let adjusted = split_invariant(last(prices.close) / adjustment_factor(ratio))
+        let x = ts_sum(first_release(ts_sum(adjusted, 7000, min_count = 1)), 480, min_count = 1)
         %s
         output score = cs_rank(y)
         """
             .formatted(definition);
+    var request = RunRequest.builder(flow).setFrom(Instant.parse("2024-02-01T00:00:00Z"));
 
-    Run run = client.runFlow(RunRequest.builder(flow).build()).checkNotFailed();
-    Run recomputed =
-        client.runFlow(RunRequest.builder(flow).setRecompute(true).build()).checkNotFailed();
+    Run run = client.runFlow(request.build()).checkNotFailed();
 
     assertThat(cluster.listNodes(NodeRole.WORKER))
-        .anyMatch(worker -> worker.readLogTail().contains(run.runId() + " has too many revisions"));
+        .anySatisfy(worker ->
+            assertThat(worker.getLogFile())
+                .content(ISO_8859_1)
+                .contains(run.runId() + " has too many revisions"));
+    Run recomputed = client.runFlow(request.setRecompute(true).build()).checkNotFailed();
     assertThat(run.executor()).isEqualTo(Run.Executor.ROWS);
     assertThat(recomputed.computedWindowCount()).isPositive().isEqualTo(run.publishedWindowCount());
   }
