@@ -39,6 +39,7 @@ hardly meets a slow disk, so its gain is this change's.
 
 A short run's slices end together, and a part was staged only after all earlier windows. So nearly all bytes reached the disk after the evaluation. The ledger needs a lease's parts to be committed in increasing
 order, which a counter cannot give to parts that are staged ahead. The number now starts with the part's first window (38eaae3a), and a short run's parts have 2 MiB instead of 4.
+Its own gain is not established: the one trial with it had a steal of 5%.
 
 ## What is left
 

@@ -21,6 +21,7 @@ import io.fenceline.protocol.gate.GateCommand;
 import io.fenceline.protocol.gate.InputState;
 import io.fenceline.protocol.gate.OutputPart;
 import io.fenceline.protocol.gate.WorkerCapacity;
+import io.fenceline.protocol.lease.Lease;
 import io.fenceline.testing.cluster.CliResult;
 import io.fenceline.testing.cluster.TestCluster;
 import io.fenceline.worker.session.TaskAttempt;
@@ -196,7 +197,17 @@ class PublicationIT {
 
   private static WorkerSession startScriptedWorker(CompletableFuture<TaskAttempt> assignedAttempt) {
     var capacity = new WorkerCapacity(1, 1L << 30, Set.of(Plan.KERNEL_VERSION));
-    return WorkerSession.start(cluster.getContext(), () -> capacity, assignedAttempt::complete);
+    return WorkerSession.start(
+        cluster.getContext(),
+        () -> capacity,
+        attempt -> {
+          if (attempt.getAssignment().lease().fenceToken() == Lease.NO_TOKEN) {
+            // The lease then starts another attempt.
+            attempt.reportFailure(new IllegalStateException("The script needs a lease"));
+          } else {
+            assignedAttempt.complete(attempt);
+          }
+        });
   }
 
   private static StagedBlob stageOutput(Assignment assignment) {
