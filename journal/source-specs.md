@@ -16,7 +16,7 @@ The entry is written after the commit. If a gateway dies between the two, the de
 
 ## When it applies
 
-Merging an import's flags with the stored ones was the first plan. It would silently give a second vendor's files the first vendor's `--event-time-shift`, in scripts that worked with 0.5.0. Ignoring the specification whenever a flag is given breaks every error's remedy, such as `--null-value`. So a flag for the key or a time replaces the specification, and any other extends it. Only `--spec` changes what is stored, because a single correction in another time zone must not become the rule.
+Merging an import's flags with the stored ones was the first plan. It would silently give a second vendor's files the first vendor's `--event-time-shift`, in scripts that worked with 0.5.0. Ignoring the specification whenever a flag is given breaks every error's remedy, such as `--null-value`. So a flag for the key or a time replaces the specification, and any other extends it. Only `--spec` changes what is stored, because a single correction in another time zone must not become the rule. A tester, a model, then found that the default still read a file after its vendor had changed the order of day and month, and the user had given the new flags once. Such flags are now stored under a second name, which makes the next import ask.
 
 ## Key styles
 

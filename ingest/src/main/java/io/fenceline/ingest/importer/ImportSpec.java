@@ -1,5 +1,6 @@
 package io.fenceline.ingest.importer;
 
+import java.util.stream.IntStream;
 import io.fenceline.client.ingest.ImportApi.ImportRequest;
 import io.fenceline.client.ingest.ImportApi.ImportResult;
 import io.fenceline.client.ingest.ReadOptions;
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 final class ImportSpec {
   private final SpecRegistry registry;
   private final ImportRequest givenRequest;
+  private final List<Upload> uploads;
   private final List<Spec> specs;
   private final @Nullable Spec usedSpec;
   private final ImportRequest request;
@@ -27,6 +29,7 @@ final class ImportSpec {
               .formatted(name));
     }
     this.registry = registry;
+    this.uploads = uploads;
     this.givenRequest = givenRequest;
     specs = registry.listSpecs(givenRequest.dataset());
     usedSpec =
@@ -70,7 +73,7 @@ final class ImportSpec {
     // Of a dataset's earlier sources, none is the default.
     boolean isFirst =
         request.spec() == null && specs.isEmpty() && !registry.listSpecs(dataset).isEmpty();
-    String name = isFirst ? SpecRegistry.DEFAULT_NAME : request.spec();
+    String name = isFirst ? SpecRegistry.DEFAULT_NAME : selectName();
     SpecFlags flags = SpecFlags.of(request);
     if (name != null
         && fileId != null
@@ -80,6 +83,20 @@ final class ImportSpec {
       return result.withSpec(flags.describe(name), true);
     }
     return usedSpec == null ? result : result.withSpec(usedSpec.describe(), false);
+  }
+
+  /** A second reading of the same columns is stored too, so that a later import must choose. */
+  private @Nullable String selectName() {
+    if (request.spec() != null
+        || uploads.isEmpty()
+        || !SpecSelector.contradictsSpec(givenRequest, specs, uploads.getFirst().file())) {
+      return request.spec();
+    }
+    return IntStream.iterate(2, number -> number + 1)
+        .mapToObj(number -> "source-" + number)
+        .filter(name -> specs.stream().noneMatch(spec -> spec.name().equals(name)))
+        .findFirst()
+        .orElseThrow();
   }
 
   /** Adds the specification to the refusal of a file. */

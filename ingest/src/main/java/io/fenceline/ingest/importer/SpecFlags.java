@@ -1,5 +1,6 @@
 package io.fenceline.ingest.importer;
 
+import java.util.Objects;
 import io.fenceline.client.ingest.ImportApi.ImportRequest;
 import io.fenceline.client.ingest.ImportApi.SourceSpec;
 import io.fenceline.client.ingest.ReadOptions;
@@ -67,6 +68,10 @@ record SpecFlags(SortedMap<String, String> valuesByName) {
 
   boolean hasKeyOrTimeFlag() {
     return valuesByName.keySet().stream().anyMatch(KEY_AND_TIME_NAMES::contains);
+  }
+
+  boolean hasSameKeyAndTimeFlags(SpecFlags other) {
+    return KEY_AND_TIME_NAMES.stream().allMatch(name -> Objects.equals(valuesByName.get(name), other.valuesByName.get(name)));
   }
 
   boolean hasKnownAt() {

@@ -1,5 +1,6 @@
 package io.fenceline.ingest.mapping;
 
+import java.math.BigInteger;
 import io.fenceline.client.ingest.ReadOptions;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.record.ColumnType;
@@ -11,7 +12,8 @@ final class TextRecordIds {
   /** Hashed ids are from 2^62 on, which is above the assigned ids and the integers of 18 digits. */
   private static final long MIN_HASHED_ID = 1L << 62;
 
-  private static final Pattern INTEGER = Pattern.compile("[+-]?\\d++(\\.0*+)?");
+  /** Only one spelling of an integer keeps its value: 007, +7 and 7.0 are other ids than 7. */
+  private static final Pattern INTEGER = Pattern.compile("0|-?[1-9]\\d{0,18}");
 
   private TextRecordIds() {}
 
@@ -23,11 +25,8 @@ final class TextRecordIds {
   static long[] convertIds(ColumnCells cells) {
     return cells.convertCells(row -> {
       String text = cells.getKeyPart(row);
-      if (INTEGER.matcher(text).matches()) {
-        var number = new BigDecimal(text).toBigInteger();
-        if (number.bitLength() < Long.SIZE) {
-          return number.longValue();
-        }
+      if (INTEGER.matcher(text).matches() && new BigInteger(text).bitLength() < Long.SIZE) {
+        return Long.parseLong(text);
       }
       return MIN_HASHED_ID | (ContentHash.of(text).toLong() >>> 2);
     });

@@ -63,7 +63,10 @@ record Footer(
         ColumnNames.findMatches(
             header.names(),
             ColumnNames.hasMatch(header.names(), name) ? name : name.split(",", 2)[0]);
-    return row.cells().size() >= header.names().size()
+    // A truncated row has a whole time, unlike a record count in that field.
+    boolean hasWholeTime =
+        timeIndexes.stream().anyMatch(index -> row.getCell(index).length() >= firstRow.getCell(index).length());
+    return (row.cells().size() >= header.names().size() || hasWholeTime)
         && timeIndexes.stream().allMatch(index -> row.hasTime(index, firstRow));
   }
 }

@@ -1,5 +1,6 @@
 package io.fenceline.ingest.importer;
 
+import java.util.stream.Stream;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -54,6 +55,7 @@ class OrdinaryInputTest {
     assertThat(fixture.importText(HEADER + ROW + "B,2024-01-02,2\n" + footer + "\n\n")).hasSize(2);
     assertThatThrownBy(() -> fixture.importText(HEADER + ROW + "C,2024-01-02,2\n"))
         .hasMessageContainingAll("line 3", "holds data");
+    assertThatThrownBy(() -> fixture.importText(HEADER + ROW + "C,2024-01-02")).hasMessageContaining("holds data");
   }
 
   @Test
@@ -244,6 +246,16 @@ class OrdinaryInputTest {
         .containsExactly("7401607336168464480", "7461230186724515019", "12");
     assertThat(getRecordId(revision)).isEqualTo(getRecordId(first.getFirst()));
     assertThat(revision).contains("e-7");
+  }
+
+  @Test
+  void keepsTheSpellingsOfAnIntegerApartAsTextIds() {
+    String rows = Stream.of("7", "007", "+7", "7.0", "0", "-0").map("A,2024-01-02,%s\n"::formatted).collect(Collectors.joining());
+
+    assertThat(createFixture("'record_id': 'x', 'types': {'x': 'string'}").importText(HEADER + rows))
+        .extracting(OrdinaryInputTest::getRecordId)
+        .hasSize(6)
+        .doesNotHaveDuplicates();
   }
 
   @Test

@@ -73,7 +73,8 @@ class SourceSpecIT {
 
     assertThat(exportRows("own"))
         .endsWith("A 2024-01-03T00:00:00Z -999", "A 2024-01-04T10:00:00Z -999");
-    assertThat(listFlags("own")).containsExactly(VENDOR_FLAGS);
+    assertThat(listFlags("own")).hasSize(2).startsWith(VENDOR_FLAGS);
+    assertThat(importText("own", formatRow(5, "1"), "").stderr()).contains("[default, source-2]", "--spec NAME");
   }
 
   @Test
@@ -153,7 +154,7 @@ class SourceSpecIT {
     deleteSpecs("earlier");
     requireStatus(importText("earlier", formatRow(3, "1"), ""));
     requireStatus(importText("earlier", formatRow(4, "1"), VENDOR_FLAGS.replace("1h", "2h")));
-    assertThat(listFlags("earlier")).containsExactly(VENDOR_FLAGS);
+    assertThat(listFlags("earlier")).startsWith(VENDOR_FLAGS);
 
     deleteSpecs("earlier");
 
