@@ -38,3 +38,5 @@ A dataset with a key such as `150.0` had to compare every new key, under a versi
 - `RemedyTest` applies 52 remedies that are flags, on text files. Nothing checks that a new error has a case, and remedies for Parquet, calendars and rows of 0.4.0 are not in it.
 - A ZIP archive of several files, header records in JSON Lines, Protobuf, and references between Avro schemas are not read. Avro was tested with a stub registry, and not through a broker.
 - Choosing a specification scans a JSON Lines file once more.
+- Nothing here was timed. The commits of keys with one style no longer advance the version (`KeySpellingIT`), but the 32 producers were not run again.
+- The import of 100 million Parquet rows was neither changed nor timed, so the target of half of 0.5.0's time is not met. [Its profile](import-speed.md#distance-left) has no part above a third of the CPU time, and the disk is a second bound. The next step is to write the segments of time-ordered files while later rows are read. Compare with `generate_ticks.py intraday FILE` and `bin/benchmark ImportBenchmark FILE`.

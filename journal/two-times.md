@@ -50,3 +50,11 @@ An export of 0.5.0 shows a deferred row's visible time. `DeferredVersions` there
 | The history check | Stamps, closes and reads as stated, under faults |
 
 The cluster test found the one bug that the first two missed: a segment whose only row never wins has no rows, and its delay histogram divided by zero.
+
+The history check passed with the new seed 90417, over 150 s with 9 faults, 1,314 stamped versions and 26 imports into a closed dataset. It found all 24 of its mutations.
+
+## What is left
+
+- Nothing was timed: neither a late import, nor a read as stated, nor a scan against 0.5.0. A segment without a stamp or a mark is not converted, and the engine did not change.
+- A flow cannot read both times of a late row, and an import cannot copy visible times into a new dataset.
+- `DeferredVersions` can go once exports of 0.5.0 need not be recognized.

@@ -1,6 +1,5 @@
 package io.fenceline.ingest.importer;
 
-import java.util.stream.IntStream;
 import io.fenceline.client.ingest.ImportApi.ImportRequest;
 import io.fenceline.client.ingest.ImportApi.ImportResult;
 import io.fenceline.client.ingest.ReadOptions;
@@ -9,6 +8,7 @@ import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.ingest.importer.SpecRegistry.Spec;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The specification by which one import reads, and the one that it stores. Thread-safe. */

@@ -1,6 +1,5 @@
 package io.fenceline.ingest.importer;
 
-import java.util.Objects;
 import io.fenceline.client.ingest.ImportApi.ImportRequest;
 import io.fenceline.client.ingest.ImportApi.SourceSpec;
 import io.fenceline.client.ingest.ReadOptions;
@@ -10,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -71,7 +71,8 @@ record SpecFlags(SortedMap<String, String> valuesByName) {
   }
 
   boolean hasSameKeyAndTimeFlags(SpecFlags other) {
-    return KEY_AND_TIME_NAMES.stream().allMatch(name -> Objects.equals(valuesByName.get(name), other.valuesByName.get(name)));
+    return KEY_AND_TIME_NAMES.stream()
+        .allMatch(name -> Objects.equals(valuesByName.get(name), other.valuesByName.get(name)));
   }
 
   boolean hasKnownAt() {

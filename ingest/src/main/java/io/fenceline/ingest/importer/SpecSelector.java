@@ -57,16 +57,22 @@ final class SpecSelector {
     return matches.stream().findFirst();
   }
 
-  /** Tells whether {@code request} gives other times or keys to a file that one specification alone would read. */
+  /**
+   * Tells whether {@code request} gives other times or keys to a file that one specification alone
+   * would read.
+   */
   static boolean contradictsSpec(ImportRequest request, List<Spec> specs, SourceFile file) {
     SpecFlags flags = SpecFlags.of(request);
-    if (!flags.hasKeyOrTimeFlag() || specs.stream().anyMatch(spec -> spec.flags().hasSameKeyAndTimeFlags(flags))) {
+    if (!flags.hasKeyOrTimeFlag()
+        || specs.stream().anyMatch(spec -> spec.flags().hasSameKeyAndTimeFlags(flags))) {
       return false;
     }
     ImportRequest plain = ImportRequest.of(request.dataset());
     return specs.stream()
             .filter(spec -> spec.flags().hasKeyOrTimeFlag())
-            .filter(spec -> findMapping(spec.flags().applyTo(plain), file, spec.flags().hasKnownAt()).isPresent())
+            .filter(spec ->
+                findMapping(spec.flags().applyTo(plain), file, spec.flags().hasKnownAt())
+                    .isPresent())
             .count()
         == 1;
   }
@@ -98,10 +104,13 @@ final class SpecSelector {
     return findMapping(request, file, false);
   }
 
-  private static Optional<ColumnMapping> findMapping(ImportRequest request, SourceFile file, boolean assumesKnownAt) {
+  private static Optional<ColumnMapping> findMapping(
+      ImportRequest request, SourceFile file, boolean assumesKnownAt) {
     ReadOptions options = ReadOptions.orDefault(request.options());
     boolean hasKnownTimeFlag =
-        assumesKnownAt || request.knownDelay() != null || options.knownAt() != null
+        assumesKnownAt
+            || request.knownDelay() != null
+            || options.knownAt() != null
             || options.knownTimeFromFilename() != null;
     try (TableReader table = TableReader.open(file, options)) {
       return Optional.of(ColumnMapping.resolve(table, options))

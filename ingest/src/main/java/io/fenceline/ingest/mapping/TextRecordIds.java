@@ -1,10 +1,9 @@
 package io.fenceline.ingest.mapping;
 
-import java.math.BigInteger;
 import io.fenceline.client.ingest.ReadOptions;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.record.ColumnType;
-import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.util.regex.Pattern;
 
 /** The record ids of a column that {@code --type} declares as a string. */

@@ -65,7 +65,8 @@ record Footer(
             ColumnNames.hasMatch(header.names(), name) ? name : name.split(",", 2)[0]);
     // A truncated row has a whole time, unlike a record count in that field.
     boolean hasWholeTime =
-        timeIndexes.stream().anyMatch(index -> row.getCell(index).length() >= firstRow.getCell(index).length());
+        timeIndexes.stream()
+            .anyMatch(index -> row.getCell(index).length() >= firstRow.getCell(index).length());
     return (row.cells().size() >= header.names().size() || hasWholeTime)
         && timeIndexes.stream().allMatch(index -> row.hasTime(index, firstRow));
   }

@@ -1,6 +1,5 @@
 package io.fenceline.ingest.importer;
 
-import java.util.stream.Stream;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -18,6 +17,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import java.util.zip.Deflater;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
@@ -55,7 +55,8 @@ class OrdinaryInputTest {
     assertThat(fixture.importText(HEADER + ROW + "B,2024-01-02,2\n" + footer + "\n\n")).hasSize(2);
     assertThatThrownBy(() -> fixture.importText(HEADER + ROW + "C,2024-01-02,2\n"))
         .hasMessageContainingAll("line 3", "holds data");
-    assertThatThrownBy(() -> fixture.importText(HEADER + ROW + "C,2024-01-02")).hasMessageContaining("holds data");
+    assertThatThrownBy(() -> fixture.importText(HEADER + ROW + "C,2024-01-02"))
+        .hasMessageContaining("holds data");
   }
 
   @Test
@@ -250,9 +251,13 @@ class OrdinaryInputTest {
 
   @Test
   void keepsTheSpellingsOfAnIntegerApartAsTextIds() {
-    String rows = Stream.of("7", "007", "+7", "7.0", "0", "-0").map("A,2024-01-02,%s\n"::formatted).collect(Collectors.joining());
+    String rows =
+        Stream.of("7", "007", "+7", "7.0", "0", "-0")
+            .map("A,2024-01-02,%s\n"::formatted)
+            .collect(Collectors.joining());
 
-    assertThat(createFixture("'record_id': 'x', 'types': {'x': 'string'}").importText(HEADER + rows))
+    assertThat(
+            createFixture("'record_id': 'x', 'types': {'x': 'string'}").importText(HEADER + rows))
         .extracting(OrdinaryInputTest::getRecordId)
         .hasSize(6)
         .doesNotHaveDuplicates();

@@ -74,7 +74,8 @@ class SourceSpecIT {
     assertThat(exportRows("own"))
         .endsWith("A 2024-01-03T00:00:00Z -999", "A 2024-01-04T10:00:00Z -999");
     assertThat(listFlags("own")).hasSize(2).startsWith(VENDOR_FLAGS);
-    assertThat(importText("own", formatRow(5, "1"), "").stderr()).contains("[default, source-2]", "--spec NAME");
+    assertThat(importText("own", formatRow(5, "1"), "").stderr())
+        .contains("[default, source-2]", "--spec NAME");
   }
 
   @Test
