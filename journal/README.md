@@ -55,6 +55,10 @@ The manual in `docs/` describes the current design, and has the current figures.
 - [Recovery from a burst](feed-bursts.md)
 - [The cost and the stalls of the live path](live-path-cost.md)
 - [The first window of 500 new streams](first-window.md)
+- [What makes live windows late](late-windows.md)
+- [One scan for the series that read the same rows](one-scan.md)
+- [Feed batches that share syncs](feed-pipelining.md)
+- [Fewer and larger blobs for a step](stream-batches.md)
 - [Continuity of a Kafka source](kafka-continuity.md)
 - [The live aggregator](live-aggregator.md). *Partly superseded by [live-partitions](live-partitions.md).*
 - [Joining and taking over a live stream](live-streams.md). *Partly superseded by [live-partitions](live-partitions.md).*

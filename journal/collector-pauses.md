@@ -47,7 +47,7 @@ thread starts once 96 MB have survived a collection, and maps six times what has
 
 - **Slow page faults.** In one trial on a very busy machine, two workers' heaps grew faster than their pages could be mapped. Pauses reached 1.2 s, with 0.5 s of system time and 0.03 s of user time,
   and the cluster fell behind for the whole trial. Only a heap that is mapped before the load would avoid that.
-- **Saturated or stolen cores.** With 7 to 10% of CPU steal, the desk had pauses of 400 to 640 ms, of which up to 250 ms went to reaching the safepoint. Threads at nice 10 may be the cause, which is not tested.
+- **Saturated or stolen cores.** With 7 to 10% of CPU steal, the desk had pauses of 400 to 640 ms, of which up to 250 ms went to reaching the safepoint. Threads at nice 10 may be the cause, which is not tested with batch threads; [a later entry](late-windows.md#what-did-not-help) has a test without them.
   To test it, give half of the workers `-XX:JavaPriority1_To_OSPriority=2 -XX:JavaPriority2_To_OSPriority=1`.
 - A spare's heap starts at 16 MB, so its first collections still have page faults.
 - A gateway runs full collections of about 80 ms during large imports.

@@ -241,11 +241,12 @@ final class ProducerTable {
     }
     blobs.commitBlobs(lease, List.of(staged.blob()), time);
     assignedIds.recordMaxId(dataset, maxRecordId, false);
+    boolean hasRecordIds = staged.hasRecordIds() || statistics.recordIdOffset() != 0;
     if (batch.checkedRows() != null && time.policy().checksFeedConflicts()) {
-      recentBatches.addBatch(dataset, statistics, batch.checkedRows().hashes());
+      recentBatches.addBatch(dataset, statistics, batch.checkedRows().hashes(), hasRecordIds);
     }
     repeatRules.trackRecordIds(
-        dataset, staged.hasRecordIds() || statistics.recordIdOffset() != 0, time);
+        dataset, hasRecordIds, time);
     datasets.appendSegments(
         dataset.withContent(content),
         List.of(new SegmentRef(staged.blob().toBlobRef(), statistics)));
@@ -256,12 +257,16 @@ final class ProducerTable {
   private void checkConcurrentRows(AppendBatch batch, Dataset dataset, LogTime time) {
     CheckedRows checked = batch.checkedRows();
     SegmentStatistics statistics = batch.segment().statistics();
-    if (checked != null
-        && time.policy().checksFeedConflicts()
-        && checked.rowCount() < dataset.getRowCount()
-        && (checked.omitsColumns()
-            || checked.columnCount() != dataset.content().schema().columns().size())
-        && recentBatches.mayHaveRecord(dataset, checked, statistics)) {
+    if (checked == null
+        || !time.policy().checksFeedConflicts()
+        || checked.rowCount() >= dataset.getRowCount()) {
+      return;
+    }
+    boolean mayEraseValues =
+        checked.omitsColumns() || checked.columnCount() != dataset.content().schema().columns().size();
+    boolean mayMissRecords = checked.lacksRecordIds() && repeatRules.hasRecordIds(dataset);
+    if ((mayEraseValues || mayMissRecords)
+        && recentBatches.mayHaveRecord(dataset, checked, statistics, !mayEraseValues)) {
       throw new FencelineException(
           ErrorCode.SEQUENCE_CONFLICT,
           "Dataset '%s' has rows beyond rowCount=%d that the batch may revise"

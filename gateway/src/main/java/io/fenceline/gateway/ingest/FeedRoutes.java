@@ -159,6 +159,7 @@ final class FeedRoutes implements RouteGroup {
                     () -> dataset.filter(keyCheck::hasTypedSpelling).isPresent())
                 .reportNotes(notes)
                 .decodeBatch(file);
+    long sentRecordId = batch.recordIds()[0];
     Optional<String> error =
         dataset.flatMap(info -> revisionChecks.findError(info, request.producerId(), batch, false));
     if (error.isPresent()) {
@@ -167,7 +168,7 @@ final class FeedRoutes implements RouteGroup {
     return new FeedAppender.DecodedBatch(
         batch,
         datasetSchema,
-        dataset.map(info -> new CheckedCommit(revisionChecks, info)).orElse(null),
+        dataset.map(info -> new CheckedCommit(revisionChecks, info, batch.recordIds()[0] != sentRecordId)).orElse(null),
         keyCheck
             .checkKeys(request.dataset(), new IncomingKeys().addBatch(batch, _ -> 0), options)
             .requireValid());

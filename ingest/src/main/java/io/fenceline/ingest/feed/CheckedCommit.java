@@ -1,5 +1,6 @@
 package io.fenceline.ingest.feed;
 
+import java.util.Arrays;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.record.RecordBatch;
@@ -16,8 +17,10 @@ import java.util.stream.IntStream;
 /**
  * Commits a batch that {@code checks} have compared with {@code dataset}, and compares it with the
  * rows that other writers append meanwhile. Thread-safe.
+ *
+ * @param hasResolvedIds whether the batch came without record ids, and got those of stored records
  */
-public record CheckedCommit(RevisionChecks checks, DatasetInfo dataset) {
+public record CheckedCommit(RevisionChecks checks, DatasetInfo dataset, boolean hasResolvedIds) {
   private static final int MAX_COMMIT_COUNT = 50;
 
   AppendResult commitBatch(
@@ -27,6 +30,8 @@ public record CheckedCommit(RevisionChecks checks, DatasetInfo dataset) {
       RecordBatch batch,
       Function<CheckedRows, AppendResult> commit) {
     DatasetInfo checked = dataset;
+    RecordBatch sentBatch = hasResolvedIds ? removeRecordIds(batch) : batch;
+    boolean lacksRecordIds = sentBatch.recordIds()[0] == RecordBatch.NO_RECORD_ID;
     BatchHashes hashes = BatchHashes.of(batch);
     for (int commitCount = 0; commitCount < MAX_COMMIT_COUNT; commitCount++) {
       long rowCount = checked.statistics().rowCount();
@@ -35,7 +40,7 @@ public record CheckedCommit(RevisionChecks checks, DatasetInfo dataset) {
               .anyMatch(new OmittedColumnCheck(batch, checked.schema())::isPartialRow);
       try {
         return commit.apply(
-            new CheckedRows(rowCount, checked.schema().columns().size(), omitsColumns, hashes));
+            new CheckedRows(rowCount, checked.schema().columns().size(), omitsColumns, lacksRecordIds, hashes));
       } catch (FencelineException e) {
         if (e.getErrorCode() != ErrorCode.SEQUENCE_CONFLICT
             || context
@@ -50,7 +55,7 @@ public record CheckedCommit(RevisionChecks checks, DatasetInfo dataset) {
           throw e;
         }
       }
-      Optional<String> error = checks.findLaterError(checked, rowCount, producerId, batch);
+      Optional<String> error = checks.findLaterError(checked, rowCount, producerId, sentBatch);
       if (error.isPresent()) {
         throw new FencelineException(ErrorCode.INVALID_INPUT, error.get());
       }
@@ -59,5 +64,11 @@ public record CheckedCommit(RevisionChecks checks, DatasetInfo dataset) {
         ErrorCode.OVERLOADED,
         "The batch omits a column, and other writers appended rows in its range of event times before each of %d commits. Send it again, or send every column"
             .formatted(MAX_COMMIT_COUNT));
+  }
+
+  private static RecordBatch removeRecordIds(RecordBatch batch) {
+    long[] recordIds = new long[batch.rowCount()];
+    Arrays.fill(recordIds, RecordBatch.NO_RECORD_ID);
+    return batch.withRecordIds(recordIds);
   }
 }

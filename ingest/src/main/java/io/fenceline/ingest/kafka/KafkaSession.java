@@ -196,7 +196,7 @@ final class KafkaSession {
           new FeedAppender.DecodedBatch(
               decoded.get().batch(),
               dataset.schema(),
-              source.absentAsNull() ? null : new CheckedCommit(revisionChecks, dataset),
+              source.absentAsNull() ? null : new CheckedCommit(revisionChecks, dataset, false),
               keys),
           next.withSeenFields(decoded.get().presentNames()).withNotes(decoded.get().notes()));
     } else {

@@ -213,14 +213,15 @@ public sealed interface CatalogCommand {
 
   /**
    * A batch was compared with the dataset's first {@code rowCount} rows. If it omits a column, a
-   * later segment that may have one of its records is a {@code SEQUENCE_CONFLICT}.
+   * later segment that may have one of its records is a {@code SEQUENCE_CONFLICT}. If it lacks
+   * record ids, so is such a segment that has them.
    *
    * @param columnCount the dataset's at that comparison
    */
-  record CheckedRows(long rowCount, int columnCount, boolean omitsColumns, BatchHashes hashes) {
+  record CheckedRows(long rowCount, int columnCount, boolean omitsColumns, boolean lacksRecordIds, BatchHashes hashes) {
     /** No concurrent row conflicts with this batch. Later batches are compared with its hashes. */
     public static CheckedRows createUnconditional(BatchHashes hashes) {
-      return new CheckedRows(Long.MAX_VALUE, 0, false, hashes);
+      return new CheckedRows(Long.MAX_VALUE, 0, false, false, hashes);
     }
   }
 

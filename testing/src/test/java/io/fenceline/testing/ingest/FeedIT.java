@@ -1,5 +1,7 @@
 package io.fenceline.testing.ingest;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import java.util.function.BiConsumer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -341,7 +343,7 @@ class FeedIT {
                   .decodeBatch(SourceFile.of("b", ownText.getBytes(StandardCharsets.UTF_8))),
               dataset.schema(),
               // Another key is no conflict, so nothing is compared again.
-              new CheckedCommit(key.equals("A") ? new RevisionChecks(context) : null, dataset),
+              new CheckedCommit(key.equals("A") ? new RevisionChecks(context) : null, dataset, false),
               CheckedKeys.createEmpty());
       cluster.runCli("feed", "send", name, concurrentFile).requireOutput();
       Runnable append = () -> new FeedAppender(context).appendBatch(lease, 0, batch, null);
@@ -353,6 +355,45 @@ class FeedIT {
       }
     }
     assertThat(cluster.getClient().getDataset(name).rowCount()).isEqualTo(key.equals("A") ? 2 : 3);
+  }
+
+  /** The concurrent batch may be the same producer's previous one, which was still in flight. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void comparesABatchWithoutIdsWithConcurrentRowsThatHaveThem(boolean hasConcurrentId) {
+    String name = "without_ids_" + hasConcurrentId;
+    var connection = cluster.getClient().getConnection();
+    long token =
+        connection
+            .call(FeedApi.OPEN, new OpenProducerRequest(name, "p", "s", false, Repeats.REVISIONS, false))
+            .fenceToken();
+    String withId = "symbol,event_time,record_id,price\n%s,2024-01-02T10:00:00Z,5,1.5\n";
+    String withoutId = "symbol,event_time,price\nA,2024-01-02T10:00:00Z,2.5\n";
+    BiConsumer<Integer, String> send =
+        (sequence, text) ->
+            connection.upload(FeedApi.APPEND, AppendRequest.of(name, "p", token, sequence), text.getBytes(UTF_8));
+    send.accept(0, withId.formatted("B"));
+    try (var context = IngestContext.open(cluster.getContext())) {
+      var dataset = context.findDataset(name).orElseThrow();
+      var batch =
+          new FeedAppender.DecodedBatch(
+              new FeedDecoder(dataset.schema(), ReadOptions.createDefault())
+                  .decodeBatch(SourceFile.of("b", withoutId.getBytes(UTF_8))),
+              dataset.schema(),
+              // A concurrent row without an id is no conflict, so nothing is compared again.
+              new CheckedCommit(hasConcurrentId ? new RevisionChecks(context) : null, dataset, false),
+              CheckedKeys.createEmpty());
+      send.accept(1, hasConcurrentId ? withId.formatted("A") : withoutId);
+      Runnable append =
+          () -> new FeedAppender(context).appendBatch(new FeedApi.ProducerLease(name, "p", token), 2, batch, null);
+
+      if (hasConcurrentId) {
+        assertThatThrownBy(append::run).hasMessageContaining("has no record id");
+      } else {
+        append.run();
+      }
+    }
+    assertThat(cluster.getClient().getDataset(name).rowCount()).isEqualTo(hasConcurrentId ? 2 : 3);
   }
 
   @Test
