@@ -36,6 +36,7 @@ The rows have several changes and other machines, so they do not say what one ch
 |---|---|
 | `MaxGCPauseMillis=40` on one of the two surviving workers | 190 safepoints instead of 142, and 11.1 s in all instead of 8.0. The longest took 186 ms instead of 268, and the eighth longest 123 instead of 127. One trial |
 | Compilers at nice 4 on two of four workers, with the live load alone | Reaching safepoints took 1.03 and 1.04 s in all, against 1.03 and 0.87. That trial had hardly a niced thread, so they cannot be the only cause of slow safepoints. The test with batch threads is still open |
+| Twice the threads for a lookback | After the warm-up, 16 threads took 2.1 s and 13.6 CPU-seconds, and 7 took 1.9 and 9.8. One run each. d02d1653 has it, and it was reverted |
 | Folding a step before its clock entry is synced | Not built. It saves one sync of three, but a new leader can drop the entry, and every host, mirror and stream would have to forget the step. Syncs took either under 20 ms or over 100, so two would rarely have met the target where three missed it |
 
 Under root, `ThreadPriorityPolicy=1` runs the compilers at nice -4, above every stream. They now run at 0, as they do for other users. That was not measured alone.
@@ -45,7 +46,7 @@ Each node is its own scheduling group of the kernel, so nice values order thread
 
 - **Recovery.** The windows that miss it take 0.26 to 0.39 s, after a typical 0.09 to 0.11. Less of any phase helps: the repair's pace, the collections, or the hosts' last fold.
 - **The first window on a new machine.** Its first touch of memory is slow, and a host's load then took 9 to 26 s instead of 4 to 6. The reads of a lookback also share connections and virtual threads
-  with the batch runs' first downloads. On an idle machine the fold took 3.7 s on 16 threads for about 5 CPU-seconds of warm work, so it mostly waits for the compiler.
+  with the batch runs' first downloads. On an idle machine the fold took 3.7 s, and in a process of its own 1.9 s. Its steps are built and encoded on one thread.
 - **Memory.** The workers' heaps reach their limits, 34 GB in all, and the host's cache takes 15 GB. A worker's streams and steps are 1.1 to 1.3 GB of live data, and 2.7 GB when two workers remain.
 - **CPU time of the live load.** No trial on a quiet machine has measured it since these changes. One on a busy host took 5.3 vCPUs, and there a feed batch took 1.8 times its usual CPU time.
   A third of all requests are the two with which a leader confirms its term for a read.

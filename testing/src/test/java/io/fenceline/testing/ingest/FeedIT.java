@@ -413,7 +413,7 @@ class FeedIT {
           new FeedAppender.DecodedBatch(
               createRow(0),
               dataset.schema(),
-              new CheckedCommit(null, dataset),
+              new CheckedCommit(null, dataset, false),
               CheckedKeys.createEmpty());
       cluster.runCli("feed", "send", "numbered", file, "--repeats=records").requireOutput();
 
