@@ -22,7 +22,8 @@ A gateway gives pipelined batches only half of its permits, or they could keep o
 
 The desk's slowest acknowledgement fell to 0.37 to 0.63 s in four trials, but those also have the disk's new order.
 
-SLOWSYNC
+To measure it alone, a preloaded library delayed every `fdatasync` by 150 ms from shortly before the burst, with one stream on 16 vCPUs of a saturated machine. In three alternating pairs, the slowest acknowledgement
+was 6.7, 7.0 and 16.7 s before, and 3.9, 7.5 and 3.9 s after. Two earlier pairs under more load had 16.5 and 15.0 s against 9.2 and 7.1. So it is faster in four pairs of five, but **neither version carried the burst** there.
 
 ## A bug that it exposed
 

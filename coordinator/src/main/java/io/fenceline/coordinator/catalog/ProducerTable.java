@@ -245,8 +245,7 @@ final class ProducerTable {
     if (batch.checkedRows() != null && time.policy().checksFeedConflicts()) {
       recentBatches.addBatch(dataset, statistics, batch.checkedRows().hashes(), hasRecordIds);
     }
-    repeatRules.trackRecordIds(
-        dataset, hasRecordIds, time);
+    repeatRules.trackRecordIds(dataset, hasRecordIds, time);
     datasets.appendSegments(
         dataset.withContent(content),
         List.of(new SegmentRef(staged.blob().toBlobRef(), statistics)));
@@ -263,7 +262,8 @@ final class ProducerTable {
       return;
     }
     boolean mayEraseValues =
-        checked.omitsColumns() || checked.columnCount() != dataset.content().schema().columns().size();
+        checked.omitsColumns()
+            || checked.columnCount() != dataset.content().schema().columns().size();
     boolean mayMissRecords = checked.lacksRecordIds() && repeatRules.hasRecordIds(dataset);
     if ((mayEraseValues || mayMissRecords)
         && recentBatches.mayHaveRecord(dataset, checked, statistics, !mayEraseValues)) {

@@ -11,17 +11,30 @@ import io.fenceline.raft.state.RecordStore;
 record RecentBatchTable(RecordStore records, DatasetTable datasets) {
   private static final int SLOT_COUNT = 512;
 
-  private record Batch(ContentHash datasetId, SegmentStatistics statistics, BatchHashes hashes, boolean hasRecordIds) {}
+  private record Batch(
+      ContentHash datasetId,
+      SegmentStatistics statistics,
+      BatchHashes hashes,
+      boolean hasRecordIds) {}
 
-  void addBatch(Dataset dataset, SegmentStatistics statistics, BatchHashes hashes, boolean hasRecordIds) {
+  void addBatch(
+      Dataset dataset, SegmentStatistics statistics, BatchHashes hashes, boolean hasRecordIds) {
     long count = getBatchCount(dataset);
-    records.put(createKey(dataset, count), new Batch(dataset.datasetId(), statistics, hashes, hasRecordIds));
+    records.put(
+        createKey(dataset, count),
+        new Batch(dataset.datasetId(), statistics, hashes, hasRecordIds));
     records.put(CatalogKeys.RECENT_BATCH_COUNTS.add(dataset.name()), count + 1);
   }
 
-  /** Tells whether a row after {@code checked} can have a key and event time of the new batch. If
-   * {@code requiresRecordIds}, feed batches without record ids do not count. */
-  boolean mayHaveRecord(Dataset dataset, CheckedRows checked, SegmentStatistics statistics, boolean requiresRecordIds) {
+  /**
+   * Tells whether a row after {@code checked} can have a key and event time of the new batch. If
+   * {@code requiresRecordIds}, feed batches without record ids do not count.
+   */
+  boolean mayHaveRecord(
+      Dataset dataset,
+      CheckedRows checked,
+      SegmentStatistics statistics,
+      boolean requiresRecordIds) {
     long count = getBatchCount(dataset);
     long endOrdinal = dataset.getRowCount();
     for (long index = count - 1;
@@ -32,7 +45,8 @@ record RecentBatchTable(RecordStore records, DatasetTable datasets) {
           || batch.statistics().maxOrdinal() != endOrdinal - 1) {
         break;
       }
-      if ((batch.hasRecordIds() || !requiresRecordIds) && batch
+      if ((batch.hasRecordIds() || !requiresRecordIds)
+          && batch
               .statistics()
               .overlapsEventTimes(statistics.minEventTime() - 1, statistics.maxEventTime())
           && batch.hashes().mayShareRecord(checked.hashes())) {

@@ -168,7 +168,10 @@ final class FeedRoutes implements RouteGroup {
     return new FeedAppender.DecodedBatch(
         batch,
         datasetSchema,
-        dataset.map(info -> new CheckedCommit(revisionChecks, info, batch.recordIds()[0] != sentRecordId)).orElse(null),
+        dataset
+            .map(info ->
+                new CheckedCommit(revisionChecks, info, batch.recordIds()[0] != sentRecordId))
+            .orElse(null),
         keyCheck
             .checkKeys(request.dataset(), new IncomingKeys().addBatch(batch, _ -> 0), options)
             .requireValid());

@@ -1,6 +1,5 @@
 package io.fenceline.ingest.feed;
 
-import java.util.Arrays;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.record.RecordBatch;
@@ -10,6 +9,7 @@ import io.fenceline.protocol.catalog.CatalogCommand.AppendResult;
 import io.fenceline.protocol.catalog.CatalogCommand.CheckedRows;
 import io.fenceline.protocol.catalog.CatalogQuery;
 import io.fenceline.protocol.catalog.DatasetInfo;
+import java.util.Arrays;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -40,7 +40,8 @@ public record CheckedCommit(RevisionChecks checks, DatasetInfo dataset, boolean 
               .anyMatch(new OmittedColumnCheck(batch, checked.schema())::isPartialRow);
       try {
         return commit.apply(
-            new CheckedRows(rowCount, checked.schema().columns().size(), omitsColumns, lacksRecordIds, hashes));
+            new CheckedRows(
+                rowCount, checked.schema().columns().size(), omitsColumns, lacksRecordIds, hashes));
       } catch (FencelineException e) {
         if (e.getErrorCode() != ErrorCode.SEQUENCE_CONFLICT
             || context

@@ -218,7 +218,12 @@ public sealed interface CatalogCommand {
    *
    * @param columnCount the dataset's at that comparison
    */
-  record CheckedRows(long rowCount, int columnCount, boolean omitsColumns, boolean lacksRecordIds, BatchHashes hashes) {
+  record CheckedRows(
+      long rowCount,
+      int columnCount,
+      boolean omitsColumns,
+      boolean lacksRecordIds,
+      BatchHashes hashes) {
     /** No concurrent row conflicts with this batch. Later batches are compared with its hashes. */
     public static CheckedRows createUnconditional(BatchHashes hashes) {
       return new CheckedRows(Long.MAX_VALUE, 0, false, false, hashes);

@@ -1,7 +1,5 @@
 package io.fenceline.testing.ingest;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import java.util.function.BiConsumer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -51,6 +49,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiConsumer;
 import java.util.function.IntFunction;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
@@ -61,6 +60,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FeedIT {
   private static final String BATCH =
@@ -343,7 +343,8 @@ class FeedIT {
                   .decodeBatch(SourceFile.of("b", ownText.getBytes(StandardCharsets.UTF_8))),
               dataset.schema(),
               // Another key is no conflict, so nothing is compared again.
-              new CheckedCommit(key.equals("A") ? new RevisionChecks(context) : null, dataset, false),
+              new CheckedCommit(
+                  key.equals("A") ? new RevisionChecks(context) : null, dataset, false),
               CheckedKeys.createEmpty());
       cluster.runCli("feed", "send", name, concurrentFile).requireOutput();
       Runnable append = () -> new FeedAppender(context).appendBatch(lease, 0, batch, null);
@@ -365,13 +366,16 @@ class FeedIT {
     var connection = cluster.getClient().getConnection();
     long token =
         connection
-            .call(FeedApi.OPEN, new OpenProducerRequest(name, "p", "s", false, Repeats.REVISIONS, false))
+            .call(
+                FeedApi.OPEN,
+                new OpenProducerRequest(name, "p", "s", false, Repeats.REVISIONS, false))
             .fenceToken();
     String withId = "symbol,event_time,record_id,price\n%s,2024-01-02T10:00:00Z,5,1.5\n";
     String withoutId = "symbol,event_time,price\nA,2024-01-02T10:00:00Z,2.5\n";
     BiConsumer<Integer, String> send =
         (sequence, text) ->
-            connection.upload(FeedApi.APPEND, AppendRequest.of(name, "p", token, sequence), text.getBytes(UTF_8));
+            connection.upload(
+                FeedApi.APPEND, AppendRequest.of(name, "p", token, sequence), text.getBytes(UTF_8));
     send.accept(0, withId.formatted("B"));
     try (var context = IngestContext.open(cluster.getContext())) {
       var dataset = context.findDataset(name).orElseThrow();
@@ -381,11 +385,14 @@ class FeedIT {
                   .decodeBatch(SourceFile.of("b", withoutId.getBytes(UTF_8))),
               dataset.schema(),
               // A concurrent row without an id is no conflict, so nothing is compared again.
-              new CheckedCommit(hasConcurrentId ? new RevisionChecks(context) : null, dataset, false),
+              new CheckedCommit(
+                  hasConcurrentId ? new RevisionChecks(context) : null, dataset, false),
               CheckedKeys.createEmpty());
       send.accept(1, hasConcurrentId ? withId.formatted("A") : withoutId);
       Runnable append =
-          () -> new FeedAppender(context).appendBatch(new FeedApi.ProducerLease(name, "p", token), 2, batch, null);
+          () ->
+              new FeedAppender(context)
+                  .appendBatch(new FeedApi.ProducerLease(name, "p", token), 2, batch, null);
 
       if (hasConcurrentId) {
         assertThatThrownBy(append::run).hasMessageContaining("has no record id");
