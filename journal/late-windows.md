@@ -50,3 +50,5 @@ Each node is its own scheduling group of the kernel, so nice values order thread
 - **Memory.** The workers' heaps reach their limits, 34 GB in all, and the host's cache takes 15 GB. A worker's streams and steps are 1.1 to 1.3 GB of live data, and 2.7 GB when two workers remain.
 - **CPU time of the live load.** No trial on a quiet machine has measured it since these changes. One on a busy host took 5.3 vCPUs, and there a feed batch took 1.8 times its usual CPU time.
   A third of all requests are the two with which a leader confirms its term for a read.
+- **A slow recovery in the history check.** With seed 7341, on a machine with a load average above 200, a stream with states and the stream that reads it lagged by 82 and 75 s after the last fault (S3). Both caught up
+  later, and no value was wrong. The first restarted on a changed calendar about every 10 s meanwhile. The cause was not traced, and the trial was not repeated on an idle machine.
