@@ -1,6 +1,8 @@
 package io.fenceline.flow.kernel;
 
 import java.util.Arrays;
+import jdk.incubator.vector.DoubleVector;
+import jdk.incubator.vector.VectorOperators;
 
 /**
  * The exponential function, the hyperbolic tangent and powers. Like {@link LogarithmKernel}, they
@@ -34,7 +36,20 @@ public final class ExponentialKernels {
 
   public void computeTanh(double[][] arguments, double[] result, int count) {
     computeParts(arguments[0], TANH_LIMIT, 2, result, count);
-    for (int index = 0; index < count; index++) {
+    int vectorCount = Lanes.IS_WIDE ? Lanes.SPECIES.loopBound(count) : 0;
+    for (int index = 0; index < vectorCount; index += Lanes.SPECIES.length()) {
+      // The sum's low bits are the biased exponent. A null has a null series, whatever its scale.
+      DoubleVector scale =
+          DoubleVector.fromArray(Lanes.SPECIES, exponents, index)
+              .add(0x1p52 + Double.MAX_EXPONENT)
+              .reinterpretAsLongs()
+              .lanewise(VectorOperators.LSHL, LogarithmKernel.FRACTION_BIT_COUNT)
+              .reinterpretAsDoubles();
+      DoubleVector expMinusOne =
+          scale.mul(DoubleVector.fromArray(Lanes.SPECIES, result, index)).add(scale.sub(1));
+      expMinusOne.div(expMinusOne.add(2)).intoArray(result, index);
+    }
+    for (int index = vectorCount; index < count; index++) {
       double scale = getPowerOfTwo((int) exponents[index]);
       double expMinusOne = scale * result[index] + (scale - 1);
       result[index] = expMinusOne / (expMinusOne + 2);

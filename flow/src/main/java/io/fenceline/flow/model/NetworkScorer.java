@@ -7,6 +7,7 @@ import io.fenceline.flow.kernel.Lanes;
 import io.fenceline.flow.kernel.Nulls;
 import java.util.Arrays;
 import jdk.incubator.vector.DoubleVector;
+import jdk.incubator.vector.VectorOperators;
 
 /**
  * Scores a {@link NetworkModel} in float64, for a panel of rows at a time. A vector's lanes are
@@ -19,6 +20,9 @@ final class NetworkScorer implements Scorer {
 
   /** The units that share each load of an input. */
   private static final int TILE_UNIT_COUNT = 4;
+
+  /** With 16 vector registers, the sums of a whole tile would spill. */
+  private static final boolean HAS_32_REGISTERS = LANE_COUNT == 8;
 
   private final NetworkModel model;
 
@@ -88,8 +92,14 @@ final class NetworkScorer implements Scorer {
     int cellCount = layer.unitCount() * PANEL_ROW_COUNT;
     switch (layer.kind()) {
       case DENSE -> {
+        int inputCount = model.getUnitCount(layer.input());
         for (int unit = 0; unit < layer.unitCount(); unit += TILE_UNIT_COUNT) {
-          multiplyTile(x, model.getUnitCount(layer.input()), parameters[index], unit, result);
+          if (HAS_32_REGISTERS) {
+            multiplyTile(x, inputCount, parameters[index], unit, result);
+          } else {
+            multiplyHalfTile(x, inputCount, parameters[index], unit, 0, result);
+            multiplyHalfTile(x, inputCount, parameters[index], unit, 2 * LANE_COUNT, result);
+          }
         }
       }
       case SCALE -> scaleUnits(x, parameters[index], result);
@@ -175,6 +185,47 @@ final class NetworkScorer implements Scorer {
     sum33.intoArray(result, cell + 15 * LANE_COUNT);
   }
 
+  /** As {@link #multiplyTile}, for the half of the panel from {@code firstRow}. */
+  private static void multiplyHalfTile(
+      double[] x, int inputCount, double[] weights, int firstUnit, int firstRow, double[] result) {
+    int start = firstUnit * (inputCount + 1);
+    DoubleVector sum00 = DoubleVector.broadcast(Lanes.SPECIES, weights[start]);
+    DoubleVector sum01 = sum00;
+    DoubleVector sum10 = DoubleVector.broadcast(Lanes.SPECIES, weights[start + 1]);
+    DoubleVector sum11 = sum10;
+    DoubleVector sum20 = DoubleVector.broadcast(Lanes.SPECIES, weights[start + 2]);
+    DoubleVector sum21 = sum20;
+    DoubleVector sum30 = DoubleVector.broadcast(Lanes.SPECIES, weights[start + 3]);
+    DoubleVector sum31 = sum30;
+    for (int input = 0; input < inputCount; input++) {
+      int cell = input * PANEL_ROW_COUNT + firstRow;
+      DoubleVector x0 = DoubleVector.fromArray(Lanes.SPECIES, x, cell);
+      DoubleVector x1 = DoubleVector.fromArray(Lanes.SPECIES, x, cell + LANE_COUNT);
+      int offset = start + (input + 1) * TILE_UNIT_COUNT;
+      DoubleVector weight0 = DoubleVector.broadcast(Lanes.SPECIES, weights[offset]);
+      sum00 = sum00.add(x0.mul(weight0));
+      sum01 = sum01.add(x1.mul(weight0));
+      DoubleVector weight1 = DoubleVector.broadcast(Lanes.SPECIES, weights[offset + 1]);
+      sum10 = sum10.add(x0.mul(weight1));
+      sum11 = sum11.add(x1.mul(weight1));
+      DoubleVector weight2 = DoubleVector.broadcast(Lanes.SPECIES, weights[offset + 2]);
+      sum20 = sum20.add(x0.mul(weight2));
+      sum21 = sum21.add(x1.mul(weight2));
+      DoubleVector weight3 = DoubleVector.broadcast(Lanes.SPECIES, weights[offset + 3]);
+      sum30 = sum30.add(x0.mul(weight3));
+      sum31 = sum31.add(x1.mul(weight3));
+    }
+    int cell = firstUnit * PANEL_ROW_COUNT + firstRow;
+    sum00.intoArray(result, cell);
+    sum01.intoArray(result, cell + LANE_COUNT);
+    sum10.intoArray(result, cell + 4 * LANE_COUNT);
+    sum11.intoArray(result, cell + 5 * LANE_COUNT);
+    sum20.intoArray(result, cell + 8 * LANE_COUNT);
+    sum21.intoArray(result, cell + 9 * LANE_COUNT);
+    sum30.intoArray(result, cell + 12 * LANE_COUNT);
+    sum31.intoArray(result, cell + 13 * LANE_COUNT);
+  }
+
   private static void scaleUnits(double[] x, double[] parameters, double[] result) {
     for (int unit = 0; unit < parameters.length / 3; unit++) {
       for (int cell = unit * PANEL_ROW_COUNT;
@@ -192,11 +243,22 @@ final class NetworkScorer implements Scorer {
   private static void imputeUnits(double[] x, double[] parameters, double[] result) {
     for (int unit = 0; unit < parameters.length / 2; unit++) {
       double replaced = parameters[2 * unit];
+      if (Lanes.IS_WIDE && Double.isNaN(replaced)) {
+        replaceNulls(x, unit * PANEL_ROW_COUNT, parameters[2 * unit + 1], result);
+        continue;
+      }
       for (int cell = unit * PANEL_ROW_COUNT; cell < (unit + 1) * PANEL_ROW_COUNT; cell++) {
         boolean isReplaced =
             Double.isNaN(replaced) ? Double.isNaN(x[cell]) : (float) x[cell] == replaced;
         result[cell] = isReplaced ? parameters[2 * unit + 1] : x[cell];
       }
+    }
+  }
+
+  private static void replaceNulls(double[] x, int start, double replacement, double[] result) {
+    for (int cell = start; cell < start + PANEL_ROW_COUNT; cell += LANE_COUNT) {
+      DoubleVector values = DoubleVector.fromArray(Lanes.SPECIES, x, cell);
+      values.blend(replacement, values.compare(VectorOperators.NE, values)).intoArray(result, cell);
     }
   }
 
