@@ -1,5 +1,11 @@
 package io.fenceline.engine.evaluation;
 
+import io.fenceline.reference.generator.DataGenerator;
+import io.fenceline.reference.generator.Precision;
+import org.junit.jupiter.api.Test;
+import io.fenceline.reference.generator.FlowGenerator;
+import static org.assertj.core.api.Assertions.assertThatCode;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -72,6 +78,20 @@ class PythonStageTest {
   void agreesWithTheReferenceInAllModes(String body) {
     FlowAgreement.assertAgreementOnRandomData(
         "plugin probe; let p = last(trades.price); " + body, KEYS, plugins);
+  }
+
+  /** The property {@code fenceline.seedCount} selects more flows. */
+  @Test
+  void generatedFlowsAgreeWithTheReferenceInAllModes() {
+    for (long seed = 0; seed < Long.getLong("fenceline.seedCount", 1); seed++) {
+      var random = new SplittableRandom(seed);
+      TestCatalog data = new DataGenerator(random, Precision.QUANTIZED).generateCatalog(DataGenerator.KEYS);
+      String text = FlowGenerator.generatePythonFlow(random);
+
+      assertThatCode(() -> FlowAgreement.assertAgreement(text, new TestCatalog(data.datasets(), data.calendars(), plugins), random))
+          .as("seed=%d%n%s", seed, text)
+          .doesNotThrowAnyException();
+    }
   }
 
   /** The table has two keys only in minute 10. */

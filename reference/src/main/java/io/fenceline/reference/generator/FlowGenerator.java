@@ -45,6 +45,7 @@ public final class FlowGenerator {
   private final List<String> names = new ArrayList<>();
 
   private final boolean hasCalendar;
+  private boolean callsPython;
 
   private FlowGenerator(SplittableRandom random, Precision precision) {
     this.random = random;
@@ -55,6 +56,19 @@ public final class FlowGenerator {
   public static String generateFlow(SplittableRandom random, Precision precision) {
     var generator = new FlowGenerator(random, precision);
     generator.addHeader();
+    generator.addDefinitions();
+    return generator.text.toString();
+  }
+
+  /**
+   * Generates a flow that also calls the Python plug-in {@code probe}, which has the arguments x and
+   * y, the option {@code limit}, and the outputs {@code digest} and {@code total}.
+   */
+  public static String generatePythonFlow(SplittableRandom random) {
+    var generator = new FlowGenerator(random, Precision.QUANTIZED);
+    generator.callsPython = true;
+    generator.addHeader();
+    generator.addLine("plugin probe");
     generator.addDefinitions();
     return generator.text.toString();
   }
@@ -174,6 +188,11 @@ public final class FlowGenerator {
   }
 
   private String generateBarExpression() {
+    if (callsPython && (names.size() == 2 || random.nextInt(6) == 0)) {
+      // The digest exceeds the range of the other values.
+      return choose("probe_total(%s)", "(probe_digest(%s) / 268435456)")
+          .replace("%s", "%s, %s, %s, 1000".formatted(chooseName(), generateOperand(), random.nextInt(1, 5)));
+    }
     return switch (random.nextInt(14)) {
       case 0 -> generateAggregate();
       case 1, 2 -> generateCall(Family.ELEMENTWISE, this::generateOperand);
