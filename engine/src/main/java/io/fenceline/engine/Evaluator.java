@@ -94,6 +94,12 @@ public final class Evaluator implements AutoCloseable {
     return assembler.assembleResult(window);
   }
 
+  /** Returns the keys that the statement {@code key} merges into one row of {@code window}. */
+  public List<String> listGroupKeys(long window, String group) {
+    graph.advanceTo(plan.getSchedule().getLastBarOfWindow(window));
+    return assembler.listGroupKeys(group);
+  }
+
   /**
    * Evaluates the windows up to {@code lastWindow} from {@code next}, which saves their warm-up.
    * Returns false if either source omits keys, or if the rows are too narrow for the new keys.

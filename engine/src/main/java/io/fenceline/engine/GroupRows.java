@@ -63,6 +63,11 @@ final class GroupRows {
             .toArray(double[][]::new));
   }
 
+  /** Returns the key of the row that {@code parts} belong to, or the empty string if none. */
+  String findKey(double[] parts) {
+    return Arrays.stream(parts).anyMatch(Double::isNaN) ? "" : formatKey(parts);
+  }
+
   /** The empty key is reserved for summary flows. */
   private static void addGroup(
       String key, int row, Map<String, Integer> rowsByKey, long windowEnd) {

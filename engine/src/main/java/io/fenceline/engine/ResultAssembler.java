@@ -52,6 +52,15 @@ final class ResultAssembler {
     }
   }
 
+  /** Returns the keys whose group is {@code group} at the graph's bar, in order. */
+  List<String> listGroupKeys(String group) {
+    List<double[]> parts = plan.getRowKeyIds().stream().map(graph::getRow).toList();
+    return Arrays.stream(graph.getSortedSlots())
+        .filter(slot -> groupRows.findKey(parts.stream().mapToDouble(row -> row[slot]).toArray()).equals(group))
+        .mapToObj(source::getKey)
+        .toList();
+  }
+
   /** The graph must be at the last bar of {@code window}. */
   WindowResult assembleResult(long window) {
     if (!isSummary) {

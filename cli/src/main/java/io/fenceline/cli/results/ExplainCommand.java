@@ -55,9 +55,14 @@ public final class ExplainCommand extends ResultCommand {
 
   private static String formatExplanation(Explanation explanation) {
     var sections = new StringJoiner("\n\n").add(formatProvenance(explanation));
+    List<String> groupKeys = explanation.groupKeys();
+    if (groupKeys != null && !groupKeys.isEmpty()) {
+      sections.add("The group has %d keys: %s".formatted(groupKeys.size(), String.join(", ", groupKeys)));
+    }
     for (Explanation.InputUsage input : explanation.inputs()) {
+      String subject = input.dataset() + (groupKeys == null ? "" : ", key " + input.key());
       sections.add(
-          "Input %s, event times in (%s, %s]".formatted(input.dataset(), input.from(), input.to()));
+          "Input %s, event times in (%s, %s]".formatted(subject, input.from(), input.to()));
       if (input.assumedKnownDelay() != null) {
         sections.add(
             "Its known times are assumed: event time + "

@@ -46,7 +46,7 @@ import java.util.Set;
  */
 final class HindsightEvaluator {
   private static final long MAX_SCANNED_ROW_COUNT = 1_000_000_000;
-  private static final long MAX_MEMORY_BYTES = 512 << 20;
+  static final long MAX_MEMORY_BYTES = 512 << 20;
   private static final Set<ColumnType> NUMERIC_TYPES = Set.of(ColumnType.INT64, ColumnType.FLOAT64);
 
   private final Plan plan;
@@ -84,6 +84,15 @@ final class HindsightEvaluator {
     long delay = newestKnownTime - Math.max(oldestEventTime, schedule.getBarEnd(firstBar));
     checkTimeRange(delay >= 0);
     plan = publishedPlan.withDelay(delay);
+    scratchMemory = new ScratchMemory(cluster.node().getDataDirectory());
+    blobs = cluster.blobs();
+    catalog = cluster.catalog();
+  }
+
+  /** Evaluates windows as they were published. {@code plan} has no states and reads no flow. */
+  HindsightEvaluator(ClusterClients cluster, Plan plan) {
+    this.plan = plan;
+    plan.getInputs().forEach(input -> currentIds.put(input.name(), input.datasetId()));
     scratchMemory = new ScratchMemory(cluster.node().getDataDirectory());
     blobs = cluster.blobs();
     catalog = cluster.catalog();
@@ -129,6 +138,14 @@ final class HindsightEvaluator {
   }
 
   WindowResult evaluateWindow(long window) {
+    return createEvaluator(window).evaluateWindow(window);
+  }
+
+  List<String> listGroupKeys(long window, String group) {
+    return createEvaluator(window).listGroupKeys(window, group);
+  }
+
+  private Evaluator createEvaluator(long window) {
     checkTimeRange(window <= plan.getSchedule().getLastWindow());
     SegmentSource segments = this::listSegments;
     List<BarBlockGroup> groups = segments.planGroups(plan, KeyBucket.ALL, window, window);
@@ -155,7 +172,7 @@ final class HindsightEvaluator {
         "bytes of memory",
         byteCount + plan.estimateMemoryBytes(source.getKeyCount()),
         MAX_MEMORY_BYTES);
-    return new Evaluator(plan, source).evaluateWindow(window);
+    return new Evaluator(plan, source);
   }
 
   private List<BarBlock> computeBlocks(BarBlockGroup group) {

@@ -51,6 +51,9 @@ final class ValueExplainer {
   /** The most that an input reserves for its versions before it has found them. */
   private static final long MAX_ADVANCE_BYTE_COUNT = 128 << 20;
 
+  /** The keys of a group whose records are listed. */
+  private static final int MAX_GROUP_KEY_COUNT = 10;
+
   private final ClusterClients cluster;
   private final WindowReader reader;
   private final RecordScanner scanner;
@@ -113,12 +116,17 @@ final class ValueExplainer {
             .readProvenance(plan.getFlowId(), publication)
             .getFirst();
     var inputs = new ArrayList<Explanation.InputUsage>();
-    for (Input input : plan.getInputs()) {
-      Upstream upstream = input.upstream();
-      inputs.add(
-          upstream != null
-              ? describeUpstream(memory, plan, input, upstream, window, key, limit, chain)
-              : describeInput(memory, plan, input, window, key, limit, chain));
+    List<String> groupKeys = findGroupKeys(memory, spec, plan, window, key);
+    List<String> inputKeys =
+        groupKeys == null || groupKeys.isEmpty() ? List.of(key) : groupKeys.subList(0, Math.min(groupKeys.size(), MAX_GROUP_KEY_COUNT));
+    for (String inputKey : inputKeys) {
+      for (Input input : plan.getInputs()) {
+        Upstream upstream = input.upstream();
+        inputs.add(
+            (upstream != null
+                ? describeUpstream(memory, plan, input, upstream, window, inputKey, limit, chain)
+                : describeInput(memory, plan, input, window, inputKey, limit, chain)).withKey(inputKey));
+      }
     }
     RunApi.RunFlow flow = RunRoutes.describeFlow(spec);
     return new Explanation(
@@ -144,7 +152,24 @@ final class ValueExplainer {
                     || node instanceof Node.Lookup
                     || (node instanceof Node.AtKey atKey
                         && !atKey.key().equals(Upstream.WINDOW_KEY))),
-        inputs);
+        inputs, groupKeys);
+  }
+
+  /** Returns null if the flow has no groups, or if a gateway cannot evaluate its window. */
+  private @Nullable List<String> findGroupKeys(RequestMemory memory, RunSpec spec, Plan plan, long window, String group) {
+    long byteCount = spec.flow().cost().memoryBytes();
+    if (plan.getRowKeyIds().isEmpty() || plan.hasStates() || plan.hasUpstream() || byteCount > HindsightEvaluator.MAX_MEMORY_BYTES) {
+      return null;
+    }
+    memory.reserveAtLeast(Math.min(byteCount, MAX_ADVANCE_BYTE_COUNT));
+    try {
+      return new HindsightEvaluator(cluster, plan).listGroupKeys(window, group);
+    } catch (FencelineException e) {
+      if (e.getErrorCode() != ErrorCode.LIMIT_EXCEEDED) {
+        throw e;
+      }
+      return null;
+    }
   }
 
   private Publication getPublication(ResultSource source, Instant windowEnd) {

@@ -137,7 +137,7 @@ final class VersionCollector {
         upstream,
         releasedVersions.count,
         List.copyOf(releasedVersions.versions),
-        knownVersionHashes != null);
+        knownVersionHashes != null, null);
   }
 
   private void replaceCandidate(InputVersion version) {
