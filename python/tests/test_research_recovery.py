@@ -1,5 +1,6 @@
 """Lookups, groups, the optimizer, ONNX, Python stages and tags under faults and access rules."""
 
+import json
 import os
 import shutil
 import signal
@@ -122,3 +123,87 @@ def test_results_survive_a_worker_kill_a_revert_and_a_restore(tmp_path):
         assert_private(restored, tmp_path / "restored.json", reverted)
     finally:
         restored.run_cli("cluster", "down", "--dir", restored.directory)
+
+
+LIVE_FLOW = (
+    FLOW.replace("bar 1d", "bar 500ms")
+    .replace("first_release(last(returns.ret))", "first_release(latest(returns.ret, 1h))")
+    .replace("last(returns.peer)", "latest(returns.peer, 1h)")
+)
+
+
+def append_rows(producer, generator, first_id, key_count):
+    """Each call changes the returns and the peers of the first keys."""
+    keys = KEYS[:key_count]
+    producer.append_frame(
+        pd.DataFrame(
+            {
+                "symbol": keys,
+                "event_time": pd.Timestamp.now(tz="UTC"),
+                "record_id": range(first_id, first_id + len(keys)),
+                "ret": generator.normal(size=len(keys)),
+                "peer": generator.choice(KEYS, len(keys)),
+            }
+        )
+    )
+
+
+def test_a_stream_survives_worker_faults_and_equals_its_recomputation(tmp_path):
+    generator = np.random.default_rng(3)
+    with start_cluster(tmp_path / "live", "--workers=2", "--worker-heap=950") as cluster:
+        client = fenceline.connect(cluster.config_file)
+        client.add_plugin("pca", ROOT / "examples/operators/pca.py")
+        client.add_model("network", MODELS / "relu.onnx", known_time="2023-12-31")
+        windows = []
+        with client.open_producer("returns", "test") as producer:
+            append_rows(producer, generator, 0, 6)
+            start = pd.Timestamp.now(tz="UTC").floor("1s")
+            flow = LIVE_FLOW.replace("2024-01-01", start.strftime("%Y-%m-%dT%H:%M:%SZ"))
+            stream = client.start_live(flow)
+            subscription = client.subscribe_results(stream.run_id)
+
+            def publish_new_rows(key_count):
+                for _ in range(3):
+                    append_rows(producer, generator, 100 * (1 + len(windows)), key_count)
+                    while not windows or windows[-1].as_of <= producer.last_known_time:
+                        windows.append(next(subscription))
+
+            publish_new_rows(6)
+            with cluster.kill_node("worker-1"):
+                publish_new_rows(9)
+            paused_pid = cluster.get_pid("worker-2")
+            os.kill(paused_pid, signal.SIGSTOP)
+            try:
+                publish_new_rows(12)
+            finally:
+                os.kill(paused_pid, signal.SIGCONT)
+            publish_new_rows(12)
+        stream.stop()
+        windows.extend(subscription)
+
+        rows = stream.wait().to_pandas()
+        assert len(windows) == len(stream.get_hashes())
+        assert set(rows["key"]) == {"A", "B", "C"}
+        assert rows["weight"].nunique() > 3
+        assert rows.groupby("window_end")["weight"].sum().abs().max() < 1e-9
+        client.get_run(stream.run_id).verify_results()
+        nodes = json.loads(cluster.run_cli("cluster", "status", "--json"))["nodes"]
+        assert sum(node["metrics"].get("python_peer_check_count", 0) for node in nodes) > 0
+
+
+def test_explains_a_group_by_the_records_of_its_keys(client):
+    client.import_frame("grouped", create_returns(1, "1h"))
+    client.seal_snapshot(["grouped"], frontier="2024-01-13")
+    run = client.run_flow(
+        "input grouped\nbar 1d\nlet group = last(grouped.peer)\nkey group\n"
+        "output total = cs_sum(last(grouped.ret), by = group)\n"
+    )
+    row = run.to_pandas().iloc[-1]
+
+    explanation = run.explain_value(row["window_end"], row["key"])
+
+    day = create_returns(1, "1h").tail(len(KEYS))
+    assert explanation["group_keys"] == day["symbol"][day["peer"] == row["key"]].tolist()
+    assert [usage["key"] for usage in explanation["inputs"]] == explanation["group_keys"]
+    returns = [usage["visible_versions"][-1]["values"]["ret"] for usage in explanation["inputs"]]
+    assert sum(returns) == pytest.approx(row["total"])

@@ -1,5 +1,6 @@
 package io.fenceline.plugin;
 
+import io.fenceline.flow.operator.CallRepeater;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.fenceline.core.ContentHash;
@@ -25,8 +26,15 @@ import org.jspecify.annotations.Nullable;
 final class PythonCall implements PluginCall<PythonCall.Result> {
   private static final int MAX_MESSAGE_BYTES = 1_024;
 
-  /** {@code values} holds each output for each key, unless the function raised an exception. */
-  record Result(DoubleBuffer values, @Nullable String failure) {}
+  /** {@code values} holds each output for each key, unless the function raised an exception. {@code peakByteCount} is the resident memory of its process. */
+  record Result(DoubleBuffer values, @Nullable String failure, long peakByteCount) {
+    /** Omits the failure's message, which can differ in an address. */
+    ContentHash hashValues() {
+      ByteBuffer bytes = ByteBuffer.allocate(Double.BYTES * values.capacity());
+      bytes.asDoubleBuffer().put(values.duplicate());
+      return ContentHash.of(bytes.array());
+    }
+  }
 
   private final String name;
   private final int valueCount;
@@ -69,6 +77,21 @@ final class PythonCall implements PluginCall<PythonCall.Result> {
       }
     }
     request = buffer.array();
+  }
+
+  /** Decodes a result of {@link #toRepeatedCall}. */
+  PythonCall(String name, byte[] request, int valueCount) {
+    this.name = name;
+    this.request = request;
+    this.valueCount = valueCount;
+  }
+
+  CallRepeater.Call toRepeatedCall(PythonPlugin plugin) {
+    return new CallRepeater.Call(plugin.getContent(), request, valueCount);
+  }
+
+  int getRequestByteCount() {
+    return request.length;
   }
 
   /** Encodes the offsets and the content of an Arrow array of strings. */
@@ -120,6 +143,7 @@ final class PythonCall implements PluginCall<PythonCall.Result> {
 
   @Override
   public Result readResult(DataInputStream input) throws IOException {
+    long peakByteCount = input.readLong();
     byte[] reply = new byte[getReplyBytes()];
     input.readFully(reply);
     String message =
@@ -136,7 +160,7 @@ final class PythonCall implements PluginCall<PythonCall.Result> {
       message = "returned a reserved value near -1.2e308";
     }
     return message.isEmpty()
-        ? new Result(DoubleBuffer.wrap(values), null)
-        : new Result(DoubleBuffer.allocate(0), message);
+        ? new Result(DoubleBuffer.wrap(values), null, peakByteCount)
+        : new Result(DoubleBuffer.allocate(0), message, peakByteCount);
   }
 }

@@ -1,5 +1,11 @@
 package io.fenceline.plugin;
 
+import java.util.stream.Stream;
+import io.fenceline.core.Futures;
+import io.fenceline.core.trace.Phase;
+import io.fenceline.core.trace.Trace;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
@@ -18,7 +24,7 @@ import java.util.SequencedMap;
 final class PythonKernel implements TableKernel {
   private static final long MAX_CELL_COUNT = 1 << 23;
 
-  /** Of this many calls, the first is repeated in another sandbox. */
+  /** Of this many calls, the first is repeated on another worker, or else in another sandbox. */
   private static final int CHECK_INTERVAL = 16;
 
   private static final int MAX_CACHED_VALUE_COUNT = 1 << 20;
@@ -56,7 +62,7 @@ final class PythonKernel implements TableKernel {
             ? new PythonCall.Result(
                 DoubleBuffer.allocate(0),
                 "needs %s cells for %s keys, and the limit is %s. Lower n, or make the first argument null for more keys"
-                    .formatted(cellCount, values.length, MAX_CELL_COUNT))
+                    .formatted(cellCount, values.length, MAX_CELL_COUNT), 0)
             : findOrExecute(new PythonCall(declaration, options, table));
     if (result.failure() == null) {
       result.values().get(outputIndex * values.length, values);
@@ -77,18 +83,29 @@ final class PythonKernel implements TableKernel {
         return cached;
       }
     }
-    List<PythonCall.Result> results =
-        PluginProcessPool.SHARED.executeInDistinctProcesses(
-            plugin, call, callCount++ % CHECK_INTERVAL == 0 ? 2 : 1);
-    // Two messages can differ in an address, and both fail the same windows.
-    if (!results.getFirst().values().equals(results.getLast().values())) {
+    PythonCall.Result result =
+        callCount++ % CHECK_INTERVAL == 0 ? executeTwice(call) : PythonMemory.SHARED.executeCall(plugin, call, 1).getFirst();
+    addResult(id, result);
+    return result;
+  }
+
+  private PythonCall.Result executeTwice(PythonCall call) {
+    CompletableFuture<Optional<ContentHash>> reply = PythonCallRepeater.getPeer().repeatCall(call.toRepeatedCall(plugin));
+    PythonCall.Result result = PythonMemory.SHARED.executeCall(plugin, call, 1).getFirst();
+    Optional<ContentHash> peerHash;
+    try (var _ = Trace.enterPhase(Phase.PLUGIN)) {
+      peerHash = Futures.await(reply);
+    }
+    Stream<ContentHash> otherHashes =
+        peerHash.isPresent() ? peerHash.stream() : PythonMemory.SHARED.executeCall(plugin, call, 2).stream().map(PythonCall.Result::hashValues);
+    if (!otherHashes.allMatch(result.hashValues()::equals)) {
       throw new FencelineException(
           ErrorCode.OPERATOR_FAILED,
           call.describeFailure(
-              "is not deterministic: two processes returned different values for one table. It must not depend on addresses, threads or the system's clock or random device"));
+              "is not deterministic: two %s returned different values for one table. It must not depend on addresses, threads, the processor or the system's clock or random device"
+                  .formatted(peerHash.isPresent() ? "workers" : "processes")));
     }
-    addResult(id, results.getFirst());
-    return results.getFirst();
+    return result;
   }
 
   private static void addResult(CallId id, PythonCall.Result result) {

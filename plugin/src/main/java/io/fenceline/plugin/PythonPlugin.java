@@ -44,12 +44,14 @@ public final class PythonPlugin implements PluginCode {
       List<String> options,
       List<String> outputs) {}
 
+  private final byte[] content;
   private final ContentHash id;
   private final ContentHash environmentId;
   private final Declaration declaration;
 
   /** {@code pinned} is a result of {@link #pinEnvironment}. */
   PythonPlugin(byte[] pinned) {
+    content = pinned;
     id = ContentHash.of(pinned);
     String[] parts = new String(pinned, UTF_8).split("\n", 2);
     environmentId = ContentHash.parse(parts[0].substring(PIN_PREFIX.length()));
@@ -136,6 +138,10 @@ public final class PythonPlugin implements PluginCode {
   @Override
   public ContentHash getId() {
     return id;
+  }
+
+  byte[] getContent() {
+    return content;
   }
 
   Declaration getDeclaration() {

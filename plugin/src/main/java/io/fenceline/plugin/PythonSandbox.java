@@ -80,6 +80,7 @@ record PythonSandbox(Process process, ContentHash environmentId) {
     try {
       byte[] environmentId = process.getInputStream().readNBytes(ContentHash.BYTE_COUNT);
       if (environmentId.length == ContentHash.BYTE_COUNT) {
+        process.descendants().forEach(PythonSandbox::preferForOutOfMemoryKill);
         return new PythonSandbox(process, ContentHash.fromBytes(environmentId));
       }
       String errors = new String(process.getErrorStream().readNBytes(MAX_ERROR_BYTES), UTF_8);
@@ -89,6 +90,15 @@ record PythonSandbox(Process process, ContentHash environmentId) {
           : new SetupException("the Python sandbox does not start on this node: " + errors.strip());
     } finally {
       timeout.cancel(false);
+    }
+  }
+
+  /** A call inherits this. Its task is retried if the kernel kills it, which costs less than a node. */
+  private static void preferForOutOfMemoryKill(ProcessHandle process) {
+    try {
+      Files.writeString(Path.of("/proc", Long.toString(process.pid()), "oom_score_adj"), "1000");
+    } catch (IOException _) {
+      // The process has ended, or the file is read-only.
     }
   }
 

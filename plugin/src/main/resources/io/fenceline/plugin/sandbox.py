@@ -215,15 +215,17 @@ def describe_exit(status: int, cpu_seconds: float) -> str | None:
     return f"ended its process with status {status}"
 
 
-def wait_for_child(pid: int) -> str | None:
-    """Returns why the child gave no reply. The timeout counts polls, so a pause uses only one."""
+def wait_for_child(pid: int) -> str | int:
+    """Returns why the child gave no reply, or else its peak of resident bytes.
+
+    The timeout counts polls, so a pause uses only one.
+    """
     for _ in range(ELAPSED_LIMIT_SECONDS):
         signal.sigtimedwait([signal.SIGCHLD], 1)
         ended_pid, wait_status, usage = os.wait4(pid, os.WNOHANG)
         if ended_pid:
-            return describe_exit(
-                os.waitstatus_to_exitcode(wait_status), usage.ru_utime + usage.ru_stime
-            )
+            status = os.waitstatus_to_exitcode(wait_status)
+            return describe_exit(status, usage.ru_utime + usage.ru_stime) or usage.ru_maxrss << 10
         os.write(1, HEARTBEAT)
     return f"did not return within {ELAPSED_LIMIT_SECONDS} s"
 
@@ -236,14 +238,14 @@ def serve_call(request_bytes: int, reply_bytes: int) -> str | None:
     pid = os.fork()
     if pid == 0:
         run_child(request_bytes, reply_file, reply_bytes)
-    failure = wait_for_child(pid)
-    if failure is None:
-        os.write(1, RESULT)
+    outcome = wait_for_child(pid)
+    if isinstance(outcome, int):
+        os.write(1, RESULT + outcome.to_bytes(8, "big"))
         offset = 0
         while offset < reply_bytes:
             offset += os.sendfile(1, reply_file, offset, reply_bytes - offset)
     os.close(reply_file)
-    return failure
+    return None if isinstance(outcome, int) else outcome
 
 
 def hash_environment() -> bytes:

@@ -1,5 +1,8 @@
 package io.fenceline.plugin;
 
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -164,6 +167,38 @@ class PythonPluginTest {
 
     assertThatThrownBy(() -> createKernel(plugin).computeValues(TABLE))
         .hasMessageContaining("is not deterministic");
+  }
+
+  @Test
+  void comparesItsFirstCallWithAnotherWorkers() {
+    var repeater = new PythonCallRepeater();
+    var callCount = new AtomicInteger();
+    try {
+      repeater.setPeer(call -> {
+        callCount.incrementAndGet();
+        return CompletableFuture.completedFuture(Optional.of(repeater.executeCall(call)));
+      });
+      assertThat(createKernel(loadPlugin("return {'key': ['B'], 'y': [7]}")).computeValues(TABLE)).containsExactly(Double.NaN, 7);
+      assertThat(callCount).hasValue(1);
+
+      repeater.setPeer(_ -> CompletableFuture.completedFuture(Optional.of(ContentHash.ZERO)));
+      assertThatThrownBy(() -> createKernel(loadPlugin("return {'key': ['B'], 'y': [8]}")).computeValues(TABLE))
+          .hasMessageContaining("two workers returned different values");
+    } finally {
+      repeater.setPeer(PythonCallRepeater.NO_PEER);
+    }
+  }
+
+  @Test
+  void reservesTheMemoryThatTheFunctionHasUsed() {
+    PythonPlugin plugin = loadPlugin("return {'key': ['A'], 'y': [np.ones(40_000_000).sum()]}");
+    var memory = new PythonMemory(100 << 20);
+
+    PythonCall.Result result = memory.executeCall(plugin, createCall(plugin), 1).getFirst();
+
+    assertThat(result.values().get(0)).isEqualTo(40_000_000);
+    assertThat(memory.estimateByteCount(plugin.getId(), createCall(plugin))).isBetween(320_000_000L, 1L << 30);
+    assertThat(memory.getReservedByteCount()).isZero();
   }
 
   @Test

@@ -96,6 +96,7 @@ public final class WorkerNode implements AutoCloseable {
             inputs.manifests(),
             memory.getPool(),
             createDrivers(inputs, new FlowClient(context), batchDriver, liveInputs));
+    PeerCalls.register(context);
     session =
         WorkerSession.start(
             context,

@@ -70,6 +70,8 @@ public enum MemoryUse {
   SEGMENT_COPIES(50),
   /** The worker's one trimmed scan at a time. */
   TRIMMED_SCAN(50),
+  /** The processes of Python calls in progress. */
+  PYTHON_CALLS(100),
   /** A store's newest large blobs. */
   RECENT_BLOBS(16.7);
 
