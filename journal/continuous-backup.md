@@ -30,7 +30,35 @@ The catalog catches up last, so it has the inputs of each publication. A round i
 Beside `RollingUpgradeBenchmark`'s small load, the backup's age was mostly under 4 s, and at most 6.9 s while a coordinator restarted. The first round ended 17 s after the
 start of the initial backup. The follower was then killed, and its backup restored.
 
+## A bucket
+
+A bucket has no locks, renames or hard links, and each request takes tens of milliseconds.
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| What a round uploads | Its checkpoints, as in a directory. One compaction of a large state would delay a round by the upload of gigabytes | The replicas' changed keys, as one redo log. Checkpoints are uploaded beside the rounds, every 10 minutes. A restore applies keys and values, and no command |
+| The index of the packs | Rebuilding it from their lists, which takes two requests a pack before the first read | A tenth database in the same commit. It cannot disagree with the state, and a writer adds the packs that it lacks |
+| Two writers | A lease, which a paused writer outlives | An epoch in the head, under `If-Match`. A pack is deleted only after a commit has retired it, so a superseded writer's late deletion is harmless |
+| A restore beside a follower | A delay of deletions, which keeps days of feed batches | A marker, written before the head is read |
+| Reads during a restore | Stores read the backup, and need its keys and index. Or the restore listens on a port that a firewall must admit | The restore polls the stores for the blobs that their readers wait for. Reads still come only from a store's disk, and it works for a directory too |
+
+The options were compared by reasoning, and only the chosen ones were built.
+
+**Wrong guess:** that a restarted follower could simply begin with a full backup, as the first one does. That verified 1 GiB and marked every blob twice, and the first round ended after 41 s. A backup that is under 5 minutes old is now continued at once.
+
+`BackupBenchmark` followed a part of the desk into a MinIO with Object Lock. The cluster had 2 workers, the whole feed, 500 streams, half the rates without large runs, and the desk's faults. Everything shared 16 vCPUs of a busy machine and one disk.
+
+| Measure | Result |
+|---|---|
+| The backup's age | median 2.1 s, greatest 4.2 s |
+| Its growth; the follower's CPU | 12.5 MiB/s; 0.32 cores |
+| Missing after every process was killed | 1.9 s |
+| From the start of a restore of 2.8 GiB until it served reads | 25 s, and 20 results were read and equal after 34 s |
+| Until its end, with a kill of the restore and all nodes in between | 66 s |
+
 ## What is left
 
-- The target is a directory, not a bucket. A restore copies all data before it serves reads.
-- The lag was not measured under the desk's load.
+- The whole desk writes about 100 MB/s, and has not run beside a follower. A bucket at a distance has not been tried either.
+- A follower's start marks every referenced blob and uploads whole checkpoints, which takes minutes after a year. It could resume from its last commit while the coordinators still have the log.
+- Workers wait for the end of a restore. They could start at once, but their runs would fail if the restore were then interrupted.
+- The heap holds about 200 bytes for each pack, and small packs are merged only when they are half unused.

@@ -14,7 +14,8 @@ The function is an operator of a plug-in, and not a second kind of run. So lease
 | The child reads its request from the pipe, and the parent forwards the reply with `sendfile` | The parent decodes both | A child inherits the parent's memory, which would then hold other windows |
 | bubblewrap and a seccomp allowlist | Namespaces alone | A child could leave a process or a System V segment for the next call |
 | The environment's id is the package builds and the glibc release | A hash of its files | A security update of glibc would have made every Python flow a new one |
-| The first and every 16th call of a task is repeated in a second sandbox | Repeating it on another worker | The worker has no way to ask another for a call. So the check cannot see a difference between processors |
+| The first and every 16th call of a task is repeated on another worker, beside the task's own call | Failing or waiting if no other worker answers | A check must not reduce availability, so a second local sandbox is the fallback. One peer for each plug-in keeps its sandbox warm |
+| A call reserves the resident memory of its function's recent calls | Reserving its limit of 2 GiB | A small worker would run one call at a time. The estimate can be too low, so the kernel is told to kill calls first |
 
 A table of 3,000 keys and 60 bars takes 26 to 42 ms through a function that does nothing, and 93 to 140 ms through the example's PCA. These are the extremes of nine calls, in elapsed time on a busy machine, without the worker's encoding. Three backtests of that PCA over 249 windows took 34, 30 and 26 s on two workers of an overloaded machine, with 230 to 320 ms of evaluation a window, starts and repeated calls included.
 
@@ -25,5 +26,6 @@ Two things needed care. bubblewrap's `--die-with-parent` fires when the starting
 - The pinning of CPU features has been run on one processor model only.
 - Outputs are numbers for keys of the table. A function cannot return strings, new keys or a state.
 - A function that imports a large library pays for that import in each call. The header could name modules for the parent to load.
-- A worker's memory account does not include the children, each of which can take 2 GiB.
+- The calls' memory is an estimate with a limit of its own, which the scheduler and the launcher's sizing of heaps do not know. Up to 8 idle sandboxes are not counted.
+- The generated flows call one function, and by default the test has one seed.
 - The planner assumes 5 µs a key and 100 ns a cell, whatever the function does.

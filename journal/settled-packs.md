@@ -37,8 +37,12 @@ files were in the page cache.
 The target of 10 s was missed once. The tables have since been given their size before they are filled, which was not timed. A fault campaign of 100 s (seed 7002) and a history check of 120 s (seed 7003), both with
 a threshold of 0, broke no promise. Only packs that a restart had sealed could settle in them.
 
+## With a bucket
+
+Such a store settled nothing at first, because its queue of moves had an entry for each blob. A settled pack is now one entry, with its file's modification time, and is loaded when it is due. Loading stops while 115,000 older blobs await their moves, so an outage of the bucket does not fill the heap. The comparison is strict, because a copied directory can give all packs one time.
+
 ## What is left
 
 - A start with a cold page cache, and a repair of 20 million blobs between real stores, were not measured.
-- A store with a bucket still holds 2.3 million blobs at most, because the queue of moves has an entry for each.
+- A store with a bucket has not been measured with millions of blobs.
 - One dead blob loads its whole pack and rewrites its index. A settled blob that is retired is noticed within about two hours at this size.

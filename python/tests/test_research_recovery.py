@@ -193,7 +193,7 @@ def test_a_stream_survives_worker_faults_and_equals_its_recomputation(tmp_path):
 
 def test_explains_a_group_by_the_records_of_its_keys(client):
     client.import_frame("grouped", create_returns(1, "1h"))
-    client.seal_snapshot(["grouped"], frontier="2024-01-13")
+    client.seal_snapshot("grouped", frontier="2024-01-13")
     run = client.run_flow(
         "input grouped\nbar 1d\nlet group = last(grouped.peer)\nkey group\n"
         "output total = cs_sum(last(grouped.ret), by = group)\n"
