@@ -8,7 +8,7 @@ import signal
 import numpy as np
 import pandas as pd
 import pytest
-from local_cluster import ROOT, LocalCluster, start_cluster
+from local_cluster import ROOT, LocalCluster, start_cluster, wait_until
 
 import fenceline
 
@@ -148,6 +148,11 @@ def append_rows(producer, generator, first_id, key_count):
     )
 
 
+def count_peer_checks(cluster):
+    nodes = json.loads(cluster.run_cli("cluster", "status", "--json"))["nodes"]
+    return sum(node["metrics"].get("python_peer_check_count", 0) for node in nodes)
+
+
 def test_a_stream_survives_worker_faults_and_equals_its_recomputation(tmp_path):
     generator = np.random.default_rng(3)
     with start_cluster(tmp_path / "live", "--workers=2", "--worker-heap=950") as cluster:
@@ -169,6 +174,7 @@ def test_a_stream_survives_worker_faults_and_equals_its_recomputation(tmp_path):
                         windows.append(next(subscription))
 
             publish_new_rows(6)
+            wait_until(lambda: count_peer_checks(cluster) > 0)
             with cluster.kill_node("worker-1"):
                 publish_new_rows(9)
             paused_pid = cluster.get_pid("worker-2")
@@ -187,8 +193,6 @@ def test_a_stream_survives_worker_faults_and_equals_its_recomputation(tmp_path):
         assert rows["weight"].nunique() > 3
         assert rows.groupby("window_end")["weight"].sum().abs().max() < 1e-9
         client.get_run(stream.run_id).verify_results()
-        nodes = json.loads(cluster.run_cli("cluster", "status", "--json"))["nodes"]
-        assert sum(node["metrics"].get("python_peer_check_count", 0) for node in nodes) > 0
 
 
 def test_explains_a_group_by_the_records_of_its_keys(client):
