@@ -19,6 +19,15 @@ A vector's lanes are rows, so a sum has one order for any vector width. The kern
 
 With the 4 by 2 tile, the scores of 3,000 rows had one hash with AVX-512, AVX2 and no AVX, and were within 1.7e-7 of scikit-learn's. float32 would double the lanes, and was not tried: float64 keeps a scaler with a large offset accurate, and reads scikit-learn's float64 exports.
 
+Later, the imputer and the last step of `Tanh` were vectorized, and processors with 16 vector registers got the 4 by 2 tile. No bit changed. Old and new ran side by side five times, on a machine so busy that the old code was a fifth to a third slower than above. These are the ranges of the five medians, in thousands of rows a CPU-second:
+
+| | `Relu` | `Tanh` | `Relu` with AVX2 | `Tanh` with AVX2 |
+|---|---|---|---|---|
+| before | 214 to 278 | 167 to 222 | 103 to 178 | 108 to 130 |
+| after | 202 to 276 | 211 to 241 | 152 to 183 | 133 to 160 |
+
+So `Tanh` gains about 15%, the gain of the tile is within the noise, and the target of 250,000 is not shown for either. A row takes 57,000 multiplications and as many additions, which is 7,100 cycles of a whole core with AVX2. A vCPU that shares its core at 3.5 GHz therefore cannot exceed 245,000 rows in float64. Only float32 in the dense layers would leave room.
+
 ## Training sets
 
 A label is a published value of a later window, and that window's as-of time says when it was known. So a training set is a join of two downloads, and needs no new state in the cluster. The windows are counted from the list of hashes: counting the rows' window ends skips a window without rows, and shifts the label.
@@ -27,4 +36,4 @@ A label is a published value of a later window, and that window's as-of time say
 
 - The receipt is checked only by the Python client. To note a backtest over a model without one, store it in the version's text, and let the gateway build the set for the other clients.
 - `LayerNormalization`, `Gelu`, classifiers, recurrent layers and ONNX's tree ensembles are refused. No file of PyTorch's own exporter was tested, only a graph that was built from its operators.
-- `Tanh` takes a fifth of its network's time, because it is the flow's full-precision kernel.
+- With AVX2 the network misses 250,000 rows a CPU-second, and with `Tanh` it has not been measured on an idle machine.

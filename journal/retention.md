@@ -21,6 +21,6 @@ The gate decides an eviction when it applies the command, so a pin, an alias or 
 
 ## What is left
 
-- The fault campaign evicts, but `FaultTrialIT` and the simulation do not.
+- `FaultTrialIT` and the simulation do not evict. The fault campaign does: one trial of 100 s recomputed evicted windows 6 times, without a violation. That is little, because eviction waits 5 s and needs a gateway.
 - A blob that holds windows of several commits is not evicted, nor is a stream's.
 - A bucket frees an object only when all its blobs are evicted.

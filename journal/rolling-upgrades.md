@@ -29,11 +29,25 @@ The first two trials restarted each node as soon as it was safe. The last coordi
 | Gateways, and the raise | **2.26**, 1.15 | **2.98**, 1.36 |
 
 No run failed, and a stream's windows equalled their recomputation. A worker of the first build then exited at its start, as it should.
-The last row is always from the second gateway, whose clients move to one that has just started. A pause after gateways was not tried.
+The last row is always from the second gateway, whose clients move to one that has just started.
+
+## Draining a gateway
+
+On idle cores, that small load lagged by only 0.3 to 0.4 s at a gateway's stop, even if the other had just started. The delay comes from a cold JVM that gets all the load at once, so it was measured again with the desk's whole feed and 500 streams. A draining gateway now tells clients to move, and ends each subscription at a random time within 8 s. It refuses no request, because a client may know no other gateway.
+
+Both gateways were restarted four times in one trial on 16 vCPUs of a busy machine, alternately with and without a drain. With it, the pause after each restart was 5 s.
+
+| | Greatest lag, in s |
+|---|---|
+| Stopped at once, for each pair of restarts | 8.9, 9.6 |
+| Drained, for each gateway that had the subscribers | 1.73, 0.68, 0.82 |
+
+An earlier trial ran while the machine was out of memory, and lagged by up to 49 s before any restart. Once it had caught up, a pair without a drain gave 15.6 s, and a drain 2.0 s. The drain and the pause were not measured apart.
 
 ## What is left
 
 - No two real releases exist that work together. Nothing but the benchmark checks the [rules for the next one](../docs/formats/versions.md#neighbouring-releases).
 - Only coordinators know the level. The release that first needs it elsewhere must add it to the heartbeat's reply.
-- It has not run under the desk's load, and a gateway is not drained before its restart.
+- Only the gateways were restarted under the desk's streams, and without its batch runs.
+- A gateway that is killed, or stopped without a drain, still delays subscribers by seconds if the next one is cold.
 - A cleanly stopped coordinator still [cannot vote](bugs/bug-restart-beside-down-coordinator-has-no-quorum.md) while another of three is down.
