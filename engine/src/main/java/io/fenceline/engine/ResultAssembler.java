@@ -56,7 +56,8 @@ final class ResultAssembler {
   List<String> listGroupKeys(String group) {
     List<double[]> parts = plan.getRowKeyIds().stream().map(graph::getRow).toList();
     return Arrays.stream(graph.getSortedSlots())
-        .filter(slot -> groupRows.findKey(parts.stream().mapToDouble(row -> row[slot]).toArray()).equals(group))
+        .filter(slot ->
+            groupRows.findKey(parts.stream().mapToDouble(row -> row[slot]).toArray()).equals(group))
         .mapToObj(source::getKey)
         .toList();
   }

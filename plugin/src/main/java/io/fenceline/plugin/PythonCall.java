@@ -1,6 +1,5 @@
 package io.fenceline.plugin;
 
-import io.fenceline.flow.operator.CallRepeater;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.fenceline.core.ContentHash;
@@ -8,6 +7,7 @@ import io.fenceline.core.result.WindowResult;
 import io.fenceline.flow.kernel.FailureKernels;
 import io.fenceline.flow.kernel.Nulls;
 import io.fenceline.flow.kernel.panel.TableKernel;
+import io.fenceline.flow.operator.CallRepeater;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -26,7 +26,10 @@ import org.jspecify.annotations.Nullable;
 final class PythonCall implements PluginCall<PythonCall.Result> {
   private static final int MAX_MESSAGE_BYTES = 1_024;
 
-  /** {@code values} holds each output for each key, unless the function raised an exception. {@code peakByteCount} is the resident memory of its process. */
+  /**
+   * {@code values} holds each output for each key, unless the function raised an exception. {@code
+   * peakByteCount} is the resident memory of its process.
+   */
   record Result(DoubleBuffer values, @Nullable String failure, long peakByteCount) {
     /** Omits the failure's message, which can differ in an address. */
     ContentHash hashValues() {

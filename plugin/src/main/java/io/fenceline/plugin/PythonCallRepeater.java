@@ -1,10 +1,13 @@
 package io.fenceline.plugin;
 
+import static java.util.Objects.requireNonNull;
+
 import io.fenceline.core.ContentHash;
 import io.fenceline.flow.operator.CallRepeater;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
+
 /** Lets a worker repeat Python calls without depending on this module. */
 public final class PythonCallRepeater implements CallRepeater {
   static final Peer NO_PEER = _ -> CompletableFuture.completedFuture(Optional.empty());
@@ -12,7 +15,7 @@ public final class PythonCallRepeater implements CallRepeater {
   private static final AtomicReference<Peer> PEER = new AtomicReference<>(NO_PEER);
 
   static Peer getPeer() {
-    return PEER.get();
+    return requireNonNull(PEER.get());
   }
 
   @Override

@@ -1,22 +1,21 @@
 package io.fenceline.plugin;
 
-import java.util.stream.Stream;
-import io.fenceline.core.Futures;
-import io.fenceline.core.trace.Phase;
-import io.fenceline.core.trace.Trace;
-import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
+import io.fenceline.core.Futures;
+import io.fenceline.core.trace.Phase;
+import io.fenceline.core.trace.Trace;
 import io.fenceline.flow.kernel.FailureKernels;
 import io.fenceline.flow.kernel.panel.TableKernel;
 import io.fenceline.flow.operator.Options;
 import java.nio.DoubleBuffer;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
-import java.util.List;
+import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /**
  * Computes one output of a Python function, and checks that a sample of its calls is repeatable.
@@ -62,7 +61,8 @@ final class PythonKernel implements TableKernel {
             ? new PythonCall.Result(
                 DoubleBuffer.allocate(0),
                 "needs %s cells for %s keys, and the limit is %s. Lower n, or make the first argument null for more keys"
-                    .formatted(cellCount, values.length, MAX_CELL_COUNT), 0)
+                    .formatted(cellCount, values.length, MAX_CELL_COUNT),
+                0)
             : findOrExecute(new PythonCall(declaration, options, table));
     if (result.failure() == null) {
       result.values().get(outputIndex * values.length, values);
@@ -84,20 +84,26 @@ final class PythonKernel implements TableKernel {
       }
     }
     PythonCall.Result result =
-        callCount++ % CHECK_INTERVAL == 0 ? executeTwice(call) : PythonMemory.SHARED.executeCall(plugin, call, 1).getFirst();
+        callCount++ % CHECK_INTERVAL == 0
+            ? executeTwice(call)
+            : PythonMemory.SHARED.executeCall(plugin, call, 1).getFirst();
     addResult(id, result);
     return result;
   }
 
   private PythonCall.Result executeTwice(PythonCall call) {
-    CompletableFuture<Optional<ContentHash>> reply = PythonCallRepeater.getPeer().repeatCall(call.toRepeatedCall(plugin));
+    CompletableFuture<Optional<ContentHash>> reply =
+        PythonCallRepeater.getPeer().repeatCall(call.toRepeatedCall(plugin));
     PythonCall.Result result = PythonMemory.SHARED.executeCall(plugin, call, 1).getFirst();
     Optional<ContentHash> peerHash;
     try (var _ = Trace.enterPhase(Phase.PLUGIN)) {
       peerHash = Futures.await(reply);
     }
     Stream<ContentHash> otherHashes =
-        peerHash.isPresent() ? peerHash.stream() : PythonMemory.SHARED.executeCall(plugin, call, 2).stream().map(PythonCall.Result::hashValues);
+        peerHash.isPresent()
+            ? peerHash.stream()
+            : PythonMemory.SHARED.executeCall(plugin, call, 2).stream()
+                .map(PythonCall.Result::hashValues);
     if (!otherHashes.allMatch(result.hashValues()::equals)) {
       throw new FencelineException(
           ErrorCode.OPERATOR_FAILED,

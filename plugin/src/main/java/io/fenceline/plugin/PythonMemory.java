@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
 import java.util.concurrent.Semaphore;
+
 /**
  * Admits Python calls while their expected memory fits a limit. A call that exceeds it runs alone.
  * Thread-safe.
@@ -48,7 +49,8 @@ final class PythonMemory {
       throw Futures.toCancellation(e);
     }
     try {
-      List<PythonCall.Result> results = PluginProcessPool.SHARED.executeInDistinctProcesses(plugin, call, processCount);
+      List<PythonCall.Result> results =
+          PluginProcessPool.SHARED.executeInDistinctProcesses(plugin, call, processCount);
       recordPeak(plugin.getId(), results.getFirst().peakByteCount());
       return results;
     } finally {

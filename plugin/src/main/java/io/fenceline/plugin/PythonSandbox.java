@@ -93,7 +93,9 @@ record PythonSandbox(Process process, ContentHash environmentId) {
     }
   }
 
-  /** A call inherits this. Its task is retried if the kernel kills it, which costs less than a node. */
+  /**
+   * A call inherits this. Its task is retried if the kernel kills it, which costs less than a node.
+   */
   private static void preferForOutOfMemoryKill(ProcessHandle process) {
     try {
       Files.writeString(Path.of("/proc", Long.toString(process.pid()), "oom_score_adj"), "1000");

@@ -1,8 +1,5 @@
 package io.fenceline.plugin;
 
-import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -21,6 +18,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -178,11 +178,13 @@ class PythonPluginTest {
         callCount.incrementAndGet();
         return CompletableFuture.completedFuture(Optional.of(repeater.executeCall(call)));
       });
-      assertThat(createKernel(loadPlugin("return {'key': ['B'], 'y': [7]}")).computeValues(TABLE)).containsExactly(Double.NaN, 7);
+      assertThat(createKernel(loadPlugin("return {'key': ['B'], 'y': [7]}")).computeValues(TABLE))
+          .containsExactly(Double.NaN, 7);
       assertThat(callCount).hasValue(1);
 
       repeater.setPeer(_ -> CompletableFuture.completedFuture(Optional.of(ContentHash.ZERO)));
-      assertThatThrownBy(() -> createKernel(loadPlugin("return {'key': ['B'], 'y': [8]}")).computeValues(TABLE))
+      assertThatThrownBy(() ->
+              createKernel(loadPlugin("return {'key': ['B'], 'y': [8]}")).computeValues(TABLE))
           .hasMessageContaining("two workers returned different values");
     } finally {
       repeater.setPeer(PythonCallRepeater.NO_PEER);
@@ -197,7 +199,8 @@ class PythonPluginTest {
     PythonCall.Result result = memory.executeCall(plugin, createCall(plugin), 1).getFirst();
 
     assertThat(result.values().get(0)).isEqualTo(40_000_000);
-    assertThat(memory.estimateByteCount(plugin.getId(), createCall(plugin))).isBetween(320_000_000L, 1L << 30);
+    assertThat(memory.estimateByteCount(plugin.getId(), createCall(plugin)))
+        .isBetween(320_000_000L, 1L << 30);
     assertThat(memory.getReservedByteCount()).isZero();
   }
 

@@ -7,6 +7,7 @@ import io.fenceline.flow.operator.CallRepeater;
 import io.fenceline.protocol.cluster.MembershipProtocol.NodeStatus;
 import io.fenceline.protocol.cluster.NodeInfo;
 import io.fenceline.protocol.cluster.NodeRole;
+import io.fenceline.protocol.worker.WorkerProtocol.RepeatCall;
 import io.fenceline.transport.Payload;
 import java.util.Comparator;
 import java.util.List;
@@ -14,9 +15,10 @@ import java.util.Optional;
 import java.util.ServiceLoader;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
-import io.fenceline.protocol.worker.WorkerProtocol.RepeatCall;
 
-/** Repeats a sample of this worker's Python calls on other workers, and theirs here. Thread-safe. */
+/**
+ * Repeats a sample of this worker's Python calls on other workers, and theirs here. Thread-safe.
+ */
 final class PeerCalls implements CallRepeater.Peer {
   /** A larger table is checked on its own worker. */
   private static final int MAX_REQUEST_BYTE_COUNT = 32 << 20;
@@ -30,31 +32,49 @@ final class PeerCalls implements CallRepeater.Peer {
   }
 
   static void register(NodeContext context) {
-    ServiceLoader.load(CallRepeater.class, CallRepeater.class.getClassLoader()).findFirst().ifPresent(repeater -> {
-      repeater.setPeer(new PeerCalls(context));
-      context.getMetrics().registerGauge("python_reserved_bytes", repeater::getReservedByteCount);
-      // A call blocks in a pipe, which would pin a virtual thread's carrier.
-      context.getRouter().register(
-          RepeatCall.class,
-          Thread.ofPlatform().daemon().name("repeated-call")::start,
-          request -> repeater.executeCall(new CallRepeater.Call(request.plugin(), request.request().getBytes(), request.valueCount())));
-    });
+    ServiceLoader.load(CallRepeater.class, CallRepeater.class.getClassLoader())
+        .findFirst()
+        .ifPresent(repeater -> {
+          repeater.setPeer(new PeerCalls(context));
+          context
+              .getMetrics()
+              .registerGauge("python_reserved_bytes", repeater::getReservedByteCount);
+          // A call blocks in a pipe, which would pin a virtual thread's carrier.
+          context
+              .getRouter()
+              .register(
+                  RepeatCall.class,
+                  Thread.ofPlatform().daemon().name("repeated-call")::start,
+                  request ->
+                      repeater.executeCall(
+                          new CallRepeater.Call(
+                              request.plugin(),
+                              request.request().getBytes(),
+                              request.valueCount())));
+        });
   }
 
   @Override
   public CompletableFuture<Optional<ContentHash>> repeatCall(CallRepeater.Call call) {
-    return CompletableFuture.supplyAsync(() -> sendCall(call), Thread::startVirtualThread).exceptionally(_ -> Optional.empty());
+    return CompletableFuture.supplyAsync(() -> sendCall(call), Thread::startVirtualThread)
+        .exceptionally(_ -> Optional.empty());
   }
 
   private Optional<ContentHash> sendCall(CallRepeater.Call call) {
     if (call.request().length > MAX_REQUEST_BYTE_COUNT) {
       return Optional.empty();
     }
-    return selectPeer(call).map(peer -> {
-      ContentHash hash = context.getTransport().call(peer.address(), new RepeatCall(call.plugin(), Payload.of(call.request()), call.valueCount()));
-      repeatedCount.increment();
-      return hash;
-    });
+    return selectPeer(call)
+        .map(peer -> {
+          ContentHash hash =
+              context
+                  .getTransport()
+                  .call(
+                      peer.address(),
+                      new RepeatCall(call.plugin(), Payload.of(call.request()), call.valueCount()));
+          repeatedCount.increment();
+          return hash;
+        });
   }
 
   /** Prefers another host, and keeps to one peer for a plug-in, whose sandbox then stays warm. */
@@ -66,7 +86,9 @@ final class PeerCalls implements CallRepeater.Peer {
             .map(NodeStatus::node)
             .filter(node -> !node.nodeId().equals(self.nodeId()))
             .toList();
-    return Rendezvous.rankNodes(ContentHash.of(call.plugin()).toLong() + self.nodeId().hashCode(), peers).stream()
+    return Rendezvous.rankNodes(
+            ContentHash.of(call.plugin()).toLong() + self.nodeId().hashCode(), peers)
+        .stream()
         .min(Comparator.comparing(node -> node.address().host().equals(self.address().host())));
   }
 }

@@ -1,8 +1,8 @@
 package io.fenceline.client.results;
 
-import io.fenceline.core.Records;
 import io.fenceline.client.flows.FlowFiles;
 import io.fenceline.core.ContentHash;
+import io.fenceline.core.Records;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -16,7 +16,9 @@ import org.jspecify.annotations.Nullable;
  * @param runId the run that published the window, which can be earlier than the one asked about
  * @param silentProducers the feed producers that were silent at the as-of time
  * @param usesOtherKeys whether the flow also reads other keys' records, which are not listed
- * @param groupKeys after the statement {@code key}, the keys of the row's group, of which the first 10 have {@code inputs}. Null if the flow has states, reads a flow or is too large for a gateway
+ * @param groupKeys after the statement {@code key}, the keys of the row's group, of which the first
+ *     10 have {@code inputs}. Null if the flow has states, reads a flow or is too large for a
+ *     gateway
  */
 public record Explanation(
     Instant windowEnd,
@@ -34,7 +36,8 @@ public record Explanation(
     Instant commitTime,
     List<String> silentProducers,
     boolean usesOtherKeys,
-    List<InputUsage> inputs, @Nullable List<String> groupKeys) {
+    List<InputUsage> inputs,
+    @Nullable List<String> groupKeys) {
 
   /**
    * The key's records in one input with event times in (from, to], the window's lookback. The lists
@@ -62,8 +65,12 @@ public record Explanation(
       @Nullable Explanation upstream,
       long releasedVersionCount,
       List<InputVersion> releasedVersions,
-      boolean isGenerationSuperseded, @Nullable String key) {
- public InputUsage withKey(@Nullable String value) { return Records.replaceComponent(this, "key", value); } }
+      boolean isGenerationSuperseded,
+      @Nullable String key) {
+    public InputUsage withKey(@Nullable String value) {
+      return Records.replaceComponent(this, "key", value);
+    }
+  }
 
   /** One version of a record. */
   public record InputVersion(

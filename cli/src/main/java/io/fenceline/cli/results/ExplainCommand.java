@@ -57,7 +57,8 @@ public final class ExplainCommand extends ResultCommand {
     var sections = new StringJoiner("\n\n").add(formatProvenance(explanation));
     List<String> groupKeys = explanation.groupKeys();
     if (groupKeys != null && !groupKeys.isEmpty()) {
-      sections.add("The group has %d keys: %s".formatted(groupKeys.size(), String.join(", ", groupKeys)));
+      sections.add(
+          "The group has %d keys: %s".formatted(groupKeys.size(), String.join(", ", groupKeys)));
     }
     for (Explanation.InputUsage input : explanation.inputs()) {
       String subject = input.dataset() + (groupKeys == null ? "" : ", key " + input.key());

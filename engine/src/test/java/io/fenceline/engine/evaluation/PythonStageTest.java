@@ -1,13 +1,8 @@
 package io.fenceline.engine.evaluation;
 
-import io.fenceline.reference.generator.DataGenerator;
-import io.fenceline.reference.generator.Precision;
-import org.junit.jupiter.api.Test;
-import io.fenceline.reference.generator.FlowGenerator;
-import static org.assertj.core.api.Assertions.assertThatCode;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.fenceline.core.Times;
 import io.fenceline.core.record.ColumnType;
@@ -18,6 +13,9 @@ import io.fenceline.plugin.PythonPlugin;
 import io.fenceline.reference.RecordVersion;
 import io.fenceline.reference.TestCatalog;
 import io.fenceline.reference.TestDataset;
+import io.fenceline.reference.generator.DataGenerator;
+import io.fenceline.reference.generator.FlowGenerator;
+import io.fenceline.reference.generator.Precision;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -27,6 +25,7 @@ import java.util.SplittableRandom;
 import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -85,10 +84,13 @@ class PythonStageTest {
   void generatedFlowsAgreeWithTheReferenceInAllModes() {
     for (long seed = 0; seed < Long.getLong("fenceline.seedCount", 1); seed++) {
       var random = new SplittableRandom(seed);
-      TestCatalog data = new DataGenerator(random, Precision.QUANTIZED).generateCatalog(DataGenerator.KEYS);
+      TestCatalog data =
+          new DataGenerator(random, Precision.QUANTIZED).generateCatalog(DataGenerator.KEYS);
       String text = FlowGenerator.generatePythonFlow(random);
 
-      assertThatCode(() -> FlowAgreement.assertAgreement(text, new TestCatalog(data.datasets(), data.calendars(), plugins), random))
+      assertThatCode(() ->
+              FlowAgreement.assertAgreement(
+                  text, new TestCatalog(data.datasets(), data.calendars(), plugins), random))
           .as("seed=%d%n%s", seed, text)
           .doesNotThrowAnyException();
     }

@@ -3,6 +3,7 @@ package io.fenceline.flow.operator;
 import io.fenceline.core.ContentHash;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+
 /** The service through which workers repeat each other's calls of Python functions. Thread-safe. */
 public interface CallRepeater {
   /** A call with its plug-in's content. Only the module {@code plugin} decodes {@code request}. */

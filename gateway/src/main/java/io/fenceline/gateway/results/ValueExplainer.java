@@ -118,14 +118,18 @@ final class ValueExplainer {
     var inputs = new ArrayList<Explanation.InputUsage>();
     List<String> groupKeys = findGroupKeys(memory, spec, plan, window, key);
     List<String> inputKeys =
-        groupKeys == null || groupKeys.isEmpty() ? List.of(key) : groupKeys.subList(0, Math.min(groupKeys.size(), MAX_GROUP_KEY_COUNT));
+        groupKeys == null || groupKeys.isEmpty()
+            ? List.of(key)
+            : groupKeys.subList(0, Math.min(groupKeys.size(), MAX_GROUP_KEY_COUNT));
     for (String inputKey : inputKeys) {
       for (Input input : plan.getInputs()) {
         Upstream upstream = input.upstream();
         inputs.add(
             (upstream != null
-                ? describeUpstream(memory, plan, input, upstream, window, inputKey, limit, chain)
-                : describeInput(memory, plan, input, window, inputKey, limit, chain)).withKey(inputKey));
+                    ? describeUpstream(
+                        memory, plan, input, upstream, window, inputKey, limit, chain)
+                    : describeInput(memory, plan, input, window, inputKey, limit, chain))
+                .withKey(inputKey));
       }
     }
     RunApi.RunFlow flow = RunRoutes.describeFlow(spec);
@@ -152,13 +156,18 @@ final class ValueExplainer {
                     || node instanceof Node.Lookup
                     || (node instanceof Node.AtKey atKey
                         && !atKey.key().equals(Upstream.WINDOW_KEY))),
-        inputs, groupKeys);
+        inputs,
+        groupKeys);
   }
 
   /** Returns null if the flow has no groups, or if a gateway cannot evaluate its window. */
-  private @Nullable List<String> findGroupKeys(RequestMemory memory, RunSpec spec, Plan plan, long window, String group) {
+  private @Nullable List<String> findGroupKeys(
+      RequestMemory memory, RunSpec spec, Plan plan, long window, String group) {
     long byteCount = spec.flow().cost().memoryBytes();
-    if (plan.getRowKeyIds().isEmpty() || plan.hasStates() || plan.hasUpstream() || byteCount > HindsightEvaluator.MAX_MEMORY_BYTES) {
+    if (plan.getRowKeyIds().isEmpty()
+        || plan.hasStates()
+        || plan.hasUpstream()
+        || byteCount > HindsightEvaluator.MAX_MEMORY_BYTES) {
       return null;
     }
     memory.reserveAtLeast(Math.min(byteCount, MAX_ADVANCE_BYTE_COUNT));

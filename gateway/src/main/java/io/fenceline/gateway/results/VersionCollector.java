@@ -137,7 +137,8 @@ final class VersionCollector {
         upstream,
         releasedVersions.count,
         List.copyOf(releasedVersions.versions),
-        knownVersionHashes != null, null);
+        knownVersionHashes != null,
+        null);
   }
 
   private void replaceCandidate(InputVersion version) {

@@ -61,8 +61,8 @@ public final class FlowGenerator {
   }
 
   /**
-   * Generates a flow that also calls the Python plug-in {@code probe}, which has the arguments x and
-   * y, the option {@code limit}, and the outputs {@code digest} and {@code total}.
+   * Generates a flow that also calls the Python plug-in {@code probe}, which has the arguments x
+   * and y, the option {@code limit}, and the outputs {@code digest} and {@code total}.
    */
   public static String generatePythonFlow(SplittableRandom random) {
     var generator = new FlowGenerator(random, Precision.QUANTIZED);
@@ -191,7 +191,9 @@ public final class FlowGenerator {
     if (callsPython && (names.size() == 2 || random.nextInt(6) == 0)) {
       // The digest exceeds the range of the other values.
       return choose("probe_total(%s)", "(probe_digest(%s) / 268435456)")
-          .replace("%s", "%s, %s, %s, 1000".formatted(chooseName(), generateOperand(), random.nextInt(1, 5)));
+          .replace(
+              "%s",
+              "%s, %s, %s, 1000".formatted(chooseName(), generateOperand(), random.nextInt(1, 5)));
     }
     return switch (random.nextInt(14)) {
       case 0 -> generateAggregate();
