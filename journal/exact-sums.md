@@ -95,7 +95,7 @@ other changes since that release. The minute class failed in both commits, with 
 
 - The evaluator takes about 0.1 s of the sector-neutral factor and 0.8 s of the 12 alphas. Their targets depend on publication.
 - A risk run in stages costs about what 0.5.0's rows did. With exact sums, rows may now be the faster executor for it:
-  `DeskFlowBenchmark --class risk --compare --verbose` tells, and did not finish on the loaded machine.
+  `DeskFlowBenchmark --class risk --compare --verbose` tells. Only its first, cold run finished on the loaded machine: 5.5 s by rows and 2.6 s in stages.
 - `mergePair` is 25% of a risk run, and its bookkeeping 10%. A global argument makes the same blocks stale in every tile, so
   those merges could be listed once. Masked operations and states in one array took 6.2 ns against 9.3 in a prototype, but change a
   result whose deviation overflows.
