@@ -66,11 +66,62 @@ left out. The trials above never reached the default of 600 s; `AdmissionIT` doe
 A change of the catalog's leader forgets the reservations of run quotas. Logging them would bring back the [disk write](submission-path.md) that they replaced. The release now tells whether the reservation still existed. If not, the
 gateway reserves again, which makes every concurrent request read the usage again, and cancels its runs if they exceed a quota. A gateway that dies in between still leaves them running.
 
+## A restarted worker halves the goodput
+
+At e4b4c159 the same benchmark ran twice at once on a quiet machine, on 4 cores each. Cells have the seeds 1 and 2.
+
+| steps | runs a second | light users' p50, s | their slowest, s |
+|---|---|---|---|
+| the peak begins | 7.3; 6.2 | 0.79; 0.82 | 1.6; 1.9 |
+| one of the two workers is down | 8.4; 7.5 | 0.40; 0.39 | 1.0; 1.5 |
+| the 45 s after its restart | 2.9 to 4.7; 1.6 to 5.3 | up to 2.0; 4.2 | 24; 14 |
+| the queue drains | up to 9.4; 8.5 | 0.4 to 0.8; 0.5 to 0.7 | 8.3; 2.2 |
+| the queue is empty | | 0.07; 0.07 | 0.18; 0.16 |
+
+The streams' lag p99 stayed under 0.8 s. **The cluster is faster with a dead worker than with a new one,** whose vector kernels are emulated until they are compiled, and whose compilers compete with them. In a trial on a busy machine, tasks and their blocks had under 30% of the
+cores, and the coordinators a sixth.
+
+Since 76020f18, a new worker gets no task during a backlog while warm peers cover its host, and `ShortRunBudget` gives only the lightest users the priority of short runs. **Both have only unit tests, and neither gain was measured.** To compare,
+make `ShortRunBudget.hasBacklog` false.
+
+| option for light users | outcome |
+|---|---|
+| Demote the runs that have waited in the queue | Rejected on paper: the fair queue takes a user's first run early, so many heavy runs never wait |
+| Move demoted runs to the medium slots | Failed `FairnessTest`: they found free slots there, and overtook the earlier runs |
+| Demote only their rank for cores and memory | Chosen |
+
+## The desk without 40% of its CPU time
+
+At e4b4c159, a real-time process on each of 32 vCPUs computed for 4 ms and slept for 2 to 10 ms, beside the whole desk with its faults, the seed 521 and `--drain 100`. None of 414 submissions and 500 streams failed, which meets the target. The sweep took 80 s and the slowest large run 87 s.
+But short work waited too: the interactive p50 was 0.66 s and the p99 7.5 s, the lag's p99 1.4 s, and a stream's first window took 38 s. The slowest 5% waited 2.1 s for cores, 1.7 s for a slot and 0.9 s in pauses. It is one trial, without checks of values.
+
+## The fault campaign on 4 cores
+
+It **still fails**, always with `CLIENTS_FINISH`, and in no trial with a wrong or lost value.
+
+| build | seconds of faults | seeds 9201 to 9204 that failed | longest recovery, s |
+|---|---|---|---|
+| 626814f7 | 200 | 3 of 4 | 61.7, with an outage that the check excuses |
+| e4b4c159 | 240 | all 3 whose reports were kept | 55.4 in the 2 that were read |
+
+The run that never ends has a lookback of 40,000 bars. Alone it takes 2 s, mostly in the emulated Vector API, because the campaign's JVMs have no optimizing compiler. Stack samples of its attempts showed 10 to 20 s of waiting for bar blocks,
+and then 1 to 20% of a core. A worker gets about half a core for some 7 runnable threads, and a fault strikes it about every 20 s.
+
+| change | outcome |
+|---|---|
+| A range task keeps its lease through a silence as long as its work, since it has a hedge | Kept. It did not make the campaign pass |
+| From its third attempt, a task computes in buckets, whose blocks outlive it | Removed; e4b4c159 has it. Such attempts spent their time waiting for bar blocks |
+| The deadline includes up to 10 s without a leader before the lease expired | Kept. That gap explains a recovery of 61 s by reading; the earlier violation itself was not reproduced |
+
+## Callers that have gone
+
+A client now cancels an abandoned bulk call, and its server drops the reply unread. A queued scan or column is dropped 3 s after its last reader, which covers an owner's polls. `OwnerChangeBudget` counts episodes and not requests, because one pause fails
+all requests at once, and a budget for each would make most of them wait. All three have unit tests, and no measured gain.
+
 ## What is left
 
-- **The fault campaign still fails on 4 cores.** At bd8bfa31, seed 9203 had one recovery after 61.2 s and one client that did not finish, whose run with a lookback of 40,000 bars missed its deadline twice. No value was wrong or lost.
-  Seeds 9201 and 9202 were stopped after 7 minutes without a report, and 9204 was not run. The scheduler revoked no task for a stall; it revoked for silence 53 times.
-- The whole desk with 40% of its CPU time taken away was not run.
+- Measure the handling of backlogs with the command above.
+- The campaign needs scalar kernels where the optimizing compiler is missing or has not run yet, which would also help every restarted worker, or fewer runnable threads in a worker that rebuilds its streams.
+- 120 workers against 4 on 32 cores was not run: `DeskThroughputBenchmark --summaries --concurrency 64 --cluster-options '--workers=120'`.
 - Planning should wait in the users' queue too, or run at a lower priority than short tasks.
-- Reads whose callers have gone are not dropped in stores or block owners, and a change of a block's owner has no budget.
-- Coordinators have no reserved cores. They kept their quorum beside 30 workers each on 1,000 nodes, but those hosts were not saturated.
+- Coordinators have no reserved cores, and no trial counted their elections on a saturated host.

@@ -107,12 +107,51 @@ Before trial 3, on the new cluster, `--classes live --streams 3100 --warm-up 60 
 0.24 s at p50, 0.64 s at p99 and at most 1.6 s. The shards counted about one commit for each. They rejected 243 stale tokens, and no subscriber saw a gap or a repeat. The two hosts are 6% of the workers that had work; how
 many leases they held was not read in time. These leases are streams: `CommitRateBenchmark`, in which each commit is a whole run, was not repeated.
 
+## Trial 4
+
+The machines, load and faults were those of trial 3, with the seed 701 and the build 76020f18. The coordinators also had the wider bursts of 1042e1b0. The steal was 4% on the median machine, against 10%
+in trial 3, **so part of each gain is the machines'.** The power was lost at second 290, and the scheduler's host was destroyed at 430. No run or stream failed.
+
+| class | p50; p99, s | trial 3 | half of the tasks had ended; 90%; the last | largest parts of the mean path, ms |
+|---|---|---|---|---|
+| interactive | 0.58; 2.0 | 0.73; 2.7 | 0.23; 0.29; 0.29 | download 235, submission 126, inputs 88, staging 84, evaluation 68 |
+| its slowest 1% | | | | download 958, inputs 581, submission 247, staging 229, evaluation 165 |
+| sweep | 8.7; 9.9 | 6.7; 12.6 | 3.8; 4.9; 7.0 | inputs 3,373, queue 2,705, download 1,060, submission 603 |
+| risk | 2.5; 7.6 | 3.3; 11.0 | 0.52; 0.96; 1.1 | download 1,491, inputs 367, staging 246, evaluation 230 |
+| minute | 3.0; 6.8 | 4.5; 12.6 | 1.7; 1.8; 1.8 | inputs 1,394, submission 852, download 407 |
+| large | 15; 24 | 21; 41 | 9.4; 13.7; 13.7 | evaluation 7,501, inputs 4,242, download 1,202 |
+| live window | 0.21; 0.71 | 0.23; 0.87 | | inputs 64, staging 56, commit 37, and 90 for the delivery |
+
+- **Leaderships.** `TransferPolicy` kept the groups away from both restarted coordinators, except for those that one of them won in a later election. The killed leader cost a window 2.1 s, the loss of power 1.6 s, and the
+  destroyed host 3.2 s. That host then led four of the nine groups instead of two, which is the price of not returning them.
+- **Bars.** A minute run's wait for inputs fell from 2.4 to 1.4 s, and is the same for 5 sessions and 20. The workers still downloaded 671 GB of segments and fetched 520,000 blocks while they computed 28,000 bar blocks.
+- **Downloads.** A gateway spends 128 of a download's 193 ms writing to its client, and 30 waiting for the stores. So the connection to the client is the limit, and not the cluster's links. The
+  interactive clients together received 42 MB/s.
+- **Checks.** 11 of 12 passed: 2 interactive runs, a sweep, a risk run, a minute run, a large flow over 30 keys and 5 streams. The reference evaluator did not finish the large run over all keys in 10 minutes on 8 vCPUs. The cluster counted no hash mismatch.
+
+### The commit rate has regressed
+
+`CommitRateBenchmark` ran three times, with a ramp to 3,100 runs a second over a minute. Two hosts were paused for 25 s. No run failed, but each ramp was stopped before its check of values. Its runs hold a few hundred leases at most, and not 3,000.
+
+| change | state of the cluster | commits a minute in the last complete step | runs a second afterwards |
+|---|---|---|---|
+| none | new | 28,000 | 300 to 750 |
+| a burst gets a host for every 50 runs | new coordinators | 33,000 | about 750 |
+| and concurrent runs of one definition write `@latest` once | after the desk, with new gateways and one host destroyed | 57,000, with 49 stale tokens rejected | about 1,100 |
+
+**A wrong guess:** that the limit of 4 hosts for a sweep was the cause, because one user submits all runs. The runs' paths showed no queue. The catalog's exceptions showed the cause: every submission
+compares and sets the entry of its flow's name, and the busiest name has a tenth of the runs. Twelve gateways managed about 75 such writes a second. A request that loses now stamps the name, which fences abandoned requests, and ends if a
+later run of the same definition is already the latest. A blind write was rejected, because it can lose another definition's entry, whose repeat would then move `@latest`.
+
+Thread dumps show the next limit. Most waiting requests of a gateway are at the monitor in `FlowRegistry.registerRuns`, under which each one reloads the name's versions and looks up its version's first run.
+
 ## What is left
 
-1. **Bytes between hosts.** A minute or large run should compute each partition of keys on the host that keeps its bars, and send only results.
-2. **Downloads and submissions.** Each analyst's connection is new or has been idle, and a download uses one. A minute run's submission takes 1.2 s, probably for reads of segments; that was not traced.
-3. **The return of a leadership** to a restarted coordinator costs 2 to 3 s, because its JVM is cold. It need not return while the others have capacity.
-4. **Live windows** wait 97 ms for their step and 53 ms for staging on machines that are two thirds idle.
-5. A run over the whole history and the staged bytes were last measured on 75 nodes.
+1. **The commit rate.** A run whose version is cached should validate it outside that monitor. Then repeat `CommitRateBenchmark --phases 25=10,125=15,375=15,625=20,780=60` on four clients, beside 3,000 streams.
+2. **The client's connection.** By its code, an analyst's Java client opens a new TLS connection for most runs, and downloads over only that one. Neither keeping it open nor downloading in parallel was tried.
+3. **A minute run's submission** takes 0.85 s, and once 5.2 s while a host was cut off. It probably reads segments; that was not traced.
+4. **Bytes between hosts.** Find out which flows fetch 18 blocks for each bar block that is computed, and why segments are downloaded eight times.
+5. **A coordinator's failure** still costs 1.6 to 3.2 s. Live windows wait 64 ms for their step and 56 ms for staging, although a store's write takes 2 ms.
+6. A run over the whole history and the staged bytes were last measured on 75 nodes.
 
-[Performance](../docs/performance.md#scale) has the commands. `sample_host.py` ran on each machine, and `summarize_hosts.py` gave the last table.
+[Performance](../docs/performance.md#scale) has the commands. `sample_host.py` ran on each machine, and `summarize_hosts.py` gave the tables of machines.

@@ -101,3 +101,23 @@ One run each of two flows with 60-session lookbacks and then the pooled forecast
 
 A worker's share now also keeps up to 1 GB for that excess. Not built: freeing many blocks in one handshake, which the JDK's arenas
 cannot do. Without an arena for each block, a read after its release would return other bytes instead of throwing.
+
+## Medium runs beside long ones
+
+The desk's slowest minute and risk runs waited 5 to 7 s for memory while two workers were down. I expected placement to be the cause. A log of the pool's waits, with 2 workers and 500 streams, showed three others:
+
+- Streams held 2.0 to 2.8 GB of a pool of 4.9, and three tasks of a large run 476 MB each. Medium runs shared the limit of long ones, so they waited for those tasks beside 1.4 GB that was kept for short runs.
+- A task chose its threads by the free memory and not by its share, and then waited for the memory of all of them.
+- The scheduler counted streams and tasks against one limit, a sixth below the pool's, so tasks also waited in its queue.
+
+Since 626814f7, medium runs have their own rank and may use half of the short part, and the scheduler and the pool use the same `MemoryShares`. A task that still waits for 300 ms is hedged. Taking memory from a large task was rejected, because it
+would lose seconds of its state.
+
+`DeskBenchmark --classes minute,large,risk,live --feed-rate 20000 --warm-up 25 --seconds 40 --no-burst --faults none` ran once with each build on 16 cores. **The seeds differ, and the first had 12% of steal,** so only the waits say much. The changes were not measured alone.
+
+| build | minute runs' mean wait for memory; in the queue, ms | risk runs' | slowest minute; risk run, s |
+|---|---|---|---|
+| before | 871; 305 | 1,642; 1,432 | 9.9; 17.9 |
+| 626814f7 | 0; 4 | 0; 106 | 1.7; 6.4 |
+
+Large runs still queued for about 6 s, for the memory that the streams hold.
