@@ -23,6 +23,7 @@ The manual in `docs/` describes the current design, and has the current figures.
 - [The staged executor](staged-executor.md)
 - [Exact cross-sectional sums, and a sliding order that failed](exact-sums.md)
 - [Threads inside a task](task-threads.md)
+- [What a task spends beside its arithmetic](task-overheads.md)
 - [The slowest operators](slow-operators.md). *Partly superseded by [vector-kernels](vector-kernels.md).*
 - [Evaluating a sweep's runs together](sweep-groups.md). *Superseded by [shared-columns](shared-columns.md).*
 
