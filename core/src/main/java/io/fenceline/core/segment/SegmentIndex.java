@@ -194,6 +194,10 @@ public final class SegmentIndex {
     return (int) crc.getValue();
   }
 
+  static int getDictionarySection(int columnIndex) {
+    return getFirstSection(columnIndex + 1) - 1;
+  }
+
   static int getFirstSection(int columnIndex) {
     return FIRST_COLUMN_SECTION + SECTIONS_PER_COLUMN * columnIndex;
   }

@@ -1,5 +1,6 @@
 package io.fenceline.core.segment;
 
+import io.fenceline.core.record.Schema;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.record.AssignedIds;
 import io.fenceline.core.record.RecordBatch;
@@ -40,10 +41,19 @@ public final class SegmentWriter {
     return new SegmentWriter(batch, 1).encode(true);
   }
 
-  /** Encodes and opens the rows, possibly none, that {@code source} has in its view. */
-  static Segment openConvertedRows(RecordBatch rows, SegmentStatistics source) {
+  /** Encodes and opens the rows, possibly none, that {@code source} has in its view. Their strings are INT64 indexes in the dictionaries of {@code stored}. */
+  static Segment openConvertedRows(RecordBatch rows, SegmentStatistics source, Segment stored) {
     var writer = new SegmentWriter(rows, 0);
     LongRange ordinals = writer.addSections(true);
+    List<Schema.Column> columns = new ArrayList<>();
+    for (Schema.Column column : rows.schema().columns()) {
+      int storedIndex = stored.getSchema().indexOf(column.name());
+      writer.sections.set(
+          SegmentIndex.getDictionarySection(columns.size()),
+          stored.getColumn(storedIndex).getDictionary().memory());
+      columns.add(stored.getSchema().columns().get(storedIndex));
+    }
+    writer.sections.set(SegmentIndex.SCHEMA_SECTION, SegmentIndex.encodeSchema(new Schema(columns)));
     SegmentStatistics statistics = writer.computeStatistics(ordinals, null);
     return Segment.open(
         Segment.FORMAT.joinSections(writer.sections),

@@ -77,12 +77,7 @@ public final class TimeColumns {
   static Segment convertSegment(Segment stored, SegmentStatistics statistics) {
     CONVERSION_PERMITS.acquireUninterruptibly();
     try {
-      RecordBatch rows;
-      try {
-        rows = stored.readBatch();
-      } finally {
-        stored.verifyReads();
-      }
+      RecordBatch rows = readCodedRows(stored);
       long[] times = rows.knownTimes();
       if (statistics.getView() == SegmentView.STATED) {
         System.arraycopy(getStatedTimes(rows), 0, times, 0, rows.rowCount());
@@ -91,10 +86,27 @@ public final class TimeColumns {
         rows = dropSupersededRows(rows);
       }
       return SegmentWriter.openConvertedRows(
-          rows.withColumn(STATED_TIME, null).withColumn(SUPERSEDED_TIME, null), statistics);
+          rows.withColumn(STATED_TIME, null).withColumn(SUPERSEDED_TIME, null), statistics, stored);
     } finally {
       CONVERSION_PERMITS.release();
+      stored.verifyReads();
     }
+  }
+
+  /** Decodes each string as its INT64 index in the dictionary, which can hold many whole models. */
+  private static RecordBatch readCodedRows(Segment stored) {
+    List<MemorySegment> sections = new ArrayList<>(Segment.FORMAT.splitSections(stored.getMemory()));
+    List<Schema.Column> columns = new ArrayList<>(stored.getSchema().columns());
+    for (int index = 0; index < columns.size(); index++) {
+      if (columns.get(index).type() == ColumnType.STRING) {
+        columns.set(index, new Schema.Column(columns.get(index).name(), ColumnType.INT64));
+        sections.set(
+            SegmentIndex.getDictionarySection(index), StringTable.encode(new String[0]).memory());
+      }
+    }
+    sections.set(SegmentIndex.SCHEMA_SECTION, SegmentIndex.encodeSchema(new Schema(columns)));
+    return Segment.openSections(null, () -> sections, null, stored.getStatistics(), () -> {})
+        .readBatch();
   }
 
   /** Returns the sections of {@code stored}, with a {@link #STATED_TIME} in every row. */

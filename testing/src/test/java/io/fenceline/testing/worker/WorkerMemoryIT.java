@@ -211,6 +211,7 @@ class WorkerMemoryIT {
 
   /** Each version's record has all its trees, which take about 0.9 MB. */
   @Test
+  @Timeout(900)
   void scoresDailyVersionsOfAModel() {
     int versionCount = 80;
     String treePrefix =
