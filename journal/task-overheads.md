@@ -32,7 +32,7 @@ A large run's tasks repeat a warm-up of 1,970 bars, which is a fifth of its cell
 |---|---|
 | **Signals are shared later** | See below |
 | **A grouped statistic's slots are ordered by group** | The table of two risk runs took 1.38 s instead of 2.34 a run, and the evaluation 5.1 instead of 6.3, in one trial. The exact `cs_mean` came later, and needs that order only for other statistics and stored flows |
-| **A full row pool refuses 15 of 16 new rows,** and has 8 widths for each doubling instead of 16 | An interactive run allocated 185 MB in the workers, of which 69 were rows that the pool then kept, so that the collector copied them. POOL_RESULT |
+| **A full row pool refuses 15 of 16 new rows,** and has 8 widths for each doubling instead of 16 | An interactive run allocated 185 MB in the workers, of which 69 were rows that the pool then kept, so that the collector copied them. **Its gain is not established:** one thread showed no difference, and the comparison of two clusters timed out on the overloaded machine |
 | **On many hosts, all per-key parts of a minute flow run in its buckets** | By the plan, a task of 20 sessions gets 44 MB for its short lookback, instead of 220 MB or more of bars. It was not timed by itself |
 | **A run's own column starts its blocks at the run** | With aligned blocks of 1,024 windows, three in four runs of 20 sessions spanned two, and repeated 26 sessions of warm-up. It was not timed by itself |
 | **A task with one thread evaluates a prefix after 0.3 s** | On 1,000 nodes, a large run had waited 10 s for its bars and then evaluated for 8 s. It was not timed by itself |
@@ -82,6 +82,8 @@ Over ten minute runs it took 666 ms a run instead of about 350, and 466 after a 
 
 ## What is left
 
+- At a load average of 190, the timeout of 0.2 s replaced healthy owners on the same host, so that a second worker scanned their blocks. `GetBlocks.toleratesRecentDelays` should probably be true for them again.
+- `RowPool`'s refusal of new rows needs a measurement of the collector's time in a cluster, and should go if it gains nothing.
 - The designs above, of which the handed-on warm-up is the largest for the desk.
 - A lost worker still costs a minute run its whole stage, which is about a second.
 - Buckets stay, because many hosts, small hosts, verifications, streams and states need them.

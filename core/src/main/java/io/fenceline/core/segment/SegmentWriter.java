@@ -1,9 +1,9 @@
 package io.fenceline.core.segment;
 
-import io.fenceline.core.record.Schema;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.record.AssignedIds;
 import io.fenceline.core.record.RecordBatch;
+import io.fenceline.core.record.Schema;
 import io.fenceline.core.record.ValueColumn;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
@@ -41,7 +41,10 @@ public final class SegmentWriter {
     return new SegmentWriter(batch, 1).encode(true);
   }
 
-  /** Encodes and opens the rows, possibly none, that {@code source} has in its view. Their strings are INT64 indexes in the dictionaries of {@code stored}. */
+  /**
+   * Encodes and opens the rows, possibly none, that {@code source} has in its view. Their strings
+   * are INT64 indexes in the dictionaries of {@code stored}.
+   */
   static Segment openConvertedRows(RecordBatch rows, SegmentStatistics source, Segment stored) {
     var writer = new SegmentWriter(rows, 0);
     LongRange ordinals = writer.addSections(true);
@@ -53,7 +56,8 @@ public final class SegmentWriter {
           stored.getColumn(storedIndex).getDictionary().memory());
       columns.add(stored.getSchema().columns().get(storedIndex));
     }
-    writer.sections.set(SegmentIndex.SCHEMA_SECTION, SegmentIndex.encodeSchema(new Schema(columns)));
+    writer.sections.set(
+        SegmentIndex.SCHEMA_SECTION, SegmentIndex.encodeSchema(new Schema(columns)));
     SegmentStatistics statistics = writer.computeStatistics(ordinals, null);
     return Segment.open(
         Segment.FORMAT.joinSections(writer.sections),

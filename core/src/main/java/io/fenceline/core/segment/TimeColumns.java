@@ -95,7 +95,8 @@ public final class TimeColumns {
 
   /** Decodes each string as its INT64 index in the dictionary, which can hold many whole models. */
   private static RecordBatch readCodedRows(Segment stored) {
-    List<MemorySegment> sections = new ArrayList<>(Segment.FORMAT.splitSections(stored.getMemory()));
+    List<MemorySegment> sections =
+        new ArrayList<>(Segment.FORMAT.splitSections(stored.getMemory()));
     List<Schema.Column> columns = new ArrayList<>(stored.getSchema().columns());
     for (int index = 0; index < columns.size(); index++) {
       if (columns.get(index).type() == ColumnType.STRING) {

@@ -57,7 +57,8 @@ class TimeColumnsTest {
   private static List<String> readTexts(Segment segment) {
     ValueColumn column = segment.readBatch().findColumn(TEXT);
     return IntStream.range(0, segment.getStatistics().rowCount())
-        .mapToObj(row -> column.isNull(row) ? null : column.dictionary()[(int) column.values()[row]])
+        .mapToObj(
+            row -> column.isNull(row) ? null : column.dictionary()[(int) column.values()[row]])
         .toList();
   }
 }
