@@ -170,3 +170,4 @@ The manual in `docs/` describes the current design, and has the current figures.
 - [Deterministic simulation](simulation.md)
 - [Simulating the vote gate and the log copy](raft-simulation.md)
 - [Checking the promises from clients' histories](fault-campaign.md)
+- [An independent test of release 0.6.0](history-check.md)
