@@ -245,6 +245,10 @@ final class Inventory implements SettledPacks.Listener {
     return groups.values().stream().mapToLong(group -> group.stagedByteCounts().size()).sum();
   }
 
+  long countStagedBytes(GroupId groupId) {
+    return getGroup(groupId).stagedByteCounts().values().stream().mapToLong(count -> count).sum();
+  }
+
   long countStagedBytes() {
     return stagedByteCount.sum();
   }

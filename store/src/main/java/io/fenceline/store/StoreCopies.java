@@ -22,6 +22,11 @@ record StoreCopies(
   }
 
   @Override
+  public long countStagedResultBytes() {
+    return inventory.countStagedBytes() - inventory.countStagedBytes(GroupId.CATALOG);
+  }
+
+  @Override
   public long getMaxBlobCount() {
     return space.getMaxBlobCount();
   }

@@ -9,6 +9,9 @@ import java.util.List;
 public interface LocalCopies {
   boolean isCommitted(BlobId blobId);
 
+  /** Returns the bytes of the gate shards' blobs that are not known to be committed yet. */
+  long countStagedResultBytes();
+
   /** Returns the most blobs that the store's heap can index. */
   long getMaxBlobCount();
 

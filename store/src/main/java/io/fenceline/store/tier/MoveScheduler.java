@@ -149,9 +149,15 @@ final class MoveScheduler implements SettledPacks.Listener {
         disk.getIndexWeight() * 100L / settings.localPercent() > copies.getMaxBlobCount();
     long localByteCount = settings.localPercent() * percentByteCount;
     long excessByteCount = disk.countRetainedBytes() - localByteCount;
+    // Staged results become movable within seconds, so they must not displace inputs.
     long inputByteCount =
-        countExcessInputBytes(
-            excessByteCount, localByteCount, inputs.getByteCount(), results.getByteCount());
+        excessByteCount <= 0
+            ? 0
+            : countExcessInputBytes(
+                excessByteCount,
+                localByteCount,
+                inputs.getByteCount(),
+                results.getByteCount() + copies.countStagedResultBytes());
     return hasExcessBlobs
         ? getCurrentSecond()
         : Math.max(
