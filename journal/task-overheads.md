@@ -26,6 +26,9 @@ The other nodes alone exceed the interactive target of 300 ms in so young a clus
 
 A large run's tasks repeat a warm-up of 1,970 bars, which is a fifth of its cells with three tasks. A quarter of its time goes to revisions, at about 1.4 µs each, because each touches several rings of 110 MB.
 
+`main_job.py --cases daily --rounds 5 --warm-ups 10` ran once at 4915e45d, under the profiler and with little room in the host cache. It gave 3.6 times Polars' speed without cached bars (0.27 s) and 0.24 times cold, against targets of 6 and 1.
+The scan was 36% of the workers' time, the compiler 14% and the collector 11%. The `intraday` case timed out in the script before its first run.
+
 ## What was kept
 
 | change | measurement |
@@ -84,6 +87,7 @@ Over ten minute runs it took 666 ms a run instead of about 350, and 466 after a 
 
 - At a load average of 190, the timeout of 0.2 s replaced healthy owners on the same host, so that a second worker scanned their blocks. `GetBlocks.toleratesRecentDelays` should probably be true for them again.
 - `RowPool`'s refusal of new rows needs a measurement of the collector's time in a cluster, and should go if it gains nothing.
+- The five classes and `main_job.py` still need three alternating trials against release 0.5.0 on a quiet machine. In the one noisy pair, interactive runs and sweep members cost more than in that release.
 - The designs above, of which the handed-on warm-up is the largest for the desk.
 - A lost worker still costs a minute run its whole stage, which is about a second.
 - Buckets stay, because many hosts, small hosts, verifications, streams and states need them.
