@@ -26,7 +26,9 @@ Later, the imputer and the last step of `Tanh` were vectorized, and processors w
 | before | 214 to 278 | 167 to 222 | 103 to 178 | 108 to 130 |
 | after | 202 to 276 | 211 to 241 | 152 to 183 | 133 to 160 |
 
-So `Tanh` gains about 15%, the gain of the tile is within the noise, and the target of 250,000 is not shown for either. A row takes 57,000 multiplications and as many additions, which is 7,100 cycles of a whole core with AVX2. A vCPU that shares its core at 3.5 GHz therefore cannot exceed 245,000 rows in float64. Only float32 in the dense layers would leave room.
+Three more trials on the idle machine, with four processes at once, gave 222 to 229 before and 219, 256 and 263 after for `Tanh`. With AVX2, `Relu` went from 164 to 188 to 167 to 190, and `Tanh` from 133 to 145 to 163 to 168.
+
+So `Tanh` gains about 15% and is at the target of 250,000 only with AVX-512. The gain of the tile is within the noise. A row takes 57,000 multiplications and as many additions, which is 7,100 cycles of a whole core with AVX2. A vCPU that shares its core at 3.5 GHz therefore cannot exceed 245,000 rows in float64. Only float32 in the dense layers would leave room.
 
 ## Training sets
 
@@ -36,4 +38,4 @@ A label is a published value of a later window, and that window's as-of time say
 
 - The receipt is checked only by the Python client. To note a backtest over a model without one, store it in the version's text, and let the gateway build the set for the other clients.
 - `LayerNormalization`, `Gelu`, classifiers, recurrent layers and ONNX's tree ensembles are refused. No file of PyTorch's own exporter was tested, only a graph that was built from its operators.
-- With AVX2 the network misses 250,000 rows a CPU-second, and with `Tanh` it has not been measured on an idle machine.
+- With AVX2 the network misses 250,000 rows a CPU-second.
