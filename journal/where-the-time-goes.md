@@ -125,6 +125,44 @@ disk was busy for 33 to 51% of the time with 353 to 361 MB/s, and the links carr
 4. **CPU time** fell from 19 to 24 cores to 15 to 17. A typical run's evaluation is no faster, because [stages do not help daily flows](staged-executor.md).
 5. **The value checks** of a whole trial at c93eab68 were still running after 4 minutes, so no trial on one machine has completed them.
 
+## a102e41e: after early starts and the disk's window
+
+The trials alternated with 4915e45d, whose product is 1815cbec, on one new machine with the seeds 611 to 613. The old commit ran first. Its first trial had a steal of 21% and
+collapsed, so only the other two pairs compare. All other trials had 0.4 to 0.6%. The limits are those of the first table, and the tasks' ends were not kept.
+
+| seconds | 4915e45d | a102e41e |
+|---|---|---|
+| interactive p50, against a limit of 0.04 | 13.7; 0.24; 0.23 | 0.20; 0.19; 0.19 |
+| interactive p99, against 0.10 | 57; 2.28; 1.61 | 1.01; 0.74; 1.07 |
+| sweep | unread; 3.6; 7.3 | 8.6; 3.7; 7.5 |
+| slowest risk run | unread; 13.7; 12.3 | 4.6; 10.5; 5.5 |
+| slowest minute run | unread; 2.2; 11.3 | 2.4; 2.6; 2.7 |
+| slowest large run | unread; 17; 22 | 20; 14; 20 |
+| lag p99 | 26; 0.67; 0.78 | 0.27; 0.41; 0.19 |
+| recovery | 25; 12.7; 11.3 | 5.3; 4.4; 9.3 |
+| feed acknowledgement | 1.5; 1.2; 0.87 | 0.37; 0.47; 0.41 |
+| first window | 64; 4.2; 6.4 | 15; 9.0; 8.8 |
+| workers' memory, GB | 53; 47; 48 | 49; 49; 50 |
+| failed or unread, of 414 | 50; 0; 0 | 0; 0; 0 |
+
+| phase of an interactive run at a102e41e, ms | middle half | slowest 5% | slowest 5% at 4915e45d, seeds 612; 613 |
+|---|---|---|---|
+| whole wait | 208; 201; 208 | 759; 643; 841 | 1,912; 1,457 |
+| computing: evaluation | 68; 70; 72 | 216; 170; 249 | 184; 184 |
+| sending: download | 31; 31; 35 | 78; 58; 78 | 65; 57 |
+| on disk: the stores' fsync | 15; 13; 14 | 226; 65; 139 | 869; 423 |
+| waiting for a core | 32; 29; 33 | 96; 171; 200 | 150; 63 |
+| queue, dispatch and commit | each at most 8 | each at most 50 | 548; 567 in sum |
+| submission | 25; 25; 23 | 23; 30; 26 | not among the largest |
+
+The host spent 48 to 52% of its time in user code, 5% in the kernel and 2% waiting for the disk, and was idle for 40 to 44%.
+
+**Why the last were last, and what stands in the way.** The coordinators' syncs have left the tail, and `fsync` is a third or less of what it was. The slowest runs now evaluate three times as long as a typical
+one, and wait for cores in a host that is idle on average. A typical run is 5 times its limit, and its evaluation is no faster. First windows and the workers' memory became
+worse in both comparable pairs, which was not traced. The value checks of seed 613 were stopped after about 3 minutes.
+
+Two changes that are not in the product are kept as patches: [sliding moments](patches/sliding.patch), which gained 1.7 times where a change of bits needs 3, and a [longer timeout for block owners](patches/owner-timeout.patch), which is still to be applied.
+
 ## With a third of the CPU time stolen
 
 One trial of 10809c04 with seed 301 ran on a machine whose steal was 35%. Interactive runs took 0.64 s at p50 and 2.1 s at p99, and
