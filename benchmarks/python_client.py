@@ -6,7 +6,7 @@ import statistics
 import time
 import uuid
 from collections.abc import Callable
-from functools import cached_property
+from functools import cached_property, partial
 from pathlib import Path
 from typing import Any
 
@@ -17,12 +17,27 @@ from pyarrow import csv
 import fenceline
 
 
+def measure_operation(
+    repeat_count: int, name: str, operation: Callable[[], Any], is_correct: Callable[[Any], bool]
+) -> None:
+    millis = []
+    for _ in range(repeat_count):
+        start_time = time.perf_counter()
+        result = operation()
+        millis.append(1_000 * (time.perf_counter() - start_time))
+        if not is_correct(result):
+            raise SystemExit(f"{name} through Python gave a wrong result")
+    median = statistics.median(millis)
+    print(f"{name:<16}  python {median:.0f} ms ({min(millis):.0f} to {max(millis):.0f})")
+
+
 class ClientBenchmark:
     """Times each operation, and then compares its result with the input."""
 
     def __init__(self, options: argparse.Namespace) -> None:
         self.options = options
         self.client = fenceline.connect(options.config_file)
+        self.measure_operation = partial(measure_operation, options.repeat_count)
         self.input_table = csv.read_csv(options.csv_file)
 
     def measure_all(self) -> None:
@@ -76,19 +91,6 @@ class ClientBenchmark:
 
     def has_prices(self, frame: Any) -> bool:
         return np.array_equal(frame["inverse"].to_numpy(), 1 / self.prices_in_result_order)
-
-    def measure_operation(
-        self, name: str, operation: Callable[[], Any], is_correct: Callable[[Any], bool]
-    ) -> None:
-        millis = []
-        for _ in range(self.options.repeat_count):
-            start_time = time.perf_counter()
-            result = operation()
-            millis.append(1_000 * (time.perf_counter() - start_time))
-            if not is_correct(result):
-                raise SystemExit(f"{name} through Python gave a wrong result")
-        median = statistics.median(millis)
-        print(f"{name:<16}  python {median:.0f} ms ({min(millis):.0f} to {max(millis):.0f})")
 
 
 def main() -> None:

@@ -15,6 +15,7 @@ from random import Random
 
 from history_check.checks import CHECKS, Model
 from history_check.cluster import BUCKET_BACKUP, LocalCluster
+from history_check.comparison import count_differences
 from history_check.faults import FAULT_WEIGHTS, FaultInjector
 from history_check.load import Load
 from history_check.mutations import count_missed_mutations
@@ -26,7 +27,7 @@ COMMAND = [sys.executable, "-B", "-m", "history_check"]
 
 def parse_options() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("command", choices=["record", "check", "mutate"])
+    parser.add_argument("command", choices=["record", "check", "mutate", "compare"])
     parser.add_argument("output_directory", type=lambda path: Path(path).resolve())
     parser.add_argument(
         "--faults", default=",".join(FAULT_WEIGHTS), help="comma-separated kinds, or none"
@@ -142,7 +143,7 @@ def main() -> int:
     history_file = options.output_directory / "history.jsonl"
     if options.command == "mutate":
         return count_missed_mutations(history_file)
-    if options.command == "record":
+    if options.command in ("record", "compare"):
         if os.environ.get(NAMESPACE_VARIABLE) != str(os.getpid()):
             os.execvpe(
                 "unshare",
@@ -154,6 +155,8 @@ def main() -> int:
             signal.SIGTERM, lambda *_: sys.exit(2)
         )  # Unwinds the stack, which stops the nodes.
         options.output_directory.mkdir(parents=True)
+        if options.command == "compare":
+            return count_differences(options.output_directory, options.seed, options.seconds)
         record_campaign(options, history_file)
         os.execv(
             sys.executable, [*COMMAND, "check", str(options.output_directory)]

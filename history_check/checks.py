@@ -9,7 +9,7 @@ from typing import Any
 
 from history_check.flows import STATED_GENERATION, render_flow
 from history_check.oracle import Oracle, Schedule, Table, get_known_time, stamp_version
-from history_check.record import SECOND, format_time, parse_time
+from history_check.record import LIMITED_USER, SECOND, format_time, parse_time
 from history_check.types import Events, Flow, JsonObject, Version, Violation, Violations, Window
 
 STAMPED_DATASETS = ("sectors", "ratings", "notices")
@@ -79,6 +79,17 @@ class Model:
         }
         self.counts["runs with shared columns"] = sum(
             bool(event["run"]["shared_columns"]) for event in events["submit"]
+        )
+        self.counts["summary runs with shared columns"] = sum(
+            bool(event["run"]["shared_columns"]) and event["flow"]["is_summary"]
+            for event in events["submit"]
+        )
+        self.counts["runs with stages"] = len(
+            {
+                event["run"]["run_id"]
+                for event in events["run_end"]
+                if event["run"]["executor"] == "staged"
+            }
         )
         self.rows = {event["hash"]: event["text"] for event in events["rows"]}
         self.moves = [
@@ -234,7 +245,7 @@ def check_flow_values(item: tuple[str, Observations]) -> list[Violation]:
             options = shared_model.submits.get(source, {}).get("options")
             problems.append(
                 (
-                    "B5 B6 L1 R12 C25 C27",
+                    "B5 B6 G20 L1 R12 C25 C27",
                     f"{source} {options} columns={columns} window_end={format_time(window_end)} "
                     f"hash={content_hash} rows_hash={rows_hash} {difference}",
                 )
@@ -443,6 +454,30 @@ def check_aliases(model: Model) -> Violations:
         for number, flow_id in event["versions"]:
             if numbers.setdefault((event["name"], number), flow_id) != flow_id:
                 yield "C8", f"{event['name']}@{number} has two flow ids"
+
+
+def check_latest_versions(model: Model) -> Violations:
+    """`@latest` is a register that each submission writes, and must be linearizable (C28)."""
+    submits_by_name = defaultdict(list)
+    for submit in model.events["submit"]:
+        if submit.get("moves_latest"):
+            submits_by_name[f"{submit['run']['owner']}:{submit['run']['flow_name']}"].append(submit)
+    for event in model.events["versions"]:
+        submits = submits_by_name[event["name"]]
+        last_start = max(
+            each["start_time"] for each in submits if each["time"] < event["start_time"]
+        )
+        candidates = [
+            [each["run"]["flow_id"]]
+            for each in submits
+            if each["time"] > last_start and each["start_time"] < event["time"]
+        ]
+        if event["latest_ids"] not in candidates:
+            yield (
+                "C28",
+                f"{format_time(event['time'])} {event['name']}@latest was {event['latest_ids']}, "
+                f"expected one of {candidates}",
+            )
 
 
 def check_known_times(model: Model) -> Violations:
@@ -811,11 +846,13 @@ def check_failures(model: Model) -> Violations:
         if event["run"]["error"]
     }.values():
         model.counts[f"runs failed with {run['error']['code']}"] += 1
+        if run["owner"] == LIMITED_USER and "max_stored_bytes" in run["error"]["message"]:
+            continue
         if run["error"]["code"] not in TOLERATED_FAILURES and not TOLERATED_REFUSALS.search(
             run["error"]["message"]
         ):
             yield (
-                "R10 S3 G13",
+                "R10 S3 G13 Q20",
                 f"{run['mode']} run {run['run_id']} failed at {run['finish_time']}: {run['error']}",
             )
         elif run["mode"] == "live" and run["error"]["code"] != "DISK_FULL":
@@ -874,6 +911,7 @@ CHECKS = [
     check_contiguity,
     check_lookups,
     check_aliases,
+    check_latest_versions,
     check_known_times,
     check_snapshots,
     check_records,

@@ -20,6 +20,10 @@ KEYS = ["AAPL", "MSFT", "BRK.B", "0700", "NA", "Ünï", "ZZ", "a", "\U0001f600",
 KEY_WEIGHTS = [1 / (rank + 1) ** (1.2 if IS_LARGE else 1.7) for rank in range(len(KEYS))]
 # The generation by which a flow or a read names its dataset as stated.
 STATED_GENERATION = -1
+# With this many bars in each of LOOKBACK_COUNT lookbacks, a batch run uses stages (docs/engine.md).
+STAGED_BAR_COUNT = 640_000 // len(KEYS)
+LOOKBACK_COUNT = 14
+REDUCTIONS = ["ts_sum", "ts_max", "ts_min", "ts_count", "ts_median"]
 
 
 class FlowGenerator:
@@ -37,7 +41,7 @@ class FlowGenerator:
         calendar: str | None = None,
         start: int | None = None,
         has_param: bool = False,
-        allows_summary: bool = False,
+        summary_rate: float = 0,
         is_costly: bool = False,
     ) -> Flow:
         choose = self.random.choice
@@ -120,13 +124,55 @@ class FlowGenerator:
                 ]
             )
             outputs[1] = ["-", state, ["state", "overall"]]
-        if allows_summary and self.random.random() < 0.1:
+        if summary_rate and self.random.random() < summary_rate:
             flow["is_summary"] = True
             outputs = [["cs", "cs_sum", output, None] for output in outputs]
         elif self.random.random() < 0.25:
             flow["filter"] = self.create_condition(flow, 1)
         flow["outputs"] = {f"out{index}": output for index, output in enumerate(outputs)}
         return flow
+
+    def create_staged_flow(self, name: str, dataset: str) -> Flow:
+        """The first output adds many lookbacks of up to 80 s over one operand."""
+        choose = self.random.choice
+        schedule = {"bar": 40 if IS_LARGE else 5, "window": 2000, "delay": choose([0, 300, 2500])}
+        flow = self.create_flow(name, {"main": {"dataset": dataset}}, schedule, has_param=True)
+        value: Expression = [
+            "aggregate",
+            choose(["sum", "last", "count", "max"]),
+            "main",
+            ["column", "main", choose(["price", "size"])],
+            choose([None, None, ["size", 50], ["tag", "x"]]),
+        ]
+        operand = choose(
+            [
+                value,
+                ["lag", value, 7, None],
+                ["ffill", value, 4, None],
+                ["ts", "ts_sum", value, 3, 1, None],
+                ["-", value, ["cs", choose(["cs_sum", "cs_max"]), value, None]],
+            ]
+        )
+        counts = self.random.sample(range(STAGED_BAR_COUNT // 2, STAGED_BAR_COUNT), LOOKBACK_COUNT)
+        total = ["lookbacks", operand, [[choose(REDUCTIONS), count] for count in counts]]
+        latest = ["latest", "main", ["column", "main", "price"], 20000, None]
+        has_param = self.random.random() < 0.3
+        return flow | {
+            "params": flow["params"] if has_param else {},
+            "filter": choose([None, None, ["cs_top", latest, 6]]),
+            "outputs": {
+                "out0": choose(
+                    [
+                        total,
+                        total,
+                        ["-", total, ["cs", "cs_max", total, None]],
+                        ["lag", ["first_release", total], 1, None],
+                    ]
+                ),
+                "out1": ["+", latest, ["constant", "n" if has_param else 1]],
+                "out2": value,
+            },
+        }
 
     def select_column(self, source: JsonObject) -> str:
         names: list[str] = (
@@ -197,7 +243,7 @@ class FlowGenerator:
             factories: list[Callable[[], Expression]] = [
                 lambda: [
                     "ts",
-                    choose(["ts_sum", "ts_max", "ts_min", "ts_count", "ts_median"]),
+                    choose(REDUCTIONS),
                     value,
                     count,
                     choose([1, 1, 2]),
@@ -266,6 +312,9 @@ def render_expression(expression: Expression) -> str:
             return render(
                 ["ts", "ts_sum", ["aggregate", "sum", alias, value, where], count, 1, None]
             )
+        case ["lookbacks", value, reductions]:
+            terms = (render(["ts", name, value, count, 1, None]) for name, count in reductions)
+            return f"({' + '.join(terms)})"
         case ["first_release", value]:
             return f"first_release({render(value)})"
         case ["coalesce", left, right]:

@@ -21,8 +21,9 @@ from history_check.flows import (
     has_calendar,
 )
 from history_check.generations import GenerationClient
-from history_check.readers import Analyst
+from history_check.readers import EVICTION_SECONDS, Analyst
 from history_check.record import (
+    LIMITED_USER,
     MILLISECOND,
     SECOND,
     Api,
@@ -97,7 +98,7 @@ class Load:
 
     def start_clients(self) -> None:
         admin = self.create_analyst()
-        for user in ("alice", "bob"):
+        for user in ("alice", "bob", LIMITED_USER):
             self.tokens[user] = admin.api.fetch_json(
                 "users", {"name": user, "roles": ["analyst"], "idempotency_key": user}
             )["token"]
@@ -117,7 +118,11 @@ class Load:
             (self.create_calendar_editor, 1, "history"),
             (self.create_record_reader, 2),
             (self.create_stated_client, 2),
-            (self.create_sweep_client, 3),
+            (self.create_sweep_client, 3, False),
+            (self.create_sweep_client, 3, True),
+            (self.create_staged_client, 2),
+            (self.create_limited_client, 2),
+            *[(self.create_resubmitter, 1)] * 3,
             (self.create_user_manager, 3),
             (self.create_generation_client, 0.5, "vintages"),
             (self.create_generation_client, 0.5, "marks"),
@@ -421,7 +426,7 @@ class Load:
                     family,
                     f"batch{next(IDS) % 20}",
                     has_param=client.random.random() < 0.15,
-                    allows_summary=True,
+                    summary_rate=0.1,
                 )
             if family == "live":
                 reference = client.run_flow(
@@ -437,24 +442,96 @@ class Load:
 
         return run_flow
 
-    def create_sweep_client(self) -> Operation:
-        """Runs sweeps with a costly common expression, which the cluster shares as a column."""
+    def create_sweep_client(self, is_summary: bool) -> Operation:
+        """Runs sweeps with a costly common expression, which the cluster shares as a column. The
+        runs of a summary flow are evaluated jointly.
+        """
         client = self.create_analyst("alice")
 
         def run_sweep() -> None:
             family = client.random.choice(["live", "history"])
             flow = self.create_flow(
-                client, family, "sweep", allows_calendar=False, has_param=True, is_costly=True
+                client,
+                family,
+                "sweep",
+                allows_calendar=is_summary,
+                has_param=True,
+                is_costly=True,
+                summary_rate=float(is_summary),
             )
             client.run_flow(
                 flow,
                 self.snapshots[family],
                 self.start_time - 80 * SECOND if family == "live" else HISTORY_START + 15 * SECOND,
+                self.calendar_cursor if family == "history" and has_calendar(flow) else None,
                 operation=client.random.choice(["batch", "batch", "cancel", "follow", "retain"]),
                 window_count=100,
             )
 
         return run_sweep
+
+    def create_staged_client(self) -> Operation:
+        """Runs flows with many long lookbacks, which the staged executor evaluates."""
+        client = self.create_analyst("bob")
+
+        def run_flow() -> None:
+            family, dataset = client.random.choice([("live", "ticks"), ("history", "history")])
+            flow = self.flows.create_staged_flow("staged", dataset)
+            client.run_flow(
+                flow,
+                self.snapshots[family],
+                self.start_time - 80 * SECOND if family == "live" else HISTORY_START + 15 * SECOND,
+                operation=client.random.choice(["batch", "batch", "cancel", "retain", "verify"]),
+                window_count=2 if flow["params"] else client.random.choice([3, 12]),
+            )
+
+        return run_flow
+
+    def create_resubmitter(self) -> Operation:
+        """Submits old and new definitions under one name, at the same time as other clients."""
+        client = self.create_analyst("alice")
+        price = ["aggregate", "last", "main", ["column", "main", "price"], None]
+        flow = self.flows.create_flow("contended", {"main": {"dataset": "history"}}) | {
+            "filter": None,
+            "outputs": {"out0": ["+", price, ["constant", "n"]], "out1": price, "out2": price},
+        }
+
+        def submit_flow() -> None:
+            number = client.random.choice([1, 2, 3, next(IDS)])
+            start = HISTORY_START + 20 * SECOND
+            client.submit_runs(flow | {"params": {"n": number}}, start, start + 6 * SECOND)
+            client.find_reference(flow)
+
+        return submit_flow
+
+    def create_limited_client(self) -> Operation:
+        """Takes a user's byte quota away while a run commits, and while evicted rows are read."""
+        admin, client = self.create_analyst(), self.create_analyst(LIMITED_USER)
+
+        def set_quota(byte_count: int) -> None:
+            quota = {"max_stored_bytes": byte_count, "max_queue_seconds": 1}
+            self.faults.wait_for_delayed_requests(
+                admin.api.send_request(f"users/{LIMITED_USER}", {"quota": quota})
+            )
+
+        def run_flow() -> None:
+            flow = self.create_flow(client, "history", "limited", False, is_costly=True)
+            snapshot = self.snapshots["history"]
+            end = snapshot["datasets"]["history"]["frontier"] - get_delay(flow)
+            options = {"snapshot_id": snapshot["snapshot_id"], "retain": "PT1S"}
+            for run_id, _ in client.submit_runs(flow, end - 80 * SECOND, end, **options):
+                set_quota(1)
+                try:
+                    client.read_expired_run()
+                    client.api.send_request(f"runs/{run_id}", wait_millis=2000)
+                finally:
+                    set_quota(10**12)
+                client.wait_for_success(run_id, flow)
+                client.read_results(run_id, flow, is_complete=True)
+                client.expiring_runs.append((time.monotonic() + EVICTION_SECONDS, run_id, flow))
+
+        set_quota(10**12)
+        return run_flow
 
     def start_stream(
         self, client: Analyst, flow: Flow, start: int | None
@@ -504,9 +581,7 @@ class Load:
             flow = (
                 client.random.choice(self.versions["live"][-25:])["flow"]
                 if is_repeat
-                else self.create_flow(
-                    client, "live", f"stream{next(IDS) % 20}", allows_summary=True
-                )
+                else self.create_flow(client, "live", f"stream{next(IDS) % 20}", summary_rate=0.1)
             )
             after = client.random.choice(
                 [None, *(time.time_ns() + seconds * SECOND for seconds in (-70, -15, -3, 3))]

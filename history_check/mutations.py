@@ -168,6 +168,12 @@ MUTATIONS: dict[str, tuple[Callable[[checks.Model], Violations], Callable[[Event
         checks.check_aliases,
         lambda events: set_item(events["alias_history"][0]["moves"], slice(1, None), []),
     ),
+    "an outdated latest version": (
+        checks.check_latest_versions,
+        lambda events: events["versions"][-1].update(
+            latest_ids=events["versions"][0]["latest_ids"]
+        ),
+    ),
     "a known time in the past": (
         checks.check_known_times,
         lambda events: list_batches(events)[-1].update(known_time=0),

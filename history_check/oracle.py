@@ -464,6 +464,11 @@ class Evaluator:
                     self.stack_ages(value, self.get_number(count), scope, *bounds),
                     min_count,
                 )
+            case ["lookbacks", value, reductions]:
+                longest = max(count for _, count in reductions)
+                stack = self.stack_ages(value, longest, None, *bounds)
+                terms = [reduce_values(name, stack[:, :, -count:], 1) for name, count in reductions]
+                return np.asarray(np.sum(terms, axis=0))
             case ["lag", value, count, scope]:
                 return self.stack_ages(value, count + 1, scope, *bounds)[:, :, 0]
             case ["ffill", value, count, scope]:

@@ -109,6 +109,7 @@ class Analyst:
                 start=start,
                 end=end,
                 options=options,
+                moves_latest=run is runs[-1] and not options.get("preview"),
             )
         self.last_flow_id = runs[0]["flow_id"]
         if not grid and self.random.random() < 0.2:
@@ -123,9 +124,12 @@ class Analyst:
 
     def find_reference(self, flow: Flow) -> str:
         """Returns the version of the flow that submit_runs submitted last."""
-        versions = self.api.fetch_json(f"flows/{self.user}/{flow['name']}", limit=1000)["versions"]
+        response = self.api.send_request(f"flows/{self.user}/{flow['name']}", limit=1000)
+        versions = response.parse_json()["versions"]
         self.history.write_event(
             "versions",
+            start_time=response.start_time,
+            latest_ids=[each["flow_id"] for each in versions if each["is_latest"]],
             name=f"{self.user}:{flow['name']}",
             versions=[[each["version"], each["flow_id"]] for each in versions],
         )

@@ -25,6 +25,7 @@ NO_ANSWER = 0
 SUCCESS_STATUSES = (200, 206)
 RETRYABLE_STATUSES = (NO_ANSWER, 429, 503)
 RETRY_TIMEOUT_SECONDS = 300
+LIMITED_USER = "carol"  # The only user whose runs may exceed a quota.
 TRANSPORT_ERRORS = (OSError, http.client.HTTPException)
 
 

@@ -22,9 +22,12 @@ The manual in `docs/` describes the current design, and has the current figures.
 - [Stage 2 on the desk's flows](evaluator-desk-flows.md)
 - [The staged executor](staged-executor.md)
 - [Exact cross-sectional sums, and a sliding order that failed](exact-sums.md)
+- [Revisions as lists of cells, and what limits the evaluator](flat-revisions.md)
+- [Scalar kernels for a JVM without C2](scalar-kernels.md)
 - [Threads inside a task](task-threads.md)
 - [What a task spends beside its arithmetic](task-overheads.md)
 - [The slowest operators](slow-operators.md). *Partly superseded by [vector-kernels](vector-kernels.md).*
+- [A sweep's runs in one column](joint-sweeps.md)
 - [Evaluating a sweep's runs together](sweep-groups.md). *Superseded by [shared-columns](shared-columns.md).*
 
 ## Scans and memory
@@ -105,6 +108,7 @@ The manual in `docs/` describes the current design, and has the current figures.
 - [State that grows with ended runs](ended-runs.md)
 - [Commit throughput of the gate](gate-throughput.md)
 - [One budget for a host's cores](host-budget.md)
+- [Why short runs waited beside idle cores](host-core-count.md)
 - [One scheduler for eight shards](scheduler.md). *Partly superseded by [hedging-and-fair-shares](hedging-and-fair-shares.md).*
 - [Hedging instead of revoking, and shares by recent use](hedging-and-fair-shares.md). *Partly superseded by [special-cases](special-cases.md).*
 - [Revoking a failed worker's leases, and no healthy one's](failure-detection.md). *Partly superseded by [hedging-and-fair-shares](hedging-and-fair-shares.md).*
@@ -151,6 +155,7 @@ The manual in `docs/` describes the current design, and has the current figures.
 
 - [The desk's tail on 32 vCPUs](desk-tail.md)
 - [Where the main job's time goes](where-the-time-goes.md)
+- [Figures of earlier releases](earlier-figures.md)
 - [Baseline](baseline.md)
 - [The main job, from submission to publication](main-job-speed.md)
 - [The first run, and new expressions](cold-start.md)

@@ -26,6 +26,24 @@ A batch run fixes its range at submission, so that its window numbers keep their
 - Embedding the changed calendar in each definition would add 59 KB to every XNYS run. A definition holds the list of edits.
 - A stream that read only flows had no clock: its inputs are complete up to their next window. Once its input's calendar had ended, it published two hours of future windows in two seconds, and fixed the calendar through them. It now waits for the wall time unless an input shows that the time has passed.
 
+## Streams under frequent changes
+
+A stream restarted as soon as it saw a change, even an extension by next year's sessions. On saturated cores the history check changed a calendar faster than a stream could load, so it [published nothing for minutes](bugs/bug-calendar-changes-stall-stream.md).
+
+| option | outcome |
+|---|---|
+| Only keep the states | Not enough. Most of the time went into the new hosts' loads, which each change interrupted |
+| One feed id for all versions of a calendar | Not built. A host would still load another aggregator, now for all of the feed's streams |
+| Continue until the first changed session | Not built. A later change can alter an earlier session, and the properties that look ahead change at once |
+| **Continue through the time that was fixed at the change** | Chosen. Every version gives the same bytes until then, which was already the invariant |
+
+A stream fixes its calendar 10 s ahead when it reloads, so each load publishes all that was due at its start, however many changes follow. It keeps its states if their window is fixed, and otherwise returns to a stored checkpoint.
+
+Three things had relied on the immediate restart. An idle standby has no cursor, so it would have kept the old version's hosts for ever; it now goes by the clock. A reader of a flow could list windows that were published with sessions that its version lacks,
+so it stops at the fixed time. And a stream at the end of its calendar now checks for an extension before it fails.
+
+Seed 9102 with `HISTORY_CHECK_LARGE=1` then had no violation in 150 s at a load average of 130 to 200. A current stream still waits once for the new hosts' lookback. Loading that during the 10 s would hide it, and is not built.
+
 ## Caches
 
 A block of bars or of a column reaches beyond the frontier, so its id, and a live feed's, include a hash of the changes. A change therefore empties those caches for one calendar. Hashing only the sessions that a block reaches would save one refill a year, and was left out.

@@ -133,3 +133,16 @@ role's CPU-seconds since its start, and in parentheses those of its compilers.
 
 **Profiles make the compilers start sooner, not work less.** The total fell by about 3%, and the coordinators compiled more. The streams' first window came 1 s sooner, in one trial. A
 cache that users could record without a real load would gain less, so none was added. Only a JDK that caches compiled code can remove this cost.
+
+## Partitions in the sample
+
+In three alternating trials, e2ee3234 ran `intraday` cold in 2.6 to 2.7 s, and release 0.5.0 in 1.9 to 2.1 s. The sample has 1,000 keys, and blocks are partitioned only from 1,024 on, so the warm-up had never run the code that writes and reads real intraday blocks.
+Its flow with minute bars now has partitions. Two pairs ran side by side on 8 vCPUs each of a busy machine, and changed their cores between the trials:
+
+| | cold run, s | the workers' CPU-seconds in it | in each of the next ten runs |
+|---|---|---|---|
+| before | 3.24; 3.59 | 16.2; 18.6 | 3.9; 4.1 |
+| with partitions | 2.76; 3.33 | 13.7; 17.7 | 4.0; 4.0 |
+
+That is 5 to 15%, and does not explain the whole loss. A cold `daily` run's profile had 13 CPU-seconds: 4.7 in the compilers, 1.2 in the scan, 1.2 in writing segments to the host cache and 0.8 in the collectors. The speed of Polars allows 7.6.
+The warm-up still runs no stage, and the two workers used about 70 CPU-seconds during an import of 30 s.

@@ -43,6 +43,23 @@ A worker that may be a spare still starts with 16 MB.
 At first the thread mapped the whole committed heap, as in the table. An idle worker then held a third of its heap, and a restarted one spent 4.6 CPU-seconds on it. Now the
 thread starts once 96 MB have survived a collection, and maps six times what has survived.
 
+## The heap's size
+
+Every worker of the desk reached its heap's limit of 8 GiB within 25 s, although it then used 3 to 5 GB. G1 starts marking when the heap is nearly full, and after the marking it keeps `MinHeapFreeRatio` free. With 35%, each cycle grew the heap.
+
+These trials had half of the desk's runs and streams on two workers and 16 vCPUs, without faults. The last two rows are the workers of one trial, which was 15 s longer.
+
+| options | resident, GB | pauses | their sum, s | longest, ms |
+|---|---|---|---|---|
+| `MinHeapFreeRatio=35`, both workers | 9.3; 9.3 | 113; 113 | 3.7; 3.2 | 238; 151 |
+| **`MinHeapFreeRatio=10`** | 6.8 | 176 | 3.5 | 130 |
+| 15, and `MaxHeapFreeRatio=40` | 6.9, and then 5.7 | 176 | 3.3 | 71 |
+
+The first row's sums include a heap dump's 0.15 s. A heap that shrinks was rejected, because it would grow again at a failover, into pages that are not mapped.
+In four whole desks the workers then took 39 to 42 GB with their host cache, against 49 to 50.5. Pauses were 54 and 26 ms of the slowest interactive runs in two of them, as before.
+
+A heap of 6 GiB or more also has its initial third mapped while the worker is idle, at 160 MB a second. Such a host has memory to spare, and a smaller one keeps the earlier rule. Its gain was not measured alone.
+
 ## What is left
 
 - **Slow page faults.** In one trial on a very busy machine, two workers' heaps grew faster than their pages could be mapped. Pauses reached 1.2 s, with 0.5 s of system time and 0.03 s of user time,

@@ -56,9 +56,15 @@ The options were compared by reasoning, and only the chosen ones were built.
 | From the start of a restore of 2.8 GiB until it served reads | 25 s, and 20 results were read and equal after 34 s |
 | Until its end, with a kill of the restore and all nodes in between | 66 s |
 
+A later trial had the full rates of the interactive, sweep, risk and live classes, with the nodes' directories in memory for lack of disk. The backup grew by 36 MiB/s for 0.56 cores. Its age had a median of 2.1 s and a maximum of 5.0 s, and it lacked 1.3 s at the end.
+
+One trial then had all classes, on an idle machine of 32 vCPUs. The first backup of 6.2 GB and its first round took 16 s. Over the next 72 s, of which 25 were the warm-up, the backup grew by 48 MiB/s for 0.76 cores. Its age had a median of 2.5 s and a maximum of 7.5 s, and it lacked 2.3 s when every process was killed. That kill also ended the desk before its report, and the backup was not restored.
+
+A restore used to end when a store failed. It now lists the stores again for each page of blobs, and accepts as few copies as a write does. Waiting for the store was rejected, because `cluster up` is refused during a restore, so nobody could start it.
+
 ## What is left
 
-- The whole desk writes about 100 MB/s, and has not run beside a follower. A bucket at a distance has not been tried either.
+- The whole desk has run beside a follower for only 72 s. A bucket at a distance has not been tried.
 - A follower's start marks every referenced blob and uploads whole checkpoints, which takes minutes after a year. It could resume from its last commit while the coordinators still have the log.
 - Workers wait for the end of a restore. They could start at once, but their runs would fail if the restore were then interrupted.
 - The heap holds about 200 bytes for each pack, and small packs are merged only when they are half unused.

@@ -22,8 +22,25 @@
 
 In the last restart, the first shard led 16 s before the last one. That spread points to the replay of up to 100,000 commands since each shard's snapshot, which does not grow with age, but it was not profiled.
 
+## Lookups in a large state
+
+While `YearBenchmark` seeded one coordinator, its rate fell from 3,200 to 800 runs a second by 5 million runs, and a submission then timed out. The machine was overloaded, but the process also read 570 MB/s from the page cache. A shard's filters and indexes had 11 MB, and those of all groups no longer fitted the block cache of 128 MiB. Each miss read a table's whole filter.
+
+They are now partitioned, and have priority in the cache. One shard's 11 tables were rewritten in both layouts, and one thread looked up random keys, half of them absent. These are the ranges of three alternating trials, in µs of CPU time:
+
+| The shard's cache | Stands for | Whole | Partitioned |
+|---|---|---|---|
+| 16 MiB | 5 million runs and nothing else | 9 to 16 | 19 to 32 |
+| 8 MiB | 10 million | 137 to 150 | 24 to 30 |
+| 4 MiB | 20 million | 1,350 to 1,430 | 19 to 27 |
+
+So a lookup that reaches the tables of a small state costs up to twice as much, and no longer grows with age. A larger cache would only have moved the limit. Existing tables keep their layout until they are compacted.
+
+The aged cluster of that build, with 1.85 million segments and about 5 million runs, restarted its coordinator in 4.3 to 4.9 s. The count is inferred from the state's size, because the first seeding printed none. Seeding took 50 minutes on the busy machine, so 10 million were not reached.
+
 ## What is left
 
+- No cluster was seeded again with partitioned filters, and the rate of commits was not measured with them.
 - The runs have no publications, which add about 300 bytes for each blob.
 - The runs of release 0.5.0 keep their whole definitions.
 - A stopped stream's last windows and roll-ups are not merged.

@@ -342,3 +342,5 @@ all fell within faults that damaged the bucket's downloads. No fault struck at t
 On 4f7533a2, `SimulationSweep` had no failure in 50,000 seeds, and `bin/check-mutations` caught all 33 mutations. `FaultHistory` ran for 290 s against
 three machines of 4 vCPUs with TLS, with 4 partitions of 20 s, two of them one-way, a power loss of one machine and 2 of all. It had no violation or
 warning in 12,209 commits, and its longest recovery took 24.2 s.
+
+The [final checks of release 0.6.0](history-check.md#the-final-checks) are recorded with its independent test.

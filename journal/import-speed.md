@@ -73,3 +73,28 @@ The cluster uses 86 to 92 CPU seconds, and 8 cores have 80 in 10 s:
 Of these, 13 are fixed by the formats: Snappy once, and SHA-256 of the file once and of the segments four times. The disk is a second bound. No segment can be written before the last row is read (5.4 s), and then 5.5 GB go to one disk at 1.0 to 1.4 GB/s, with the disk 80 to 98% busy. Starting and ending take 1.4 s.
 
 Not tried: writing the segments of time-ordered files while later rows are read, compiled code from an ahead-of-time cache, and overlapping the upload of a bundle or from Python. [Import formats](import-formats.md) continues with CSV and Feather.
+
+## Release 0.6.0
+The target was half of 0.5.0's time for 100M rows. It is missed, and the importer's pipeline was not changed. Only 30M rows of `intraday` were timed, to fit 5 GB of disk: through the command line, on 8 vCPUs, with three alternating new clusters and a disk that had other work.
+
+| | 0.5.0 | Now | Now, with the cluster in memory |
+|---|---|---|---|
+| First import, s | 7.5, 7.5, 8.1 | 8.6, 8.1, 7.5 | 7.8 |
+| Second import, s | 4.4, 4.3, 4.1 | 4.8, 4.8, 4.5 | 4.0, and a third 3.8 |
+| Its reading, s | 1.7 to 1.8 | 1.6 to 1.7 | 1.6 |
+| Its storing, s | 1.6 to 1.9 | 2.1 to 2.3 | 1.5 |
+| Its CPU seconds: gateway; all | 15 to 17; 23 to 25 | 14 to 15; 24 to 25 | 15; 23 |
+
+So a warm import is about 9% slower than before. The loss is in storing, and disappears without a disk. I attribute it to the [order of writes](../docs/formats/store.md#order-of-writes), which syncs a segment every MiB, but did not isolate that.
+
+Half would be 2.1 s, and two bounds are above it. Three copies are 1.65 GB, which this disk took 1.6 s to write even under 0.5.0, and the command needs 0.7 s besides. And 24 CPU seconds are 3 s on 8 vCPUs. A profile of two imports has no part that would halve them:
+
+| Gateway | ns a row |
+|---|---|
+| Decoding and converting, of which Snappy 49 | 99 |
+| Sorting, packing and spilling runs | 87 |
+| Reading partitions | 70 |
+| Writing segments | 75 |
+| Receiving, storing and hashing the upload | about 70 |
+
+The two phases could overlap, even with late rows. No row is known before its event, so a file in the order of known times that is read *backwards* completes its partitions from the newest on, and the statistics of its row groups say when. That would hide the disk behind the CPU and save most of the spill, which I estimate at a quarter of the time. It was not built: the client must then upload backwards too, an error must still name the first bad row, and the result would still miss the target. Writing late rows as segments of their own would slow every scan instead.

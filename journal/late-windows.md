@@ -42,13 +42,18 @@ The rows have several changes and other machines, so they do not say what one ch
 Under root, `ThreadPriorityPolicy=1` runs the compilers at nice -4, above every stream. They now run at 0, as they do for other users. That was not measured alone.
 Each node is its own scheduling group of the kernel, so nice values order threads only within a process.
 
+## At 22e0e697
+
+Two whole desks had a lag p99 of 0.14 and 0.30 s, and recovered in 10.3 and 9.3 s. Both were under 0.25 s within a second of the burst's end, and then had one late second each.
+
+| trial | second | lag, s | largest phase |
+|---|---|---|---|
+| seed 541 | 47 | 0.31 | staging, 142 ms |
+| seed 542 | 46 | 0.25 | a collection, 95 ms |
+| seed 542, before the burst | 26 | 0.33 | `commit` 91 to 113 ms and `fsync` 25 to 51, on all three workers |
+
 ## What is left
 
-- **Recovery.** The windows that miss it take 0.26 to 0.39 s, after a typical 0.09 to 0.11. Less of any phase helps: the repair's pace, the collections, or the hosts' last fold.
-- **The first window on a new machine.** Its first touch of memory is slow, and a host's load then took 9 to 26 s instead of 4 to 6. The reads of a lookback also share connections and virtual threads
-  with the batch runs' first downloads. On an idle machine the fold took 3.7 s, and in a process of its own 1.9 s. Its steps are built and encoded on one thread.
-- **Memory.** The workers' heaps reach their limits, 34 GB in all, and the host's cache takes 15 GB. A worker's streams and steps are 1.1 to 1.3 GB of live data, and 2.7 GB when two workers remain.
-- **CPU time of the live load.** No trial on a quiet machine has measured it since these changes. One on a busy host took 5.3 vCPUs, and there a feed batch took 1.8 times its usual CPU time.
-  A third of all requests are the two with which a leader confirms its term for a read.
-- **A slow recovery in the history check.** With seed 7341, on a machine with a load average above 200, a stream with states and the stream that reads it lagged by 82 and 75 s after the last fault (S3). Both caught up
-  later, and no value was wrong. The first restarted on a changed calendar about every 10 s meanwhile. The cause was not traced, and the trial was not repeated on an idle machine.
+- **Recovery and lag.** One collection or slow sync in the last 8 s decides the recovery, and one late second of 27 the p99. A surviving worker has a mixed collection of 35 to 70 ms every one or two seconds, and the longest take 100 ms or more. Copying objects is most of each, and evaluators' rows are the largest allocation.
+- **The burst.** A partition's host needs 0.09 CPU-seconds a second, and 0.55 in the burst: 55% for revisions, 23% for applying rows on one thread, and 20% for new bars. No method has over 7% of it.
+- [The first window](first-window.md#what-is-left) and [the CPU time](live-path-cost.md#what-is-left) have their own entries.

@@ -138,9 +138,37 @@ acknowledgement was 0.59 s in two trials, against 2.7 s in an earlier one that a
 The whole desk on an idle machine, at bd8bfa31, had a lag of 0.36 s at p99 and recovered from the burst in 6.6 s. The targets are 0.25 and 5 s. With one store, half of the batch load and only the
 workers' faults, one trial had 0.14 and 0.3 s. I suspect the three sequential syncs of a window, and the three JVMs that restart just after the burst.
 
-The live load alone does not fit in 2 vCPUs. Its profile is flat: hosts take about 0.7 cores, the coordinators' messages 0.6 and compilation 0.5. Not tried:
+The live load alone does not fit in 2 vCPUs. At da1a56b8, 70 s after the first stream on 16 reserved vCPUs, it took 3.3, and its profile was flat:
 
-- one scan for all series of an input, which would save about 12% of the hosts' time;
-- a packed format for feeds;
-- fewer Raft commits a step;
-- a lower CPU weight for a restarted worker's compilers.
+| work | vCPUs |
+|---|---|
+| hosts, both copies | 0.46 |
+| streams, of which a third is the kernel's wake-ups of their 500 threads | 0.38 |
+| the workers' messages, virtual threads and collectors | 0.48 |
+| coordinators, of which 40% is reading and answering messages | 0.67 |
+| gateways: feed batches, subscriptions and compaction | 0.53 |
+| stores | 0.45 |
+| compilers in all roles | 0.30 |
+
+| option | outcome |
+|---|---|
+| Confirm a leader's term with one peer instead of both | Not built. I estimate 0.05 vCPUs from the profile, and every read would lose the faster of two answers |
+| Evaluate a worker's streams on a few threads | Not built. It would save up to 0.12 |
+| A packed format for feeds | Not built. Decoding is 0.03 |
+| Fewer Raft commits a step | Not built. The logs' writes and their application are 0.18 in all |
+
+Together these would leave about 2.9. Two vCPUs would need fewer processes or fewer messages in every role.
+
+## Streams alone in release 0.4.0
+
+One trial of `--classes live --recorded-minutes 6 --warm-up 30 --seconds 45 --faults workers` on 32 idle vCPUs had a lag of 57 ms at p50 and 119 at p99 before the burst, and 74 and 458 from the burst on. It recovered at once. The first window took 1.9 s at p50, and all nodes 6.6 vCPUs and 29 GB.
+
+Each figure below is from one run of that release.
+
+| Benchmark | Measure | Target | Result |
+|---|---|---|---|
+| `LiveBenchmark --phases steady --warm-up 20 --seconds 40 --replays 3` | One stream's lag p99 | 50 ms | 43 ms |
+| | Three replays, times real time | 50 | **37**, 51, **45** |
+| `LiveBenchmark --watchlist 300 --narrow-streams 20 --phases steady,join`, after 6.5 hours at 2,000 events/s | A new stream's first window | 2 s | 0.65 to 1.9 s |
+| `SessionStreamBenchmark --recorded-minutes 4200 --feed-rate 2000`: ten sessions at a 75th of the desk's rate | First window, cold; shared; failover | 60; 5; 2 s | 4.8; 2.1; 0.2 s |
+| `LiveSessionBenchmark --feed-rate 15000 --partitions 4 --segment-seconds 30` | A host's records; its heap, over 6.5 hours | no growth | 120 MB; 103 to 126 MB |

@@ -28,6 +28,6 @@ A second key space inside the evaluator would allow time series of any group, bu
 
 ## What is left
 
-- `results explain` finds a group's keys by evaluating the whole window on the gateway, so it lists none for a flow with states or input flows. Evaluating only the `key` expression would lift that, but needs the window's set of keys.
+- `results explain` finds a group's keys by evaluating the whole window on the gateway, from a checkpoint and the input flows' rows, so it lists none beyond 512 MiB. Evaluating only the `key` expression would lift that, but needs the window's set of keys.
 - The notes on keys skip input flows, live datasets and datasets of over 128 MiB. An index of each dataset's keys would remove the limit.
 - A lookup is never split into key buckets, and a restated one is never a shared column.

@@ -35,6 +35,6 @@ The catalog's state was 551 MB, of which each coordinator has a copy.
 ## What is left
 
 - The benchmark's segments have 16 rows and are imported, so it has neither a year of tombstones nor of late rows. `YearBenchmark` runs the desk beside them, but its segments are in a dataset that the desk does not read. They were seeded in two halves whose times overlap. It still needs a run with the whole desk and 10 million runs, on an idle machine.
-- A read examines the bounds of every page, 14,000 a year. A task lists all segments of its range.
+- A read examines the bounds of every page, 14,000 a year. A task lists all segments of its windows and their lookback. Past 40% of the heap it stops, and the existing replanning tries an eighth of the windows. A lookback that is too long by itself fails, since block ids hash all its segments.
 - A gateway's first compaction of a dataset walks its manifest, in parts. The position is not stored.
 - Segments of late rows from release 0.5.0 have no level, and are not merged.

@@ -7,7 +7,7 @@ This continues [one budget for a host's cores](host-budget.md). The machine had 
 In the [whole desk](where-the-time-goes.md), a third of the machine was idle while a risk run spent half of its time throttled. `CorePool` removed half a thread whenever one had waited in the run queue, and added that much only once all had
 not. By that rule, a chance of 30% of such a wait leaves 2.3 threads, and bursts of streams, collections and compilers give that chance beside idle cores. It then subtracted the short threads again.
 
-The pool now reads the idle time of its processors, and aims at 10%. That needs no shared state either. Always running the worker's share at a low priority was not tried: each node is its own scheduling group, so a priority does not protect other nodes.
+The pool [then](host-core-count.md) read the idle time of its processors, and aimed at 10%. That needs no shared state either. Always running the worker's share at a low priority was not tried: each node is its own scheduling group, so a priority does not protect other nodes.
 
 A run had once published nothing for 4 minutes on a saturated host. Two causes were possible by reading: one thread at a low priority, and a turn of 20 ms only every 4 s. Long runs now get as many threads as give them an eighth of the
 worker's share, and a turn within 1 s. **That failure was not reproduced, before or after.**
@@ -118,10 +118,55 @@ and then 1 to 20% of a core. A worker gets about half a core for some 7 runnable
 A client now cancels an abandoned bulk call, and its server drops the reply unread. A queued scan or column is dropped 3 s after its last reader, which covers an owner's polls. `OwnerChangeBudget` counts episodes and not requests, because one pause fails
 all requests at once, and a budget for each would make most of them wait. All three have unit tests, and no measured gain.
 
+## Light users in a backlog
+
+The benchmark of [five times the capacity](#five-times-the-capacity) then ran with the handling of backlogs, with two or three clusters at once on 4 cores each of a busy machine. Cells are ranges over steps of 15 s.
+
+| build, seed | closed loop | runs a second: peak; the most afterwards | light p50 in the peak | slowest light run: peak; while the queue drains | lag p99 |
+|---|---|---|---|---|---|
+| da1a56b8, 1 | 3.4 | 2.7 to 5.3; 8.8 | 0.45 to 0.99 | **50; 44** | 0.36 |
+| da1a56b8, 2 | 1.9 | 3.5 to 5.5; 5.8 | 0.27 to 0.79 | 2.3; 0.64 | 0.31 |
+| 3f3aebbb, 2 | 2.2 | 3.8 to 5.2; 7.1 | 0.41 to 0.84 | 2.3; 0.78 | 0.29 |
+
+Before the peak, a light run took 0.15 s and at most 0.29. In the first trial it already took up to 13 s there, on cold JVMs. Two further trials of 3f3aebbb, with the seeds 1 and 3, were stopped at a time limit before they printed a result.
+The last trial had **no election** in 210 s, although its coordinators shared the saturated cores.
+
+The restarted worker no longer raises the light users' median to 2 to 4 s. But in one trial, seven steps in a row had a light run of 12 to 50 s. A preferred run got a reserved slot only if it was first in the fair queue. With 280 heavy users, the virtual
+time hardly moves, so a light user who has had three runs is behind all who have had none. `FairnessTest` reproduces that, and preferred runs now go first. **The benchmark has not confirmed that fix,** since the seed with those waits was one of the stopped trials.
+
+Both targets are still missed. In the peak, the coordinators take 0.9 to 1.1 of the 4 cores and the gateway 0.55 to 0.75, and the workers get 1.0 to 1.9. With the feed and streams and few runs, those two already take 1.0. Their profiles are
+flat: half of a coordinator's time is in reading and answering requests. A light run's mean path of 299 ms had 121 of waiting for a core, and 47 of evaluation. The runs that arrive before the backlog is noticed keep their priority, which the first step shows.
+The closed loop runs on cold JVMs, so it understates the capacity: the peak completes more runs than it.
+
+## 120 workers on 32 cores
+
+`DeskThroughputBenchmark --summaries --concurrency 64 --warm-up 30 --seconds 20` ran at 7f2b0368 on an otherwise idle virtual machine, alternately with 4 workers and 120. No run failed.
+
+| seed | runs a second: 4; 120 workers | steal over each trial |
+|---|---|---|
+| 1 | 6.3; 14.5 | 36%; 26% |
+| 2 | 21.6; 21.0 | 4%; 0.2% |
+| 3 | 21.9; 14.3 | 0.3%; 5% |
+
+The only trial of 120 workers without steal reached 96 to 97% of the rate of 4. Whether steal explains the 65% of the third pair was not tested. The spares added about 18 GB.
+
+## The campaign with scalar kernels
+
+In 374 thread dumps of the seed 9203, about 85% of the running tasks were in the emulated Vector API, in four loops. Since f64112a2, a worker without the optimizing compiler runs scalar translations of them. Each seed then ran once for 240 s,
+without a bucket. Other work shared the 4 cores at a load average of 90 to 220, so that the campaign got about 2 to 3 of them.
+
+| seed | da1a56b8 | 440328bc |
+|---|---|---|
+| 9201 | passed, with 2 runs that failed at their deadline and were retried | **`CLIENTS_FINISH`** for one run with the lookback of 40,000 bars |
+| 9202 | | passed, with 2 warnings |
+| 9203 | `CLIENTS_FINISH`, while it was dumped every 4 s | passed |
+| 9204 | | passed, with 5 warnings |
+
+The seed 9201 then ran once more at f5eb8f00, on 4 cores that were its own except in the last minutes. It passed, but narrowly: the run with that lookback failed twice at its deadline, and succeeded after 246 s.
+Starting JVMs and compiling their code takes about 40% of the campaign's CPU time.
+
 ## What is left
 
-- Measure the handling of backlogs with the command above.
-- The campaign needs scalar kernels where the optimizing compiler is missing or has not run yet, which would also help every restarted worker, or fewer runnable threads in a worker that rebuilds its streams.
-- 120 workers against 4 on 32 cores was not run: `DeskThroughputBenchmark --summaries --concurrency 64 --cluster-options '--workers=120'`.
+- Since the scalar kernels, only the seed 9201 has run on 4 cores of its own, and none with a bucket. A warm-up that outlives its attempt would remove the remaining failure.
+- Repeat the seed 1 of the overload benchmark. Demoting the queued runs when a backlog begins should shorten its first step.
 - Planning should wait in the users' queue too, or run at a lower priority than short tasks.
-- Coordinators have no reserved cores, and no trial counted their elections on a saturated host.

@@ -21,11 +21,24 @@ A table of 3,000 keys and 60 bars takes 26 to 42 ms through a function that does
 
 Two things needed care. bubblewrap's `--die-with-parent` fires when the starting thread ends, so one permanent thread starts all sandboxes. A child that the host kills must not fail the run, so SIGKILL and SIGTERM retry the task unless the CPU limit was reached.
 
+## The cost of a call
+
+Of the features that `FeatureBenchmark` times, this stage is the slowest. `sandbox.py` was driven without bubblewrap, and its variants alternated. These are the CPU times of a call in ms, as the range of three means of 20, on a busy virtual machine:
+
+| Function | Before | The parent has run common pandas operations | Also without `mmap` for arrays |
+|---|---|---|---|
+| Nothing, on 3,700 keys and 20 bars | 31 to 34 | 30 to 33 | 28 to 34 |
+| The PCA on 70 keys | 54 to 56 | 46 to 48 | 44 to 46 |
+| The PCA on 3,700 keys | 72 to 80 | 64 to 72 | 61 to 68 |
+| Ranks and a merge, which the parent has mostly not run | 114 to 122 | 111 to 114 | 104 to 108 |
+
+Running the operations ten times gained nothing more. An empty call has 2,000 page faults, and the PCA 4,500. Only a process that served several windows would avoid them, and it could carry data between those windows.
+
 ## What is left
 
 - The pinning of CPU features has been run on one processor model only.
 - Outputs are numbers for keys of the table. A function cannot return strings, new keys or a state.
 - A function that imports a large library pays for that import in each call. The header could name modules for the parent to load.
-- The calls' memory is an estimate with a limit of its own, which the scheduler and the launcher's sizing of heaps do not know. Up to 8 idle sandboxes are not counted.
+- The scheduler counts a fixed 128 MiB for a task's sandbox, and nothing for a stream's. Only the worker knows a function's measured memory, and the launcher's sizing of heaps ignores it. Up to 8 idle sandboxes are not counted.
 - The generated flows call one function, and by default the test has one seed.
-- The planner assumes 5 µs a key and 100 ns a cell, whatever the function does.
+- The planner assumes 12 ms a call, 5 µs a key and 100 ns a cell, whatever the function does.

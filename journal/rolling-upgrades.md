@@ -44,10 +44,14 @@ Both gateways were restarted four times in one trial on 16 vCPUs of a busy machi
 
 An earlier trial ran while the machine was out of memory, and lagged by up to 49 s before any restart. Once it had caught up, a pair without a drain gave 15.6 s, and a drain 2.0 s. The drain and the pause were not measured apart.
 
+## The whole procedure under the desk's streams
+
+`benchmarks/rolling_upgrade.sh` builds the second release, and upgrades a cluster with the whole feed, 500 streams and 0.6 interactive runs a second. In two trials, no run or stream failed. The greatest lags were 0.97 and 1.39 s, both in the 10 s in which the second worker was drained and restarted. The gateways' restarts stayed under 0.41 s, and the raise, which only the second trial's load outlasted, under 0.36 s.
+
 ## What is left
 
 - No two real releases exist that work together. Nothing but the benchmark checks the [rules for the next one](../docs/formats/versions.md#neighbouring-releases).
 - Only coordinators know the level. The release that first needs it elsewhere must add it to the heartbeat's reply.
-- Only the gateways were restarted under the desk's streams, and without its batch runs.
+- No upgrade has run beside the desk's sweeps, risk, minute or large runs.
 - A gateway that is killed, or stopped without a drain, still delays subscribers by seconds if the next one is cold.
 - A cleanly stopped coordinator still [cannot vote](bugs/bug-restart-beside-down-coordinator-has-no-quorum.md) while another of three is down.

@@ -39,7 +39,7 @@ A model imported 81 variants of these files, and sent 996 random exports through
 
 ## What cannot be fixed
 
-In each case two valid inputs with different meanings have the same bytes. A specification that is stored with each source could decide the last four; it was not tried.
+In each case two valid inputs with different meanings have the same bytes. [Specifications](source-specs.md) store only flags, so they do not decide these: the first, second and fourth were reproduced with one. But a remedy is then needed only once.
 
 - A file that is byte for byte an export of the strings `"9.5"` gets a string column, with a note. Strings lose nothing, and a flow that computes with them does not compile.
 - Integers after unknown markers stay text, because `I`, `4` and `7` are also trade conditions. A single JSON string such as `"9.5"` stays text with a note.

@@ -21,7 +21,7 @@ So the number of serial writes mattered, and little else. A sweep also wrote its
 
 - **The fence reads the leader's clock.** It had logged an empty command only to get a time after all earlier tokens. `ReadRequestFence` gives the time that the next entry would get, the last logged time, and the stamps of the targets. An overtaken request is therefore still refused before its run starts.
 - **Reservations are in the memory of the catalog's leader.** They last for milliseconds, and need an order, not durability. The price is that a change of that leader forgets the submissions under way, so a user can exceed a run quota by those.
-- **One command, `PutEntries`,** writes the name, all versions, the streams and `@latest`, while the run executes.
+- **One command, `PutEntries` (now `RecordSubmission`),** writes the name, all versions, the streams and `@latest`, while the run executes.
 - The reads of access rules, seals, the cluster's load and the quota's usage overlap.
 
 | option that was rejected | why |

@@ -39,7 +39,7 @@ The scan was 36% of the workers' time, the compiler 14% and the collector 11%. T
 | **On many hosts, all per-key parts of a minute flow run in its buckets** | By the plan, a task of 20 sessions gets 44 MB for its short lookback, instead of 220 MB or more of bars. It was not timed by itself |
 | **A run's own column starts its blocks at the run** | With aligned blocks of 1,024 windows, three in four runs of 20 sessions spanned two, and repeated 26 sessions of warm-up. It was not timed by itself |
 | **A task with one thread evaluates a prefix after 0.3 s** | On 1,000 nodes, a large run had waited 10 s for its bars and then evaluated for 8 s. It was not timed by itself |
-| **A silent owner on the same host is replaced after 0.2 s** | The slowest interactive run of one desk had waited 1.5 s for a paused worker. It was not timed by itself |
+| **A silent owner on the same host is replaced after 0.2 s** | The slowest interactive run of one desk had waited 1.5 s for a paused worker. It was not timed by itself. At a load average of 190 it replaced healthy owners, so that a second worker scanned their blocks. It now spares an owner that is new or has recently been late |
 | **The compact row graph is deleted** | Stages have replaced it in buckets. A verification still evaluates buckets by rows, and now keeps their whole lookback, for which it had always reserved the memory |
 
 ### Sharing later
@@ -72,6 +72,17 @@ Over ten minute runs it took 666 ms a run instead of about 350, and 466 after a 
 
 **Prefetching the cells of `ffill`'s revisions** (the same commit) took that part of a large run from 0.64 to 0.54 s, under 1% of the run.
 
+**Decoding a column's exceptions after its codes,** instead of testing each row, left a scan of minute bars at 1.4 s for 8,064 rows of blocks, and was reverted. That scan costs 27 ns a cell, of which transposing and encoding the block are 47%, decoding 18% and finding the rows' bars 19%.
+
+**Warm-ups are not the loss that I took them for.** These are one thread's core-seconds for the same generated runs, cut into slices of three lengths, with equal checksums:
+
+| class | 1,260 windows | 210 or 115 | 105 or 50 |
+|---|---:|---:|---:|
+| interactive, 30 runs | 0.43 | 0.38 | 0.42 |
+| risk, 4 runs | 4.1 | 4.2 | 4.3 |
+
+A shorter slice has fewer keys in its universe, which pays for its lookback, and stages work in chunks anyway. So handing a warm-up on to the previous slice was not built. It would not help a large run either, whose slices are separate tasks on several workers.
+
 ## What was estimated and not built
 
 | design | estimate from the profile |
@@ -79,16 +90,13 @@ Over ten minute runs it took 666 ms a run instead of about 350, and 466 after a 
 | Blocks that store each key's bars together | 9% of a minute run. Rows, which large and daily flows read, would need the transposition instead |
 | A large run's first releases on other threads, ahead of one panel | 9% with three tasks, since both sides read and fill the price. The panel alone would take as long as a task does now |
 | A slice that hands its warm-up's first releases to the slice before it | 12% of a large run, and 4% of an interactive one |
-| One plan for ten members of a sweep, which already share their signal as a column | 15 to 20% of a member: its reads. It needs the scheduler's [groups](sweep-groups.md) again |
 | Cached copies of blocks with only a universe's keys | 10% of a daily run when warm, for 2.5 times the blocks' memory |
 | [Late rows](late-row-blocks.md) as deltas of cells | The desk's feed puts about 14 late rows in 10 s into a minute that is three hours old. If keys follow Zipf's law, their cells hold a sixth of its rows, and a newer minute gains less. Compaction also replaces the segments in the earlier block's id, so a worker would have to find that block by time |
 
 ## What is left
 
-- At a load average of 190, the timeout of 0.2 s replaced healthy owners on the same host, so that a second worker scanned their blocks. `GetBlocks.toleratesRecentDelays` should probably be true for them again.
 - `RowPool`'s refusal of new rows needs a measurement of the collector's time in a cluster, and should go if it gains nothing.
-- The five classes and `main_job.py` still need three alternating trials against release 0.5.0 on a quiet machine. In the one noisy pair, interactive runs and sweep members cost more than in that release.
-- The designs above, of which the handed-on warm-up is the largest for the desk.
+- The designs above. A later profile was as flat: of an interactive run's 825 ms, reading was 90, the result in the worker 45, the collector 34, the compiler 20 and the other nodes 270.
 - A lost worker still costs a minute run its whole stage, which is about a second.
 - Buckets stay, because many hosts, small hosts, verifications, streams and states need them.
 - On many hosts, a minute flow without a long lookback, and a large run, still fetch their bars.

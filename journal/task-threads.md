@@ -85,8 +85,7 @@ Those commits also differ in the pool of cores and in the stages.
 
 ## What is left
 
-- **A sweep's members are still evaluated separately.** They share their signal as a column, and shorter slices narrow their rows. Each still reads five columns (a third of its time in the workers), and has its own lease.
-  One plan for ten members would save about 40% by the profile, but not reach 0.10 core-seconds: the smoothing, the ranks and the control plane alone take 0.16. It needs the [groups](sweep-groups.md) in the scheduler again.
+- A sweep's members were later [joined](joint-sweeps.md).
 - **Slices repeat their warm-ups,** and the row graph has no other parallelism. The slowest interactive flows restate a cross-section under a lookback, which stages do not help.
 - **A later slice's part is staged only after the earlier slices have ended,** because a lease commits its blobs in order.
 - **A lost worker costs a minute run all its work,** since it is one task that commits after its stage.

@@ -12,6 +12,10 @@ The first trial left a second question: with columns kept on their hosts, do the
 The third trial left these, which need real links and 1,000 processes. Do minute runs still wait for bars once each partition of keys is computed on the host that keeps it? Does a coordinator's
 restart still delay submissions, now that its groups stay where they are under load? Do whole runs reach 180,000 commits a minute beside zombies? And do all checks of values pass?
 
+The fourth trial left two questions for 3 machines. Is a download over a real link held to 40 MB/s by the link, or by the Java client, which handed each TLS record to a new thread? And how long do streams wait when a
+leader on another host falls silent? Then, on 1,000 nodes: does a failover become shorter once 960 spares no longer poll for the leader, are segments still downloaded eight times, and do whole runs reach
+180,000 commits a minute beside 3,000 leases once the catalog orders a name's submissions?
+
 ## The design
 
 An idle JVM does not use its heap. So every worker of a crowded host is sized as if only the active ones existed, and the others are spares of 160 to 190 MB. A host of 8 vCPUs then has one
@@ -145,13 +149,77 @@ later run of the same definition is already the latest. A blind write was reject
 
 Thread dumps show the next limit. Most waiting requests of a gateway are at the monitor in `FlowRegistry.registerRuns`, under which each one reloads the name's versions and looks up its version's first run.
 
+## Three machines
+
+Three machines of 8 vCPUs, with TLS and a round trip of 1 ms, compared da1a56b8 with ccec903b.
+
+**Submissions of one name.** `RecordSubmission` replaces the comparison of the entry: the catalog checks the gateway's last cached version, and appends the submission itself. A known definition then needs one command and no lock.
+Grouping a gateway's requests was rejected on paper, because each has its own fence. Only new definitions still take turns, for their numbers.
+`CommitRateBenchmark --flows 3` finished 124 runs a second before, and 480 afterwards, once each. That is 16 slots held for 33 ms, so a busy worker now gets four tasks of under 10 ms for each slot. That change has no measurement of its own.
+
+**A silent leader.** By its code, each node without a leader asked all 5 coordinators every 20 ms, which is up to 250,000 requests a second during an election on 1,000 nodes. A call to a silent leader waited 1 or 2 s for its timeout.
+Active nodes now keep a long poll at each coordinator, and spares retry later. Followers wait 360 ms for a leader on another host instead of 750. One on their own host keeps the longer time, since its death closes the connection.
+Each coordinator was paused once under 60 streams. The worst windows took 0.67, 0.92 and 0.54 s before, and under 0.1, 0.40 and 0.40 s afterwards. Spares also no longer lengthen the workers' report interval from 60 ms to 300.
+
+**Downloads: a wrong guess.** Under TLS, the Java client's watchdog starts two threads for each record of 16 KiB, which seemed to explain 40 MB/s. ccec903b reads ahead instead, and was reverted.
+
+| 32 to 38 MB over one link | MB/s, median |
+|---|---|
+| the Java client, before and with reading ahead, in 3 alternating processes each | 125 to 140 for both |
+| curl | about 120 |
+| a raw socket: one connection; four; one with a receive buffer of 128 KiB | 166; 285; 88 |
+
+So the link limits one connection. Four connections would gain at most 0.1 s of the largest result on an idle link, and nothing on a busy one. They were not built.
+
+**Segments.** The host cache drops a segment first, and after 15 idle seconds, which suits stores on the same host. With several hosts, the parts of scans now go to the disk cache, and idle blocks stay up to the limit.
+
+**The large run's check.** `first_release` made the reference evaluate 1,800 bars before the first record. It now skips their searches, and looks up each age's rows once. Over 400 keys, that took 24 CPU-seconds instead of 69, with equal values.
+
+## Trial 5
+
+The machines, load and faults were those of trial 4, with the seed 803. The build was e2ee3234 with the tiny tasks of 1f2b6474, and from the second commit test on with the fix of 82458c70. A fifth client machine held the streams of the commit tests, which came first.
+
+### Commits
+
+`CommitRateBenchmark --phases 25=10,125=15,375=15,625=20,780=60` ran on four clients beside 3,100 streams. Two hosts were paused for 25 s. The first attempt **collapsed**: [wait reasons stopped the scheduler](bugs/bug-wait-reasons-stop-scheduler.md).
+
+| attempt | commits a minute | whole runs a minute among them | lag p50; p99 | failed runs |
+|---|---|---|---|---|
+| first, at 1,500 runs a second | 254,000 | 63,000 | 0.25; 0.6 to 0.7 | 0 so far |
+| first, from about 2,500 | | none for over 80 s | 332 streams stopped | some |
+| second, from 90 to 142 s after its start, with the pause | 273,000 | 90,000 | up to 4.4; 18 | 0 of 268,200 |
+| second, the last 20 s, as the streams stopped | | about 130,000 | | |
+| after the desk, on 977 nodes, without streams or pauses: the step of 3,100 a second; its last minute | 100,000; 117,000 | all | | 0 of 209,700 |
+
+The workers held 3,247 and 3,590 leases at the two ends of the second attempt's interval, and the paused ones had 185 before the pause, which is 5.7%. The shards rejected 395 stale tokens in that interval, no subscriber saw a gap, and 400 sampled runs equalled the reference in each of the last two attempts.
+So the target holds for all commits, but **whole runs reach only 50 to 70% of it**, and they delay the streams. The limit was not found. The scheduler's thread was 52 to 67% busy, and the coordinators' hosts had 20 to 30% idle. In the last attempt's thread dumps,
+most requests waited for their runs, and the others for the catalog. In the second, a live window's staging took 154 ms instead of 60.
+
+### The desk
+
+The median machine's steal was 10%, and that of the interactive clients' machine 26%, against about 2% in trial 4. **The times therefore do not show what the changes gained.** No run or stream failed, and all 12 checks passed within 5 minutes.
+
+| class | p50; p99, s | trial 4 | half of the tasks had ended; 90%; the last | largest parts of the mean path, ms |
+|---|---|---|---|---|
+| interactive | 0.92; 3.3 | 0.58; 2.0 | 0.26; 0.33; 0.33 | download 591, submission 161, staging 96, inputs 78, evaluation 76 |
+| its slowest 1% | | | | download 2,371, submission 504, inputs 479, staging 287 |
+| sweep | 7.1; 12.8 | 8.7; 9.9 | 3.9; 4.4; 4.9 | inputs 2,772, download 2,629, queue 1,718, submission 1,072 |
+| risk | 3.3; 10.9 | 2.5; 7.6 | 0.68; 1.4; 1.6 | download 2,005, inputs 495, staging 321 |
+| minute | 4.5; 15.3 | 3.0; 6.8 | 3.3; 3.6; 3.6 | inputs 3,073, submission 1,084, download 435 |
+| large | 18; 30 | 15; 24 | 12.0; 17.5; 17.5 | evaluation 8,048, inputs 5,820, download 1,359 |
+| live window | 0.23; 0.90 | 0.21; 0.71 | | inputs 100, staging 60, commit 30 |
+
+- **Failovers.** The worst windows took 2.1 s at the leader's kill, 1.0 s at the loss of power and 1.7 s at the host's destruction, against 2.1, 1.6 and 3.2. At the kill, which a store shares, that second's p99 was 0.79 s. Until the destruction, the terms
+  rose only at those faults, so the shorter timeout caused no election under this steal.
+- **Bytes.** The workers downloaded 350 GB of segments instead of 671, and fetched 569,000 blocks instead of 520,000. But the hosts still sent 57 MB/s each. The disks were 89% full, so the disk caches ended with 7 GB in all, and had 94 GB at the start.
+- **Not explained.** A minute run waited twice as long for its inputs. The first windows took 25 s at p50 instead of 1.0; these streams followed two earlier feeds and their gaps. The worst window, of 3.7 s, and three of the slowest six runs came as a paused worker resumed.
+
 ## What is left
 
-1. **The commit rate.** A run whose version is cached should validate it outside that monitor. Then repeat `CommitRateBenchmark --phases 25=10,125=15,375=15,625=20,780=60` on four clients, beside 3,000 streams.
-2. **The client's connection.** By its code, an analyst's Java client opens a new TLS connection for most runs, and downloads over only that one. Neither keeping it open nor downloading in parallel was tried.
-3. **A minute run's submission** takes 0.85 s, and once 5.2 s while a host was cut off. It probably reads segments; that was not traced.
-4. **Bytes between hosts.** Find out which flows fetch 18 blocks for each bar block that is computed, and why segments are downloaded eight times.
-5. **A coordinator's failure** still costs 1.6 to 3.2 s. Live windows wait 64 ms for their step and 56 ms for staging, although a store's write takes 2 ms.
-6. A run over the whole history and the staged bytes were last measured on 75 nodes.
+1. **Whole runs.** Find what holds them to 2,000 a second, and keep their small writes from delaying the streams' staging.
+2. **Downloads** are half of an interactive run. Key codes as a bitmap and the stored 7-byte floats would send about a quarter less. All 300 analysts share one machine's link here.
+3. **A minute run's submission** takes about 1 s, and its inputs 1.4 to 3 s. Neither was traced. Repeat the trial with larger disks, to see what the disk cache gains or costs.
+4. **Blocks between hosts.** Find out which flows fetch 20 blocks for each bar block that is computed.
+5. A run over the whole history and the staged bytes were last measured on 75 nodes.
 
 [Performance](../docs/performance.md#scale) has the commands. `sample_host.py` ran on each machine, and `summarize_hosts.py` gave the tables of machines.

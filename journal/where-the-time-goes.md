@@ -161,7 +161,58 @@ The host spent 48 to 52% of its time in user code, 5% in the kernel and 2% waiti
 one, and wait for cores in a host that is idle on average. A typical run is 5 times its limit, and its evaluation is no faster. First windows and the workers' memory became
 worse in both comparable pairs, which was not traced. The value checks of seed 613 were stopped after about 3 minutes.
 
-Two changes that are not in the product are kept as patches: [sliding moments](patches/sliding.patch), which gained 1.7 times where a change of bits needs 3, and a [longer timeout for block owners](patches/owner-timeout.patch), which is still to be applied.
+One change that is not in the product is kept as a patch: [sliding moments](patches/sliding.patch), which gained 1.7 times where a change of bits needs 3.
+
+**The value checks.** One more trial of the same product (da1a56b8, seed 700, the first on its machine, 0.2% of steal) passed all 12 checks, which took 9 minutes. Its interactive p50 and p99 were 0.18 and 1.17 s,
+and its first windows took 23 s. The slowest 1% spent 644 of 1,233 ms in evaluation, 187 waiting for cores and 145 in pauses. A run had 1.4 tasks on average.
+
+**CPU time.** One pair of `DeskCostBenchmark --sharing steady --minute-sessions 47` on 16 otherwise unused vCPUs gave these core-seconds for 0.5.0 and da1a56b8: interactive 1.31 and 0.89, sweep member 0.47 and 0.41,
+risk 10.1 and 6.2, minute 6.6 and 3.1, large 25.5 and 22.1. An earlier pair, with 8 and 16% of steal, had suggested that the first two had become slower.
+
+## 008790f9: after the host's count of cores
+
+The trials alternated with da1a56b8 on one new machine, with the seeds 701 to 703. The old commit ran first. Its first trial had a steal of 45% and collapsed, with 261 of 414 submissions failed or unread, so only the
+other two pairs compare. That order also spared the new commit the first trial on a new machine, which has always been the worst. All other trials had at most 0.1% of steal in their measured seconds, but the
+vCPUs of the new commit's first trial waited 412 s for the host at other times.
+
+| seconds | da1a56b8, seeds 702; 703 | 008790f9, seeds 701; 702; 703 |
+|---|---|---|
+| interactive p50, against a limit of 0.04 | 0.19; 0.21 | 0.20; 0.15; 0.18 |
+| interactive p99, against 0.10 | 0.62; 0.73 | 1.33; 0.59; 0.51 |
+| sweep, against 0.19 | 6.9; 8.3 | 12.1; 3.9; 6.8 |
+| slowest risk run, against 0.50 | 3.0; 5.3 | 4.4; 2.3; 7.2 |
+| slowest minute run, against 0.09 | 2.3; 1.4 | 2.0; 3.2; 1.6 |
+| slowest large run, against 0.41 | 11.5; 14.0 | 19.1; 9.1; 13.5 |
+| lag p99 | 0.19; 0.43 | 0.28; 0.35; 0.18 |
+| recovery | 0; 2.5 | 6.5; 0; 12.4 |
+| feed acknowledgement | 0.31; 0.46 | 1.13; 0.33; 0.35 |
+| first window | 13.6; 1.3 | 1.2; 5.2; 0.97 |
+| workers' memory, GB | 51; 48 | 41; 39; 41 |
+
+The five slowest of the new commit's 450 interactive runs took 1.42, 1.33, 1.02, 0.80 and 0.67 s, so the pooled p99 is 0.67 s, and one more slow run would have made it 0.80. The old commit also met 0.75 s in both
+comparable trials, so a part of the gain over the previous table's 0.86 s comes from the seeds and the machine.
+
+| phase of an interactive run at 008790f9, ms | middle half | slowest 5% | slowest 5% at da1a56b8 |
+|---|---|---|---|
+| whole wait | 211; 162; 180 | 882; 459; 469 | 581; 634 |
+| computing: evaluation | 74; 63; 69 | 117; 98; 140 | 156; 167 |
+| sending: download | 30; 27; 29 | 49; 63; 61 | 60; 80 |
+| on disk: the stores' fsync | 14; 6; 8 | 433; 143; 60 | under 46; 147 |
+| waiting for a core | 32; 17; 22 | 42; 54; 70 | 122; 119 |
+| submission | 26; 22; 24 | under 42; 20; 27 | 53; 29 |
+
+| mean seconds until tasks had ended, seed 703 | half | 90% | the last |
+|---|---|---|---|
+| interactive | 0.13 | 0.14 | 0.14 |
+| sweep | 5.9 | 6.0 | 6.0 |
+| risk | 0.80 | 1.6 | 1.6 |
+| minute | 0.47 | 0.49 | 0.49 |
+| large | 10.0 | 11.6 | 11.6 |
+
+The host spent 41 to 51% of its time in user code, 5% in the kernel and 1 to 2% waiting for the disk, and was idle for 43 to 53%.
+
+**Why the last were last, and what stands in the way.** The slowest runs wait half as long for cores as before. What remains is the disk: in seed 701, `fsync`, dispatch and commit were two thirds of the slowest
+runs' wait. Three copies share that disk, so fewer bytes or a second device is the next step. A typical run is still 4 to 5 times its limit. The 7.2 s risk run and the 12.4 s recovery of seed 703 were not traced.
 
 ## With a third of the CPU time stolen
 

@@ -24,4 +24,6 @@ The later trials had no other violation. The earlier trial of 9201 also reported
 
 **Why it is open:** The warm-up needs checkpoints of every operator's state. Giving the slots of retries to waiting runs would make those retries miss their deadline. Neither was attempted.
 
+**In release 0.6.0** one of the four seeds still failed on shared cores: see [overload](../overload.md#the-campaign-with-scalar-kernels).
+
 **Test:** `taskset -c 0-3 bin/benchmark FaultCampaign --clusters 1 --seconds 240 --seed 9204 --object-store`. It takes 8 minutes, and is not in CI.

@@ -6,4 +6,4 @@
 - **Fix:** Each explicit submission writes `SubmissionHistory` under its request's fence. A repeat writes it only if neither its run nor a later one is recorded.
 - **Rejected:** Writing only when `@latest` changes. An abandoned submission of B could then follow a later one of A, which would have left no stamp in the fence. Ordering by submit times alone would depend on the clocks of two shards.
 - **Test:** `FlowVersionIT.latestNamesTheVersionThatWasSubmittedLast`, `onlyAnExplicitSubmissionMovesLatest` and `AbandonedRequestIT.delayedSubmissionOfAnEarlierVersionDoesNotBecomeTheLatest`.
-- **Cost:** One catalog read and write for each request, and the fence's two calls if its version exists. They overlap the run.
+- **Cost:** One catalog write for each request, which overlaps the run. The first design also compared and set the entry, and [halved the commit rate](../thousand-nodes.md#the-commit-rate-has-regressed).

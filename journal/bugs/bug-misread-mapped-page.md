@@ -1,6 +1,6 @@
 # A misread page of a mapped file can go unnoticed
 
-Open. Found by reading; see [Trusting mapped files](../mapped-files.md). It was reproduced on a `MappedCopy`, and not in a cluster: as in `MappedCopyTest`, a direct write zeroes a page and a read sees the zero. A second direct write restores the page, and `verifyContent` then passes.
+Open. Found by reading; see [Trusting mapped files](../mapped-files.md). It was reproduced on a `MappedCopy`, and not in a cluster: in `known-bugs/misread-mapped-page`, a direct write zeroes a page and a read sees the zero. A second direct write restores the page, and `verifyContent` then passes.
 
 It needs a disk that returns wrong bytes without an error and then the right ones, and the kernel must evict the page between a worker's use of a segment and the check that follows it. A disk that stays wrong is caught. No check of a mapping can close this gap, because the check and the use are separate reads. Only a copy in anonymous memory can, which the kernel cannot reclaim, so the workers' caches would have to fit in memory.
 

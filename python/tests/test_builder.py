@@ -25,6 +25,7 @@ def assert_same_id(client, flow, text):
         (lambda _, c: 1 - (c - 2) / -c * -1e-5, "1 - (c - 2) / -c * -0.00001"),
         (lambda _, c: np.float64(2) / abs(c) ** np.int64(3), "2 / pow(abs(c), 3)"),
         (lambda _, c: c * ((c > 1) & ~(c == 2) | (c != 3)), "c * (c > 1 and not c == 2 or c != 3)"),
+        (lambda *_: -Expression("c + 1") * Expression("c - 2"), "-(c + 1) * (c - 2)"),
         (lambda _, c: ops.if_(c <= 2, c, None), "if(c <= 2, c, null)"),
         (lambda _, c: c - ops.at_key(c, 'A"\\'), r'c - at_key(c, "A\"\\")'),
         (

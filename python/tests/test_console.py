@@ -5,6 +5,7 @@ import signal
 from datetime import UTC, datetime
 
 import pandas as pd
+import pytest
 from console_browser import enter_text, get_texts, list_instruments, wait_for_text
 from local_cluster import wait_until
 from selenium.webdriver import ActionChains
@@ -21,7 +22,7 @@ def test_charts_an_instrument_and_loads_nothing_from_outside(browser, open_page,
 
     wait_for_text(browser, RESULTS, "2024-01-04T00:00:00Z: 100")
     wait_for_text(browser, "dd", "3 / 3")
-    wait_for_text(browser, "dd", ": submission ")
+    wait_for_text(browser, "[aria-label='Critical path'] td", "submission")
     assert list_instruments(browser) == ["A", "NA"]
     urls = browser.execute_script(
         "return performance.getEntriesByType('resource').map((entry) => entry.name)"
@@ -85,16 +86,12 @@ def test_charts_any_range_with_distinct_labels(browser, open_page, client):
         "flow large\ninput large\nbar 1m\noutput x = last(large.level)",
         snapshot=client.seal_snapshot("large"),
     )
-    browser.execute_script(
-        "window.labels = new Set();"
-        "CanvasRenderingContext2D.prototype.fillText = (text) => labels.add(text)"
-    )
+    get_labels = record_canvas_labels(browser)
 
     open_page(f"runs/{run.run_id}?from=2024-01-01&to=2024-01-01T00:09:00Z")
 
     wait_for_text(browser, RESULTS, "9 windows from 2024-01-01T00:01:00Z")
-    get_labels = "return [...labels]"
-    wait_until(lambda: {"5,000,100", "5,000,101"} <= set(browser.execute_script(get_labels)))
+    wait_until(lambda: {"5,000,100", "5,000,101"} <= get_labels().keys())
 
     plot = browser.find_element(By.CLASS_NAME, "u-over")
     minute_width = plot.size["width"] // 8
@@ -102,6 +99,123 @@ def test_charts_any_range_with_distinct_labels(browser, open_page, client):
     actions.click_and_hold().move_by_offset(2 * minute_width, 0).release().perform()
 
     wait_for_text(browser, RESULTS, "2 windows from 2024-01-01T00:06:00Z")
+
+
+def run_levels(client, name, versions, bar):
+    client.import_frame(name, versions)
+    return client.run_flow(
+        f"flow {name}\ninput {name}\nbar {bar}\noutput x = last({name}.level)",
+        snapshot=client.seal_snapshot(name),
+    )
+
+
+def record_canvas_labels(browser):
+    """Returns a function that gives the colour of each label that was drawn since."""
+    browser.execute_script(
+        "window.labels = {};"
+        "CanvasRenderingContext2D.prototype.fillText = function (text) {"
+        "  labels[text] = this.fillStyle;"
+        "}"
+    )
+    return lambda: browser.execute_script("return labels")
+
+
+def test_charts_the_last_values_of_a_delisted_key(browser, open_page, client):
+    times = pd.date_range("2024-01-01 00:01", periods=3_000, freq="min", tz="UTC")
+    listed = create_versions(times, times, level=1.0)
+    delisted = listed.head(400).assign(symbol="OLD", level=7.0)
+    run = run_levels(client, "delisted", pd.concat([listed, delisted], ignore_index=True), "1m")
+
+    open_page(f"runs/{run.run_id}?key=OLD")
+
+    wait_for_text(browser, RESULTS, "in 300 windows from 2024-01-01T01:41:00Z")
+    wait_for_text(browser, RESULTS, "Last value at 2024-01-01T06:40:00Z: 7")
+    enter_text(browser, "key", "ABSENT")
+    wait_for_text(browser, RESULTS, "no value in the last 3,000 windows up to 2024-01-03T02:00:00Z")
+
+
+@pytest.mark.parametrize(
+    ("name", "levels", "labels"),
+    [
+        ("tiny", [1e-11, 3e-11, 2e-11], {"1E-11", "3E-11"}),
+        ("close", [1 + 1e-11, 1 + 3e-11, 1 + 2e-11], {"1.00000000001", "1.00000000003"}),
+    ],
+)
+def test_charts_short_bars_and_tiny_differences(browser, open_page, client, name, levels, labels):
+    times = pd.date_range("2024-01-01 00:00:00.1", periods=3, freq="100ms", tz="UTC")
+    run = run_levels(client, name, create_versions(times, times, level=levels), "100ms")
+    get_labels = record_canvas_labels(browser)
+
+    open_page(f"runs/{run.run_id}")
+    wait_until(lambda: labels <= get_labels().keys())
+    browser.find_element(By.LINK_TEXT, "Show the values").click()
+
+    cells = "[aria-label=Results] .content > table td"
+    wait_for_text(browser, cells, "Z")
+    assert get_texts(browser, cells)[::3] == [f"2024-01-01T00:00:00.{n}00Z" for n in (3, 2, 1)]
+    assert [float(text) for text in get_texts(browser, cells)[2::3]] == levels[::-1]
+
+
+def test_open_chart_follows_the_colour_scheme(browser, open_page, run):
+    def set_scheme(value):
+        features = [{"name": "prefers-color-scheme", "value": value}]
+        browser.execute_cdp_cmd("Emulation.setEmulatedMedia", {"features": features})
+
+    get_labels = record_canvas_labels(browser)
+    set_scheme("light")
+    open_page(f"runs/{run.run_id}")
+    wait_until(lambda: get_labels().get("20") == "#5d6778")
+
+    set_scheme("dark")
+
+    wait_until(lambda: get_labels()["20"] == "#97a1b2")
+    set_scheme("")
+
+
+def test_outlines_the_tasks_of_the_critical_path(browser, open_page, client):
+    times = pd.date_range("2024-01-01", periods=3, tz="UTC")
+    run = run_levels(client, "traced", create_versions(times, times, level=1.0), "1d")
+    path = run.get_critical_path()
+
+    open_page(f"runs/{run.run_id}")
+
+    wait_for_text(browser, "svg .outlined", f"fence token {path.fence_tokens[-1]}:")
+    wait_for_text(browser, "[aria-label='Critical path'] td", "evaluation")
+    phases = get_texts(browser, "[aria-label='Critical path'] td:first-child")
+    assert set(path.phase_millis) <= set(phases)
+
+
+def test_compares_the_runs_of_a_sweep(browser, open_page, client, flow, snapshot):
+    compared = flow.replace("flow total", "flow compared")
+    client.run_sweep(compared, {"n": [2, 3, 1]}, snapshot=snapshot, end="2024-01-04", tags=["q3"])
+    open_page("runs?search=q3")
+    wait_for_text(browser, "td a", "compared: sweep of 3")
+
+    def get_rows():
+        return list(zip(*(get_texts(browser, f"td:nth-child({n})") for n in (1, 2)), strict=False))
+
+    browser.find_element(By.LINK_TEXT, "Compare").click()
+    wait_until(lambda: get_rows() == [("1", ""), ("2", "20"), ("3", "31")])
+
+    browser.find_element(By.LINK_TEXT, "total").click()
+    browser.find_element(By.LINK_TEXT, "total ▴").click()
+    wait_until(lambda: get_rows() == [("3", "31"), ("2", "20"), ("1", "")])
+
+    enter_text(browser, "key", "NA")
+    wait_until(lambda: get_rows() == [("3", "100"), ("1", ""), ("2", "")])
+
+
+def test_fits_a_phone_and_keeps_times_on_one_line(browser, open_page, run):
+    wait_for_text(browser, "time", "Z")
+    metrics = {"width": 360, "height": 700, "deviceScaleFactor": 1, "mobile": False}
+    browser.execute_cdp_cmd("Emulation.setDeviceMetricsOverride", metrics)
+    try:
+        assert browser.execute_script("return document.documentElement.scrollWidth") <= 360
+        assert browser.execute_script(
+            "return document.querySelector('time').getClientRects().length === 1"
+        )
+    finally:
+        browser.execute_cdp_cmd("Emulation.clearDeviceMetricsOverride", {})
 
 
 def test_shows_the_version_includes_and_upstream_graph(
@@ -241,10 +355,11 @@ def test_lists_a_node_that_is_down(cluster, browser, open_page):
         assert "worker-2" in get_texts(browser, "td")
 
 
-def test_wrong_token_shows_no_data(browser, open_page):
+@pytest.mark.parametrize("token", ["wrong", "\u201cquoted\u201d"])
+def test_wrong_token_shows_no_data(browser, open_page, token):
     browser.find_element(By.ID, "sign-out").click()
 
-    enter_text(browser, "token", "wrong")
+    enter_text(browser, "token", token)
 
     wait_for_text(browser, ".error", "UNAUTHENTICATED")
     assert get_texts(browser, "h2") == ["Sign in"]

@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import signal
 from datetime import UTC, datetime, timedelta
 
@@ -69,7 +70,9 @@ def test_groups_a_sweep_and_finds_an_earlier_run(cluster, browser, flow, snapsho
 
     sign_in(browser, get_console_url(config_file))("runs?owner=sweeper")
 
-    wait_until(lambda: get_texts(browser, "td a") == ["▸ total: sweep of 200", "first@1"])
+    wait_until(
+        lambda: get_texts(browser, "td a") == ["▸ total: sweep of 200", "Compare", "first@1"]
+    )
     assert "n=101…300" in get_texts(browser, "td")
     click_link(browser, "sweep of 200")
     wait_until(lambda: len(set(get_texts(browser, "td code"))) == 201)
@@ -78,6 +81,126 @@ def test_groups_a_sweep_and_finds_an_earlier_run(cluster, browser, flow, snapsho
         wait_for_text(browser, ".note", "No runs.")
         enter_text(browser, "search", search)
         wait_until(lambda: get_texts(browser, "td code") == [first_run.run_id])
+
+
+def test_finds_runs_by_version_owner_and_parameter(cluster, browser, flow, snapshot, tmp_path):
+    config_file = add_analyst(cluster, "searcher", tmp_path)
+    client = fenceline.connect(config_file)
+    named = flow.replace("flow total", "flow sought")
+    first, second = (
+        client.run_flow(named, params={"n": n}, snapshot=snapshot).run_id for n in (71, 712)
+    )
+    open_page = sign_in(browser, get_console_url(config_file))
+
+    for query, expected in [
+        ("search=sought@1", [first]),
+        ("search=searcher:sought", [second, first]),
+        ("search=searcher:sought@2", [second]),
+        ("search=earche n=71", [first]),
+        ("owner=earch", [second, first]),
+    ]:
+        open_page(f"runs?{query}")
+        wait_until(lambda expected=expected: get_texts(browser, "td code") == expected)
+
+
+def test_expands_a_sweep_at_an_address_without_a_fragment(
+    browser, open_page, client, flow, snapshot
+):
+    runs = client.run_sweep(
+        flow.replace("flow total", "flow bare"), {"n": [1, 2]}, snapshot=snapshot
+    )
+    browser.get(browser.current_url.partition("#")[0])
+
+    click_link(browser, "bare: sweep of 2")
+
+    wait_for_text(browser, "td code", runs[0].run_id)
+
+
+def test_counts_a_filtered_sweep_among_all_its_runs(browser, open_page, client, flow, snapshot):
+    client.run_sweep(
+        flow.replace("flow total", "flow part"), {"n": [1, 2, 3, 4]}, snapshot=snapshot
+    )
+
+    open_page("runs?search=part n=2&state=succeeded")
+
+    wait_for_text(browser, "td a", "part: 1 of a sweep of 4")
+
+
+def test_names_who_interrupted_a_run_and_why(cluster, browser, client, price_frame, tmp_path):
+    config_file = add_analyst(cluster, "interrupted", tmp_path)
+    client.import_frame("replaced", price_frame)
+    client.open_dataset("replaced")
+    cancelled, stopped = (
+        fenceline.connect(config_file).start_live(
+            f"flow {name}\ninput replaced\nbar 1h\noutput {name} = last(replaced.price)"
+        )
+        for name in ["x", "y"]
+    )
+    client.get_run(cancelled.run_id).cancel()
+    client.import_frame(
+        "replaced", price_frame.assign(symbol="B"), backfill=True, stop_streams=True
+    )
+    open_page = sign_in(browser, get_console_url(config_file))
+
+    open_page(f"runs/{cancelled.run_id}")
+    wait_for_text(browser, "dl div", "Cancelled byadmin")
+    open_page(f"runs/{stopped.run_id}")
+    wait_for_text(browser, "dl div", "Cause--stop-streams of dataset replaced")
+    open_page("runs?owner=interrupted&state=stopped")
+    wait_until(lambda: get_texts(browser, "td code") == [stopped.run_id])
+    assert "cancelled by  admin" in re.sub(
+        " {2,}", "  ", cluster.run_cli("runs", "show", cancelled.run_id)
+    )
+
+
+@pytest.mark.parametrize("page", ["runs", "sweeps", "datasets"])
+def test_revoked_grant_removes_the_values(cluster, browser, client, price_frame, tmp_path, page):
+    name = f"secret_{page}"
+    config_file = add_analyst(cluster, name, tmp_path)
+    client.import_frame(name, price_frame, private=True)
+    cluster.run_cli("dataset", "grant", name, name, "--read")
+    (run, _) = client.run_sweep(
+        f"flow {name}\ninput {name}\nbar 1d\nparam n = 1\noutput x = n * latest({name}.price, 9d)",
+        {"n": [1, 2]},
+        snapshot=client.seal_snapshot(name),
+    )
+    target = name if page == "datasets" else run.run_id
+    sign_in(browser, get_console_url(config_file))(f"{page}/{target}")
+    values = "line-chart" if page == "runs" else "td"
+    wait_until(lambda: get_texts(browser, values))
+
+    cluster.run_cli("dataset", "revoke", name, name)
+
+    wait_for_text(browser, ".error", "PERMISSION_DENIED")
+    assert get_texts(browser, values) == []
+
+
+def test_opens_a_page_once_its_gateway_answers(browser, open_page, run):
+    browser.execute_script(
+        "window.realFetch = fetch; window.fetch = () => Promise.reject(new TypeError('No route'))"
+    )
+    open_page(f"runs/{run.run_id}")
+    wait_for_text(browser, ".error", "No route")
+
+    browser.execute_script("window.fetch = realFetch")
+
+    wait_for_text(browser, RESULTS, "total of A")
+
+
+def test_slow_cluster_status_keeps_the_refresh_interval(browser, open_page):
+    # Each request seems to take a minute, and the delays of the timers are recorded.
+    browser.execute_script(
+        "const [realFetch, realNow, realSetTimeout] = [fetch, Date.now, setTimeout];"
+        "let offset = 0; window.delays = [];"
+        "Date.now = () => realNow() + offset;"
+        "window.fetch = (...values) => realFetch(...values).finally(() => (offset += 60000));"
+        "window.setTimeout = (task, delay) => (delays.push(delay), realSetTimeout(task, delay));"
+    )
+    open_page("cluster")
+    wait_for_text(browser, "h3", "workers: ")
+    browser.execute_script("delays.length = 0")
+
+    wait_until(lambda: browser.execute_script("return delays").count(2000) >= 2)
 
 
 def test_pages_list_every_run_once(cluster, browser, flow, snapshot, tmp_path):

@@ -127,6 +127,28 @@ def test_reads_later_frames_by_the_stored_specification(client):
         "flag": [None, "p"],
     }
 
+    with client.open_producer("months", "named", repeats="revisions", spec="default") as producer:
+        producer.append_frame(create_frame("2024-03", flag=["q"]))
+    with client.open_producer("months", "unnamed") as producer:
+        producer.append_frame(create_frame("2024-04"))
+
+    assert export_columns(client, "months", "event_time")["event_time"][2:] == [
+        datetime(2024, 3, 31, tzinfo=UTC),
+        datetime(2024, 4, 30, tzinfo=UTC),
+    ]
+
+
+def test_widens_a_column_of_integer_zeros_for_later_fractions(client):
+    def import_dividend(day, value):
+        frame = pa.table({"symbol": ["A"], "event_time": [day], "dividend": [value]})
+        client.import_frame("dividends", frame, timezone="UTC", known_delay="1d")
+
+    import_dividend("2024-01-02", 0)
+    with pytest.warns(UserWarning, match="is now float64"):
+        import_dividend("2024-01-03", 0.25)
+
+    assert export_columns(client, "dividends", "dividend") == {"dividend": [0.0, 0.25]}
+
 
 @pytest.mark.parametrize(
     ("dataset", "values", "marker"),

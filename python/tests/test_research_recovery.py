@@ -195,6 +195,30 @@ def test_a_stream_survives_worker_faults_and_equals_its_recomputation(tmp_path):
         client.get_run(stream.run_id).verify_results()
 
 
+def test_lists_the_keys_of_a_group_that_a_state_of_an_input_flow_decides(client):
+    returns = create_returns(1, "1h")
+    client.import_frame("signed", returns)
+    client.seal_snapshot("signed", frontier="2024-01-13")
+    upstream = client.run_flow("flow signed\ninput signed\nbar 1d\noutput ret = last(signed.ret)")
+    flow = """input "signed@1" as upstream
+        bar 1d
+        start 2024-01-01
+        state total = coalesce(prior(total), 0) + coalesce(last(upstream.ret), 0)
+        let side = if(total > 0, 1, 0)
+        key side
+        output net = cs_sum(total, by = side)"""
+    # The first run leaves a checkpoint, from which the later windows are explained.
+    client.run_flow(flow, end="2024-01-06")
+    run = client.run_flow(flow)
+    totals = upstream.to_pandas().pivot(index="window_end", columns="key", values="ret").cumsum()
+
+    rows = run.to_pandas().query("key == '1'")
+    assert len(rows) > 8
+    for window_end in rows["window_end"]:
+        total = totals.ffill().asof(window_end)
+        assert run.explain_value(window_end, "1")["group_keys"] == list(total.index[total > 0])
+
+
 def test_explains_a_group_by_the_records_of_its_keys(client):
     client.import_frame("grouped", create_returns(1, "1h"))
     client.seal_snapshot("grouped", frontier="2024-01-13")

@@ -11,6 +11,7 @@ from fenceline.expressions import (
     format_flow_duration,
     format_name,
     format_statements,
+    join_parts,
     ops,
     quote_string,
     to_expression,
@@ -49,7 +50,7 @@ class FlowBuilder:
 
     def add_statement(self, text: str) -> None:
         """Add flow text, such as `plugin`, `include` or `adjust`. `Expression` reads its names."""
-        self._statements.append(Expression(text))
+        self._statements.append(join_parts(text))
 
     def add_input(
         self, source: str, *, name: str | None = None, keys: Sequence[str] | None = None
@@ -75,7 +76,7 @@ class FlowBuilder:
         """`compute_value` maps the state at the previous bar to the state at this one."""
         value = to_expression(compute_value(ops.prior(Expression(name))))
         suffix = () if condition is None else (" while ", condition)
-        self._statements.append(Expression(f"state {name} = ", value, *suffix))
+        self._statements.append(join_parts(f"state {name} = ", value, *suffix))
         return Expression(name)
 
     def add_outputs(self, **outputs: Operand) -> None:
@@ -90,4 +91,4 @@ class FlowBuilder:
         self._add_definition("key ", group)
 
     def _add_definition(self, prefix: str, value: Operand) -> None:
-        self._statements.append(Expression(prefix, to_expression(value)))
+        self._statements.append(join_parts(prefix, to_expression(value)))

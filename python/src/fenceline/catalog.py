@@ -170,14 +170,16 @@ class CatalogClient:
         *,
         repeats: Repeats | None = None,
         private: bool = False,
+        spec: str | None = None,
         **options: Unpack[ReadOptions],
     ) -> Producer:
         """Start a live producer, fencing any other process that uses `producer_id`.
 
         Rows without record ids need `repeats`, unless the dataset was given it before.
+        `spec` names the stored specification that reads the frames, instead of `options`.
         """
         settings = {"repeats": repeats, "is_private": private}
-        return Producer(self._transport, dataset, producer_id, settings, options)
+        return Producer(self._transport, dataset, producer_id, settings, options, spec=spec)
 
     def read_dataset(
         self,

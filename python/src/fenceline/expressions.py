@@ -22,7 +22,7 @@ def _define_binary(
     def apply_operator(self: "Expression", other: object) -> "Expression":
         operands = (self, to_expression(other))
         left, right = reversed(operands) if is_reflected else operands
-        return Expression("(", left, f" {symbol} ", right, ")")
+        return join_parts("(", left, f" {symbol} ", right, ")")
 
     return apply_operator
 
@@ -33,8 +33,9 @@ class Expression:
     # Makes a NumPy scalar on the left call the reflected operator.
     __array_ufunc__ = None
 
-    def __init__(self, *parts: "str | Expression") -> None:
-        self._parts = parts
+    def __init__(self, text: str) -> None:
+        """Use flow text, such as a name, as one operand."""
+        self._parts: tuple[str | Expression, ...] = (text if text.isidentifier() else f"({text})",)
 
     __add__, __radd__ = _define_binary("+"), _define_binary("+", is_reflected=True)
     __sub__, __rsub__ = _define_binary("-"), _define_binary("-", is_reflected=True)
@@ -51,10 +52,10 @@ class Expression:
         return id(self)
 
     def __neg__(self) -> "Expression":
-        return Expression("(-", self, ")")
+        return join_parts("(-", self, ")")
 
     def __invert__(self) -> "Expression":
-        return Expression("(not ", self, ")")
+        return join_parts("(not ", self, ")")
 
     def __abs__(self) -> "Expression":
         return ops.abs(self)
@@ -81,7 +82,7 @@ class Dataset(Expression):
         return self[column]
 
     def __getitem__(self, column: str) -> Expression:
-        return Expression(f"{self._parts[0]}.{format_name(column)}")
+        return join_parts(f"{self._parts[0]}.{format_name(column)}")
 
 
 class Operators:
@@ -100,20 +101,27 @@ class Operators:
 ops = Operators()
 
 
+def join_parts(*parts: str | Expression) -> Expression:
+    """Concatenate text and subexpressions, without adding parentheses."""
+    expression = Expression.__new__(Expression)
+    expression._parts = parts
+    return expression
+
+
 def to_expression(value: object) -> Expression:
     if isinstance(value, Expression):
         return value
     if value is None:
-        return Expression("null")
+        return join_parts("null")
     if isinstance(value, str):
-        return Expression(quote_string(value))
+        return join_parts(quote_string(value))
     if isinstance(value, timedelta):
-        return Expression(format_flow_duration(value))
+        return join_parts(format_flow_duration(value))
     if isinstance(value, Real):
         number = float(value)
         if math.isinf(number):
             raise ValueError(f"A flow has no number {number}")
-        return Expression("null" if math.isnan(number) else repr(number).removesuffix(".0"))
+        return join_parts("null" if math.isnan(number) else repr(number).removesuffix(".0"))
     if isinstance(value, Sequence):
         return _join_operands("[", value, {}, "]")
     raise TypeError(f"A {type(value).__name__} cannot be part of a flow's expression")
@@ -147,7 +155,7 @@ def _join_operands(
         parts += [", ", to_expression(operand)]
     for name, operand in options.items():
         parts += [", ", f"{name} = ", to_expression(operand)]
-    return Expression(opening, *parts[1:], closing)
+    return join_parts(opening, *parts[1:], closing)
 
 
 def format_statements(statements: Sequence[Expression]) -> list[str]:

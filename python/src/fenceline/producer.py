@@ -52,11 +52,12 @@ class Producer:
         producer_id: str,
         settings: Json,
         options: ReadOptions,
+        *,
+        spec: str | None = None,
     ) -> None:
         self._transport = transport
         self._path = build_path("datasets", dataset, "producers", producer_id)
-        self._options = encode_read_options(options) | {"format": "arrow"}
-
+        self._query = {"options": encode_read_options(options) | {"format": "arrow"}, "spec": spec}
         self._settings = settings
         self._session_id = str(uuid.uuid4())
         self._process_id = os.getpid()
@@ -154,7 +155,7 @@ class Producer:
         return self._send_batch(sequence, batch)
 
     def _send_batch(self, sequence: int, batch: bytes) -> Json:
-        query = {"fence_token": self._fence_token, "sequence": sequence, "options": self._options}
+        query = {"fence_token": self._fence_token, "sequence": sequence, **self._query}
         request = Request(f"{self._path}/batches", query, lambda: batch, _TIMEOUT_SECONDS)
         return self._transport.fetch_json(request)
 

@@ -179,6 +179,12 @@ def write_cell_type_fixtures() -> None:
     pl.DataFrame(table).clear().write_ipc(DIRECTORY / "no-rows.arrow")
 
 
+def write_untyped_fixture() -> None:
+    columns = {"symbol": ["A", "B"], "event_time": TIMES, "known_time": TIMES}
+    values = {"amount": ["1.5", "N/A"], "uuid": [b"\xff\x00", b"\xfe\x01"]}
+    pq.write_table(pa.table(columns | values), DIRECTORY / "untyped.parquet")
+
+
 def write_frame_type_fixtures() -> None:
     columns = {"symbol": ["A", "B"], "event_time": TIMES, "known_time": TIMES, "price": [1.5, 2.5]}
     frame = pd.DataFrame(columns)
@@ -206,6 +212,7 @@ def write_long_page_fixture() -> None:
 
 def main() -> None:
     write_long_page_fixture()
+    write_untyped_fixture()
     write_frame_type_fixtures()
     write_cell_type_fixtures()
     write_page_fixtures()

@@ -44,6 +44,11 @@ public final class CpuMeter {
     lastTicks = readTicks();
   }
 
+  /** Returns the indexes of the processors that it measures, if any. */
+  public BitSet getProcessors() {
+    return (BitSet) processors.clone();
+  }
+
   /** Returns the usage since the last call that returned one. Empty on systems other than Linux. */
   public synchronized Optional<Usage> measureUsage() {
     Ticks start = lastTicks;

@@ -11,6 +11,8 @@ import io.fenceline.transport.Transport;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Sends requests to the leaders of Raft groups, across elections and broken links. Thread-safe. */
@@ -19,9 +21,12 @@ public final class GroupClient {
   private static final long MIN_BACKOFF_MILLIS = 10;
   private static final long MAX_BACKOFF_MILLIS = 500;
 
+  private static final long MAX_IDLE_BACKOFF_MILLIS = 1_000;
+
   private record Attempt<R>(Address leader, CompletableFuture<R> reply) {}
 
   private final LeaderLocator leaderLocator;
+  private volatile BooleanSupplier isIdle = () -> false;
 
   public GroupClient(Transport transport, ClusterConfig config) {
     leaderLocator = new LeaderLocator(transport, config);
@@ -92,7 +97,10 @@ public final class GroupClient {
           throw describeFailure(request, e, isOutcomeUnknown);
         }
       }
-      if (leader != null && attemptIndex > 0) {
+      if (isIdle.getAsBoolean()) {
+        Futures.sleep(
+            Duration.ofMillis(ThreadLocalRandom.current().nextLong(MAX_IDLE_BACKOFF_MILLIS)));
+      } else if (leader != null && attemptIndex > 0) {
         Futures.sleep(backoff);
       }
     }
@@ -108,8 +116,19 @@ public final class GroupClient {
     return leaderLocator.describeOutage();
   }
 
-  void addCoordinatorAddresses(List<Address> addresses) {
+  /**
+   * While {@code check} holds, nothing waits for this node, so it leaves a new leader to the others
+   * at first. The check must not block.
+   */
+  public void setIdleCheck(BooleanSupplier check) {
+    isIdle = check;
+  }
+
+  /** Records the current coordinators, which tell this node of their new leaderships. */
+  void watchCoordinators(List<Address> addresses) {
     leaderLocator.addCoordinatorAddresses(addresses);
+    addresses.forEach(
+        address -> leaderLocator.watchCoordinator(address, () -> !isIdle.getAsBoolean()));
   }
 
   private static boolean isTransient(ErrorCode errorCode) {

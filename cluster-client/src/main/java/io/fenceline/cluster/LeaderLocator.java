@@ -9,6 +9,7 @@ import io.fenceline.protocol.cluster.ClusterConfig;
 import io.fenceline.protocol.cluster.GroupRequest;
 import io.fenceline.protocol.cluster.MembershipProtocol.GetLeadership;
 import io.fenceline.protocol.cluster.MembershipProtocol.Leadership;
+import io.fenceline.protocol.cluster.MembershipProtocol.WatchLeadership;
 import io.fenceline.transport.Address;
 import io.fenceline.transport.Relay;
 import io.fenceline.transport.Transport;
@@ -24,6 +25,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 
 /**
@@ -33,9 +35,13 @@ import java.util.stream.Collectors;
 final class LeaderLocator {
   private static final long MIN_QUERY_INTERVAL_NANOS = 20 * Times.MILLISECOND;
 
+  /** A new leader answers the watches, and the queries of many nodes would delay its election. */
+  private static final long WATCHING_QUERY_INTERVAL_NANOS = 100 * Times.MILLISECOND;
+
   private final Transport transport;
   private final Set<Address> coordinatorAddresses = ConcurrentHashMap.newKeySet();
   private final Set<Address> queriedAddresses = ConcurrentHashMap.newKeySet();
+  private final Set<Address> watchedAddresses = ConcurrentHashMap.newKeySet();
   private final Map<GroupId, CompletableFuture<Address>> leaders = new ConcurrentHashMap<>();
   private final Map<Address, Address> relaysByLeader = new ConcurrentHashMap<>();
   private final Map<Address, String> namesByAddress = new HashMap<>();
@@ -91,6 +97,58 @@ final class LeaderLocator {
     return leader.isDone() ? Optional.of(leader.join()) : Optional.empty();
   }
 
+  /**
+   * Has the coordinator at {@code address} report each group that it comes to lead, until a poll
+   * fails or {@code isNeeded} is false. It does nothing if that coordinator is watched already.
+   */
+  void watchCoordinator(Address address, BooleanSupplier isNeeded) {
+    if (watchedAddresses.add(address)) {
+      sendWatch(address, List.of(), isNeeded);
+    }
+  }
+
+  private void sendWatch(Address address, List<GroupId> knownGroupIds, BooleanSupplier isNeeded) {
+    if (!isNeeded.getAsBoolean()) {
+      watchedAddresses.remove(address);
+      return;
+    }
+    transport
+        .send(address, new WatchLeadership(knownGroupIds))
+        .whenComplete((groupIds, failure) -> {
+          if (failure != null) {
+            watchedAddresses.remove(address);
+            return;
+          }
+          groupIds.stream()
+              .filter(groupId -> !knownGroupIds.contains(groupId))
+              .forEach(groupId -> replaceLeader(groupId, address));
+          sendWatch(address, groupIds, isNeeded);
+        });
+  }
+
+  /** The calls that wait for an earlier leader need not wait for their timeouts. */
+  private void replaceLeader(GroupId groupId, Address address) {
+    if (findLeader(groupId).equals(Optional.of(address))) {
+      return;
+    }
+    setLeader(groupId, address);
+    for (Address other : coordinatorAddresses) {
+      if (!other.equals(address)) {
+        transport.abandonCalls(
+            other,
+            request -> request instanceof GroupRequest<?> call && call.groupId().equals(groupId));
+      }
+    }
+  }
+
+  private void setLeader(GroupId groupId, Address address) {
+    if (!getLeaderFuture(groupId).complete(address)) {
+      leaders.computeIfPresent(
+          groupId,
+          (_, leader) -> leader.isDone() ? CompletableFuture.completedFuture(address) : leader);
+    }
+  }
+
   void invalidateLeader(GroupId groupId, Address address) {
     relaysByLeader.remove(address);
     leaders.computeIfPresent(
@@ -110,7 +168,11 @@ final class LeaderLocator {
   }
 
   private void queryCoordinators() {
-    if (System.nanoTime() - lastQueryNanos < MIN_QUERY_INTERVAL_NANOS) {
+    long intervalNanos =
+        2 * watchedAddresses.size() > coordinatorAddresses.size()
+            ? WATCHING_QUERY_INTERVAL_NANOS
+            : MIN_QUERY_INTERVAL_NANOS;
+    if (System.nanoTime() - lastQueryNanos < intervalNanos) {
       return;
     }
     lastQueryNanos = System.nanoTime();
@@ -134,13 +196,7 @@ final class LeaderLocator {
                 .formatted(
                     describeCoordinators(List.of(address)),
                     describeCoordinators(leadership.foreignAddresses()));
-    for (GroupId groupId : leadership.ledGroupIds()) {
-      if (!getLeaderFuture(groupId).complete(address)) {
-        leaders.computeIfPresent(
-            groupId,
-            (_, leader) -> leader.isDone() ? CompletableFuture.completedFuture(address) : leader);
-      }
-    }
+    leadership.ledGroupIds().forEach(groupId -> setLeader(groupId, address));
     leadership
         .followedLeaders()
         .forEach((groupId, leader) -> {

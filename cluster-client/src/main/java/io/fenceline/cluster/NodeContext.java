@@ -187,7 +187,7 @@ public final class NodeContext implements AutoCloseable {
     isRegistered = true;
     timeSource.recordSample(reply.wallNanos(), sendNanos);
     isDraining = reply.isDraining();
-    groupClient.addCoordinatorAddresses(reply.coordinatorAddresses());
+    groupClient.watchCoordinators(reply.coordinatorAddresses());
     // Otherwise all nodes would make their handshakes with a restarted coordinator when it leads.
     reply.coordinatorAddresses().forEach(transport::connect);
   }

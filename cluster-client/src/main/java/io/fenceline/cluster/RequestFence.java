@@ -86,20 +86,6 @@ public final class RequestFence {
     return new RequestFence(groups, connectionCheck, arrivalNanos, token, isConnectionConfirmed);
   }
 
-  /**
-   * Moves the check time to the present if the client is still connected. The next command then
-   * needs no second attempt because of the concurrent requests so far.
-   */
-  public void renewIfConnected() {
-    RequestToken renewedToken = readRenewedToken();
-    try {
-      connectionCheck.run();
-      token = renewedToken;
-    } catch (FencelineException _) {
-      // The earlier check time stays valid.
-    }
-  }
-
   /** Fences the commands that {@code action} sends on this thread through {@link #callGroup}. */
   public <R, X extends Throwable> R runAction(ScopedValue.CallableOp<R, X> action) throws X {
     return ScopedValue.where(CURRENT, this).call(action);

@@ -12,6 +12,7 @@ import io.fenceline.protocol.cluster.ClusterConfig;
 import io.fenceline.protocol.cluster.GroupRequest;
 import io.fenceline.protocol.cluster.MembershipProtocol.GetLeadership;
 import io.fenceline.protocol.cluster.MembershipProtocol.Leadership;
+import io.fenceline.protocol.cluster.MembershipProtocol.WatchLeadership;
 import io.fenceline.transport.Address;
 import io.fenceline.transport.Request;
 import io.fenceline.transport.Transport;
@@ -20,6 +21,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 
 class GroupClientTest {
@@ -39,7 +42,10 @@ class GroupClientTest {
                   new ClusterConfig.Coordinator(new NodeId("second"), SECOND)),
               1,
               1));
+  private final Map<Address, CompletableFuture<List<GroupId>>> watches = new ConcurrentHashMap<>();
+  private final Map<Request<?>, CompletableFuture<?>> unansweredCalls = new ConcurrentHashMap<>();
   private Address leader = FIRST;
+  private boolean isFirstSilent;
 
   @Test
   void sendsAgainToNewLeaderAfterCachedOneRefuses() {
@@ -48,6 +54,33 @@ class GroupClientTest {
 
     assertThat(sendRequest(true)).isEqualTo(SECOND);
     assertThat(attempts).containsExactly(FIRST, FIRST, SECOND);
+  }
+
+  @Test
+  void leavesSilentLeaderWhenItsSuccessorAnswersTheWatch() {
+    client.watchCoordinators(List.of(FIRST, SECOND));
+    sendRequest(true);
+    isFirstSilent = true;
+    CompletableFuture<Address> reply = client.send(new Locate(GroupId.CATALOG, true));
+    watches.get(SECOND).complete(List.of(GroupId.ofGateShard(0)));
+    assertThat(unansweredCalls.values()).singleElement().matches(call -> !call.isDone());
+
+    leader = SECOND;
+    watches.get(SECOND).complete(List.of(GroupId.ofGateShard(0), GroupId.CATALOG));
+
+    assertThat(unansweredCalls.values()).allMatch(CompletableFuture::isCompletedExceptionally);
+    assertThat(Futures.await(reply)).isEqualTo(SECOND);
+  }
+
+  @Test
+  void idleNodeWatchesNoCoordinator() {
+    client.setIdleCheck(() -> true);
+    client.watchCoordinators(List.of(FIRST, SECOND));
+    assertThat(watches).isEmpty();
+
+    client.setIdleCheck(() -> false);
+    client.watchCoordinators(List.of(FIRST, SECOND));
+    assertThat(watches).containsOnlyKeys(FIRST, SECOND);
   }
 
   @Test
@@ -75,8 +108,24 @@ class GroupClientTest {
     @Override
     @SuppressWarnings("unchecked") // Each answer has its request's reply type.
     public <R> CompletableFuture<R> send(Address address, Request<R> request) {
-      return CompletableFuture.supplyAsync(
-          () -> (R) answerRequest(address, request), Runnable::run);
+      var reply = new CompletableFuture<R>();
+      if (request instanceof WatchLeadership) {
+        watches.put(address, (CompletableFuture<List<GroupId>>) reply);
+      } else if (isFirstSilent && address.equals(FIRST)) {
+        unansweredCalls.put(request, reply);
+      } else {
+        return reply.completeAsync(() -> (R) answerRequest(address, request), Runnable::run);
+      }
+      return reply;
+    }
+
+    @Override
+    public void abandonCalls(Address address, Predicate<Request<?>> filter) {
+      unansweredCalls.forEach((request, reply) -> {
+        if (address.equals(FIRST) && filter.test(request)) {
+          reply.completeExceptionally(new FencelineException(ErrorCode.TIMEOUT, "Abandoned"));
+        }
+      });
     }
 
     @Override

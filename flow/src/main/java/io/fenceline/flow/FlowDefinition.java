@@ -103,6 +103,14 @@ public record FlowDefinition(
     return Optional.ofNullable(plugins.get(name));
   }
 
+  /** Returns this definition with {@code overrides} in place of its parameters of those names. */
+  public FlowDefinition withParameters(Map<String, Double> overrides) {
+    Map<String, Double> newParameters = new TreeMap<>(parameters);
+    newParameters.putAll(overrides);
+    return new FlowDefinition(
+        formatVersion, source, newParameters, datasets, calendars, plugins, calendarChanges);
+  }
+
   /** Returns this definition with other changes of the calendars that it has entries for. */
   public FlowDefinition withCalendarChanges(Function<ContentHash, List<CalendarChange>> changes) {
     Map<String, List<CalendarChange>> newChanges = new TreeMap<>();

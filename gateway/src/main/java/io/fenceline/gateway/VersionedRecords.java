@@ -4,12 +4,10 @@ import io.fenceline.cluster.catalog.CatalogClient;
 import io.fenceline.core.Codec;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
-import io.fenceline.protocol.catalog.CatalogCommand.PutEntries;
 import io.fenceline.protocol.catalog.CatalogCommand.PutEntry;
 import io.fenceline.protocol.catalog.CatalogRequest;
 import io.fenceline.protocol.catalog.RegistryEntry;
 import java.nio.ByteBuffer;
-import java.util.List;
 
 /** Encodes what a gateway stores in the catalog and the gate. See docs/formats/gateway.md. */
 public final class VersionedRecords {
@@ -29,18 +27,14 @@ public final class VersionedRecords {
     return tryCommand(catalog, createPut(namespace, key, value, expectedVersion));
   }
 
-  /** Writes all entries, or returns false if one does not have its expected version. */
-  public static boolean putAll(CatalogClient catalog, List<PutEntry> puts, List<String> targets) {
-    return tryCommand(catalog, new PutEntries(puts, targets));
-  }
-
   public static PutEntry createPut(
       String namespace, String key, Record value, long expectedVersion) {
     return new PutEntry(
         namespace, key, encode(value), expectedVersion, CatalogClient.createRequestId());
   }
 
-  private static boolean tryCommand(CatalogClient catalog, CatalogRequest<?> command) {
+  /** Returns false if {@code command} conflicts with the stored entries. */
+  public static boolean tryCommand(CatalogClient catalog, CatalogRequest<?> command) {
     try {
       catalog.call(command);
       return true;

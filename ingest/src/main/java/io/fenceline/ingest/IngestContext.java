@@ -7,6 +7,7 @@ import io.fenceline.cluster.blob.BlobClient;
 import io.fenceline.cluster.catalog.CatalogClient;
 import io.fenceline.cluster.lease.LeaseKeeper;
 import io.fenceline.core.record.Schema;
+import io.fenceline.core.segment.RecordIndex;
 import io.fenceline.core.segment.Segment;
 import io.fenceline.core.segment.SegmentRef;
 import io.fenceline.ingest.sort.Workspace;
@@ -65,6 +66,13 @@ public record IngestContext(
   /** Loads all versions, with both their times. */
   public Segment loadSegment(SegmentRef segment) {
     return Segment.open(blobs.read(segment.blob()), segment.statistics().toCompleteView());
+  }
+
+  /** Needs no bucket if a store has kept the segment's record index. */
+  public RecordIndex loadRecordIndex(SegmentRef segment) {
+    return blobs
+        .findRecordIndex(segment)
+        .orElseGet(() -> RecordIndex.of(loadSegment(segment), segment.blob().byteCount()));
   }
 
   /** Tells whether this gateway, of those that are up, should do the work called {@code key}. */

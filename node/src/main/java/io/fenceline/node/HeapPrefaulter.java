@@ -29,6 +29,9 @@ final class HeapPrefaulter {
   /** Under a rising load, each collection can double what has survived. */
   private static final int GROWTH_FACTOR = 6;
 
+  /** The most that one check maps without load. A restarted node thus takes part of a core. */
+  private static final long IDLE_STEP_BYTE_COUNT = 32 << 20;
+
   private static final Pattern G1_HEAP_START =
       Pattern.compile("garbage-first heap .*\\[0x(\\p{XDigit}+),");
 
@@ -39,6 +42,9 @@ final class HeapPrefaulter {
 
   private @Nullable OptionalLong heapAddress;
   private long populatedByteCount;
+
+  /** Whether it maps the whole committed heap, also before there is any load. */
+  private final boolean mapsIdleHeap = Boolean.getBoolean("fenceline.prefaultsIdleHeap");
 
   private HeapPrefaulter() {}
 
@@ -82,6 +88,10 @@ final class HeapPrefaulter {
             survivorPools.stream().mapToLong(pool -> pool.getUsage().getUsed()).sum(),
             committedByteCount);
     populatedByteCount = Math.min(populatedByteCount, committedByteCount);
+    if (mapsIdleHeap) {
+      byteCount =
+          Math.clamp(populatedByteCount + IDLE_STEP_BYTE_COUNT, byteCount, committedByteCount);
+    }
     if (populatedByteCount >= byteCount) {
       return;
     }

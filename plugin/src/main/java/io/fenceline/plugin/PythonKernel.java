@@ -11,6 +11,7 @@ import io.fenceline.flow.kernel.panel.TableKernel;
 import io.fenceline.flow.operator.Options;
 import java.nio.DoubleBuffer;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.Optional;
 import java.util.SequencedMap;
@@ -31,8 +32,13 @@ final class PythonKernel implements TableKernel {
 
   private record CallId(ContentHash pluginId, ContentHash requestHash) {}
 
-  /** The newest results, so that the outputs of a function share one call. Guarded by itself. */
-  private static final SequencedMap<CallId, PythonCall.Result> RESULTS = new LinkedHashMap<>();
+  private record SharedResult(PythonCall.Result result, BitSet unreadOutputs) {}
+
+  /**
+   * The newest results, so that the outputs of a function share one call. Each output is read once,
+   * so a verification never gets the values that it checks. Guarded by itself.
+   */
+  private static final SequencedMap<CallId, SharedResult> RESULTS = new LinkedHashMap<>();
 
   private static long cachedWeight;
 
@@ -78,9 +84,10 @@ final class PythonKernel implements TableKernel {
   private PythonCall.Result findOrExecute(PythonCall call) {
     var id = new CallId(plugin.getId(), call.hashRequest());
     synchronized (RESULTS) {
-      PythonCall.Result cached = RESULTS.get(id);
-      if (cached != null) {
-        return cached;
+      SharedResult shared = RESULTS.get(id);
+      if (shared != null && shared.unreadOutputs().get(outputIndex)) {
+        shared.unreadOutputs().clear(outputIndex);
+        return shared.result();
       }
     }
     PythonCall.Result result =
@@ -114,11 +121,18 @@ final class PythonKernel implements TableKernel {
     return result;
   }
 
-  private static void addResult(CallId id, PythonCall.Result result) {
+  private void addResult(CallId id, PythonCall.Result result) {
+    var unreadOutputs = new BitSet();
+    unreadOutputs.set(0, plugin.getDeclaration().outputs().size());
+    unreadOutputs.clear(outputIndex);
+    if (unreadOutputs.isEmpty()) {
+      return;
+    }
     synchronized (RESULTS) {
-      cachedWeight += RESULTS.putIfAbsent(id, result) == null ? getWeight(result) : 0;
+      SharedResult replaced = RESULTS.putLast(id, new SharedResult(result, unreadOutputs));
+      cachedWeight += getWeight(result) - (replaced == null ? 0 : getWeight(replaced.result()));
       while (cachedWeight > MAX_CACHED_VALUE_COUNT && RESULTS.size() > 1) {
-        cachedWeight -= getWeight(RESULTS.pollFirstEntry().getValue());
+        cachedWeight -= getWeight(RESULTS.pollFirstEntry().getValue().result());
       }
     }
   }

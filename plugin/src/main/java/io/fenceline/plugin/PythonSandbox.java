@@ -50,6 +50,9 @@ record PythonSandbox(Process process, ContentHash environmentId) {
           Map.entry("ARROW_DEFAULT_MEMORY_POOL", "system"),
           Map.entry("JE_ARROW_MALLOC_CONF", "background_thread:false"),
           Map.entry("MALLOC_ARENA_MAX", "1"),
+          // A call then reuses freed arrays, instead of faulting new pages in.
+          Map.entry("MALLOC_MMAP_THRESHOLD_", Integer.toString(32 << 20)),
+          Map.entry("MALLOC_TRIM_THRESHOLD_", Integer.toString(256 << 20)),
           Map.entry("PYTHONHASHSEED", "0"),
           Map.entry("PYTHONUTF8", "1"),
           Map.entry("PYTHONTZPATH", "/env/share/zoneinfo"),

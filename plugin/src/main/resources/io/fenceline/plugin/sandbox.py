@@ -254,13 +254,22 @@ def hash_environment() -> bytes:
     return hashlib.sha256(repr((packages, os.confstr("CS_GNU_LIBC_VERSION"))).encode()).digest()
 
 
+def load_pandas() -> None:
+    """Runs common operations once, because each child would repeat their lazy imports."""
+    table = build_table(np.arange(3), pa.array(["A", "B"]), ["x"], np.arange(6.0))
+    frame = table.to_pandas(use_threads=False)
+    matrix = frame.pivot(index="bar_end", columns="key", values="x").dropna(axis=1)
+    np.linalg.svd((matrix - matrix.mean()).to_numpy())
+    frame.merge(frame.groupby("key", observed=True).x.std().reset_index(), on="key")
+
+
 def prepare_parent() -> None:
     """Loads what each child would load, and checks that a child can be confined."""
     features = importlib.import_module("numpy._core._multiarray_umath").__cpu_features__
     if not (features["AVX2"] and features["FMA3"]) or features["X86_V4"]:
         sys.exit("Python needs NumPy 2.4 or later, and a processor with AVX2 and FMA")
     if importlib.util.find_spec("pandas"):
-        importlib.import_module("pandas")
+        load_pandas()
     keys = pa.array(["A"])
     align_outputs(build_table(np.zeros(1, np.int64), keys, ["x"], np.zeros(1)), keys, ["x"])
     set_dumpable = 4

@@ -192,6 +192,32 @@ class PythonPluginTest {
   }
 
   @Test
+  void sharesACallBetweenOutputsButNotBetweenEvaluations() {
+    String source =
+        createSource("return {'key': ['A'], 'y': [1], 'z': [2]}")
+            .replace("outputs: y", "outputs: y, z");
+    var plugin = new PythonPlugin((pin + source).getBytes(UTF_8));
+    var repeater = new PythonCallRepeater();
+    var callCount = new AtomicInteger();
+    try {
+      // Each kernel's first call is repeated.
+      repeater.setPeer(call -> {
+        callCount.incrementAndGet();
+        return CompletableFuture.completedFuture(Optional.of(repeater.executeCall(call)));
+      });
+      for (int evaluationCount = 1; evaluationCount <= 2; evaluationCount++) {
+        for (int output = 0; output < 2; output++) {
+          var kernel = new PythonKernel(plugin, output, new Options(Map.of("k", 2.0)));
+          assertThat(kernel.computeValues(TABLE)).containsExactly(1 + output, Double.NaN);
+        }
+        assertThat(callCount).hasValue(evaluationCount);
+      }
+    } finally {
+      repeater.setPeer(PythonCallRepeater.NO_PEER);
+    }
+  }
+
+  @Test
   void reservesTheMemoryThatTheFunctionHasUsed() {
     PythonPlugin plugin = loadPlugin("return {'key': ['A'], 'y': [np.ones(40_000_000).sum()]}");
     var memory = new PythonMemory(100 << 20);

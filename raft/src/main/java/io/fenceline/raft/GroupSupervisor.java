@@ -22,7 +22,8 @@ final class GroupSupervisor {
 
   private static final Logger LOGGER = LoggerFactory.getLogger(GroupSupervisor.class);
 
-  private static final int ROUNDS_PER_ANNOUNCEMENT = 8;
+  private static final long ROUNDS_PER_ANNOUNCEMENT =
+      LeaderContact.ANNOUNCEMENT_INTERVAL_NANOS / INTERVAL.toNanos();
 
   private static final int ROUNDS_PER_WARNING = 10 * ROUNDS_PER_SECOND;
 

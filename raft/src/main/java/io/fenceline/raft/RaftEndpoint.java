@@ -13,28 +13,19 @@ import com.google.protobuf.Message;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.GroupId;
-import io.fenceline.core.Times;
 import io.fenceline.raft.state.Replica;
 import io.fenceline.transport.Address;
 import io.fenceline.transport.Caller;
 import io.fenceline.transport.Transport;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongSupplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Carries one replica's Raft messages. Every message passes its {@link VoteGate} here, in both
  * directions, and keeps the elapsed clocks of the group's replicas together. Thread-safe.
  */
 final class RaftEndpoint {
-  /** The silence after which a follower reports that it has no leader. */
-  private static final long LEADER_TIMEOUT_NANOS = 750 * Times.MILLISECOND;
-
-  /** The last message from a leader or candidate, and whether its connection has closed. */
-  private record Contact(long monotonicNanos, Future<?> closeReason) {}
-
   private final GroupId groupId;
   private final NodeImpl node;
   private final VoteGate gate;
@@ -42,7 +33,7 @@ final class RaftEndpoint {
   private final Transport transport;
   private final LongSupplier termSupplier;
   private final AtomicBoolean hasRefusedSnapshot = new AtomicBoolean();
-  private volatile @Nullable Contact leaderContact;
+  private final LeaderContact leaderContact = new LeaderContact(System.nanoTime());
 
   RaftEndpoint(
       GroupId groupId,
@@ -88,11 +79,14 @@ final class RaftEndpoint {
         || isFromOtherBranch(request)) {
       return refuseMessage();
     }
-    if (request instanceof AppendEntriesRequest
-        || (request instanceof RequestVoteRequest vote && !vote.getPreVote())) {
+    if (request instanceof RequestVoteRequest vote && !vote.getPreVote()) {
+      // A candidate sends no announcements while it waits for its disk and the votes.
+      leaderContact.setRemote(false);
       recordLeaderContact(caller);
     }
-    if (request instanceof AppendEntriesRequest) {
+    if (request instanceof AppendEntriesRequest append) {
+      leaderContact.setRemote(!append.getServerId().startsWith(node.getServerId().getIp() + ":"));
+      recordLeaderContact(caller);
       if (!replica.isLeader()) {
         replica.setElapsedTime(message.elapsedNanos());
       }
@@ -108,15 +102,12 @@ final class RaftEndpoint {
   }
 
   void recordLeaderContact(Caller caller) {
-    leaderContact = new Contact(System.nanoTime(), caller.closeReason());
+    leaderContact.recordMessage(caller.closeReason(), System.nanoTime());
   }
 
   /** Returns whether a leader or a candidate was heard recently, on a connection that is open. */
   boolean hasLeaderContact() {
-    Contact contact = leaderContact;
-    return contact != null
-        && !contact.closeReason().isDone()
-        && System.nanoTime() - contact.monotonicNanos() < LEADER_TIMEOUT_NANOS;
+    return leaderContact.hasLeader(System.nanoTime());
   }
 
   /**

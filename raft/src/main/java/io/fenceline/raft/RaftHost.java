@@ -13,6 +13,7 @@ import io.fenceline.protocol.blob.FencingProtocol.ReportMissingBranch;
 import io.fenceline.protocol.cluster.ClusterConfig;
 import io.fenceline.protocol.cluster.MembershipProtocol.GetLeadership;
 import io.fenceline.protocol.cluster.MembershipProtocol.Leadership;
+import io.fenceline.protocol.cluster.MembershipProtocol.WatchLeadership;
 import io.fenceline.raft.state.StateMachine;
 import io.fenceline.raft.storage.LogDatabase;
 import io.fenceline.raft.storage.RaftDirectory;
@@ -56,6 +57,7 @@ public final class RaftHost implements AutoCloseable {
   private final PeerMonitor peers;
   private final BranchGuard branchGuard;
   private final Map<GroupId, RaftGroup<?, ?>> groups = new ConcurrentHashMap<>();
+  private final LeadershipWatches leadershipWatches = new LeadershipWatches(System.nanoTime());
   private @Nullable PeriodicTask supervisor;
   private boolean isClosed;
   private boolean isSoleVoter;
@@ -241,6 +243,7 @@ public final class RaftHost implements AutoCloseable {
   private synchronized void superviseGroups(GroupSupervisor groupSupervisor) {
     if (!isClosed) {
       groupSupervisor.runRound();
+      leadershipWatches.updateGroups(listLedGroupIds(), System.nanoTime());
       groups.values().forEach(RaftGroup::updateBranch);
       recordIdentity();
     }
@@ -324,6 +327,8 @@ public final class RaftHost implements AutoCloseable {
     router.registerAsync(
         GetLogCutoffs.class, (request, _) -> getGroup(request.groupId()).readCutoffs());
     router.register(GetLeadership.class, _ -> describeLeadership());
+    router.registerAsync(
+        WatchLeadership.class, (request, _) -> leadershipWatches.watchGroups(request));
     Relay.registerRoute(router, context.getTransport());
   }
 

@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntFunction;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
@@ -181,6 +182,8 @@ public final class ReferenceEvaluator {
         case Node.Text text -> mapKeys(_ -> records.encodeString(text.value()));
         case Node.BarIndex _ -> mapKeys(_ -> (double) bar);
         case Node.BarOfSession _ -> mapKeys(_ -> schedule.getBarOfSession(bar));
+        case Node.Aggregate _ when schedule.getBarEnd(bar) < records.getMinEventTime() ->
+            mapKeys(_ -> Double.NaN);
         case Node.Aggregate aggregate ->
             mapKeysInParallel(key -> view.evaluateAggregate(aggregate, keys.get(key), bar));
         case Node.BarDate date -> mapKeys(_ -> date.field().computeValue(schedule, bar));
@@ -198,9 +201,14 @@ public final class ReferenceEvaluator {
                     call.options(),
                     key,
                     bar));
-        case Node.TimeSeries call ->
-            mapKeys(key ->
-                ReferenceTimeSeries.evaluateCall(call, getHistory(node, call.options(), key, bar)));
+        case Node.TimeSeries call -> {
+          IntFunction<IntFunction<double[]>> histories = getHistories(node, call.options(), bar);
+          IntToDoubleFunction valueOfKey =
+              key -> ReferenceTimeSeries.evaluateCall(call, histories.apply(key));
+          // The empty key has only nulls, and so reads every age that another key can.
+          var _ = valueOfKey.applyAsDouble(0);
+          yield mapKeysInParallel(valueOfKey);
+        }
         case Node.Panel call -> computePanel(call, bar);
         case Node.TableCall call -> computeTableCall(call, bar);
         case Node.CrossSection call -> {
@@ -291,7 +299,7 @@ public final class ReferenceEvaluator {
               ? schedule.getFirstBarOfSession(schedule.getSession(bar)) - 1
               : bar;
       return ReferenceTimeSeries.fitForecast(
-          keyIndexes.mapToObj(key -> getHistory(node, options, key, lastBar)).toList(), options);
+          keyIndexes.mapToObj(getHistories(node, options, lastBar)).toList(), options);
     }
 
     private double applyFit(
@@ -302,9 +310,26 @@ public final class ReferenceEvaluator {
       return options.getInt("i") == 0 ? fit.intercept() : fit.getSlope(options.getInt("i"));
     }
 
-    /** Maps an age to the arguments of {@code node} at that age. */
-    private IntFunction<double[]> getHistory(Node node, Options options, int key, long bar) {
-      return age -> getArguments(node, key, findBarOfAge(bar, age, options.getScope()));
+    /** Maps a key and an age to the arguments of {@code node}. It looks up each age's rows once. */
+    private IntFunction<IntFunction<double[]>> getHistories(Node node, Options options, long bar) {
+      Map<Integer, double[][]> rowsByAge = new ConcurrentHashMap<>();
+      return key ->
+          age -> {
+            double[][] argumentRows = rowsByAge.get(age);
+            if (argumentRows == null) {
+              argumentRows = getArgumentRows(node, findBarOfAge(bar, age, options.getScope()));
+              rowsByAge.put(age, argumentRows);
+            }
+            double[] values = new double[argumentRows.length];
+            for (int index = 0; index < values.length; index++) {
+              values[index] = argumentRows[index][key];
+            }
+            return values;
+          };
+    }
+
+    private double[][] getArgumentRows(Node node, long bar) {
+      return node.arguments().stream().map(id -> getRow(id, bar)).toArray(double[][]::new);
     }
 
     private double[] getArguments(Node node, int key, long bar) {

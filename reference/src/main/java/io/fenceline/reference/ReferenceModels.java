@@ -79,12 +79,19 @@ final class ReferenceModels {
   private static double computeUnit(
       NetworkModel.Layer layer, int unit, List<double[]> values, double[] parameters) {
     double[] inputs = values.get(layer.input());
-    double x = layer.kind() == NetworkModel.Kind.DENSE ? Double.NaN : inputs[unit];
+    double x = layer.kind().isDense() ? Double.NaN : inputs[unit];
     return switch (layer.kind()) {
       case DENSE ->
           parameters[0]
               + ReferenceStatistics.computeDotProduct(
                   inputs, Arrays.copyOfRange(parameters, 1, parameters.length));
+      case DENSE_FLOAT32 -> {
+        float sum = (float) parameters[0];
+        for (int input = 0; input < inputs.length; input++) {
+          sum += (float) inputs[input] * (float) parameters[1 + input];
+        }
+        yield sum;
+      }
       case SCALE -> (x - parameters[0]) * parameters[1] + parameters[2];
       case IMPUTE -> Double.compare((float) x + 0.0, parameters[0] + 0.0) == 0 ? parameters[1] : x;
       case LEAKY_RELU -> x < 0 ? parameters[0] * x : x;

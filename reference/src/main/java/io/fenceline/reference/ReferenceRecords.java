@@ -30,6 +30,7 @@ final class ReferenceRecords {
   private final Map<String, Schedule> flowSchedules = new HashMap<>();
   private final Map<String, Integer> stringCodes = new HashMap<>();
   private final List<String> stringsByCode = new ArrayList<>();
+  private long minEventTime = Long.MAX_VALUE;
 
   ReferenceRecords(List<TestDataset> datasets, Schedule schedule) {
     this.schedule = schedule;
@@ -41,12 +42,17 @@ final class ReferenceRecords {
         versions
             .computeIfAbsent(new Series(dataset.name(), version.key()), _ -> new ArrayList<>())
             .add(version);
+        minEventTime = Math.min(minEventTime, version.eventTime());
       }
     }
     // The sort is stable, so of versions with one known time, the one appended last stays last.
     versions
         .values()
         .forEach(series -> series.sort(RECORD_ORDER.thenComparingLong(RecordVersion::knownTime)));
+  }
+
+  long getMinEventTime() {
+    return minEventTime;
   }
 
   /** Returns a number that is equal exactly for equal strings. */

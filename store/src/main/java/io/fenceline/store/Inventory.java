@@ -65,6 +65,7 @@ final class Inventory implements SettledPacks.Listener {
   private final Set<BlobId> deadBlobIds = ConcurrentHashMap.newKeySet();
   private final Set<GroupId> groupsWithAbsentVoter = ConcurrentHashMap.newKeySet();
   private volatile SettledPacks.Listener packListener = new SettledPacks.Listener() {};
+  private volatile Consumer<BlobId> moveListener = _ -> {};
 
   /** {@code removalListener} is told of each blob that is deleted or retired. */
   Inventory(BlobDisk disk, TimeSource timeSource, Consumer<BlobId> removalListener) {
@@ -77,6 +78,11 @@ final class Inventory implements SettledPacks.Listener {
 
   void setPackListener(SettledPacks.Listener listener) {
     packListener = listener;
+  }
+
+  /** {@code listener} is told of each moved blob before its copy is deleted. */
+  void setMoveListener(Consumer<BlobId> listener) {
+    moveListener = listener;
   }
 
   /**
@@ -224,6 +230,7 @@ final class Inventory implements SettledPacks.Listener {
         yield false;
       }
       case MOVED -> {
+        moveListener.accept(blobId);
         deleteBlob(blobId, /* isOrphan= */ false);
         yield false;
       }

@@ -24,6 +24,7 @@ import io.fenceline.protocol.blob.StoreProtocol.IsRepaired;
 import io.fenceline.protocol.blob.StoreProtocol.PollMissingBlobs;
 import io.fenceline.protocol.blob.StoreProtocol.ReadBlob;
 import io.fenceline.protocol.blob.StoreProtocol.ReadBlobs;
+import io.fenceline.protocol.blob.StoreProtocol.ReadRecordIndex;
 import io.fenceline.protocol.blob.StoreProtocol.ScrubBlob;
 import io.fenceline.protocol.blob.StoreProtocol.StageBlobs;
 import io.fenceline.protocol.blob.StoreProtocol.VerifyBlobs;
@@ -34,6 +35,7 @@ import io.fenceline.store.disk.BlobDisk;
 import io.fenceline.store.disk.PackRewriter;
 import io.fenceline.store.tier.ObjectTier;
 import io.fenceline.transport.Ack;
+import io.fenceline.transport.Payload;
 import io.fenceline.transport.RequestRouter;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -43,6 +45,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -99,6 +102,7 @@ public final class StoreNode implements AutoCloseable {
     tier = options.tier() == null ? null : new ObjectTier(context, options.tier(), disk, copies);
     if (tier != null) {
       inventory.setPackListener(tier.getPackListener());
+      inventory.setMoveListener(tier::keepRecordIndex);
     }
     disk.getLoadedBlobIds()
         .forEach(blobId -> maxFenceTokens.merge(blobId.groupId(), blobId.fenceToken(), Math::max));
@@ -156,6 +160,7 @@ public final class StoreNode implements AutoCloseable {
                 request.blobId(), request.content(), Urgency.BACKGROUND, SpacePriority.CONTINUOUS));
     router.registerAsync(ReadBlob.class, (request, _) -> reads.readRanges(request));
     router.registerAsync(ReadBlobs.class, (request, _) -> reads.readContents(request));
+    router.register(ReadRecordIndex.class, diskExecutor, this::readRecordIndex);
     router.registerAsync(
         GetDiskStall.class, (_, _) -> CompletableFuture.completedFuture(measureStagingStall()));
     router.register(GetStoreInfo.class, _ -> context.getNodeInfo());
@@ -178,6 +183,14 @@ public final class StoreNode implements AutoCloseable {
           scrubber.verifyCommittedContent(request.blobId());
           return Ack.INSTANCE;
         });
+  }
+
+  private Payload readRecordIndex(ReadRecordIndex request) {
+    return Optional.ofNullable(tier)
+        .flatMap(each -> each.findRecordIndex(request.blobId()))
+        .map(Payload::of)
+        .orElseThrow(() ->
+            new FencelineException(ErrorCode.BLOB_NOT_FOUND, "The store has no record index"));
   }
 
   /**

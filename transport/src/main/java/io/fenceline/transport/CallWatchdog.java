@@ -9,6 +9,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,18 +31,16 @@ final class CallWatchdog {
   }
 
   private static final class Call {
-    final Class<?> requestType;
+    final Request<?> request;
     final CompletableFuture<?> reply;
     final long startNanos = System.nanoTime();
     final long timeoutNanos;
     final long pingIntervalNanos;
-    final boolean toleratesRecentDelays;
     long checkNanos;
 
     Call(Request<?> request, CompletableFuture<?> reply) {
       this.reply = reply;
-      requestType = request.getClass();
-      toleratesRecentDelays = request.toleratesRecentDelays();
+      this.request = request;
       timeoutNanos = request.getTimeout().toNanos();
       pingIntervalNanos =
           request instanceof Ping ? timeoutNanos : request.getSilenceTimeout().toNanos() / 2;
@@ -70,6 +69,23 @@ final class CallWatchdog {
     calls.add(call);
     reply.whenComplete((_, _) -> calls.remove(call));
     scheduleCheck(call.checkNanos);
+  }
+
+  void abandonCalls(Predicate<Request<?>> filter) {
+    calls.stream().filter(call -> filter.test(call.request)).forEach(this::failCall);
+  }
+
+  private void failCall(Call call) {
+    var failure =
+        new FencelineException(
+            ErrorCode.TIMEOUT,
+            "No reply to %s from %s within %d ms"
+                .formatted(
+                    call.request.getClass().getSimpleName(),
+                    peer.getAddress(),
+                    (System.nanoTime() - call.startNanos) / Times.MILLISECOND));
+    calls.remove(call);
+    Thread.startVirtualThread(() -> call.reply.completeExceptionally(failure));
   }
 
   /** Takes no lock in the usual case, in which an earlier check is scheduled. */
@@ -113,18 +129,9 @@ final class CallWatchdog {
   private void checkCall(Call call, long elapsedNanos) {
     boolean isSilent =
         peer.getPingDelayNanos() >= call.pingIntervalNanos
-            && (!call.toleratesRecentDelays || peer.isFailed());
+            && (!call.request.toleratesRecentDelays() || peer.isFailed());
     if (elapsedNanos >= call.timeoutNanos || isSilent) {
-      var failure =
-          new FencelineException(
-              ErrorCode.TIMEOUT,
-              "No reply to %s from %s within %d ms"
-                  .formatted(
-                      call.requestType.getSimpleName(),
-                      peer.getAddress(),
-                      elapsedNanos / Times.MILLISECOND));
-      calls.remove(call);
-      Thread.startVirtualThread(() -> call.reply.completeExceptionally(failure));
+      failCall(call);
       return;
     }
     if (peer.getSilenceNanos() >= call.pingIntervalNanos / 2) {

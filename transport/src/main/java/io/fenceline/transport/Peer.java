@@ -4,6 +4,7 @@ import io.fenceline.core.Times;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 
 /**
  * The connections to one address and the evidence that its process is alive. Pings use the control
@@ -34,6 +35,10 @@ final class Peer {
       }
     });
     return reply;
+  }
+
+  void abandonCalls(Predicate<Request<?>> filter) {
+    watchdog.abandonCalls(filter);
   }
 
   void connect() {

@@ -5,6 +5,7 @@ import io.fenceline.core.FencelineException;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 
 /** The {@link Transport} over TCP. It connects at first use and again after a connection closes. */
 public final class SocketTransport implements Transport, AutoCloseable {
@@ -44,6 +45,11 @@ public final class SocketTransport implements Transport, AutoCloseable {
   @Override
   public boolean isSuspected(Address address) {
     return isClosed || getPeer(address).isSuspected();
+  }
+
+  @Override
+  public void abandonCalls(Address address, Predicate<Request<?>> filter) {
+    getPeer(address).abandonCalls(filter);
   }
 
   @Override

@@ -3,6 +3,7 @@ package io.fenceline.transport;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Futures;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 
 /**
  * Sends requests to other nodes. Thread-safe.
@@ -25,6 +26,9 @@ public interface Transport {
   default boolean isSuspected(Address address) {
     return !isResponsive(address);
   }
+
+  /** Fails the pending calls to {@code address} that match {@code filter} with {@code TIMEOUT}. */
+  default void abandonCalls(Address address, Predicate<Request<?>> filter) {}
 
   default <R> R call(Address address, Request<R> request) {
     return Futures.await(send(address, request));

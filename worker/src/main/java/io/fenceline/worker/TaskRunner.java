@@ -74,7 +74,10 @@ record TaskRunner(
         backoffNanos = 0;
         computeWindows(driver, task);
       } catch (TaskFlow.CalendarChangedException _) {
-        LOGGER.info("Run {} continues on its changed calendar", task.getRun().runId());
+        LOGGER.info(
+            "Run {} continues on its changed calendar at window {}",
+            task.getRun().runId(),
+            output.getNextWindow());
         task.reloadFlow();
       } catch (FencelineException e) {
         if (e.getErrorCode() == ErrorCode.DATASET_NOT_LIVE) {

@@ -14,6 +14,7 @@ import java.nio.file.Path;
  * @param hostWorkerCount the workers on its host that are active at once
  * @param hasSpares whether its host has further workers
  * @param hostCacheDirectory the directory of the cache that those workers share
+ * @param hasOtherHosts whether the cluster has several hosts
  */
 public record WorkerOptions(
     int slotCount,
@@ -22,7 +23,8 @@ public record WorkerOptions(
     long diskByteCount,
     int hostWorkerCount,
     boolean hasSpares,
-    Path hostCacheDirectory) {
+    Path hostCacheDirectory,
+    boolean hasOtherHosts) {
   public static final long DEFAULT_DISK_BYTE_COUNT = 16L << 30;
 
   public long getHostCacheByteCount() {

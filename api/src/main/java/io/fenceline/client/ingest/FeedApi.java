@@ -88,7 +88,13 @@ public final class FeedApi {
   /** Every sequence below {@code nextSequence} is committed. */
   public record ProducerState(long fenceToken, long nextSequence) {}
 
-  public record SchemaRequest(String dataset) {}
+  /** With {@code withSpecs}, the response also has the dataset's stored specifications. */
+  public record SchemaRequest(
+      String dataset, @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean withSpecs) {
+    public SchemaRequest(String dataset) {
+      this(dataset, false);
+    }
+  }
 
   /**
    * A dataset's value columns, and the meaning of its repeats if that was stated.
@@ -99,16 +105,26 @@ public final class FeedApi {
   public record FeedSchema(
       List<Schema.Column> columns,
       @Nullable Repeats repeats,
-      @Nullable Integer batchIntervalMillis) {}
+      @Nullable Integer batchIntervalMillis,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) List<ImportApi.SourceSpec> specs) {
+    public FeedSchema {
+      specs = List.copyOf(requireNonNullElse(specs, List.of()));
+    }
+  }
 
-  /** With {@code pipelined}, the commit waits for up to a second for the earlier sequences. */
+  /**
+   * With {@code pipelined}, the commit waits for up to a second for the earlier sequences.
+   *
+   * @param spec the name of the stored specification that reads the body, instead of options
+   */
   public record AppendRequest(
       String dataset,
       String producerId,
       long fenceToken,
       long sequence,
       @Nullable ReadOptions options,
-      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean pipelined) {
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean pipelined,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String spec) {
     public static AppendRequest of(
         String dataset, String producerId, long fenceToken, long sequence) {
       return Records.createRecord(AppendRequest.class, dataset, producerId, fenceToken, sequence);
@@ -116,6 +132,10 @@ public final class FeedApi {
 
     public AppendRequest withOptions(@Nullable ReadOptions value) {
       return Records.replaceComponent(this, "options", value);
+    }
+
+    public AppendRequest withSpec(@Nullable String value) {
+      return Records.replaceComponent(this, "spec", value);
     }
 
     public AppendRequest withPipelined(boolean value) {

@@ -57,6 +57,7 @@ public final class KafkaApi {
    * @param schemaRegistry the URL of the registry with the schemas of Avro values that start with
    *     an id
    * @param avroSchema the schema, as JSON text, of Avro values without an id
+   * @param spec the name of a stored specification, whose current options the source takes
    */
   public record KafkaSource(
       String dataset,
@@ -69,7 +70,8 @@ public final class KafkaApi {
       @Nullable Repeats repeats,
       boolean absentAsNull,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String schemaRegistry,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String avroSchema) {
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String avroSchema,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String spec) {
     public static KafkaSource of(
         String dataset, String name, String bootstrapServers, String topic) {
       return Records.createRecord(KafkaSource.class, dataset, name, bootstrapServers, topic);
@@ -77,6 +79,10 @@ public final class KafkaApi {
 
     public KafkaSource withOptions(@Nullable ReadOptions value) {
       return Records.replaceComponent(this, "options", value);
+    }
+
+    public KafkaSource withSpec(@Nullable String value) {
+      return Records.replaceComponent(this, "spec", value);
     }
 
     public KafkaSource withPropertiesFile(@Nullable String value) {

@@ -17,8 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param silentProducers the feed producers that were silent at the as-of time
  * @param usesOtherKeys whether the flow also reads other keys' records, which are not listed
  * @param groupKeys after the statement {@code key}, the keys of the row's group, of which the first
- *     10 have {@code inputs}. Null if the flow has states, reads a flow or is too large for a
- *     gateway
+ *     10 have {@code inputs}. Null if the window is too large for a gateway
  */
 public record Explanation(
     Instant windowEnd,

@@ -11,6 +11,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
+import org.jspecify.annotations.Nullable;
 
 /** The Arrow IPC stream that a {@link PackedWindowWriter}'s output stands for. Not thread-safe. */
 public final class PackedArrowStream extends InputStream {
@@ -42,10 +43,7 @@ public final class PackedArrowStream extends InputStream {
   @Override
   public int read(byte[] buffer, int offset, int length) throws IOException {
     Objects.checkFromIndexSize(offset, length, buffer.length);
-    if (unreadParts.isEmpty() && !hasEnded) {
-      decodeBatch();
-    }
-    ByteBuffer part = unreadParts.peek();
+    ByteBuffer part = peekPart();
     if (part == null) {
       return length == 0 ? 0 : -1;
     }
@@ -56,9 +54,21 @@ public final class PackedArrowStream extends InputStream {
     return byteCount;
   }
 
+  /** Reads without a copy. The array is valid until the next read. Returns null at the end. */
+  public @Nullable ByteBuffer readPart() throws IOException {
+    return peekPart() == null ? null : unreadParts.remove();
+  }
+
   @Override
   public void close() throws IOException {
     input.close();
+  }
+
+  private @Nullable ByteBuffer peekPart() throws IOException {
+    if (unreadParts.isEmpty() && !hasEnded) {
+      decodeBatch();
+    }
+    return unreadParts.peek();
   }
 
   private void decodeBatch() throws IOException {

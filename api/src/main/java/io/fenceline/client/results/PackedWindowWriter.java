@@ -1,20 +1,27 @@
 package io.fenceline.client.results;
 
-import io.fenceline.core.result.KeyTable;
+import io.fenceline.core.FencelineException;
 import io.fenceline.core.result.ResultBlob;
 import io.fenceline.core.result.ResultKeys;
 import io.fenceline.core.result.WindowResult;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
-import java.util.Arrays;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * Writes the content coding of an Arrow download that omits what rows repeat. docs/http.md
- * specifies it, and {@link PackedArrowStream} decodes it. Not thread-safe.
+ * specifies it, and {@link PackedArrowStream} decodes it. Several frames are encoded at once, and
+ * written in order by those threads. Not thread-safe.
  */
-public final class PackedWindowWriter {
+public final class PackedWindowWriter implements AutoCloseable {
   public static final String CONTENT_CODING = "packed-windows";
 
   /** In place of a count, keeps the previous window's key table or codes. */
@@ -26,125 +33,143 @@ public final class PackedWindowWriter {
   private static final int FIRST_FRAME_BYTE_COUNT = 128 << 10;
 
   private static final int FULL_FRAME_BYTE_COUNT = 512 << 10;
-  private static final int WINDOW_HEADER_BYTE_COUNT = 2 * Long.BYTES + 2 * Integer.BYTES;
 
-  /** Takes a frame, which stays unchanged until the next call has returned. */
+  /** A frame keeps the blobs of its windows in memory. */
+  private static final int MAX_FRAME_WINDOW_COUNT = 1_024;
+
+  // A further frame starts only while the unwritten ones, or the only one, have fewer bytes.
+  private static final int MAX_UNWRITTEN_BYTE_COUNT = 4 * FULL_FRAME_BYTE_COUNT;
+  private static final int MAX_OVERLAPPED_FRAME_BYTE_COUNT = 8 << 20;
+
+  /** Takes one frame at a time, on any thread. */
   public interface FrameSink {
     void writeFrame(ByteBuffer frame) throws IOException;
   }
 
+  /** {@code write} completes with the frame's encoder, which is then free. */
+  private record Frame(int byteCount, CompletableFuture<PackedFrameEncoder> write) {}
+
   private final List<String> outputNames;
   private final FrameSink output;
+  private final Executor executor;
+  private final Queue<Frame> unwrittenFrames = new ArrayDeque<>();
+  private CompletableFuture<?> lastWrite = CompletableFuture.completedFuture(true);
+  private long unwrittenByteCount;
   private int minFrameByteCount = FIRST_FRAME_BYTE_COUNT;
-  private ByteBuffer sentFrame = allocateFrame(Integer.BYTES);
-  private ByteBuffer frame = allocateFrame(Integer.BYTES).putInt(0);
-  private ResultKeys lastKeys = PackedRows.INITIAL_KEYS;
-  private char[] codeScratch = {};
-  private double[][] valueScratch;
 
-  public PackedWindowWriter(List<String> outputNames, FrameSink output) {
+  // The frame that has not started, and the keys of the windows before it and at its end.
+  private final List<Consumer<PackedFrameEncoder>> parts = new ArrayList<>();
+  private int partByteCount;
+  private Supplier<ResultKeys> previousKeys = () -> PackedRows.INITIAL_KEYS;
+  private Supplier<ResultKeys> lastKeys = previousKeys;
+
+  public PackedWindowWriter(List<String> outputNames, FrameSink output, Executor executor) {
     this.outputNames = outputNames;
     this.output = output;
-    valueScratch = new double[outputNames.size()][0];
-    byte[] texts = KeyTable.of(outputNames).copyTexts();
-    reserveBytes(Integer.BYTES + texts.length).putInt(outputNames.size()).put(texts);
+    this.executor = executor;
+    parts.add(PackedFrameEncoder::addOutputNames);
   }
 
+  /** The arrays of {@code window} must not change afterwards. */
   public void addWindow(WindowResult window) throws IOException {
-    addRows(window.windowEnd(), window.asOfTime(), window.keys(), window.columns());
+    addPart(window.getRowCount(), window::keys, encoder -> encoder.addWindow(window));
   }
 
-  /** Adds all rows of a window, through arrays that stay in the processor's cache. */
+  /** Adds all rows of a window. */
   public void addWindow(ResultBlob blob, long window) throws IOException {
-    ResultBlob.Entry entry = blob.getEntry(window);
-    if (valueScratch[0].length < entry.rowCount()) {
-      valueScratch = new double[outputNames.size()][entry.rowCount() + entry.rowCount() / 8];
-    }
-    blob.decodeValues(window, outputNames, valueScratch);
-    addRows(entry.windowEnd(), entry.asOfTime(), blob.readKeys(window), valueScratch);
-  }
-
-  /** The columns may be longer than {@code keys}. */
-  private void addRows(long windowEnd, long asOfTime, ResultKeys keys, double[][] columns)
-      throws IOException {
-    int rowCount = keys.getCount();
-    if (rowCount == 0) {
-      return;
-    }
-    KeyTable table = keys.getTable();
-    boolean isNewTable = !table.hasSameKeys(lastKeys.getTable());
-    byte[] texts = isNewTable ? table.copyTexts() : new byte[0];
-    int rowByteCount = Integer.BYTES + columns.length * Double.BYTES;
-    reserveBytes(
-            WINDOW_HEADER_BYTE_COUNT + texts.length + Math.multiplyExact(rowCount, rowByteCount))
-        .putLong(windowEnd)
-        .putLong(asOfTime)
-        .putInt(isNewTable ? table.getKeyCount() : UNCHANGED)
-        .put(texts);
-    if (!isNewTable && Arrays.equals(keys.getCodes(), lastKeys.getCodes())) {
-      frame.putInt(UNCHANGED);
-    } else {
-      addCodes(keys);
-    }
-    lastKeys = keys;
-    for (double[] column : columns) {
-      frame.asDoubleBuffer().put(column, 0, rowCount);
-      frame.position(frame.position() + rowCount * Double.BYTES);
-    }
-    if (frame.position() >= minFrameByteCount) {
-      writeFrame();
-    }
+    addPart(
+        blob.getEntry(window).rowCount(),
+        () -> blob.readKeys(window),
+        encoder -> encoder.addWindow(blob, window));
   }
 
   /** Writes the remaining windows, and the empty frame that ends the stream. */
   public void finishTable() throws IOException {
-    if (frame.position() > Integer.BYTES) {
-      writeFrame();
+    if (!parts.isEmpty()) {
+      startFrame(Runnable::run);
     }
-    writeFrame();
+    awaitWrite(lastWrite);
+    output.writeFrame(ByteBuffer.allocate(Integer.BYTES));
   }
 
-  private void addCodes(ResultKeys keys) {
-    int[] codes = keys.getCodes();
-    frame.putInt(codes.length);
-    if (keys.getTable().getKeyCount() > MAX_SHORT_CODE_KEY_COUNT) {
-      frame.asIntBuffer().put(codes);
-      frame.position(frame.position() + codes.length * Integer.BYTES);
+  /** Waits for the frames in progress. Their failure has been thrown, or follows another. */
+  @Override
+  public void close() {
+    lastWrite.exceptionally(_ -> null).join();
+  }
+
+  private void addPart(int rowCount, Supplier<ResultKeys> keys, Consumer<PackedFrameEncoder> part)
+      throws IOException {
+    if (rowCount == 0) {
       return;
     }
-    if (codeScratch.length < codes.length) {
-      codeScratch = new char[codes.length];
-    }
-    narrowCodes(codes, codeScratch);
-    frame.asCharBuffer().put(codeScratch, 0, codes.length);
-    frame.position(frame.position() + codes.length * Character.BYTES);
-  }
-
-  private static void narrowCodes(int[] codes, char[] result) {
-    for (int row = 0; row < codes.length; row++) {
-      result[row] = (char) codes[row];
+    parts.add(part);
+    lastKeys = keys;
+    partByteCount =
+        Math.toIntExact(
+            partByteCount
+                + PackedFrameEncoder.WINDOW_HEADER_BYTE_COUNT
+                + rowCount * (Character.BYTES + (long) outputNames.size() * Double.BYTES));
+    if (partByteCount >= minFrameByteCount || parts.size() >= MAX_FRAME_WINDOW_COUNT) {
+      startFrame(executor);
     }
   }
 
-  private ByteBuffer reserveBytes(int byteCount) {
-    if (frame.remaining() < byteCount) {
-      // A frame ends with the window that fills it.
-      int capacity =
-          Math.addExact(Math.max(frame.position(), minFrameByteCount), byteCount + byteCount / 4);
-      frame = allocateFrame(capacity).put(frame.flip());
-    }
-    return frame;
-  }
-
-  private void writeFrame() throws IOException {
-    ByteBuffer fullFrame = frame.putInt(0, frame.position() - Integer.BYTES).flip();
-    output.writeFrame(fullFrame);
-    frame = sentFrame.clear().putInt(0);
-    sentFrame = fullFrame;
+  private void startFrame(Executor frameExecutor) throws IOException {
+    PackedFrameEncoder encoder = awaitEncoder();
+    List<Consumer<PackedFrameEncoder>> frameParts = List.copyOf(parts);
+    Supplier<ResultKeys> keys = previousKeys;
+    int byteCount = partByteCount;
+    CompletableFuture<PackedFrameEncoder> write =
+        CompletableFuture.runAsync(
+                () -> {
+                  encoder.startFrame(keys.get(), byteCount);
+                  frameParts.forEach(part -> part.accept(encoder));
+                },
+                frameExecutor)
+            .thenCombine(lastWrite, (_, _) -> writeFrame(encoder));
+    unwrittenFrames.add(new Frame(byteCount, write));
+    unwrittenByteCount += byteCount;
+    lastWrite = write;
+    parts.clear();
+    partByteCount = 0;
+    previousKeys = lastKeys;
     minFrameByteCount = FULL_FRAME_BYTE_COUNT;
   }
 
-  private static ByteBuffer allocateFrame(int capacity) {
-    return ByteBuffer.allocate(capacity).order(ByteOrder.LITTLE_ENDIAN);
+  /** Reuses the encoder of a written frame, if there is one or it has to wait for one. */
+  private PackedFrameEncoder awaitEncoder() throws IOException {
+    PackedFrameEncoder encoder = null;
+    while (!unwrittenFrames.isEmpty()
+        && (unwrittenByteCount
+                >= (unwrittenFrames.size() == 1
+                    ? MAX_OVERLAPPED_FRAME_BYTE_COUNT
+                    : MAX_UNWRITTEN_BYTE_COUNT)
+            || (encoder == null && unwrittenFrames.element().write().isDone()))) {
+      Frame frame = unwrittenFrames.remove();
+      unwrittenByteCount -= frame.byteCount();
+      encoder = awaitWrite(frame.write());
+    }
+    return encoder == null ? new PackedFrameEncoder(outputNames) : encoder;
+  }
+
+  private PackedFrameEncoder writeFrame(PackedFrameEncoder encoder) {
+    try {
+      output.writeFrame(encoder.finishFrame());
+      return encoder;
+    } catch (IOException e) {
+      throw new CompletionException(e);
+    }
+  }
+
+  private static <T> T awaitWrite(CompletableFuture<T> write) throws IOException {
+    try {
+      return write.join();
+    } catch (CompletionException e) {
+      if (e.getCause() instanceof IOException cause) {
+        throw cause;
+      }
+      throw FencelineException.from(e);
+    }
   }
 }

@@ -80,6 +80,14 @@ public final class RunApi {
    */
   public record RunVersion(@Nullable Long version) {}
 
+  /**
+   * Who cancelled or stopped a run.
+   *
+   * @param user null if the run was not interrupted, or not by a user
+   * @param cause the change of a dataset that stopped a stream, if one did
+   */
+  public record Interruption(@Nullable String user, @Nullable String cause) {}
+
   /** Selects the run's finished windows that end in (from, to]. */
   public record VerifyRequest(
       String runId,
@@ -158,6 +166,14 @@ public final class RunApi {
           "Get the version number of a run's flow",
           RunReference.class,
           RunVersion.class);
+
+  public static final Endpoint<RunReference, Interruption> GET_INTERRUPTION =
+      Endpoint.get(
+          "/v1/runs/{run_id}/interruption",
+          Permission.READ,
+          "Get who cancelled or stopped a run, and why",
+          RunReference.class,
+          Interruption.class);
 
   public static final Endpoint<RunReference, AttemptList> LIST_ATTEMPTS =
       Endpoint.get(

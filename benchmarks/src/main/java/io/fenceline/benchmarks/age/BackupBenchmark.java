@@ -58,6 +58,9 @@ public final class BackupBenchmark implements Callable<Integer> {
       description = "How often the follower is killed and started again after that.")
   private int killCount = 1;
 
+  @Option(names = "--no-restore", description = "End once the nodes are killed.")
+  private boolean skipsRestore;
+
   private final TestBucket bucket = TestBucket.startWithObjectLock();
 
   public static void main(String[] arguments) {
@@ -88,7 +91,7 @@ public final class BackupBenchmark implements Callable<Integer> {
               + ByteSizes.format(
                   bucket.listObjects("backup/").values().stream().mapToLong(size -> size).sum()));
       Directories.deleteRecursively(directory.resolve("nodes"));
-      return restoreCluster(expectedHashes) ? 0 : 1;
+      return skipsRestore || restoreCluster(expectedHashes) ? 0 : 1;
     }
   }
 

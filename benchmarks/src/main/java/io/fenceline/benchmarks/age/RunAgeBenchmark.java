@@ -39,7 +39,10 @@ import picocli.CommandLine.Option;
  */
 @Command(name = "RunAgeBenchmark", mixinStandardHelpOptions = true, showDefaultValues = true)
 public final class RunAgeBenchmark implements Callable<Integer> {
-  private static final int CONCURRENT_RUN_COUNT = 1_024;
+  /** Many submissions share each fsync of the log. */
+  private static final int CONCURRENT_RUN_COUNT = 8_192;
+
+  private static final int PROGRESS_RUN_COUNT = 250_000;
 
   @Mixin private DeskCluster cluster = new DeskCluster();
 
@@ -71,8 +74,15 @@ public final class RunAgeBenchmark implements Callable<Integer> {
         .boxed()
         .gather(
             Gatherers.mapConcurrent(
-                CONCURRENT_RUN_COUNT, _ -> gate.submitRun(createSpec(gate, template, definition))))
-        .forEach(_ -> {});
+                CONCURRENT_RUN_COUNT,
+                index -> {
+                  gate.submitRun(createSpec(gate, template, definition));
+                  return index + 1;
+                }))
+        .filter(count -> count % PROGRESS_RUN_COUNT == 0)
+        .forEach(count ->
+            System.out.printf(
+                "%d runs after %.0f s%n", count, (System.nanoTime() - startNanos) / 1e9));
     System.out.printf(
         "Seeded %d runs with definitions of %d bytes in %.0f s%n",
         runCount, template.flow().definition().length, (System.nanoTime() - startNanos) / 1e9);

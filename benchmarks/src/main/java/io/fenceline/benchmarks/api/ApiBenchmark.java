@@ -5,11 +5,7 @@ import io.fenceline.client.TableFormat;
 import io.fenceline.testing.cluster.TestCluster;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.Arrays;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
-import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -23,23 +19,16 @@ public final class ApiBenchmark {
 
   private final FencelineClient client;
   private final Workload workload;
-  private final Map<String, ClientInterface> interfaces = new LinkedHashMap<>();
+  private final InterfaceTimer timer;
   private final int repeatCount;
   private int datasetCount;
   private int runCount;
-
-  /** The timed part of an operation. */
-  private interface Operation<T> {
-    T call(ClientInterface client) throws IOException;
-  }
 
   private ApiBenchmark(TestCluster cluster, Workload workload, int repeatCount) {
     this.workload = workload;
     this.repeatCount = repeatCount;
     client = cluster.getClient();
-    interfaces.put("java", new JavaInterface(client));
-    interfaces.put("curl", new CurlInterface(cluster));
-    interfaces.put("cli", new CliInterface(cluster.getDirectory().getClientConfigFile()));
+    timer = new InterfaceTimer(cluster, repeatCount);
   }
 
   public static void main(String[] arguments) throws IOException {
@@ -61,29 +50,30 @@ public final class ApiBenchmark {
     var java = new JavaInterface(client);
     java.importFile(Workload.DATASET, workload);
     client.sealSnapshot(List.of(), workload.getEndTime());
-    String runId = java.runFlow(workload, 0);
-    measureOperation(
+    String runId = java.runFlow(workload.flowFile(), 0);
+    timer.measureOperation(
         "run",
-        each -> each.runFlow(workload, ++runCount),
+        each -> each.runFlow(workload.flowFile(), ++runCount),
         id -> client.getRun(id).computedWindowCount() == workload.windowCount());
     for (TableFormat format : FORMATS) {
-      Operation<Long> download = each -> each.downloadResults(runId, format);
-      Operation<Long> export = each -> each.exportDataset(Workload.DATASET, format);
-      measureOperation("results " + format, download, download.call(java)::equals);
-      measureOperation("export " + format, export, export.call(java)::equals);
+      InterfaceTimer.Operation<Long> download = each -> each.downloadResults(runId, format);
+      InterfaceTimer.Operation<Long> export = each -> each.exportDataset(Workload.DATASET, format);
+      timer.measureOperation("results " + format, download, download.call(java)::equals);
+      timer.measureOperation("export " + format, export, export.call(java)::equals);
     }
-    measureOperation(
+    timer.measureOperation(
         "subscribe",
         each -> each.subscribeResults(runId),
         rowCount -> rowCount == workload.getRowCount());
-    measureOperation("list runs", ClientInterface::listRuns, count -> count == java.listRuns());
+    timer.measureOperation(
+        "list runs", ClientInterface::listRuns, count -> count == java.listRuns());
   }
 
   /** Runs last, because a feed causes compaction in the background. */
   private void measureWrites() throws IOException {
     Predicate<String> hasAllRows =
         dataset -> client.getDataset(dataset).rowCount() == workload.getRowCount();
-    measureOperation(
+    timer.measureOperation(
         "import",
         each -> {
           String dataset = "import" + ++datasetCount;
@@ -91,7 +81,7 @@ public final class ApiBenchmark {
           return dataset;
         },
         hasAllRows);
-    measureOperation(
+    timer.measureOperation(
         "feed",
         each -> {
           String dataset = "feed" + ++datasetCount;
@@ -111,35 +101,5 @@ public final class ApiBenchmark {
             workload.csvFile(),
             workload.flowFile(),
             repeatCount);
-  }
-
-  /** Alternates between the interfaces, and prints each one's median and range in milliseconds. */
-  private <T> void measureOperation(String name, Operation<T> operation, Predicate<T> isCorrect)
-      throws IOException {
-    var millisByInterface = new LinkedHashMap<String, double[]>();
-    for (int index = 0; index < repeatCount; index++) {
-      for (Map.Entry<String, ClientInterface> entry : interfaces.entrySet()) {
-        long startNanos = System.nanoTime();
-        T result = operation.call(entry.getValue());
-        millisByInterface.computeIfAbsent(entry.getKey(), _ -> new double[repeatCount])[index] =
-            (System.nanoTime() - startNanos) / 1e6;
-        if (!isCorrect.test(result)) {
-          throw new IllegalStateException(
-              "%s through %s gave a wrong result: %s".formatted(name, entry.getKey(), result));
-        }
-      }
-    }
-    System.out.printf("%-16s", name.toLowerCase(Locale.ROOT));
-    millisByInterface.forEach((interfaceName, millis) -> {
-      Arrays.sort(millis);
-      System.out.printf(
-          Locale.ROOT,
-          "  %s %.0f ms (%.0f to %.0f)",
-          interfaceName,
-          millis[repeatCount / 2],
-          millis[0],
-          millis[repeatCount - 1]);
-    });
-    System.out.println();
   }
 }

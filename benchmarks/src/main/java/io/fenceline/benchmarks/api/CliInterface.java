@@ -3,6 +3,7 @@ package io.fenceline.benchmarks.api;
 import io.fenceline.client.TableFormat;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
 
@@ -28,16 +29,38 @@ record CliInterface(Program cli) implements ClientInterface {
   }
 
   @Override
-  public String runFlow(Workload workload, int n) throws IOException {
-    return cli.readJson("run", workload.flowFile(), "--param=n=" + n, "--json")
-        .get("run_id")
-        .asString();
+  public String runFlow(Path flowFile, int n) throws IOException {
+    return cli.readJson("run", flowFile, "--param=n=" + n, "--json").get("run_id").asString();
   }
 
   @Override
   public long downloadResults(String runId, TableFormat format) throws IOException {
     return cli.runProcess(
         ClientInterface::computeChecksum, "results", "get", runId, "--format", format);
+  }
+
+  @Override
+  public long downloadColumn(String runId, String column) throws IOException {
+    return cli.runProcess(
+        ClientInterface::computeChecksum,
+        "results",
+        "get",
+        runId,
+        "--format=arrow",
+        "--column",
+        column);
+  }
+
+  @Override
+  public long downloadLatestWindow(String runId) throws IOException {
+    return cli.runProcess(
+        ClientInterface::computeChecksum, "results", "get", runId, "--format=arrow", "--latest");
+  }
+
+  @Override
+  public String createParquetUrl(String runId) throws IOException {
+    return new String(
+        cli.runProcess(InputStream::readAllBytes, "results", "url", runId), StandardCharsets.UTF_8);
   }
 
   @Override

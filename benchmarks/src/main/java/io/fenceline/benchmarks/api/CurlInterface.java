@@ -45,18 +45,42 @@ final class CurlInterface implements ClientInterface {
   }
 
   @Override
-  public String runFlow(Workload workload, int n) throws IOException {
-    var flow = Map.of("text", Files.readString(workload.flowFile()));
-    return postJson(
-            baseUrl + "runs", Map.of("flow", flow, "params", Map.of("n", n), "wait_millis", 30_000))
-        .get("run_id")
-        .asString();
+  public String runFlow(Path flowFile, int n) throws IOException {
+    var flow = Map.of("text", Files.readString(flowFile));
+    JsonNode run =
+        postJson(
+            baseUrl + "runs",
+            Map.of("flow", flow, "params", Map.of("n", n), "wait_millis", 30_000));
+    String runId = run.get("run_id").asString();
+    while (run.get("state").asString().equals("running")) {
+      run = curl.readJson(baseUrl + "runs/" + runId + "?wait_millis=30000");
+    }
+    return runId;
   }
 
   @Override
   public long downloadResults(String runId, TableFormat format) throws IOException {
     return curl.runProcess(
         ClientInterface::computeChecksum, baseUrl + "results/" + runId + "?format=" + format);
+  }
+
+  @Override
+  public long downloadColumn(String runId, String column) throws IOException {
+    return curl.runProcess(
+        ClientInterface::computeChecksum,
+        baseUrl + "results/" + runId + "?format=arrow&column=" + column);
+  }
+
+  @Override
+  public long downloadLatestWindow(String runId) throws IOException {
+    return curl.runProcess(
+        ClientInterface::computeChecksum,
+        baseUrl + "results/" + runId + "?format=arrow&latest_window_count=1");
+  }
+
+  @Override
+  public String createParquetUrl(String runId) throws IOException {
+    return curl.readJson(baseUrl + "results/" + runId + "/parquet-url").get("path").asString();
   }
 
   @Override

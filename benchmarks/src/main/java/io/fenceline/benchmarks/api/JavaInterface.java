@@ -6,6 +6,8 @@ import io.fenceline.client.datasets.DatasetApi;
 import io.fenceline.client.ingest.FeedProducer;
 import io.fenceline.client.ingest.ImportApi;
 import io.fenceline.client.ingest.ReadOptions;
+import io.fenceline.client.results.ParquetApi;
+import io.fenceline.client.results.ResultApi;
 import io.fenceline.client.results.Subscription;
 import io.fenceline.client.runs.RunApi;
 import io.fenceline.client.runs.RunRequest;
@@ -14,6 +16,7 @@ import io.fenceline.ingest.feed.FeedDecoder;
 import io.fenceline.ingest.table.SourceFile;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 
 /** The Java client, in this process. */
@@ -32,15 +35,34 @@ record JavaInterface(FencelineClient client) implements ClientInterface {
   }
 
   @Override
-  public String runFlow(Workload workload, int n) throws IOException {
+  public String runFlow(Path flowFile, int n) throws IOException {
     return client
-        .runFlow(RunRequest.builder(Files.readString(workload.flowFile())).setParam("n", n).build())
+        .runFlow(RunRequest.builder(Files.readString(flowFile)).setParam("n", n).build())
         .runId();
   }
 
   @Override
   public long downloadResults(String runId, TableFormat format) throws IOException {
     return ClientInterface.computeChecksum(client.downloadResults(runId, format));
+  }
+
+  @Override
+  public long downloadColumn(String runId, String column) throws IOException {
+    return ClientInterface.computeChecksum(
+        client.downloadResults(
+            ResultApi.DownloadRequest.of(runId, TableFormat.ARROW).withColumns(List.of(column))));
+  }
+
+  @Override
+  public long downloadLatestWindow(String runId) throws IOException {
+    return ClientInterface.computeChecksum(
+        client.downloadResults(
+            ResultApi.DownloadRequest.of(runId, TableFormat.ARROW).withLatestWindowCount(1)));
+  }
+
+  @Override
+  public String createParquetUrl(String runId) {
+    return client.createParquetUrl(ParquetApi.ResultUrlRequest.of(runId));
   }
 
   @Override

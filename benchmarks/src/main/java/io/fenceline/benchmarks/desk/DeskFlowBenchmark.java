@@ -7,6 +7,7 @@ import io.fenceline.core.Times;
 import io.fenceline.core.record.RecordBatchBuilder;
 import io.fenceline.core.result.WindowResult;
 import io.fenceline.core.schedule.Schedule;
+import io.fenceline.core.segment.EncodedSegment;
 import io.fenceline.core.segment.SegmentWriter;
 import io.fenceline.engine.columns.FragmentLoader;
 import io.fenceline.engine.columns.StagedFragments;
@@ -29,8 +30,9 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -45,6 +47,10 @@ import picocli.CommandLine.Option;
         "Prints the CPU time of each run's blocks and tasks, without encoding or storage.")
 public final class DeskFlowBenchmark implements Runnable {
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+
+  /** Each holds the rows of a segment, which take about 0.5 GB. */
+  private static final int GENERATOR_THREAD_COUNT = 4;
+
   private static final int DAILY_SESSIONS_PER_SEGMENT = 128;
 
   /** How a run is cut into fragments. */
@@ -101,6 +107,7 @@ public final class DeskFlowBenchmark implements Runnable {
     var generator = new FlowGenerator(data, seed, 0);
     double[] seconds = new double[runCount];
     for (int index = 0; index < runCount; index++) {
+      limitBlocks();
       seconds[index] = timeRun(generator.generateRun(loadClass), catalog);
     }
     if (comparesExecutors) {
@@ -128,19 +135,29 @@ public final class DeskFlowBenchmark implements Runnable {
             first -> first < Market.SESSION_COUNT,
             first -> first + step)
         .boxed()
-        .toList()
-        .parallelStream()
-        .flatMap(first -> {
-          var builder = new RecordBatchBuilder(table.getSchema());
-          IntStream.range(first, Math.min(first + step, Market.SESSION_COUNT))
-              .forEach(
-                  session -> data.getHistory().generateSession(table, session, builder::addBatch));
-          return builder.getRowCount() == 0
-              ? Stream.empty()
-              : Stream.of(SegmentWriter.write(builder.build()));
-        })
-        .forEachOrdered(segment -> segments.addSegment(table.getDatasetName(), segment));
+        .gather(
+            Gatherers.mapConcurrent(
+                GENERATOR_THREAD_COUNT, first -> generateSegment(table, first, step)))
+        .flatMap(Optional::stream)
+        .forEach(segment -> segments.addNativeSegment(table.getDatasetName(), segment));
     return new TestDataset(table.getDatasetName(), table.getSchema(), List.of());
+  }
+
+  private Optional<EncodedSegment> generateSegment(Table table, int firstSession, int count) {
+    var builder = new RecordBatchBuilder(table.getSchema());
+    IntStream.range(firstSession, Math.min(firstSession + count, Market.SESSION_COUNT))
+        .forEach(session -> data.getHistory().generateSession(table, session, builder::addBatch));
+    return builder.getRowCount() == 0
+        ? Optional.empty()
+        : Optional.of(SegmentWriter.write(builder.build()));
+  }
+
+  /** Makes room for the blocks of the next run, which then scans its bars again. */
+  private void limitBlocks() {
+    if (blocks.getByteCount() > Runtime.getRuntime().maxMemory() / 2) {
+      System.out.println("The blocks fill half of the heap, and are dropped");
+      blocks.evictBlocks(_ -> true);
+    }
   }
 
   private double timeRun(GeneratedRun run, TestCatalog catalog) {

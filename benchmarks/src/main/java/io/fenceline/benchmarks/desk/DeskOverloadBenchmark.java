@@ -83,6 +83,7 @@ public final class DeskOverloadBenchmark implements Callable<Integer> {
 
     double capacity = measureCapacity(executor, analysts, generator);
     System.out.printf("Capacity: %.1f runs/s%n", capacity);
+    long startTermSum = readTermSum(admin);
     if (killStep >= 0) {
       var _ = clock.scheduleTask(killStep * STEP_SECONDS, () -> killWorker(clock));
     }
@@ -115,8 +116,13 @@ public final class DeskOverloadBenchmark implements Callable<Integer> {
     live.stopStreams(stepCount * STEP_SECONDS - 1, executor.deadlineSecond());
     System.out.println("feed: " + feed.stopFeed());
 
+    System.out.println("Elections: " + (readTermSum(admin) - startTermSum));
     System.out.println("second factor runs/s pending |  light p50, max | lag p50, p99");
     IntStream.range(0, stepCount).forEach(step -> printStep(step, live.getStreams()));
+    // The light runs are members of sweeps.
+    new PathReport(admin, clock, List.copyOf(lightOutcomes))
+        .formatDetails()
+        .forEach(System.out::println);
     List<String> errors =
         Stream.concat(
                 streamOutcomes().map(Outcome::error).filter(Objects::nonNull),
@@ -124,6 +130,14 @@ public final class DeskOverloadBenchmark implements Callable<Integer> {
             .toList();
     TrialReport.formatErrors(errors.stream()).forEach(System.out::println);
     return errors.isEmpty() ? 0 : 1;
+  }
+
+  /** Each election raises the term of one group. */
+  private static long readTermSum(FencelineClient admin) {
+    return admin.getClusterStatus().nodes().stream()
+        .mapToLong(node -> node.metrics().getOrDefault("raft_term_sum", 0L))
+        .max()
+        .orElseThrow();
   }
 
   private double measureCapacity(RunExecutor executor, Analysts analysts, FlowGenerator generator) {

@@ -155,12 +155,12 @@ public final class LiveSessionBenchmark implements Runnable {
     loadAggregators(recordings, time, false);
     long loadedNanos = System.nanoTime();
     PastSteps.computeSteps(
-        createContext(KeyPartition.ALL, false),
-        demands,
-        series -> series.findNextStep(time) - requireNonNull(demands.get(series)).horizon() - 1,
-        recordings,
-        time,
-        this::checkUpdate);
+            createContext(KeyPartition.ALL, false),
+            demands,
+            series -> series.findNextStep(time) - requireNonNull(demands.get(series)).horizon() - 1,
+            recordings,
+            time)
+        .forEach((series, updates) -> updates.forEach(update -> checkUpdate(series, update)));
     System.out.printf(
         "%d, %,d, %d, %d, %.2f, %d, %d%n",
         (time - START_TIME) / Times.MINUTE,

@@ -16,6 +16,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -87,11 +88,16 @@ public final class DatasetCommands {
   @Command(
       description = "List the stored specifications by which imports read the dataset's sources.")
   public static final class Specs extends DatasetCommand {
+    @Mixin private JsonOption json;
+
     @Override
     protected void execute() throws IOException {
-      for (SourceSpec spec : createClient().listSpecs(name)) {
-        printLine((spec.name() + ": " + spec.flags()).strip());
-      }
+      List<SourceSpec> specs = createClient().listSpecs(name);
+      String text =
+          specs.stream()
+              .map(spec -> (spec.name() + ": " + spec.flags()).strip())
+              .collect(Collectors.joining("\n"));
+      printLine(json.formatOutput(specs, text));
     }
   }
 

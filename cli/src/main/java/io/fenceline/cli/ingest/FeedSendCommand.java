@@ -7,6 +7,7 @@ import io.fenceline.cli.PrivateOption;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.ingest.FeedApi;
 import io.fenceline.client.ingest.FeedProducer;
+import io.fenceline.client.ingest.ImportApi.SourceSpec;
 import io.fenceline.client.ingest.ImportClient;
 import io.fenceline.client.ingest.InputFormat;
 import io.fenceline.client.ingest.ProducerOptions;
@@ -16,6 +17,7 @@ import io.fenceline.core.FencelineException;
 import io.fenceline.core.record.RecordBatch;
 import io.fenceline.core.record.Schema;
 import io.fenceline.ingest.feed.FeedDecoder;
+import io.fenceline.ingest.feed.FeedSpecs;
 import io.fenceline.ingest.feed.RecordNumbering;
 import io.fenceline.ingest.feed.TextBlockReader;
 import io.fenceline.ingest.table.Decompression;
@@ -28,6 +30,7 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.UUID;
@@ -86,8 +89,14 @@ public final class FeedSendCommand extends ClientCommand {
     if (!isStdin()) {
       ImportClient.requireReadableFile(file);
     }
-    ReadOptions options = spec.resolveOptions(readFlags, () -> createClient().listSpecs(dataset));
+    ReadOptions given = readFlags.toOptions();
     var feed = new LazyFeed(createClient());
+    SourceFile input = isStdin() ? null : SourceFile.of(file.toString(), file);
+    var specs = new FeedSpecs(feed::listSpecs);
+    ReadOptions options =
+        spec.getName() != null || input == null
+            ? specs.resolveOptions(spec.getName(), given)
+            : specs.findOptions(given, input).orElse(given);
     try (feed) {
       Set<String> notes = new HashSet<>();
       var decoder =
@@ -104,7 +113,11 @@ public final class FeedSendCommand extends ClientCommand {
         decoder.checkKnownColumns();
       }
       Consumer<RecordBatch> consumer = rate == null ? feed : new RatePacer(rate, feed);
-      readInput(options, source -> decoder.decodeFile(source, consumer));
+      if (input == null) {
+        readStdin(options, source -> decoder.decodeFile(source, consumer));
+      } else {
+        decoder.decodeFile(input, consumer);
+      }
     } catch (EOFException e) {
       throw new FencelineException(
           ErrorCode.INVALID_INPUT, STDIN_NAME + ": the gzip stream is truncated", e);
@@ -117,11 +130,7 @@ public final class FeedSendCommand extends ClientCommand {
     return file.toString().equals("-");
   }
 
-  private void readInput(ReadOptions options, Consumer<SourceFile> consumer) throws IOException {
-    if (!isStdin()) {
-      consumer.accept(SourceFile.of(file.toString(), file));
-      return;
-    }
+  private void readStdin(ReadOptions options, Consumer<SourceFile> consumer) throws IOException {
     options.checkUnnamedSource("Standard input");
     InputStream input = Decompression.openStream(getTerminal().in());
     input.mark(MAGIC_BYTE_COUNT);
@@ -154,6 +163,11 @@ public final class FeedSendCommand extends ClientCommand {
     LazyFeed(FencelineClient client) {
       this.client = client;
       schema = client.getConnection().call(FeedApi.GET_SCHEMA, new FeedApi.SchemaRequest(dataset));
+    }
+
+    List<SourceSpec> listSpecs() {
+      var request = new FeedApi.SchemaRequest(dataset, true);
+      return client.getConnection().call(FeedApi.GET_SCHEMA, request).specs();
     }
 
     long getRowCount() {

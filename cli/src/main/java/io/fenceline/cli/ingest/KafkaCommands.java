@@ -89,13 +89,14 @@ public final class KafkaCommands {
               requireNonNullElse(name, topic),
               bootstrapServers,
               topic,
-              spec.resolveOptions(readFlags, () -> createClient().listSpecs(dataset)),
+              readFlags.toOptions(),
               propertiesFile == null ? null : propertiesFile.toAbsolutePath().toString(),
               skipsInvalid,
               repeats.getValue(),
               readsAbsentAsNull,
               schemaRegistry,
-              avroSchemaFile == null ? null : Files.readString(avroSchemaFile));
+              avroSchemaFile == null ? null : Files.readString(avroSchemaFile),
+              spec.getName());
       callEndpoint(KafkaApi.ADD, source);
       printStatus("Source %s feeds %s from topic %s".formatted(source.name(), dataset, topic));
     }

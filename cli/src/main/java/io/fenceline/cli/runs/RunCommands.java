@@ -164,6 +164,16 @@ public final class RunCommands {
       if (run.stopTime() != null) {
         table.addRow("stopped", run.stopTime()).addRow("stopped by", run.stoppedBy());
       }
+      if (run.stopTime() != null || run.state() == Run.State.CANCELLED) {
+        RunApi.Interruption interruption =
+            callEndpoint(RunApi.GET_INTERRUPTION, new RunApi.RunReference(runId));
+        if (run.stopTime() == null && interruption.user() != null) {
+          table.addRow("cancelled by", interruption.user());
+        }
+        if (interruption.cause() != null) {
+          table.addRow("cause", interruption.cause());
+        }
+      }
       if (run.expireTime() != null) {
         table.addRow("expires", run.expireTime());
       }

@@ -19,6 +19,7 @@ import java.io.OutputStream;
 import java.net.HttpURLConnection;
 import java.net.SocketTimeoutException;
 import java.net.URI;
+import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.cert.CertificateException;
@@ -64,6 +65,15 @@ final class HttpExchanges {
     Response(InputStream body, @Nullable String note) {
       super(body);
       this.note = note;
+    }
+
+    /** Returns the next bytes, in {@code buffer} unless they exist already, or null at the end. */
+    @Nullable ByteBuffer readPart(byte[] buffer) throws IOException {
+      if (in instanceof PackedArrowStream packed) {
+        return packed.readPart();
+      }
+      int length = in.read(buffer);
+      return length < 0 ? null : ByteBuffer.wrap(buffer, 0, length);
     }
   }
 

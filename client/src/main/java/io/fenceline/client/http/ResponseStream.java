@@ -3,6 +3,7 @@ package io.fenceline.client.http;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.ByteBuffer;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -10,12 +11,14 @@ import org.jspecify.annotations.Nullable;
 public final class ResponseStream extends FilterInputStream {
   private static final int TRANSFER_BYTE_COUNT = 128 << 10;
 
+  private final HttpExchanges.Response body;
   private final String gateway;
   private final Runnable onFailure;
   private final @Nullable String note;
 
   ResponseStream(HttpExchanges.Response body, String gateway, Runnable onFailure) {
     super(body);
+    this.body = body;
     this.gateway = gateway;
     this.onFailure = onFailure;
     note = body.note;
@@ -42,9 +45,7 @@ public final class ResponseStream extends FilterInputStream {
     try {
       return in.read(buffer, offset, length);
     } catch (IOException e) {
-      reportFailure();
-      throw new IOException(
-          "The response from %s is incomplete: %s".formatted(gateway, e.getMessage()), e);
+      throw reportIncomplete(e);
     }
   }
 
@@ -53,10 +54,24 @@ public final class ResponseStream extends FilterInputStream {
   public long transferTo(OutputStream output) throws IOException {
     byte[] buffer = new byte[TRANSFER_BYTE_COUNT];
     long byteCount = 0;
-    for (int length = read(buffer); length >= 0; length = read(buffer)) {
-      output.write(buffer, 0, length);
-      byteCount += length;
+    for (ByteBuffer part = readPart(buffer); part != null; part = readPart(buffer)) {
+      output.write(part.array(), part.arrayOffset() + part.position(), part.remaining());
+      byteCount += part.remaining();
     }
     return byteCount;
+  }
+
+  private @Nullable ByteBuffer readPart(byte[] buffer) throws IOException {
+    try {
+      return body.readPart(buffer);
+    } catch (IOException e) {
+      throw reportIncomplete(e);
+    }
+  }
+
+  private IOException reportIncomplete(IOException cause) {
+    reportFailure();
+    return new IOException(
+        "The response from %s is incomplete: %s".formatted(gateway, cause.getMessage()), cause);
   }
 }

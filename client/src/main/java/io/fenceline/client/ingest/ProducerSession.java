@@ -86,7 +86,13 @@ final class ProducerSession {
   private FeedApi.AppendResult uploadBatch(long sequence, byte[] nativeBatch, boolean isPipelined) {
     var request =
         new AppendRequest(
-            dataset, producerId, fenceToken.get(), sequence, NativeBatch.READ_OPTIONS, isPipelined);
+            dataset,
+            producerId,
+            fenceToken.get(),
+            sequence,
+            NativeBatch.READ_OPTIONS,
+            isPipelined,
+            null);
     FeedApi.AppendResult result = connection.upload(FeedApi.APPEND, request, nativeBatch);
     result.notes().forEach(this::logNote);
     return result;

@@ -9,6 +9,8 @@ import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Futures;
 import io.fenceline.core.Urgency;
+import io.fenceline.core.segment.RecordIndex;
+import io.fenceline.core.segment.SegmentRef;
 import io.fenceline.protocol.blob.SpacePriority;
 import io.fenceline.protocol.blob.StagedBlob;
 import io.fenceline.protocol.blob.StoreProtocol;
@@ -16,10 +18,12 @@ import io.fenceline.protocol.cluster.ClusterConfig;
 import io.fenceline.protocol.cluster.MembershipProtocol.NodeStatus;
 import io.fenceline.protocol.cluster.NodeRole;
 import io.fenceline.protocol.tier.TierMetrics;
+import io.fenceline.protocol.tier.TierQuery;
 import io.fenceline.transport.Payload;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Predicate;
 
@@ -99,6 +103,22 @@ public final class BlobClient {
    */
   public byte[] readRanges(BlobRef blobRef, List<ByteRange> ranges, Predicate<byte[]> verifier) {
     return callStores(stores -> createReader(stores).readRanges(blobRef, ranges, verifier));
+  }
+
+  /** Returns the record index of a segment that has moved to the bucket, if a store has kept it. */
+  public Optional<RecordIndex> findRecordIndex(SegmentRef segment) {
+    List<NodeStatus> stores = context.getNodeDirectory().getNodes(NodeRole.STORE);
+    BlobId blobId = segment.blob().blobId();
+    if (stores.stream().noneMatch(store -> TierMetrics.hasBucket(store.metrics()))
+        || context
+            .getGroupClient()
+            .call(new TierQuery.LocateBlobs(blobId.groupId(), List.of(blobId)))
+            .isEmpty()) {
+      return Optional.empty();
+    }
+    return createReader(stores)
+        .findRecordIndex(segment.blob())
+        .map(bytes -> RecordIndex.open(bytes, segment.statistics()));
   }
 
   /** Returns what {@link #read} does for each blob, with one request for many small ones. */

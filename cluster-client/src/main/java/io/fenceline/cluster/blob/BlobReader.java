@@ -7,10 +7,12 @@ import io.fenceline.core.ByteRange;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.GroupId;
+import io.fenceline.core.segment.RecordIndex;
 import io.fenceline.protocol.blob.FencingProtocol;
 import io.fenceline.protocol.blob.StoreProtocol;
 import io.fenceline.protocol.blob.StoreProtocol.ReadBlob;
 import io.fenceline.protocol.blob.StoreProtocol.ReadBlobs;
+import io.fenceline.protocol.blob.StoreProtocol.ReadRecordIndex;
 import io.fenceline.protocol.blob.StoreProtocol.ScrubBlob;
 import io.fenceline.protocol.cluster.MembershipProtocol.NodeStatus;
 import io.fenceline.protocol.cluster.NodeInfo;
@@ -23,6 +25,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 
@@ -31,15 +34,16 @@ record BlobReader(Transport transport, GroupClient groupClient, List<NodeStatus>
   private static final Duration HEDGE_DELAY = Duration.ofSeconds(2);
   private static final int MIN_BYTES_PER_SECOND = 8 << 20;
 
+  /** The stores that signed receipts, and those to which repair can have moved their copies. */
+  private static final int MAX_INDEX_STORE_COUNT = 9;
+
   /**
    * Tries the stores until one returns {@code ranges} that {@code verifier} accepts. Once a holder
    * lacks it, the blob's group is asked too: searching all stores for a retired blob can outlast
    * its replacement.
    */
   byte[] readRanges(BlobRef blob, List<ByteRange> ranges, Predicate<byte[]> verifier) {
-    List<NodeInfo> ranked =
-        BlobPlacement.rankStores(blob.blobId(), stores.stream().map(NodeStatus::node).toList());
-    ranked.sort(Comparator.comparing(store -> !isHolder(store, blob)));
+    List<NodeInfo> ranked = rankStores(blob);
     // The many readers of a segment spread over its copies. A new result is in the first's memory.
     if (blob.blobId().groupId().equals(GroupId.CATALOG)) {
       Collections.shuffle(ranked.subList(0, Math.min(ranked.size(), blob.storeIds().size())));
@@ -71,6 +75,32 @@ record BlobReader(Transport transport, GroupClient groupClient, List<NodeStatus>
           classifyFailure(blob, ranked, call),
           "No store returned blob %s: %s".formatted(blob.blobId(), call.describeFailures()));
     }
+  }
+
+  /** Asks the responsive stores that can have held a moved segment for its intact record index. */
+  Optional<byte[]> findRecordIndex(BlobRef blob) {
+    List<NodeInfo> ranked = rankStores(blob).stream().limit(MAX_INDEX_STORE_COUNT).toList();
+    try (var call = createCall(new ReadRecordIndex(blob.blobId(), blob.byteCount()), ranked)) {
+      while (!call.listHealthyPendingStores().isEmpty() || call.startAttempt(call::isResponsive)) {
+        var reply = call.pollReply().orElse(null);
+        if (reply != null) {
+          if (RecordIndex.isIntact(reply.value().getBytes(), blob.contentHash())) {
+            return Optional.of(reply.value().getBytes());
+          }
+          call.recordFailure(
+              reply.store(),
+              new FencelineException(ErrorCode.CORRUPT_DATA, "The record index is damaged"));
+        }
+      }
+      return Optional.empty();
+    }
+  }
+
+  private List<NodeInfo> rankStores(BlobRef blob) {
+    List<NodeInfo> ranked =
+        BlobPlacement.rankStores(blob.blobId(), stores.stream().map(NodeStatus::node).toList());
+    ranked.sort(Comparator.comparing(store -> !isHolder(store, blob)));
+    return ranked;
   }
 
   /** Asks only the responsive stores that signed receipts, and returns the intact copies. */

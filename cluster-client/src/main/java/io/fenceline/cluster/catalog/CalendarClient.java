@@ -31,7 +31,19 @@ public final class CalendarClient {
   private static final int FORMAT_VERSION = 1;
 
   /** A catalog entry. See docs/formats/gateway.md. */
-  public record State(int formatVersion, long fixedTime, List<CalendarChange> changes) {}
+  public record State(int formatVersion, long fixedTime, List<CalendarChange> changes) {
+    /**
+     * Returns the time through which the version with {@code knownChanges} gives the same windows
+     * as this one: the maximum if they are equal, and the minimum if it is no earlier version.
+     */
+    public long findAgreementTime(List<CalendarChange> knownChanges) {
+      int count = knownChanges.size();
+      if (count > changes.size() || !changes.subList(0, count).equals(knownChanges)) {
+        return Long.MIN_VALUE;
+      }
+      return count == changes.size() ? Long.MAX_VALUE : changes.get(count).fixedTime();
+    }
+  }
 
   private record Reading(State state, long entryVersion, long startNanos) {
     boolean isRecent() {
@@ -53,8 +65,26 @@ public final class CalendarClient {
 
   /** Lists a calendar's changes as they were at most {@link #MAX_AGE} ago. */
   public List<CalendarChange> listChanges(ContentHash changeKey) {
+    return getRecentState(changeKey).changes;
+  }
+
+  /**
+   * Returns the time through which windows of the versions with {@code changesByKey} may be
+   * published, although the calendars may have changed since.
+   */
+  public long findFixedTime(Map<ContentHash, List<CalendarChange>> changesByKey) {
+    return changesByKey.entrySet().stream()
+        .mapToLong(entry -> {
+          State state = getRecentState(entry.getKey());
+          return Math.min(state.fixedTime, state.findAgreementTime(entry.getValue()));
+        })
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+
+  private State getRecentState(ContentHash changeKey) {
     Reading reading = readings.get(changeKey);
-    return (reading != null && reading.isRecent() ? reading : readEntry(changeKey)).state.changes;
+    return (reading != null && reading.isRecent() ? reading : readEntry(changeKey)).state;
   }
 
   public List<CalendarChange> readChanges(ContentHash changeKey) {

@@ -9,6 +9,7 @@ import io.fenceline.core.Directories;
 import io.fenceline.core.DurableFiles;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
+import io.fenceline.core.Futures;
 import io.fenceline.core.GroupId;
 import io.fenceline.protocol.blob.FencingProtocol.GetGroupStatus;
 import io.fenceline.protocol.blob.StoreProtocol.FindBlobs;
@@ -24,16 +25,22 @@ import io.fenceline.transport.Address;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Loads a backup into a new cluster, through one coordinator's data directory. Safe to repeat. */
 public final class BackupRestorer {
   private static final String MARKER_PREFIX = "restoring-";
+  private static final Logger LOGGER = LoggerFactory.getLogger(BackupRestorer.class);
+  private static final Duration RETRY_TIMEOUT = Duration.ofMinutes(2);
+  private static final Duration RETRY_BACKOFF = Duration.ofSeconds(1);
 
   private final CompleteBackup backup;
   private final BackupSummary summary;
@@ -143,11 +150,8 @@ public final class BackupRestorer {
           "%s is a backup of another restore. Repeat 'cluster restore' with the backup that it began with"
               .formatted(backup));
     }
-    List<NodeInfo> stores =
-        context.getGroupClient().call(new ListNodes(NodeRole.STORE)).stream()
-            .filter(NodeStatus::isUp)
-            .map(NodeStatus::node)
-            .toList();
+    List<NodeInfo> stores = listUpStores(context);
+    checkDomainCount(stores, config.copyCount());
     try (PackIndex index = backup.openIndex(getWorkDirectory());
         var _ = new DemandRestorer(context, index, stores)) {
       readinessListener.run();
@@ -158,7 +162,7 @@ public final class BackupRestorer {
             getWorkDirectory(),
             context,
             groupId,
-            page -> checkNoneMissing(restorer.restoreBlobs(selectTargets(page, stores, context))));
+            page -> restorePage(page, restorer, context));
       }
     } finally {
       Directories.deleteRecursively(getWorkDirectory());
@@ -167,21 +171,57 @@ public final class BackupRestorer {
     DurableFiles.syncPath(dataDirectory);
   }
 
+  /**
+   * While a store is down, a blob gets as many copies as a write does, and repair adds the rest.
+   */
+  private void restorePage(List<BlobRef> page, BlobRestorer restorer, NodeContext context) {
+    Long firstFailureNanos = null;
+    while (true) {
+      try {
+        List<NodeInfo> stores = listUpStores(context);
+        checkDomainCount(stores, config.getMinCopyCount());
+        checkNoneMissing(restorer.restoreBlobs(selectTargets(page, stores, context)));
+        return;
+      } catch (FencelineException e) {
+        if (!e.getErrorCode().isRetryable() || e.getErrorCode() == ErrorCode.DISK_FULL) {
+          throw e;
+        }
+        if (firstFailureNanos == null) {
+          LOGGER.warn(
+              "The restore retries for {} s: {}", RETRY_TIMEOUT.toSeconds(), e.getMessage());
+          firstFailureNanos = System.nanoTime();
+        } else if (System.nanoTime() - firstFailureNanos > RETRY_TIMEOUT.toNanos()) {
+          throw e;
+        }
+        Futures.sleep(RETRY_BACKOFF);
+      }
+    }
+  }
+
+  private static List<NodeInfo> listUpStores(NodeContext context) {
+    return context.getGroupClient().call(new ListNodes(NodeRole.STORE)).stream()
+        .filter(NodeStatus::isUp)
+        .map(NodeStatus::node)
+        .toList();
+  }
+
+  private static void checkDomainCount(List<NodeInfo> stores, int minCount) {
+    long count = stores.stream().map(NodeInfo::failureDomain).distinct().count();
+    if (count < minCount) {
+      throw new FencelineException(
+          ErrorCode.UNAVAILABLE,
+          "Stores are up in %d of %d failure domains; start the others and repeat the restore"
+              .formatted(count, minCount));
+    }
+  }
+
   /** Omits the copies that an earlier attempt or a read has restored. */
   private Map<BlobRef, List<NodeInfo>> selectTargets(
       List<BlobRef> page, List<NodeInfo> stores, NodeContext context) {
     Map<NodeInfo, List<BlobRef>> blobsByStore = new HashMap<>();
     for (BlobRef blob : BlobRestorer.selectStoredBlobs(context, page)) {
-      List<NodeInfo> targets =
-          BlobPlacement.selectStores(blob.blobId(), stores, config.copyCount());
-      if (targets.size() < config.copyCount()) {
-        throw new FencelineException(
-            ErrorCode.UNAVAILABLE,
-            "Stores are up in %d of %d failure domains; start the others and repeat the restore"
-                .formatted(targets.size(), config.copyCount()));
-      }
-      targets.forEach(
-          store -> blobsByStore.computeIfAbsent(store, _ -> new ArrayList<>()).add(blob));
+      BlobPlacement.selectStores(blob.blobId(), stores, config.copyCount())
+          .forEach(store -> blobsByStore.computeIfAbsent(store, _ -> new ArrayList<>()).add(blob));
     }
     Map<BlobRef, List<NodeInfo>> storesByBlob = new HashMap<>();
     blobsByStore.forEach((store, blobs) -> {

@@ -4,7 +4,6 @@ import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.protocol.blob.StagedBlob;
 import io.fenceline.protocol.catalog.Author;
-import io.fenceline.protocol.catalog.CatalogCommand;
 import io.fenceline.protocol.catalog.CatalogQuery;
 import java.util.List;
 import java.util.function.Predicate;
@@ -18,15 +17,14 @@ record ByteQuotas(DatasetTable datasets, AccessTable access, AttachmentTable att
     return attachments.addByteCounts(access.countBytesByOwner(ownerFilter));
   }
 
-  void checkImport(CatalogCommand.CommitImport commit) {
-    Author author = commit.author();
+  void checkDataset(String name, @Nullable Author author, List<StagedBlob> blobs) {
     if (author != null) {
       String owner =
           datasets
-              .findDataset(commit.datasetName())
+              .findDataset(name)
               .map(dataset -> access.getAccess(dataset.name()).owner())
               .orElse(author.user());
-      checkLimit(owner, commit.listBlobs(), author.maxOwnerByteCount());
+      checkLimit(owner, blobs, author.maxOwnerByteCount());
     }
   }
 

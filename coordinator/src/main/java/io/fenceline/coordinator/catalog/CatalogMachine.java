@@ -311,6 +311,11 @@ public final class CatalogMachine implements StateMachine<CatalogEntry> {
               request.datasetName(),
               request.author(),
               () -> commits.commitImport(request, quotas, time));
+      case CatalogCommand.ChangeColumnTypes request ->
+          access.applyChange(
+              request.datasetName(),
+              request.author(),
+              () -> commits.changeColumnTypes(request, quotas, time));
       case RevertDataset request ->
           commits.commitOnce(
               request.lease(), time, Snapshot.class, () -> reverts.applyRevert(request, time));
@@ -366,8 +371,8 @@ public final class CatalogMachine implements StateMachine<CatalogEntry> {
       case CatalogCommand.KeepUserTokens _ -> userTokens.keepTokens();
       case CatalogCommand.StampTargets _ -> Ack.INSTANCE;
       case PutEntry request -> registry.putEntry(request, time.policy().catalog());
-      case CatalogCommand.PutEntries request ->
-          registry.putEntries(request.entries(), time.policy().catalog());
+      case CatalogCommand.RecordSubmission request ->
+          registry.recordSubmission(request, time.policy().catalog());
       case DeleteEntry request -> registry.deleteEntry(request.namespace(), request.key());
     };
   }

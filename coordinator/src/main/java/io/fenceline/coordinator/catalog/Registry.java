@@ -1,17 +1,22 @@
 package io.fenceline.coordinator.catalog;
 
+import io.fenceline.core.Codec;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.protocol.catalog.CatalogCommand.PutEntry;
+import io.fenceline.protocol.catalog.CatalogCommand.RecordSubmission;
 import io.fenceline.protocol.catalog.CatalogQuery.ListEntries;
+import io.fenceline.protocol.catalog.FenceTargets;
 import io.fenceline.protocol.catalog.KeySetVersion;
 import io.fenceline.protocol.catalog.RegistryEntry;
+import io.fenceline.protocol.catalog.SubmissionHistory;
 import io.fenceline.raft.state.Key;
 import io.fenceline.raft.state.LogPolicy.CatalogLimits;
 import io.fenceline.raft.state.LogTime;
 import io.fenceline.raft.state.RecordStore;
 import io.fenceline.transport.Ack;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -33,9 +38,7 @@ final class Registry {
   }
 
   RegistryEntry getEntry(String namespace, String key) {
-    return records
-        .find(createKey(namespace, key), StoredEntry.class)
-        .map(StoredEntry::entry)
+    return findEntry(namespace, key)
         .orElseThrow(() ->
             new FencelineException(
                 ErrorCode.NOT_FOUND, "There is no entry '%s' in %s".formatted(key, namespace)));
@@ -62,12 +65,46 @@ final class Registry {
     return storeEntry(request, prepareEntry(request, limits));
   }
 
-  Ack putEntries(List<PutEntry> requests, CatalogLimits limits) {
-    List<StoredEntry> entries = requests.stream().map(put -> prepareEntry(put, limits)).toList();
-    for (int index = 0; index < entries.size(); index++) {
-      storeEntry(requests.get(index), entries.get(index));
+  Ack recordSubmission(RecordSubmission request, CatalogLimits limits) {
+    CatalogKeys.checkName("name", request.nameKey());
+    RegistryEntry lastVersion = request.lastVersion();
+    if (lastVersion != null
+        && findEntry(FenceTargets.FLOW_VERSIONS, lastVersion.key())
+            .filter(stored -> Arrays.equals(stored.value(), lastVersion.value()))
+            .isEmpty()) {
+      throw new FencelineException(
+          ErrorCode.SEQUENCE_CONFLICT,
+          "The flow version '%s' has been lost".formatted(lastVersion.key()));
     }
+    List<PutEntry> puts = request.entries();
+    List<StoredEntry> entries = puts.stream().map(put -> prepareEntry(put, limits)).toList();
+    for (int index = 0; index < entries.size(); index++) {
+      storeEntry(puts.get(index), entries.get(index));
+    }
+    addSubmission(request);
     return Ack.INSTANCE;
+  }
+
+  private void addSubmission(RecordSubmission request) {
+    Optional<RegistryEntry> stored = findEntry(SubmissionHistory.NAMESPACE, request.nameKey());
+    SubmissionHistory history =
+        stored
+            .map(entry -> entry.decodeValue(SubmissionHistory.class))
+            .orElse(new SubmissionHistory(List.of(), request.defaultSubmitTime()));
+    if (request.isRepeat() && history.hasReached(request.submission(), request.submitTime())) {
+      return;
+    }
+    var entry =
+        new RegistryEntry(
+            request.nameKey(),
+            stored.map(RegistryEntry::version).orElse(RegistryEntry.ABSENT) + 1,
+            Codec.encode(history.addEntry(request.submission(), request.submitTime())));
+    records.put(
+        createKey(SubmissionHistory.NAMESPACE, entry.key()), new StoredEntry(entry, List.of()));
+  }
+
+  private Optional<RegistryEntry> findEntry(String namespace, String key) {
+    return records.find(createKey(namespace, key), StoredEntry.class).map(StoredEntry::entry);
   }
 
   /** Returns the entry as it is after {@code request}, or throws. It changes nothing. */

@@ -7,6 +7,7 @@ import io.fenceline.core.FencelineException;
 import io.fenceline.core.Times;
 import io.fenceline.core.segment.SegmentRef;
 import io.fenceline.core.segment.StatedTimes;
+import io.fenceline.protocol.catalog.CatalogCommand.ChangeColumnTypes;
 import io.fenceline.protocol.catalog.CatalogCommand.CommitCompaction;
 import io.fenceline.protocol.catalog.CatalogCommand.CommitImport;
 import io.fenceline.protocol.catalog.CatalogCommand.FeedConflicts;
@@ -72,6 +73,11 @@ final class SegmentCommits {
     return commitOnce(commit.lease(), time, Ack.class, () -> applyCompaction(commit, time));
   }
 
+  Ack changeColumnTypes(ChangeColumnTypes change, ByteQuotas quotas, LogTime time) {
+    return commitOnce(
+        change.rewrite().lease(), time, Ack.class, () -> applyTypes(change, quotas, time));
+  }
+
   <R> R commitOnce(Lease lease, LogTime time, Class<R> resultType, Supplier<R> commit) {
     Key resultKey = CatalogKeys.COMMIT_RESULTS.add(lease.fenceToken());
     Optional<R> firstResult = records.find(resultKey, resultType);
@@ -108,7 +114,7 @@ final class SegmentCommits {
             .assumeKnownDelay(commit.knownDelayNanos())
             .addKeys(commit.segments());
     boolean needsGeneration = checkFrontier(commit, dataset);
-    quotas.checkImport(commit);
+    quotas.checkDataset(commit.datasetName(), commit.author(), commit.listBlobs());
     blobs.commitBlobs(commit.lease(), commit.listBlobs(), time);
 
     repeatRules.rememberRule(dataset, commit.repeatRule(), time);
@@ -201,19 +207,40 @@ final class SegmentCommits {
 
   private Ack applyCompaction(CommitCompaction commit, LogTime time) {
     Dataset dataset = datasets.getGeneration(commit.datasetId());
-    List<SegmentEntry> replacedEntries =
-        commit.replacedSegments().stream()
-            .flatMap(segment ->
-                datasets.getSegmentTable().findSegment(dataset.datasetId(), segment).stream())
-            .toList();
-    if (replacedEntries.size() != commit.replacedSegments().size()
+    checkReplacement(commit, dataset);
+    blobs.commitBlobs(commit.lease(), commit.listBlobs(), time);
+    replaceSegments(commit, dataset);
+    return Ack.INSTANCE;
+  }
+
+  private Ack applyTypes(ChangeColumnTypes change, ByteQuotas quotas, LogTime time) {
+    Dataset dataset = datasets.getDataset(change.datasetName());
+    if (!dataset.datasetId().equals(change.rewrite().datasetId())
+        || dataset.getRowCount() != change.rowCount()) {
+      throw new FencelineException(
+          ErrorCode.SEQUENCE_CONFLICT,
+          "Dataset '%s' changed while its columns were converted".formatted(dataset.name()));
+    }
+    checkReplacement(change.rewrite(), dataset);
+    quotas.checkDataset(dataset.name(), change.author(), change.listBlobs());
+    blobs.commitBlobs(change.rewrite().lease(), change.listBlobs(), time);
+
+    Dataset next = datasets.startGeneration(dataset.name(), time.wallNanos());
+    if (change.author().stopsStreams()) {
+      datasets.recordStreamStop(dataset, change.author().user());
+    }
+    replaceSegments(change.rewrite(), next.withSchema(change.schema()));
+    return Ack.INSTANCE;
+  }
+
+  private void checkReplacement(CommitCompaction commit, Dataset dataset) {
+    if (findReplacedEntries(commit, dataset).size() != commit.replacedSegments().size()
         || datasets.getDataset(dataset.name()).generation() != dataset.generation()) {
       throw new FencelineException(
           ErrorCode.SEQUENCE_CONFLICT,
           "Dataset '%s' changed during the compaction".formatted(dataset.name()));
     }
-    SegmentTotals before =
-        SegmentTotals.of(commit.replacedSegments().stream().map(SegmentRef::statistics).toList());
+    SegmentTotals before = sumReplacedSegments(commit);
     SegmentTotals after = sumSegments(commit.segments());
     if (!before.hasSameVersions(after)) {
       throw new FencelineException(
@@ -221,8 +248,10 @@ final class SegmentCommits {
           "The compaction of '%s' would replace %s with %s"
               .formatted(dataset.name(), before, after));
     }
-    blobs.commitBlobs(commit.lease(), commit.listBlobs(), time);
+  }
 
+  private void replaceSegments(CommitCompaction commit, Dataset dataset) {
+    List<SegmentEntry> replacedEntries = findReplacedEntries(commit, dataset);
     for (SegmentEntry entry : replacedEntries) {
       if (!entry.isInherited()) {
         blobs.retireBlob(entry.segment().blob().blobId());
@@ -234,8 +263,19 @@ final class SegmentCommits {
         commit.segments().stream()
             .map(staged -> new SegmentRef(staged.blob().toBlobRef(), staged.statistics()))
             .toList(),
-        before.minOrdinal());
-    return Ack.INSTANCE;
+        sumReplacedSegments(commit).minOrdinal());
+  }
+
+  private List<SegmentEntry> findReplacedEntries(CommitCompaction commit, Dataset dataset) {
+    return commit.replacedSegments().stream()
+        .flatMap(segment ->
+            datasets.getSegmentTable().findSegment(dataset.datasetId(), segment).stream())
+        .toList();
+  }
+
+  private static SegmentTotals sumReplacedSegments(CommitCompaction commit) {
+    return SegmentTotals.of(
+        commit.replacedSegments().stream().map(SegmentRef::statistics).toList());
   }
 
   private static SegmentTotals sumSegments(List<StagedSegment> segments) {

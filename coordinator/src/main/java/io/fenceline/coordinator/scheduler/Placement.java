@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A task on a worker: a reservation while its grant is in flight, or an attempt with its lease. */
 final class Placement {
+  private static final double MAX_TINY_TASK_NANOS = 10e6;
+
   final RunDemand run;
   final WorkerState worker;
   final long taskId;
@@ -24,7 +26,11 @@ final class Placement {
   final long startNanos;
   final TaskSizer.Parallelism parallelism;
 
-  /** One for each thread, as far as the worker has them free. */
+  /**
+   * One for each thread, as far as the worker has them free. It is 0 for a task that would take the
+   * last one and is measured to be tiny, since such tasks mostly wait for their grant, staging and
+   * commit.
+   */
   final int slotCount;
 
   private long lastReportNanos;
@@ -61,11 +67,15 @@ final class Placement {
         kind == TaskKind.RANGE
             ? TaskSizer.chooseParallelism(run, windows, worker.getSlotCount())
             : TaskSizer.Parallelism.NONE;
+    int freeSlotCount = worker.getSlotCount() - worker.usedSlots.getCount(slotClass);
+    boolean isTiny =
+        kind == TaskKind.RANGE
+            && run.burst.sampleCount > 0
+            && run.estimateTaskNanos(windows) < MAX_TINY_TASK_NANOS;
     slotCount =
-        Math.clamp(
-            worker.getSlotCount() - worker.usedSlots.getCount(slotClass),
-            1,
-            parallelism.threadCount());
+        isTiny && freeSlotCount == 1 && worker.acceptsTaskWithoutSlot()
+            ? 0
+            : Math.clamp(freeSlotCount, 1, parallelism.threadCount());
     lastReportNanos = startNanos;
   }
 

@@ -1,10 +1,13 @@
 package io.fenceline.coordinator.scheduler;
 
 import io.fenceline.core.Times;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.DoubleStream;
 
@@ -18,6 +21,9 @@ final class QueueForecast {
   private static final double TURN_NANOS = 500e6;
 
   private final Map<Burst, Double> nanosByBurst = new HashMap<>();
+
+  /** For each burst that was asked about, the queued CPU time before each of its runs. */
+  private final Map<Burst, Map<RunDemand, Double>> aheadNanosByBurst = new HashMap<>();
 
   /** The owners' queued CPU times in ascending order, and the sums of those before each index. */
   private final double[] ownerNanos;
@@ -58,18 +64,26 @@ final class QueueForecast {
    * Returns the time until {@code run} gets a slot. Its owner's bursts share their slots equally.
    */
   long estimateStartSeconds(RunDemand run) {
-    double finishNanos = run.getVirtualFinishNanos();
     double aheadNanos =
-        run.burst.runs.stream()
-            .filter(other ->
-                other.getVirtualFinishNanos() < finishNanos
-                    || (other.getVirtualFinishNanos() == finishNanos
-                        && other.sequence < run.sequence))
-            .mapToDouble(RunDemand::getQueuedNanos)
-            .sum();
+        aheadNanosByBurst
+            .computeIfAbsent(run.burst, QueueForecast::sumEarlierRuns)
+            .getOrDefault(run, nanosByBurst.getOrDefault(run.burst, 0.0));
     double turnNanos = aheadNanos + Math.min(run.getQueuedNanos(), TURN_NANOS);
     return estimateSeconds(
         streamBurstNanos(run.burst.owner).map(nanos -> Math.min(nanos, turnNanos)).sum());
+  }
+
+  private static Map<RunDemand, Double> sumEarlierRuns(Burst burst) {
+    // The sort is stable, and the runs are in the order of their arrival.
+    List<RunDemand> runs = new ArrayList<>(burst.runs);
+    runs.sort(Comparator.comparingDouble(RunDemand::getVirtualFinishNanos));
+    Map<RunDemand, Double> aheadNanosByRun = new HashMap<>();
+    double aheadNanos = 0;
+    for (RunDemand run : runs) {
+      aheadNanosByRun.put(run, aheadNanos);
+      aheadNanos += run.getQueuedNanos();
+    }
+    return aheadNanosByRun;
   }
 
   /** Returns the time in which one owner gets {@code workNanos} of CPU time. */

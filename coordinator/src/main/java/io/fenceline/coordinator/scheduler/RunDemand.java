@@ -5,6 +5,7 @@ import io.fenceline.coordinator.gate.WindowSet;
 import io.fenceline.coordinator.gate.WorkProtocol.Grant;
 import io.fenceline.core.Times;
 import io.fenceline.core.schedule.WindowRange;
+import io.fenceline.protocol.gate.ColumnChoice;
 import io.fenceline.protocol.gate.RunSpec;
 import io.fenceline.protocol.gate.TaskKind;
 import java.util.LinkedHashSet;
@@ -154,7 +155,7 @@ final class RunDemand {
     placements.add(placement);
     if (placement.attempt == null) {
       sharedWindows.reservations.add(placement);
-      invalidateOtherRuns();
+      invalidateOtherRuns(placement.windows);
     }
     if (placement.taskId == Grant.NEW_TASK && unreservedWindows != null) {
       unreservedWindows.remove(placement.windows);
@@ -167,7 +168,7 @@ final class RunDemand {
   boolean removePlacement(Placement placement) {
     if (sharedWindows.reservations.remove(placement)) {
       unreservedWindows = null;
-      invalidateOtherRuns();
+      invalidateOtherRuns(placement.windows);
     }
     queue.markChanged(this);
     return placements.remove(placement);
@@ -178,14 +179,16 @@ final class RunDemand {
     double estimatedNanos = Math.max(1, spec.flow().cost().estimateTaskNanos(attempt.windows));
     double setupNanos = (attempt.parallelism.sliceCount() - 1.0) * spec.flow().cost().setupNanos();
     elapsedScale = Math.max(elapsedScale, Math.max(1, elapsedNanos) / estimatedNanos);
-    if (attempt.workNanos > 0) {
+    // The threads that compute a joint column are not its tasks'.
+    ColumnChoice columns = spec.flow().columns();
+    if (attempt.workNanos > 0 && (columns == null || !columns.isJoint())) {
       queue.costScale.addSample(burst, attempt.workNanos / (estimatedNanos + setupNanos));
     }
   }
 
-  private void invalidateOtherRuns() {
+  private void invalidateOtherRuns(WindowRange windows) {
     for (RunDemand run : sharedWindows.runs) {
-      if (!run.equals(this)) {
+      if (!run.equals(this) && !run.spec.windows().intersect(windows).isEmpty()) {
         run.invalidateUnreservedWindows();
       }
     }

@@ -7,14 +7,16 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Orders waiting runs: the owner with the fewest slots and then the earliest virtual finish, that
- * owner's burst with the fewest slots, and that burst's shortest run.
+ * Orders waiting runs: a light user's burst without a slot, and else the owner with the fewest
+ * slots and then the earliest virtual finish, that owner's burst with the fewest slots, and that
+ * burst's shortest run.
  *
  * <p>Each level sorts the first positions of the level below, so a change costs logarithmic time.
  */
 final class RunIndex {
   /** The sort key of a run. The components of higher levels are 0. */
   record Position(
+      boolean isPreferred,
       int ownerSlotCount,
       double ownerFinishNanos,
       double usageRank,
@@ -23,7 +25,8 @@ final class RunIndex {
       RunDemand run) {}
 
   static final Comparator<Position> ORDER =
-      Comparator.comparingInt(Position::ownerSlotCount)
+      Comparator.comparing(Position::isPreferred, Comparator.reverseOrder())
+          .thenComparingInt(Position::ownerSlotCount)
           .thenComparingDouble(Position::ownerFinishNanos)
           .thenComparingDouble(Position::usageRank)
           .thenComparingInt(Position::burstSlotCount)
@@ -67,16 +70,21 @@ final class RunIndex {
     RunOwner owner = burst.owner;
     Position first =
         isWaiting && burst.getSlotClass() == slotClass
-            ? new Position(0, 0, 0, 0, run.getVirtualFinishNanos(), run)
+            ? new Position(false, 0, 0, 0, 0, run.getVirtualFinishNanos(), run)
             : null;
     first = setEntry(runsByBurst, burst, run, first);
     if (first != null) {
-      first = new Position(0, 0, 0, burst.slotCount, first.finishNanos, first.run);
+      boolean isPreferred =
+          slotClass == SlotClass.SHORT
+              && burst.admission == ShortRunBudget.Admission.PREFERRED
+              && burst.slotCount == 0;
+      first = new Position(isPreferred, 0, 0, 0, burst.slotCount, first.finishNanos, first.run);
     }
     first = setEntry(burstsByOwner, owner, burst, first);
     if (first != null) {
       first =
           new Position(
+              first.isPreferred,
               owner.usedSlots.getCount(slotClass),
               service.computeFinishNanos(owner, first.run),
               owner.getUsageRank(),

@@ -50,6 +50,7 @@ final class SchedulerLoop implements AutoCloseable {
   private final GroupClient groupClient;
   private final TimeSource timeSource;
   private final Scheduler scheduler;
+  private final AdvisoryRequests advisoryRequests;
   private final BlockingQueue<Runnable> actions = new LinkedBlockingQueue<>();
   private final Map<Long, CompletableFuture<?>> pendingReplies = new ConcurrentHashMap<>();
   private final AtomicLong nextReplyId = new AtomicLong();
@@ -67,6 +68,7 @@ final class SchedulerLoop implements AutoCloseable {
   SchedulerLoop(NodeContext context) {
     groupClient = context.getGroupClient();
     timeSource = context.getTimeSource();
+    advisoryRequests = new AdvisoryRequests(timeSource::getMonotonicNanos);
     int shardCount = context.getConfig().gateShardCount();
     scheduler = new Scheduler(shardCount, () -> observedNanos);
     Thread.ofPlatform().daemon().name("scheduler").start(this::runCycles);
@@ -128,6 +130,7 @@ final class SchedulerLoop implements AutoCloseable {
         }
         scheduler.deliverDirectives(pollsByDeadline::containsKey, this::answerPoll);
         scheduler.dispatchWork().forEach(this::sendDispatch);
+        advisoryRequests.answerRequests();
         if (observedNanos >= nextEstimateNanos) {
           nextEstimateNanos = observedNanos + Times.SECOND;
           queuedMillis = scheduler.estimateQueuedMillis();
@@ -150,7 +153,10 @@ final class SchedulerLoop implements AutoCloseable {
         watchConnection(poll.workerId(), caller);
       }
       case ReportProgress report -> reply.complete(scheduler.recordProgress(report));
-      case ListWaitReasons(var runIds) -> reply.complete(scheduler.listWaitReasons(runIds));
+      case ListWaitReasons(var runIds) ->
+          advisoryRequests.addRequest(
+              () -> reply.complete(scheduler.listWaitReasons(runIds)),
+              () -> reply.complete(Map.of()));
       case GetClusterLoad _ -> {
         cachedLoad = cachedLoad == null ? scheduler.getLoad() : cachedLoad;
         reply.complete(cachedLoad);

@@ -20,7 +20,7 @@ final class ShortRunBudget {
   enum Admission {
     /** It arrived without a backlog. */
     NORMAL,
-    /** It may take any of the reserved slots. */
+    /** It goes first, and may take any of the reserved slots. */
     PREFERRED,
     /** It keeps its turn for a slot, but gets cores and memory as a medium run does. */
     DEMOTED

@@ -72,6 +72,7 @@ final class WorkerPool {
   private long nextSequence;
   private long lastRegistrationNanos;
 
+  private int reportingWorkerCount;
   private boolean isSlownessCredible;
   private boolean reservesShortMemory;
   private long dispatchNanos;
@@ -103,7 +104,10 @@ final class WorkerPool {
 
   void recordPoll(PollDirectives poll, long nowNanos) {
     WorkerState worker = getOrCreateWorker(poll.workerId(), nowNanos);
-    lastRegistrationNanos = worker.isRegistered() ? lastRegistrationNanos : nowNanos;
+    // Spares look for a new scheduler later than the workers with leases.
+    if (!worker.isRegistered() && !Boolean.TRUE.equals(poll.isSpare())) {
+      lastRegistrationNanos = nowNanos;
+    }
     boolean isNewProcess = !worker.isRegistered() || worker.incarnation != poll.incarnation();
     worker.recordPoll(poll, nowNanos);
     if (isNewProcess) {
@@ -115,10 +119,10 @@ final class WorkerPool {
     return lastRegistrationNanos;
   }
 
-  /** Many workers report less often, which bounds the scheduler's load. */
+  /** Many active workers report less often, which bounds the scheduler's load. */
   long getReportIntervalNanos() {
     return Math.clamp(
-        workers.size() * Times.SECOND / REPORTS_PER_SECOND,
+        reportingWorkerCount * Times.SECOND / REPORTS_PER_SECOND,
         ReportInterval.MIN_NANOS,
         MAX_REPORT_INTERVAL_NANOS);
   }
@@ -128,7 +132,9 @@ final class WorkerPool {
     workers.values().removeIf(worker -> worker.isForgettable(nowNanos));
     int slowCount = 0;
     int availableCount = 0;
+    reportingWorkerCount = 0;
     for (WorkerState worker : workers.values()) {
+      reportingWorkerCount += !worker.isSpare() || worker.hasWork() ? 1 : 0;
       worker.updateHealth(nowNanos);
       slowCount += worker.isSlow() && !worker.listAttempts().isEmpty() ? 1 : 0;
       availableCount += worker.isAvailable() ? 1 : 0;
@@ -160,17 +166,13 @@ final class WorkerPool {
   @Nullable WorkerState chooseWorker(RunDemand run, Task task, boolean usesReservedSlot) {
     FlowDescriptor flow = run.spec.flow();
     List<WorkerTier> tiers = slowStart.selectTiers(flow, task);
-    // A short task finishes sooner in a warm worker's reserved slot than on a new process.
-    boolean skipsNewcomers =
-        !usesReservedSlot
-            && task.taskId() == Grant.NEW_TASK
-            && run.burst.getSlotClass() == SlotClass.SHORT;
+    boolean mayWait = !usesReservedSlot && task.taskId() == Grant.NEW_TASK;
     Predicate<WorkerState> isOnSweepHost = selectSweepHosts(tiers, run, task);
     Predicate<WorkerState> isExcluded =
         candidate ->
             isReserved(candidate, run)
                 || !isOnSweepHost.test(candidate)
-                || (skipsNewcomers && slowStart.isRedundant(candidate));
+                || (mayWait && slowStart.isRedundant(candidate) && prefersWarmSlot(run));
     WorkerState worker =
         task.kind() == TaskKind.STREAM
             ? chooseStreamWorker(flow, task)
@@ -192,6 +194,22 @@ final class WorkerPool {
                   <= heldWorker.memory.getIdleTaskBytes() - heldWorker.memory.getShortPartBytes();
     }
     return worker;
+  }
+
+  /**
+   * A task finishes sooner after waiting for a warm worker's slot than on a new process, which adds
+   * no core to its host. Only a sweep, or a run that needs its memory, gains from that process.
+   */
+  private boolean prefersWarmSlot(RunDemand run) {
+    return run.burst.getSlotClass() == SlotClass.SHORT
+        || (!run.burst.isSweep()
+            && workers.values().stream()
+                .anyMatch(worker ->
+                    worker.isAvailable()
+                        && !worker.isSpare()
+                        && !slowStart.isRedundant(worker)
+                        && !worker.hasMemoryWaiter(run.burst.getSlotClass())
+                        && hasMemoryFor(worker, run)));
   }
 
   /** Each host of a sweep must fetch all its inputs, so its new tasks wait for the slots of few. */

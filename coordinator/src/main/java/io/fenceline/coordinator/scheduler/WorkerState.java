@@ -27,6 +27,7 @@ final class WorkerState {
 
   private static final WorkerCapacity NO_CAPACITY = new WorkerCapacity(0, 0, Set.of());
   private static final int WARM_TASK_COUNT = 30;
+  private static final int SLOTLESS_TASKS_PER_SLOT = 3;
 
   /** Longer tasks give their cores to short ones, but share the link and the collector. */
   private static final double YIELDING_SLOT_WEIGHT = 0.25;
@@ -76,6 +77,7 @@ final class WorkerState {
   private @Nullable SlotClass firstMemoryWaiterClass;
 
   private int rollUpCount;
+  private int slotlessTaskCount;
   private int streamCount;
 
   private long standbysSuspendedUntilNanos = Long.MIN_VALUE;
@@ -176,7 +178,7 @@ final class WorkerState {
   /** Returns whether it has nothing placed on it, and has not been heard of for long. */
   boolean isForgettable(long nowNanos) {
     return (health.isDisconnected() || !isRegistered)
-        && usedSlots.getTotal() + streamCount == 0
+        && usedSlots.getTotal() + slotlessTaskCount + streamCount == 0
         && health.getSilenceNanos(nowNanos) > POLL_TIMEOUT_NANOS;
   }
 
@@ -310,7 +312,11 @@ final class WorkerState {
   }
 
   boolean hasWork() {
-    return usedSlots.getTotal() + streamCount > 0 || memory.hasStandbys();
+    return usedSlots.getTotal() + slotlessTaskCount + streamCount > 0 || memory.hasStandbys();
+  }
+
+  boolean acceptsTaskWithoutSlot() {
+    return slotlessTaskCount < SLOTLESS_TASKS_PER_SLOT * getSlotCount();
   }
 
   /** Returns the used slots of the busiest class. */
@@ -320,7 +326,8 @@ final class WorkerState {
 
   /** Returns the load of its slots, halfway through adding a task, and of its streams. */
   double getLoad() {
-    return (usedSlots.getTotal() + 0.5) / Math.max(1, getSlotCount())
+    double slotlessCount = (double) slotlessTaskCount / (SLOTLESS_TASKS_PER_SLOT + 1);
+    return (usedSlots.getTotal() + slotlessCount + 0.5) / Math.max(1, getSlotCount())
         + streamLoad.getWindowNanos() / StreamLoad.FULL_STREAM_NANOS;
   }
 
@@ -380,6 +387,7 @@ final class WorkerState {
     if (placement.usesSlot()) {
       usedSlots.addSlots(placement.slotClass, count * placement.slotCount);
 
+      slotlessTaskCount += placement.slotCount == 0 ? count : 0;
       rollUpCount += placement.kind == TaskKind.ROLL_UP ? count : 0;
     } else {
       streamCount += count;

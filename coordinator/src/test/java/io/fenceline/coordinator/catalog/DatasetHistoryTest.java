@@ -9,7 +9,9 @@ import io.fenceline.core.Times;
 import io.fenceline.core.record.ColumnType;
 import io.fenceline.core.record.Schema;
 import io.fenceline.protocol.blob.FencingProtocol.Verdict;
+import io.fenceline.protocol.catalog.Author;
 import io.fenceline.protocol.catalog.CatalogCommand;
+import io.fenceline.protocol.catalog.CatalogCommand.ChangeColumnTypes;
 import io.fenceline.protocol.catalog.CatalogCommand.CommitCompaction;
 import io.fenceline.protocol.catalog.CatalogCommand.CommitImport;
 import io.fenceline.protocol.catalog.CatalogCommand.ImportResult;
@@ -116,6 +118,54 @@ class DatasetHistoryTest {
     assertThat(catalog.getDataset()).isEqualTo(second);
     assertThat(catalog.readManifest(first)).isEqualTo(expected);
     assertThat(catalog.getVerdicts(expected.segments())).containsExactly(Verdict.COMMITTED);
+  }
+
+  @Test
+  void changesColumnTypesOnceAndKeepsTheEarlierGeneration() {
+    DatasetInfo first = catalog.importFile("a", 100);
+    Manifest expected = catalog.readManifest(first);
+    ChangeColumnTypes change = createTypeChange(expected);
+
+    catalog.call(change);
+    catalog.call(change);
+
+    DatasetInfo second = catalog.getDataset();
+    assertThat(second.generation()).isEqualTo(2);
+    assertThat(second.schema()).isEqualTo(change.schema());
+    assertThat(catalog.readManifest(second).segments())
+        .extracting(segment -> segment.blob().blobId())
+        .containsExactly(change.listBlobs().getFirst().blobId());
+    assertThat(catalog.readManifest(first)).isEqualTo(expected);
+    assertThat(catalog.getVerdicts(expected.segments())).containsExactly(Verdict.COMMITTED);
+    assertRejected(ErrorCode.SCHEMA_MISMATCH, () -> catalog.importFile("b", 200));
+  }
+
+  @Test
+  void rejectsATypeChangeAfterAnImportOrAnotherChange() {
+    Manifest stale = catalog.readManifest(catalog.importFile("a", 100));
+    catalog.call(createTypeChange(stale));
+    assertRejected(ErrorCode.SEQUENCE_CONFLICT, () -> catalog.call(createTypeChange(stale)));
+
+    catalog.revertDataset(null);
+    Manifest shorter = catalog.readManifest(catalog.importFile("a", 100));
+    catalog.importFile("b", 200);
+
+    assertRejected(ErrorCode.SEQUENCE_CONFLICT, () -> catalog.call(createTypeChange(shorter)));
+    assertThat(catalog.getDataset().schema()).isEqualTo(CatalogFixture.SCHEMA);
+  }
+
+  private ChangeColumnTypes createTypeChange(Manifest manifest) {
+    Lease lease = catalog.acquireLease();
+    return new ChangeColumnTypes(
+        new CommitCompaction(
+            lease,
+            manifest.dataset().datasetId(),
+            manifest.segments(),
+            List.of(CatalogFixture.stageSegment(lease, 0, 10, 100, 100))),
+        CatalogFixture.DATASET,
+        10,
+        Schema.of(new Schema.Column("price", ColumnType.STRING)),
+        new Author("admin", true, false));
   }
 
   private void compactSegments(Manifest manifest, int rowCount) {

@@ -3,13 +3,17 @@ package io.fenceline.coordinator.catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fenceline.core.Codec;
+import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.protocol.catalog.CatalogCommand.DeleteEntry;
-import io.fenceline.protocol.catalog.CatalogCommand.PutEntries;
 import io.fenceline.protocol.catalog.CatalogCommand.PutEntry;
+import io.fenceline.protocol.catalog.CatalogCommand.RecordSubmission;
 import io.fenceline.protocol.catalog.CatalogQuery.GetEntry;
 import io.fenceline.protocol.catalog.CatalogQuery.ListEntries;
+import io.fenceline.protocol.catalog.FenceTargets;
 import io.fenceline.protocol.catalog.RegistryEntry;
+import io.fenceline.protocol.catalog.SubmissionHistory;
+import io.fenceline.protocol.gate.RunId;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -36,14 +40,43 @@ class RegistryTest {
 
     CatalogFixture.assertRejected(
         ErrorCode.SEQUENCE_CONFLICT,
-        () -> catalog.call(new PutEntries(List.of(ann, outdatedBob), List.of())));
+        () -> recordSubmission(1, false, null, List.of(ann, outdatedBob)));
     assertThat(catalog.call(new ListEntries("users", "", null))).isEmpty();
 
-    catalog.call(new PutEntries(List.of(ann, bob), List.of()));
-    catalog.call(new PutEntries(List.of(ann, bob), List.of()));
+    assertThat(catalog.call(new ListEntries(SubmissionHistory.NAMESPACE, "", null))).isEmpty();
+
+    recordSubmission(1, false, null, List.of(ann, bob));
+    recordSubmission(1, false, null, List.of(ann, bob));
     assertThat(catalog.call(new ListEntries("users", "", null)))
         .extracting(RegistryEntry::version)
         .containsExactly(1L, 1L);
+  }
+
+  @Test
+  void ordersSubmissionsByTheLogAndIgnoresRepeatsOfEarlierOnes() {
+    recordSubmission(20, false, null, List.of());
+    recordSubmission(10, false, null, List.of());
+    recordSubmission(20, false, null, List.of());
+    recordSubmission(15, true, null, List.of());
+    assertThat(readSubmissions()).containsExactly(createSubmission(10), createSubmission(20));
+
+    recordSubmission(30, true, null, List.of());
+    assertThat(readSubmissions()).first().isEqualTo(createSubmission(30));
+  }
+
+  @Test
+  void refusesSubmissionWhoseCachedVersionIsNotStored() {
+    var cached = new RegistryEntry("ann/momentum/1", 1, Codec.encode(7L));
+    CatalogFixture.assertRejected(
+        ErrorCode.SEQUENCE_CONFLICT, () -> recordSubmission(1, false, cached, List.of()));
+    putEntry(FenceTargets.FLOW_VERSIONS, cached.key(), RegistryEntry.ABSENT, 6);
+    CatalogFixture.assertRejected(
+        ErrorCode.SEQUENCE_CONFLICT, () -> recordSubmission(2, false, cached, List.of()));
+
+    putEntry(FenceTargets.FLOW_VERSIONS, cached.key(), RegistryEntry.ANY_VERSION, 7);
+    recordSubmission(3, false, cached, List.of());
+
+    assertThat(readSubmissions()).containsExactly(createSubmission(3));
   }
 
   @Test
@@ -96,5 +129,31 @@ class RegistryTest {
 
   private void putEntry(String namespace, String key, long expectedVersion, long requestId) {
     catalog.call(new PutEntry(namespace, key, Codec.encode(requestId), expectedVersion, requestId));
+  }
+
+  private void recordSubmission(
+      long submitTime, boolean isRepeat, RegistryEntry lastVersion, List<PutEntry> entries) {
+    catalog.call(
+        new RecordSubmission(
+            "ann/momentum/",
+            createSubmission(submitTime),
+            submitTime,
+            isRepeat,
+            Long.MIN_VALUE,
+            lastVersion,
+            entries,
+            List.of()));
+  }
+
+  private List<SubmissionHistory.Entry> readSubmissions() {
+    return catalog
+        .call(new GetEntry(SubmissionHistory.NAMESPACE, "ann/momentum/"))
+        .decodeValue(SubmissionHistory.class)
+        .submissions();
+  }
+
+  private static SubmissionHistory.Entry createSubmission(long submitTime) {
+    ContentHash flowId = ContentHash.of("flow " + submitTime);
+    return new SubmissionHistory.Entry(flowId, new RunId("r0-%020d".formatted(submitTime)));
   }
 }

@@ -83,6 +83,38 @@ class FairnessTest {
   }
 
   @Test
+  void lightUserGoesFirstAlthoughManyHeavyOnesHaveHadNoTaskYet() {
+    cluster.addWorkers(1, 4);
+    for (int index = 0; index < 100; index++) {
+      cluster.submitBatch("heavy-" + index, 100);
+    }
+    cluster.listAssignments().forEach(cluster::finishTask);
+
+    for (int runIndex = 0; runIndex < 8; runIndex++) {
+      cluster.advanceMillis(11_000);
+      cluster.submitBatch("light", 30);
+
+      assertThat(listTasks("light")).as("run %d", runIndex).hasSize(1);
+      listTasks("light").forEach(cluster::finishTask);
+    }
+  }
+
+  @Test
+  void fourTasksShareEachSlotOnceTheyAreMeasuredToBeTiny() {
+    cluster.addWorkers(1, 4);
+
+    for (int index = 0; index < 40; index++) {
+      cluster.submitBatch("script", 2);
+    }
+    assertThat(listTasks("script")).hasSize(4);
+
+    cluster.finishTask(listTasks("script").getFirst());
+    cluster.advanceMillis(1_500);
+
+    assertThat(listTasks("script")).hasSize(16);
+  }
+
+  @Test
   void shortRunGetsEverySlotWhileLongRunsHoldTheirs() {
     cluster.addWorkers(2, 4);
     for (int index = 0; index < 20; index++) {

@@ -139,6 +139,22 @@ class HostSlotsTest {
   }
 
   @Test
+  void longRunWaitsForWarmWorkersThatCoverTheHostButASweepDoesNot() {
+    addHost("host", 16, 2, 4);
+    cluster.workers.forEach(worker -> worker.warmUpCount = 30);
+    cluster.advanceMillis(100);
+    addHost("host", 16, 1, 4);
+
+    cluster.submitBatch("alice", 100_000);
+    assertThat(listTaskCounts()).containsExactly(8, 8, 0);
+
+    for (int index = 0; index < 4; index++) {
+      cluster.submitBatch("bob", 100_000);
+    }
+    assertThat(listTaskCounts()).containsExactly(8, 8, 4);
+  }
+
+  @Test
   void newWorkerOfASaturatedHostCompilesNothingUntilItsPeerFails() {
     addHost("host", 4, 1, 4);
     cluster.workers.getFirst().warmUpCount = 30;

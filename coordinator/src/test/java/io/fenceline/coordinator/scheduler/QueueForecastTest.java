@@ -40,7 +40,7 @@ class QueueForecastTest {
 
     Map<RunId, String> reasons = cluster.scheduler.listWaitReasons(runIds);
 
-    assertThat(reasons.get(runIds.get(3))).endsWith("It should start in about 31 s");
+    assertThat(reasons.get(runIds.get(3))).endsWith("It should start in about 30 s");
     assertThat(reasons.get(runIds.get(18))).endsWith("It should start in about 3 minutes");
   }
 }

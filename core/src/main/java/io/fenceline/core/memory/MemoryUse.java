@@ -52,6 +52,8 @@ public enum MemoryUse {
   STAGE_ROWS(15),
   /** The versions of models that one task has loaded. */
   MODEL_VERSIONS(6.25),
+  /** The segments that one task lists of one dataset. */
+  SEGMENT_LISTING(40),
   /** The ids of the keys of recently read blocks. */
   KEY_IDS(0.8),
 

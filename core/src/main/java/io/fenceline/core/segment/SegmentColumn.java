@@ -6,6 +6,7 @@ import io.fenceline.core.record.ColumnType;
 import io.fenceline.core.record.ValueColumn;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -61,6 +62,20 @@ public final class SegmentColumn {
       target[index] =
           Double.doubleToRawLongBits(isNull ? Double.NaN : toNumber(target[index], scale));
     }
+  }
+
+  boolean hasValue(int row) {
+    return !nulls.contains(row) && !Double.isNaN(toNumber(values.get(row), scale));
+  }
+
+  /** Returns the rows for which {@link #hasValue} is false. */
+  Bitmap findRowsWithoutValue(int rowCount) {
+    if (scale != RAW_BITS_SCALE) {
+      return nulls;
+    }
+    var rows = new BitSet();
+    IntStream.range(0, rowCount).filter(row -> !hasValue(row)).forEach(rows::set);
+    return Bitmap.encode(rows);
   }
 
   ValueColumn readValues(int fromRow, int toRow) {

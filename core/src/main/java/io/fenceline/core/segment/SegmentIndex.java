@@ -30,7 +30,7 @@ public final class SegmentIndex {
 
   private static final SectionFormat FORMAT = new SectionFormat("FLSI", 1);
   static final int SCHEMA_SECTION = 1;
-  private static final int DELAY_SECTION = 7;
+  static final int DELAY_SECTION = 7;
   private static final int[] BASE_SECTIONS = {0, 1, 2, 3, 6, 8};
   private static final int[] TIME_SECTIONS = {4, DELAY_SECTION};
   private static final int[] BASE_AND_TIME_SECTIONS = {0, 1, 2, 3, 4, 6, DELAY_SECTION, 8};

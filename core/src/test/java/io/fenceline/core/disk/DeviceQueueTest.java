@@ -3,6 +3,7 @@ package io.fenceline.core.disk;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.fenceline.core.ProcessTable;
 import io.fenceline.core.Times;
 import io.fenceline.core.Urgency;
 import io.fenceline.core.disk.DeviceQueue.Request;
@@ -20,7 +21,7 @@ import org.junit.jupiter.api.io.TempDir;
 class DeviceQueueTest {
   private static final int PIECE = PacedDisk.PIECE_BYTE_COUNT;
 
-  private final MemorySegment memory = DeviceTable.allocateMemory();
+  private final MemorySegment memory = ProcessTable.allocateMemory();
   private long nowNanos = 10 * Times.SECOND;
   private final DeviceQueue first = createQueue(memory);
   private final DeviceQueue second = createQueue(memory);
@@ -117,14 +118,14 @@ class DeviceQueueTest {
     Path file = directory.resolve("table");
     Object userId = Files.getAttribute(directory, "unix:uid");
 
-    fillWindow(createQueue(DeviceTable.mapFile(file, userId)));
+    fillWindow(createQueue(ProcessTable.mapFile(file, userId)));
 
-    assertThat(countStarts(createQueue(DeviceTable.mapFile(file, userId)))).isZero();
-    assertThatThrownBy(() -> DeviceTable.mapFile(file, -2)).hasMessageContaining("another user");
+    assertThat(countStarts(createQueue(ProcessTable.mapFile(file, userId)))).isZero();
+    assertThatThrownBy(() -> ProcessTable.mapFile(file, -2)).hasMessageContaining("another user");
   }
 
   private long countStartsAfterTransfers(long pieceNanos) {
-    DeviceQueue queue = createQueue(DeviceTable.allocateMemory());
+    DeviceQueue queue = createQueue(ProcessTable.allocateMemory());
     for (int index = 0; index < 50; index++) {
       try (Request request = queue.startRequest(Urgency.SHORT, PIECE, nowNanos)) {
         nowNanos += pieceNanos;
@@ -151,6 +152,6 @@ class DeviceQueueTest {
   }
 
   private DeviceQueue createQueue(MemorySegment tableMemory) {
-    return new DeviceQueue(new DeviceTable(tableMemory), () -> nowNanos);
+    return new DeviceQueue(new DeviceTable(new ProcessTable(tableMemory)), () -> nowNanos);
   }
 }

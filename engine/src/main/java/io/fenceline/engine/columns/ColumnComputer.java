@@ -12,6 +12,7 @@ import io.fenceline.engine.staged.RevisionLimitException;
 import io.fenceline.engine.staged.StagedPlan;
 import io.fenceline.engine.staged.StagedSource;
 import io.fenceline.flow.fragment.Column;
+import io.fenceline.flow.fragment.JointParts;
 import io.fenceline.flow.plan.Plan;
 import io.fenceline.flow.plan.Revisions;
 import java.util.List;
@@ -56,9 +57,14 @@ public final class ColumnComputer {
    * Evaluates {@code range}, and calls {@code onWindow} after each window.
    *
    * @param source has the windows from {@link ColumnRange#findFirstEvaluatedWindow} on
+   * @throws RevisionLimitException if the column must be computed without stages, whose memory
+   *     {@link #estimateMemoryBytes} has not counted
    */
   public static BarBlock computeBlock(
       Column column, ColumnRange range, BarSource source, Runnable onWindow) {
+    if (column.purpose() == Column.Purpose.JOINT) {
+      return JointComputer.computeBlock(column, range, source, onWindow);
+    }
     Plan plan = column.fragment().plan();
     StagedPlan staged = StagedPlan.of(column.fragment(), source.getKeyCount());
     if (staged.hasStages() && source instanceof TileSource tiles) {
@@ -67,9 +73,8 @@ public final class ColumnComputer {
       var graph = new NodeGraph(staged.getRowPlan(), stages);
       try {
         return evaluateRange(column, range, source, graph, onWindow);
-      } catch (RevisionLimitException _) {
-        graph.releaseRows();
       } finally {
+        graph.releaseRows();
         stages.releaseRows();
       }
     }
@@ -120,11 +125,17 @@ public final class ColumnComputer {
   /** Estimates the heap of {@link #computeBlock}, which holds its block twice. */
   public static long estimateMemoryBytes(Column column, ColumnRange range, int keyCount) {
     Plan plan = column.fragment().plan();
-    long rowByteCount = Double.BYTES * (plan.isSummary() ? 1L : keyCount);
+    long rowByteCount =
+        Double.BYTES * (plan.isSummary() ? (long) plan.getOutputs().size() : keyCount);
     long blockByteCount =
         Math.min(
             rowByteCount * (range.lastWindow() - range.firstWindow() + 1),
             ColumnBuilder.MAX_BYTE_COUNT);
+    JointParts parts = column.jointParts();
+    if (parts != null) {
+      return parts.estimateMemoryBytes(keyCount, range.lastWindow() - range.firstWindow() + 1)
+          + 3 * blockByteCount;
+    }
     StagedPlan staged = StagedPlan.of(column.fragment(), keyCount);
     return staged.getRowPlan().estimateMemoryBytes(keyCount)
         + staged.estimateStageBytes(keyCount, range.lastWindow() - range.firstWindow() + 1, 1)

@@ -138,9 +138,12 @@ public final class FragmentLoader {
             schedule, readerSchedule.getLastBarOfWindow(readerRange.firstWindow()) - history);
     // A column with revisions also evaluates the step before its block.
     Bounds bounds =
-        column.purpose() == Column.Purpose.SHARING
-            ? Bounds.NONE
-            : new Bounds(readerBounds.firstBar() - history - 1, readerBounds.lastBar());
+        switch (column.purpose()) {
+          case SHARING -> Bounds.NONE;
+          case JOINT -> readerBounds;
+          case SPLITTING, REDUCING, MASKING ->
+              new Bounds(readerBounds.firstBar() - history - 1, readerBounds.lastBar());
+        };
     if (column.purpose() == Column.Purpose.MASKING) {
       return lastBar -> {
         var range = new ColumnRange(firstWindow, findWindow(schedule, lastBar), KeyBucket.ALL);

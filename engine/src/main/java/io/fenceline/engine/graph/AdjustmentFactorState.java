@@ -2,7 +2,6 @@ package io.fenceline.engine.graph;
 
 import io.fenceline.flow.kernel.Nulls;
 import io.fenceline.flow.kernel.Rows;
-import java.util.function.ObjLongConsumer;
 
 /** Multiplies the non-null values of the later bars, from the newest to the oldest. */
 final class AdjustmentFactorState extends NodeState {
@@ -17,17 +16,7 @@ final class AdjustmentFactorState extends NodeState {
     affected.clear();
     arguments[0].changes.forEachBar((slots, _) -> affected.addSlots(slots));
     addSlotsWithRatios(previousStep + 1, step);
-    if (!affected.isEmpty()) {
-      selection.selectSlots(affected);
-      computeFactors(
-          firstBar,
-          step,
-          (factors, bar) -> {
-            if (bar <= previousStep) {
-              reviseRow(bar, factors);
-            }
-          });
-    }
+    computeFactors(firstBar, previousStep, step, /* recordsChanges= */ true);
   }
 
   @Override
@@ -37,8 +26,7 @@ final class AdjustmentFactorState extends NodeState {
     }
     affected.clear();
     addSlotsWithRatios(firstBar + 1, step);
-    selection.selectSlots(affected);
-    computeFactors(firstBar, step, (factors, bar) -> selection.scatterRow(factors, getRow(bar)));
+    computeFactors(firstBar, step, step, /* recordsChanges= */ false);
   }
 
   private void addSlotsWithRatios(long firstBar, long step) {
@@ -53,16 +41,19 @@ final class AdjustmentFactorState extends NodeState {
     }
   }
 
-  private void computeFactors(long firstBar, long step, ObjLongConsumer<double[]> consumer) {
-    double[] factors = selection.allocateFilledRow(1);
-    for (long bar = step; bar >= firstBar; bar--) {
-      consumer.accept(factors, bar);
-      double[] ratios = arguments[0].getRow(bar);
-      for (int index = 0; index < selection.getCount(); index++) {
-        double ratio = ratios[selection.getSlot(index)];
-        if (!Double.isNaN(ratio)) {
-          factors[index] = Nulls.toFiniteOrNull(factors[index] * ratio);
+  /** Writes the {@link #affected} slots of the bars [firstBar, lastBar]. */
+  private void computeFactors(long firstBar, long lastBar, long step, boolean recordsChanges) {
+    for (int index = 0; index < affected.getCount(); index++) {
+      int slot = affected.getSlot(index);
+      double factor = 1;
+      for (long bar = step; bar >= firstBar; bar--) {
+        if (!recordsChanges) {
+          getRow(bar)[slot] = factor;
+        } else if (bar <= lastBar) {
+          reviseCell(bar, slot, factor);
         }
+        double ratio = arguments[0].getRow(bar)[slot];
+        factor = Double.isNaN(ratio) ? factor : Nulls.toFiniteOrNull(factor * ratio);
       }
     }
   }

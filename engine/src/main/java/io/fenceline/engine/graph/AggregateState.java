@@ -11,11 +11,9 @@ final class AggregateState extends NodeState {
   private final int aggregateIndex;
 
   // Revisions are applied in batches, so that their cache misses overlap.
-  private final long[] pendingBars = new long[MAX_PENDING_COUNT];
-  private final int[] pendingSlots = new int[MAX_PENDING_COUNT];
+  private final CellList pendingCells = new CellList();
   private final double[] pendingValues = new double[MAX_PENDING_COUNT];
   private final double[] prefetchedValues = new double[MAX_PENDING_COUNT];
-  private int pendingCount;
 
   AggregateState(NodeSpec spec, int aggregateIndex) {
     super(spec);
@@ -35,32 +33,21 @@ final class AggregateState extends NodeState {
   }
 
   private void addRevision(long bar, int slot, double value) {
-    if (pendingCount == MAX_PENDING_COUNT) {
+    if (pendingCells.getCount() == MAX_PENDING_COUNT) {
       applyPendingRevisions();
     }
     if (selection == context.keySelection) {
       context.usedSlots.addValue(slot, value);
     }
-    pendingBars[pendingCount] = bar;
-    pendingSlots[pendingCount] = slot;
-    pendingValues[pendingCount++] = value;
+    pendingValues[pendingCells.getCount()] = value;
+    pendingCells.addCell(bar, slot);
   }
 
   private void applyPendingRevisions() {
-    // This loop only loads the cells into the cache: a batch can revise one cell twice.
-    for (int index = 0; index < pendingCount; index++) {
-      prefetchedValues[index] = getRow(pendingBars[index])[pendingSlots[index]];
-    }
-    for (int index = 0; index < pendingCount; index++) {
-      double[] row = getRow(pendingBars[index]);
-      int slot = pendingSlots[index];
-      if (Double.doubleToRawLongBits(row[slot])
-          != Double.doubleToRawLongBits(pendingValues[index])) {
-        row[slot] = pendingValues[index];
-        changes.openBar(pendingBars[index]).addSlot(slot);
-      }
-    }
-    pendingCount = 0;
+    // This only loads the cells into the cache: a batch can revise one cell twice.
+    gatherCells(pendingCells, 0, prefetchedValues);
+    pendingCells.reviseCells(this, pendingValues);
+    pendingCells.clear();
   }
 
   @Override

@@ -6,22 +6,25 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The cached states of a reduction's blocks. A block of level k holds the 2^k bars from a multiple
- * of 2^k. A revision makes only its slot of the blocks around it stale. Not thread-safe.
+ * of 2^k. It is current for all slots or for none. Not thread-safe.
  */
 final class BlockCache {
   /** The cached components of one block's state. */
   static final class Block {
     final double[][] rows;
-    final SlotSet staleSlots;
+    boolean isStale;
     private long start = Long.MIN_VALUE;
 
     /** The last step in which a revision changed many of its slots, as a count of steps. */
     private long denseStepIndex = Long.MIN_VALUE;
 
+    // The number of its slots that one step has revised, and that step as a count of steps.
+    private int revisedCount;
+    private long revisedStepIndex;
+
     private Block(int rowCount, Selection selection) {
       rows = new double[rowCount][];
       Arrays.setAll(rows, _ -> selection.acquireRow());
-      staleSlots = new SlotSet(selection);
     }
   }
 
@@ -40,7 +43,7 @@ final class BlockCache {
         blocksByLevel, level -> new Block[lookback.getCachedBlockCount(level, retention)]);
   }
 
-  /** Returns the block from {@code start}. All its slots are stale if it was not cached. */
+  /** Returns the block from {@code start}, which is stale if it was not cached. */
   Block getBlock(int level, long start) {
     int blockIndex = getBlockIndex(level, start);
     Block block = blocksByLevel[level][blockIndex];
@@ -51,28 +54,47 @@ final class BlockCache {
     if (block.start != start) {
       block.start = start;
       block.denseStepIndex = Long.MIN_VALUE;
-      block.staleSlots.addAllSlots();
+      block.isStale = true;
     }
     return block;
+  }
+
+  /** Returns the block that has {@code bar}, if it is cached. */
+  @Nullable Block findBlock(int level, long bar) {
+    Block block = blocksByLevel[level][getBlockIndex(level, bar)];
+    return block != null && block.start >> level == bar >> level ? block : null;
   }
 
   void startStep() {
     stepIndex++;
   }
 
-  /** Tells whether the next step will probably make most of a stale block stale again. */
+  /** Tells whether the next step will probably make a stale block stale again. */
   boolean isVolatile(Block block) {
-    return block.staleSlots.isFull() && block.denseStepIndex >= stepIndex - 1;
+    return block.denseStepIndex >= stepIndex - 1;
   }
 
-  void markStale(SlotSet slots, long bar) {
+  /** Makes the blocks around {@code bar} stale. */
+  void markStale(long bar) {
+    markStale(minLevel, bar);
+  }
 
-    for (int level = minLevel; level < blocksByLevel.length; level++) {
-      Block block = blocksByLevel[level][getBlockIndex(level, bar)];
-      if (block != null && block.start >> level == bar >> level) {
-        block.staleSlots.addSlots(slots);
-        block.denseStepIndex = slots.isFull() ? stepIndex : block.denseStepIndex;
+  void markStale(int firstLevel, long bar) {
+    for (int level = firstLevel; level < blocksByLevel.length; level++) {
+      Block block = findBlock(level, bar);
+      if (block != null) {
+        block.isStale = true;
+        block.denseStepIndex = stepIndex;
       }
+    }
+  }
+
+  /** Counts a revised slot of {@code block}, and makes it stale once the step has too many. */
+  void countRevision(int level, Block block) {
+    block.revisedCount = (block.revisedStepIndex == stepIndex ? block.revisedCount : 0) + 1;
+    block.revisedStepIndex = stepIndex;
+    if (block.revisedCount == selection.getMaxScatteredCount() + 1) {
+      markStale(level, block.start);
     }
   }
 
@@ -85,10 +107,6 @@ final class BlockCache {
       for (Block block : blocks) {
         if (block != null) {
           NodeState.widenRows(block.rows, selection.getWidth());
-          if (!block.staleSlots.isEmpty()) {
-            // The spare slot, which the new ones copy, may be among them.
-            block.staleSlots.addAllSlots();
-          }
         }
       }
     }

@@ -80,12 +80,20 @@ class CrossSectionState extends GroupedState {
     double[] row = getRow(bar);
     selection.selectAll();
     double[] values = selection.allocateRow();
+    for (int index = 0; index < changedSlots.getCount() && kernel instanceof Fit; index++) {
+      // The slot may be no member any more.
+      row[changedSlots.getSlot(index)] = Double.NaN;
+    }
     for (int group = revisedGroups.nextSetBit(1);
         group > 0;
         group = revisedGroups.nextSetBit(group + 1)) {
       IntArrayList slots = getGroupSlots(group);
       if (kernel instanceof Statistic statistic) {
         reviseStatistic(bar, slots, computeStatistic(statistic, bar, group));
+      } else if (kernel instanceof Fit) {
+        // Another fit changes nearly all members, so they are not compared.
+        computeGroup(bar, group, row);
+        changes.openBar(bar).addDisjointSlots(slots.elements(), slots.size());
       } else {
         fillSlots(slots, Double.NaN, values);
         computeGroup(bar, group, values);
@@ -116,7 +124,7 @@ class CrossSectionState extends GroupedState {
     if (Double.compare(row[slots.getInt(0)], value) != 0) {
       fillSlots(slots, value, row);
       // A large group has a slot in many of the row's cache lines.
-      if (slots.size() > selection.getMaxSparseCount() / 4) {
+      if (slots.size() > selection.getMaxScatteredCount()) {
         changes.openBar(bar).addAllSlots();
       } else {
         changes.openBar(bar).addSlots(slots.elements(), slots.size());

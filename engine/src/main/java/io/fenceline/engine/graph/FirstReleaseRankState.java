@@ -1,7 +1,5 @@
 package io.fenceline.engine.graph;
 
-import static io.fenceline.flow.plan.FirstReleaseRank.RECENT_BAR_COUNT;
-
 import io.fenceline.flow.kernel.ElementwiseKernel;
 import io.fenceline.flow.kernel.RankCodes;
 import io.fenceline.flow.operator.Options;
@@ -13,8 +11,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A {@link FirstReleaseRank} that only panels read. An old bar keeps only its ranks, and its values
- * are computed again. Only recent bars have a {@link #getRow}.
+ * A {@link FirstReleaseRank} that only panels read. It has no rows: a bar keeps only its ranks, and
+ * its values are computed again.
  */
 final class FirstReleaseRankState extends FirstReleaseState {
   /**
@@ -29,10 +27,8 @@ final class FirstReleaseRankState extends FirstReleaseState {
   /** By bar modulo their number. */
   private final RankCodes[] codesByBar;
 
-  private long newestBar;
-
   FirstReleaseRankState(NodeSpec spec, Plan plan, List<Integer> callIds, RankState ranks) {
-    super(spec.withRetention(RECENT_BAR_COUNT - 1));
+    super(spec.withRetention(0));
     this.ranks = ranks;
     calls =
         callIds.stream()
@@ -53,8 +49,6 @@ final class FirstReleaseRankState extends FirstReleaseState {
 
   @Override
   void appendBar(long bar) {
-    super.appendBar(bar);
-    newestBar = bar;
     getCodes(bar).encodeRanks(ranks.getRow(bar), ranks.getNewestMemberCount());
   }
 
@@ -64,14 +58,9 @@ final class FirstReleaseRankState extends FirstReleaseState {
 
   @Override
   double[] readValues(long bar, Selection readerSelection) {
-    if (bar > newestBar - RECENT_BAR_COUNT) {
-      return super.readValues(bar, readerSelection);
-    }
-    RankCodes codes = getCodes(bar);
+    // A panel reads whole rows.
     double[] values = selection.allocateRow();
-    for (int index = 0; index < selection.getCount(); index++) {
-      values[index] = codes.decodeRank(selection.getSlot(index));
-    }
+    getCodes(bar).decodeRanks(values);
     return applyCalls(values);
   }
 

@@ -26,9 +26,12 @@ final class GraphContext {
 
   final IndexSorter sorter = new IndexSorter();
   final CellList cells = new CellList();
+  final CellList cellBatch = new CellList();
   final ActiveSlots activeSlots = new ActiveSlots();
   final UsedSlots usedSlots = new UsedSlots();
   final Map<SharedSlopes.Key, SharedSlopes> sharedSlopes = new HashMap<>();
+
+  private int[] positionsBySlot = {};
 
   GraphContext(Schedule schedule, BarSource source) {
     this.schedule = schedule;
@@ -48,6 +51,14 @@ final class GraphContext {
     keySelection.setWidth(keys.getWidth());
     memberSelection.setWidth(keys.getWidth());
     return true;
+  }
+
+  /** Returns scratch memory for {@link CellList#alignCells}. */
+  int[] getPositionsBySlot() {
+    if (positionsBySlot.length < keys.getWidth()) {
+      positionsBySlot = new int[keys.getWidth()];
+    }
+    return positionsBySlot;
   }
 
   void clearSharedSlopes() {

@@ -47,12 +47,12 @@ final class GroupSums {
     Arrays.fill(bars, null);
   }
 
-  /** Applies the changes that the last step made to the arguments. */
+  /** Applies the last step's changes. A kept bar can be older than the ring is long. */
   void reviseSums() {
     if (node.isGrouped) {
-      groups.changes.forEachBar(bars.length, (_, index) -> discardBar(index));
+      groups.changes.forEachBar(node.retention, (_, index) -> discardBar(index));
     }
-    argument.changes.forEachBar(bars.length, this::reviseBar);
+    argument.changes.forEachBar(node.retention, this::reviseBar);
   }
 
   private void discardBar(long index) {

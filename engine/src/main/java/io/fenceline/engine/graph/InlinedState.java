@@ -12,8 +12,13 @@ final class InlinedState extends ElementwiseState {
   }
 
   @Override
-  void reviseBar(long bar, SlotSet changedSlots) {
-    changes.openBar(bar).addSlots(changedSlots);
+  void reviseAllSlots(long bar) {
+    changes.openBar(bar).addAllSlots();
+  }
+
+  @Override
+  void reviseCells(CellList cells) {
+    changes.openCells().addRange(cells, 0, cells.getCount());
   }
 
   @Override

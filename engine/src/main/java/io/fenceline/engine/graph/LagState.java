@@ -15,11 +15,23 @@ final class LagState extends NodeState {
 
   @Override
   void reviseBars(long firstBar, long previousStep, long step) {
-    arguments[0].changes.forEachBar((slots, bar) -> {
-      if (bar + age >= firstBar && bar + age <= previousStep) {
-        changes.openBar(bar + age).addSlots(slots);
+    ChangedCells source = arguments[0].changes;
+    for (int index = 0; index < source.listFullBars().size(); index++) {
+      long bar = source.listFullBars().getLong(index) + age;
+      if (bar >= firstBar && bar <= previousStep) {
+        changes.openBar(bar).addAllSlots();
       }
-    });
+    }
+    changes.openCells().addShiftedCells(source.listCells(), age, firstBar, previousStep);
+  }
+
+  @Override
+  void gatherCells(CellList cells, int shift, double[] values) {
+    if (scope == Scope.ALL) {
+      arguments[0].gatherCells(cells, shift - age, values);
+    } else {
+      super.gatherCells(cells, shift, values);
+    }
   }
 
   @Override

@@ -29,6 +29,9 @@ abstract class NodeState {
   private final @Nullable BitSet barNumbers;
   private final double[][] rows;
 
+  /** The elements of {@link #rows} that are not null. */
+  private int rowCount;
+
   /** The rows that bars which are not needed have left in the ring. */
   private final Deque<double[]> spareRows = new ArrayDeque<>();
 
@@ -90,6 +93,7 @@ abstract class NodeState {
   private void releaseRow(long bar) {
     if (rows[getRowIndex(bar)] != null) {
       spareRows.push(rows[getRowIndex(bar)]);
+      rowCount--;
       Arrays.fill(rows, getRowIndex(bar), getRowIndex(bar) + 1, null);
     }
   }
@@ -141,13 +145,29 @@ abstract class NodeState {
     int index = getRowIndex(bar);
     if (rows[index] == null) {
       rows[index] = spareRows.isEmpty() ? selection.acquireRow() : spareRows.pop();
+      rowCount++;
     }
     return rows[index];
   }
 
   private int getRowIndex(long bar) {
-    int distance = (int) (bar - barOfFirstRow);
-    return distance + (rows.length & (distance >> 31));
+    return getRowIndex(rows, bar - barOfFirstRow);
+  }
+
+  /** {@code distance} is that of a retained bar from the newest one that has element 0. */
+  static int getRowIndex(double[][] ring, long distance) {
+    return (int) distance + (ring.length & ((int) distance >> 31));
+  }
+
+  /** Reads the cells that are {@code shift} bars after the listed ones. */
+  void gatherCells(CellList cells, int shift, double[] values) {
+    if (rowCount == rows.length
+        && changes.getStep() - retention >= calendarFirstBar
+        && selection == context.keySelection) {
+      cells.gatherValues(rows, barOfFirstRow - shift, values);
+    } else {
+      cells.gatherValues(this, shift, values);
+    }
   }
 
   /**
@@ -160,7 +180,7 @@ abstract class NodeState {
   /** Returns the values of {@code cells} in a scratch row of the key selection. */
   double[] readCells(CellList cells) {
     double[] values = context.keySelection.allocateRow();
-    cells.gatherValues(this, values);
+    gatherCells(cells, 0, values);
     return values;
   }
 
@@ -171,7 +191,7 @@ abstract class NodeState {
       return false;
     }
     row[slot] = value;
-    changes.openBar(bar).addSlot(slot);
+    changes.openCells().addCell(bar, slot);
     return true;
   }
 

@@ -144,8 +144,8 @@ final class PanelState extends DerivedState {
   /** Reads the cells of all bars at once, so that their cache misses overlap. */
   private void reviseStaleCells(long firstBar, long lastBar) {
     int capacity = context.keySelection.getMaxSparseCount();
-    targetCells.clear(capacity);
-    regressorCells.clear(capacity);
+    targetCells.clear();
+    regressorCells.clear();
     for (long bar = Math.max(firstBar, context.schedule.getFirstBar() + lookback.horizon());
         bar <= lastBar;
         bar++) {
@@ -181,8 +181,8 @@ final class PanelState extends DerivedState {
       requireNonNull(sums[Math.floorMod(targetCells.getBar(cell), bars.length)])
           .reviseSlot(targetCells.getSlot(cell), values, oldValues);
     }
-    targetCells.clear(0);
-    regressorCells.clear(0);
+    targetCells.clear();
+    regressorCells.clear();
   }
 
   private double[] getSample(int index, long bar) {

@@ -22,9 +22,26 @@ final class RankOrder {
 
   /** {@code values} is a row with room for all keys. */
   RankOrder(RankKernel kernel, double[] values) {
+    this(kernel, values, new int[values.length]);
+  }
+
+  private RankOrder(RankKernel kernel, double[] values, int[] slots) {
     this.kernel = kernel;
     this.values = values;
-    slots = new int[values.length];
+    this.slots = slots;
+  }
+
+  /**
+   * Returns one group, whose slots are the indexes of {@code memberValues}. It is valid until the
+   * next use of {@code sorter}.
+   */
+  static RankOrder viewSort(
+      RankKernel kernel, double[] memberValues, int count, IndexSorter sorter) {
+    int[] indexes = sorter.sortDescending(memberValues, count);
+    var order = new RankOrder(kernel, sorter.getSortedValues(), indexes);
+    order.groupEnds.add(count);
+    order.mayHaveTies = sorter.hasTies();
+    return order;
   }
 
   void clearGroups() {
@@ -35,17 +52,6 @@ final class RankOrder {
   /** Adds the next group. */
   void addGroup(int[] memberSlots, double[] memberValues, int count, IndexSorter sorter) {
     copySlots(memberSlots, sorter.sortDescending(memberValues, count), groupEnds.topInt(), count);
-    addSortedValues(count, sorter);
-  }
-
-  /** Holds one group, whose slots are the indexes of {@code memberValues}. */
-  void setMembers(double[] memberValues, int count, IndexSorter sorter) {
-    clearGroups();
-    System.arraycopy(sorter.sortDescending(memberValues, count), 0, slots, 0, count);
-    addSortedValues(count, sorter);
-  }
-
-  private void addSortedValues(int count, IndexSorter sorter) {
     int start = groupEnds.topInt();
     System.arraycopy(sorter.getSortedValues(), 0, values, start, count);
     groupEnds.add(start + count);

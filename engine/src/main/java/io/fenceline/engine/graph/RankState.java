@@ -58,7 +58,8 @@ final class RankState extends GroupedState {
   void computeRow(long bar, double[] result) {
     newestBar = Math.max(newestBar, bar);
     updateMembers(bar);
-    if (retention == 0 && !isGrouped) {
+    // Until the first revision, no order is kept.
+    if (maxRevisedAge == 0 && !isGrouped) {
       computeFinalRanks(result);
       return;
     }
@@ -74,15 +75,13 @@ final class RankState extends GroupedState {
     writeAllRanks(order, result);
   }
 
-  /** Ranks that are never revised need no slots, so vectors can move their members. */
+  /** Ranks without a kept order need no slots, so vectors can move their members. */
   private void computeFinalRanks(double[] result) {
-    RankOrder order = acquireOrder();
     double[] values = members.compressValues()[0];
-    order.setMembers(values, members.getCount(), context.sorter);
+    RankOrder order = RankOrder.viewSort(kernel, values, members.getCount(), context.sorter);
     order.writeRanks(
         SINGLE_GROUP, 0, members.getCount(), context.memberSelection.allocateRow(), values);
     members.expandValues(values, result);
-    unusedOrders.push(order);
   }
 
   /** Returns the number of ranks of the newest bar, if the keys are not grouped. */

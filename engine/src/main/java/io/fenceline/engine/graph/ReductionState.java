@@ -9,7 +9,6 @@ import io.fenceline.flow.kernel.series.RowParts;
 import io.fenceline.flow.operator.Scope;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 
@@ -28,7 +27,12 @@ class ReductionState extends DerivedState {
   private final int minBlockLevel;
   private final boolean readsBarsInPlace;
   private final boolean omitsInnerBlocks;
+
+  /** Whether a merge takes the parts of its first block, if that is not cached. */
+  private final boolean expandsFirstBlock;
+
   private final BlockCache blocks;
+  private final BlockReviser reviser;
   private final RowParts parts;
   private final double[][] state;
 
@@ -51,9 +55,11 @@ class ReductionState extends DerivedState {
     minBlockLevel = lookback.getMinBlockLevel();
     omitsInnerBlocks = lookback.omitsInnerBlocks(maxMergedAge);
     readsBarsInPlace = kernel.readsBarsInPlace(arguments.length);
+    expandsFirstBlock = kernel.keepsFirstState();
     state = new double[kernel.getComponentCount(arguments.length)][];
     parts = new RowParts(arguments.length, state.length);
     blocks = new BlockCache(lookback, maxMergedAge, state.length - firstCachedComponent, selection);
+    reviser = new BlockReviser(this, spec.reach(), kernel, lookback, blocks, maxMergedAge);
   }
 
   @Override
@@ -70,8 +76,7 @@ class ReductionState extends DerivedState {
   @Override
   void invalidateCaches() {
     if (lookback.scope() != Scope.TIME_OF_DAY) {
-      blocks.startStep();
-      forEachChangedObservation(lookback.horizon(), blocks::markStale);
+      reviser.reviseBlocks();
     }
   }
 
@@ -85,13 +90,13 @@ class ReductionState extends DerivedState {
           findFirstBarInScope(lastBar, lookback),
           lastBar + 1,
           Integer.SIZE,
-          readsBarsInPlace && retention == 0 && selection.getTileLength() > 0);
+          readsBarsInPlace && retention == 0 && selection.getWidth() > 1);
     }
   }
 
   @Override
   void computeRow(long bar, double[] result) {
-    if (!hasVolatileBlocks) {
+    if (!hasVolatileBlocks || selection.getTileLength() == 0) {
       computeSelectedSlots(bar, result);
       return;
     }
@@ -125,14 +130,14 @@ class ReductionState extends DerivedState {
   }
 
   /**
-   * Recomputes the stale slots of the blocks up to {@code maxLevel} that cover [start, end).
-   * Storing a volatile block would cost more than computing it, so {@code skipsVolatile} refreshes
-   * only its other parts.
+   * Recomputes the stale blocks up to {@code maxLevel} that cover [start, end). Storing a volatile
+   * block would cost more than computing it, so {@code skipsVolatile} refreshes only its other
+   * parts.
    */
   private void refreshBlocks(long start, long end, int maxLevel, boolean skipsVolatile) {
     for (long bar = start; bar < end && !areOmitted(maxLevel); ) {
       int level = lookback.findLevel(bar, end, maxLevel);
-      if (level > 0 && !blocks.getBlock(level, bar).staleSlots.isEmpty()) {
+      if (level > 0 && blocks.getBlock(level, bar).isStale) {
         boolean isSkipped = skipsVolatile && blocks.isVolatile(blocks.getBlock(level, bar));
         hasVolatileBlocks |= isSkipped;
         refreshBlocks(bar, bar + (1 << level), level - 1, isSkipped);
@@ -153,16 +158,16 @@ class ReductionState extends DerivedState {
   }
 
   private boolean isCached(int level, long start, int maxLevel) {
-    return !areOmitted(maxLevel) && blocks.getBlock(level, start).staleSlots.isEmpty();
+    return !areOmitted(maxLevel) && !blocks.getBlock(level, start).isStale;
   }
 
   private void refreshBlock(int level, long start) {
     Block block = blocks.getBlock(level, start);
-    selection.selectSlots(block.staleSlots);
-    block.staleSlots.clear();
+    selection.selectAll();
+    block.isStale = false;
     listParts(start, start + (1 << level), level - 1);
     // The rows of a global node are not padded.
-    boolean isInPlace = selection.isDense() && selection.getWidth() > 1;
+    boolean isInPlace = selection.getWidth() > 1;
     for (int component = 0; component < state.length; component++) {
       int cached = component - firstCachedComponent;
       state[component] = isInPlace && cached >= 0 ? block.rows[cached] : selection.allocateRow();
@@ -175,32 +180,38 @@ class ReductionState extends DerivedState {
 
   private void listParts(long start, long end, int maxLevel) {
     // Computing a block uses the parts, so those that are not cached come first.
-    Iterator<double[][]> computedBlocks =
-        hasVolatileBlocks || areOmitted(maxLevel)
-            ? computeBlocks(start, end, maxLevel)
-            : Collections.emptyIterator();
+    List<double[][]> computedBlocks = new ArrayList<>();
+    if (hasVolatileBlocks || areOmitted(maxLevel)) {
+      computeBlocks(start, end, maxLevel, computedBlocks);
+    }
     parts.clear();
+    addParts(start, end, maxLevel, computedBlocks.iterator());
+  }
+
+  private void addParts(long start, long end, int maxLevel, Iterator<double[][]> computedBlocks) {
     for (long bar = start; bar < end; ) {
       int level = lookback.findLevel(bar, end, maxLevel);
       if (level == 0) {
         addBar(bar);
+      } else if (isCached(level, bar, maxLevel)) {
+        addBlock(blocks.getBlock(level, bar).rows, /* isCached= */ true, level);
+      } else if (bar == start && expandsFirstBlock) {
+        addParts(bar, bar + (1 << level), level - 1, computedBlocks);
       } else {
-        boolean isCached = isCached(level, bar, maxLevel);
-        addBlock(
-            isCached ? blocks.getBlock(level, bar).rows : computedBlocks.next(), isCached, level);
+        addBlock(computedBlocks.next(), /* isCached= */ false, level);
       }
       bar += 1 << level;
     }
   }
 
-  /**
-   * Returns the selected slots of the states of the blocks that are not cached, in scratch rows.
-   */
-  private Iterator<double[][]> computeBlocks(long start, long end, int maxLevel) {
-    List<double[][]> states = new ArrayList<>();
+  /** Adds the states that {@link #addParts} takes to {@code states}, for the selected slots. */
+  private void computeBlocks(long start, long end, int maxLevel, List<double[][]> states) {
     for (long bar = start; bar < end; ) {
       int level = lookback.findLevel(bar, end, maxLevel);
-      if (level > 0 && !isCached(level, bar, maxLevel)) {
+      boolean isMissing = level > 0 && !isCached(level, bar, maxLevel);
+      if (isMissing && bar == start && expandsFirstBlock) {
+        computeBlocks(bar, bar + (1 << level), level - 1, states);
+      } else if (isMissing) {
         states.add(selection.allocateRows(state.length));
         int usedRowCount = selection.getUsedRowCount();
         listParts(bar, bar + (1 << level), level - 1);
@@ -209,7 +220,6 @@ class ReductionState extends DerivedState {
       }
       bar += 1 << level;
     }
-    return states.iterator();
   }
 
   private void addBar(long bar) {

@@ -82,6 +82,14 @@ final class Selection implements Workspace {
     return slots.length;
   }
 
+  /**
+   * Returns the number of one bar's slots above which computing them one by one, with a cache miss
+   * for each argument, costs more than computing the row.
+   */
+  int getMaxScatteredCount() {
+    return Math.min(slots.length, 4 + slots.length / 4);
+  }
+
   double[] getNullRow() {
     return nullRow;
   }

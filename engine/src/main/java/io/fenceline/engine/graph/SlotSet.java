@@ -82,6 +82,12 @@ final class SlotSet {
     }
   }
 
+  /** Equals {@link #addSlots}, and is faster if the set has none of them. */
+  void addDisjointSlots(int[] added, int addedCount) {
+    isFull |= count + addedCount > selection.getMaxSparseCount();
+    addSlots(added, addedCount);
+  }
+
   private void ensureCapacity(int addedCount) {
     if (count + addedCount > slots.length) {
       slots = Arrays.copyOf(slots, 2 * count + addedCount + 3);

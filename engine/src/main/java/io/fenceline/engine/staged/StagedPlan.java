@@ -41,6 +41,9 @@ public final class StagedPlan {
 
   private static final long MIN_SAVED_BYTE_COUNT_WITH_MANY_LOOKBACKS = 16 << 20;
 
+  /** A row graph writes each revision of a grouped statistic to all keys of the group. */
+  private static final long MIN_SAVED_BYTE_COUNT_WITH_GROUPS = 48 << 20;
+
   final Plan plan;
   final List<Cut> cuts;
   private final Plan rowPlan;
@@ -65,9 +68,14 @@ public final class StagedPlan {
   /** Cuts a fragment that is evaluated for {@code keyCount} keys, if stages make it faster. */
   public static StagedPlan of(Fragment fragment, long keyCount) {
     Plan plan = fragment.plan();
-    long byteCount = fragment.allowsStages() ? plan.estimateMemoryBytes(fragment.keyCount()) : 0;
+    // The rows of the keys that a mask leaves are narrower than the fragment assumes.
+    long rowWidth =
+        fragment.selectedFraction() < 1
+            ? Math.min(keyCount, fragment.keyCount())
+            : fragment.keyCount();
+    long byteCount = fragment.allowsStages() ? plan.estimateMemoryBytes(rowWidth) : 0;
     // A stage has at least one input and one result.
-    if (byteCount >= MIN_SAVED_BYTE_COUNT
+    if (byteCount >= findMinSavedByteCount(plan.getNodes())
         || (byteCount >= MIN_SAVED_BYTE_COUNT_WITH_MANY_LOOKBACKS
             && countLookbacks(plan.getNodes()) >= 2 * MANY_LOOKBACKS_PER_SERIES)) {
       long maxRowCount = MAX_ROW_BYTE_COUNT / (Double.BYTES * Math.max(1, keyCount));
@@ -76,7 +84,7 @@ public final class StagedPlan {
           plan.getLookbackBars() / 2.0 / plan.getSchedule().getMaxBarsPerWindow();
       var staged = new StagedPlan(plan, maxRowCount, Segmentation.USUAL_LENGTH, minWindowCount);
       List<Node> nodes = staged.findStagedIds().stream().mapToObj(plan.getNodes()::get).toList();
-      if (byteCount - staged.rowPlan.estimateMemoryBytes(fragment.keyCount())
+      if (byteCount - staged.rowPlan.estimateMemoryBytes(rowWidth)
               >= findMinSavedByteCount(nodes, staged.cuts.size())
           && staged.sizes.countChunkWindows() >= Math.max(1, minWindowCount)) {
         return staged;
@@ -93,6 +101,13 @@ public final class StagedPlan {
             .count();
     return countLookbacks(nodes) >= MANY_LOOKBACKS_PER_SERIES * (leafCount + resultCount)
         ? MIN_SAVED_BYTE_COUNT_WITH_MANY_LOOKBACKS
+        : findMinSavedByteCount(nodes);
+  }
+
+  private static long findMinSavedByteCount(List<Node> nodes) {
+    return nodes.stream()
+            .anyMatch(node -> node instanceof Node.CrossSection call && call.by().isPresent())
+        ? MIN_SAVED_BYTE_COUNT_WITH_GROUPS
         : MIN_SAVED_BYTE_COUNT;
   }
 

@@ -1,5 +1,6 @@
 package io.fenceline.engine.evaluation;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fenceline.core.ContentHash;
@@ -14,6 +15,7 @@ import io.fenceline.engine.state.StateCursor;
 import io.fenceline.flow.fragment.Column;
 import io.fenceline.flow.fragment.Fragment;
 import io.fenceline.flow.fragment.FragmentPlanner;
+import io.fenceline.flow.fragment.JointParts;
 import io.fenceline.flow.plan.Plan;
 import io.fenceline.reference.TestCatalog;
 import io.fenceline.reference.generator.DataGenerator;
@@ -70,6 +72,20 @@ class ColumnSharingTest {
           "panel_forecast(inside(X), [Y], 5, min_count = 3)",
           "inside(ts_mean(last(trades.price) / adjustment_factor(splits.ratio), 7, min_count = 1))");
 
+  /** A and B stand for masked expressions, and {@code #} for the swept parameter. */
+  private static final List<String> SWEPT_EXPRESSIONS =
+      List.of(
+          "cs_sum(A)",
+          "# * cs_mean(A * B)",
+          "cs_sum(A * # + B)",
+          "cs_sum(ts_mean(A, #, min_count = 1) * B)",
+          "cs_sum(ts_mean(first_release(A), #, min_count = 1) * B)",
+          "cs_sum(lag(first_release(A * #), 2) * B)",
+          "ts_sum(first_release(cs_sum(A)), #, min_count = 1)",
+          "ts_sum(cs_sum(A), #, min_count = 1) + cs_count(B)",
+          "cs_sum(cs_rank(A * #, by = latest(listing.sector, 200m)) * B)",
+          "cs_sum(inside(lag(last(trades.price), #)) * last(trades.price))");
+
   private final Set<Column.Purpose> testedPurposes = EnumSet.noneOf(Column.Purpose.class);
   private int narrowedTaskCount;
   private int hitCount;
@@ -96,7 +112,7 @@ class ColumnSharingTest {
       hitCount += blocks.getColumnHitCount();
       continuationCount += blocks.getContinuationCount();
     }
-    assertThat(testedPurposes).containsExactlyInAnyOrder(Column.Purpose.values());
+    assertThat(testedPurposes).isEqualTo(EnumSet.complementOf(EnumSet.of(Column.Purpose.JOINT)));
     assertThat(narrowedTaskCount).isPositive();
     assertThat(hitCount).isPositive();
     assertThat(continuationCount).isPositive();
@@ -116,6 +132,52 @@ class ColumnSharingTest {
     }
     assertThat(testedPurposes).containsExactly(Column.Purpose.SHARING, Column.Purpose.SPLITTING);
     assertThat(hitCount).isPositive();
+  }
+
+  /** The runs have the same definitions and mask, and each has a lookback of its own. */
+  @Test
+  void jointRunsEqualTheirOwnPlans() {
+    int storedCount = 0;
+    int restatedCount = 0;
+    int unstoredCount = 0;
+    for (long seed = FIRST_SEED; seed < FIRST_SEED + SEED_COUNT / 3; seed++) {
+      var random = new SplittableRandom(seed);
+      TestCatalog catalog = new DataGenerator(random, Precision.FULL).generateCatalog(KEYS);
+      TestSegments segments = TestSegments.partitionRandomly(catalog, random);
+      String text = generateSweptFlow(random);
+      List<Plan> plans =
+          random
+              .ints(3, 2, 12)
+              .mapToObj(n -> catalog.compileFlow(text.replace("#", Integer.toString(n))))
+              .toList();
+      int nodeCount = Plan.join(plans).getNodes().size();
+      Column column =
+          FragmentPlanner.planJointColumn(
+              plans,
+              KEY_COUNT_ESTIMATES[random.nextInt(KEY_COUNT_ESTIMATES.length)],
+              IntStream.range(0, nodeCount).filter(_ -> random.nextInt(8) == 0).boxed().toList());
+      var blocks = new LocalBlocks(new SplittableRandom(seed)::nextBoolean);
+      long runSeed = random.nextLong();
+      for (Plan plan : plans) {
+        var runRandom = new SplittableRandom(runSeed);
+        assertFragmentIsUnchanged(
+            "seed=" + seed + "\n" + text,
+            plan,
+            FragmentPlanner.planJointRun(plan, column),
+            runRandom.nextLong(findEarliestWindow(plan), findLastWindow(plan) + 1),
+            segments,
+            blocks,
+            runRandom);
+      }
+      hitCount += blocks.getColumnHitCount();
+      JointParts parts = requireNonNull(column.jointParts());
+      storedCount += parts.histories().values().stream().anyMatch(age -> age > 0) ? 1 : 0;
+      unstoredCount += parts.histories().isEmpty() ? 1 : 0;
+      restatedCount += parts.runs().getFirst().plan().getAggregates().isEmpty() ? 0 : 1;
+    }
+    assertThat(testedPurposes).contains(Column.Purpose.JOINT, Column.Purpose.MASKING);
+    assertThat(List.of(hitCount, storedCount, unstoredCount, restatedCount))
+        .allMatch(count -> count > 0);
   }
 
   /** Each variant differs from the first flow in one part of a block's identity. */
@@ -197,23 +259,54 @@ class ColumnSharingTest {
     if (random.nextInt(4) == 0) {
       return text;
     }
-    var masked =
-        new StringBuilder(text.replaceAll("(?m)^(output|filter) .*\n", ""))
-            .append(
-                "let mask = %s\nlet inside(x) = if(mask, x, null)\n"
-                    .formatted(MASKS.get(random.nextInt(MASKS.size()))));
+    StringBuilder masked = replaceOutputsWithMask(text, random);
     boolean isSummary = random.nextInt(4) == 0;
     for (int index = random.nextInt(2); index >= 0; index--) {
-      String expression =
-          MASKED_EXPRESSIONS
-              .get(random.nextInt(MASKED_EXPRESSIONS.size()))
-              .replace("X", "x" + random.nextInt(4))
-              .replace("Y", "x" + random.nextInt(4));
       masked.append(
           (isSummary ? "output m%d = cs_sum(%s)\n" : "output m%d = %s\n")
-              .formatted(index, expression));
+              .formatted(index, generateMaskedExpression(random)));
     }
     return masked + (!isSummary && random.nextInt(5) == 0 ? "filter mask\n" : "");
+  }
+
+  private static String generateSweptFlow(SplittableRandom random) {
+    StringBuilder text =
+        replaceOutputsWithMask(FlowGenerator.generateFlow(random, Precision.FULL), random);
+    for (int index = random.nextInt(3); index >= 0; index--) {
+      String expression = SWEPT_EXPRESSIONS.get(random.nextInt(SWEPT_EXPRESSIONS.size()));
+      text.append(
+          "output m%d = %s\n"
+              .formatted(
+                  index,
+                  expression
+                      .replace("A", "split_invariant(" + generateMaskedExpression(random) + ")")
+                      .replace("B", "(" + generateMaskedExpression(random) + ")")));
+    }
+    return text.toString();
+  }
+
+  private static StringBuilder replaceOutputsWithMask(String text, SplittableRandom random) {
+    return new StringBuilder(text.replaceAll("(?m)^(output|filter) .*\n", ""))
+        .append(
+            "let mask = %s\nlet inside(x) = if(mask, x, null)\n"
+                .formatted(MASKS.get(random.nextInt(MASKS.size()))));
+  }
+
+  private static String generateMaskedExpression(SplittableRandom random) {
+    return MASKED_EXPRESSIONS
+        .get(random.nextInt(MASKED_EXPRESSIONS.size()))
+        .replace("X", "x" + random.nextInt(4))
+        .replace("Y", "x" + random.nextInt(4));
+  }
+
+  private static long findEarliestWindow(Plan plan) {
+    Schedule schedule = plan.getSchedule();
+    return Math.max(
+        schedule.getFirstWindow(), schedule.findWindowAtOrBefore(DataGenerator.START_TIME));
+  }
+
+  private static long findLastWindow(Plan plan) {
+    return plan.getSchedule().findWindowAtOrBefore(DataGenerator.END_TIME);
   }
 
   void assertRunIsUnchanged(
@@ -223,16 +316,11 @@ class ColumnSharingTest {
       LocalBlocks blocks,
       SplittableRandom random,
       boolean sharesAll) {
-    Schedule schedule = plan.getSchedule();
-    long frontier = DataGenerator.END_TIME + 10 * Times.MINUTE;
-    long last = schedule.findWindowAtOrBefore(DataGenerator.END_TIME);
-    long earliest =
-        Math.max(
-            schedule.getFirstWindow(), schedule.findWindowAtOrBefore(DataGenerator.START_TIME));
+    long earliest = findEarliestWindow(plan);
     long first =
         plan.hasStates()
             ? plan.getStartWindow()
-            : sharesAll ? earliest : random.nextLong(earliest, last + 1);
+            : sharesAll ? earliest : random.nextLong(earliest, findLastWindow(plan) + 1);
     List<Integer> sharedIds =
         IntStream.range(0, plan.getNodes().size())
             .filter(_ -> sharesAll || random.nextInt(4) == 0)
@@ -240,11 +328,22 @@ class ColumnSharingTest {
             .toList();
     long keyCount =
         sharesAll ? KEYS.size() : KEY_COUNT_ESTIMATES[random.nextInt(KEY_COUNT_ESTIMATES.length)];
-    Fragment fragment =
-        resizeBlocks(
-            FragmentPlanner.planFlow(plan, keyCount, sharedIds),
-            1 << random.nextInt(2, 6),
-            1 << random.nextInt(3));
+    Fragment fragment = FragmentPlanner.planFlow(plan, keyCount, sharedIds);
+    assertFragmentIsUnchanged(description, plan, fragment, first, segments, blocks, random);
+  }
+
+  private void assertFragmentIsUnchanged(
+      String description,
+      Plan plan,
+      Fragment planned,
+      long first,
+      TestSegments segments,
+      LocalBlocks blocks,
+      SplittableRandom random) {
+    Schedule schedule = plan.getSchedule();
+    long frontier = DataGenerator.END_TIME + 10 * Times.MINUTE;
+    long last = findLastWindow(plan);
+    Fragment fragment = resizeBlocks(planned, 1 << random.nextInt(2, 6), 1 << random.nextInt(3));
     fragment.indexColumns().values().forEach(column -> testedPurposes.add(column.purpose()));
     var bounds =
         new FragmentLoader.Bounds(
@@ -282,9 +381,7 @@ class ColumnSharingTest {
     List<Column> columns =
         fragment.columns().stream()
             .map(column ->
-                new Column(
-                    column.id(),
-                    column.purpose(),
+                column.withLayout(
                     resizeBlocks(column.fragment(), windowCount, bucketCount),
                     windowCount,
                     column.bucketCount() == 1

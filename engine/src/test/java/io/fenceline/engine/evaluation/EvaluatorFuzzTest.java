@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.fenceline.core.result.WindowResult;
 import io.fenceline.engine.Evaluator;
 import io.fenceline.engine.bars.BarSource;
+import io.fenceline.flow.plan.Plan;
 import io.fenceline.flow.plan.RowStorage;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -102,6 +103,40 @@ class EvaluatorFuzzTest {
   void denseRevisionsOfWideRowsEqualThoseFromScratch(String expression) {
     for (long seed = FIRST_SEED; seed < FIRST_SEED + Math.ceilDiv(SEED_COUNT, 100); seed++) {
       assertExpressionIsRevised(expression, seed, 3_200);
+    }
+  }
+
+  /** Some nodes cache only their newest bars, and a long window leaves older ones in that cache. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ts_sum(x - cs_sum(x), 700, min_count = 1)",
+        "ts_sum(cs_mean(x, by = last(trades.venue) == \"a\"), 700, min_count = 1)",
+        "ts_sum(cs_mean(x, by = last(trades.venue) == \"a\"), 5, min_count = 1) + ts_sum(x, 700, min_count = 1)",
+        "ts_corr(x, lag(x, 3), 600, min_count = 2) + ts_mean(ts_ewma(x, 90, 9, min_count = 1), 40)",
+        "ts_forecast(x, [last(trades.size)], 300, min_count = 3, horizon = 45)",
+        "ts_sum(cs_demean(x, by = last(trades.venue)), 200, min_count = 1)",
+        "ts_sum(cs_rank(x) + cs_top(x, 5) + ffill(x, 3), 700, min_count = 1)"
+      })
+  void revisionsOfAnyAgeEqualThoseFromScratch(String expression) {
+    int barCount = 1_200;
+    for (int seed = 0; seed < 9; seed++) {
+      int windowBarCount = List.of(1, 20, 150).get(seed % 3);
+      String text =
+          "input trades\nbar 1m\nwindow %sm\nlet x = last(trades.price)\noutput y = %s"
+              .formatted(windowBarCount, expression);
+      Plan plan = NestedCase.generate(0, _ -> text).plan();
+      var bars = new RandomBars(plan, 130, barCount, new SplittableRandom(seed), 700);
+      long lastWindow = barCount / windowBarCount - 1L;
+      var evaluator = new Evaluator(plan, bars.createBatchSource());
+      for (long window = Math.max(1, lastWindow - 40); window < lastWindow; window++) {
+        evaluator.evaluateWindow(window);
+      }
+
+      WindowResult expected =
+          new Evaluator(plan, bars.createBatchSource()).evaluateWindow(lastWindow);
+
+      assertThat(expected.findDifference(evaluator.evaluateWindow(lastWindow))).isEmpty();
     }
   }
 

@@ -7,6 +7,7 @@ import io.fenceline.flow.CompiledFlow;
 import io.fenceline.flow.FlowCompiler;
 import io.fenceline.flow.FlowDefinition;
 import io.fenceline.flow.FlowSource;
+import io.fenceline.flow.kernel.scalar.ScalarKernels;
 import io.fenceline.flow.plan.Plan;
 import io.fenceline.reference.TestCatalog;
 import io.fenceline.reference.conformance.Conformance;
@@ -32,6 +33,7 @@ class GoldenHashTest {
    * version 4 if that has another id.
    */
   public static void main(String[] arguments) {
+    ScalarKernels.installUnlessOptimized();
     TestCatalog catalog = Conformance.loadCatalog();
     for (String caseName : Conformance.CASES) {
       CompiledFlow flow =
@@ -66,6 +68,7 @@ class GoldenHashTest {
   @ValueSource(
       strings = {
         "-Xint",
+        "-XX:TieredStopAtLevel=1",
         "-XX:-TieredCompilation -Xbatch -XX:CompileThreshold=1000",
         "-XX:-TieredCompilation -Xbatch -XX:CompileThreshold=1000 -XX:UseAVX=0 -XX:-UseFMA",
         "-Duser.language=tr -Duser.country=TR -Duser.timezone=Pacific/Chatham -Dfile.encoding=ISO-8859-9"

@@ -1,6 +1,7 @@
 package io.fenceline.engine.evaluation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fenceline.core.Times;
@@ -14,6 +15,9 @@ import io.fenceline.reference.TestCatalog;
 import io.fenceline.reference.TestDataset;
 import io.fenceline.reference.WindowRows;
 import io.fenceline.reference.conformance.Conformance;
+import io.fenceline.reference.generator.DataGenerator;
+import io.fenceline.reference.generator.FlowGenerator;
+import io.fenceline.reference.generator.Precision;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -65,6 +69,21 @@ class OtherKeysTest {
       })
   void agreesWithTheReferenceInAllModes(String body) {
     FlowAgreement.assertAgreementOnRandomData(DEFINITIONS + body, KEYS);
+  }
+
+  /** The property {@code fenceline.seedCount} selects more flows. */
+  @Test
+  void generatedGroupsAgreeWithTheReferenceInAllModes() {
+    for (long seed = 0; seed < Long.getLong("fenceline.seedCount", 8); seed++) {
+      var random = new SplittableRandom(seed);
+      TestCatalog data =
+          new DataGenerator(random, Precision.QUANTIZED).generateCatalog(DataGenerator.KEYS);
+      String text = FlowGenerator.generateGroupedFlow(random);
+
+      assertThatCode(() -> FlowAgreement.assertAgreement(text, data, random))
+          .as("seed=%d%n%s", seed, text)
+          .doesNotThrowAnyException();
+    }
   }
 
   @Test

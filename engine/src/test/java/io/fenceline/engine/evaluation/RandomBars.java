@@ -33,13 +33,20 @@ final class RandomBars {
   private record Step(double[] release, List<Revision> revisions) {}
 
   private final SplittableRandom random;
+  private final double[] maxAges;
   private final String[] keyNames;
   private final int[] listingSteps;
   private final int[] delistingSteps;
   private final List<List<Step>> stepsByAggregate;
 
   RandomBars(Plan plan, int keyCount, int barCount, SplittableRandom random) {
+    this(plan, keyCount, barCount, random, 1, 5, 70);
+  }
+
+  /** The age of each aggregate's revisions is at most one of {@code maxAges}. */
+  RandomBars(Plan plan, int keyCount, int barCount, SplittableRandom random, double... maxAges) {
     this.random = random;
+    this.maxAges = maxAges;
     keyNames =
         IntStream.range(0, keyCount).mapToObj(key -> "K" + (100_000 + key)).toArray(String[]::new);
     int spread = (int) (choose(1, 10, 1000) * barCount);
@@ -65,7 +72,7 @@ final class RandomBars {
     DoubleSupplier values = chooseDistribution(aggregate);
     double changedFraction = choose(0.002, 0.1, 1, 1, 1);
     double revisedFraction = choose(0, 0.002, 0.02, 0.02, 0.1, 0.6);
-    int maxAge = (int) choose(1, 5, 70);
+    int maxAge = (int) choose(maxAges);
     double[] current = new double[keyNames.length];
     List<Step> steps = new ArrayList<>();
     for (int step = 0; step < barCount; step++) {

@@ -55,13 +55,14 @@ final class SimulatedFeed {
     Map<Series, Demand> demands = mergeDemands(List.of(stream));
     for (int index = 0; index < partitionCount; index++) {
       AggregatorContext context = recordings.drawContext(new KeyPartition(index, partitionCount));
+      LiveAggregator.Listener listener = createListener(context, List.of(stream));
       PastSteps.computeSteps(
-          context,
-          demands,
-          series -> windowBar - requireNonNull(demands.get(series)).horizon(),
-          recordings.drawRecordings(),
-          time,
-          createListener(context, List.of(stream)));
+              context,
+              demands,
+              series -> windowBar - requireNonNull(demands.get(series)).horizon(),
+              recordings.drawRecordings(),
+              time)
+          .forEach((series, updates) -> updates.forEach(each -> listener.addUpdate(series, each)));
     }
     streams.add(stream);
     restartPartitions();

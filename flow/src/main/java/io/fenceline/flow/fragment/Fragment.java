@@ -54,13 +54,7 @@ public record Fragment(
       if (!copiesById.containsKey(column.id())) {
         Fragment copy = column.fragment().removeStages(copiesById);
         copiesById.put(
-            column.id(),
-            new Column(
-                column.id(),
-                column.purpose(),
-                copy,
-                column.blockWindowCount(),
-                column.bucketCount()));
+            column.id(), column.withLayout(copy, column.blockWindowCount(), column.bucketCount()));
       }
       copies.add(copiesById.get(column.id()));
     }

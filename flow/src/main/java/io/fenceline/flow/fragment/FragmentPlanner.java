@@ -8,6 +8,7 @@ import io.fenceline.flow.plan.Retentions;
 import io.fenceline.flow.plan.Revisions;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,8 +18,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Cuts a plan into fragments. No cut changes a result. Not thread-safe. */
 public final class FragmentPlanner {
-  private static final int MIN_BLOCK_WINDOW_COUNT = 128;
+  static final int MIN_BLOCK_WINDOW_COUNT = 128;
   private static final int UNSPLIT_LOOKBACK_RATIO = 4;
+  private static final int JOINT_WARM_UP_RATIO = 8;
 
   /** Bounds the rows of all buckets of one block. */
   private static final long MAX_BLOCK_BYTE_COUNT = 64 << 20;
@@ -64,6 +66,45 @@ public final class FragmentPlanner {
   /** As {@link #planFlow}, but only its columns are split by keys, whatever its own state takes. */
   public static Fragment planUnsplitFlow(Plan plan, long keyCount, List<Integer> sharedIds) {
     return planSharingFlow(plan, keyCount, sharedIds, false);
+  }
+
+  /**
+   * Plans the column of the outputs of {@code plans}. {@code sharedIds} are the nodes of their
+   * {@link Plan#join} that it shares with other flows.
+   */
+  public static Column planJointColumn(List<Plan> plans, long keyCount, List<Integer> sharedIds) {
+    Plan joint = Plan.join(plans);
+    Fragment fragment = planFlow(joint, keyCount, sharedIds);
+    JointParts parts = JointParts.of(fragment.plan(), plans);
+    long warmUpWindowCount =
+        parts.sumEstimates(plan -> plan.estimateWarmUpCost(keyCount))
+            / Math.max(1, parts.sumEstimates(plan -> plan.estimateWindowCost(keyCount)));
+    long rowWidth = parts.histories().size() * keyCount + joint.getOutputs().size();
+    return new Column(
+        ContentHash.of(joint.getFlowId() + " " + COLUMN_VERSION),
+        Column.Purpose.JOINT,
+        fragment,
+        (int)
+            Math.min(
+                Math.max(MIN_BLOCK_WINDOW_COUNT, JOINT_WARM_UP_RATIO * warmUpWindowCount),
+                2L * findMaxBlockWindowCount(rowWidth)),
+        1,
+        parts);
+  }
+
+  /** Plans a flow that only reads its results from {@code column}. */
+  public static Fragment planJointRun(Plan plan, Column column) {
+    if (!findRootHashes(column.fragment().plan()).containsAll(findRootHashes(plan))) {
+      throw new IllegalArgumentException(
+          "The joint column %s lacks an output or a check of flowId=%s"
+              .formatted(column.id(), plan.getFlowId()));
+    }
+    Plan reader = plan.replaceOutputsWithColumns();
+    return new Fragment(reader, Collections.nCopies(reader.getNodes().size(), column), 1, 1);
+  }
+
+  private static Set<ContentHash> findRootHashes(Plan plan) {
+    return plan.streamRootIds().mapToObj(plan::getNodeHash).collect(Collectors.toSet());
   }
 
   private static Fragment planSharingFlow(

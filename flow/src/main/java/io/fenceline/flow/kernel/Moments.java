@@ -29,8 +29,10 @@ public record Moments(int variableCount) {
 
   /** Converts the components of one sample to a padded state. */
   public static double[][] createState(double[] components) {
-    double[][] state = new double[components.length][Lanes.MAX_COUNT];
+    // An allocation of both dimensions at once is a slow call of the JVM.
+    double[][] state = new double[components.length][];
     for (int component = 0; component < components.length; component++) {
+      state[component] = new double[Lanes.MAX_COUNT];
       state[component][0] = components[component];
     }
     return state;
@@ -57,19 +59,21 @@ public record Moments(int variableCount) {
 
   /**
    * Returns the components of one sample: the first {@code count} observations, which have no null.
-   * It subtracts the pivots from {@code variables}.
    */
   public double[] summarizeSample(double[][] variables, int count) {
     double[] state = new double[getComponentCount()];
     state[0] = count;
+    var sums = new DeviationSums();
     for (int first = 0; first < variableCount && count > 0; first++) {
-      double[] x = variables[first];
-      state[getPivotIndex(first)] = x[0];
-      Rows.subtractValue(x, x[0], count);
-      state[getSumIndex(first)] = Rows.computeSum(x, count);
-      for (int second = 0; second <= first; second++) {
-        state[getProductIndex(first, second)] = Rows.computeProductSum(x, variables[second], count);
+      state[getPivotIndex(first)] = variables[first][0];
+      for (int second = 0; second < Math.max(first, 1); second += 2) {
+        int third = Math.min(second + 1, first);
+        sums.computeSums(variables[first], variables[second], variables[third], count);
+        state[getProductIndex(first, second)] = sums.getSum(DeviationSums.FIRST_PRODUCTS);
+        state[getProductIndex(first, third)] = sums.getSum(DeviationSums.SECOND_PRODUCTS);
       }
+      state[getSumIndex(first)] = sums.getSum(DeviationSums.PLAIN);
+      state[getProductIndex(first, first)] = sums.getSum(DeviationSums.SQUARES);
     }
     return state;
   }

@@ -1,45 +1,93 @@
 package io.fenceline.flow.kernel;
 
+import static io.fenceline.flow.kernel.Lanes.LONG_SPECIES;
+import static io.fenceline.flow.kernel.Lanes.SPECIES;
+
+import java.util.Arrays;
+import jdk.incubator.vector.DoubleVector;
+import jdk.incubator.vector.LongVector;
+import jdk.incubator.vector.VectorOperators;
+
 /**
- * One row of ranks among all keys, in a quarter of its memory. A rank is an integer over twice the
- * member count, and that integer is its code. Not thread-safe.
+ * One row of ranks among all keys, in a quarter or half of its memory. A rank is an integer over
+ * twice the member count, and that integer is its code. Null is 0. Not thread-safe.
  */
 public final class RankCodes {
-  /**
-   * A sum with it has the nearest integer in its low 32 bits, which are 0 in a null. A cast of a
-   * null to an integer is much slower.
-   */
+  /** A sum with it has the nearest integer in its low 32 bits, which are 0 in a null. */
   private static final double ROUNDING_ADDEND = 0x1.8p52;
 
-  // Null is 0. The high bits are empty if no code has any.
-  private char[] lowBits = {};
-  private char[] highBits = {};
+  private static final long ROUNDING_ADDEND_BITS = Double.doubleToRawLongBits(ROUNDING_ADDEND);
+
+  /** The code of a slot is the field {@code slot / length} of the word {@code slot % length}. */
+  private long[] words = {};
+
+  private int width;
+  private int fieldBitCount;
   private double divisor;
 
+  /** {@code ranks} is a padded row. */
   public void encodeRanks(double[] ranks, int memberCount) {
+    width = ranks.length;
     divisor = 2.0 * memberCount;
-    lowBits = encodeBits(ranks, ranks.length, 0, lowBits);
-    highBits =
-        encodeBits(
-            ranks, divisor > Character.MAX_VALUE ? ranks.length : 0, Character.SIZE, highBits);
+    fieldBitCount = divisor > Character.MAX_VALUE ? Integer.SIZE : Character.SIZE;
+    int length = Lanes.padLength(Math.ceilDiv(width, Long.SIZE / fieldBitCount));
+    if (words.length == length) {
+      Arrays.fill(words, 0);
+    } else {
+      words = new long[length];
+    }
+    for (int start = 0, shift = 0; start < width; start += length, shift += fieldBitCount) {
+      encodeField(ranks, start, Math.min(length, width - start), shift);
+    }
   }
 
-  private char[] encodeBits(double[] ranks, int length, int shift, char[] oldBits) {
-    char[] bits = oldBits.length == length ? oldBits : new char[length];
-    double factor = divisor;
-    for (int slot = 0; slot < length; slot++) {
-      bits[slot] =
-          (char)
-              ((int) Double.doubleToRawLongBits(ranks[slot] * factor + ROUNDING_ADDEND) >>> shift);
+  private void encodeField(double[] ranks, int start, int count, int shift) {
+    long mask = getFieldMask();
+    for (int index = 0; index < count; index += SPECIES.length()) {
+      DoubleVector.fromArray(SPECIES, ranks, start + index)
+          .mul(divisor)
+          .add(ROUNDING_ADDEND)
+          .reinterpretAsLongs()
+          .and(mask)
+          .lanewise(VectorOperators.LSHL, shift)
+          .add(LongVector.fromArray(LONG_SPECIES, words, index))
+          .intoArray(words, index);
     }
-    return bits;
+  }
+
+  private long getFieldMask() {
+    return (1L << fieldBitCount) - 1;
   }
 
   /** Returns the bits that {@link RankKernel} gave, or null beyond the row. */
   public double decodeRank(int slot) {
-    int code =
-        (slot < lowBits.length ? lowBits[slot] : 0)
-            | (slot < highBits.length ? highBits[slot] << Character.SIZE : 0);
+    long code =
+        slot < width
+            ? (words[slot % words.length] >>> (slot / words.length * fieldBitCount))
+                & getFieldMask()
+            : 0;
     return code == 0 ? Double.NaN : code / divisor;
+  }
+
+  /** Writes {@link #decodeRank} of each slot to {@code ranks}, which can be a wider row. */
+  public void decodeRanks(double[] ranks) {
+    for (int start = 0, shift = 0; start < width; start += words.length, shift += fieldBitCount) {
+      decodeField(ranks, start, Math.min(words.length, width - start), shift);
+    }
+    Rows.fillValues(ranks, width, ranks.length, Double.NaN);
+  }
+
+  private void decodeField(double[] ranks, int start, int count, int shift) {
+    long mask = getFieldMask();
+    for (int index = 0; index < count; index += SPECIES.length()) {
+      DoubleVector code =
+          LongVector.fromArray(LONG_SPECIES, words, index)
+              .lanewise(VectorOperators.LSHR, shift)
+              .and(mask)
+              .add(ROUNDING_ADDEND_BITS)
+              .reinterpretAsDoubles()
+              .sub(ROUNDING_ADDEND);
+      code.div(divisor).blend(Double.NaN, code.eq(0.0)).intoArray(ranks, start + index);
+    }
   }
 }

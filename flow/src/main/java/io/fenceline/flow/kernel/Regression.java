@@ -1,7 +1,10 @@
 package io.fenceline.flow.kernel;
 
+import static io.fenceline.flow.kernel.Lanes.SPECIES;
+
 import io.fenceline.flow.operator.Options;
 import java.util.Arrays;
+import jdk.incubator.vector.DoubleVector;
 
 /**
  * The fits of variable 0 on the other variables of {@link Moments}, for all samples of a state.
@@ -172,7 +175,15 @@ public final class Regression {
 
   private static void addTerm(
       double[] sums, double slope, double[] x, double pivot, double center, int rowCount) {
-    for (int index = 0; index < rowCount; index++) {
+    // The JIT's own loop has scalar iterations at both ends, which outweigh a small group.
+    int index = 0;
+    for (; index < SPECIES.loopBound(rowCount); index += SPECIES.length()) {
+      DoubleVector sum =
+          DoubleVector.fromArray(SPECIES, sums, index)
+              .add(DoubleVector.fromArray(SPECIES, x, index).sub(pivot).sub(center).mul(slope));
+      sum.add(sum.mul(0.0).add(0.0)).intoArray(sums, index);
+    }
+    for (; index < rowCount; index++) {
       sums[index] = Nulls.toFiniteOrNull(sums[index] + slope * (x[index] - pivot - center));
     }
   }

@@ -3,6 +3,7 @@ package io.fenceline.flow.model;
 import io.fenceline.flow.model.NetworkModel.Kind;
 import io.fenceline.flow.model.NetworkModel.Layer;
 import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
+import it.unimi.dsi.fastutil.doubles.DoubleList;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -17,12 +18,17 @@ final class NetworkBuilder {
   private static final int MAX_PARAMETER_COUNT = 4_000_000;
   private static final int MAX_TOTAL_UNIT_COUNT = 100_000;
 
+  /** Training leaves dead units with such weights, whose subnormal products some CPUs emulate. */
+  private static final double MIN_FLOAT32_WEIGHT = 0x1p-100;
+
   private final int featureCount;
+  private final boolean isFloat32;
   private final List<Layer> layers = new ArrayList<>();
   private final DoubleArrayList parameters = new DoubleArrayList();
   private long totalUnitCount;
 
-  NetworkBuilder(int featureCount) {
+  NetworkBuilder(int featureCount, boolean isFloat32) {
+    this.isFloat32 = isFloat32;
     this.featureCount = featureCount;
   }
 
@@ -30,15 +36,24 @@ final class NetworkBuilder {
     return value == 0 ? featureCount : layers.get(value - 1).unitCount();
   }
 
-  /** {@code weights} maps a unit and one of its inputs to their weight. */
+  /**
+   * {@code weights} maps a unit and one of its inputs to their weight. A float32 graph's layer of
+   * several units is computed in float32, as the file defines it. One unit costs little in float64.
+   */
   int addDense(int input, double[] biases, ToDoubleBiFunction<Integer, Integer> weights) {
+    int start = parameters.size();
     for (int unit = 0; unit < biases.length; unit++) {
       addParameter(biases[unit]);
       for (int term = 0; term < getUnitCount(input); term++) {
         addParameter(weights.applyAsDouble(unit, term));
       }
     }
-    return addLayer(new Layer(Kind.DENSE, input, 0, biases.length));
+    DoubleList added = parameters.subList(start, parameters.size());
+    if (!isFloat32 || biases.length == 1 || added.doubleStream().anyMatch(x -> (float) x != x)) {
+      return addLayer(new Layer(Kind.DENSE, input, 0, biases.length));
+    }
+    added.replaceAll((double x) -> Math.abs(x) < MIN_FLOAT32_WEIGHT ? 0 : x);
+    return addLayer(new Layer(Kind.DENSE_FLOAT32, input, 0, biases.length));
   }
 
   /**

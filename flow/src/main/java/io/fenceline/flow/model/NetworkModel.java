@@ -37,6 +37,8 @@ public record NetworkModel(
   public enum Kind {
     /** A bias, and then a weight for each unit of x. */
     DENSE,
+    /** As {@link #DENSE}, with x, each product and each sum rounded to float32. */
+    DENSE_FLOAT32,
     /** (x - the first parameter) * the second + the third. */
     SCALE,
     /** The second parameter where x, rounded to float32, equals the first; null equals null. */
@@ -47,7 +49,11 @@ public record NetworkModel(
     TANH,
     SIGMOID,
     /** x plus the value {@code otherInput}. */
-    SUM
+    SUM;
+
+    public boolean isDense() {
+      return this == DENSE || this == DENSE_FLOAT32;
+    }
   }
 
   /** {@code input} and {@code otherInput} are the numbers of earlier values. */
@@ -82,7 +88,7 @@ public record NetworkModel(
 
   private int countUnitParameters(Layer layer) {
     return switch (layer.kind()) {
-      case DENSE -> 1 + getUnitCount(layer.input());
+      case DENSE, DENSE_FLOAT32 -> 1 + getUnitCount(layer.input());
       case SCALE -> 3;
       case IMPUTE -> 2;
       case LEAKY_RELU -> 1;

@@ -62,7 +62,9 @@ final class OnnxReader {
           "input '%s' must be floating-point numbers of the shape [rows, features], with 1 to %d features"
               .formatted(input.getText(NAME), Parameter.MAX_LIST_LENGTH));
     }
-    builder = new NetworkBuilder((int) featureCount);
+    builder =
+        new NetworkBuilder(
+            (int) featureCount, type.getInteger(ELEMENT_TYPE) == OnnxTensor.FLOAT_TYPE);
     variables.put(input.getText(NAME), new Variable(0, false));
   }
 

@@ -13,12 +13,6 @@ import java.util.Optional;
  * @param callIds the element-wise nodes from the rank up to the release
  */
 public record FirstReleaseRank(int rankId, List<Integer> callIds) {
-  /**
-   * The evaluator keeps the values of this many bars, and of older ones only the ranks, in a
-   * quarter of the memory.
-   */
-  public static final int RECENT_BAR_COUNT = 64;
-
   public static Optional<FirstReleaseRank> find(Plan plan, int nodeId) {
     List<Node> nodes = plan.getNodes();
     if (!(nodes.get(nodeId) instanceof Node.FirstRelease release)) {

@@ -38,6 +38,12 @@ record NodeDemand(
 
   private static final double TABLE_CELL_NANOS = 100;
 
+  /** Forking the process of one call, whatever its table. */
+  static final double TABLE_CALL_NANOS = 12e6;
+
+  /** A plan does not know its model's size, which in practice grows with the features. */
+  private static final double MODEL_FEATURE_NANOS = 16;
+
   /** Merging one component of a reduction's state, for each level of its blocks. */
   private static final double MERGE_NANOS = 0.35;
 
@@ -55,6 +61,7 @@ record NodeDemand(
         long rowCount = (long) call.options().getInt("n") * argumentCount;
         yield new NodeDemand(0, rowCount, TABLE_KEY_NANOS + TABLE_CELL_NANOS * rowCount);
       }
+      case Node.Predict _ -> new NodeDemand(0, argumentCount, MODEL_FEATURE_NANOS * argumentCount);
       case Node.Aggregate _, Node.Column _ -> new NodeDemand(0, 0, 3 * CELL_NANOS);
       default -> new NodeDemand(0, argumentCount, CELL_NANOS);
     };

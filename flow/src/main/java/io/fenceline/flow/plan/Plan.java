@@ -7,6 +7,7 @@ import io.fenceline.core.schedule.Schedule;
 import io.fenceline.flow.operator.Typing;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -189,6 +190,62 @@ public final class Plan {
             header.namesByHash(),
             header.startTime()),
         retention);
+  }
+
+  /**
+   * Returns a plan with the outputs and checks of all {@code plans}, which may differ only in their
+   * parameters, and have no states, filter or row keys. An output's name is its node's hash, and
+   * the names ascend. The flow id is the identity of the column of those outputs.
+   */
+  public static Plan join(List<Plan> plans) {
+    Header first = plans.getFirst().header;
+    var builder = new PlanBuilder(first.schedule());
+    Map<String, Term> outputTerms = new TreeMap<>();
+    Map<ContentHash, String> names = new HashMap<>();
+    for (Plan plan : plans) {
+      for (Output output : plan.outputs) {
+        Term term = plan.terms.get(output.node());
+        outputTerms.put(term.getHash().toString(), term);
+      }
+      names.putAll(plan.header.namesByHash());
+    }
+    outputTerms.forEach(builder::addOutput);
+    plans.forEach(plan -> builder.copyChecks(plan, plan.terms::get));
+    return builder.buildFragment(
+        new Header(
+            first.name(),
+            builder.hashRoots(),
+            first.schedule(),
+            first.inputs(),
+            Map.of(),
+            names,
+            first.startTime()),
+        0);
+  }
+
+  /** Returns this plan with its outputs as columns, and without its checks. */
+  public Plan replaceOutputsWithColumns() {
+    var builder =
+        new PlanBuilder(
+            getSchedule(),
+            outputs.stream().map(each -> getNodeHash(each.node())).collect(Collectors.toSet()));
+    outputs.forEach(output -> builder.addOutput(output.name(), terms.get(output.node())));
+    return builder.buildFragment(header, 0);
+  }
+
+  /** Returns the part of this plan that has the nodes {@code nodeIds} as its outputs. */
+  public Plan selectNodes(List<Integer> nodeIds) {
+    var builder =
+        new PlanBuilder(
+            getSchedule(),
+            listColumnIds().stream().map(this::getNodeHash).collect(Collectors.toSet()));
+    nodeIds.forEach(id -> builder.addOutput("node" + id, terms.get(id)));
+    return builder.buildFragment(header, 0);
+  }
+
+  /** Tells whether the node is an aggregate or a column, which an evaluator reads from a source. */
+  public boolean isLeaf(int nodeId) {
+    return nodes.get(nodeId) instanceof Node.Aggregate || nodes.get(nodeId) instanceof Node.Column;
   }
 
   /** Returns the ids of the {@link Node.Column}s, ascending. */

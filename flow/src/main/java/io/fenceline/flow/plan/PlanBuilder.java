@@ -142,6 +142,10 @@ public final class PlanBuilder {
         .forEach(output -> addOutput(output.name(), outputTermsById.apply(output.node())));
     plan.getFilter().ifPresent(id -> setFilter(termsById.apply(id)));
     setRowKey(plan.getRowKeyIds().stream().map(termsById::apply).toList());
+    copyChecks(plan, termsById);
+  }
+
+  void copyChecks(Plan plan, IntFunction<Term> termsById) {
     plan.getChecks()
         .forEach(check -> checks.add(check.withNode(addNodes(termsById.apply(check.node())))));
   }
@@ -192,6 +196,15 @@ public final class PlanBuilder {
         .addLong(schedule.getDelay())
         .addHash(term.getHash())
         .addLong(retention)
+        .finishHash();
+  }
+
+  /** Hashes all that determines the outputs at each window, and whether it fails. */
+  ContentHash hashRoots() {
+    return new CanonicalHasher("roots")
+        .addAll(
+            outputs, (hasher, output) -> hasher.addHash(hashColumn(terms.get(output.node()), 0)))
+        .addAll(checks, (hasher, check) -> hasher.addHash(terms.get(check.node()).getHash()))
         .finishHash();
   }
 

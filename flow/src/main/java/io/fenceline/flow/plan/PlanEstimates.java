@@ -66,9 +66,7 @@ final class PlanEstimates {
       long storedRowCount =
           switch (storage[id]) {
             case STORED -> retentions[id] / period + 1L;
-            case RANKED ->
-                FirstReleaseRank.RECENT_BAR_COUNT
-                    + retentions[id] / (2 * keyCount > Character.MAX_VALUE ? 2 : 4);
+            case RANKED -> 1 + retentions[id] / (2 * keyCount > Character.MAX_VALUE ? 2 : 4);
             case SHIFTED, INLINED -> 1;
           };
       byteCounts[id] =
@@ -117,6 +115,9 @@ final class PlanEstimates {
             estimateRevisionNanos(plan, id, demand, periodicIds.get(id) ? 0 : retentions[id]);
       }
       nanos[id] += keyNanos * (plan.getTyping(id).global() && !readsAllKeys ? 1 : keyCount);
+      if (node instanceof Node.TableCall) {
+        nanos[id] += NodeDemand.TABLE_CALL_NANOS * keyNanos / demand.barNanos();
+      }
     }
     return nanos;
   }

@@ -14,11 +14,14 @@ public enum RowStorage {
   SHIFTED,
   /** Not stored: its only reader computes them when it needs them. */
   INLINED,
-  /** As the ranks of a {@link FirstReleaseRank}, except in recent bars. */
+  /** As the ranks of a {@link FirstReleaseRank}. */
   RANKED;
 
   /** Bounds the recursion when a node is read. */
   private static final int MAX_DEPTH = 4;
+
+  /** A shorter history saves too little memory to pay for decoding its ranks. */
+  private static final int MIN_RANKED_HISTORY = 128;
 
   /** Computing one of these again costs less than loading its row from memory. */
   private static final Set<String> INLINED_OPERATORS =
@@ -27,7 +30,8 @@ public enum RowStorage {
   /** Returns the storage by node id. */
   public static RowStorage[] chooseStorage(Plan plan) {
     List<Node> nodes = plan.getNodes();
-    boolean[] isInlinable = findInlinableNodes(plan);
+    BitSet rankedIds = findRankedNodes(plan);
+    boolean[] isInlinable = findInlinableNodes(plan, rankedIds);
     var storage = new RowStorage[nodes.size()];
     int[] depths = new int[nodes.size()];
     for (int id = 0; id < storage.length; id++) {
@@ -37,7 +41,7 @@ public enum RowStorage {
       storage[id] = depth > MAX_DEPTH ? STORED : preferred;
       depths[id] = storage[id] == STORED ? 0 : depth;
     }
-    findRankedNodes(plan).stream().forEach(id -> storage[id] = RANKED);
+    rankedIds.stream().forEach(id -> storage[id] = RANKED);
     return storage;
   }
 
@@ -66,8 +70,7 @@ public enum RowStorage {
       Node node = plan.getNodes().get(id);
       ids.set(
           id,
-          plan.getHistory(id) > 2 * FirstReleaseRank.RECENT_BAR_COUNT
-              && FirstReleaseRank.find(plan, id).isPresent());
+          plan.getHistory(id) > MIN_RANKED_HISTORY && FirstReleaseRank.find(plan, id).isPresent());
       if (!(node instanceof Node.Panel)) {
         node.arguments().forEach(ids::clear);
       }
@@ -88,7 +91,7 @@ public enum RowStorage {
         .allMatch(id -> id == argument || plan.getRevisions(id) == Revisions.NONE);
   }
 
-  private static boolean[] findInlinableNodes(Plan plan) {
+  private static boolean[] findInlinableNodes(Plan plan, BitSet rankedIds) {
     List<Node> nodes = plan.getNodes();
     int[] readCounts = new int[nodes.size()];
     nodes.forEach(node -> node.arguments().forEach(argument -> readCounts[argument]++));
@@ -106,6 +109,11 @@ public enum RowStorage {
                   && (isCheap[argument] || isOnlyVariable(plan, call, argument));
           isCheap[id] &= isCheap[argument] || !isInlinable[argument];
         }
+      } else if (rankedIds.get(id)) {
+        // It reads the rank itself, so that nothing computes the expression around it.
+        int argument = nodes.get(id).arguments().getFirst();
+        isInlinable[argument] =
+            readCounts[argument] == 1 && nodes.get(argument) instanceof Node.Elementwise;
       } else if (nodes.get(id) instanceof Node.Panel panel) {
         findCopiedArguments(plan, panel).stream()
             .map(panel.arguments()::get)

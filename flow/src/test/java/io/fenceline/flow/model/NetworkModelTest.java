@@ -85,7 +85,7 @@ class NetworkModelTest {
   @Test
   void largeNetworkIsStoredApartAndScoresEachRowByItself() {
     var random = new SplittableRandom(1);
-    var builder = new NetworkBuilder(700);
+    var builder = new NetworkBuilder(700, false);
     int hidden =
         builder.addDense(
             0, new double[801], (unit, term) -> unit == 800 ? term : random.nextGaussian());
@@ -99,6 +99,32 @@ class NetworkModelTest {
     assertThat(model.encode().chunks()).hasSize(2);
     assertThat(TreeModelTest.scoreRows(model, columns))
         .containsExactly(IntStream.range(0, 21).mapToDouble(row -> 60 * row + 0.5).toArray());
+  }
+
+  @Test
+  void float32LayerRoundsEachProductAndSumInOrder() {
+    var random = new SplittableRandom(1);
+    double[][] weights = new double[7][];
+    Arrays.setAll(weights, _ -> random.doubles(50).map(x -> (float) (x - 0.5)).toArray());
+    double[][] columns = new double[50][];
+    Arrays.setAll(columns, _ -> random.doubles(77).toArray());
+    for (int unit = 0; unit < weights.length; unit++) {
+      int selectedUnit = unit;
+      var builder = new NetworkBuilder(50, true);
+      int hidden = builder.addDense(0, new double[7], (each, term) -> weights[each][term]);
+      int output =
+          builder.addDense(hidden, new double[1], (_, term) -> term == selectedUnit ? 1 : 0);
+      double[] expected = new double[77];
+      for (int row = 0; row < expected.length; row++) {
+        float sum = 0;
+        for (int term = 0; term < columns.length; term++) {
+          sum += (float) columns[term][row] * (float) weights[unit][term];
+        }
+        expected[row] = sum;
+      }
+
+      assertThat(TreeModelTest.scoreRows(builder.build(output), columns)).containsExactly(expected);
+    }
   }
 
   private static Model parseBytes(byte[] bytes) throws IOException {

@@ -15,6 +15,7 @@ import io.fenceline.flow.fragment.FragmentPlanner;
 import io.fenceline.flow.plan.Input;
 import io.fenceline.flow.plan.Plan;
 import io.fenceline.protocol.catalog.DatasetInfo;
+import io.fenceline.protocol.gate.ColumnChoice;
 import io.fenceline.protocol.gate.RunMode;
 import java.util.List;
 import java.util.Map;
@@ -74,7 +75,8 @@ public record BoundFlow(
             : isRecomputed
                 ? FragmentPlanner.planIsolatedFlow(plan, keyCount, "")
                 : FragmentPlanner.planFlow(plan, keyCount, sharedNodeIds);
-    return new PlannedFlow(this, mode, isRecomputed, fragment, sharedNodeIds);
+    return new PlannedFlow(
+        this, mode, isRecomputed, fragment, new ColumnChoice(keyCount, sharedNodeIds), 0);
   }
 
   /** Forbids the changes of its calendars that would move the bounded range {@code windows}. */

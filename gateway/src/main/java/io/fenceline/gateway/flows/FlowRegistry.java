@@ -12,22 +12,23 @@ import io.fenceline.cluster.gate.FlowClient;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
-import io.fenceline.core.Futures;
 import io.fenceline.core.Times;
 import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.gateway.ClusterClients;
 import io.fenceline.gateway.VersionedRecords;
 import io.fenceline.gateway.runs.RunMetadata;
 import io.fenceline.protocol.catalog.CatalogCommand.PutEntry;
-import io.fenceline.protocol.catalog.CatalogCommand.StampTargets;
+import io.fenceline.protocol.catalog.CatalogCommand.RecordSubmission;
 import io.fenceline.protocol.catalog.CatalogQuery;
 import io.fenceline.protocol.catalog.FenceTargets;
 import io.fenceline.protocol.catalog.RegistryEntry;
+import io.fenceline.protocol.catalog.SubmissionHistory;
 import io.fenceline.protocol.gate.GateQuery.RunningRun;
 import io.fenceline.protocol.gate.RunId;
 import io.fenceline.protocol.gate.RunState;
 import io.fenceline.protocol.gate.RunStatus;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HexFormat;
@@ -36,8 +37,6 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
@@ -102,7 +101,8 @@ public final class FlowRegistry {
 
   /**
    * Gives the definitions of {@code runs} versions of {@code flow}, unless they have one, and makes
-   * the last one the latest. Without a conflict, that is at most one catalog command.
+   * the last one the latest. Without a conflict, that is at most one catalog command. Only
+   * submissions of new definitions wait for each other.
    *
    * @param isRepeat if true, this only completes a submission that failed after its runs had
    *     started
@@ -115,54 +115,62 @@ public final class FlowRegistry {
       RequestFence fence,
       List<String> targets) {
     History history = histories.get(flow);
-    Predicate<List<PutEntry>> tryWrite =
-        writes ->
-            writes.isEmpty()
-                || fence.runAction(
-                    () -> VersionedRecords.putAll(cluster.catalog(), writes, targets));
     RunStatus run = runs.getLast();
-    boolean isStamped = false;
-    while (true) {
-      Future<Optional<RegistryEntry>> stored;
-      synchronized (history) {
-        stored = Futures.startAsync(history::findSubmissionEntry);
-        fence.renewIfConnected();
-        history.reloadVersions();
-        List<PutEntry> writes = listVersionWrites(history, runs);
-        if (!writes.isEmpty()) {
-          createSubmissionWrite(history, Futures.await(stored), run, isRepeat)
-              .ifPresent(writes::add);
-          if (tryWrite.test(writes)) {
-            return;
+    var submission = new SubmissionHistory.Entry(run.flowId(), run.runId());
+    Predicate<Versions> tryRecord =
+        versions -> {
+          List<PutEntry> writes = listVersionWrites(history, versions, runs);
+          if (isRepeat
+              && writes.isEmpty()
+              && history.readSubmissions(versions).hasReached(submission, run.submitTime())) {
+            return true;
           }
-          continue;
+          var command =
+              new RecordSubmission(
+                  history.keyPrefix,
+                  submission,
+                  run.submitTime(),
+                  isRepeat,
+                  versions.getLastCreateTime(),
+                  versions.lastEntry(),
+                  writes,
+                  targets);
+          return fence.runAction(() -> VersionedRecords.tryCommand(cluster.catalog(), command));
+        };
+    // The command checks the cached versions, but a repeat can end without one.
+    Versions versions = isRepeat ? history.readVersions() : history.cachedVersions;
+    while (true) {
+      if (!versions.containsAll(runs)) {
+        // Concurrent attempts to take the next number would only conflict.
+        synchronized (history) {
+          versions = history.cachedVersions;
+          versions = versions.containsAll(runs) ? versions : history.readVersions();
+          if (!versions.containsAll(runs)) {
+            if (tryRecord.test(versions)) {
+              return;
+            }
+            continue;
+          }
         }
       }
-      Optional<RegistryEntry> entry = Futures.await(stored);
-      if ((isStamped && SubmissionHistory.decode(entry, Long.MIN_VALUE).supersedes(run))
-          || tryWrite.test(
-              createSubmissionWrite(history, entry, run, isRepeat).stream().toList())) {
+      if (tryRecord.test(versions)) {
         return;
       }
-      // Concurrent runs of one definition need not each write the entry. The stamp cannot conflict,
-      // and fences the abandoned requests that could change the entry after its next read.
-      if (!isStamped) {
-        fence.runAction(() -> cluster.catalog().call(new StampTargets(targets)));
-        isStamped = true;
-      }
+      versions = history.readVersions();
     }
   }
 
-  private List<PutEntry> listVersionWrites(History history, List<RunStatus> runs) {
+  private List<PutEntry> listVersionWrites(
+      History history, Versions versions, List<RunStatus> runs) {
     List<PutEntry> writes = new ArrayList<>();
-    if (history.versions.isEmpty()) {
+    long lastNumber = versions.getLastNumber();
+    if (lastNumber == 0) {
       writes.add(createPut(NAMES, history.keyPrefix, history.flow, RegistryEntry.ANY_VERSION));
     }
-    long lastNumber = history.versions.isEmpty() ? 0 : history.versions.lastKey();
     Map<ContentHash, Long> addedNumbers = new HashMap<>();
     Map<String, StoredStream> streamsByKey = new HashMap<>();
     for (RunStatus run : runs) {
-      Map.Entry<Long, StoredVersion> existing = history.versionByFlowId.get(run.flowId());
+      Map.Entry<Long, StoredVersion> existing = versions.byFlowId().get(run.flowId());
       if (existing == null && addedNumbers.putIfAbsent(run.flowId(), lastNumber + 1) == null) {
         var version =
             new StoredVersion(
@@ -194,19 +202,6 @@ public final class FlowRegistry {
     return !version.runId().equals(run.runId())
         && flows.findRun(version.runId()).isEmpty()
         && findStreamId(key).flatMap(flows::findRun).isEmpty();
-  }
-
-  private static Optional<PutEntry> createSubmissionWrite(
-      History history, Optional<RegistryEntry> stored, RunStatus run, boolean isRepeat) {
-    SubmissionHistory submissions = SubmissionHistory.decode(stored, history.getLastCreateTime());
-    return isRepeat && submissions.hasReached(run)
-        ? Optional.empty()
-        : Optional.of(
-            createPut(
-                SubmissionHistory.NAMESPACE,
-                history.keyPrefix,
-                submissions.withRun(run),
-                stored.map(RegistryEntry::version).orElse(RegistryEntry.ABSENT)));
   }
 
   private static String formatKeyPrefix(NamedFlow flow) {
@@ -259,22 +254,21 @@ public final class FlowRegistry {
   }
 
   public Optional<Long> findVersionNumber(NamedFlow flow, ContentHash flowId) {
-    return histories.get(flow).readVersions().entrySet().stream()
-        .filter(entry -> entry.getValue().flowId().equals(flowId))
-        .map(Map.Entry::getKey)
-        .findAny();
+    return Optional.ofNullable(histories.get(flow).readVersions().byFlowId().get(flowId))
+        .map(Map.Entry::getKey);
   }
 
   /** Falls back to the highest version if no recorded submission's version has a run. */
   private Optional<FlowVersion> findLatestVersion(NamedFlow flow) {
     History history = histories.get(flow);
     // A version is stored no later than its submission, so the versions are read last.
-    List<SubmissionHistory.Entry> submissions = history.readSubmissions().submissions();
-    NavigableMap<Long, StoredVersion> versions = history.readVersions();
+    List<SubmissionHistory.Entry> submissions =
+        history.readSubmissions(Versions.NONE).submissions();
+    Versions versions = history.readVersions();
     return Stream.concat(
             submissions.stream()
-                .flatMap(entry -> Stream.ofNullable(history.versionByFlowId.get(entry.flowId()))),
-            versions.descendingMap().entrySet().stream())
+                .flatMap(entry -> Stream.ofNullable(versions.byFlowId().get(entry.flowId()))),
+            versions.byNumber().descendingMap().entrySet().stream())
         .flatMap(entry -> describeVersion(history, entry, true).stream())
         .findFirst();
   }
@@ -361,13 +355,50 @@ public final class FlowRegistry {
         ErrorCode.NOT_FOUND, "User %s has no flow named '%s'".formatted(flow.owner(), flow.name()));
   }
 
-  /** A cached prefix of one name's versions, which each use checks against the catalog. */
+  /**
+   * A prefix of one name's versions. Its maps are not modified.
+   *
+   * @param lastEntry the registry entry of the highest version
+   */
+  private record Versions(
+      NavigableMap<Long, StoredVersion> byNumber,
+      Map<ContentHash, Map.Entry<Long, StoredVersion>> byFlowId,
+      @Nullable RegistryEntry lastEntry) {
+    static final Versions NONE = new Versions(new TreeMap<>(), Map.of(), null);
+
+    boolean containsAll(List<RunStatus> runs) {
+      return runs.stream().allMatch(run -> byFlowId.containsKey(run.flowId()));
+    }
+
+    long getLastNumber() {
+      return byNumber.isEmpty() ? 0 : byNumber.lastKey();
+    }
+
+    long getLastCreateTime() {
+      return byNumber.isEmpty() ? Long.MIN_VALUE : byNumber.lastEntry().getValue().createTime();
+    }
+
+    Versions withEntries(NavigableMap<Long, RegistryEntry> entries) {
+      if (entries.isEmpty()) {
+        return this;
+      }
+      var extended =
+          new Versions(
+              new TreeMap<>(byNumber), new HashMap<>(byFlowId), entries.lastEntry().getValue());
+      entries.forEach((number, entry) -> {
+        StoredVersion version = VersionedRecords.decode(entry.value(), StoredVersion.class);
+        extended.byNumber.put(number, version);
+        extended.byFlowId.put(version.flowId(), Map.entry(number, version));
+      });
+      return extended;
+    }
+  }
+
+  /** Caches one name's versions, which each use checks against the catalog. */
   private final class History {
     private final NamedFlow flow;
     private final String keyPrefix;
-    private final NavigableMap<Long, StoredVersion> versions = new TreeMap<>();
-    private final Map<ContentHash, Map.Entry<Long, StoredVersion>> versionByFlowId =
-        new ConcurrentHashMap<>();
+    private volatile Versions cachedVersions = Versions.NONE;
 
     History(NamedFlow flow) {
       this.flow = flow;
@@ -378,46 +409,41 @@ public final class FlowRegistry {
       return keyPrefix + HexFormat.of().toHexDigits(version);
     }
 
-    synchronized NavigableMap<Long, StoredVersion> readVersions() {
-      reloadVersions();
-      return new TreeMap<>(versions);
+    /** A recovery loses only a log's tail, so the cache is valid if its last entry is stored. */
+    Versions readVersions() {
+      Versions cached = cachedVersions;
+      RegistryEntry lastEntry = cached.lastEntry();
+      NavigableMap<Long, RegistryEntry> stored = fetchVersions(Math.max(1, cached.getLastNumber()));
+      RegistryEntry storedLast = stored.remove(cached.getLastNumber());
+      Versions current =
+          lastEntry == null
+                  || (storedLast != null && Arrays.equals(lastEntry.value(), storedLast.value()))
+              ? cached.withEntries(stored)
+              : Versions.NONE.withEntries(fetchVersions(1));
+      cachedVersions = current;
+      return current;
     }
 
     NavigableMap<Long, StoredVersion> readExistingVersions() {
-      NavigableMap<Long, StoredVersion> existing = readVersions();
+      NavigableMap<Long, StoredVersion> existing = readVersions().byNumber();
       if (existing.isEmpty()) {
         throw createUnknownFlowError(flow);
       }
       return existing;
     }
 
-    SubmissionHistory readSubmissions() {
-      return SubmissionHistory.decode(findSubmissionEntry(), getLastCreateTime());
-    }
-
-    Optional<RegistryEntry> findSubmissionEntry() {
-      return cluster.catalog().findEntry(SubmissionHistory.NAMESPACE, keyPrefix);
-    }
-
-    private synchronized long getLastCreateTime() {
-      return versions.isEmpty() ? Long.MIN_VALUE : versions.lastEntry().getValue().createTime();
-    }
-
-    /** A recovery loses only a log's tail, so the cache is valid if its last entry is stored. */
-    private void reloadVersions() {
-      Map.Entry<Long, StoredVersion> last = versions.lastEntry();
-      Map<Long, StoredVersion> stored = fetchVersions(last == null ? 1 : last.getKey());
-      if (last != null && !last.getValue().equals(stored.get(last.getKey()))) {
-        stored = fetchVersions(1);
-        versions.clear();
-        versionByFlowId.clear();
-      }
-      stored.forEach(this::appendVersion);
+    /** A name of a release before 0.6.0 has no entry, and gets the time of its last version. */
+    SubmissionHistory readSubmissions(Versions versions) {
+      return cluster
+          .catalog()
+          .findEntry(SubmissionHistory.NAMESPACE, keyPrefix)
+          .map(entry -> entry.decodeValue(SubmissionHistory.class))
+          .orElse(new SubmissionHistory(List.of(), versions.getLastCreateTime()));
     }
 
     /** Skips the keys of other flows, whose names continue this one's after a slash. */
-    private Map<Long, StoredVersion> fetchVersions(long firstVersion) {
-      Map<Long, StoredVersion> stored = new TreeMap<>();
+    private NavigableMap<Long, RegistryEntry> fetchVersions(long firstVersion) {
+      NavigableMap<Long, RegistryEntry> stored = new TreeMap<>();
       String afterKey = getKey(firstVersion - 1);
       List<RegistryEntry> page;
       do {
@@ -426,18 +452,11 @@ public final class FlowRegistry {
           afterKey = entry.key();
           String suffix = afterKey.substring(keyPrefix.length());
           if (VERSION_SUFFIX.matcher(suffix).matches()) {
-            stored.put(
-                HexFormat.fromHexDigitsToLong(suffix),
-                VersionedRecords.decode(entry.value(), StoredVersion.class));
+            stored.put(HexFormat.fromHexDigitsToLong(suffix), entry);
           }
         }
       } while (CatalogQuery.ListEntries.isFullPage(page));
       return stored;
-    }
-
-    private void appendVersion(long number, StoredVersion version) {
-      versions.put(number, version);
-      versionByFlowId.put(version.flowId(), Map.entry(number, version));
     }
   }
 }

@@ -3,6 +3,7 @@ package io.fenceline.gateway.flows;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.fenceline.flow.fragment.SharingPolicy;
+import io.fenceline.flow.plan.Node;
 import io.fenceline.flow.plan.Plan;
 import java.time.Duration;
 import java.util.List;
@@ -24,11 +25,13 @@ public final class NodeUses {
           .expireAfterAccess(IDLE_TIMEOUT)
           .build();
 
-  /** Counts the nodes of {@code plan}, unless it has been counted. */
+  /** Counts the nodes that {@code plan} computes, unless it has been counted. */
   public void addFlow(Plan plan) {
     if (counts.asMap().putIfAbsent(plan.getFlowId().toLong(), new AtomicInteger()) == null) {
       for (int id = 0; id < plan.getNodes().size(); id++) {
-        counts.get(getKey(plan, id), _ -> new AtomicInteger()).incrementAndGet();
+        if (!(plan.getNodes().get(id) instanceof Node.Column)) {
+          counts.get(getKey(plan, id), _ -> new AtomicInteger()).incrementAndGet();
+        }
       }
     }
   }

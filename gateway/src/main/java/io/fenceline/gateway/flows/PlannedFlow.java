@@ -7,6 +7,7 @@ import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.engine.columns.StagedFragments;
 import io.fenceline.flow.fragment.Fragment;
 import io.fenceline.flow.plan.Input;
+import io.fenceline.flow.plan.Node;
 import io.fenceline.flow.plan.Plan;
 import io.fenceline.gateway.ClusterClients;
 import io.fenceline.protocol.catalog.DatasetStatistics;
@@ -17,17 +18,27 @@ import io.fenceline.protocol.gate.RunMode;
 import io.fenceline.protocol.gate.StoredCheckpoint;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
-/** A flow that is cut into fragments for one run, and what that run is estimated to cost. */
+/**
+ * A flow that is cut into fragments for one run, and what that run is estimated to cost.
+ *
+ * @param jointWindowNanos the run's share of a window of its {@link SweepGroup}, if it has one
+ */
 public record PlannedFlow(
     BoundFlow flow,
     RunMode mode,
     boolean isRecomputed,
     Fragment fragment,
-    List<Integer> sharedNodeIds) {
+    ColumnChoice columns,
+    long jointWindowNanos) {
   private static final long BATCH_NANOS_PER_RECORD = 15;
   private static final long REPLAY_NANOS_PER_RECORD = 300;
   private static final long REPLAY_LOOKBACK_NANOS_PER_RECORD = 100;
+
+  /** The memory that an interpreter with pandas and its call do not share with others. */
+  private static final long PYTHON_SANDBOX_BYTE_COUNT = 128 << 20;
 
   public FlowDescriptor createDescriptor(ClusterClients cluster, WindowRange windows) {
     return describeRun(
@@ -50,9 +61,13 @@ public record PlannedFlow(
   /** Describes the expressions that the run reads as shared columns. */
   public List<String> describeSharedColumns() {
     Set<ContentHash> hashes = fragment.findSharedHashes();
-    return sharedNodeIds.stream()
-        .filter(id -> hashes.contains(flow.plan().getNodeHash(id)))
-        .map(flow.plan()::describeNode)
+    Stream<String> shared =
+        IntStream.range(0, flow.plan().getNodes().size())
+            .filter(id -> hashes.contains(flow.plan().getNodeHash(id)))
+            .mapToObj(flow.plan()::describeNode);
+    return Stream.concat(
+            shared, columns.isJoint() ? flow.plan().getOutputNames().stream() : Stream.empty())
+        .distinct()
         .toList();
   }
 
@@ -79,9 +94,23 @@ public record PlannedFlow(
         definition,
         kernelVersion,
         computeInputKey(),
-        estimateCost(catchUpWindowCount),
-        new ColumnChoice(flow.keyCount(), sharedNodeIds),
+        columns.isJoint() ? estimateJointCost() : estimateCost(catchUpWindowCount),
+        columns,
         flow.plan().checksIntegers());
+  }
+
+  /** A task has one thread, and only waits for the joint column. */
+  private CostEstimate estimateJointCost() {
+    return new CostEstimate(
+        0,
+        fragment.estimateWindowCost(),
+        fragment.estimateMemoryBytes(),
+        false,
+        0,
+        jointWindowNanos,
+        0,
+        0,
+        0);
   }
 
   private CostEstimate estimateCost(long catchUpWindowCount) {
@@ -91,7 +120,8 @@ public record PlannedFlow(
     // A worker whose host lacks the memory for all keys' bars still uses the buckets.
     Fragment expected =
         allowsThreads
-            ? StagedFragments.findUnsplitFragment(plan, fragment, sharedNodeIds).orElse(fragment)
+            ? StagedFragments.findUnsplitFragment(plan, fragment, columns.sharedNodeIds())
+                .orElse(fragment)
             : fragment;
     StagedFragments.StageCost stages =
         allowsThreads
@@ -118,7 +148,7 @@ public record PlannedFlow(
     return new CostEstimate(
         (long) (setupNanos + (double) catchUpWindowCount * (evaluationNanos + scanNanos)),
         evaluationNanos + scanNanos,
-        fragment.estimateMemoryBytes(),
+        fragment.estimateMemoryBytes() + estimateSandboxBytes(),
         plan.hasStates(),
         expected.estimateBucketWarmUpCost(),
         expected.estimateBucketWindowCost(),
@@ -126,6 +156,14 @@ public record PlannedFlow(
         stages.warmUpNanos(),
         // All workers scan for a task, as many threads would.
         stages.windowNanos() + (stages.windowNanos() > 0 ? scanNanos : 0));
+  }
+
+  /** A task keeps a Python sandbox busy, whereas streams take turns in their worker's. */
+  private long estimateSandboxBytes() {
+    return mode != RunMode.LIVE
+            && flow.plan().getNodes().stream().anyMatch(Node.TableCall.class::isInstance)
+        ? PYTHON_SANDBOX_BYTE_COUNT
+        : 0;
   }
 
   private long estimateRecordsPerWindow(DatasetStatistics statistics) {

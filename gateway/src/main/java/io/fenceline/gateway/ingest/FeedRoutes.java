@@ -28,8 +28,10 @@ import io.fenceline.ingest.IngestContext;
 import io.fenceline.ingest.feed.CheckedCommit;
 import io.fenceline.ingest.feed.FeedAppender;
 import io.fenceline.ingest.feed.FeedDecoder;
+import io.fenceline.ingest.feed.FeedSpecs;
 import io.fenceline.ingest.feed.RevisionChecks;
 import io.fenceline.ingest.importer.LegacyRowRegistry;
+import io.fenceline.ingest.importer.SpecRegistry;
 import io.fenceline.ingest.keys.IncomingKeys;
 import io.fenceline.ingest.keys.KeySpellingCheck;
 import io.fenceline.ingest.table.SourceFile;
@@ -45,6 +47,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.SerializationFeature;
 
 /** Serves {@link FeedApi}. */
@@ -54,6 +57,7 @@ final class FeedRoutes implements RouteGroup {
 
   private final IngestContext context;
   private final FeedAppender appender;
+  private final SpecRegistry specRegistry;
   private final RevisionChecks revisionChecks;
   private final LegacyRowRegistry legacyRows;
   private final Semaphore appendPermits = new Semaphore(MAX_CONCURRENT_APPEND_COUNT);
@@ -61,6 +65,7 @@ final class FeedRoutes implements RouteGroup {
   FeedRoutes(IngestContext context, RevisionChecks revisionChecks, LegacyRowRegistry legacyRows) {
     this.legacyRows = legacyRows;
     this.context = context;
+    specRegistry = new SpecRegistry(context);
     appender = new FeedAppender(context);
     this.revisionChecks = revisionChecks;
   }
@@ -73,7 +78,8 @@ final class FeedRoutes implements RouteGroup {
             new FeedApi.FeedSchema(
                 context.getSchema(request.dataset()).columns(),
                 context.findRepeats(request.dataset(), null),
-                context.catalog().call(new GetBatchInterval(request.dataset()))));
+                context.catalog().call(new GetBatchInterval(request.dataset())),
+                request.withSpecs() ? specRegistry.describeSpecs(request.dataset()) : List.of()));
     router.add(FeedApi.OPEN, this::openProducer);
     router.add(FeedApi.APPEND, this::receiveBatch);
     router.add(FeedApi.CLOSE, (_, request) -> closeProducer(request));
@@ -137,19 +143,36 @@ final class FeedRoutes implements RouteGroup {
         appender.appendRequest(
             producer,
             request.sequence(),
-            hashRequest(options, body),
-            () -> decodeBatch(request, options, body, notes::add));
+            hashRequest(options, request.spec(), body),
+            () -> decodeBySpec(request, options, body, notes::add));
     return new AppendResult(
         Times.toInstant(result.knownTime()), result.rowCount(), List.copyOf(notes));
   }
 
+  /** Only a refused batch looks for a specification, so that the others need no query. */
+  private FeedAppender.DecodedBatch decodeBySpec(
+      AppendRequest request, ReadOptions given, byte[] body, Consumer<String> notes) {
+    var file = SourceFile.of("batch " + request.sequence(), body);
+    var specs = new FeedSpecs(() -> specRegistry.describeSpecs(request.dataset()));
+    if (request.spec() != null) {
+      return decodeBatch(request, specs.resolveOptions(request.spec(), given), file, notes);
+    }
+    try {
+      return decodeBatch(request, given, file, notes);
+    } catch (FencelineException e) {
+      if (e.getErrorCode() != ErrorCode.INVALID_INPUT) {
+        throw e;
+      }
+      return decodeBatch(request, specs.findOptions(given, file).orElseThrow(() -> e), file, notes);
+    }
+  }
+
   private FeedAppender.DecodedBatch decodeBatch(
-      AppendRequest request, ReadOptions options, byte[] body, Consumer<String> notes) {
+      AppendRequest request, ReadOptions options, SourceFile file, Consumer<String> notes) {
     options.checkUnnamedSource("A feed's batch");
     Optional<DatasetInfo> dataset = context.findDataset(request.dataset());
     Schema datasetSchema = dataset.map(DatasetInfo::schema).orElse(Schema.of());
     KeySpellingCheck keyCheck = revisionChecks.getKeyCheck();
-    var file = SourceFile.of("batch " + request.sequence(), body);
     RecordBatch batch =
         options.format() == InputFormat.NATIVE
             ? FeedDecoder.decodeNativeBatch(datasetSchema, options, file, notes)
@@ -157,6 +180,7 @@ final class FeedRoutes implements RouteGroup {
                     datasetSchema,
                     options,
                     () -> dataset.filter(keyCheck::hasTypedSpelling).isPresent())
+                .skipHolidayRows()
                 .reportNotes(notes)
                 .decodeBatch(file);
     long sentRecordId = batch.recordIds()[0];
@@ -178,12 +202,15 @@ final class FeedRoutes implements RouteGroup {
   }
 
   /** Covers the options, because they give the same body other rows. Equal in every process. */
-  private static ContentHash hashRequest(ReadOptions options, byte[] body) {
+  private static ContentHash hashRequest(ReadOptions options, @Nullable String spec, byte[] body) {
     MessageDigest digest = ContentHash.createDigest();
     digest.update(
         Codec.getJsonMapper()
             .writer(SerializationFeature.ORDER_MAP_ENTRIES_BY_KEYS)
             .writeValueAsBytes(options));
+    if (spec != null) {
+      digest.update(Codec.getJsonMapper().writeValueAsBytes(spec));
+    }
     digest.update(body);
     return ContentHash.fromDigest(digest);
   }

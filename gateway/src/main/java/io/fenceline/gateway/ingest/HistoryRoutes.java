@@ -55,9 +55,11 @@ final class HistoryRoutes implements RouteGroup {
     router.add(ImportApi.IMPORT, this::importFiles);
     router.add(
         ImportApi.LIST_SPECS,
-        (_, request) ->
-            new ImportApi.SourceSpecList(
-                new SpecRegistry(context).describeSpecs(request.dataset())));
+        (_, request) -> {
+          var _ = context.catalog().call(new CatalogQuery.GetDataset(request.dataset()));
+          return new ImportApi.SourceSpecList(
+              new SpecRegistry(context).describeSpecs(request.dataset()));
+        });
     router.add(DatasetApi.REVERT_DATASET, this::revertDataset);
   }
 

@@ -3,6 +3,7 @@ package io.fenceline.gateway.ingest;
 import io.fenceline.client.http.Empty;
 import io.fenceline.client.ingest.ImportApi;
 import io.fenceline.client.ingest.KafkaApi;
+import io.fenceline.client.ingest.ReadOptions;
 import io.fenceline.cluster.NodeContext;
 import io.fenceline.cluster.PeriodicTask;
 import io.fenceline.gateway.access.DatasetGuard;
@@ -14,8 +15,10 @@ import io.fenceline.gateway.http.RouteGroup;
 import io.fenceline.gateway.http.Router;
 import io.fenceline.ingest.IngestContext;
 import io.fenceline.ingest.compaction.Compactor;
+import io.fenceline.ingest.feed.FeedSpecs;
 import io.fenceline.ingest.feed.RevisionChecks;
 import io.fenceline.ingest.importer.LegacyRowRegistry;
+import io.fenceline.ingest.importer.SpecRegistry;
 import io.fenceline.ingest.kafka.KafkaRegistry;
 import io.fenceline.ingest.kafka.KafkaSupervisor;
 import java.time.Duration;
@@ -82,7 +85,7 @@ public final class IngestRoutes implements RouteGroup {
         KafkaApi.ADD,
         (_, source) -> {
           legacyRows.recordDatasets();
-          registry.addSource(source);
+          registry.addSource(source.spec() == null ? source : resolveSpec(source));
           return new Empty();
         });
     router.add(
@@ -96,6 +99,13 @@ public final class IngestRoutes implements RouteGroup {
           registry.removeSource(source.dataset(), source.name());
           return new Empty();
         });
+  }
+
+  private KafkaApi.KafkaSource resolveSpec(KafkaApi.KafkaSource source) {
+    var specs = new FeedSpecs(() -> new SpecRegistry(context).describeSpecs(source.dataset()));
+    return source
+        .withOptions(specs.resolveOptions(source.spec(), ReadOptions.orDefault(source.options())))
+        .withSpec(null);
   }
 
   @Override

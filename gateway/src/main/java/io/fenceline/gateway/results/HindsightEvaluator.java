@@ -4,16 +4,21 @@ import static java.util.Objects.requireNonNull;
 
 import io.fenceline.cluster.blob.BlobClient;
 import io.fenceline.cluster.catalog.CatalogClient;
+import io.fenceline.core.BlobId;
+import io.fenceline.core.BlobRef;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
+import io.fenceline.core.GroupId;
 import io.fenceline.core.Times;
 import io.fenceline.core.record.ColumnType;
 import io.fenceline.core.record.Schema;
 import io.fenceline.core.result.WindowResult;
 import io.fenceline.core.schedule.Schedule;
+import io.fenceline.core.segment.EncodedSegment;
 import io.fenceline.core.segment.ScratchMemory;
 import io.fenceline.core.segment.SegmentLoader;
+import io.fenceline.core.segment.SegmentRef;
 import io.fenceline.engine.Evaluator;
 import io.fenceline.engine.bars.block.BarBlock;
 import io.fenceline.engine.bars.block.BarBlockComputer;
@@ -22,6 +27,7 @@ import io.fenceline.engine.bars.block.BlockBarSource;
 import io.fenceline.engine.bars.block.KeyBucket;
 import io.fenceline.engine.bars.block.SegmentSource;
 import io.fenceline.engine.bars.fold.BarRange;
+import io.fenceline.engine.state.StateCursor;
 import io.fenceline.flow.plan.Input;
 import io.fenceline.flow.plan.Plan;
 import io.fenceline.gateway.ClusterClients;
@@ -33,6 +39,7 @@ import io.fenceline.protocol.catalog.Manifest;
 import io.fenceline.protocol.catalog.SegmentFilter;
 import io.fenceline.protocol.gate.RunSpec;
 import java.lang.foreign.Arena;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -53,6 +60,7 @@ final class HindsightEvaluator {
   private final CatalogClient catalog;
   private final Map<String, ContentHash> currentIds = new HashMap<>();
   private final Map<String, SegmentSource.Listing> listings = new HashMap<>();
+  private final Map<BlobRef, byte[]> suppliedContents = new HashMap<>();
   private final ScratchMemory scratchMemory;
   private final BlobClient blobs;
   private Map<List<ContentHash>, List<BarBlock>> previousBlocks = new HashMap<>();
@@ -89,7 +97,7 @@ final class HindsightEvaluator {
     catalog = cluster.catalog();
   }
 
-  /** Evaluates windows as they were published. {@code plan} has no states and reads no flow. */
+  /** Evaluates windows as they were published. Each input flow needs {@link #setSegments}. */
   HindsightEvaluator(ClusterClients cluster, Plan plan) {
     this.plan = plan;
     plan.getInputs().forEach(input -> currentIds.put(input.name(), input.datasetId()));
@@ -138,17 +146,29 @@ final class HindsightEvaluator {
   }
 
   WindowResult evaluateWindow(long window) {
-    return createEvaluator(window).evaluateWindow(window);
+    return createEvaluator(window, window, new StateCursor()).evaluateWindow(window);
   }
 
-  List<String> listGroupKeys(long window, String group) {
-    return createEvaluator(window).listGroupKeys(window, group);
+  /** Supplies all the rows that are read of an input flow. */
+  void setSegments(Input input, List<EncodedSegment> segments) {
+    List<SegmentRef> references = new ArrayList<>();
+    for (EncodedSegment segment : segments) {
+      var blob =
+          new BlobRef(
+              new BlobId(GroupId.CATALOG, "windows", 0, suppliedContents.size()),
+              ContentHash.of(segment.bytes()),
+              segment.bytes().length,
+              List.of());
+      suppliedContents.put(blob, segment.bytes());
+      references.add(new SegmentRef(blob, segment.statistics()));
+    }
+    listings.put(input.name(), SegmentSource.Listing.ofAll(references));
   }
 
-  private Evaluator createEvaluator(long window) {
-    checkTimeRange(window <= plan.getSchedule().getLastWindow());
+  Evaluator createEvaluator(long firstWindow, long lastWindow, StateCursor cursor) {
+    checkTimeRange(lastWindow <= plan.getSchedule().getLastWindow());
     SegmentSource segments = this::listSegments;
-    List<BarBlockGroup> groups = segments.planGroups(plan, KeyBucket.ALL, window, window);
+    List<BarBlockGroup> groups = segments.planGroups(plan, KeyBucket.ALL, firstWindow, lastWindow);
     List<List<ContentHash>> groupBlockIds =
         groups.stream()
             .map(group -> group.aggregates().stream().map(group::getBlockId).toList())
@@ -172,7 +192,7 @@ final class HindsightEvaluator {
         "bytes of memory",
         byteCount + plan.estimateMemoryBytes(source.getKeyCount()),
         MAX_MEMORY_BYTES);
-    return new Evaluator(plan, source);
+    return new Evaluator(plan, source, cursor);
   }
 
   private List<BarBlock> computeBlocks(BarBlockGroup group) {
@@ -187,7 +207,10 @@ final class HindsightEvaluator {
           segment ->
               scratchMemory
                   .withArena(arena)
-                  .openSegment(blobs.read(segment.blob()), segment.statistics());
+                  .openSegment(
+                      Objects.requireNonNullElseGet(
+                          suppliedContents.get(segment.blob()), () -> blobs.read(segment.blob())),
+                      segment.statistics());
       return loader.readVerified(source -> BarBlockComputer.computeBlocks(group, source));
     }
   }

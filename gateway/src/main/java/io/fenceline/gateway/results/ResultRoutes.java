@@ -27,7 +27,6 @@ import io.fenceline.gateway.parquet.ParquetUrls;
 import io.fenceline.gateway.runs.Previews;
 import io.fenceline.gateway.runs.RunMetadata;
 import io.fenceline.gateway.table.ArrowWindowWriter;
-import io.fenceline.gateway.table.BackgroundWriter;
 import io.fenceline.gateway.table.TableWriter;
 import io.fenceline.protocol.gate.Publication;
 import io.fenceline.protocol.gate.RunStatus;
@@ -220,10 +219,11 @@ public final class ResultRoutes implements RouteGroup {
     if (request.format() == TableFormat.ARROW
         && hasWideWindows(source, request.key())
         && call.selectContentCoding(PackedWindowWriter.CONTENT_CODING)) {
-      try (var sender =
-          new BackgroundWriter(call.openResponseBody(TableFormat.ARROW.getMediaType()))) {
-        var writer =
-            new PackedWindowWriter(outputNames, frame -> sender.startWrite(List.of(frame)));
+      try (var writer =
+          new PackedWindowWriter(
+              outputNames,
+              call.openResponseBody(TableFormat.ARROW.getMediaType())::write,
+              Thread::startVirtualThread)) {
         WindowReader.WindowConsumer wholeWindows =
             (blob, window) -> {
               long rowCount = blob.getEntry(window).rowCount();
@@ -236,7 +236,6 @@ public final class ResultRoutes implements RouteGroup {
                 ? wholeWindows
                 : selectCells(request.key(), outputNames, memory, writer::addWindow));
         writer.finishTable();
-        sender.finishWrites(List.of());
       }
     } else if (request.format() == TableFormat.ARROW) {
       try (var writer =

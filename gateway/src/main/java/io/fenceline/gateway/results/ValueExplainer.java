@@ -162,17 +162,14 @@ final class ValueExplainer {
 
   /** Returns null if the flow has no groups, or if a gateway cannot evaluate its window. */
   private @Nullable List<String> findGroupKeys(
-      RequestMemory memory, RunSpec spec, Plan plan, long window, String group) {
+      RequestMemory memory, RunSpec spec, Plan plan, long window, String group) throws IOException {
     long byteCount = spec.flow().cost().memoryBytes();
-    if (plan.getRowKeyIds().isEmpty()
-        || plan.hasStates()
-        || plan.hasUpstream()
-        || byteCount > HindsightEvaluator.MAX_MEMORY_BYTES) {
+    if (plan.getRowKeyIds().isEmpty() || byteCount > HindsightEvaluator.MAX_MEMORY_BYTES) {
       return null;
     }
     memory.reserveAtLeast(Math.min(byteCount, MAX_ADVANCE_BYTE_COUNT));
     try {
-      return new HindsightEvaluator(cluster, plan).listGroupKeys(window, group);
+      return new GroupKeyFinder(cluster, reader, memory, plan).findKeys(window, group);
     } catch (FencelineException e) {
       if (e.getErrorCode() != ErrorCode.LIMIT_EXCEEDED) {
         throw e;

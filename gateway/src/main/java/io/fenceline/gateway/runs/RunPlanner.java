@@ -21,6 +21,7 @@ import io.fenceline.gateway.flows.DatasetLookup;
 import io.fenceline.gateway.flows.FlowBinder;
 import io.fenceline.gateway.flows.PlannedFlow;
 import io.fenceline.gateway.flows.StoredFlows;
+import io.fenceline.gateway.flows.SweepGroup;
 import io.fenceline.gateway.http.Arguments;
 import io.fenceline.protocol.catalog.GetBatchInterval;
 import io.fenceline.protocol.gate.RunId;
@@ -135,13 +136,27 @@ final class RunPlanner {
                   "The sweep's flow definitions exceed "
                       + MAX_SWEEP_DEFINITION_BYTES
                       + " bytes; split it");
-              if (sharesColumns(request)) {
+              long planBytes = (long) StoredFlows.BYTES_PER_NODE * flow.plan().getNodes().size();
+              boolean isRetained = planBytes <= MAX_RETAINED_PLAN_BYTES / combinations.size();
+              if (sharesColumns(request) && !(isRetained && canJoin(flow, request, grid))) {
                 binder.getNodeUses().addFlow(flow.plan());
               }
-              long planBytes = (long) StoredFlows.BYTES_PER_NODE * flow.plan().getNodes().size();
-              return Optional.of(flow)
-                  .filter(_ -> planBytes <= MAX_RETAINED_PLAN_BYTES / combinations.size());
+              return Optional.of(flow).filter(_ -> isRetained);
             });
+    Map<Map<String, Double>, SweepGroup> groups =
+        SweepGroup.planGroups(
+            retainedFlows.stream()
+                .flatMap(Optional::stream)
+                .filter(flow -> canJoin(flow, request, grid))
+                .map(flow ->
+                    new SweepGroup.Member(
+                        flow,
+                        selectSweptParameters(flow, grid),
+                        new InputChecker(flow, inputTimes)
+                            .resolveSealedWindows(
+                                Objects.requireNonNull(sealed), request.from(), request.to())))
+                .toList(),
+            binder.getNodeUses());
     return mapConcurrently(
         combinations.size(),
         index -> {
@@ -152,8 +167,27 @@ final class RunPlanner {
             RunSubmitter.checkRepeat(existing.get(), hashRequest(request), request.preview());
             return new Submission.Repeat(existing.get());
           }
-          return new Submission.NewRun(createSpec(runId, owner, flow, sealed, request, sweepId));
+          SweepGroup group = groups.get(selectSweptParameters(flow, grid));
+          return new Submission.NewRun(
+              createSpec(runId, owner, flow, sealed, request, sweepId, group));
         });
+  }
+
+  private static boolean canJoin(
+      BoundFlow flow, RunRequest request, Map<String, List<Double>> grid) {
+    return !grid.isEmpty()
+        && sharesColumns(request)
+        && !request.onSeal()
+        && !request.preview()
+        && !flow.plan().getInputs().isEmpty()
+        && SweepGroup.canJoin(flow);
+  }
+
+  private static Map<String, Double> selectSweptParameters(
+      BoundFlow flow, Map<String, List<Double>> grid) {
+    Map<String, Double> parameters = new TreeMap<>(flow.definition().parameters());
+    parameters.keySet().retainAll(grid.keySet());
+    return parameters;
   }
 
   /** Differs between sweeps that share an idempotency key, but not their source or inputs. */
@@ -241,7 +275,8 @@ final class RunPlanner {
       BoundFlow flow,
       @Nullable SealedInputs sealed,
       RunRequest request,
-      @Nullable ContentHash sweepId) {
+      @Nullable ContentHash sweepId,
+      @Nullable SweepGroup group) {
     checkArgument(
         !flow.plan().getInputs().isEmpty(),
         "A flow needs an input, whose frontier decides which windows can run");
@@ -266,7 +301,7 @@ final class RunPlanner {
     }
     RunMode mode = resolveMode(request);
     List<Integer> sharedNodeIds =
-        sharesColumns(request) && !request.onSeal()
+        sharesColumns(request) && !request.onSeal() && group == null
             ? binder
                 .getNodeUses()
                 .chooseSharedNodes(flow.plan(), flow.keyCount(), windows.getWindowCount())
@@ -287,7 +322,10 @@ final class RunPlanner {
     if (request.retain() != null && !isReproducible) {
       notes.add("The flow calls a plug-in, so its results never expire");
     }
-    PlannedFlow planned = flow.planRun(mode, request.recompute(), sharedNodeIds);
+    PlannedFlow planned =
+        group == null
+            ? flow.planRun(mode, request.recompute(), sharedNodeIds)
+            : group.planRun(flow);
     return new RunSpec(
         runId,
         owner,

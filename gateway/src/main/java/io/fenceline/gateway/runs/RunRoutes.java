@@ -97,6 +97,11 @@ public final class RunRoutes implements RouteGroup {
             explainRuns(search.listRuns(request, call.getPrincipal().name()), _ -> List.of()));
     router.add(
         RunApi.GET_VERSION, (_, request) -> search.findVersion(RunId.parse(request.runId())));
+    router.add(
+        RunApi.GET_INTERRUPTION,
+        (_, request) ->
+            new Interruptions(cluster.catalog())
+                .findInterruption(gate.getRun(RunId.parse(request.runId()))));
     router.add(RunApi.GET_RUN, this::awaitRun);
     router.add(
         RunApi.GET_FLOW,
@@ -239,7 +244,12 @@ public final class RunRoutes implements RouteGroup {
   }
 
   private static Run.@Nullable Executor describeExecutor(@Nullable TaskTimes times) {
-    return times == null ? null : times.hasStages() ? Run.Executor.STAGED : Run.Executor.ROWS;
+    if (times == null) {
+      return null;
+    }
+    return !times.hasStages()
+        ? Run.Executor.ROWS
+        : times.hasFallback() ? Run.Executor.MIXED : Run.Executor.STAGED;
   }
 
   private static Run.@Nullable TaskTimes describeTimes(@Nullable TaskTimes times) {

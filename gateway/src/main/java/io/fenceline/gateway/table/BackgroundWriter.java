@@ -9,16 +9,16 @@ import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 
 /** Sends buffers on another thread, while its caller fills the next ones. Not thread-safe. */
-public final class BackgroundWriter implements AutoCloseable {
+final class BackgroundWriter implements AutoCloseable {
   private final WritableByteChannel output;
   private CompletableFuture<@Nullable Void> write = CompletableFuture.completedFuture(null);
 
-  public BackgroundWriter(WritableByteChannel output) {
+  BackgroundWriter(WritableByteChannel output) {
     this.output = output;
   }
 
   /** Waits for the previous write. {@code parts} must not change until the next call returns. */
-  public void startWrite(List<ByteBuffer> parts) throws IOException {
+  void startWrite(List<ByteBuffer> parts) throws IOException {
     awaitWrite();
     write =
         CompletableFuture.runAsync(
@@ -33,7 +33,7 @@ public final class BackgroundWriter implements AutoCloseable {
   }
 
   /** Returns once {@code parts} and all earlier ones are written. */
-  public void finishWrites(List<ByteBuffer> parts) throws IOException {
+  void finishWrites(List<ByteBuffer> parts) throws IOException {
     awaitWrite();
     writeParts(parts);
   }

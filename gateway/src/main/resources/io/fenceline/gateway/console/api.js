@@ -3,6 +3,9 @@
 import { encodeQuery } from "./location.js";
 
 const TOKEN_KEY = "fenceline-token";
+/** A browser refuses other characters in a header, such as curly quotes. */
+const TOKEN_PATTERN = /^[!-~]+$/;
+const INVALID_TOKEN = { code: "UNAUTHENTICATED", message: "The token is not valid", retryable: false };
 const JSON_TIMEOUT_MILLIS = 60_000;
 
 export const getToken = () => sessionStorage.getItem(TOKEN_KEY);
@@ -45,9 +48,10 @@ export function keepExactIntegers(_, value, context) {
 async function sendRequest(segments, query, signal) {
   const token = getToken();
   const url = `v1/${segments.map(encodeURIComponent).join("/")}?${encodeQuery(query)}`;
-  const response = await fetch(url, { headers: { Authorization: `Bearer ${token}` }, signal });
-  if (response.ok) return response;
-  const { code, message, retryable } = await response.json();
+  const headers = { Authorization: `Bearer ${token}` };
+  const response = TOKEN_PATTERN.test(token) ? await fetch(url, { headers, signal }) : null;
+  if (response?.ok) return response;
+  const { code, message, retryable } = response ? await response.json() : INVALID_TOKEN;
   const text = `${code}: ${message}`;
   if (code === "UNAUTHENTICATED" && token === getToken()) {
     dispatchEvent(new CustomEvent("unauthenticated", { detail: text }));

@@ -15,7 +15,7 @@ import { createPanel } from "./panel.js";
 const ROLES = ["coordinator", "store", "gateway", "worker"];
 
 export function createClusterPage() {
-  return createPanel("Cluster", [], async ({ node: selectedId }) => {
+  async function render({ node: selectedId }) {
     const status = await fetchJson(["cluster"]);
     const unhealthy = status.nodes.filter((node) => node.state !== "up");
     return [
@@ -30,7 +30,9 @@ export function createClusterPage() {
       status.nodes.filter((node) => node.id === selectedId).map(describeNode),
       unhealthy.length ? [createElement("h3", {}, "Not up"), createNodeTable(unhealthy)] : null,
     ];
-  });
+  }
+  // The status is slow exactly while nodes fail.
+  return createPanel("Cluster", [], render, { isPaced: false });
 }
 
 function createCounters(status) {

@@ -7,6 +7,7 @@ import {
   createLink,
   createNote,
   createTable,
+  createTime,
   createTimeInput,
 } from "./elements.js";
 import { formatCount, formatDuration, formatPairs, formatTime } from "./format.js";
@@ -28,9 +29,9 @@ export function createDatasetListPage() {
       Feed: (dataset) => (dataset.is_live ? createBadge("running", "live") : null),
       Versions: (dataset) => formatCount(dataset.row_count),
       Columns: (dataset) => dataset.columns.map((column) => column.name).join(", "),
-      "First event": (dataset) => formatTime(dataset.min_event_time),
-      "Last event": (dataset) => formatTime(dataset.max_event_time),
-      Frontier: (dataset) => formatTime(dataset.frontier),
+      "First event": (dataset) => createTime(dataset.min_event_time),
+      "Last event": (dataset) => createTime(dataset.max_event_time),
+      Frontier: (dataset) => createTime(dataset.frontier),
     });
   });
 }
@@ -44,17 +45,24 @@ export async function createDatasetPage(name) {
     createTimeInput("Events up to", "to"),
   ];
   let keys;
+  let history = {};
   async function render({ key, from, to }) {
+    // This fails once a grant is revoked, which removes the versions.
+    await fetchJson(["datasets", name]);
     keys ??= await fetchRecentKeys(dataset);
     suggestKeys(keys);
     key ??= keys[0];
     if (!key) return createNote("Enter an instrument.");
     if (!to) from ??= selectRecentStart(dataset, DEFAULT_SCAN_ROW_COUNT);
     const query = { key, from, to };
-    const versions = streamRows(["datasets", name, "history"], query, keepExactIntegers);
-    return [describeRange(query), ...describeHistory(dataset, await summarizeHistory(versions))];
+    const cacheKey = JSON.stringify(query);
+    if (history.cacheKey !== cacheKey) {
+      const versions = streamRows(["datasets", name, "history"], query, keepExactIntegers);
+      history = { cacheKey, summary: await summarizeHistory(versions) };
+    }
+    return [describeRange(query), ...describeHistory(dataset, history.summary)];
   }
-  return createPanel(`Revisions in ${name}`, controls, render, { isPolled: false });
+  return createPanel(`Revisions in ${name}`, controls, render);
 }
 
 /** Only sealed records can be read without a key. */
@@ -113,9 +121,9 @@ function createSubsection(title, children) {
 function createVersionTable(versions, formatValues) {
   if (!versions.length) return null;
   return createTable(versions, {
-    "Event time": (version) => version.event_time,
+    "Event time": (version) => createElement("time", {}, version.event_time),
     "Record id": (version) => version.record_id,
-    "Known time": (version) => version.known_time,
+    "Known time": (version) => createElement("time", {}, version.known_time),
     Delay: (version) => formatDuration(getDelayMillis(version)),
     Values: formatValues,
   });

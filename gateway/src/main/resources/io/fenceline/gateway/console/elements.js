@@ -1,5 +1,6 @@
 // Builds elements. Strings become text nodes, so users' text is never parsed as markup.
 
+import { formatTime } from "./format.js";
 import { createFragment } from "./location.js";
 
 export function createElement(tag, attributes = {}, ...children) {
@@ -17,6 +18,8 @@ export function createSvgElement(tag, attributes = {}, ...children) {
 export const createNote = (text) => createElement("p", { class: "note" }, text);
 export const createError = (text) => createElement("div", { class: "error" }, text);
 
+export const createTime = (time) => createElement("time", {}, formatTime(time));
+
 export function createBadge(state, text = state) {
   return createElement("span", { class: "badge", "data-state": state }, text);
 }
@@ -31,19 +34,26 @@ export function createParameterLink(text, changes, attributes = {}) {
   return createElement("a", { href: createFragment(changes), ...attributes }, text);
 }
 
-/** `columns` maps each heading to a function from an item to its cell. `getKey` identifies rows. */
+/**
+ * `columns`, an object or a Map, gives each heading a function from an item to its cell. `getKey`
+ * identifies rows.
+ */
 export function createTable(items, columns, getKey = () => "") {
+  const entries = columns instanceof Map ? [...columns] : Object.entries(columns);
   const createRow = (tag, cells, key = "") =>
     createElement(
       "tr",
       { "data-key": key },
       cells.map((cell) => createElement(tag, {}, cell)),
     );
-  const getCells = (item) => Object.values(columns).map((getCell) => getCell(item));
+  const getCells = (item) => entries.map(([, getCell]) => getCell(item));
   return createElement(
     "table",
     {},
-    createRow("th", Object.keys(columns)),
+    createRow(
+      "th",
+      entries.map(([heading]) => heading),
+    ),
     items.map((item) => createRow("td", getCells(item), getKey(item))),
   );
 }

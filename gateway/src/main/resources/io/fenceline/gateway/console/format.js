@@ -18,6 +18,10 @@ export function formatTime(time) {
   return time == null ? null : new Date(time).toISOString().slice(0, 19) + "Z";
 }
 
+export const formatPreciseTime = (time) => new Date(time).toISOString().replace(".000Z", "Z");
+
+export const formatValue = (value) => (value == null ? null : String(+value.toPrecision(6)));
+
 export function formatDuration(millis) {
   if (millis == null) return null;
   if (Math.abs(millis) < 1) return `${Number(millis.toPrecision(2))} ms`;

@@ -1,9 +1,11 @@
 // The console's state lives in the URL's fragment: #/PAGE/ID?PARAMETERS.
 
-export const getPath = () => location.hash.split("?", 1)[0];
+const DEFAULT_PATH = "#/runs";
+
+export const getPath = () => location.hash.split("?", 1)[0] || DEFAULT_PATH;
 
 export function getParameters() {
-  return Object.fromEntries(new URLSearchParams(location.hash.slice(getPath().length)));
+  return Object.fromEntries(new URLSearchParams(location.hash.replace(/^[^?]*/, "")));
 }
 
 /** Returns the current fragment with `changes` applied. An empty value removes its parameter. */

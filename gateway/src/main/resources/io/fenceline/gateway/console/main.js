@@ -8,8 +8,10 @@ import { getPath } from "./location.js";
 import { createRunPage } from "./run.js";
 import { createRunListPage } from "./runs.js";
 import { createStoragePage } from "./storage.js";
+import { createSweepPage } from "./sweep.js";
 
 const TOKEN_PREFIX = "#token=";
+const RETRY_INTERVAL_MILLIS = 2000;
 const TOKEN_CHECK_INTERVAL_MILLIS = 5000;
 
 let shownPath;
@@ -32,23 +34,32 @@ async function showPage(signInError) {
   shownPath = getPath();
   const [, name = "runs", id] = shownPath.split("/");
   for (const link of document.querySelectorAll("nav a")) {
-    link.setAttribute("aria-current", link.hash === `#/${name}`);
+    link.setAttribute("aria-current", link.hash === `#/${name === "sweeps" ? "runs" : name}`);
   }
   document.querySelector("#sign-out").hidden = !getToken();
   // A later call detaches this element, so a slow page never replaces a newer one.
   const page = createElement("div", {}, createNote("Loading…"));
   document.querySelector("main").replaceChildren(page);
-  const content = getToken()
-    ? await createPage(name, id).catch((failure) =>
-        createElement("section", {}, createError(failure.message)),
-      )
-    : createSignInPage(signInError);
-  page.replaceChildren(createElement("div", {}, content));
+  if (getToken()) await fillPage(page, name, id);
+  else page.replaceChildren(createSignInPage(signInError));
+}
+
+/** Tries again for as long as the page is shown, unless the gateway has refused a request. */
+async function fillPage(page, name, id) {
+  try {
+    page.replaceChildren(createElement("div", {}, await createPage(name, id)));
+  } catch (failure) {
+    page.replaceChildren(createElement("section", {}, createError(failure.message)));
+    if (failure.isRetryable ?? true) {
+      setTimeout(() => page.isConnected && fillPage(page, name, id), RETRY_INTERVAL_MILLIS);
+    }
+  }
 }
 
 async function createPage(name, id) {
   if (name === "cluster") return createClusterPage();
   if (name === "storage") return createStoragePage();
+  if (name === "sweeps" && id) return createSweepPage(decodeURIComponent(id));
   if (name === "datasets")
     return id ? createDatasetPage(decodeURIComponent(id)) : createDatasetListPage();
   return id ? createRunPage(decodeURIComponent(id)) : createRunListPage();

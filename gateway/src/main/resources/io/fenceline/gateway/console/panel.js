@@ -12,17 +12,19 @@ const STALE_TIMEOUT_MILLIS = 4000;
 /**
  * Creates a section that shows `await render(parameters)`. The named `controls` edit the URL's
  * parameters, and a refresh never changes them. `render` runs again when the parameters change,
- * after a retryable failure, and periodically if `isPolled`.
+ * and periodically. With `isPaced`, slow renders lengthen that interval.
  */
-export function createPanel(title, controls, render, { isPolled = true } = {}) {
+export function createPanel(title, controls, render, { isPaced = true } = {}) {
   const form = createElement("form", {}, controls);
   const error = createError();
   const content = createElement("div", { class: "content" }, createNote("Loading…"));
-  const heading = createElement("h2", {}, title);
-  const section = createElement("section", { "aria-label": title }, heading, form, error, content);
+  const age = createElement("span", { class: "age" });
+  const children = [age, createElement("h2", {}, title), form, error, content];
+  const section = createElement("section", { "aria-label": title }, children);
   let parameters = {};
   let latestRequest = 0;
   let renderTime;
+  let previousRenderMillis = 0;
 
   function markStale(cause) {
     content.classList.add("stale");
@@ -43,7 +45,6 @@ export function createPanel(title, controls, render, { isPolled = true } = {}) {
       () => isCurrent() && renderTime && markStale("The gateway has not answered"),
       STALE_TIMEOUT_MILLIS,
     );
-    let isRepeated = isPolled;
     try {
       const children = await render(parameters);
       if (!isCurrent()) return;
@@ -51,9 +52,7 @@ export function createPanel(title, controls, render, { isPolled = true } = {}) {
       showContent(children, "");
     } catch (failure) {
       if (!isCurrent()) return;
-      const isRetryable = failure.isRetryable ?? true;
-      isRepeated ||= isRetryable;
-      if (isRetryable && renderTime) {
+      if ((failure.isRetryable ?? true) && renderTime) {
         markStale(failure.message);
       } else {
         renderTime = undefined;
@@ -62,10 +61,15 @@ export function createPanel(title, controls, render, { isPolled = true } = {}) {
     } finally {
       clearTimeout(staleTimer);
     }
-    if (!isRepeated) return;
+    // One slow request does not lengthen the interval.
+    const renderMillis = Date.now() - startTime;
+    const interval = getRefreshInterval(isPaced ? Math.min(renderMillis, previousRenderMillis) : 0);
+    previousRenderMillis = renderMillis;
+    const showsAge = renderTime && interval > STALE_TIMEOUT_MILLIS;
+    age.textContent = showsAge ? `Read at ${formatTime(renderTime)}` : "";
     // An animation frame does not run while the tab is hidden.
     const refresh = () => section.isConnected && isCurrent() && updateContent();
-    setTimeout(() => requestAnimationFrame(refresh), getRefreshInterval(Date.now() - startTime));
+    setTimeout(() => requestAnimationFrame(refresh), interval);
   }
 
   function applyParameters() {

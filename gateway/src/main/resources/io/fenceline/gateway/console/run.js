@@ -5,6 +5,7 @@ import {
   createElement,
   createError,
   createFacts,
+  createLink,
   createNote,
   createSection,
   createWarnings,
@@ -12,32 +13,37 @@ import {
 import { formatDuration, formatPairs, formatTime } from "./format.js";
 import { drawGraph, fetchGraph } from "./graph.js";
 import { createPanel } from "./panel.js";
+import { createPathPanel } from "./path.js";
 import { createResultPanel } from "./results.js";
 import { createProgress, createStateBadge, formatMode, formatRunDuration } from "./status.js";
 import { createTaskPanel } from "./tasks.js";
 import { formatVersion, loadVersions } from "./versions.js";
 
 export async function createRunPage(runId) {
-  const definition = await fetchJson(["runs", runId, "flow"]);
+  const [{ mode }, definition] = await Promise.all([
+    fetchJson(["runs", runId]),
+    fetchJson(["runs", runId, "flow"]),
+  ]);
   const graph = await fetchGraph(definition);
   return [
     createPanel(`Run ${runId}`, [], async () => {
       const run = await fetchJson(["runs", runId]);
-      const [warnings, path] = await Promise.all([
+      const [warnings, interruption] = await Promise.all([
         fetchWarnings(run, graph),
-        fetchCriticalPath(run),
+        fetchInterruption(run),
         loadVersions([run]),
       ]);
       return [
-        createRunFacts(run, path),
+        createRunFacts(run, interruption),
         createError(run.error?.message),
         createWarnings(warnings),
         run.notes.map(createNote),
       ];
     }),
     createResultPanel(runId, definition),
-    createSection("Inputs", drawGraph(graph)),
+    mode === "live" ? null : createPathPanel(runId),
     createTaskPanel(runId),
+    createSection("Inputs", drawGraph(graph)),
     createSection("Source", createSource(definition.flow)),
   ];
 }
@@ -51,26 +57,20 @@ async function fetchWarnings(run, graph) {
   return warnings.filter((warning) => subjects.some((subject) => warning.includes(subject)));
 }
 
-/** Returns null for a run without one, such as a replay at a set speed. */
-async function fetchCriticalPath(run) {
-  if (run.mode === "live" || run.state === "running") return null;
-  return fetchJson(["runs", run.run_id, "critical-path"]).catch(() => null);
+async function fetchInterruption(run) {
+  const isInterrupted = run.stop_time || run.state === "cancelled";
+  return isInterrupted ? fetchJson(["runs", run.run_id, "interruption"]) : {};
 }
 
-function formatCriticalPath(path) {
-  const phases = Object.entries(path.phase_millis)
-    .filter(([, millis]) => millis >= 0.5)
-    .map(([phase, millis]) => `${phase} ${formatDuration(millis)}`);
-  return `${formatDuration(path.total_millis)}: ${phases.join(", ")}`;
-}
-
-function createRunFacts(run, path) {
+function createRunFacts(run, interruption) {
   const times = run.task_times;
   return createFacts({
     Flow: `${formatVersion(run)} ${formatPairs(run.params)}`,
     State: createStateBadge(run),
     Mode: formatMode(run),
     Owner: run.owner,
+    Tags: run.tags.join(", ") || null,
+    Sweep: run.sweep_id && createLink("sweeps", run.run_id, "Compare its runs"),
     Windows: createProgress(run),
     "Published through": formatTime(run.published_through),
     "Live lag": formatDuration(run.lag_millis),
@@ -78,8 +78,8 @@ function createRunFacts(run, path) {
     Duration: formatRunDuration(run),
     Snapshot: run.snapshot_id?.slice(0, 12),
     Stopped: formatTime(run.stop_time),
-    "Stopped by": run.stopped_by,
-    "Critical path": path && formatCriticalPath(path),
+    [run.stop_time ? "Stopped by" : "Cancelled by"]: interruption.user,
+    Cause: interruption.cause,
     "Task time":
       times &&
       ["input", "evaluation", "staging"]

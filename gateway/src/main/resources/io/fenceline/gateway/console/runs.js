@@ -2,7 +2,6 @@
 
 import { fetchJson } from "./api.js";
 import {
-  createBadge,
   createElement,
   createError,
   createInput,
@@ -11,31 +10,32 @@ import {
   createParameterLink,
   createSelect,
   createTable,
+  createTime,
   createWarnings,
 } from "./elements.js";
 import { formatCount, formatDuration, formatPairs, formatTime } from "./format.js";
-import { fetchRunGroups } from "./listing.js";
+import { fetchRunGroups, fetchSweepSize } from "./listing.js";
 import { createPanel } from "./panel.js";
 import {
   createProgress,
   createStateBadge,
+  createStateCounts,
   formatMode,
   formatRunDuration,
-  getStateName,
 } from "./status.js";
 import { formatVersion, loadVersions } from "./versions.js";
 
-const STATES = ["", "running", "succeeded", "failed", "cancelled"];
+const STATES = ["", "running", "succeeded", "stopped", "failed", "cancelled"];
 
 export function createRunListPage() {
   const controls = [
-    createInput("Flow or run id", "search"),
+    createInput("Flow, parameter, tag or run id", "search", { size: 32 }),
     createInput("Owner", "owner"),
     createSelect("State", "state", STATES),
   ];
   return createPanel("Runs", controls, async (parameters) => {
     const { groups, nextBefore } = await fetchRunGroups(parameters);
-    const rows = groups.flatMap((runs) => listRows(runs, parameters.sweep));
+    const rows = (await Promise.all(groups.map((runs) => listRows(runs, parameters)))).flat();
     const hasStreams = groups.flat().some((run) => run.lag_millis != null);
     const [status] = await Promise.all([
       hasStreams ? fetchJson(["cluster"]) : null,
@@ -56,8 +56,10 @@ export function createRunListPage() {
 }
 
 /** A sweep has a summary row, which its runs follow if it is expanded. */
-function listRows(runs, expandedSweepId) {
-  if (runs.length === 1) return runs;
+async function listRows(runs, { sweep: expandedSweepId, search, state }) {
+  if (!runs[0].sweep_id || runs[0].run_id === search) return runs;
+  const sweepSize = search || state ? await fetchSweepSize(runs[0]) : runs.length;
+  if (sweepSize === 1) return runs;
   const isExpanded = runs[0].sweep_id === expandedSweepId;
   const sumField = (name) => runs.reduce((sum, run) => sum + run[name], 0);
   const summary = {
@@ -68,6 +70,7 @@ function listRows(runs, expandedSweepId) {
     lag_millis: null,
     finish_time: null,
     sweepRuns: runs,
+    sweepSize,
     isExpanded,
   };
   return isExpanded ? [summary, ...runs] : [summary];
@@ -79,8 +82,13 @@ function createRunTable(rows) {
       row.sweepRuns
         ? createSweepLink(row)
         : [createLink("runs", row.run_id, formatVersion(row)), createError(row.error?.message)],
-    "Run id": (row) => (row.sweepRuns ? null : createElement("code", {}, row.run_id)),
+    "Run id": (row) =>
+      row.sweepRuns
+        ? createLink("sweeps", row.run_id, "Compare")
+        : createElement("code", {}, row.run_id),
     Parameters: (row) => formatPairs(row.sweepRuns ? getRanges(row.sweepRuns) : row.params),
+    Tags: (row) =>
+      row.tags.map((tag) => [createParameterLink(tag, { search: tag, before: "" }), " "]),
     Owner: (row) => row.owner,
     Mode: formatMode,
     State: (row) =>
@@ -89,24 +97,19 @@ function createRunTable(rows) {
         : [createStateBadge(row), row.wait_reason && createNote(row.wait_reason)],
     Windows: createProgress,
     "Live lag": (row) => formatDuration(row.lag_millis),
-    Submitted: (row) => formatTime(row.submit_time),
+    Submitted: (row) => createTime(row.submit_time),
     Duration: formatRunDuration,
   };
+  if (!rows.some((row) => row.tags.length)) delete columns.Tags;
   return createTable(rows, columns, (row) => (row.sweepRuns ? row.sweep_id : row.run_id));
 }
 
-function createSweepLink({ flow_name: name, sweep_id: sweepId, sweepRuns, isExpanded }) {
+function createSweepLink({ flow_name: name, sweep_id: sweepId, sweepRuns, sweepSize, isExpanded }) {
+  const share = sweepRuns.length < sweepSize ? `${formatCount(sweepRuns.length)} of a ` : "";
   return createParameterLink(
-    `${isExpanded ? "▾" : "▸"} ${name}: sweep of ${formatCount(sweepRuns.length)}`,
+    `${isExpanded ? "▾" : "▸"} ${name}: ${share}sweep of ${formatCount(sweepSize)}`,
     { sweep: isExpanded ? "" : sweepId },
   );
-}
-
-function createStateCounts(runs) {
-  return [...Map.groupBy(runs, getStateName)].map(([state, { length }]) => [
-    createBadge(state, `${formatCount(length)} ${state}`),
-    " ",
-  ]);
 }
 
 function getRanges(runs) {

@@ -14,8 +14,14 @@ export function createProgress({ published_window_count: value, window_count: ma
   ];
 }
 
-export function formatRunDuration(run) {
-  return (
-    run.finish_time && formatDuration(Date.parse(run.finish_time) - Date.parse(run.submit_time))
-  );
+export function createStateCounts(runs) {
+  return [...Map.groupBy(runs, getStateName)].map(([state, { length }]) => [
+    createBadge(state, `${formatCount(length)} ${state}`),
+    " ",
+  ]);
 }
+
+export const getRunMillis = (run) =>
+  run.finish_time && Date.parse(run.finish_time) - Date.parse(run.submit_time);
+
+export const formatRunDuration = (run) => formatDuration(getRunMillis(run));

@@ -1,9 +1,10 @@
 // The timeline of a run's leases, and the zombie writes that were rejected.
 
 import { fetchJson } from "./api.js";
-import { createNote, createTable } from "./elements.js";
-import { formatDuration, formatTime } from "./format.js";
+import { createNote, createTable, createTime } from "./elements.js";
+import { formatDuration } from "./format.js";
 import { createPanel } from "./panel.js";
+import { fetchCriticalPath } from "./path.js";
 import { drawTimeline } from "./timeline.js";
 
 const LEGEND = {
@@ -15,8 +16,14 @@ const LEGEND = {
 
 export function createTaskPanel(runId) {
   return createPanel("Tasks", [], async () => {
-    const { attempts } = await fetchJson(["runs", runId, "attempts"]);
-    const started = attempts.filter((attempt) => attempt.start_time);
+    const [{ attempts }, path] = await Promise.all([
+      fetchJson(["runs", runId, "attempts"]),
+      fetchJson(["runs", runId]).then(fetchCriticalPath),
+    ]);
+    const pathTokens = new Set(path?.fence_tokens);
+    const started = attempts
+      .filter((attempt) => attempt.start_time)
+      .map((attempt) => ({ ...attempt, isCritical: pathTokens.has(attempt.fence_token) }));
     if (!started.length) return createNote("No recorded task attempts.");
     const origin = Math.min(...started.map(getStartMillis));
     const lanes = [...Map.groupBy(started, (attempt) => attempt.worker_id)]
@@ -55,6 +62,7 @@ function createMarks(attempt) {
     start: getStartMillis(attempt),
     end: attempt.end_time ? Date.parse(attempt.end_time) : Date.now(),
     state: attempt.outcome,
+    isOutlined: attempt.isCritical,
     title: `${name}: ${attempt.outcome} ${attempt.detail}`,
   };
   const rejections = attempt.rejected_writes.map((write) => ({
@@ -75,6 +83,6 @@ function createRejectionTable(attempts) {
     Worker: (write) => write.worker_id,
     Task: (write) => write.task_id,
     "Stale fence token": (write) => write.fence_token,
-    Time: (write) => formatTime(write.time),
+    Time: (write) => createTime(write.time),
   });
 }

@@ -8,7 +8,10 @@ const AXIS_HEIGHT = 24;
 const LANE_HEIGHT = 15;
 const TICK_FRACTIONS = [0, 0.25, 0.5, 0.75, 1];
 
-/** Draws `lanes` of {label, marks}. A mark is {start, end, state, title}; without `end`, a point. */
+/**
+ * Draws `lanes` of {label, marks}. A mark is {start, end, state, title, isOutlined}. Without `end`
+ * it is a point, which is drawn over the bars.
+ */
 export function drawTimeline(lanes, formatTick, legend) {
   const labelWidth = 20 + 6.5 * Math.max(...lanes.map((lane) => lane.label.length));
   const times = lanes.flatMap((lane) =>
@@ -19,7 +22,9 @@ export function drawTimeline(lanes, formatTick, legend) {
     const middle = (index + 0.5) * LANE_HEIGHT;
     return [
       drawLabel(labelWidth - 12, middle, lane.label, "end"),
-      lane.marks.map((mark) => drawTimelineMark(mark, x, middle)),
+      lane.marks
+        .toSorted((left, right) => (left.end === undefined) - (right.end === undefined))
+        .map((mark) => drawTimelineMark(mark, x, middle)),
     ];
   });
   const badges = Object.entries(legend).map(([state, text]) => createBadge(state, text));
@@ -29,16 +34,13 @@ export function drawTimeline(lanes, formatTick, legend) {
   ];
 }
 
-function drawTimelineMark({ start, end, state, title }, x, middle) {
+function drawTimelineMark({ start, end, state, title, isOutlined }, x, middle) {
   if (end === undefined) {
     return drawMark("circle", { cx: x.map(start), cy: middle, r: 5, "data-state": state }, title);
   }
   const width = Math.max(3, x.map(end) - x.map(start));
-  return drawMark(
-    "rect",
-    { x: x.map(start), y: middle - 6, width, height: 12, rx: 2, "data-state": state },
-    title,
-  );
+  const box = { x: x.map(start), y: middle - 6, width, height: 12, rx: 2 };
+  return drawMark("rect", { ...box, "data-state": state, class: isOutlined ? "outlined" : "" }, title);
 }
 
 function drawFrame(x, height, formatTick, content) {

@@ -12,9 +12,11 @@ const versionByFlowKey = new Map();
 const getFlowName = (run) => `${run.owner}:${run.flow_name}`;
 const getFlowKey = (run, flowId = run.flow_id) => `${getFlowName(run)}/${flowId}`;
 
+export const findVersion = (run) => versionByFlowKey.get(getFlowKey(run));
+
 /** Returns NAME@VERSION once `loadVersions` has found the version, or else NAME. */
 export function formatVersion(run) {
-  const version = versionByFlowKey.get(getFlowKey(run));
+  const version = findVersion(run);
   return version ? `${run.flow_name}@${version}` : run.flow_name;
 }
 

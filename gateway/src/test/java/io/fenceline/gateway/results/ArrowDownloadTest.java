@@ -18,12 +18,16 @@ import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.EOFException;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.ClosedChannelException;
 import java.nio.channels.WritableByteChannel;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.apache.arrow.memory.RootAllocator;
 import org.apache.arrow.vector.ipc.ArrowStreamReader;
@@ -92,8 +96,8 @@ class ArrowDownloadTest {
     ResultBlob blob = ResultBlob.open(blobWriter.finish());
     var expected = new ByteArrayOutputStream();
     var actual = new ByteArrayOutputStream();
-    var windowPacker = new PackedWindowWriter(outputs, Channels.newChannel(expected)::write);
-    var blobPacker = new PackedWindowWriter(outputs, Channels.newChannel(actual)::write);
+    var windowPacker = createPacker(outputs, Channels.newChannel(expected));
+    var blobPacker = createPacker(outputs, Channels.newChannel(actual));
 
     for (int window = 0; window < rowCounts.length; window++) {
       windowPacker.addWindow(blob.readWindow(window, outputs));
@@ -133,9 +137,80 @@ class ArrowDownloadTest {
     }
   }
 
+  @Test
+  void writesFramesInOrderWhicheverIsEncodedFirst() throws IOException {
+    List<WindowResult> windows = generateWindows(100);
+    var bytes = new ByteArrayOutputStream();
+    var heldJobs = new ArrayDeque<Runnable>();
+    var frameCount = new AtomicInteger();
+    Executor swapsFirstFrames =
+        job -> {
+          heldJobs.push(job);
+          while (frameCount.get() > 0 && !heldJobs.isEmpty()) {
+            heldJobs.pop().run();
+          }
+          frameCount.incrementAndGet();
+        };
+
+    try (var writer =
+        new PackedWindowWriter(OUTPUTS, Channels.newChannel(bytes)::write, swapsFirstFrames)) {
+      for (WindowResult window : windows) {
+        writer.addWindow(window);
+      }
+      writer.finishTable();
+    }
+
+    assertThat(frameCount).hasValueGreaterThan(2);
+    assertThat(bytes.toByteArray()).isEqualTo(packWindows(windows));
+  }
+
+  @Test
+  void writesNoPackedFrameAfterOneHasFailed() {
+    var writeCount = new AtomicInteger();
+    var failure = new IOException("injected");
+    PackedWindowWriter.FrameSink sink =
+        _ -> {
+          writeCount.incrementAndGet();
+          throw failure;
+        };
+
+    assertThatThrownBy(
+            () -> {
+              try (var writer = new PackedWindowWriter(OUTPUTS, sink, Thread::startVirtualThread)) {
+                for (WindowResult window : generateWindows(100)) {
+                  writer.addWindow(window);
+                }
+                writer.finishTable();
+              }
+            })
+        .isSameAs(failure);
+
+    assertThat(writeCount).hasValue(1);
+  }
+
+  @Test
+  void partsOfAPackedStreamContinueItsReads() throws IOException {
+    byte[] packed = packWindows(generateWindows(100));
+    var decoded = new PackedArrowStream(new ByteArrayInputStream(packed));
+    var bytes = new ByteArrayOutputStream();
+
+    bytes.write(decoded.readNBytes(1_001));
+    for (ByteBuffer part = decoded.readPart(); part != null; part = decoded.readPart()) {
+      bytes.write(part.array(), part.arrayOffset() + part.position(), part.remaining());
+    }
+
+    assertThat(bytes.toByteArray())
+        .isEqualTo(new PackedArrowStream(new ByteArrayInputStream(packed)).readAllBytes());
+  }
+
+  private static PackedWindowWriter createPacker(
+      List<String> outputs, WritableByteChannel channel) {
+    return new PackedWindowWriter(outputs, channel::write, Thread::startVirtualThread);
+  }
+
   private static byte[] packWindows(List<WindowResult> windows) throws IOException {
     var bytes = new ByteArrayOutputStream();
-    var writer = new PackedWindowWriter(OUTPUTS, Channels.newChannel(bytes)::write);
+    var writer = createPacker(OUTPUTS, Channels.newChannel(bytes));
     for (WindowResult window : windows) {
       writer.addWindow(window);
     }

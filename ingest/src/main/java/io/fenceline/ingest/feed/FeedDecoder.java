@@ -47,10 +47,12 @@ public final class FeedDecoder {
   private final BooleanSupplier hasTypedKeys;
   private boolean checksKnownColumns;
   private boolean skipsHolidayRows;
+  private boolean hasSkippedRows;
 
   /** Whether this decoder has read all rows of the dataset, and they are all at midnight. */
   private boolean hasOnlyMidnights;
 
+  private Set<String> stringFields = Set.of();
   private Consumer<String> notes = _ -> {};
   private UnaryOperator<List<String>> listAbsentNames = _ -> List.of();
   private final Map<String, Schema.Column> knownColumns = new LinkedHashMap<>();
@@ -95,6 +97,12 @@ public final class FeedDecoder {
     return this;
   }
 
+  /** Makes the new columns of these fields strings, unless they have a {@code --type}. */
+  public FeedDecoder declareStringFields(Set<String> fields) {
+    stringFields = fields;
+    return this;
+  }
+
   /** Leaves out the {@link HolidayRows}. */
   public FeedDecoder skipHolidayRows() {
     skipsHolidayRows = true;
@@ -114,7 +122,13 @@ public final class FeedDecoder {
       ColumnMapping mapping = ColumnMapping.resolve(table, options);
 
       var resolver = new SchemaResolver(new Schema(List.copyOf(knownColumns.values())), options);
+      resolver.acceptOmittedColumns();
       Map<String, Integer> valueIndexes = resolver.addFile(file, mapping);
+      valueIndexes.forEach((name, index) -> {
+        if (stringFields.contains(mapping.names().get(index))) {
+          resolver.addColumnType(name, ColumnType.STRING);
+        }
+      });
       List<Integer> selectedIndexes = mapping.listSelectedIndexes();
       // A native batch has no text to misread.
       boolean hasNewTextColumns =
@@ -195,7 +209,9 @@ public final class FeedDecoder {
           }
         });
     if (parts.isEmpty()) {
-      throw file.createError("a batch needs at least one row");
+      throw file.createError(
+          "a batch needs at least one row"
+              + (hasSkippedRows ? " besides the empty rows of holidays" : ""));
     }
     if (parts.size() == 1) {
       return parts.getFirst();
@@ -240,7 +256,6 @@ public final class FeedDecoder {
                     && !ValueColumn.isExactInteger(value));
   }
 
-  /** A batch needs a row, so only {@code feed send} skips rows. */
   private SourceChunk removeHolidayRows(ColumnMapping mapping, SourceChunk chunk) {
     if (!skipsHolidayRows || options.sessionClose() == null) {
       return chunk;
@@ -249,6 +264,7 @@ public final class FeedDecoder {
     if (rows.isEmpty()) {
       return chunk;
     }
+    hasSkippedRows = true;
     notes.accept(HolidayRows.NOTE);
     return chunk.selectRows(HolidayRows.listOtherRows(rows, chunk));
   }

@@ -5,8 +5,7 @@ import io.fenceline.core.record.RecordBatch;
 import io.fenceline.core.record.Schema;
 import io.fenceline.core.segment.BinarySearch;
 import io.fenceline.core.segment.PackedLongs;
-import io.fenceline.core.segment.Segment;
-import io.fenceline.core.segment.SegmentColumn;
+import io.fenceline.core.segment.RecordIndex;
 import io.fenceline.ingest.SourceMetadata;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -69,7 +68,7 @@ final class OmittedColumnCheck {
   }
 
   /** As {@link StoredRecordReader.RowCheck#findError}. */
-  @Nullable String findStoredError(int row, Segment segment, int fromRow, int toRow) {
+  @Nullable String findStoredError(int row, RecordIndex segment, int fromRow, int toRow) {
     if (!isPartialRow(row)) {
       return null;
     }
@@ -79,19 +78,12 @@ final class OmittedColumnCheck {
     int[] versions =
         IntStream.range(firstRow, toRow).takeWhile(each -> ids.get(each) == recordId).toArray();
     return omissions.apply(row).stream()
-        .filter(index -> hasValue(segment.findColumn(schema.columns().get(index).name()), versions))
+        .filter(index ->
+            Arrays.stream(versions)
+                .anyMatch(version -> segment.hasValue(schema.columns().get(index).name(), version)))
         .mapToObj(index -> describeOmission(row, index))
         .findFirst()
         .orElse(null);
-  }
-
-  private static boolean hasValue(@Nullable SegmentColumn column, int[] rows) {
-    if (column == null) {
-      return false;
-    }
-    long[] bits = new long[rows.length];
-    column.gatherNumberBits(rows, rows.length, bits);
-    return Arrays.stream(bits).anyMatch(each -> !Double.isNaN(Double.longBitsToDouble(each)));
   }
 
   private long getRecordId(int row) {

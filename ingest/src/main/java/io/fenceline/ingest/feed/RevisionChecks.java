@@ -7,7 +7,7 @@ import io.fenceline.core.record.RecordBatch;
 import io.fenceline.core.segment.BinarySearch;
 import io.fenceline.core.segment.LongRange;
 import io.fenceline.core.segment.PackedLongs;
-import io.fenceline.core.segment.Segment;
+import io.fenceline.core.segment.RecordIndex;
 import io.fenceline.core.segment.SegmentRef;
 import io.fenceline.ingest.IngestContext;
 import io.fenceline.ingest.importer.LegacyRowRegistry;
@@ -37,7 +37,7 @@ public final class RevisionChecks {
 
   public RevisionChecks(IngestContext context) {
     this.context = context;
-    reader = new StoredRecordReader(context::loadSegment);
+    reader = new StoredRecordReader(context::loadRecordIndex);
     keyCheck = new KeySpellingCheck(context);
     legacyRows = new LegacyRowRegistry(context);
   }
@@ -224,7 +224,7 @@ public final class RevisionChecks {
         .formatted(batch.getKey(row), Times.format(batch.eventTimes()[row]));
   }
 
-  private static boolean hasRecordId(Segment segment, int fromRow, int toRow, long recordId) {
+  private static boolean hasRecordId(RecordIndex segment, int fromRow, int toRow, long recordId) {
     PackedLongs ids = segment.getRecordIds();
     int row = BinarySearch.findFirst(fromRow, toRow, each -> ids.get(each) >= recordId);
     return row < toRow && ids.get(row) == recordId;

@@ -9,8 +9,7 @@ import io.fenceline.core.Futures;
 import io.fenceline.core.memory.MemoryUse;
 import io.fenceline.core.record.RecordBatch;
 import io.fenceline.core.segment.BinarySearch;
-import io.fenceline.core.segment.Segment;
-import io.fenceline.core.segment.SegmentLoader;
+import io.fenceline.core.segment.RecordIndex;
 import io.fenceline.core.segment.SegmentRef;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -21,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
@@ -38,19 +38,19 @@ final class StoredRecordReader {
 
   interface RowCheck {
     /** Compares the batch's {@code row} with the segment's rows [fromRow, toRow), at least one. */
-    @Nullable String findError(int row, Segment segment, int fromRow, int toRow);
+    @Nullable String findError(int row, RecordIndex segment, int fromRow, int toRow);
   }
 
-  private final SegmentLoader loader;
-  private final AsyncCache<SegmentRef, Segment> segments =
+  private final Function<SegmentRef, RecordIndex> loader;
+  private final AsyncCache<SegmentRef, RecordIndex> segments =
       HeapCaches.buildAsyncCache(
           MemoryUse.STORED_RECORDS,
           Caffeine.newBuilder()
-              .weigher((SegmentRef reference, Segment _) ->
-                  SEGMENT_OVERHEAD_BYTE_COUNT + reference.blob().byteCount())
+              .weigher((SegmentRef _, RecordIndex index) ->
+                  SEGMENT_OVERHEAD_BYTE_COUNT + index.getByteCount())
               .executor(Thread::startVirtualThread));
 
-  StoredRecordReader(SegmentLoader loader) {
+  StoredRecordReader(Function<SegmentRef, RecordIndex> loader) {
     this.loader = loader;
   }
 
@@ -78,7 +78,7 @@ final class StoredRecordReader {
           group.stream()
               .filter(reference -> reference.blob().byteCount() <= MAX_PREFETCHED_BYTE_COUNT)
               .forEach(reference -> {
-                var _ = segments.get(reference, loader::load);
+                var _ = segments.get(reference, loader);
               });
           for (SegmentRef reference : group) {
             String error = checkSegment(reference, batch, rowsByKey, check);
@@ -114,7 +114,7 @@ final class StoredRecordReader {
   private @Nullable String checkSegment(
       SegmentRef reference, RecordBatch batch, Map<String, IntList> rowsByKey, RowCheck check) {
     long[] times = batch.eventTimes();
-    Segment segment = loadSegment(reference);
+    RecordIndex segment = loadSegment(reference);
     var keys = segment.getKeys();
     IntStream keyIndexes =
         keys.size() < rowsByKey.size()
@@ -134,8 +134,8 @@ final class StoredRecordReader {
     return null;
   }
 
-  private Segment loadSegment(SegmentRef reference) {
-    CompletableFuture<Segment> load = segments.get(reference, loader::load);
+  private RecordIndex loadSegment(SegmentRef reference) {
+    CompletableFuture<RecordIndex> load = segments.get(reference, loader);
     String cause = "no store or bucket returned it in %d s".formatted(LOAD_TIMEOUT.toSeconds());
     Futures.await(
         load.handle((_, _) -> true)

@@ -23,7 +23,7 @@ import java.util.stream.Stream;
 /**
  * What a file's header and first chunk tell.
  *
- * @param typesByIndex the types of the value columns, if the chunk decides them
+ * @param typesByIndex the types of the new value columns, if the chunk decides them
  * @param rowCount present if the file has no second chunk
  * @param hasOptionalFields whether a row can omit a column of the file
  * @param undecidedIndexes the columns in which later chunks can have times of day beside dates
@@ -94,7 +94,10 @@ record FileSample(
       ColumnMapping mapping, SourceChunk chunk, SchemaResolver resolver) {
     Map<Integer, ColumnType> types = new HashMap<>();
     for (int index : mapping.valueIndexes()) {
-      ColumnType type = resolver.inferType(mapping, chunk, index);
+      ColumnType type =
+          resolver.hasFixedType(mapping.names().get(index))
+              ? null
+              : resolver.inferType(mapping, chunk, index);
       if (type != null) {
         types.put(index, type);
       }

@@ -13,7 +13,7 @@ import io.fenceline.ingest.IngestContext;
 import io.fenceline.ingest.StagingSession;
 import io.fenceline.ingest.keys.CheckedKeys;
 import io.fenceline.ingest.keys.KeySpellingCheck;
-import io.fenceline.ingest.mapping.LateIntegerException;
+import io.fenceline.ingest.mapping.NumberTypeException;
 import io.fenceline.ingest.mapping.TimeContext;
 import io.fenceline.ingest.sort.ScratchSpace;
 import io.fenceline.ingest.sort.TaskGroup;
@@ -60,6 +60,8 @@ final class ImportAttempt {
   private final LegacyRows legacyRows;
   private final long earlierRowCount;
   private final FileSelection files;
+  private final Optional<ZeroColumns> zeroColumns;
+  private final Set<String> typeNotes;
   private final Set<String> notes = new LinkedHashSet<>();
 
   /**
@@ -67,6 +69,7 @@ final class ImportAttempt {
    *
    * @param isComparedFlag that of {@link FileSelection}
    * @param earlierRowCount the dataset's rows below this ordinal are from no later request
+   * @param typeNotes collects the notes on the types that the import's attempts have changed
    */
   ImportAttempt(
       IngestContext context,
@@ -76,7 +79,9 @@ final class ImportAttempt {
       TimeContext timeContext,
       LegacyRowRegistry legacyRegistry,
       Predicate<String> isComparedFlag,
-      long earlierRowCount) {
+      long earlierRowCount,
+      Set<String> typeNotes) {
+    this.typeNotes = typeNotes;
     this.earlierRowCount = earlierRowCount;
     this.keyCheck = keyCheck;
     this.authority = authority;
@@ -86,6 +91,7 @@ final class ImportAttempt {
     // Otherwise, a dataset that this import creates would count as an earlier release's.
     legacyRegistry.recordDatasets();
     dataset = context.findDataset(request.dataset());
+    zeroColumns = dataset.map(info -> new ZeroColumns(context, info));
     legacyRows = dataset.map(legacyRegistry::getRows).orElse(LegacyRows.NONE);
     rules =
         ImportRules.of(
@@ -123,18 +129,33 @@ final class ImportAttempt {
         files.getNewUploads().isEmpty() ? uploads.getFirst() : files.getNewUploads().getFirst());
   }
 
-  /** Starts again if a column of an export proves to be int64 after its first values. */
+  /** Starts again if a new column of an export, or a column of zeros, needs the other type. */
   private ImportResult importNewFiles(ScratchSpace uploadSpace) {
+    zeroColumns.ifPresent(columns -> columns.planDeclaredTypes(rules.options().types()));
     Set<String> integerNames = new HashSet<>();
     while (true) {
       try {
         return importRows(uploadSpace, integerNames);
-      } catch (FencelineException e) {
-        if (!(e instanceof LateIntegerException late && integerNames.add(late.getColumnName()))) {
+      } catch (NumberTypeException e) {
+        if (!(e.isExportedInteger() && integerNames.add(e.getColumnName()))
+            && zeroColumns
+                .filter(columns -> columns.planType(e.getColumnName(), e.getOtherType()))
+                .isEmpty()) {
           throw e;
         }
       }
     }
+  }
+
+  /** The import then starts again, and compares its rows with the converted ones. */
+  private void applyTypes(ZeroColumns columns) {
+    if (columns.needsRewrite()) {
+      columns.rewriteSegments(authority);
+      typeNotes.addAll(columns.listNotes());
+      throw new FencelineException(ErrorCode.SEQUENCE_CONFLICT, "Columns have changed their types");
+    }
+    notes.addAll(typeNotes);
+    notes.addAll(columns.listNotes());
   }
 
   private ImportResult importRows(ScratchSpace uploadSpace, Set<String> integerNames) {
@@ -145,7 +166,7 @@ final class ImportAttempt {
           new ImportSources(
               files.getNewUploads().stream().map(Upload::file).toList(),
               rules,
-              datasetSchema,
+              zeroColumns.map(ZeroColumns::getSchema).orElse(datasetSchema),
               integerNames,
               () -> dataset.filter(keyCheck::hasTypedSpelling).isPresent(),
               tasks);
@@ -179,6 +200,7 @@ final class ImportAttempt {
       long readRowCount = sorter.readRows();
       notes.addAll(sources.getNotes());
       files.confirmNewFiles();
+      zeroColumns.ifPresent(this::applyTypes);
       long readNanos = System.nanoTime();
       while (!storeRows(sorter, repeats, sources, getStoredRowCount(), uploadSpace)) {
         repeats.startSecondPass();

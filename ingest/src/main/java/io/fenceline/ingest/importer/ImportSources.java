@@ -77,7 +77,7 @@ final class ImportSources {
     }
     var resolver = new SchemaResolver(datasetSchema, rules.options());
     resolver.acceptOmittedColumns();
-    integerNames.forEach(resolver::addIntegerColumn);
+    integerNames.forEach(name -> resolver.addColumnType(name, ColumnType.INT64));
     List<FileSample> samples =
         readSamples(files, file -> FileSample.read(file, rules, resolver), tasks);
     samples.forEach(sample -> resolver.addDistinctNames(sample.mapping()));
@@ -300,8 +300,7 @@ final class ImportSources {
     ColumnMapping mapping = source.sample().mapping();
     List<Integer> columnIndexes = mapping.listSelectedIndexes();
     long rowCount = 0;
-    try (TableReader table =
-        TableReader.open(source.sample().file(), rules.options(), mapping.names())) {
+    try (TableReader table = TableReader.open(source.sample().file(), rules.options())) {
       SourceChunk chunk = table.readChunk(columnIndexes);
       while (chunk != null && visitor.visitChunk(chunk, rowCount)) {
         rowCount += chunk.rowCount();

@@ -75,7 +75,9 @@ final class ImportSpec {
         request.spec() == null && specs.isEmpty() && !registry.listSpecs(dataset).isEmpty();
     String name = isFirst ? SpecRegistry.DEFAULT_NAME : selectName();
     SpecFlags flags = SpecFlags.of(request);
+    boolean isCorrection = usedSpec != null && !specs.contains(usedSpec);
     if (name != null
+        && !isCorrection
         && fileId != null
         && specs.stream().noneMatch(spec -> spec.name().equals(name) && spec.flags().equals(flags))
         && registry.hasFile(dataset, fileId, flags)) {

@@ -15,6 +15,7 @@ import io.fenceline.ingest.sort.ScratchSpace;
 import java.io.IOException;
 import java.io.InputStream;
 import java.time.Duration;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -101,6 +102,7 @@ public final class Importer {
       long earlierRowCount) {
     int faultCount = 0;
     int conflictCount = 0;
+    Set<String> typeNotes = new LinkedHashSet<>();
     for (int attemptCount = 1; ; attemptCount++) {
       Supplier<Outcome> attempt =
           () -> {
@@ -113,7 +115,8 @@ public final class Importer {
                     createTimeContext(),
                     legacyRows,
                     isComparedFlag,
-                    earlierRowCount);
+                    earlierRowCount,
+                    typeNotes);
             ImportResult result = started.importFiles(uploads, uploadSpace);
             return new Outcome(result, uploads.isEmpty() ? null : started.getFileId(uploads));
           };

@@ -4,6 +4,8 @@ import io.fenceline.client.ingest.ImportApi.ImportRequest;
 import io.fenceline.client.ingest.ImportApi.SourceSpec;
 import io.fenceline.client.ingest.ReadOptions;
 import io.fenceline.core.Codec;
+import io.fenceline.core.record.Schema;
+import io.fenceline.ingest.table.ColumnNames;
 import java.lang.reflect.RecordComponent;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -77,6 +79,34 @@ record SpecFlags(SortedMap<String, String> valuesByName) {
 
   boolean hasKnownAt() {
     return valuesByName.containsKey(KNOWN_AT);
+  }
+
+  /** Returns these flags with the types that a later import has given their columns. */
+  SpecFlags withTypes(Schema schema) {
+    List<String> names = schema.columns().stream().map(Schema.Column::name).toList();
+    SortedMap<String, String> values = new TreeMap<>(valuesByName);
+    values.computeIfPresent(
+        "types",
+        (flagName, text) -> {
+          var types = (ObjectNode) parseValue(flagName, text);
+          for (String name : List.copyOf(types.propertyNames())) {
+            for (int index : ColumnNames.findMatches(names, name)) {
+              types.set(
+                  name, Codec.getJsonMapper().valueToTree(schema.columns().get(index).type()));
+            }
+          }
+          return types.toString();
+        });
+    return new SpecFlags(values);
+  }
+
+  /** Returns the flags for a file that has {@code --known-at} instead of their known times. */
+  SpecFlags withoutKnownTimes(boolean keepsColumn) {
+    SortedMap<String, String> values = new TreeMap<>(valuesByName);
+    values
+        .keySet()
+        .removeIf(name -> name.startsWith("known_") && !(keepsColumn && name.equals("known_time")));
+    return new SpecFlags(values);
   }
 
   /**

@@ -7,7 +7,6 @@ import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.ingest.IngestContext;
 import io.fenceline.protocol.catalog.CatalogCommand;
-import io.fenceline.protocol.catalog.CatalogQuery;
 import io.fenceline.protocol.catalog.ImportedFile;
 import io.fenceline.protocol.catalog.RegistryEntry;
 import java.util.ArrayList;
@@ -37,6 +36,10 @@ public final class SpecRegistry {
 
   /** {@code isStored} is false for the default of a dataset that has no stored specification. */
   record Spec(String name, SpecFlags flags, ContentHash fileId, boolean isStored) {
+    Spec withFlags(SpecFlags value) {
+      return new Spec(name, value, fileId, isStored);
+    }
+
     SourceSpec describe() {
       return flags.describe(name);
     }
@@ -48,15 +51,20 @@ public final class SpecRegistry {
     this.context = context;
   }
 
+  /** Returns none for a dataset that does not exist. */
   public List<SourceSpec> describeSpecs(String dataset) {
-    var _ = context.catalog().call(new CatalogQuery.GetDataset(dataset));
     return listSpecs(dataset).stream().map(Spec::describe).toList();
   }
 
   List<Spec> listSpecs(String dataset) {
-    if (context.findDataset(dataset).isEmpty()) {
-      return List.of();
-    }
+    return context.findDataset(dataset).stream()
+        .flatMap(info ->
+            listRecordedSpecs(dataset).stream()
+                .map(spec -> spec.withFlags(spec.flags().withTypes(info.schema()))))
+        .toList();
+  }
+
+  private List<Spec> listRecordedSpecs(String dataset) {
     List<Version> versions = decodeVersions(context.catalog().findEntry(NAMESPACE, dataset));
     Map<ContentHash, ImportedFile> filesById =
         context

@@ -7,9 +7,9 @@ import io.fenceline.core.FencelineException;
 import io.fenceline.ingest.importer.SpecRegistry.Spec;
 import io.fenceline.ingest.mapping.ColumnMapping;
 import io.fenceline.ingest.table.SourceFile;
-import io.fenceline.ingest.table.TableReader;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /** Selects the stored specification by which an import reads its files. */
 final class SpecSelector {
@@ -23,11 +23,10 @@ final class SpecSelector {
     if (given.hasKeyOrTimeFlag()) {
       return Optional.empty();
     }
+    List<Spec> candidates = given.hasKnownAt() ? listVintageSpecs(request, specs, file) : specs;
     if (request.spec() != null) {
-      return specs.stream().filter(spec -> spec.name().equals(request.spec())).findFirst();
+      return candidates.stream().filter(spec -> spec.name().equals(request.spec())).findFirst();
     }
-    List<Spec> candidates =
-        specs.stream().filter(spec -> spec.flags().hasKnownAt() || !given.hasKnownAt()).toList();
     if (candidates.stream().allMatch(spec -> spec.flags().valuesByName().isEmpty())) {
       return Optional.empty();
     }
@@ -55,6 +54,30 @@ final class SpecSelector {
                   request.dataset()));
     }
     return matches.stream().findFirst();
+  }
+
+  /**
+   * Returns the specifications for a file with {@code --known-at}. One that has that flag precedes
+   * the others, which read a correction by their remaining flags.
+   */
+  private static List<Spec> listVintageSpecs(
+      ImportRequest request, List<Spec> specs, SourceFile file) {
+    Predicate<SpecFlags> readsFile = flags -> findMapping(flags.applyTo(request), file).isPresent();
+    List<Spec> vintageSpecs = specs.stream().filter(spec -> spec.flags().hasKnownAt()).toList();
+    if (request.spec() == null && vintageSpecs.stream().map(Spec::flags).anyMatch(readsFile)) {
+      return vintageSpecs;
+    }
+    return specs.stream()
+        .map(spec -> {
+          if (spec.flags().hasKnownAt()) {
+            return spec;
+          }
+          // A file that has the column of known times is refused, instead of storing it as a value.
+          ReadOptions options = ReadOptions.orDefault(spec.flags().applyTo(request).options());
+          return spec.withFlags(
+              spec.flags().withoutKnownTimes(ColumnMapping.find(file, options).isPresent()));
+        })
+        .toList();
   }
 
   /**
@@ -112,12 +135,7 @@ final class SpecSelector {
             || request.knownDelay() != null
             || options.knownAt() != null
             || options.knownTimeFromFilename() != null;
-    try (TableReader table = TableReader.open(file, options)) {
-      return Optional.of(ColumnMapping.resolve(table, options))
-          .filter(mapping -> mapping.knownTimeIndexes().isEmpty() == hasKnownTimeFlag);
-    } catch (FencelineException e) {
-      // The import itself reports why the file cannot be read.
-      return Optional.empty();
-    }
+    return ColumnMapping.find(file, options)
+        .filter(mapping -> mapping.knownTimeIndexes().isEmpty() == hasKnownTimeFlag);
   }
 }

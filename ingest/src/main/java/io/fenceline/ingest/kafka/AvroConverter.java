@@ -16,6 +16,7 @@ import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.time.temporal.ChronoUnit;
 import java.util.HexFormat;
+import java.util.function.Consumer;
 import org.apache.avro.LogicalTypes;
 import org.apache.avro.Schema;
 import org.apache.avro.io.BinaryDecoder;
@@ -30,9 +31,12 @@ final class AvroConverter {
   private final BinaryDecoder input;
   private final JsonGenerator output;
   private final int byteCount;
+  private final Consumer<String> stringFields;
   private long itemCount;
 
-  private AvroConverter(BinaryDecoder input, JsonGenerator output, int byteCount) {
+  private AvroConverter(
+      BinaryDecoder input, JsonGenerator output, int byteCount, Consumer<String> stringFields) {
+    this.stringFields = stringFields;
     this.input = input;
     this.output = output;
     this.byteCount = byteCount;
@@ -40,13 +44,16 @@ final class AvroConverter {
 
   /**
    * Converts the bytes of {@code value} from {@code offset} on, which must be exactly one datum.
+   *
+   * @param stringFields receives the path of each field that is text, even if it has only digits
    */
-  static byte[] convertToJson(Schema schema, byte[] value, int offset) throws IOException {
+  static byte[] convertToJson(
+      Schema schema, byte[] value, int offset, Consumer<String> stringFields) throws IOException {
     BinaryDecoder input =
         DecoderFactory.get().binaryDecoder(value, offset, value.length - offset, null);
     var json = new ByteArrayOutputStream();
     try (JsonGenerator output = Codec.getJsonMapper().createGenerator(json)) {
-      new AvroConverter(input, output, value.length).convertValue(schema);
+      new AvroConverter(input, output, value.length, stringFields).convertValue(schema, "");
     }
     if (!input.isEnd()) {
       throw new IOException("it has bytes after its last field");
@@ -54,13 +61,13 @@ final class AvroConverter {
     return json.toByteArray();
   }
 
-  private void convertValue(Schema schema) throws IOException {
+  private void convertValue(Schema schema, String path) throws IOException {
     switch (schema.getType()) {
       case RECORD -> {
         output.writeStartObject();
         for (Schema.Field field : schema.getFields()) {
           output.writeName(field.name());
-          convertValue(field.schema());
+          convertValue(field.schema(), appendName(path, field.name()));
         }
         output.writeEndObject();
       }
@@ -69,7 +76,7 @@ final class AvroConverter {
         for (long count = input.readArrayStart(); count > 0; count = input.arrayNext()) {
           addItems(count);
           for (long index = 0; index < count; index++) {
-            convertValue(schema.getElementType());
+            convertValue(schema.getElementType(), path);
           }
         }
         output.writeEndArray();
@@ -79,23 +86,33 @@ final class AvroConverter {
         for (long count = input.readMapStart(); count > 0; count = input.mapNext()) {
           addItems(count);
           for (long index = 0; index < count; index++) {
-            output.writeName(readString());
-            convertValue(schema.getValueType());
+            String name = readString();
+            output.writeName(name);
+            convertValue(schema.getValueType(), appendName(path, name));
           }
         }
         output.writeEndObject();
       }
-      case UNION -> convertValue(schema.getTypes().get(input.readIndex()));
-      case ENUM -> output.writeString(schema.getEnumSymbols().get(input.readEnum()));
-      case STRING -> output.writeString(readString());
-      case BYTES -> writeBytes(schema, readBytes(input.readLong()));
-      case FIXED -> writeBytes(schema, readBytes(schema.getFixedSize()));
+      case UNION -> convertValue(schema.getTypes().get(input.readIndex()), path);
+      case ENUM -> writeString(path, schema.getEnumSymbols().get(input.readEnum()));
+      case STRING -> writeString(path, readString());
+      case BYTES -> writeBytes(schema, path, readBytes(input.readLong()));
+      case FIXED -> writeBytes(schema, path, readBytes(schema.getFixedSize()));
       case INT, LONG -> writeInteger(schema, input.readLong());
       case FLOAT -> writeFloat(input.readFloat());
       case DOUBLE -> writeFloat(input.readDouble());
       case BOOLEAN -> output.writeBoolean(input.readBoolean());
       case NULL -> output.writeNull();
     }
+  }
+
+  private static String appendName(String path, String name) {
+    return path.isEmpty() ? name : path + "." + name;
+  }
+
+  private void writeString(String path, String text) {
+    stringFields.accept(path);
+    output.writeString(text);
   }
 
   private void addItems(long count) throws IOException {
@@ -118,11 +135,11 @@ final class AvroConverter {
     return bytes;
   }
 
-  private void writeBytes(Schema schema, byte[] bytes) {
+  private void writeBytes(Schema schema, String path, byte[] bytes) {
     if (schema.getLogicalType() instanceof LogicalTypes.Decimal decimal) {
       output.writeNumber(new BigDecimal(new BigInteger(bytes), decimal.getScale()).toPlainString());
     } else {
-      output.writeString(HexFormat.of().formatHex(bytes));
+      writeString(path, HexFormat.of().formatHex(bytes));
     }
   }
 

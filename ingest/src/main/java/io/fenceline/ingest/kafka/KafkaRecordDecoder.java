@@ -10,11 +10,13 @@ import io.fenceline.core.record.Schema;
 import io.fenceline.ingest.SourceMetadata;
 import io.fenceline.ingest.feed.FeedDecoder;
 import io.fenceline.ingest.feed.OptionalFields;
+import io.fenceline.ingest.mapping.NullNumbers;
 import io.fenceline.ingest.table.ColumnNames;
 import io.fenceline.ingest.table.SourceFile;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -65,9 +67,12 @@ final class KafkaRecordDecoder {
     String name = describeRecord(records.getFirst());
     try {
       Map<String, Integer> countsByField = new HashMap<>();
+      Set<String> stringFields = new HashSet<>();
       List<byte[]> values = new ArrayList<>();
       for (ConsumerRecord<byte[], byte[]> record : records) {
-        byte[] value = valueReader.readJson(name, record.value(), !schema.columns().isEmpty());
+        byte[] value =
+            valueReader.readJson(
+                name, record.value(), !schema.columns().isEmpty(), stringFields::add);
         if (value == null || !countFields(value, countsByField)) {
           throw new FencelineException(
               ErrorCode.INVALID_INPUT, name + ": the value is not one JSON object with fields");
@@ -87,9 +92,13 @@ final class KafkaRecordDecoder {
       List<String> notes = new ArrayList<>();
       RecordBatch batch =
           new FeedDecoder(schema, options)
+              .declareStringFields(stringFields)
               .reportNotes(notes::add)
               .acceptAbsentFields(optionalFields::listAbsentNames)
               .decodeBatch(file);
+      if (valueReader.readsAvro()) {
+        batch = NullNumbers.markNulls(batch, options);
+      }
       // A new column takes its type and spelling from its first value alone.
       return isSingle
               || schema

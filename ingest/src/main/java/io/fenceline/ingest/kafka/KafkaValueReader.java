@@ -8,6 +8,7 @@ import java.nio.ByteBuffer;
 import java.time.DateTimeException;
 import java.util.Arrays;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.apache.avro.AvroRuntimeException;
 import org.apache.avro.Schema;
 import org.jspecify.annotations.Nullable;
@@ -43,17 +44,24 @@ final class KafkaValueReader {
     }
   }
 
+  boolean readsAvro() {
+    return fixedSchema != null || registry != null;
+  }
+
   /**
    * {@code name} is that of the record. Without {@code hasReadRecords}, a value that cannot be read
    * is the fault of the options, and so is not skipped.
+   *
+   * @param stringFields that of {@link AvroConverter#convertToJson}
    */
-  byte @Nullable [] readJson(String name, byte @Nullable [] value, boolean hasReadRecords) {
+  byte @Nullable [] readJson(
+      String name, byte @Nullable [] value, boolean hasReadRecords, Consumer<String> stringFields) {
     if (value == null) {
       return null;
     }
     ErrorCode errorCode = hasReadRecords ? ErrorCode.INVALID_INPUT : ErrorCode.INVALID_ARGUMENT;
     if (fixedSchema != null) {
-      return convertAvro(name, fixedSchema, value, 0, errorCode);
+      return convertAvro(name, fixedSchema, value, 0, errorCode, stringFields);
     }
     if (value.length <= PREFIX_BYTE_COUNT || value[0] != 0) {
       return value;
@@ -68,14 +76,19 @@ final class KafkaValueReader {
     Optional<Schema> schema =
         registry == null ? Optional.empty() : registry.findAvroSchema(schemaId);
     return schema.isPresent()
-        ? convertAvro(name, schema.get(), value, PREFIX_BYTE_COUNT, errorCode)
+        ? convertAvro(name, schema.get(), value, PREFIX_BYTE_COUNT, errorCode, stringFields)
         : Arrays.copyOfRange(value, PREFIX_BYTE_COUNT, value.length);
   }
 
   private static byte[] convertAvro(
-      String name, Schema schema, byte[] value, int offset, ErrorCode errorCode) {
+      String name,
+      Schema schema,
+      byte[] value,
+      int offset,
+      ErrorCode errorCode,
+      Consumer<String> stringFields) {
     try {
-      return AvroConverter.convertToJson(schema, value, offset);
+      return AvroConverter.convertToJson(schema, value, offset, stringFields);
     } catch (IOException
         | AvroRuntimeException
         | JacksonException

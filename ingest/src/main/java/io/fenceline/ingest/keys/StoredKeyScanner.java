@@ -3,6 +3,7 @@ package io.fenceline.ingest.keys;
 import io.fenceline.core.ByteRange;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.FencelineException;
+import io.fenceline.core.segment.RecordIndex;
 import io.fenceline.core.segment.SegmentIndex;
 import io.fenceline.core.segment.SegmentRef;
 import io.fenceline.core.segment.StringTable;
@@ -58,6 +59,14 @@ record StoredKeyScanner(IngestContext context, ContentHash datasetId)
   }
 
   private StringTable loadKeys(SegmentRef segment) {
+    return context
+        .blobs()
+        .findRecordIndex(segment)
+        .map(RecordIndex::getKeys)
+        .orElseGet(() -> readKeyPart(segment));
+  }
+
+  private StringTable readKeyPart(SegmentRef segment) {
     SegmentIndex.Reference reference = segment.statistics().index();
     if (reference == null) {
       return context.loadSegment(segment).getKeys();

@@ -3,12 +3,14 @@ package io.fenceline.ingest.mapping;
 import static java.util.Objects.requireNonNullElse;
 
 import io.fenceline.client.ingest.ReadOptions;
+import io.fenceline.core.FencelineException;
 import io.fenceline.ingest.table.ColumnNames;
 import io.fenceline.ingest.table.ExportLayout;
 import io.fenceline.ingest.table.SourceFile;
 import io.fenceline.ingest.table.TableReader;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +55,15 @@ public record ColumnMapping(
         finder.assignRecordIdColumn(options),
         finder.assignOptionalColumn(options.deleted(), ReadOptions.DELETED, "--deleted"),
         finder.assignValueColumns(options.columns()));
+  }
+
+  /** Returns nothing if {@link #resolve} would fail, which reading the file then reports. */
+  public static Optional<ColumnMapping> find(SourceFile file, ReadOptions options) {
+    try (TableReader table = TableReader.open(file, options)) {
+      return Optional.of(resolve(table, options));
+    } catch (FencelineException e) {
+      return Optional.empty();
+    }
   }
 
   /** Tells whether the file starts with the columns of an export, whose values need no checks. */

@@ -68,13 +68,15 @@ final class Identifiers {
             cells.createError(
                 ErrorCode.INVALID_INPUT,
                 row,
-                ("resembles an identifier, which this %1$s column would not keep as written. Give a new"
-                        + " column or dataset the type with --type COLUMN=%2$s, or accept the number"
+                ("resembles an identifier, which this %1$s column would not keep as written. If the"
+                        + " column is new or has only zeros, pass --type COLUMN=%2$s. Or accept the number"
                         + " with --type COLUMN=%1$s")
                     .formatted(
                         numbers.type() == ColumnType.FLOAT64 ? "float64" : "int64",
                         isCode ? "string" : "int64 or COLUMN=string"));
-        throw isExport && !isCode ? new LateIntegerException(cells.name(), refusal) : refusal;
+        throw isCode
+            ? refusal
+            : new NumberTypeException(cells.name(), ColumnType.INT64, isExport, refusal);
       }
     }
   }

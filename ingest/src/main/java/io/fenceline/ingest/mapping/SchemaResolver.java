@@ -89,9 +89,9 @@ public final class SchemaResolver {
     }
   }
 
-  /** Makes a new column int64, whatever its first values are. */
-  public void addIntegerColumn(String name) {
-    fixedTypes.putIfAbsent(name, ColumnType.INT64);
+  /** Gives a new column {@code type}, whatever its first values are. */
+  public void addColumnType(String name, ColumnType type) {
+    fixedTypes.putIfAbsent(name, type);
   }
 
   /** Returns the notes on the names of the added files. */
@@ -138,6 +138,13 @@ public final class SchemaResolver {
       }
     });
     return isComplete;
+  }
+
+  /**
+   * Tells whether a column of exactly this name has its type. Thread-safe while no file is added.
+   */
+  public boolean hasFixedType(String name) {
+    return fixedTypes.containsKey(name);
   }
 
   /** Returns null if the column holds only nulls, or if its type is ambiguous. Thread-safe. */
@@ -285,7 +292,7 @@ public final class SchemaResolver {
             if (existingType != null && mergeTypes(existingType, type) != type) {
               throw new FencelineException(
                   ErrorCode.SCHEMA_MISMATCH,
-                  "--type makes column '%s' %s, but in the dataset it is %s"
+                  "--type makes column '%s' %s, but in the dataset it is %s. Only a column of zeros and nulls changes its type, in an import. Rename the column, or import all files into a new dataset"
                       .formatted(name, type, existingType));
             }
           }

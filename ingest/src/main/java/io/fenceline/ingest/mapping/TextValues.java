@@ -23,7 +23,7 @@ final class TextValues {
   static final String WIDENING_REMEDY = "A value column can be widened with --type COLUMN=float64";
   private static final int MAX_NUMBER_LENGTH = 400;
   private static final String OTHER_FIXES =
-      "Correct it, declare it null with --null-value, or make a new column text with --type COLUMN=string";
+      "Correct it, declare it null with --null-value, or pass --type COLUMN=string for a column that is new or has only zeros";
 
   /** Reads the numbers whose format defines their spelling. */
   static final TextValues STANDARD = new TextValues(ReadOptions.fromJson("{}"));
@@ -143,7 +143,7 @@ final class TextValues {
 
   private static String suggestFix(String text) {
     return text.matches("[+(-]?\\d[\\d.,'\\u2019\\h]*+\\)?")
-        ? "Name its separators with --decimal-comma or --thousands-separator, or make a new column text with --type COLUMN=string"
+        ? "Name its separators with --decimal-comma or --thousands-separator, or pass --type COLUMN=string for a column that is new or has only zeros"
         : OTHER_FIXES;
   }
 }

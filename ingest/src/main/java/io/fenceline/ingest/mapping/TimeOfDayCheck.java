@@ -98,7 +98,7 @@ public final class TimeOfDayCheck {
 
   private static Optional<ColumnCells> readColumn(
       ReadOptions options, SourceFile file, ColumnMapping mapping, int index) {
-    try (TableReader table = TableReader.open(file, options, mapping.names())) {
+    try (TableReader table = TableReader.open(file, options)) {
       return Optional.ofNullable(table.readChunk(List.of(index)))
           .map(chunk -> ColumnCells.decode(mapping, chunk, index));
     } catch (FencelineException e) {

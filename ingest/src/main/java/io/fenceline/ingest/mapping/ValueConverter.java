@@ -3,12 +3,12 @@ package io.fenceline.ingest.mapping;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
 import io.fenceline.core.record.ColumnType;
 import io.fenceline.core.record.StringDictionary;
 import io.fenceline.core.record.ValueColumn;
 import io.fenceline.ingest.table.SourceColumn;
 import it.unimi.dsi.fastutil.longs.LongArraySet;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.math.BigDecimal;
 import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
@@ -51,11 +51,18 @@ final class ValueConverter {
 
   /** Converts a value column. Only its {@code --type} lets an identifier become a number. */
   ValueColumn convertValueColumn(ColumnCells cells, ColumnType type) {
-    ValueColumn column = convertValues(cells, type);
+    boolean isDeclared = spelling.findDeclaredType(cells.name()) != null;
+    ValueColumn column;
+    try {
+      column = convertValues(cells, type);
+    } catch (FencelineException e) {
+      throw type == ColumnType.INT64 && !isDeclared
+          ? new NumberTypeException(cells.name(), ColumnType.FLOAT64, false, e)
+          : e;
+    }
     boolean isUnchanged =
         cells.column() instanceof SourceColumn.Typed(ValueColumn source, _)
             && source.type() == type;
-    boolean isDeclared = spelling.findDeclaredType(cells.name()) != null;
     if (isNumeric(type) && origin == Origin.OTHER) {
       TypeLimits.checkColumn(cells, column, isDeclared).ifPresent(notes);
     }
@@ -112,7 +119,7 @@ final class ValueConverter {
           default -> parseCells(cells, type);
         };
     return isNumeric(type) && !(cells.column() instanceof SourceColumn.Text)
-        ? markNulls(column, spelling.listNullNumbers(cells.name(), type))
+        ? NullNumbers.markNulls(column, spelling.listNullNumbers(cells.name(), type))
         : column;
   }
 
@@ -205,7 +212,7 @@ final class ValueConverter {
         .forEach(bits ->
             nullValues.add(
                 Double.doubleToRawLongBits(typed.roundFloat(Double.longBitsToDouble(bits)))));
-    return markNulls(typed.column(), nullValues);
+    return NullNumbers.markNulls(typed.column(), nullValues);
   }
 
   private ValueColumn convertTyped(ColumnCells cells, ValueColumn source, ColumnType type) {
@@ -233,17 +240,6 @@ final class ValueConverter {
       bits[row] = decimal == null ? 0 : Double.doubleToRawLongBits(decimal.doubleValue());
     }
     return new ValueColumn(ColumnType.FLOAT64, bits, nulls);
-  }
-
-  private static ValueColumn markNulls(ValueColumn column, LongSet nullValues) {
-    if (nullValues.isEmpty()) {
-      return column;
-    }
-    boolean[] nulls = new boolean[column.values().length];
-    for (int row = 0; row < nulls.length; row++) {
-      nulls[row] = column.isNull(row) || nullValues.contains(column.values()[row]);
-    }
-    return new ValueColumn(column.type(), column.values(), nulls);
   }
 
   /** UTF-8 cannot hold half a surrogate pair, which a JSON escape can spell. */

@@ -31,20 +31,23 @@ final class JsonLinesReader implements FormatReader {
   private final Set<String> objectColumnNames = new HashSet<>();
   private final JsonLinesSplitter splitter;
 
-  /**
-   * Without the {@code knownNames} of an earlier reader, first scans and validates the whole file.
-   */
-  JsonLinesReader(SourceFile file, ReadOptions options, @Nullable List<String> knownNames)
-      throws IOException {
+  /** The first reader of a file scans and validates all of it. */
+  JsonLinesReader(SourceFile file, ReadOptions options) throws IOException {
     this.file = file;
     Charset charset = options.getCharset();
     expandedPaths = listExpandedPaths(options);
-    if (knownNames == null) {
+    var key = new FieldScans.Key(charset, expandedPaths);
+    FieldScans.Fields fields = file.scans().fieldsByKey.get(key);
+    if (fields == null) {
       try (var scanner = new JsonLinesSplitter(file.openText(charset))) {
         scanColumnNames(scanner);
       }
+      file.scans()
+          .fieldsByKey
+          .put(key, new FieldScans.Fields(getColumnNames(), Set.copyOf(objectColumnNames)));
     } else {
-      knownNames.forEach(this::addColumnName);
+      fields.names().forEach(this::addColumnName);
+      objectColumnNames.addAll(fields.objectNames());
     }
     splitter = new JsonLinesSplitter(file.openText(charset));
   }

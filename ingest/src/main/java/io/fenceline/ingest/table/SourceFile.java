@@ -26,7 +26,7 @@ import org.apache.commons.io.IOUtils;
  * @param name the user's name for it, which is never used as a path
  * @param lineOffset added to reported line numbers, if this is one block of a longer text
  */
-public record SourceFile(String name, long lineOffset, Content content) {
+public record SourceFile(String name, long lineOffset, Content content, FieldScans scans) {
 
   /** Half a surrogate pair, which no valid bytes give alone, unlike U+FFFD. */
   private static final char MALFORMED_MARK = Character.MAX_LOW_SURROGATE;
@@ -35,6 +35,10 @@ public record SourceFile(String name, long lineOffset, Content content) {
   @FunctionalInterface
   public interface Content {
     SeekableByteChannel openChannel() throws IOException;
+  }
+
+  public SourceFile(String name, long lineOffset, Content content) {
+    this(name, lineOffset, content, new FieldScans());
   }
 
   public static SourceFile of(String name, Path path) {

@@ -49,19 +49,13 @@ public final class TableReader implements AutoCloseable {
   }
 
   public static TableReader open(SourceFile file, ReadOptions options) {
-    return open(file, options, null);
-  }
-
-  /** {@code knownNames} are the file's column names, which save a pass over JSON Lines. */
-  public static TableReader open(
-      SourceFile file, ReadOptions options, @Nullable List<String> knownNames) {
     InputFormat format = options.format() == null ? readFormat(file) : options.format();
     boolean isPartitioned = !PartitionDirectories.parseValues(file.name()).isEmpty();
     try {
       FormatReader reader =
           switch (format) {
             case CSV -> new DelimitedReader(file, options);
-            case JSONL -> new JsonLinesReader(file, options, isPartitioned ? null : knownNames);
+            case JSONL -> new JsonLinesReader(file, options);
             case PARQUET -> new ParquetReader(file);
             case ARROW -> ArrowIpcReader.open(file);
             case NATIVE -> new NativeBatchReader(file);

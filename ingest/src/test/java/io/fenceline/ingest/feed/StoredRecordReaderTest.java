@@ -13,6 +13,7 @@ import io.fenceline.core.record.RecordBatch;
 import io.fenceline.core.record.RecordBatchBuilder;
 import io.fenceline.core.record.Schema;
 import io.fenceline.core.segment.EncodedSegment;
+import io.fenceline.core.segment.RecordIndex;
 import io.fenceline.core.segment.Segment;
 import io.fenceline.core.segment.SegmentRef;
 import io.fenceline.core.segment.SegmentWriter;
@@ -28,7 +29,8 @@ class StoredRecordReaderTest {
   private final RecordBatch rows =
       new RecordBatchBuilder(Schema.of()).addRow("A", 5, 0, 5, false).build();
   private final EncodedSegment encoded = SegmentWriter.write(rows);
-  private final Segment segment = Segment.open(encoded.bytes(), encoded.statistics());
+  private final RecordIndex segment =
+      RecordIndex.of(Segment.open(encoded.bytes(), encoded.statistics()), 0);
 
   @Test
   void readsTheReplacementOfARetiredSegment() {
@@ -63,7 +65,7 @@ class StoredRecordReaderTest {
 
   @Test
   void namesTheCauseWhileASegmentIsUnavailable() {
-    var load = new CompletableFuture<Segment>();
+    var load = new CompletableFuture<RecordIndex>();
     var reader = new StoredRecordReader(_ -> load.join());
     Supplier<List<SegmentRef>> manifest = () -> List.of(createReference(0));
 

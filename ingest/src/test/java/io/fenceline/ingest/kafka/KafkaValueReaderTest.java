@@ -60,7 +60,7 @@ class KafkaValueReaderTest {
     var reader = new KafkaValueReader(SOURCE);
 
     assertThat(readJson(reader, addPrefix(7, JSON.getBytes(UTF_8)))).isEqualTo(JSON);
-    assertThatThrownBy(() -> reader.readJson("r", addPrefix(7, encodeTrade()), false))
+    assertThatThrownBy(() -> reader.readJson("r", addPrefix(7, encodeTrade()), false, _ -> {}))
         .hasMessageContainingAll("schema id 7", "--schema-registry")
         .hasFieldOrPropertyWithValue("errorCode", ErrorCode.INVALID_ARGUMENT);
   }
@@ -154,7 +154,7 @@ class KafkaValueReaderTest {
   }
 
   private static String readJson(KafkaValueReader reader, byte[] value) {
-    return new String(reader.readJson("r", value, true), UTF_8);
+    return new String(reader.readJson("r", value, true, _ -> {}), UTF_8);
   }
 
   private static byte[] addPrefix(int schemaId, byte[] value) {

@@ -9,6 +9,9 @@ import java.io.IOException;
 import java.io.StringReader;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
+import org.apache.commons.compress.utils.SeekableInMemoryByteChannel;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -39,6 +42,24 @@ class JsonLinesBlocksTest {
           .containsExactly(3L, 1);
       assertThat(splitter.readBlock(2)).isNull();
     }
+  }
+
+  @Test
+  void scansAFileOnceForEachSetOfExpandedFields() {
+    var bytes = new AtomicReference<>("{\"a\": {\"b\": 1}}".getBytes(UTF_8));
+    var file = new SourceFile("f", 0, () -> new SeekableInMemoryByteChannel(bytes.get()));
+    Function<String, List<String>> listNames =
+        options -> {
+          try (TableReader table = TableReader.open(file, ReadOptions.fromJson(options))) {
+            return table.getColumnNames();
+          }
+        };
+    assertThat(listNames.apply("{}")).containsExactly("a");
+    assertThat(listNames.apply("{\"key\": [\"a.b\"]}")).containsExactly("a.b");
+
+    bytes.set("{\"c\": 1}".getBytes(UTF_8));
+
+    assertThat(listNames.apply("{\"key\": [\"a\"]}")).containsExactly("a");
   }
 
   @Test

@@ -26,6 +26,7 @@ import io.fenceline.store.StoreOptions;
 import io.fenceline.transport.Address;
 import io.fenceline.worker.WorkerNode;
 import io.fenceline.worker.WorkerOptions;
+import io.fenceline.worker.warmup.KernelSelection;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -113,6 +114,9 @@ public final class NodeCommand implements Callable<Integer> {
           ErrorCode.INVALID_ARGUMENT,
           "Invalid --id '%s': expected at most 64 letters, digits, '.', '_' and '-'"
               .formatted(name));
+    }
+    if (role == NodeRole.WORKER) {
+      KernelSelection.selectKernels();
     }
     ClusterDirectory directory = directoryOption.getDirectory();
     NodeSpec spec = resolveSpec(directory, new NodeId(name));
@@ -214,6 +218,7 @@ public final class NodeCommand implements Callable<Integer> {
         requireNonNullElse(capacityByteCount, WorkerOptions.DEFAULT_DISK_BYTE_COUNT),
         host.activeCount(),
         host.hasSpares(),
-        directoryOption.getDirectory().resolveHostCacheDirectory(spec.address().host()));
+        directoryOption.getDirectory().resolveHostCacheDirectory(spec.address().host()),
+        topology.listHosts().size() > 1);
   }
 }

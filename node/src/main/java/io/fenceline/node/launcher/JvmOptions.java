@@ -73,6 +73,9 @@ public final class JvmOptions {
 
   private static final String PREFAULT_OPTION = "-Dfenceline.prefaultsHeap=true";
 
+  /** A smaller heap is on a host whose user may need the memory of an idle worker. */
+  private static final int MIN_PREFAULTED_HEAP_MEGABYTES = 6144;
+
   private static final int MAX_SMALL_CLUSTER_CORE_COUNT = 8;
 
   private static final int MAX_COMPILER_THREAD_COUNT = 12;
@@ -203,6 +206,8 @@ public final class JvmOptions {
         ? List.of(
             "-XX:+UseG1GC",
             PREFAULT_OPTION,
+            "-Dfenceline.prefaultsIdleHeap="
+                + (!mayBeSpare && heapMegabytes >= MIN_PREFAULTED_HEAP_MEGABYTES),
             "-Xms" + (mayBeSpare ? 16 : heapMegabytes / 3) + "m",
             maxHeap,
             "-XX:MaxNewSize=" + heapMegabytes / 8 + "m",
@@ -213,7 +218,8 @@ public final class JvmOptions {
             "-XX:G1HeapRegionSize="
                 + Math.clamp(Integer.highestOneBit(heapMegabytes / MIN_REGION_COUNT), 1, 16)
                 + "m",
-            "-XX:MinHeapFreeRatio=35",
+            // G1 marks when the heap is nearly full, so a greater ratio grows it at each cycle.
+            "-XX:MinHeapFreeRatio=10",
             "-XX:MaxHeapFreeRatio=100",
             "-XX:MaxTenuringThreshold=2",
             "-XX:CICompilerCount=" + Math.min(processorCount, MAX_COMPILER_THREAD_COUNT),

@@ -141,6 +141,13 @@ public final class StoreProtocol {
       implements Transfer<List<Payload>> {}
 
   /**
+   * Returns the record index of a moved segment unverified, or fails with {@code BLOB_NOT_FOUND}.
+   *
+   * @param byteCount the segment's
+   */
+  public record ReadRecordIndex(BlobId blobId, int byteCount) implements Transfer<Payload> {}
+
+  /**
    * Asks how long the store has had disk writes, or token checks, in progress without completing
    * one.
    */

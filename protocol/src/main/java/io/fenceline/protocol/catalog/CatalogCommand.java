@@ -133,6 +133,20 @@ public sealed interface CatalogCommand {
   }
 
   /**
+   * Starts a generation with {@code schema}, in which {@code rewrite} has replaced the segments of
+   * other types. Fails with {@code SEQUENCE_CONFLICT} unless the dataset has {@code rowCount} rows.
+   */
+  @TypeTag(160)
+  record ChangeColumnTypes(
+      CommitCompaction rewrite, String datasetName, long rowCount, Schema schema, Author author)
+      implements CatalogCommand, CatalogRequest<Ack>, BlobCommit {
+    @Override
+    public List<StagedBlob> listBlobs() {
+      return rewrite.listBlobs();
+    }
+  }
+
+  /**
    * Seals the named datasets, or all if the list is empty. A frontier never moves back.
    *
    * @param frontier null for each dataset's greatest visible time and greatest stated time
@@ -266,12 +280,27 @@ public sealed interface CatalogCommand {
       implements CatalogCommand, CatalogRequest<RegistryEntry> {}
 
   /**
-   * Writes all of {@code entries}, whose keys differ, or none.
+   * Adds a submission to the {@link SubmissionHistory} of a flow name, and writes all of {@code
+   * entries}, whose keys differ. It changes nothing if one of them conflicts. Submissions without
+   * entries do not conflict with each other.
    *
+   * @param nameKey {@code OWNER/NAME/}
+   * @param isRepeat if true, a history that has reached the submission stays as it is
+   * @param defaultSubmitTime the {@code maxSubmitTime} of a name without a history
+   * @param lastVersion the newest entry of {@link FenceTargets#FLOW_VERSIONS} that the sender knows
+   *     for the name; the command conflicts unless that is stored
    * @param targets order it against the commands of other requests, as in {@link StampTargets}
    */
   @TypeTag(85)
-  record PutEntries(List<PutEntry> entries, List<String> targets)
+  record RecordSubmission(
+      String nameKey,
+      SubmissionHistory.Entry submission,
+      long submitTime,
+      boolean isRepeat,
+      long defaultSubmitTime,
+      @Nullable RegistryEntry lastVersion,
+      List<PutEntry> entries,
+      List<String> targets)
       implements CatalogCommand, CatalogRequest<Ack> {}
 
   /** Deletes a registry entry if it exists. */

@@ -18,6 +18,7 @@ public record FenceTargets(List<String> changed, List<String> superseding) {
     return switch (command) {
       case CatalogCommand.CommitImport commit when isModelVersion(commit) -> ofModelVersion(commit);
       case CatalogCommand.CommitImport commit -> ofDatasetContent(commit.datasetName());
+      case CatalogCommand.ChangeColumnTypes change -> ofDatasetContent(change.datasetName());
       case CatalogCommand.MarkSparse mark -> ofDatasetContent(mark.datasetName());
       case CatalogCommand.OpenDataset open -> ofOpenedDatasets(List.of(open.datasetName()));
       case CatalogCommand.OpenInputs open -> ofOpenedDatasets(open.datasetNames());
@@ -36,8 +37,8 @@ public record FenceTargets(List<String> changed, List<String> superseding) {
       case CatalogCommand.OpenProducer open ->
           ofDatasetPart(open.datasetName(), "producer\n" + open.producerId());
       case CatalogCommand.StampTargets stamp -> of(stamp.targets());
-      case CatalogCommand.PutEntries put -> of(put.targets());
-      // Only the logs of release 0.5.0 have a version outside PutEntries.
+      case CatalogCommand.RecordSubmission submission -> of(submission.targets());
+      // Only the logs of release 0.5.0 have a version outside RecordSubmission.
       case CatalogCommand.PutEntry put when put.namespace().equals(FLOW_VERSIONS) ->
           new FenceTargets(
               List.of(formatFlowName(put.key().substring(0, put.key().lastIndexOf('/') + 1))),

@@ -32,6 +32,22 @@ public final class MembershipProtocol {
       List<Address> awaitedAddresses,
       List<Address> foreignAddresses) {}
 
+  /** Waits until the groups that a coordinator leads differ from the known, and returns them. */
+  public record WatchLeadership(List<GroupId> knownGroupIds) implements Request<List<GroupId>> {
+    /** The time after which a coordinator answers without a change. */
+    public static final Duration MAX_WAIT = Duration.ofSeconds(30);
+
+    @Override
+    public Duration getTimeout() {
+      return MAX_WAIT.multipliedBy(2);
+    }
+
+    @Override
+    public Duration getSilenceTimeout() {
+      return getTimeout();
+    }
+  }
+
   /** Registers a node, or reports that it is still alive. */
   public record Heartbeat(NodeInfo node, Map<String, Long> metrics)
       implements GroupRequest<HeartbeatReply> {

@@ -11,7 +11,7 @@ import io.fenceline.core.schedule.WindowRange;
  * @param memoryBytes the heap that one task or stream needs
  * @param isSequential whether each window needs the one before it, so that one task is fastest
  * @param bucketSetupNanos the CPU time of the lookback of the columns that are split into buckets,
- *     which tasks only wait for
+ *     or the run's share of a joint column, which tasks only wait for
  * @param bucketWindowNanos the same for each window
  * @param windowByteCount the size of a window's result, or 0 if a task has only one thread
  * @param stageSetupNanos the part of {@code setupNanos} that a task's threads divide by keys

@@ -3,8 +3,8 @@ package io.fenceline.protocol.gate;
 import io.fenceline.core.ContentHash;
 
 /**
- * Batch runs of one sweep that share enough expressions to be evaluated together. It decides
- * placement, never results: each run keeps its own tasks, leases and commits.
+ * The runs of a sweep that releases up to 0.3.0 evaluated together. It is only read from their logs
+ * and state, and has no effect.
  *
  * @param cost the cost of evaluating all of them together
  */

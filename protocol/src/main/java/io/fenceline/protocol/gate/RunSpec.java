@@ -47,7 +47,7 @@ public record RunSpec(
   public static final double MAX_SHORT_RUN_NANOS = 3e9;
 
   /** A larger run or sweep gets the cores that those up to this work leave. */
-  public static final double MAX_MEDIUM_RUN_NANOS = 3 * MAX_SHORT_RUN_NANOS;
+  public static final double MAX_MEDIUM_RUN_NANOS = 4 * MAX_SHORT_RUN_NANOS;
 
   /** Creates a run whose windows never expire. */
   public RunSpec(

@@ -11,6 +11,7 @@ import org.rocksdb.BloomFilter;
 import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
+import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
 import org.rocksdb.NativeLibraryLoader;
@@ -24,11 +25,15 @@ import org.rocksdb.Status;
 final class RocksDatabases {
   private static final long BLOCK_CACHE_BYTE_COUNT = 128L << 20;
 
+  /** The share of the cache in which no data block evicts an index or a filter. */
+  private static final double METADATA_CACHE_RATIO = 0.5;
+
   private RocksDatabases() {}
 
   /** Created at first use, which is after {@link #loadLibrary}. */
   private static final class Shared {
-    static final LRUCache BLOCK_CACHE = new LRUCache(BLOCK_CACHE_BYTE_COUNT, 3);
+    static final LRUCache BLOCK_CACHE =
+        new LRUCache(BLOCK_CACHE_BYTE_COUNT, 3, false, METADATA_CACHE_RATIO);
     static final BloomFilter FILTER = new BloomFilter(10);
   }
 
@@ -72,6 +77,9 @@ final class RocksDatabases {
                 .setBlockCache(Shared.BLOCK_CACHE)
                 .setFilterPolicy(Shared.FILTER)
                 .setCacheIndexAndFilterBlocks(true)
+                // Once they exceed the cache, a miss reads 4 KiB instead of a table's whole filter.
+                .setIndexType(IndexType.kTwoLevelIndexSearch)
+                .setPartitionFilters(true)
                 .setPinL0FilterAndIndexBlocksInCache(true));
   }
 

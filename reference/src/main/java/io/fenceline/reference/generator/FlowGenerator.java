@@ -84,6 +84,26 @@ public final class FlowGenerator {
     return generator.text.toString();
   }
 
+  /** Generates a flow that publishes statistics of random definitions by group. */
+  public static String generateGroupedFlow(SplittableRandom random) {
+    var generator = new FlowGenerator(random, Precision.QUANTIZED);
+    generator.addHeader();
+    generator.addDefinitions();
+    String group = generator.generateArgument(Parameter.BY, generator::chooseName);
+    String definitions = generator.text.toString().replaceAll("(?m)^(output|filter) .*\n", "");
+    var text = new StringBuilder(definitions + "key " + group + "\n");
+    for (int index = random.nextInt(3); index >= 0; index--) {
+      text.append(
+          "output y%s = %s(%s, by = %s)\n"
+              .formatted(
+                  index,
+                  generator.choose("cs_sum", "cs_mean", "cs_median", "cs_max", "cs_count"),
+                  generator.chooseName(),
+                  group));
+    }
+    return text.toString();
+  }
+
   private void addNestedDefinitions(TestCatalog catalog) {
     names.addAll(List.of("last(trades.price)", "sum(trades.size)"));
     int nameCount = random.nextInt(4, 12);

@@ -1,5 +1,6 @@
 package io.fenceline.reference.generator;
 
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.util.Objects.requireNonNull;
 
 import io.fenceline.core.BlobId;
@@ -19,6 +20,8 @@ import io.fenceline.flow.plan.Input;
 import io.fenceline.flow.plan.Plan;
 import io.fenceline.reference.TestCatalog;
 import io.fenceline.reference.TestDataset;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -30,7 +33,7 @@ import java.util.function.IntToLongFunction;
 /** Datasets as segments in memory. Thread-safe once all segments are added. */
 public final class TestSegments implements SegmentLoader {
   private final Map<String, List<SegmentRef>> manifests = new HashMap<>();
-  private final Map<ContentHash, byte[]> blobs = new HashMap<>();
+  private final Map<ContentHash, MemorySegment> blobs = new HashMap<>();
 
   /** Partitions each dataset by event time, by known time or at random, which overlaps fully. */
   public static TestSegments partitionRandomly(TestCatalog catalog, SplittableRandom random) {
@@ -76,10 +79,19 @@ public final class TestSegments implements SegmentLoader {
   }
 
   public void addSegment(String datasetName, EncodedSegment segment) {
+    addSegment(datasetName, segment, MemorySegment.ofArray(segment.bytes()));
+  }
+
+  /** Keeps the segment outside the heap, until the process ends. */
+  public void addNativeSegment(String datasetName, EncodedSegment segment) {
+    addSegment(datasetName, segment, Arena.global().allocateFrom(JAVA_BYTE, segment.bytes()));
+  }
+
+  private void addSegment(String datasetName, EncodedSegment segment, MemorySegment memory) {
     ContentHash hash = ContentHash.of(segment.bytes());
     var blobId = new BlobId(GroupId.CATALOG, datasetName, 1, blobs.size());
     var blob = new BlobRef(blobId, hash, segment.bytes().length, List.of());
-    blobs.put(hash, segment.bytes());
+    blobs.put(hash, memory);
     manifests
         .computeIfAbsent(datasetName, _ -> new ArrayList<>())
         .add(new SegmentRef(blob, segment.statistics()));

@@ -184,7 +184,7 @@ final class MoveScheduler implements SettledPacks.Listener {
     return pack.groupIds().stream().allMatch(GroupId::isCatalog) ? inputs : results;
   }
 
-  private long getPercentByteCount() {
+  long getPercentByteCount() {
     return (disk.getStoredByteCount() + disk.getFreeByteCount()) / 100;
   }
 

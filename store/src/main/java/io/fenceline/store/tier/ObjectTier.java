@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.function.Predicate;
@@ -32,6 +33,8 @@ public final class ObjectTier implements AutoCloseable {
   private static final Duration MAX_BACKOFF = Duration.ofSeconds(10);
   private static final Duration MAX_COLLECTION_INTERVAL = Duration.ofSeconds(30);
   private static final int MAX_CONCURRENT_MOVE_COUNT = 4;
+  private static final int MAX_RECORD_INDEX_PERCENT = 5;
+  private static final int MAX_RECORD_INDEX_COUNT = 100_000;
 
   private final NodeContext context;
   private final TierSettings settings;
@@ -41,6 +44,8 @@ public final class ObjectTier implements AutoCloseable {
   private final MoveScheduler scheduler;
   private final Mover mover;
   private final MovedBlobReader reader;
+  private final BlobDisk disk;
+  private final RecordIndexFiles recordIndexes;
   private final Semaphore movePermits = new Semaphore(MAX_CONCURRENT_MOVE_COUNT, true);
   private final List<PeriodicTask> tasks = new ArrayList<>();
   private final Map<GroupId, BucketOwnership> ownerships = new HashMap<>();
@@ -61,6 +66,12 @@ public final class ObjectTier implements AutoCloseable {
     namespaces = new KnownNamespaces(context.getDataDirectory().resolve("namespaces"));
     mover = new Mover(context, bucket, disk, copies, namespaces);
     reader = new MovedBlobReader(context, bucket);
+    this.disk = disk;
+    recordIndexes =
+        new RecordIndexFiles(
+            context.getDataDirectory().resolve("record-indexes"),
+            () -> MAX_RECORD_INDEX_PERCENT * scheduler.getPercentByteCount(),
+            MAX_RECORD_INDEX_COUNT);
     for (GroupId groupId : context.getConfig().listGroupIds()) {
       ownerships.put(
           groupId,
@@ -116,6 +127,17 @@ public final class ObjectTier implements AutoCloseable {
 
   public MovedBlobReader getReader() {
     return reader;
+  }
+
+  /** Precedes the deletion of a moved blob's copy. */
+  public void keepRecordIndex(BlobId blobId) {
+    if (blobId.groupId().isCatalog()) {
+      recordIndexes.addIndex(blobId, () -> disk.getReader().readVerifiedContent(blobId));
+    }
+  }
+
+  public Optional<byte[]> findRecordIndex(BlobId blobId) {
+    return recordIndexes.findIndex(blobId);
   }
 
   /** Starts the wait of a committed blob for its move. */

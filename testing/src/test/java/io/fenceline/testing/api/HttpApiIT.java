@@ -136,6 +136,7 @@ class HttpApiIT {
           200 | GET | /v1/runs/{run_id}/flow | ''
           200 | GET | /v1/runs/{run_id}/attempts | ''
           200 | GET | /v1/runs/{run_id}/critical-path | ''
+          200 | GET | /v1/runs/{run_id}/interruption | ''
           200 | POST | /v1/runs/{run_id}/cancel | ''
           200 | POST | /v1/runs/{run_id}/verify | {"from": "2024-01-02"}
           200 | GET | /v1/results/{source}/explain?window_end=2024-01-02T00:03:00Z&key=A | ''

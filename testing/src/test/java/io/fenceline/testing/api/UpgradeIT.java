@@ -46,7 +46,8 @@ import tools.jackson.databind.JsonNode;
  */
 @Timeout(600)
 class UpgradeIT {
-  static final List<String> RELEASES = List.of("0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0");
+  static final List<String> RELEASES =
+      List.of("0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0");
   private static final Duration TIMEOUT = Duration.ofMinutes(4);
 
   /** An archive's nodes have the ports that follow this one. Binding it excludes other builds. */
@@ -62,10 +63,10 @@ class UpgradeIT {
       assertRecordedOutputs(cluster);
       assertUserKeepsToken(cluster);
       assertOnlyStoppedStreamHasStopTime(cluster);
-      assertResubmissionsKeepIdsAndHashes(cluster);
+      assertResubmissionsKeepIdsAndHashes(cluster, hasLanguageVersion5(release));
       assertRepeatedBatchGetsFirstResponse(cluster);
       continueFeedAndStream(cluster);
-      // The resubmission of the flow with cs_mean is the seventh.
+      // The seventh is the evicted flow, or else the resubmission of the flow with cs_mean.
       assertRecomputationsAgree(cluster, _ -> true, 7);
 
       cluster.runCli("dataset", "compact", "prices").requireOutput();
@@ -96,7 +97,8 @@ class UpgradeIT {
       assertRecordedData(cluster);
       assertUserKeepsToken(cluster);
       // A live run has no snapshot, and a restore replaces the generation that it read.
-      assertRecomputationsAgree(cluster, mode -> !mode.equals("live"), 2);
+      assertRecomputationsAgree(
+          cluster, mode -> !mode.equals("live"), hasLanguageVersion5(release) ? 3 : 2);
       cluster
           .runCli("cluster", "backup", directory.resolve("backup"), "--dir", directory)
           .requireOutput();
@@ -181,6 +183,11 @@ class UpgradeIT {
     }
   }
 
+  /** Such a release's archives also have a run whose rows are evicted. */
+  private static boolean hasLanguageVersion5(String release) {
+    return RELEASES.indexOf(release) >= RELEASES.indexOf("0.6.0");
+  }
+
   private static void extractArchive(String name, Path directory) throws IOException {
     try (var archive =
         new TarArchiveInputStream(
@@ -223,7 +230,12 @@ class UpgradeIT {
           // Releases before 0.4.0 did not have this built-in calendar.
           assertThat(actual.asArray().remove(1).path("name").asString()).isEqualTo("XNYS-2000");
         }
-        assertContainsFields(actual, parseJson(command.output), command.arguments);
+        JsonNode expected = parseJson(command.output);
+        if (expected.isObject()) {
+          // A part of the path is kept only in the memory of the shard's leader.
+          expected.asObject().remove("critical_path");
+        }
+        assertContainsFields(actual, expected, command.arguments);
       }
     }
   }
@@ -269,7 +281,8 @@ class UpgradeIT {
   /**
    * Compiles each flow's source again. None has a null condition, a correlation or a long session.
    */
-  private static void assertResubmissionsKeepIdsAndHashes(TestCluster cluster) {
+  private static void assertResubmissionsKeepIdsAndHashes(
+      TestCluster cluster, boolean hasLanguageVersion5) {
     FencelineClient client = cluster.getClient();
     List<Run> runs =
         client
@@ -279,7 +292,8 @@ class UpgradeIT {
             .stream()
             .filter(run -> run.snapshotId() != null)
             .toList();
-    assertThat(runs).hasSize(4);
+    // The sixth has recomputed the evicted rows of the fifth.
+    assertThat(runs).hasSize(hasLanguageVersion5 ? 6 : 4);
     for (Run run : runs) {
       RunApi.RunFlow flow =
           client.getConnection().call(RunApi.GET_FLOW, new RunApi.RunReference(run.runId()));
@@ -289,7 +303,7 @@ class UpgradeIT {
 
       Run repeat = client.runFlow(request.setRecompute(true).build());
 
-      if (flow.flow().text().contains("cs_mean")) {
+      if (!hasLanguageVersion5 && flow.flow().text().contains("cs_mean")) {
         assertThat(repeat.flowId()).as(run.flowName()).isNotEqualTo(run.flowId());
         assertOnlyMeansDiffer(cluster, repeat, run);
       } else {

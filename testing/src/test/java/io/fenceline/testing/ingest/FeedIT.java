@@ -113,7 +113,7 @@ class FeedIT {
         sequence ->
             connection.upload(
                 FeedApi.APPEND,
-                new AppendRequest("pipelined", "p", token, sequence, null, true),
+                new AppendRequest("pipelined", "p", token, sequence, null, true, null),
                 (BATCH + sequence).getBytes(UTF_8));
     assertThat(append.apply(0).rowCount()).isOne();
 

@@ -1,27 +1,40 @@
 package io.fenceline.testing.ingest;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.net.httpserver.HttpServer;
 import io.fenceline.client.http.Empty;
 import io.fenceline.client.ingest.KafkaApi;
+import io.fenceline.core.Codec;
 import io.fenceline.core.Futures;
 import io.fenceline.node.launcher.NodeProcess;
 import io.fenceline.testing.cluster.CliResult;
 import io.fenceline.testing.cluster.TestCluster;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.avro.Schema;
+import org.apache.avro.generic.GenericData;
+import org.apache.avro.generic.GenericDatumWriter;
+import org.apache.avro.io.EncoderFactory;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -107,6 +120,118 @@ class KafkaIT {
     assertThat(sources.findValuesAsString("topic")).contains("dirty");
     cluster.runCli("kafka", "remove", "dirty", "dirty").requireOutput();
     assertThat(cluster.runCli("kafka", "list").requireOutput()).doesNotContain("dirty");
+  }
+
+  @Test
+  void readsAvroAndPrefixedJsonByARegistryThatStartsToAnswerLater() throws IOException {
+    Schema first = createTradeSchema("");
+    Schema second = createTradeSchema(",{'name':'venue','type':['null','string']}");
+    byte[] json =
+        "{\"ticker\":\"A\",\"event_time\":\"2023-11-14T22:13:20Z\",\"record_id\":2,\"price\":2.5}"
+            .getBytes(UTF_8);
+    sendValues(
+        "avro",
+        addPrefix(1, encodeTrade(first, 1, 1.5)),
+        addPrefix(3, json),
+        addPrefix(2, encodeTrade(second, 3, 3.5, "+12")));
+    Map<String, Map<String, String>> responses = new ConcurrentHashMap<>();
+    HttpServer registry = startRegistry(responses);
+    try {
+      addSource("avro", "--schema-registry=http://localhost:" + registry.getAddress().getPort());
+      Recordings.waitUntil(() -> String.valueOf(getStatus("avro").error()).contains("schema 1"));
+      responses.put("/schemas/ids/3", Map.of("schemaType", "JSON"));
+      responses.put("/schemas/ids/2", Map.of("schema", second.toString()));
+      responses.put("/schemas/ids/1", Map.of("schema", first.toString()));
+      Recordings.waitUntil(() -> getStatus("avro").nextOffsets().containsValue(3L));
+    } finally {
+      registry.stop(0);
+    }
+
+    assertThat(Recordings.exportColumn(cluster, "avro", "price"))
+        .containsExactly("1.5", "2.5", "3.5");
+    assertThat(Recordings.exportColumn(cluster, "avro", "venue"))
+        .containsExactly("", "", "\"+12\"");
+    assertThat(Recordings.exportColumn(cluster, "avro", "event_time"))
+        .containsOnly("2023-11-14T22:13:20Z");
+  }
+
+  @Test
+  void readsAvroByAGivenSchemaAndAStoredSpecification() throws IOException {
+    Path history =
+        cluster.writeFile(
+            "history.csv", "ticker,event_time,record_id,price\nA,2023-01-02T10:00Z,0,1\n");
+    cluster
+        .runCli("import", "plain", history, "--key=ticker", "--known-delay=0s", "--null-value=-1")
+        .requireOutput();
+    Schema schema = createTradeSchema("");
+    sendValues("plain", encodeTrade(schema, 1, 1.5), encodeTrade(schema, 2, -1.0));
+
+    cluster
+        .getClient()
+        .getConnection()
+        .call(
+            KafkaApi.ADD,
+            KafkaApi.KafkaSource.of("plain", "plain", broker.getAddress(), "plain")
+                .withSpec("default")
+                .withAvroSchema(schema.toString()));
+    Recordings.waitUntil(() -> getStatus("plain").nextOffsets().containsValue(2L));
+
+    assertThat(Recordings.exportColumn(cluster, "plain", "price")).containsExactly("1", "1.5", "");
+  }
+
+  private static Schema createTradeSchema(String extraFields) {
+    String text =
+        """
+        {'type':'record','name':'Trade','fields':[{'name':'ticker','type':'string'},
+         {'name':'event_time','type':{'type':'long','logicalType':'timestamp-millis'}},
+         {'name':'record_id','type':'int'},{'name':'price','type':'double'}%s]}
+        """
+            .formatted(extraFields);
+    return new Schema.Parser().parse(text.replace('\'', '"'));
+  }
+
+  private static byte[] encodeTrade(Schema schema, Object... values) throws IOException {
+    var trade = new GenericData.Record(schema);
+    trade.put(0, "A");
+    trade.put(1, 1_700_000_000_000L);
+    IntStream.range(0, values.length).forEach(index -> trade.put(2 + index, values[index]));
+    var bytes = new ByteArrayOutputStream();
+    new GenericDatumWriter<>(schema)
+        .write(trade, EncoderFactory.get().directBinaryEncoder(bytes, null));
+    return bytes.toByteArray();
+  }
+
+  private static byte[] addPrefix(int schemaId, byte[] value) {
+    return ByteBuffer.allocate(5 + value.length).put((byte) 0).putInt(schemaId).put(value).array();
+  }
+
+  private static void sendValues(String topic, byte[]... values) {
+    var serializer = new ByteArraySerializer();
+    try (var sender =
+        new KafkaProducer<>(
+            Map.<String, Object>of("bootstrap.servers", broker.getAddress()),
+            serializer,
+            serializer)) {
+      for (byte[] value : values) {
+        Futures.await(sender.send(new ProducerRecord<>(topic, 0, null, value)));
+      }
+    }
+  }
+
+  /** Answers 503 for a path that {@code responses} lacks. */
+  private static HttpServer startRegistry(Map<String, Map<String, String>> responses)
+      throws IOException {
+    var server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    server.createContext(
+        "/",
+        exchange -> {
+          var response = responses.getOrDefault(exchange.getRequestURI().getPath(), Map.of());
+          exchange.sendResponseHeaders(response.isEmpty() ? 503 : 200, 0);
+          exchange.getResponseBody().write(Codec.toJson(response).getBytes(UTF_8));
+          exchange.close();
+        });
+    server.start();
+    return server;
   }
 
   @Test

@@ -1,18 +1,28 @@
 package io.fenceline.testing.ingest;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.fenceline.client.ingest.FeedApi;
+import io.fenceline.client.ingest.FeedApi.AppendRequest;
 import io.fenceline.client.ingest.ImportApi.SourceSpec;
 import io.fenceline.cluster.catalog.CatalogClient;
 import io.fenceline.protocol.catalog.CatalogCommand;
 import io.fenceline.testing.cluster.CliResult;
 import io.fenceline.testing.cluster.TestCluster;
+import java.io.InputStream;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiFunction;
+import java.util.function.IntFunction;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The stored specifications by which imports without flags read their files. */
 class SourceSpecIT {
@@ -47,6 +57,13 @@ class SourceSpecIT {
 
     assertThat(cluster.runCli("dataset", "specs", "first").requireOutput())
         .isEqualTo("default: " + VENDOR_FLAGS);
+    assertThat(
+            cluster
+                .runCli("dataset", "specs", "first", "--json")
+                .requireJson()
+                .at("/0/options/timezone")
+                .asString())
+        .isEqualTo("Asia/Tokyo");
     assertThat(exportRows("first"))
         .containsExactly(
             "A 2024-01-01T16:00:00Z 1",
@@ -54,6 +71,52 @@ class SourceSpecIT {
             "A 2024-01-03T16:00:00Z ",
             "B 2024-01-03T16:00:00Z ",
             "A 2024-01-04T16:00:00Z 5");
+  }
+
+  @Test
+  void readsAProducersBatchesByTheNamedOrOnlyMatchingSpecification() {
+    requireStatus(importText("fed", formatRow(2, "1"), VENDOR_FLAGS + " --repeats records"));
+    String otherFlags = "--key id --event-time day --timezone UTC --known-delay 0s";
+    requireStatus(importText("fed", "id,day,x\nB,2024-01-02,2", "--spec b " + otherFlags));
+    var connection = cluster.getClient().getConnection();
+    long token =
+        connection.call(FeedApi.OPEN, FeedApi.OpenProducerRequest.of("fed", "p", "s")).fenceToken();
+    BiFunction<AppendRequest, String, FeedApi.AppendResult> appendText =
+        (request, text) -> connection.upload(FeedApi.APPEND, request, text.getBytes(UTF_8));
+    IntFunction<AppendRequest> createRequest =
+        sequence -> AppendRequest.of("fed", "p", token, sequence);
+
+    var _ = appendText.apply(createRequest.apply(0), formatRow(3, "-999"));
+    var named = appendText.apply(createRequest.apply(1).withSpec("b"), "id,day,x\nB,2024-01-03,3");
+    var _ =
+        appendText.apply(createRequest.apply(2), "symbol,event_time,x\nC,2024-01-04T10:00Z,-999");
+
+    assertThat(appendText.apply(createRequest.apply(1).withSpec("b"), "id,day,x\nB,2024-01-03,3"))
+        .isEqualTo(named);
+    assertThatThrownBy(() -> appendText.apply(createRequest.apply(3).withSpec("c"), "a\nb"))
+        .hasMessageContaining("no specification 'c', only [default, b]");
+    assertThat(exportRows("fed"))
+        .endsWith(
+            "A 2024-01-02T16:00:00Z ", "B 2024-01-03T00:00:00Z 3", "C 2024-01-04T10:00:00Z -999");
+  }
+
+  @Test
+  void asksAFeedToChooseAmongMatchingSpecificationsWithoutTheReadPermission() {
+    requireStatus(importText("choice", formatRow(2, "1"), VENDOR_FLAGS + " --repeats records"));
+    requireStatus(importText("choice", formatRow(3, "1"), VENDOR_FLAGS.replace("1h", "2h")));
+    Path file = cluster.writeFile("choice.csv", formatRow(4, "4"));
+    Path config = cluster.writeFile("erin.json", "");
+    cluster.runCli("user", "add", "erin", "--role=producer", "--output", config).requireOutput();
+    cluster.runCli("dataset", "grant", "choice", "erin").requireOutput();
+    var arguments =
+        new ArrayList<Object>(List.of("feed", "send", "choice", file, "--config", config));
+
+    assertThat(CliResult.runCommand(InputStream.nullInputStream(), arguments).stderr())
+        .contains("[default, source-2]", "--spec NAME");
+    arguments.add("--spec=source-2");
+    CliResult.runCommand(InputStream.nullInputStream(), arguments).requireOutput();
+
+    assertThat(exportRows("choice")).endsWith("A 2024-01-03T17:00:00Z 4");
   }
 
   @Test
@@ -106,6 +169,8 @@ class SourceSpecIT {
         .contains("specification 'b'");
     assertThat(importText("two", "other,x\nB,2", "").stderr())
         .contains("none of the specifications [default, b]");
+    assertThat(importText("two", formatRow(3, "1"), "--spec c/d").stderr())
+        .contains("Invalid --spec");
     assertThat(importText("two", formatRow(3, "1"), "--spec c").stderr())
         .contains("no specification 'c'");
     requireStatus(
@@ -147,6 +212,27 @@ class SourceSpecIT {
     assertThat(importText("vintages", formatRow(2, "2"), "").stderr()).contains("never invented");
     requireStatus(importText("vintages", formatRow(2, "2"), "--known-at 2024-03-01T10:00Z"));
     assertThat(exportText("vintages")).contains("2024-03-01T10:00:00Z");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "delayed, '', '', --known-delay 0s, ''",
+    "named, '', '', --known-delay 0s, ' --spec default'",
+    "recorded, ',seen', ',2024-01-02T10:05Z', --known-time seen, ''"
+  })
+  void readsACorrectionWithItsOwnKnownTimeByTheOtherFlags(
+      String dataset, String column, String cell, String knownFlags, String specFlags) {
+    String format = "symbol,event_time,x%s\nA,2024-01-02T10:00Z,%s%s\n";
+    String flags = "--event-time-shift 1m --null-value=-999 " + knownFlags;
+    requireStatus(importText(dataset, format.formatted(column, "1", cell), flags));
+    List<String> storedFlags = listFlags(dataset);
+
+    String correction = "--known-at 2024-01-03T10:00Z --repeats revisions" + specFlags;
+    requireStatus(importText(dataset, format.formatted("", "-999", ""), correction));
+
+    assertThat(exportRows(dataset))
+        .containsExactly("A 2024-01-02T10:01:00Z 1", "A 2024-01-02T10:01:00Z ");
+    assertThat(listFlags(dataset)).isEqualTo(storedFlags);
   }
 
   @Test

@@ -16,7 +16,9 @@ import io.fenceline.store.tier.BucketCredentials;
 import io.fenceline.testing.bucket.BucketProxy;
 import io.fenceline.testing.bucket.BucketProxy.Fault;
 import io.fenceline.testing.bucket.TestBucket;
+import io.fenceline.testing.cluster.CliResult;
 import io.fenceline.testing.cluster.TestCluster;
+import java.io.File;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -27,6 +29,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
@@ -147,6 +150,60 @@ class ObjectStoreIT {
         cluster.runCli("feed", "send", "wide", row).requireOutput();
       } finally {
         BUCKET.getProxy().setFault(BucketProxy.Fault.NONE);
+      }
+    }
+  }
+
+  @Test
+  void feedChecksLateRowsAgainstMovedSegmentsWhileTheBucketIsDown() throws IOException {
+    try (var tier =
+        TieredCluster.start(
+            createSmallCluster().stores(3).gateShards(1).create(), BUCKET, "feed", SOON)) {
+      TestCluster cluster = tier.cluster();
+      Path file =
+          cluster.writeFile(
+              "history.csv",
+              """
+              symbol,event_time,record_id,price,venue
+              1.50,2024-01-01T12:00Z,1,1.5,X
+              1.50,2024-01-02T12:00Z,2,1.5,
+              1.50,2024-01-04T12:00Z,4,1.5,X
+              """);
+      cluster.runCli("import", "trades", file, "--known-delay=0s").requireOutput();
+      tier.awaitAllMoved();
+      // The files outlast a restart, and a damaged one is passed over.
+      cluster.killAllNodes();
+      for (String name : List.of("store-1", "store-2")) {
+        Path directory = cluster.getNode(name).getDataDirectory().resolve("record-indexes");
+        for (File index : FileUtils.listFiles(directory.toFile(), null, false)) {
+          Files.write(index.toPath(), new byte[(int) index.length()]);
+        }
+      }
+      cluster.startAllNodes();
+
+      BUCKET.getProxy().setFault(Fault.DOWN);
+      try {
+        Function<String, CliResult> sender =
+            rows ->
+                cluster.runCli(
+                    "feed",
+                    "send",
+                    "trades",
+                    cluster.writeFile("late.csv", rows),
+                    "--repeats=revisions");
+        String header = "symbol,event_time,record_id,price\n";
+        sender.apply(header + "1.50,2024-01-03T12:00Z,3,2.5\n").requireOutput();
+        sender.apply(header + "1.50,2024-01-02T12:00Z,2,2.5\n").requireOutput();
+        assertThat(sender.apply(header + "1.50,2024-01-01T12:00Z,1,2.5\n").stderr())
+            .contains("omits its column 'venue'");
+        header = "symbol,event_time,price,venue\n";
+        sender.apply(header + "2.250,2024-01-03T12:00Z,2.5,X\n").requireOutput();
+        assertThat(sender.apply(header + "1.50,2024-01-04T12:00Z,2.5,X\n").stderr())
+            .contains("has no record id");
+        assertThat(sender.apply(header + "1.500,2024-01-05T12:00Z,2.5,X\n").stderr())
+            .contains("INVALID_INPUT", "'1.50'");
+      } finally {
+        BUCKET.getProxy().setFault(Fault.NONE);
       }
     }
   }

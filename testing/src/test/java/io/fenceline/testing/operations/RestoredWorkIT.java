@@ -6,6 +6,10 @@ import static org.awaitility.Awaitility.await;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.runs.Run;
 import io.fenceline.client.runs.RunRequest;
+import io.fenceline.coordinator.backup.BackupDirectory;
+import io.fenceline.coordinator.backup.BackupRestorer;
+import io.fenceline.coordinator.backup.CompleteBackup;
+import io.fenceline.node.launcher.NodeProcess;
 import io.fenceline.testing.cluster.CliResult;
 import io.fenceline.testing.cluster.TestCluster;
 import java.io.IOException;
@@ -54,6 +58,43 @@ class RestoredWorkIT {
       Files.move(backup.resolve("hidden"), backup.resolve("blobs"));
       runOnBackup(restored, "restore").requireOutput();
       assertThat(client.awaitRun(runId).state()).isEqualTo(Run.State.SUCCEEDED);
+    }
+  }
+
+  @Test
+  void restoreOutlastsAStoreWhoseCopiesAreThenRepaired() throws IOException {
+    String export;
+    try (TestCluster original = createBuilder().start()) {
+      importDays(original, 2, 5);
+      export = original.runCli("dataset", "export", "prices").requireOutput();
+      runOnBackup(original, "backup").requireOutput();
+    }
+
+    try (TestCluster restored = createBuilder().stores(3).create();
+        CompleteBackup source = new BackupDirectory(backup).openForRestore(() -> false)) {
+      var restorer =
+          new BackupRestorer(
+              source,
+              restored.getDirectory().readConfig(),
+              restored.getNode("coordinator-1").getDataDirectory());
+      restorer.restoreMetadata();
+      restored.getLauncher().startNodes(restored.getLauncher().listStorageNodes());
+      restored.getLauncher().awaitReady(restored.getLauncher().listStorageNodes());
+      NodeProcess failedStore = restored.getNode("store-3");
+
+      restorer.restoreBlobs(restored.getContext(), failedStore::kill);
+
+      long blobCount = restored.readMetric(restored.getNode("store-1"), "blob_count");
+      assertThat(blobCount)
+          .isPositive()
+          .isEqualTo(restored.readMetric(restored.getNode("store-2"), "blob_count"));
+      restored.startAllNodes();
+      await()
+          .atMost(Duration.ofMinutes(3))
+          .until(() -> restored.readMetric(failedStore, "blob_count") == blobCount);
+      restored.getNode("store-1").kill();
+      restored.getNode("store-2").kill();
+      assertThat(restored.runCli("dataset", "export", "prices").requireOutput()).isEqualTo(export);
     }
   }
 

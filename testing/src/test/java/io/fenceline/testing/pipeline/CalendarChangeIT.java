@@ -14,11 +14,14 @@ import io.fenceline.client.results.Subscription;
 import io.fenceline.client.results.SubscriptionEvent;
 import io.fenceline.client.runs.Run;
 import io.fenceline.client.runs.RunRequest;
+import io.fenceline.cluster.catalog.CalendarClient;
 import io.fenceline.cluster.catalog.CatalogClient;
 import io.fenceline.cluster.gate.GateClient;
 import io.fenceline.core.Codec;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Futures;
+import io.fenceline.core.Times;
+import io.fenceline.core.schedule.Calendar;
 import io.fenceline.node.launcher.NodeProcess;
 import io.fenceline.protocol.cluster.NodeRole;
 import io.fenceline.protocol.gate.RunId;
@@ -28,13 +31,18 @@ import java.io.IOException;
 import java.io.InputStreamReader;
 import java.net.URI;
 import java.net.URLConnection;
+import java.nio.file.Files;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -368,6 +376,74 @@ class CalendarChangeIT {
     assertThat(client.getRun(readerId).state()).isEqualTo(Run.State.RUNNING);
     client.stopStream(readerId);
     client.stopStream(upstream.runId());
+  }
+
+  @Test
+  void streamsKeepTheirVersionThroughTheFixedTimeAndTheirBytesAfterIt() throws IOException {
+    sendFeedRow("frequent");
+    Instant start = Instant.now().truncatedTo(ChronoUnit.SECONDS).minusSeconds(30);
+    client.addCalendar("frequent", formatSessions(start, 200, 7));
+    String header = "calendar frequent\nbar 1s\ndelay 0s\n";
+    String upstreamId =
+        pipelines
+            .startStream(
+                """
+                flow frequent
+                input frequent
+                %sstart %s
+                state total = coalesce(prior(total), 0) + coalesce(latest(frequent.price, 1h), 1)
+                output total = total
+                """
+                    .formatted(header, start),
+                start)
+            .runId();
+    String readerId =
+        pipelines
+            .startStream(
+                "input \"frequent@1\" as up\n" + header + "output x = ts_sum(last(up.total), 3)",
+                start.plusSeconds(10))
+            .runId();
+    Instant currentTime = Instant.now();
+    waitUntil(() -> hasPublishedAfter(readerId, currentTime));
+    // Each second from the start has one window, and the first has the index 0.
+    long fixedWindowCount =
+        Duration.between(start, client.getRun(upstreamId).publishedThrough()).toSeconds() + 4;
+    long[] opens =
+        LongStream.range(0, 200)
+            .map(index -> Times.toNanos(start.plusSeconds(7 * index)))
+            .toArray();
+    long[] closes = LongStream.of(opens).map(open -> open + 7 * Times.SECOND).toArray();
+    new CalendarClient(new CatalogClient(cluster.getContext()))
+        .fixSessions(
+            Map.of(new Calendar(opens, closes).getId(), List.of()),
+            Times.toNanos(start.plusSeconds(fixedWindowCount)));
+
+    for (int sessionCount = 201; sessionCount <= 203; sessionCount++) {
+      client.updateCalendar("frequent", formatSessions(start, sessionCount, 7));
+    }
+    Instant laterTime = Instant.now().plusSeconds(12);
+    waitUntil(() -> hasPublishedAfter(readerId, laterTime));
+
+    for (String runId : List.of(readerId, upstreamId)) {
+      client.stopStream(runId);
+      // An attempt that starts after a move has the newest version without a reload.
+      assertThat(listReloadedWindows(runId))
+          .hasSizeGreaterThanOrEqualTo(client.listAttempts(runId).size() == 1 ? 1 : 0)
+          .allMatch(window -> window >= fixedWindowCount);
+      cluster.runCli("results", "verify", runId).requireOutput();
+    }
+  }
+
+  private static List<Long> listReloadedWindows(String runId) throws IOException {
+    var pattern = Pattern.compile(runId + " continues on its changed calendar at window (\\d+)");
+    List<Long> windows = new ArrayList<>();
+    for (NodeProcess worker : cluster.listNodes(NodeRole.WORKER)) {
+      pattern
+          .matcher(Files.readString(worker.getLogFile()))
+          .results()
+          .forEach(match -> windows.add(Long.parseLong(match.group(1))));
+    }
+    return windows;
   }
 
   private static void sendFeedRow(String dataset) {

@@ -57,7 +57,7 @@ class LogReplayTest {
   private static final int LAST_TABLE_TAG = 27;
 
   @ParameterizedTest
-  @ValueSource(strings = {"0.3.0", "0.4.0", "0.5.0"})
+  @ValueSource(strings = {"0.3.0", "0.4.0", "0.5.0", "0.6.0"})
   void releasedLogsReplayToSameOutcomesAndState(String release)
       throws IOException, ClassNotFoundException {
     List<RecordedLog> logs;

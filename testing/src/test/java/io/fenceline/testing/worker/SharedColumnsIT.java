@@ -14,6 +14,7 @@ import io.fenceline.testing.cluster.TestCluster;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -45,6 +46,14 @@ class SharedColumnsIT {
       output score = ts_mean(cs_zscore(inside(close / lag(close, n))), 3, min_count = 1) * log(liquidity)
       """;
 
+  private static final String SUMMARY_FLOW =
+      FLOW.replace("output score", "let score")
+          + """
+          param weight = 1
+          let position = first_release(tanh(weight * first_release(score)))
+          output profit = cs_sum(lag(position, 1) * log(close / lag(close, 1)))
+          """;
+
   @AutoClose private static TestCluster cluster;
   private static FencelineClient client;
 
@@ -53,18 +62,19 @@ class SharedColumnsIT {
     cluster = TestCluster.builder().coordinators(1).slots(2).start();
     client = cluster.getClient();
     var random = new SplittableRandom(1);
-    var text = new StringBuilder("symbol,event_time,known_time,close,volume\n");
+    var text = new StringBuilder("symbol,event_time,known_time,close,volume,large_id\n");
     for (int row = 0; row < KEY_COUNT * DAY_COUNT; row++) {
       Instant time = Instant.parse("2023-01-01T12:00:00Z").plus(Duration.ofDays(row / KEY_COUNT));
       for (int age = 0; age <= 9; age += random.nextInt(30) == 0 ? random.nextInt(1, 9) : 10) {
         text.append(
-            "K%d,%s,%s,%s,%d\n"
+            "K%d,%s,%s,%s,%d,%d\n"
                 .formatted(
                     row % KEY_COUNT,
                     time,
                     time.plus(Duration.ofDays(age)),
                     random.nextDouble(9, 11),
-                    random.nextInt(100, 200) + row % KEY_COUNT));
+                    random.nextInt(100, 200) + row % KEY_COUNT,
+                    row == 0 ? 1L << 60 : 1));
       }
     }
     cluster
@@ -177,6 +187,37 @@ class SharedColumnsIT {
     assertThat(recomputed.computedWindowCount()).isPositive().isEqualTo(run.publishedWindowCount());
   }
 
+  /** The first chunks precede the records, so that they have no revisions. */
+  @Test
+  void continuesItsStatesByRowsAfterWindowsFromStages() {
+    String flow =
+        """
+        input prices
+        bar 6h
+        window 10d
+        delay 0s
+        start 2012-01-01
+        let ratio = if(prices.volume < 125, prices.close / 10, null)
+        let adjusted = split_invariant(last(prices.close) / adjustment_factor(ratio))
+        let x = ts_sum(first_release(ts_sum(adjusted, 7000, min_count = 1)), 480, min_count = 1)
+        state total = coalesce(prior(total), 0) + coalesce(x, 0)
+        state bar_count = coalesce(prior(bar_count), 0) + 1
+        output score = cs_rank(x + total) + bar_count
+        """;
+    var request = RunRequest.builder(flow).setFrom(Instant.parse("2012-01-01T00:00:00Z"));
+
+    Run run = client.runFlow(request.build()).checkNotFailed();
+
+    assertThat(cluster.listNodes(NodeRole.WORKER))
+        .anySatisfy(worker ->
+            assertThat(worker.getLogFile())
+                .content(ISO_8859_1)
+                .containsPattern(run.runId() + " has too many revisions for stages after [1-9]"));
+    Run recomputed = client.runFlow(request.setRecompute(true).build()).checkNotFailed();
+    assertThat(run.executor()).isEqualTo(Run.Executor.MIXED);
+    assertThat(recomputed.computedWindowCount()).isPositive().isEqualTo(run.publishedWindowCount());
+  }
+
   /** A replay has one thread and no slices, and fails if any byte differs. */
   @Test
   void slicesOfOneTaskPublishTheBytesOfAReplay() {
@@ -195,6 +236,57 @@ class SharedColumnsIT {
 
     assertThat(sliceCount).isGreaterThan(client.listAttempts(run.runId()).size());
     assertThat(replay.computedWindowCount()).isPositive().isEqualTo(run.publishedWindowCount());
+  }
+
+  @Test
+  void evaluatesTheSummariesOfASweepTogether() {
+    client.getConnection().call(CacheApi.DROP_CACHES, new Empty());
+    long computedCount = countComputedColumnBlocks();
+    List<Double> weights = IntStream.range(0, 12).mapToObj(index -> 1.0 + index).toList();
+
+    List<Run> runs = runSweep(SUMMARY_FLOW, weights);
+
+    assertThat(runs).allMatch(run -> run.sharedColumns().contains("profit"));
+    assertThat(countComputedColumnBlocks() - computedCount).isBetween(1L, runs.size() - 1L);
+    for (int index : new int[] {0, 7, 11}) {
+      assertSummaryMatches(SUMMARY_FLOW, weights.get(index), runs.get(index));
+    }
+  }
+
+  @Test
+  void failsOnlyTheRunOfAJointSweepThatFailsItsCheck() {
+    String flow =
+        SUMMARY_FLOW
+            + "output largest = cs_max(ts_max(last(prices.large_id), weight, min_count = 1))\n";
+
+    List<Run> runs = runSweep(flow, List.of(2.0, 100.0, 3.0));
+
+    assertThat(runs).allMatch(run -> run.sharedColumns().contains("profit"));
+    assertThat(runs)
+        .extracting(Run::state)
+        .containsExactly(Run.State.SUCCEEDED, Run.State.FAILED, Run.State.SUCCEEDED);
+    assertThat(runs.get(1).toString()).contains("LIMIT_EXCEEDED", "K0");
+    assertSummaryMatches(flow, 3, runs.getLast());
+  }
+
+  private static List<Run> runSweep(String flow, List<Double> weights) {
+    return client.submitSweep(buildSummaryRequest(flow).build(), Map.of("weight", weights)).stream()
+        .map(run -> client.awaitRun(run.runId(), _ -> {}))
+        .toList();
+  }
+
+  /** The range starts a month after the only large {@code int64}. */
+  private static RunRequest.Builder buildSummaryRequest(String flow) {
+    return RunRequest.builder(flow).setFrom(Instant.parse("2023-02-01T00:00:00Z"));
+  }
+
+  private static void assertSummaryMatches(String flow, double weight, Run published) {
+    Run recomputed =
+        client.runFlow(
+            buildSummaryRequest(flow).setParam("weight", weight).setRecompute(true).build());
+    assertThat(recomputed.checkNotFailed().computedWindowCount())
+        .isPositive()
+        .isEqualTo(published.checkNotFailed().computedWindowCount());
   }
 
   private static Run runFlow(int n, boolean isRecomputed) {

@@ -13,6 +13,7 @@ import io.fenceline.engine.columns.StagedFragments;
 import io.fenceline.engine.staged.StagedPlan;
 import io.fenceline.flow.fragment.Fragment;
 import io.fenceline.flow.plan.Plan;
+import io.fenceline.protocol.gate.ColumnChoice;
 import io.fenceline.protocol.gate.RunMode;
 import io.fenceline.protocol.gate.RunSpec;
 import io.fenceline.worker.input.InputServices;
@@ -67,11 +68,22 @@ public final class BarLoader {
   /**
    * Loads from the task's next window to one at or before {@code maxLastWindow}, as the source of
    * {@code evaluator}. A shared column covers more windows and keys than the task needs, so its
-   * errors are not the run's: the task then does without it.
+   * errors are not the run's: the task then does without it. Nor are those of a joint column.
    */
   public LoadedBars loadBars(TaskContext task, TaskEvaluator evaluator, long maxLastWindow) {
     RunSpec run = task.getRun();
     var sharingKey = new FragmentCache.Key(run.flow(), null);
+    if (sharingKey.getChoice().isJoint()) {
+      try {
+        return loadWithinMemory(task, evaluator, sharingKey, maxLastWindow);
+      } catch (FencelineException e) {
+        if (!BlockOwners.isDeterministic(e)) {
+          throw e;
+        }
+        LOGGER.info("Run {} continues without its sweep: {}", run.runId(), e.getMessage());
+        sharingKey = sharingKey.withKeyCount(sharingKey.getChoice().keyCount());
+      }
+    }
     if (!run.recompute()) {
       try {
         return loadWithinMemory(task, evaluator, sharingKey, maxLastWindow);
@@ -269,8 +281,14 @@ public final class BarLoader {
     if (task.getRun().mode() == RunMode.LIVE && windowCount < MAX_URGENT_WINDOW_COUNT) {
       return BlockPriority.LOCAL;
     }
-    if (task.isLong()) {
-      BlockPriority priority = task.isMedium() ? BlockPriority.MEDIUM : BlockPriority.LONG;
+    // The scheduler ranks a sweep by the runs that have arrived, but the first starts a whole
+    // group.
+    ColumnChoice columns = task.getRun().flow().columns();
+    long jointNanos = columns == null ? 0 : columns.jointWorkNanos();
+    if (task.isLong() || jointNanos > RunSpec.MAX_SHORT_RUN_NANOS) {
+      boolean isMedium =
+          (task.isMedium() || !task.isLong()) && jointNanos <= RunSpec.MAX_MEDIUM_RUN_NANOS;
+      BlockPriority priority = isMedium ? BlockPriority.MEDIUM : BlockPriority.LONG;
       return task.isRecovering() ? BlockPriority.LONG_RETRY : priority;
     }
     return task.isRecovering() ? BlockPriority.URGENT : BlockPriority.BATCH;

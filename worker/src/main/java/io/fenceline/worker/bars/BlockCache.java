@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -22,6 +23,7 @@ import java.util.concurrent.Executors;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** A cache of blocks, in which concurrent misses share their work. Thread-safe. */
 final class BlockCache {
@@ -34,8 +36,8 @@ final class BlockCache {
 
   /**
    * How a missing block is obtained. A computation never joins a fetch, because two workers that
-   * each take the other for a block's owner would then wait for each other. A load never joins one
-   * of another priority, whose queue can be longer.
+   * each take the other for a block's owner would then wait for each other. A load joins one of
+   * another priority only if that is more urgent.
    */
   record Origin(boolean isFetch, BlockPriority priority) {}
 
@@ -135,7 +137,8 @@ final class BlockCache {
   }
 
   private synchronized CompletableFuture<Entry> joinLoad(
-      int index, LoadKey key, Pins pins, List<Load> newLoads) {
+      int index, LoadKey ownKey, Pins pins, List<Load> newLoads) {
+    LoadKey key = findPendingKey(ownKey).orElse(ownKey);
     Load load =
         pendingLoads.computeIfAbsent(
             key,
@@ -145,6 +148,15 @@ final class BlockCache {
             });
     load.readers().add(pins);
     return load.entry();
+  }
+
+  /** The runs of a sweep change their class as they arrive, and need the same blocks. */
+  private Optional<LoadKey> findPendingKey(LoadKey key) {
+    return Stream.of(BlockPriority.values())
+        .filter(priority -> priority.compareTo(key.origin.priority) >= 0)
+        .map(priority -> new LoadKey(key.blockId, new Origin(key.origin.isFetch, priority)))
+        .filter(pendingLoads::containsKey)
+        .findFirst();
   }
 
   private void runLoads(

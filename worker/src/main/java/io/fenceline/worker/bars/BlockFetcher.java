@@ -10,6 +10,7 @@ import io.fenceline.engine.columns.BlockProvider;
 import io.fenceline.engine.columns.ColumnComputer;
 import io.fenceline.engine.columns.ColumnRange;
 import io.fenceline.engine.columns.FragmentLoader;
+import io.fenceline.engine.staged.RevisionLimitException;
 import io.fenceline.flow.fragment.Column;
 import io.fenceline.worker.bars.BlockMemory.Entry;
 import io.fenceline.worker.memory.MemoryPool;
@@ -150,6 +151,18 @@ final class BlockFetcher implements BlockProvider, AutoCloseable {
   /** With one thread, it returns one block. */
   @Override
   public List<BarBlock> computeColumnBlocks(
+      Column column, ColumnRange range, BlockBarSource source) {
+    try {
+      return computeWithMemory(column, range, source);
+    } catch (RevisionLimitException _) {
+      Column byRows =
+          column.withLayout(
+              column.fragment().withoutStages(), column.blockWindowCount(), column.bucketCount());
+      return computeWithMemory(byRows, range, source);
+    }
+  }
+
+  private List<BarBlock> computeWithMemory(
       Column column, ColumnRange range, BlockBarSource source) {
     long byteCount =
         ColumnComputer.estimateMemoryBytes(column, range, source.getKeyCount())

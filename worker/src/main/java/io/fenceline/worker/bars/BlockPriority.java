@@ -7,7 +7,10 @@ import io.fenceline.worker.task.BatchThreads;
 import io.fenceline.worker.task.CorePool;
 import java.util.concurrent.ThreadFactory;
 
-/** How soon a requester needs a block. Each priority has its own queues. */
+/**
+ * How soon a requester needs a block, in ascending order of urgency. Each priority has its own
+ * queues.
+ */
 enum BlockPriority {
   /** For a sweep or a run of many CPU-seconds. */
   LONG,

@@ -1,6 +1,5 @@
 package io.fenceline.worker.bars;
 
-import io.fenceline.cluster.CpuMeter;
 import io.fenceline.cluster.NodeContext;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
@@ -28,6 +27,8 @@ import io.fenceline.worker.memory.MemoryPool;
 import io.fenceline.worker.memory.WorkerMemory;
 import io.fenceline.worker.task.CoreJobs;
 import io.fenceline.worker.task.CorePool;
+import io.fenceline.worker.task.HostCores;
+import io.fenceline.worker.task.PollScheduler;
 import java.util.EnumMap;
 import java.util.EnumSet;
 import java.util.List;
@@ -60,6 +61,7 @@ public final class BlockService implements AutoCloseable {
   private final SegmentCache segments;
   private final MemoryPool memoryPool;
   private final long blockByteLimit;
+  private final PollScheduler corePolls = new PollScheduler();
   private final CorePool cores;
   private final BlockCache cache;
   private final BlockOwners owners;
@@ -68,6 +70,7 @@ public final class BlockService implements AutoCloseable {
   private final ColumnPool columns;
   private final LongAdder fetchedBlockCount;
   private final LongAdder sliceCount;
+  private final LongAdder splitCount;
 
   public BlockService(
       NodeContext context,
@@ -84,10 +87,10 @@ public final class BlockService implements AutoCloseable {
     cores =
         new CorePool(
             slotCount,
-            Math.max(slotCount, Runtime.getRuntime().availableProcessors()),
+            HostCores.open(options.host().coreCount(), slotCount),
             System::nanoTime,
             Trace::readTimes,
-            new CpuMeter(options.host().coreCount())::measureUsage,
+            corePolls,
             () -> memory.getPool().getByteCount(MemoryPool.Use.LIVE) > 0);
 
     blockByteLimit = memory.getBlockByteLimit();
@@ -122,6 +125,7 @@ public final class BlockService implements AutoCloseable {
     }
     fetchedBlockCount = context.getMetrics().getCounter("fetched_bar_block_count");
     sliceCount = context.getMetrics().getCounter("evaluated_slice_count");
+    splitCount = context.getMetrics().getCounter("split_slice_count");
     locator = new BlockLocator(cache, owners, fetchedBlockCount);
     columns = new ColumnPool(this, inputs.manifests(), slotCount, context.getMetrics());
     context.getMetrics().registerGauge("bar_cache_bytes", cache.getMemory()::getPrivateByteCount);
@@ -176,6 +180,10 @@ public final class BlockService implements AutoCloseable {
     sliceCount.add(count);
   }
 
+  void countSplit() {
+    splitCount.increment();
+  }
+
   MemoryPool getMemoryPool() {
     return memoryPool;
   }
@@ -218,6 +226,7 @@ public final class BlockService implements AutoCloseable {
   public void close() {
     scanPools.values().forEach(ScanPool::close);
     columns.close();
+    corePolls.close();
   }
 
   private long getScanProgressCount() {

@@ -1,6 +1,7 @@
 package io.fenceline.worker.bars;
 
 import io.fenceline.cluster.NodeMetrics;
+import io.fenceline.core.ContentHash;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Futures;
 import io.fenceline.core.memory.MemoryUse;
@@ -11,11 +12,14 @@ import io.fenceline.engine.bars.block.BlockBarSource;
 import io.fenceline.engine.columns.FragmentLoader;
 import io.fenceline.flow.fragment.Column;
 import io.fenceline.flow.plan.Plan;
+import io.fenceline.protocol.gate.ColumnChoice;
+import io.fenceline.protocol.gate.FlowDescriptor;
 import io.fenceline.worker.input.ManifestCache;
 import io.fenceline.worker.memory.MemoryPool;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -45,6 +49,7 @@ final class ColumnPool implements AutoCloseable {
   private static final class Permit implements AutoCloseable {
     private final ScanQueue queue;
     private final BlockRecipe.ColumnBlock recipe;
+    private final long requestNanos = System.nanoTime();
     private boolean isHeld;
 
     Permit(ScanQueue queue, BlockRecipe.ColumnBlock recipe) {
@@ -55,10 +60,23 @@ final class ColumnPool implements AutoCloseable {
     void acquire() {
       if (!isHeld) {
         try (var _ = Trace.enterPhase(Phase.QUEUE)) {
-          queue.acquirePermit(recipe.key().flow().flowId(), recipe.range().firstWindow()).join();
+          requestTurn().join();
         }
         isHeld = true;
       }
+    }
+
+    /**
+     * A sweep's groups share one turn and go in the order of their arrival. If they took turns, all
+     * would end late, and their runs would hold their slots until then.
+     */
+    private CompletableFuture<?> requestTurn() {
+      FlowDescriptor flow = recipe.key().flow();
+      ColumnChoice choice = recipe.key().getChoice();
+      return choice.isJoint()
+          ? queue.acquirePermit(
+              ContentHash.of(flow.inputKey() + " " + choice.jointWorkNanos()), requestNanos)
+          : queue.acquirePermit(flow.flowId(), recipe.range().firstWindow());
     }
 
     @Override

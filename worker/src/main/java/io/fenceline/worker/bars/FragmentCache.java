@@ -1,11 +1,13 @@
 package io.fenceline.worker.bars;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.fenceline.core.ContentHash;
 import io.fenceline.engine.columns.StagedFragments;
+import io.fenceline.flow.FlowDefinition;
 import io.fenceline.flow.fragment.Column;
 import io.fenceline.flow.fragment.Fragment;
 import io.fenceline.flow.fragment.FragmentPlanner;
@@ -22,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 /** Cuts each flow into fragments once. Thread-safe. */
 final class FragmentCache {
   private static final int MAX_FLOW_COUNT = 256;
+  private static final int MAX_GROUP_COUNT = 32;
 
   /**
    * A flow, and the {@code isolationKey} of {@link FragmentPlanner#planIsolatedFlow} if it shares
@@ -32,8 +35,9 @@ final class FragmentCache {
       return requireNonNullElse(flow.columns(), new ColumnChoice(1, List.of()));
     }
 
-    /** Returns the key of the fragments that are planned for {@code keyCount} keys. */
+    /** Returns the key of the fragments of this run alone, for {@code keyCount} keys. */
     Key withKeyCount(long keyCount) {
+      List<Integer> sharedIds = getChoice().isJoint() ? List.of() : getChoice().sharedNodeIds();
       return new Key(
           new FlowDescriptor(
               flow.flowId(),
@@ -41,7 +45,7 @@ final class FragmentCache {
               flow.kernelVersion(),
               flow.inputKey(),
               flow.cost(),
-              new ColumnChoice(keyCount, getChoice().sharedNodeIds()),
+              new ColumnChoice(keyCount, sharedIds),
               flow.checksIntegers()),
           isolationKey);
     }
@@ -62,6 +66,10 @@ final class FragmentCache {
   private final Cache<CacheKey, Fragments> fragments =
       Caffeine.newBuilder().executor(Runnable::run).maximumSize(MAX_FLOW_COUNT).build();
 
+  /** By the definition of a group's first run. */
+  private final Cache<CacheKey, Column> jointColumns =
+      Caffeine.newBuilder().executor(Runnable::run).maximumSize(MAX_GROUP_COUNT).build();
+
   FragmentCache(PlanCache plans) {
     this.plans = plans;
   }
@@ -72,15 +80,39 @@ final class FragmentCache {
     return fragments.get(
         new CacheKey(ContentHash.of(key.flow().definition()), choice, key.isolationKey()),
         _ -> {
-          Fragment root =
-              key.isolationKey() == null
-                  ? FragmentPlanner.planFlow(plan, choice.keyCount(), choice.sharedNodeIds())
-                  : FragmentPlanner.planIsolatedFlow(plan, choice.keyCount(), key.isolationKey());
+          Fragment root = planRoot(plan, key);
           Optional<Fragment> unsplit =
               StagedFragments.findUnsplitFragment(plan, root, choice.sharedNodeIds());
           Map<ContentHash, Column> columns = new HashMap<>(root.indexColumns());
           unsplit.ifPresent(fragment -> columns.putAll(fragment.indexColumns()));
           return new Fragments(root, unsplit, columns);
+        });
+  }
+
+  private Fragment planRoot(Plan plan, Key key) {
+    ColumnChoice choice = key.getChoice();
+    if (key.isolationKey() != null) {
+      return FragmentPlanner.planIsolatedFlow(plan, choice.keyCount(), key.isolationKey());
+    }
+    return choice.isJoint()
+        ? FragmentPlanner.planJointRun(plan, getJointColumn(key.flow(), choice))
+        : FragmentPlanner.planFlow(plan, choice.keyCount(), choice.sharedNodeIds());
+  }
+
+  private Column getJointColumn(FlowDescriptor flow, ColumnChoice choice) {
+    List<Map<String, Double>> parameters = requireNonNull(choice.jointParameters());
+    FlowDefinition definition = FlowDefinition.decode(flow.definition());
+    ContentHash firstHash =
+        ContentHash.of(definition.withParameters(parameters.getFirst()).encode());
+    return jointColumns.get(
+        new CacheKey(firstHash, choice, null),
+        _ -> {
+          List<Plan> members =
+              parameters.stream()
+                  .map(each -> plans.compileFlow(definition.withParameters(each).encode()).plan())
+                  .toList();
+          return FragmentPlanner.planJointColumn(
+              members, choice.keyCount(), choice.sharedNodeIds());
         });
   }
 }

@@ -98,7 +98,7 @@ record GetBlocks(
   public Duration getSilenceTimeout() {
     int factor = failedOwnerCount == 0 && !isBackground ? 1 : 4;
     if (sharesCache) {
-      return HOST_SILENCE_TIMEOUT.multipliedBy(Math.max(isFirstContact ? 2 : 1, factor));
+      return HOST_SILENCE_TIMEOUT.multipliedBy(isFirstContact ? 4 : factor);
     }
     boolean isScan = definition != null && definition.recipe() instanceof BlockRecipe.Bars;
     return Duration.ofMillis(isScan ? 800 : 250)
@@ -110,7 +110,7 @@ record GetBlocks(
   /** Another owner would fetch the same inputs, which adds to the load that delays this one. */
   @Override
   public boolean toleratesRecentDelays() {
-    return !sharesCache || isBackground;
+    return true;
   }
 
   @Override

@@ -14,12 +14,13 @@ import io.fenceline.engine.staged.StagedPlan;
 import io.fenceline.engine.state.StateCursor;
 import io.fenceline.flow.fragment.Fragment;
 import io.fenceline.flow.plan.Plan;
+import io.fenceline.worker.memory.MemoryPool;
 import io.fenceline.worker.task.CoreJobs;
-import io.fenceline.worker.task.SlicedOutput;
+import io.fenceline.worker.task.SliceRunner;
 import io.fenceline.worker.task.TaskContext;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.Optional;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -47,6 +48,9 @@ public final class TaskEvaluator implements AutoCloseable {
 
   /** Whether it has more threads than slices at once, which the slices' stages then use. */
   private boolean sharesThreads;
+
+  /** The memory of one slice's evaluator. */
+  private long sliceByteCount;
 
   private boolean allowsStages = true;
 
@@ -107,14 +111,21 @@ public final class TaskEvaluator implements AutoCloseable {
     service.countSlices(slices.size());
     try (var _ = jobs) {
       if (evaluator != null) {
-        evaluateSlice(evaluator, slices.getFirst(), jobs, task.getOutput()::appendWindow);
+        WindowRange windows = slices.getFirst();
+        for (long window = windows.start(); window < windows.end(); window++) {
+          task.getOutput().appendWindow(evaluateWindow(evaluator, window, windows.start()));
+        }
       } else {
-        evaluateSlices(requireNonNull(stagedPlan), requireNonNull(source));
+        var sliceSource = new SliceSource(requireNonNull(stagedPlan), requireNonNull(source));
+        new SliceRunner(jobs, task.getOutput(), sliceSource).evaluateSlices(slices);
         close();
       }
     } catch (RevisionLimitException _) {
       LOGGER.info(
-          "Run {} has too many revisions for stages, and continues by rows", task.getRun().runId());
+          "Run {} has too many revisions for stages after {} windows of a task, and continues by rows",
+          task.getRun().runId(),
+          task.getOutput().getNextNewWindow() - slices.getFirst().start());
+      task.recordFallback();
       allowsStages = false;
       close();
       if (task.getPlan().hasStates()) {
@@ -171,6 +182,7 @@ public final class TaskEvaluator implements AutoCloseable {
               + resultByteCount / sliceCount * (sliceCount - 1);
       if (byteCount <= maxByteCount || threadCount == 1) {
         jobs = jobsOpener.apply(threadCount);
+        sliceByteCount = stateByteCount + stageByteCount + stringByteCount;
         task.reserveState(rowPlan, keyCount, byteCount - stateByteCount);
         return sliceCount;
       }
@@ -181,36 +193,54 @@ public final class TaskEvaluator implements AutoCloseable {
     }
   }
 
-  private void evaluateSlices(StagedPlan slicedPlan, BlockBarSource whole) {
-    var output = new SlicedOutput(task.getOutput());
-    jobs.runJobs(
-        slices.size(),
-        index -> {
-          WindowRange windows = slices.get(index);
-          SlicedOutput.Slice slice = output.openSlice();
-          try (var own =
-              Evaluator.createStaged(
-                  slicedPlan,
-                  whole.selectWindows(windows.start(), windows.end() - 1),
-                  new StateCursor(),
-                  windows.end() - 1,
-                  sharesThreads ? jobs : JobRunner.createSerial(jobs::yieldCore))) {
-            evaluateSlice(own, windows, jobs, slice::appendWindow);
-          }
-          slice.flush();
-        });
+  private final class SliceSource implements SliceRunner.Source {
+    private final StagedPlan slicedPlan;
+    private final BlockBarSource whole;
+
+    SliceSource(StagedPlan slicedPlan, BlockBarSource whole) {
+      this.slicedPlan = slicedPlan;
+      this.whole = whole;
+    }
+
+    @Override
+    public SliceRunner.SliceEvaluator openEvaluator(WindowRange windows) {
+      Evaluator own =
+          Evaluator.createStaged(
+              slicedPlan,
+              whole.selectWindows(windows.start(), windows.end() - 1),
+              new StateCursor(),
+              windows.end() - 1,
+              sharesThreads ? jobs : JobRunner.createSerial(jobs::yieldCore));
+      return new SliceRunner.SliceEvaluator() {
+        @Override
+        public WindowResult evaluateWindow(long window) {
+          return TaskEvaluator.this.evaluateWindow(own, window, windows.start());
+        }
+
+        @Override
+        public void close() {
+          own.close();
+        }
+      };
+    }
+
+    /** Stages compute many windows ahead, which a split would discard. */
+    @Override
+    public Optional<MemoryPool.Reservation> tryReserveSplit() {
+      Optional<MemoryPool.Reservation> memory =
+          slicedPlan.hasStages() ? Optional.empty() : task.tryReserveMore(sliceByteCount);
+      memory.ifPresent(_ -> service.countSplit());
+      return memory;
+    }
   }
 
-  private void evaluateSlice(
-      Evaluator evaluator, WindowRange windows, CoreJobs jobs, Consumer<WindowResult> consumer) {
-    for (long window = windows.start(); window < windows.end(); window++) {
-      jobs.yieldBeforeWindow();
-      WindowResult result = evaluator.evaluateWindow(window);
-      if (window == windows.start()) {
-        recordExecutor();
-      }
-      consumer.accept(result);
+  private WindowResult evaluateWindow(Evaluator sliceEvaluator, long window, long firstWindow) {
+    jobs.yieldBeforeWindow();
+    WindowResult result = sliceEvaluator.evaluateWindow(window);
+    if (window == firstWindow) {
+      recordExecutor();
     }
+    return result;
   }
 
   /** Runs once a window has been evaluated, because stages can give up before their first. */

@@ -52,6 +52,7 @@ final class InputTails implements StepInputs {
   /** The input flows of aggregates with joins, which can read any window within their max_age. */
   private final Map<Input, FlowRecording> flowRecordings = new HashMap<>();
 
+  private long calendarAgreementTime = Long.MAX_VALUE;
   private long lastRefreshNanos = System.nanoTime();
 
   private interface Tail {
@@ -159,6 +160,7 @@ final class InputTails implements StepInputs {
 
   private void pollTails(long asOfTime, BiConsumer<String, SegmentRef> appender) {
     while (!tails.values().stream().allMatch(tail -> tail.isComplete(asOfTime))) {
+      calendarAgreementTime = task.findCalendarAgreementTime();
       Map<String, CompletableFuture<List<SegmentRef>>> polls = new HashMap<>();
       tails.forEach((name, tail) -> {
         if (!tail.isComplete(asOfTime)) {
@@ -259,11 +261,14 @@ final class InputTails implements StepInputs {
 
     @Override
     public List<SegmentRef> pollSegments(long asOfTime) {
+      // Later windows can have been published with a calendar that this version lacks.
+      long lastWindow =
+          upstream.getSchedule().findLastSealedWindow(Math.max(asOfTime, calendarAgreementTime));
       List<Publication> publications =
           Futures.await(
               flows.readFlow(
                   upstream.getFlowId(),
-                  WindowRange.startingAt(nextWindow),
+                  new WindowRange(nextWindow, lastWindow + 1),
                   POLL_TIMEOUT,
                   /* includesEvicted= */ false));
       if (!publications.isEmpty()) {

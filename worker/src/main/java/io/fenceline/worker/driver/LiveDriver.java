@@ -193,6 +193,7 @@ public record LiveDriver(LiveInputs liveInputs, BatchDriver batchDriver, ReplayD
       window++;
     }
     window = Math.min(window, output.getLastWindow());
+    task.setAwaitedWindow(window);
     subscription.awaitTime(schedule.getAsOfTime(window));
     List<Manifest> manifests = liveInputs.getManifests(plan, window, Duration.ZERO);
     output.setLiveInputs(LiveInputs.describeInputs(manifests));
@@ -232,6 +233,7 @@ public record LiveDriver(LiveInputs liveInputs, BatchDriver batchDriver, ReplayD
   }
 
   static void checkCalendar(TaskContext task) {
+    task.pollCalendars();
     Plan plan = task.getPlan();
     TaskOutput output = task.getOutput();
     if (output.getNextNewWindow() <= plan.getSchedule().getLastWindow()) {
@@ -245,6 +247,7 @@ public record LiveDriver(LiveInputs liveInputs, BatchDriver batchDriver, ReplayD
       }
     }
     output.commitWindows();
+    task.requireCurrentCalendars();
     throw new FencelineException(
         ErrorCode.OUTSIDE_CALENDAR,
         "The stream has passed the last session of its calendar or of an input flow's. Extend that with 'fenceline calendar update', then use 'fenceline runs retry'");

@@ -7,6 +7,8 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import io.fenceline.cluster.HeapCaches;
 import io.fenceline.cluster.catalog.ManifestReader;
 import io.fenceline.core.ContentHash;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
 import io.fenceline.core.Futures;
 import io.fenceline.core.Times;
 import io.fenceline.core.memory.MemoryUse;
@@ -53,6 +55,7 @@ public final class ManifestRanges {
   }
 
   private final Function<ReadManifest, Manifest> catalog;
+  private final int maxRangeSegmentCount;
   private final Set<ContentHash> longDatasetIds = ConcurrentHashMap.newKeySet();
   private final Cache<Key, Entry> entries =
       HeapCaches.buildCache(
@@ -62,12 +65,20 @@ public final class ManifestRanges {
               .weigher((Key _, Entry entry) -> entry.getWeight()));
 
   public ManifestRanges(Function<ReadManifest, Manifest> catalog) {
+    this(catalog, Math.toIntExact(MemoryUse.SEGMENT_LISTING.getLimit() / SEGMENT_BYTE_COUNT));
+  }
+
+  ManifestRanges(Function<ReadManifest, Manifest> catalog, int maxRangeSegmentCount) {
     this.catalog = catalog;
+    this.maxRangeSegmentCount = maxRangeSegmentCount;
   }
 
   /**
    * Returns a range that covers (afterTime, throughTime]. It is one that {@code isFresh} accepts,
    * or else from a read that began during this call.
+   *
+   * @throws FencelineException {@code LIMIT_EXCEEDED} if it would not fit the heap, upon which a
+   *     task tries fewer windows
    */
   public Range getRange(
       ContentHash datasetId, long afterTime, long throughTime, Predicate<Range> isFresh) {
@@ -108,7 +119,14 @@ public final class ManifestRanges {
       longDatasetIds.add(datasetId);
       entries.invalidate(key);
     }
-    return loadRange(new Key(datasetId, filter), Integer.MAX_VALUE, isFresh);
+    Range range = loadRange(new Key(datasetId, filter), maxRangeSegmentCount, isFresh);
+    if (!range.manifest.isComplete()) {
+      throw new FencelineException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "The windows and their lookback read over %d segments of dataset '%s', which is all that this worker can list. Shorten the lookback, read a flow of the dataset's bars, or raise --worker-heap"
+              .formatted(maxRangeSegmentCount, range.manifest.dataset().name()));
+    }
+    return range;
   }
 
   private Range loadRange(Key key, int maxSegmentCount, Predicate<Range> isFresh) {

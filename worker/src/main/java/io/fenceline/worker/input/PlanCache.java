@@ -29,16 +29,9 @@ public final class PlanCache {
     return getFlow(flow).plan();
   }
 
-  /** The key is not the flow's id, which stays the same when its calendar changes. */
-  public CompiledFlow getFlow(FlowDescriptor flow) {
-    return flows.get(ContentHash.of(flow.definition()), _ -> compileFlow(flow));
-  }
-
   /** A worker of another release must not publish another plan's results under the flow's id. */
-  private CompiledFlow compileFlow(FlowDescriptor flow) {
-    FlowDefinition definition = FlowDefinition.decode(flow.definition());
-    CompiledFlow compiled =
-        FlowCompiler.compile(definition, definition::listCalendarChanges, scorers);
+  public CompiledFlow getFlow(FlowDescriptor flow) {
+    CompiledFlow compiled = compileFlow(flow.definition());
     Plan plan = compiled.plan();
     if (!plan.getFlowId().equals(flow.flowId())) {
       throw new FencelineException(
@@ -47,5 +40,15 @@ public final class PlanCache {
               .formatted(flow.flowId(), plan.getFlowId()));
     }
     return compiled;
+  }
+
+  /** The key is not the flow's id, which stays the same when its calendar changes. */
+  public CompiledFlow compileFlow(byte[] encodedDefinition) {
+    return flows.get(
+        ContentHash.of(encodedDefinition),
+        _ -> {
+          FlowDefinition definition = FlowDefinition.decode(encodedDefinition);
+          return FlowCompiler.compile(definition, definition::listCalendarChanges, scorers);
+        });
   }
 }

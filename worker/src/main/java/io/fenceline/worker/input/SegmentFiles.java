@@ -22,6 +22,7 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -140,24 +141,31 @@ final class SegmentFiles {
     try {
       // Another worker may have downloaded it during the wait.
       HostFile file = host.findFile(content.createKey());
-      return file == null
-          ? saveBytes(content.createKey(), downloader.apply(content))
-          : wrapHostFile(file);
+      return file == null ? saveBytes(content, downloader.apply(content)) : wrapHostFile(file);
     } finally {
       downloadBudget.releaseBytes(reservedByteCount);
     }
   }
 
-  private Copy saveBytes(CacheKey key, byte[] bytes) {
+  /**
+   * The host cache evicts segments before blocks. Scans would then download their parts again and
+   * again, which costs more than a write to the disk if the stores are on other hosts.
+   */
+  private Copy saveBytes(Content content, byte[] bytes) {
+    CacheKey key = content.createKey();
     MemorySegment memory = MemorySegment.ofArray(bytes);
-    HostFile file = host.writeFile(key, memory, 1);
-    return file != null
-        ? wrapHostFile(file)
-        : wrapOwnCopy(
-            key,
+    Supplier<Optional<Copy>> hostWrite =
+        () -> Optional.ofNullable(host.writeFile(key, memory, 1)).map(SegmentFiles::wrapHostFile);
+    Supplier<Optional<Copy>> diskWrite =
+        () ->
             disk.writeFile(key, memory, MappedCopy.computeChecksum(memory))
                 .flatMap(this::mapFile)
-                .orElseGet(() -> nativeCopies.addCopy(key, bytes)));
+                .map(copy -> wrapOwnCopy(key, copy));
+    Optional<Copy> copy =
+        content.part != null && host.hasOtherHosts()
+            ? diskWrite.get().or(hostWrite)
+            : hostWrite.get().or(diskWrite);
+    return copy.orElseGet(() -> wrapOwnCopy(key, nativeCopies.addCopy(key, bytes)));
   }
 
   private Optional<MappedCopy> mapFile(CachedFile file) {

@@ -88,7 +88,7 @@ public final class LiveInputs implements AutoCloseable {
             new StepBudget(pool.getLimit() / 2),
             new LagHistograms(context.getMetrics()),
             createPool("live-step", threadCount),
-            createPool("live-load", Math.ceilDiv(threadCount, 2)),
+            createPool("live-load", threadCount),
             new Semaphore(MAX_LOAD_COUNT, true),
             mirrors::get);
     partitions = new PartitionService(context.getRouter(), services, plans);

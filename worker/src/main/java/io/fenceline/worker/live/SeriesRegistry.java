@@ -102,13 +102,27 @@ final class SeriesRegistry {
   }
 
   /** Returns the merged demand of each series that has not failed. */
+  Map<Series, Demand> mergeRequestedDemands() {
+    Map<Series, Demand> merged = new LinkedHashMap<>();
+    for (Registration registration : registrations.values()) {
+      if (registration.hosted.failure == null) {
+        merged.merge(registration.hosted.series, registration.demand, Demand::merge);
+      }
+    }
+    return merged;
+  }
+
+  /**
+   * Returns what an aggregator should compute. The series of a scan get its longest horizon, which
+   * it revises anyway, so few of the streams that join need another aggregator.
+   */
   Map<Series, Demand> getDemands() {
     if (demands == null) {
-      Map<Series, Demand> merged = new LinkedHashMap<>();
-      for (Registration registration : registrations.values()) {
-        if (registration.hosted.failure == null) {
-          merged.merge(registration.hosted.series, registration.demand, Demand::merge);
-        }
+      Map<Series, Demand> merged = mergeRequestedDemands();
+      for (List<Series> scan : Series.groupByScan(merged)) {
+        int horizon = scan.stream().map(merged::get).mapToInt(Demand::horizon).max().orElseThrow();
+        scan.forEach(
+            series -> merged.computeIfPresent(series, (_, old) -> new Demand(old.keys(), horizon)));
       }
       demands = merged;
     }

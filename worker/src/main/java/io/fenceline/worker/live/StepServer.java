@@ -6,6 +6,7 @@ import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Times;
+import io.fenceline.engine.bars.live.AggregatorContext;
 import io.fenceline.engine.bars.live.BarUpdate;
 import io.fenceline.engine.bars.live.Demand;
 import io.fenceline.engine.bars.live.PastSteps;
@@ -22,7 +23,6 @@ import io.fenceline.worker.live.PartitionProtocol.StepRange;
 import io.fenceline.worker.live.SeriesRegistry.Registration;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -207,13 +207,16 @@ record StepServer(PartitionHost host, Interest interest) {
     return steps;
   }
 
-  /** Computes the range, and the missing lookbacks of the other series that read the same rows. */
+  /**
+   * Computes the range, and the missing lookbacks of the other series that read the same rows. All
+   * start at the same bar, since loading the rows is most of the cost.
+   */
   private CompletableFuture<?> startComputation(HostedSeries hosted, StepRange range) {
-    Map<Series, Demand> allDemands = host.registry.getDemands();
+    Map<Series, Demand> allDemands = host.registry.mergeRequestedDemands();
     long windowBar = Math.max(range.firstStep(), range.windowBar());
     int maxHorizon = Math.max(range.lookback(), MAX_EXTENDED_HORIZON);
     Map<Series, Demand> demands = new HashMap<>();
-    Map<Series, Long> firstBars = new HashMap<>();
+    long firstBar = Long.MAX_VALUE;
     List<HostedSeries> group = new ArrayList<>();
     for (List<Series> scan : Series.groupByScan(allDemands)) {
       for (Series series : scan.contains(hosted.series) ? scan : List.<Series>of()) {
@@ -226,7 +229,8 @@ record StepServer(PartitionHost host, Interest interest) {
           // One computation serves all the streams that are waiting, whenever they joined.
           long unreadStep =
               Math.max(member.findUnreadStep(), windowBar - horizon - MAX_EXTENDED_HORIZON);
-          firstBars.put(series, Math.min(unreadStep, windowBar - horizon - MARGIN_STEP_COUNT));
+          firstBar =
+              Math.min(firstBar, Math.min(unreadStep, windowBar - horizon - MARGIN_STEP_COUNT));
           demands.put(series, new Demand(demand.keys(), 0));
           group.add(member);
         }
@@ -241,25 +245,34 @@ record StepServer(PartitionHost host, Interest interest) {
     var computation = new CompletableFuture<Boolean>();
     group.forEach(member -> member.pastSteps = computation.exceptionally(_ -> true));
     hosted.pastSteps = computation;
+    long sharedFirstBar = firstBar;
     Thread.ofPlatform()
         .daemon()
         .name("live-past-steps")
-        .start(() -> computePastSteps(loader, firstBars, group, computation));
+        .start(() -> computePastSteps(loader, sharedFirstBar, group, computation));
     return computation;
   }
 
-  /** Tells whether a series' log has all that its streams read for {@code windowBar}. */
+  /**
+   * Tells whether a series' log has all that its streams read for {@code windowBar}, or can copy it
+   * from this worker's mirror.
+   */
   private boolean hasLookback(HostedSeries hosted, Demand demand, long windowBar, long lastStep) {
+    FeedMirror mirror = host.services.mirrorsByFeedId().apply(host.id.feedId());
+    StepLog<BarUpdate> source =
+        mirror == null ? null : mirror.findLog(hosted.series, host.id.keys());
     long firstStep = windowBar - host.registry.findRetainedStepCount(hosted);
     return LongStream.rangeClosed(Math.min(firstStep, lastStep), lastStep)
-        .allMatch(step ->
-            hosted.log.findEntry(step, Math.max(firstStep, step - demand.horizon()), demand.keys())
-                != null);
+        .allMatch(step -> {
+          long minBar = Math.max(firstStep, step - demand.horizon());
+          return hosted.log.findEntry(step, minBar, demand.keys()) != null
+              || (source != null && source.findEntry(step, minBar, demand.keys()) != null);
+        });
   }
 
   private void computePastSteps(
       RecordingLoader loader,
-      Map<Series, Long> firstBars,
+      long firstBar,
       List<HostedSeries> group,
       CompletableFuture<Boolean> computation) {
     HostServices services = host.services;
@@ -267,32 +280,31 @@ record StepServer(PartitionHost host, Interest interest) {
     long startNanos = System.nanoTime();
     try (var allocator = services.memory().openAllocator()) {
       RecordingLoader.Loaded loaded =
-          loader.loadRecordings(
-              firstBars.entrySet().stream()
-                  .mapToLong(entry -> entry.getKey().getBarStart(entry.getValue()))
-                  .min()
-                  .orElseThrow());
+          loader.loadRecordings(group.getFirst().series.getBarStart(firstBar));
       InputState inputs = LiveInputs.describeInputs(loaded.manifests());
-      Map<Series, HostedSeries> targets = new HashMap<>();
-      group.forEach(member -> targets.put(member.series, member));
-      PastSteps.computeSteps(
-          services.createContext(host.keys, allocator, services.loadPool()),
-          loader.demands(),
-          series -> requireNonNull(firstBars.get(series)),
-          loaded.recordings(),
-          loaded.getFrontier(),
-          (series, update) -> {
-            HostedSeries target = requireNonNull(targets.get(series));
-            target.log.pinEntries();
-            target.addUpdate(update, requireNonNull(loader.demands().get(series)).keys(), inputs);
-          });
+      AggregatorContext context = services.createContext(host.keys, allocator, services.loadPool());
+      long foldStartNanos = System.nanoTime();
+      Map<Series, List<BarUpdate>> updates =
+          PastSteps.computeSteps(
+              context, loader.demands(), _ -> firstBar, loaded.recordings(), loaded.getFrontier());
+      List<Runnable> encodings = new ArrayList<>();
+      for (HostedSeries member : group) {
+        Set<String> keys = requireNonNull(loader.demands().get(member.series)).keys();
+        encodings.add(() -> {
+          for (BarUpdate update : updates.getOrDefault(member.series, List.of())) {
+            member.log.pinEntries();
+            member.addUpdate(update, keys, inputs);
+          }
+        });
+      }
+      context.taskRunner().accept(encodings);
       LOGGER.info(
-          "Folded {} past steps of {} series of partition {} in {} ms",
-          group.getFirst().series.findNextStep(loaded.getFrontier())
-              - Collections.min(firstBars.values()),
+          "Folded {} past steps of {} series of partition {} in {} ms, after {} ms of downloads",
+          group.getFirst().series.findNextStep(loaded.getFrontier()) - firstBar,
           group.size(),
           host.id,
-          (System.nanoTime() - startNanos) / Times.MILLISECOND);
+          (System.nanoTime() - foldStartNanos) / Times.MILLISECOND,
+          (foldStartNanos - startNanos) / Times.MILLISECOND);
       computation.complete(true);
     } catch (RuntimeException | Error e) {
       loader.invalidateManifests();

@@ -21,9 +21,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A worker's copies of the segments for which the {@link HostCache} has no room, in files that
- * outlive the process. Nothing is synced, because each file is verified when it is read. The cache
- * shrinks as the disk fills. Thread-safe.
+ * A worker's copies of the segments that are not in the {@link HostCache}, in files that outlive
+ * the process. Nothing is synced, because each file is verified when it is read. The cache shrinks
+ * as the disk fills. Thread-safe.
  */
 public final class DiskCache {
   private static final Logger LOGGER = LoggerFactory.getLogger(DiskCache.class);

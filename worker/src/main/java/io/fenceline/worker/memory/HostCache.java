@@ -34,7 +34,7 @@ public final class HostCache implements AutoCloseable {
 
   private static final long EXPIRY_INTERVAL_MILLIS = 5_000;
 
-  /** Only files in use take more than this fraction of the limit. */
+  /** In a cluster on one host, only files in use take more than this fraction of the limit. */
   private static final int SOFT_LIMIT_DIVISOR = 4;
 
   /** A mapping counts as at least this fraction of the limit, which bounds their number. */
@@ -47,13 +47,15 @@ public final class HostCache implements AutoCloseable {
    * @param incarnation identifies this worker to the others
    * @param spaceMeter measures the memory that the directory's file system can take
    * @param clock the wall time in milliseconds
+   * @param hasOtherHosts whether a file that it has deleted must cross the network again
    */
   public record Settings(
       Path path,
       long maxByteCount,
       long incarnation,
       Supplier<DiskSpace> spaceMeter,
-      LongSupplier clock) {}
+      LongSupplier clock,
+      boolean hasOtherHosts) {}
 
   private final Settings settings;
   private final Map<CacheKey, HostFile> mappedFiles = new ConcurrentHashMap<>();
@@ -116,6 +118,10 @@ public final class HostCache implements AutoCloseable {
       current.deleteFile(key.getHostFileName());
       return null;
     }
+  }
+
+  public boolean hasOtherHosts() {
+    return settings.hasOtherHosts;
   }
 
   public boolean containsFile(CacheKey key) {
@@ -278,7 +284,8 @@ public final class HostCache implements AutoCloseable {
         limit = Math.clamp(index.getByteCount() + allowance, 0, settings.maxByteCount);
         if (Math.abs(getMillis() - expiryMillis) >= EXPIRY_INTERVAL_MILLIS) {
           expiryMillis = getMillis();
-          index.expireFiles(current, settings.maxByteCount / SOFT_LIMIT_DIVISOR, expiryMillis);
+          int divisor = settings.hasOtherHosts ? 1 : SOFT_LIMIT_DIVISOR;
+          index.expireFiles(current, settings.maxByteCount / divisor, expiryMillis);
         }
         index.evictFiles(current, limit - neededByteCount, getMillis());
         listedByteCount = index.getByteCount();

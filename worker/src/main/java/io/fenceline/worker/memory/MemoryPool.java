@@ -12,7 +12,9 @@ import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -117,9 +119,10 @@ public final class MemoryPool implements AutoCloseable {
    * free memory, and no more than the share of its {@code use}, so that it does not wait for them.
    */
   public synchronized long getAffordableByteCount(Use use) {
-    long shareByteCount =
-        use.isLong() ? -computeLongExcess(use, 0, computeFreeBytes(false, true)) : capacity;
-    return Math.max(0, Math.min(computeFreeBytes(false, false) / 2, shareByteCount));
+    long researchByteCount = computeFreeBytes(false, true);
+    long freeByteCount = computeFreeBytes(false, false) + computeOverdraft(use, researchByteCount);
+    long shareByteCount = use.isLong() ? -computeLongExcess(use, 0, researchByteCount) : capacity;
+    return Math.max(0, Math.min(freeByteCount / 2, shareByteCount));
   }
 
   /** Returns the time during which any request has waited. */
@@ -151,6 +154,19 @@ public final class MemoryPool implements AutoCloseable {
 
     public long getAffordableByteCount() {
       return MemoryPool.this.getAffordableByteCount(use);
+    }
+
+    /** Returns another reservation for the same use, if that is affordable at once. */
+    public Optional<Reservation> tryReserveMore(long extraByteCount) {
+      synchronized (MemoryPool.this) {
+        var extra = new Reservation(use, name);
+        if (extraByteCount <= getAffordableByteCount()
+            && extra.requestGrowth(extraByteCount).state() == Future.State.SUCCESS) {
+          return Optional.of(extra);
+        }
+        extra.close();
+        return Optional.empty();
+      }
     }
 
     /** Blocks until {@link #requestGrowth} is granted. */

@@ -37,7 +37,8 @@ public final class WorkerMemory implements AutoCloseable {
                 options.getHostCacheByteCount(),
                 context.getNodeInfo().incarnation(),
                 () -> HostDirectory.measureSpace(hostPath),
-                System::currentTimeMillis));
+                System::currentTimeMillis,
+                options.hasOtherHosts()));
 
     diskCache =
         new DiskCache(

@@ -108,6 +108,11 @@ final class EarlyAttempt implements TaskAttempt {
   }
 
   @Override
+  public void recordFallback() {
+    callOrDefer(TaskAttempt::recordFallback);
+  }
+
+  @Override
   public void recordStages() {
     callOrDefer(TaskAttempt::recordStages);
   }

@@ -102,6 +102,11 @@ final class LeasedAttempt implements TaskAttempt {
   }
 
   @Override
+  public void recordFallback() {
+    committer.recordFallback();
+  }
+
+  @Override
   public void recordStages() {
     committer.recordStages();
   }

@@ -2,6 +2,7 @@ package io.fenceline.worker.session;
 
 import io.fenceline.protocol.gate.Assignment;
 import io.fenceline.protocol.gate.WorkerCapacity;
+import io.fenceline.worker.task.CorePool;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -38,8 +39,22 @@ final class WarmUpTasks {
             endedTaskCount.increment();
             slots.release();
           });
-      executor.accept(new WarmUpAttempt(completed, completion));
+      executor.accept(new WarmUpAttempt(rankAsLong(completed), completion));
     }
+  }
+
+  /** Nobody waits for a copy, whose slow code must not take the cores of short runs. */
+  private static Assignment rankAsLong(Assignment task) {
+    return new Assignment(
+        task.lease(),
+        task.kind(),
+        task.run(),
+        task.windows(),
+        task.isPublished(),
+        task.attemptIndex(),
+        Math.max(task.workNanos(), CorePool.Use.LONG.workNanos()),
+        task.sliceCount(),
+        task.threadCount());
   }
 
   long getEndedTaskCount() {

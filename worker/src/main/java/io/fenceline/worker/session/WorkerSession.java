@@ -98,6 +98,7 @@ public final class WorkerSession implements AutoCloseable {
   public static WorkerSession start(
       NodeContext context, Supplier<WorkerCapacity> capacity, Consumer<TaskAttempt> executor) {
     var session = new WorkerSession(context, capacity, executor);
+    context.getGroupClient().setIdleCheck(session::isIdleSpare);
     session.loops.add(
         PeriodicTask.start("directive-poll", POLL_RETRY_INTERVAL, session::pollDirectives));
     // Hashing and TLS can occupy all carriers of virtual threads for longer than a report timeout.

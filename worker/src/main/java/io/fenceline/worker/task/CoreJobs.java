@@ -68,11 +68,31 @@ public final class CoreJobs implements JobRunner, AutoCloseable {
 
   @Override
   public void runJobs(int jobCount, IntConsumer job) {
+    runJobs(jobCount, job, idleHelpers);
+  }
+
+  /** Returns whether the host has a core for {@link #runWithExtraThread}. */
+  public boolean canAddThread() {
+    return cores.hasSpareCore(owner.use.get());
+  }
+
+  /** Runs {@code first} on this thread, and {@code second} on one beyond the thread count. */
+  public void runWithExtraThread(Runnable first, Runnable second) {
+    runJobs(2, index -> (index == 0 ? first : second).run(), new Semaphore(1));
+  }
+
+  private void runJobs(int jobCount, IntConsumer job, Semaphore helperPermits) {
     Helper caller = helpers.get(Thread.currentThread());
     var batch = new JobBatch(jobCount, job, () -> caller != null && caller.isAborted());
     int index = batch.takeJob();
-    for (int count = 1; count < jobCount && idleHelpers.tryAcquire(); count++) {
-      threads.execute(() -> new Helper(batch).run());
+    for (int count = 1; count < jobCount && helperPermits.tryAcquire(); count++) {
+      threads.execute(() -> {
+        try {
+          new Helper(batch).run();
+        } finally {
+          helperPermits.release();
+        }
+      });
     }
     for (; index != JobBatch.NO_JOB; index = batch.takeJob()) {
       batch.runJob(index, () -> {});
@@ -160,7 +180,6 @@ public final class CoreJobs implements JobRunner, AutoCloseable {
         // Other threads took the last job while this one waited for a core.
       } finally {
         helpers.remove(Thread.currentThread());
-        idleHelpers.release();
       }
     }
 

@@ -1,16 +1,15 @@
 package io.fenceline.worker.task;
 
-import io.fenceline.cluster.CpuMeter;
 import io.fenceline.core.Times;
 import io.fenceline.core.trace.Phase;
 import io.fenceline.core.trace.PhaseTimes;
 import io.fenceline.core.trace.Trace;
 import io.fenceline.protocol.gate.RunSpec;
 import java.util.Comparator;
-import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -21,24 +20,33 @@ import org.jspecify.annotations.Nullable;
  * Gives long runs the cores that the host's other work leaves, the smallest run first. Thread
  * priorities alone would fill the kernel's run queues, which delays safepoints.
  *
- * <p>It counts the threads of short runs. It notices all other load, also that of other processes,
- * by the host's idle time. So the workers of a host share no state, and one that is killed or
- * paused holds no core. Thread-safe.
+ * <p>The workers of a host see each other's threads through {@link HostCores}. So a short run takes
+ * the cores of any worker's long runs within a window, and the order of long runs is the host's.
+ * Thread-safe.
  */
 public final class CorePool {
   private static final long QUANTUM_NANOS = 20 * Times.MILLISECOND;
-  private static final long ADJUSTMENT_INTERVAL_NANOS = 50 * Times.MILLISECOND;
+  private static final long MEASUREMENT_INTERVAL_NANOS = 40 * Times.MILLISECOND;
 
-  /** The part of the host that long runs leave idle, so that a thread that wakes finds a core. */
-  private static final double TARGET_IDLE_FRACTION = 0.1;
-
-  /** The part of the limit that an interval without idle time removes. */
-  private static final double MAX_DECREASE_FRACTION = 0.2;
+  /**
+   * The part of the host that long runs leave idle beside short ones, whose threads need idle
+   * cores.
+   */
+  private static final double TARGET_IDLE_FRACTION = 0.125;
 
   /**
    * The part of the worker's cores that long runs get on a saturated host, so that none starves.
    */
   private static final double MIN_LONG_SHARE = 0.125;
+
+  /** The part of the host for which runs compete even with other load, such as compilers. */
+  private static final double MIN_HOST_SHARE = 0.5;
+
+  /** The part of the recent time for which short runs may take that share too. */
+  private static final double MAX_STARVED_FRACTION = 0.25;
+
+  /** The time over which {@link #starvedFraction} is averaged. */
+  private static final double STARVED_FRACTION_NANOS = 5 * Times.SECOND;
 
   /** The runnable time over which {@link #cpuFraction} is averaged. */
   private static final double CPU_FRACTION_NANOS = 2 * Times.SECOND;
@@ -73,10 +81,10 @@ public final class CorePool {
   private record Waiter(long dueNanos, long sequence, CompletableFuture<Boolean> grant) {}
 
   private final int slotCount;
-  private final int maxCoreCount;
+  private final HostCores host;
   private final LongSupplier clock;
   private final Supplier<PhaseTimes> threadTimes;
-  private final Supplier<Optional<CpuMeter.Usage>> hostUsage;
+  private final Executor pollScheduler;
   private final BooleanSupplier hasStreams;
   private final Queue<Waiter> waiters =
       new PriorityQueue<>(
@@ -86,14 +94,15 @@ public final class CorePool {
   private long requestCount;
   private long grantCount;
 
-  /** The threads of short and long runs that leave the host its idle time. */
-  private double unsaturatedCoreCount;
+  /** The part of the recent time in which long runs have waited with less than their share. */
+  private double starvedFraction;
 
   /** The part of their runnable time in which the threads of long runs have recently run. */
   private double cpuFraction = 1;
 
-  private long nextAdjustmentNanos;
+  private long measurementNanos;
   private long lastShortNanos;
+  private boolean isPollScheduled;
   private volatile boolean isOverLimit;
 
   /** One thread's use of a core. Its holder must not wait for other work of a long run. */
@@ -123,10 +132,7 @@ public final class CorePool {
       }
 
       Use nextUse = use.get();
-      if (!nextUse.isShort()) {
-        adjustLimit();
-      }
-      PhaseTimes times = readLongTimes();
+      PhaseTimes times = readRunningTimes();
       synchronized (CorePool.this) {
         releaseCore(times);
         isShort = nextUse.isShort();
@@ -138,26 +144,29 @@ public final class CorePool {
       }
       isRunning = true;
       startNanos = clock.getAsLong();
-      startTimes = readLongTimes();
+      startTimes = threadTimes.get();
     }
 
     @Override
     public void close() {
-      PhaseTimes times = readLongTimes();
+      PhaseTimes times = readRunningTimes();
       synchronized (CorePool.this) {
         releaseCore(times);
         grantFreeCores();
       }
     }
 
-    private PhaseTimes readLongTimes() {
-      return isRunning && !isShort ? threadTimes.get() : PhaseTimes.EMPTY;
+    private PhaseTimes readRunningTimes() {
+      return isRunning ? threadTimes.get() : PhaseTimes.EMPTY;
     }
 
     private void releaseCore(PhaseTimes times) {
       if (grant == null) {
         return;
       }
+      // A stream's trace restarts at each commit.
+      long cpuNanos = isRunning ? Math.max(0, times.getWorkNanos() - startTimes.getWorkNanos()) : 0;
+      host.addCpuTime(cpuNanos);
       if (isShort) {
         shortCount--;
         lastShortNanos = clock.getAsLong();
@@ -165,9 +174,7 @@ public final class CorePool {
         waiters.removeIf(each -> each.grant().isCancelled());
       } else {
         if (isRunning) {
-          addSample(
-              times.getWorkNanos() - startTimes.getWorkNanos(),
-              times.getNanos(Phase.CORES) - startTimes.getNanos(Phase.CORES));
+          addSample(cpuNanos, times.getNanos(Phase.CORES) - startTimes.getNanos(Phase.CORES));
         }
         longCount--;
       }
@@ -177,31 +184,43 @@ public final class CorePool {
   }
 
   /**
-   * Creates the pool of a worker whose share of the host is {@code slotCount} cores, and which may
-   * use up to {@code maxCoreCount}. {@code threadTimes} reads the calling thread's trace. Without
-   * {@code hostUsage}, it keeps to its share.
+   * Creates the pool of a worker whose share of {@code host} is {@code slotCount} cores. {@code
+   * threadTimes} reads the calling thread's trace. {@code pollScheduler} runs a task after a delay.
    */
   public CorePool(
       int slotCount,
-      int maxCoreCount,
+      HostCores host,
       LongSupplier clock,
       Supplier<PhaseTimes> threadTimes,
-      Supplier<Optional<CpuMeter.Usage>> hostUsage,
+      Executor pollScheduler,
       BooleanSupplier hasStreams) {
     this.slotCount = slotCount;
-    this.maxCoreCount = maxCoreCount;
+    this.host = host;
     this.clock = clock;
     this.threadTimes = threadTimes;
-    this.hostUsage = hostUsage;
+    this.pollScheduler = pollScheduler;
     this.hasStreams = hasStreams;
-    nextAdjustmentNanos = clock.getAsLong();
-    unsaturatedCoreCount = slotCount;
-    lastShortNanos = clock.getAsLong() - IDLE_NANOS;
+    measurementNanos = clock.getAsLong();
+    lastShortNanos = measurementNanos - IDLE_NANOS;
   }
 
   /** {@code waiter} returns once a future has succeeded. A long run needs a traced thread. */
   public Permit openPermit(Supplier<Use> use, Consumer<CompletableFuture<?>> waiter) {
     return new Permit(use, waiter);
+  }
+
+  /**
+   * Returns whether a run should repeat work to use a further core. A short run may displace longer
+   * ones for that, and a medium run needs an idle core.
+   */
+  synchronized boolean hasSpareCore(Use use) {
+    long nowNanos = clock.getAsLong();
+    measureLoad(nowNanos);
+    HostCores.PeerLoad peers = host.readPeerLoad(HostCores.NO_WAITER, nowNanos);
+    int threadCount =
+        shortCount + peers.shortCount() + (use.isShort() ? 0 : longCount + peers.longCount());
+    return use.workNanos() <= (long) RunSpec.MAX_MEDIUM_RUN_NANOS
+        && threadCount < host.computeThreadLimit(TARGET_IDLE_FRACTION);
   }
 
   /** Returns a count that grows while any thread of a long run gets a core. */
@@ -229,47 +248,67 @@ public final class CorePool {
     }
   }
 
-  /** An additive increase and a multiplicative decrease give a host's workers equal shares. */
-  private void adjustLimit() {
-    synchronized (this) {
-      if (clock.getAsLong() - nextAdjustmentNanos < 0) {
-        return;
-      }
-      nextAdjustmentNanos = clock.getAsLong() + ADJUSTMENT_INTERVAL_NANOS;
-    }
-    hostUsage.get().ifPresent(usage -> applyIdleFraction(usage.idleFraction()));
-  }
-
-  private synchronized void applyIdleFraction(double idleFraction) {
-    double surplus = idleFraction - TARGET_IDLE_FRACTION;
-    double change =
-        surplus < 0
-            ? unsaturatedCoreCount * MAX_DECREASE_FRACTION * surplus / TARGET_IDLE_FRACTION
-            : slotCount * surplus;
-    // A limit that no thread waits for does not grow beyond the worker's share.
-    double maxCount = waiters.isEmpty() ? Math.max(slotCount, unsaturatedCoreCount) : maxCoreCount;
-    unsaturatedCoreCount = Math.clamp(unsaturatedCoreCount + change, 1, maxCount);
+  /** Runs only while long runs have threads. */
+  private synchronized void pollHost() {
+    measureLoad(clock.getAsLong());
+    isPollScheduled = false;
+    grantFreeCores();
   }
 
   private void grantFreeCores() {
-    int limit = computeLongLimit();
-    while (!waiters.isEmpty() && longCount < limit) {
+    long nowNanos = clock.getAsLong();
+    if (longCount > 0 || !waiters.isEmpty()) {
+      if (!isPollScheduled) {
+        measureLoad(nowNanos);
+        isPollScheduled = true;
+        pollScheduler.execute(this::pollHost);
+      }
+      grantLongCores(nowNanos);
+    }
+    host.publishLoad(shortCount, longCount, getFirstDueNanos(), nowNanos);
+  }
+
+  private void measureLoad(long nowNanos) {
+    long elapsedNanos = nowNanos - measurementNanos;
+    if (elapsedNanos >= MEASUREMENT_INTERVAL_NANOS) {
+      measurementNanos = nowNanos;
+      host.measureOtherLoad(nowNanos);
+      double weight = Math.min(1, elapsedNanos / STARVED_FRACTION_NANOS);
+      boolean isStarved = isPollScheduled && !waiters.isEmpty() && longCount < countShareThreads();
+      starvedFraction += weight * ((isStarved ? 1 : 0) - starvedFraction);
+    }
+  }
+
+  private void grantLongCores(long nowNanos) {
+    while (true) {
+      HostCores.PeerLoad peers = host.readPeerLoad(getFirstDueNanos(), nowNanos);
+      int hostShortCount = shortCount + peers.shortCount();
+      lastShortNanos = hostShortCount > 0 ? nowNanos : lastShortNanos;
+      boolean hasOtherWork = nowNanos - lastShortNanos < IDLE_NANOS || hasStreams.getAsBoolean();
+      boolean yieldsShare = hostShortCount > 0 && starvedFraction < MAX_STARVED_FRACTION;
+      int minCount = !hasOtherWork ? slotCount : yieldsShare ? 0 : countShareThreads();
+      int hostLimit =
+          Math.max(
+              host.computeThreadLimit(hostShortCount > 0 ? TARGET_IDLE_FRACTION : 0),
+              (int) (MIN_HOST_SHARE * host.getCoreCount()));
+      int maxCount = hostLimit - hostShortCount - peers.longCount();
+      if (waiters.isEmpty()
+          || longCount >= Math.max(minCount, maxCount - peers.earlierWaiterCount())) {
+        isOverLimit = longCount > Math.max(minCount, maxCount);
+        return;
+      }
       longCount++;
       grantCount++;
       waiters.remove().grant().complete(true);
     }
-    isOverLimit = longCount > limit;
   }
 
-  private int computeLongLimit() {
-    boolean hasOtherWork =
-        shortCount > 0
-            || clock.getAsLong() - lastShortNanos < IDLE_NANOS
-            || hasStreams.getAsBoolean();
-    int minCount =
-        hasOtherWork
-            ? Math.clamp(Math.round(MIN_LONG_SHARE * slotCount / cpuFraction), 1, slotCount)
-            : slotCount;
-    return Math.max(minCount, (int) unsaturatedCoreCount - shortCount);
+  /** Returns the threads that give long runs their least share of the CPU time. */
+  private int countShareThreads() {
+    return Math.clamp(Math.round(MIN_LONG_SHARE * slotCount / cpuFraction), 1, slotCount);
+  }
+
+  private long getFirstDueNanos() {
+    return waiters.isEmpty() ? HostCores.NO_WAITER : waiters.element().dueNanos();
   }
 }

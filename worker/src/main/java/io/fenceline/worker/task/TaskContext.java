@@ -10,6 +10,7 @@ import io.fenceline.flow.plan.Plan;
 import io.fenceline.protocol.gate.RunSpec;
 import io.fenceline.worker.memory.MemoryPool;
 import io.fenceline.worker.session.TaskAttempt;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -31,6 +32,8 @@ public final class TaskContext {
   private final MemoryPool.Reservation reservation;
   private final Thread thread = Thread.currentThread();
 
+  private long awaitedWindow = Long.MIN_VALUE;
+  private boolean isIdleStandby;
   private int reservedKeyCount = -1;
   private long stateByteCount;
   private long stepByteCount;
@@ -48,10 +51,49 @@ public final class TaskContext {
     return flow.getPlan();
   }
 
-  /** Moves to the newest calendars, and forgets the states, which may be of a stale window. */
+  /** Moves to the newest calendars. It keeps the states, unless a change can have altered them. */
   public void reloadFlow() {
+    Plan plan = getPlan();
+    if (plan.hasStates()) {
+      long window = states.getCheckpoint(plan).window();
+      if (window < plan.getStartWindow()
+          || !flow.isFixed(plan.getSchedule().getWindowEnd(window))) {
+        states.reset();
+      }
+    }
+    awaitedWindow = Long.MIN_VALUE;
     flow.reload();
-    states.reset();
+  }
+
+  /** Throws {@link TaskFlow.CalendarChangedException} if a stream's next window needs a reload. */
+  public void pollCalendars() {
+    if (flow.needsPolling()) {
+      // An idle standby has no cursor, and must not keep the hosts of an old version running.
+      long window =
+          isIdleStandby
+              ? getPlan().getSchedule().findLastSealedWindow(flow.getClock().getWallNanos()) + 1
+              : awaitedWindow;
+      flow.pollCalendars(Math.max(output.getNextWindow(), window));
+    }
+  }
+
+  /** Throws {@link TaskFlow.CalendarChangedException} if a stream's calendars have changed. */
+  public void requireCurrentCalendars() {
+    if (flow.needsPolling()) {
+      flow.requireCurrent();
+    }
+  }
+
+  /** Returns the time after which a known change can have altered windows, or the maximum. */
+  public long findCalendarAgreementTime() {
+    return flow.findAgreementTime();
+  }
+
+  /**
+   * Tells {@link #pollCalendars} that the stream publishes nothing before {@code window} is due.
+   */
+  public void setAwaitedWindow(long window) {
+    awaitedWindow = window;
   }
 
   public RunSpec getRun() {
@@ -105,6 +147,10 @@ public final class TaskContext {
 
   public void addInputTime(long nanos) {
     attempt.addInputTime(nanos);
+  }
+
+  public void recordFallback() {
+    attempt.recordFallback();
   }
 
   public void recordStages() {
@@ -165,6 +211,11 @@ public final class TaskContext {
     return reservation.getAffordableByteCount();
   }
 
+  /** Reserves the memory of a further thread, without waiting. Any thread may call it. */
+  public Optional<MemoryPool.Reservation> tryReserveMore(long byteCount) {
+    return reservation.tryReserveMore(byteCount);
+  }
+
   private void awaitReservation() {
     try (var _ = Trace.enterPhase(Phase.MEMORY)) {
       CompletableFuture<?> grant = reservation.requestGrowth(stateByteCount + stepByteCount);
@@ -223,7 +274,12 @@ public final class TaskContext {
    */
   public void idleUntilPromotion() {
     await(reservation.requestGrowth(getRun().flow().cost().getStandbyMemoryBytes()));
-    idleUntil(attempt.getLeaseStart());
+    isIdleStandby = true;
+    try {
+      idleUntil(attempt.getLeaseStart());
+    } finally {
+      isIdleStandby = false;
+    }
     output.rewindTo(attempt.getLeaseStart().join());
   }
 
@@ -257,9 +313,7 @@ public final class TaskContext {
 
   private void parkThread(long timeoutNanos) {
     output.checkNotCancelled();
-    if (flow.needsPolling()) {
-      flow.pollCalendars(output.getNextWindow());
-    }
+    pollCalendars();
     LockSupport.parkNanos(
         flow.needsPolling()
             ? Math.min(timeoutNanos, CalendarClient.MAX_AGE.toNanos())

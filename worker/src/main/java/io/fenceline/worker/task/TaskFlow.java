@@ -20,7 +20,8 @@ import java.util.Map;
 
 /**
  * An attempt's flow under one version of its calendars, which it fixes before each window is
- * published. Confined to the task's thread.
+ * published. A stream keeps its version until it reaches the time that was fixed at the next
+ * change, so frequent changes cannot keep it from publishing. Confined to the task's thread.
  */
 public final class TaskFlow {
   /** A stream fixes its calendars this far ahead, so that no window waits for the catalog. */
@@ -110,25 +111,56 @@ public final class TaskFlow {
     boolean isFixed =
         changesByKey.keySet().stream()
             .allMatch(key -> calendars.getCachedState(key).fixedTime() >= windowEnd);
-    if (!fixCalendars(isFixed ? windowEnd : findLeadTime(windowEnd))) {
+    if ((findAgreementTime() < Long.MAX_VALUE
+            || !fixCalendars(isFixed ? windowEnd : findLeadTime(windowEnd)))
+        && !isFixed(windowEnd)) {
       throw new CalendarChangedException();
     }
   }
 
-  /** Throws {@link CalendarChangedException} soon after a change, and never blocks. */
+  /** Tells whether no change has altered, or can alter, a window that ends then. */
+  boolean isFixed(long windowEnd) {
+    if (windowEnd > fixedTime) {
+      fixedTime = Math.max(fixedTime, calendars.findFixedTime(changesByKey));
+    }
+    return windowEnd <= fixedTime;
+  }
+
+  /** Throws {@link CalendarChangedException} if a calendar has changed, at whatever time. */
+  void requireCurrent() {
+    if (!calendars.isCurrent(changesByKey)) {
+      throw new CalendarChangedException();
+    }
+  }
+
+  /** Returns the time after which a known change can have altered windows, or the maximum. */
+  long findAgreementTime() {
+    return changesByKey.entrySet().stream()
+        .mapToLong(
+            entry -> calendars.getCachedState(entry.getKey()).findAgreementTime(entry.getValue()))
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+
+  /**
+   * Throws {@link CalendarChangedException} soon after a change that can alter {@code nextWindow}
+   * or the input windows that it awaits. Never blocks.
+   */
   void pollCalendars(long nextWindow) {
     Schedule schedule = plan.getSchedule();
+    long asOfTime =
+        nextWindow > schedule.getLastWindow() ? Long.MAX_VALUE : schedule.getAsOfTime(nextWindow);
+    if (asOfTime > findAgreementTime()) {
+      throw new CalendarChangedException();
+    }
     long nextEnd = schedule.getWindowEnd(Math.min(nextWindow, schedule.getLastWindow()));
     boolean isDue = nextEnd - LEAD_NANOS < clock.getWallNanos();
     changesByKey.forEach((key, changes) -> {
       CalendarClient.State state = calendars.getCachedState(key);
-      if (!state.changes().equals(changes)) {
-        throw new CalendarChangedException();
-      }
       calendars.startRefresh(
           key,
           changes,
-          isDue && state.fixedTime() < nextEnd + LEAD_NANOS / 2
+          isDue && state.fixedTime() < nextEnd + LEAD_NANOS / 2 && state.changes().equals(changes)
               ? findLeadTime(nextEnd)
               : Long.MIN_VALUE);
     });

@@ -4,6 +4,7 @@ import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.util.Objects.requireNonNull;
 
 import io.fenceline.core.ContentHash;
+import io.fenceline.core.segment.SegmentLoader;
 import io.fenceline.engine.JobRunner;
 import io.fenceline.engine.bars.BarSource;
 import io.fenceline.engine.bars.block.BarBlock;
@@ -27,9 +28,12 @@ import java.util.function.Supplier;
 final class SampleBlocks implements BlockProvider {
   private final SampleTicks ticks;
   private final Arena arena;
+  private final boolean isPartitioned;
   private final Map<ContentHash, BarBlock> columnBlocks = new HashMap<>();
 
-  SampleBlocks(SampleTicks ticks, Arena arena) {
+  /** The sample has too few keys for partitions, which real intraday blocks have. */
+  SampleBlocks(SampleTicks ticks, Arena arena, boolean isPartitioned) {
+    this.isPartitioned = isPartitioned;
     this.ticks = ticks;
     this.arena = arena;
   }
@@ -44,7 +48,7 @@ final class SampleBlocks implements BlockProvider {
   @Override
   public List<List<BarBlock>> loadBarBlocks(List<BarBlockGroup> groups, long lastRequiredBar) {
     return groups.stream()
-        .map(group -> ticks.readVerified(loader -> BarBlockComputer.computeBlocks(group, loader)))
+        .map(group -> ticks.readVerified(loader -> computeBlocks(group, loader)))
         .map(blocks -> blocks.stream().map(this::copyBlock).toList())
         .toList();
   }
@@ -65,6 +69,12 @@ final class SampleBlocks implements BlockProvider {
   public List<BarBlock> computeColumnBlocks(
       Column column, ColumnRange range, BlockBarSource source) {
     return ColumnComputer.computeSlices(column, range, source, JobRunner.SERIAL);
+  }
+
+  private List<BarBlock> computeBlocks(BarBlockGroup group, SegmentLoader loader) {
+    return isPartitioned
+        ? BarBlockComputer.computePartitionedBlocks(group, loader)
+        : BarBlockComputer.computeBlocks(group, loader);
   }
 
   private BarBlock copyBlock(BarBlock block) {

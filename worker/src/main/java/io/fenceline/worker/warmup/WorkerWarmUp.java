@@ -1,5 +1,6 @@
 package io.fenceline.worker.warmup;
 
+import io.fenceline.core.Times;
 import io.fenceline.core.result.ResultBlobWriter;
 import io.fenceline.core.segment.ScratchMemory;
 import io.fenceline.engine.Evaluator;
@@ -101,7 +102,7 @@ public final class WorkerWarmUp implements Runnable {
 
     try (Arena arena = Arena.ofShared()) {
       TileSource source =
-          new SampleBlocks(ticks, arena)
+          new SampleBlocks(ticks, arena, plan.getSchedule().getBarDuration() <= Times.MINUTE)
               .createLoader()
               .loadPrefix(fragment, firstWindow, lastWindow, FragmentLoader.Bounds.NONE)
               .source();

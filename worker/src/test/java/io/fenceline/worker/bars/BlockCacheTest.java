@@ -25,12 +25,14 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
 import java.util.function.IntConsumer;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
@@ -168,6 +170,34 @@ class BlockCacheTest {
 
     assertThat(entry.handle((_, failure) -> failure == null).join()).isEqualTo(hasSecondReader);
     assertThat(computationCount).hasValue(hasSecondReader ? 1 : 0);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"BATCH, LONG, true", "MEDIUM, LONG, true", "LONG, BATCH, false"})
+  void joinsOnlyALoadThatIsAtLeastAsUrgent(
+      BlockPriority first, BlockPriority second, boolean isJoined) {
+    var cache = new BlockCache(noHost, 1, 1 << 20);
+    var admission = new CompletableFuture<Boolean>();
+    BiFunction<BlockJob, Pins, List<Entry>> computer =
+        (job, pins) -> {
+          admission.join();
+          return cache.addComputedBlocks(job, job.computeBlocks(first), pins);
+        };
+    try (Pins pins = cache.getMemory().openPins()) {
+      List<CompletableFuture<Entry>> entries =
+          Stream.of(first, second)
+              .map(priority -> new BlockCache.Origin(false, priority))
+              .map(origin -> cache.getBlocks(new CountedJob(), origin, pins, computer).getFirst())
+              .toList();
+      admission.complete(true);
+      entries.forEach(CompletableFuture::join);
+
+      if (isJoined) {
+        assertThat(entries.getLast()).isSameAs(entries.getFirst());
+      } else {
+        assertThat(entries.getLast()).isNotSameAs(entries.getFirst());
+      }
+    }
   }
 
   private Pins readBlockInNewProcess() {

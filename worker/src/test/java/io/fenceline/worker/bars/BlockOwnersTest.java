@@ -25,6 +25,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.function.IntToLongFunction;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -43,6 +44,7 @@ class BlockOwnersTest {
   private int spareRank = -1;
   private IntToLongFunction uptimeSeconds = _ -> 0;
   private Duration lookupLatency = Duration.ZERO;
+  private Predicate<GetBlocks> timesOut = _ -> false;
 
   @Test
   void waitsLongerOnlyForTheFirstReplyOfAnOwner() {
@@ -90,7 +92,30 @@ class BlockOwnersTest {
 
     assertThat(onHost.getSilenceTimeout())
         .isLessThanOrEqualTo(remote.getSilenceTimeout().dividedBy(4));
-    assertThat(onHost.toleratesRecentDelays()).isFalse();
+  }
+
+  @Test
+  void keepsAnOwnerOnItsHostThatIsNoLaterThanItRecentlyWas() {
+    isOnHost = true;
+    BlockOwners owners = createOwners(4, _ -> Reply.SHARED);
+    fetchBlocks(owners);
+    Duration usualDelay = Duration.ofMillis(300);
+    timesOut =
+        request ->
+            usualDelay.compareTo(request.getSilenceTimeout()) > 0
+                && !request.toleratesRecentDelays();
+
+    assertThat(fetchBlocks(owners)).contains(List.of());
+    assertThat(askedRanks).containsExactly(0, 0);
+  }
+
+  @Test
+  void keepsAnOwnerOnItsHostWhoseFirstReplyIsSlow() {
+    isOnHost = true;
+    timesOut = request -> Duration.ofMillis(600).compareTo(request.getSilenceTimeout()) > 0;
+
+    assertThat(fetchBlocks(createOwners(4, _ -> Reply.SHARED))).contains(List.of());
+    assertThat(askedRanks).containsExactly(0);
   }
 
   @Test
@@ -192,7 +217,10 @@ class BlockOwnersTest {
                       (R) new Reply(rank == cachingRank ? BLOCKS : List.of(), 0));
             }
             askedRanks.add(rank);
-            return CompletableFuture.completedFuture((R) replyByRank.apply(rank));
+            return timesOut.test((GetBlocks) request)
+                ? CompletableFuture.failedFuture(
+                    new FencelineException(ErrorCode.TIMEOUT, "injected"))
+                : CompletableFuture.completedFuture((R) replyByRank.apply(rank));
           }
 
           @Override

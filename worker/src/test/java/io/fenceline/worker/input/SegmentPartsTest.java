@@ -27,7 +27,9 @@ import io.fenceline.flow.DatasetBinding;
 import io.fenceline.flow.FlowCompiler;
 import io.fenceline.flow.FlowSource;
 import io.fenceline.flow.plan.Plan;
+import io.fenceline.worker.memory.CacheKey;
 import io.fenceline.worker.memory.DiskCache;
+import io.fenceline.worker.memory.HostCache;
 import io.fenceline.worker.memory.TestHostCaches;
 import java.io.ByteArrayOutputStream;
 import java.nio.file.Path;
@@ -66,19 +68,17 @@ class SegmentPartsTest {
 
   @BeforeEach
   void openCache() {
+    openCache(TestHostCaches.openUnavailableCache());
+  }
+
+  private void openCache(HostCache host) {
     var disk =
         new DiskCache(
             directory,
             ContentHash.ZERO,
             new DiskCache.Limit(1L << 30, 3),
             () -> new DiskSpace(1L << 40, 1L << 39));
-    cache =
-        new SegmentCache(
-            blobs::get,
-            this::readRanges,
-            TestHostCaches.openUnavailableCache(),
-            disk,
-            MemoryUse.SMALL_SEGMENTS);
+    cache = new SegmentCache(blobs::get, this::readRanges, host, disk, MemoryUse.SMALL_SEGMENTS);
   }
 
   @ParameterizedTest
@@ -114,6 +114,23 @@ class SegmentPartsTest {
       assertThat(stated.readKnownTimes()).isEqualTo(LongStream.range(0, rowCount).toArray());
     }
     assertThat(cache.getDownloadCount()).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 2", "true, 1"})
+  void partsOutliveTheHostCacheIfTheClusterHasOtherHosts(
+      boolean hasOtherHosts, int expectedDownloadCount, @TempDir Path hostRoot) {
+    HostCache host = TestHostCaches.openCache(hostRoot.resolve("cache"), 1 << 30, hasOtherHosts);
+    openCache(host);
+    addSegment(LARGE_ROW_COUNT, 1, 2);
+    assertScanEqualsThatOfWholeSegments();
+    long firstByteCount = cache.getDownloadedByteCount();
+
+    host.deleteFiles(CacheKey.Kind.SEGMENT);
+    assertScanEqualsThatOfWholeSegments();
+
+    assertThat(Math.round((double) cache.getDownloadedByteCount() / firstByteCount))
+        .isEqualTo(expectedDownloadCount);
   }
 
   @Test

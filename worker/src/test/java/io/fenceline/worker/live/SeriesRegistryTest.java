@@ -79,6 +79,33 @@ class SeriesRegistryTest {
     assertThat(registry.getDemands()).hasSize(2);
   }
 
+  @Test
+  void givesTheSeriesOfAScanItsLongestHorizon() {
+    FlowDefinition definition =
+        createDefinition(
+            "output x = ts_sum(sum(trades.price), 64) + ts_sum(sum(trades.size), 3)",
+            ColumnType.FLOAT64);
+    Plan plan = FlowCompiler.compile(definition);
+    ContentHash flowId = plan.getFlowId();
+    var flow =
+        new FlowDescriptor(flowId, definition.encode(), 1, flowId, new CostEstimate(0, 1, 0));
+    List<PartitionProtocol.SeriesRequest> requests = new ArrayList<>();
+    for (Demand demand : Demand.listDemands(plan)) {
+      int index = requests.size();
+      var mirrored = new MirroredSeries(Series.of(plan, index, true), 1);
+      mirrored.addReader(flow, index, plan.getAggregates().get(index).contentId(), demand, 0);
+      requests.add(mirrored.getRequest().message());
+    }
+    var partition = new PartitionProtocol.PartitionId(ContentHash.ZERO, KeyPartition.ALL);
+    var interest =
+        new PartitionProtocol.Interest(partition, requests, List.of(0L, 0L), List.of(flow), 0, 0);
+    var registry = new SeriesRegistry(new PlanCache(definition.getTreeScorers()));
+
+    registry.registerSeries(interest, registry.compileFlows(interest));
+
+    assertThat(registry.getDemands().values()).extracting(Demand::horizon).containsExactly(64, 64);
+  }
+
   private static Plan compileBody(String body) {
     return FlowCompiler.compile(createDefinition(body));
   }

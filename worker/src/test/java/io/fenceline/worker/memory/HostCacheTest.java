@@ -31,6 +31,7 @@ class HostCacheTest {
   private DiskSpace space = TestHostCaches.AMPLE_SPACE;
   private long nowMillis = System.currentTimeMillis();
   private int workerCount;
+  private boolean hasOtherHosts;
 
   @BeforeEach
   void resolveDirectory() {
@@ -124,6 +125,17 @@ class HostCacheTest {
 
     advanceTime(2 * HostFileIndex.WORKING_SET_MILLIS, cache);
     assertThat(countFiles()).isEqualTo(MAX_FILE_COUNT / 4);
+  }
+
+  @Test
+  void keepsIdleFilesUpToTheLimitIfTheClusterHasOtherHosts() {
+    hasOtherHosts = true;
+    HostCache cache = openCache();
+    IntStream.range(0, 12).forEach(index -> writeFile(cache, index));
+
+    advanceTime(4 * HostFileIndex.WORKING_SET_MILLIS, cache);
+
+    assertThat(countFiles()).isEqualTo(12);
   }
 
   @Test
@@ -260,7 +272,8 @@ class HostCacheTest {
             MAX_FILE_COUNT * FILE_BYTE_COUNT,
             ++workerCount,
             () -> space,
-            () -> nowMillis));
+            () -> nowMillis,
+            hasOtherHosts));
   }
 
   private void advanceTime(long millis, HostCache... runningCaches) {

@@ -108,6 +108,15 @@ class MemoryPoolTest {
   }
 
   @Test
+  void shortRunAffordsThreadsWithinItsPartBesideALargeTask() {
+    reserve(Use.LONG_TASK, 480);
+
+    assertThat(pool.getAffordableByteCount(Use.TASK)).isEqualTo(75);
+    assertThat(open(Use.TASK).tryReserveMore(76)).isEmpty();
+    assertThat(open(Use.TASK).tryReserveMore(75)).isPresent();
+  }
+
+  @Test
   void shortRunsKeepTheirPartBesideALargeTask() {
     reserve(Use.LONG_TASK, 480);
 

@@ -10,9 +10,13 @@ public final class TestHostCaches {
   private TestHostCaches() {}
 
   public static HostCache openCache(Path path, long maxByteCount) {
+    return openCache(path, maxByteCount, false);
+  }
+
+  public static HostCache openCache(Path path, long maxByteCount, boolean hasOtherHosts) {
     return new HostCache(
         new HostCache.Settings(
-            path, maxByteCount, 1, () -> AMPLE_SPACE, System::currentTimeMillis));
+            path, maxByteCount, 1, () -> AMPLE_SPACE, System::currentTimeMillis, hasOtherHosts));
   }
 
   /** Returns a cache without a directory, as on a system that has no /dev/shm. */

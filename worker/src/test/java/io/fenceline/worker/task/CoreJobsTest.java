@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.fenceline.core.Futures;
 import io.fenceline.core.trace.PhaseTimes;
 import io.fenceline.core.trace.Trace;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -30,13 +29,29 @@ class CoreJobsTest {
 
   /** Long runs get one core. */
   private final CorePool cores =
-      new CorePool(1, 1, () -> 0, () -> PhaseTimes.EMPTY, Optional::empty, () -> true);
+      new CorePool(
+          1, HostCores.createPrivate(1, 0), () -> 0, () -> PhaseTimes.EMPTY, _ -> {}, () -> true);
 
   private final AtomicBoolean isCancelled = new AtomicBoolean();
 
   @AfterEach
   void awaitHelpers() {
     threads.close();
+  }
+
+  @Test
+  void addsAThreadForEachSplitJob() {
+    var allStarted = new Phaser(2 * THREAD_COUNT);
+
+    try (CoreJobs jobs = openJobs(CorePool.Use.SHORT, Futures::await)) {
+      jobs.runJobs(
+          THREAD_COUNT,
+          _ ->
+              jobs.runWithExtraThread(
+                  allStarted::arriveAndAwaitAdvance, allStarted::arriveAndAwaitAdvance));
+    }
+
+    assertThat(allStarted.getPhase()).isOne();
   }
 
   @Test

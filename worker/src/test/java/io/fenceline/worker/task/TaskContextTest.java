@@ -7,13 +7,16 @@ import io.fenceline.cluster.catalog.CalendarClient;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
+import io.fenceline.core.Futures;
 import io.fenceline.core.TimeSource;
+import io.fenceline.core.Times;
 import io.fenceline.core.memory.HeapAccount;
 import io.fenceline.core.record.ColumnType;
 import io.fenceline.core.record.Schema;
 import io.fenceline.core.result.ResultKeys;
 import io.fenceline.core.result.WindowResult;
 import io.fenceline.core.schedule.WindowRange;
+import io.fenceline.core.trace.PhaseTimes;
 import io.fenceline.flow.CompiledFlow;
 import io.fenceline.flow.DatasetBinding;
 import io.fenceline.flow.FlowCompiler;
@@ -24,8 +27,13 @@ import io.fenceline.worker.memory.MemoryPool;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -76,6 +84,30 @@ class TaskContextTest {
     task.getOutput().commitWindows();
 
     assertThat(attempt.committedWindows).isEqualTo(LongStream.range(1, 48).boxed().toList());
+  }
+
+  @Test
+  void splitSlicesEvaluateAndCommitEachWindowOnce() {
+    var source = new SlowSource(_ -> false);
+
+    source.evaluateSlices(new WindowRange(1, 100), new WindowRange(100, 200));
+    task.getOutput().commitWindows();
+
+    List<Long> expected = LongStream.range(1, 200).boxed().toList();
+    assertThat(attempt.committedWindows).isEqualTo(expected);
+    assertThat(source.evaluatedWindows).containsExactlyInAnyOrderElementsOf(expected);
+    assertThat(source.openedCount).hasValueGreaterThan(4).hasValue(source.closedCount.get());
+    assertThat(source.memory.getByteCount(MemoryPool.Use.TASK)).isZero();
+  }
+
+  @Test
+  void splitSliceThrowsTheFailureOfItsEarliestWindow() {
+    var source = new SlowSource(window -> window >= 30);
+
+    assertThatThrownBy(() -> source.evaluateSlices(new WindowRange(1, 200)))
+        .hasMessage("window 30");
+
+    assertThat(source.openedCount).hasValueGreaterThan(1).hasValue(source.closedCount.get());
   }
 
   @Test
@@ -146,6 +178,69 @@ class TaskContextTest {
     appendWindows(2 * TaskOutput.MAX_UNCOMMITTED_BYTE_COUNT / (KEY_COUNT * Double.BYTES));
 
     assertThat(attempt.committedWindows).isNotEmpty();
+  }
+
+  /** Its windows appear to take 10 ms each, on a host with cores for any number of splits. */
+  private final class SlowSource implements SliceRunner.Source {
+    final MemoryPool memory = new MemoryPool(new HeapAccount(1 << 20));
+    final Queue<Long> evaluatedWindows = new ConcurrentLinkedQueue<>();
+    final AtomicInteger openedCount = new AtomicInteger();
+    final AtomicInteger closedCount = new AtomicInteger();
+    private final ThreadLocal<Long> threadNanos = ThreadLocal.withInitial(() -> 0L);
+    private final LongPredicate isFailing;
+
+    SlowSource(LongPredicate isFailing) {
+      this.isFailing = isFailing;
+    }
+
+    void evaluateSlices(WindowRange... slices) {
+      var cores =
+          new CorePool(
+              1,
+              HostCores.createPrivate(1_000, 0),
+              () -> 0,
+              () -> PhaseTimes.EMPTY,
+              _ -> {},
+              () -> false);
+      var owner =
+          new CoreJobs.Owner(() -> CorePool.Use.SHORT, Futures::await, () -> {}, () -> false);
+      try (var threads = Executors.newCachedThreadPool();
+          var jobs = new CoreJobs(cores, owner, threads, slices.length)) {
+        new SliceRunner(
+                jobs,
+                task.getOutput(),
+                this,
+                () -> new SliceSplitter(threadNanos::get, threadNanos::get))
+            .evaluateSlices(List.of(slices));
+      }
+    }
+
+    @Override
+    public SliceRunner.SliceEvaluator openEvaluator(WindowRange windows) {
+      openedCount.incrementAndGet();
+      return new SliceRunner.SliceEvaluator() {
+        @Override
+        public WindowResult evaluateWindow(long window) {
+          if (isFailing.test(window)) {
+            throw new IllegalStateException("window " + window);
+          }
+          evaluatedWindows.add(window);
+          threadNanos.set(threadNanos.get() + 10 * Times.MILLISECOND);
+          double[][] columns = {new SplittableRandom(window).doubles(KEY_COUNT).toArray()};
+          return new WindowResult(window, window, window, List.of("score"), KEYS, columns);
+        }
+
+        @Override
+        public void close() {
+          closedCount.incrementAndGet();
+        }
+      };
+    }
+
+    @Override
+    public Optional<MemoryPool.Reservation> tryReserveSplit() {
+      return memory.openReservation(MemoryPool.Use.TASK, "The task").tryReserveMore(1);
+    }
   }
 
   private static void assertCancelled(Runnable action) {

@@ -66,20 +66,22 @@ public final class BlockBarSource implements TileSource {
     Iterator<FragmentBlocks.ColumnBlocks> columns = blocks.columns().iterator();
     for (int id : plan.listColumnIds()) {
       windowColumns.set(seriesByIndex.size(), plan.getHistory(id) == 0);
-      boolean isGlobal = plan.getTyping(id).global();
       seriesByIndex.add(
           columns.next().buckets().stream()
-              .map(bucketBlocks -> createColumnSeries(bucketBlocks, isGlobal))
+              .map(bucketBlocks -> createColumnSeries(bucketBlocks, id))
               .toList());
     }
   }
 
-  private BlockSeries createColumnSeries(List<BarBlock> blocks, boolean isGlobal) {
+  private BlockSeries createColumnSeries(List<BarBlock> blocks, int nodeId) {
+    boolean isGlobal = plan.getTyping(nodeId).global();
     var series = new BlockSeries(isGlobal ? 1 : keys.getKeyCount());
     blocks.forEach(block ->
         series.addBlock(
             block.selectPartitions(KeyBucket.ALL),
-            isGlobal ? _ -> SlotMap.GLOBAL : keys::getSlotMap,
+            isGlobal
+                ? each -> SlotMap.mapGlobalColumn(each.getKeys().table(), plan.getNodeHash(nodeId))
+                : keys::getSlotMap,
             strings));
     return series;
   }

@@ -1,5 +1,7 @@
 package io.fenceline.engine.bars.block;
 
+import io.fenceline.core.ContentHash;
+import io.fenceline.core.segment.StringTable;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 
@@ -8,8 +10,7 @@ final class SlotMap {
   static final int NO_SLOT = -1;
   private static final int MIN_MEAN_RUN_LENGTH = 16;
 
-  /** The map of a global column, whose one key is the one element of a row. */
-  static final SlotMap GLOBAL = new SlotMap(new int[] {0});
+  private static final SlotMap GLOBAL = new SlotMap(new int[] {0});
 
   /** The slot of each key, or {@link #NO_SLOT}. */
   final int[] slotsByKey;
@@ -52,6 +53,20 @@ final class SlotMap {
       }
     }
     runStarts = starts.toIntArray();
+  }
+
+  /**
+   * Maps a global column's key to the one element of a row. That is its only key, unless the block
+   * is of a joint column.
+   */
+  static SlotMap mapGlobalColumn(StringTable keys, ContentHash nodeHash) {
+    if (keys.size() == 1) {
+      return GLOBAL;
+    }
+    int[] slotsByKey = new int[keys.size()];
+    Arrays.fill(slotsByKey, NO_SLOT);
+    slotsByKey[keys.findIndex(nodeHash.toString())] = 0;
+    return new SlotMap(slotsByKey);
   }
 
   /** Tells whether copying each run is faster than gathering the cells. */

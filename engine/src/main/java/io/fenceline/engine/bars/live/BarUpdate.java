@@ -1,13 +1,13 @@
 package io.fenceline.engine.bars.live;
 
 import io.fenceline.core.segment.StringTable;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.function.IntConsumer;
 
 /**
  * The output of a series at one step: the non-null cells of the new bar, and the revised cells of
@@ -48,16 +48,22 @@ public final class BarUpdate {
   /** Inverts {@link #encode}, and replaces each slot {@code s} by {@code slotMap[s]}. */
   public static BarUpdate decode(byte[] bytes, int[] slotMap) {
     ByteBuffer buffer = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
-    var builder = new BarUpdateBuilder(buffer.getLong(), buffer.getLong());
-    readSlots(buffer, slot -> builder.addCell(slotMap[slot], buffer.getDouble()));
-    readSlots(
-        buffer,
-        slot -> {
-          for (int count = buffer.getInt(); count > 0; count--) {
-            builder.addRevision(builder.step - buffer.getInt(), slotMap[slot], buffer.getDouble());
-          }
-        });
-    return builder.buildUpdate(new StringTable(MemorySegment.ofBuffer(buffer)).toArray());
+    long step = buffer.getLong();
+    long minBar = buffer.getLong();
+    IntArrayList slots = readSlots(buffer, slotMap);
+    var cells = new Cells(SlotBitmap.of(slots), new double[slots.size()]);
+    for (int index = 0; index < slots.size(); index++) {
+      cells.values[cells.slots.getRank(slots.getInt(index))] = buffer.getDouble();
+    }
+    var revisions = new BarUpdateBuilder(step, minBar);
+    slots = readSlots(buffer, slotMap);
+    for (int index = 0; index < slots.size(); index++) {
+      for (int count = buffer.getInt(); count > 0; count--) {
+        revisions.addRevision(step - buffer.getInt(), slots.getInt(index), buffer.getDouble());
+      }
+    }
+    String[] strings = new StringTable(MemorySegment.ofBuffer(buffer)).toArray();
+    return new BarUpdate(step, minBar, cells, revisions.sortRevisions(), strings);
   }
 
   /** Returns the step of an encoded update. */
@@ -134,12 +140,15 @@ public final class BarUpdate {
     slots.forEachSlot(slots.words, writer);
   }
 
-  private static void readSlots(ByteBuffer buffer, IntConsumer reader) {
+  /** Returns the mapped slots, in the order of the encoded ones. */
+  private static IntArrayList readSlots(ByteBuffer buffer, int[] slotMap) {
     long[] words = new long[buffer.getInt()];
     Arrays.setAll(words, _ -> buffer.getLong());
-    BitSet slots = BitSet.valueOf(words);
-    for (int slot = slots.nextSetBit(0); slot >= 0; slot = slots.nextSetBit(slot + 1)) {
-      reader.accept(slot);
+    BitSet encoded = BitSet.valueOf(words);
+    var slots = new IntArrayList(encoded.cardinality());
+    for (int slot = encoded.nextSetBit(0); slot >= 0; slot = encoded.nextSetBit(slot + 1)) {
+      slots.add(slotMap[slot]);
     }
+    return slots;
   }
 }

@@ -8,7 +8,7 @@ import java.util.function.DoubleUnaryOperator;
 
 /** Collects the cells of a {@link BarUpdate}, in any order of their slots. Not thread-safe. */
 final class BarUpdateBuilder {
-  final long step;
+  private long step;
   private final long minBar;
   private final IntArrayList slots = new IntArrayList();
   private final DoubleArrayList values = new DoubleArrayList();
@@ -19,6 +19,20 @@ final class BarUpdateBuilder {
   BarUpdateBuilder(long step, long minBar) {
     this.step = step;
     this.minBar = minBar;
+  }
+
+  long getStep() {
+    return step;
+  }
+
+  /** Starts another step in the same buffers. */
+  void reset(long newStep) {
+    step = newStep;
+    slots.clear();
+    values.clear();
+    revisedSlots.clear();
+    revisedValues.clear();
+    revisionAges.clear();
   }
 
   /** Adds a key's only cell of the new bar, unless it is null. */
@@ -51,7 +65,7 @@ final class BarUpdateBuilder {
     revisionAges.addAll(other.revisionAges);
   }
 
-  /** Returns an update that does not depend on {@code dictionary}. Call it once. */
+  /** Returns an update that does not depend on {@code dictionary}. Call it once a step. */
   BarUpdate buildUpdate(Series series, AggregatorStrings dictionary) {
     var usedStrings = new StringDictionary();
     if (series.aggregate().getResultType() == ValueType.STRING) {
@@ -73,7 +87,7 @@ final class BarUpdateBuilder {
     return new BarUpdate(step, minBar, cells, sortRevisions(), strings);
   }
 
-  private BarUpdate.Revisions sortRevisions() {
+  BarUpdate.Revisions sortRevisions() {
     SlotBitmap bitmap = SlotBitmap.of(revisedSlots);
     int count = revisedSlots.size();
     int[] starts = new int[bitmap.getCount() + 1];

@@ -86,7 +86,8 @@ final class OpenBar {
         update.addCell(slot, aggregator.takeValue(index, slot));
       }
     }
-    partsBySlot.forEach((slot, parts) -> reviser.addParts(slot, updates.getFirst().step, parts));
+    partsBySlot.forEach(
+        (slot, parts) -> reviser.addParts(slot, updates.getFirst().getStep(), parts));
     partsBySlot.clear();
     foldedSlots.clear();
   }

@@ -9,6 +9,7 @@ import io.fenceline.engine.bars.fold.KeyAggregator;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -49,6 +50,8 @@ public final class PastSteps {
   /** A revision in a list that grows, and its copies while its step is built. */
   private static final int PENDING_REVISION_BYTE_COUNT = 48;
 
+  private record KeyRange(int slot, BarRange range) {}
+
   private final AggregatorViews views;
   private final Map<Series, Demand> demands;
   private final int maxKeyRowCount;
@@ -66,28 +69,28 @@ public final class PastSteps {
   }
 
   /**
-   * Passes the steps from each series' first bar to the last that is sealed at {@code time} to the
-   * listener, with all revisions of those bars.
+   * Returns the steps from each series' first bar to the last that is sealed at {@code time}, in
+   * order and with all revisions of those bars.
    *
    * @param recordings by dataset name, with at least every row that is known by {@code time}
    */
-  public static void computeSteps(
+  public static Map<Series, List<BarUpdate>> computeSteps(
       AggregatorContext context,
       Map<Series, Demand> demands,
       ToLongFunction<Series> firstBars,
       Map<String, Recording> recordings,
-      long time,
-      LiveAggregator.Listener listener) {
+      long time) {
     AggregatorViews views =
         AggregatorViews.loadViews(context, demands, firstBars, recordings, time);
     var steps = new PastSteps(views, demands, Long.MAX_VALUE);
+    Map<Series, List<BarUpdate>> updates = new LinkedHashMap<>();
     for (List<Series> group : Series.groupByScan(demands)) {
-      // A failed fold passes on no step, which would leave a gap in a host's log.
-      List<Map.Entry<Series, BarUpdate>> updates = new ArrayList<>();
       steps.computeSteps(
-          group, firstBars, (series, update) -> updates.add(Map.entry(series, update)));
-      updates.forEach(update -> listener.addUpdate(update.getKey(), update.getValue()));
+          group,
+          firstBars,
+          (series, update) -> updates.computeIfAbsent(series, _ -> new ArrayList<>()).add(update));
     }
+    return updates;
   }
 
   /** Passes on the steps of series of one scan as soon as their range is folded. */
@@ -152,6 +155,7 @@ public final class PastSteps {
     KeySelection selection = keys.selectKeys(requireNonNull(demands.get(group.getFirst())).keys());
     int[] slots = selection.listSlots(keys).stream().toArray();
     int taskCount = Math.clamp(slots.length / MIN_TASK_KEY_COUNT, 1, MAX_TASK_COUNT);
+    Queue<KeyRange> sharedRanges = new ConcurrentLinkedQueue<>();
     List<Runnable> tasks = new ArrayList<>();
     for (int index = 0; index < taskCount; index++) {
       // Consecutive slots are mostly neighbors in the segments, and so share cache lines.
@@ -160,7 +164,7 @@ public final class PastSteps {
       tasks.add(() -> {
         Workspace workspace =
             Objects.requireNonNullElseGet(idleWorkspaces.poll(), () -> new Workspace(group, sinks));
-        workspace.foldKeys(Arrays.stream(slots, from, to), range);
+        workspace.foldKeys(Arrays.stream(slots, from, to), range, sharedRanges);
         idleWorkspaces.add(workspace);
       });
     }
@@ -174,17 +178,40 @@ public final class PastSteps {
             .flatMap(workspace -> workspace.sinks.stream())
             .mapToLong(sink -> sink.revisionCount)
             .sum();
-    long endBar = range.getFirstBar() + range.getBarCount();
+    List<List<BarUpdate>> updates = new ArrayList<>();
+    tasks.clear();
     for (int index = 0; index < sinks.size(); index++) {
-      UpdateSink sink = sinks.get(index);
-      for (long step = Math.max(sink.firstStep, range.getFirstBar()); step < endBar; step++) {
-        var update = new BarUpdateBuilder(step, sink.minBar);
-        for (Workspace workspace : idleWorkspaces) {
-          workspace.sinks.get(index).moveCellsTo(update);
-        }
-        pendingRevisionCount -= update.getRevisionCount();
-        listener.addUpdate(sink.series, update.buildUpdate(sink.series, views.strings()));
+      int sinkIndex = index;
+      List<UpdateSink> sources =
+          idleWorkspaces.stream().map(workspace -> workspace.sinks.get(sinkIndex)).toList();
+      List<BarUpdate> target = new ArrayList<>();
+      updates.add(target);
+      tasks.add(() -> buildUpdates(sources, range, target));
+    }
+    if (taskCount > 1) {
+      views.context().taskRunner().accept(tasks);
+    } else {
+      tasks.forEach(Runnable::run);
+    }
+    for (int index = 0; index < sinks.size(); index++) {
+      for (BarUpdate update : updates.get(index)) {
+        pendingRevisionCount -= update.revisions.values().length;
+        listener.addUpdate(sinks.get(index).series, update);
       }
+    }
+  }
+
+  /** Moves the steps of {@code range} from one series' sink in each workspace to {@code target}. */
+  private void buildUpdates(List<UpdateSink> sources, BarRange range, List<BarUpdate> target) {
+    UpdateSink first = sources.getFirst();
+    var builder = new BarUpdateBuilder(0, first.minBar);
+    long endBar = range.getFirstBar() + range.getBarCount();
+    for (long step = Math.max(first.firstStep, range.getFirstBar()); step < endBar; step++) {
+      builder.reset(step);
+      for (UpdateSink source : sources) {
+        source.moveCellsTo(builder, (int) (step - range.getFirstBar()));
+      }
+      target.add(builder.buildUpdate(first.series, views.strings()));
     }
   }
 
@@ -255,21 +282,26 @@ public final class PastSteps {
       aggregator = views.createAggregator(group, sinks, slots);
     }
 
-    void foldKeys(IntStream keySlots, BarRange range) {
-      var smallSlots = new BitSet();
+    /** A busy key can have a fifth of all rows, so any thread may fold a part of its range. */
+    void foldKeys(IntStream keySlots, BarRange range, Queue<KeyRange> sharedRanges) {
+      sinks.forEach(sink -> sink.cellsStart = range.getFirstBar());
+      slots.clear();
       keySlots.forEach(slot -> {
         if (isTooLarge(slot, range)) {
-          foldHalves(slot, range);
+          splitRange(slot, range, sharedRanges);
         } else {
-          smallSlots.set(slot);
+          slots.set(slot);
         }
       });
-      slots.clear();
-      slots.or(smallSlots);
       foldSlots(range);
+      for (KeyRange part = sharedRanges.poll(); part != null; part = sharedRanges.poll()) {
+        slots.clear();
+        slots.set(part.slot);
+        foldSlots(part.range);
+      }
     }
 
-    private void foldHalves(int slot, BarRange range) {
+    private void splitRange(int slot, BarRange range, Queue<KeyRange> parts) {
       int firstCount = range.getBarCount() / 2;
       for (BarRange half :
           List.of(
@@ -280,11 +312,9 @@ public final class PastSteps {
                   range.getBarCount() - firstCount,
                   endStep))) {
         if (isTooLarge(slot, half)) {
-          foldHalves(slot, half);
+          splitRange(slot, half, parts);
         } else {
-          slots.clear();
-          slots.set(slot);
-          foldSlots(half);
+          parts.add(new KeyRange(slot, half));
         }
       }
     }
@@ -309,7 +339,14 @@ public final class PastSteps {
     private final long minBar;
     private final long firstStep;
     private final long endStep;
-    private final @Nullable BarUpdateBuilder[] updates;
+    private final @Nullable BarUpdateBuilder[] revisions;
+
+    /**
+     * The first releases of the bars from {@link #cellsStart} on. Each range reuses the buffers.
+     */
+    private final List<BarUpdateBuilder> cells = new ArrayList<>();
+
+    private long cellsStart;
     private long rangeStart;
     private long revisionCount;
 
@@ -318,40 +355,49 @@ public final class PastSteps {
       this.minBar = minBar;
       this.endStep = endStep;
       firstStep = Math.clamp(minBar, Math.min(endStep, series.schedule().getFirstBar()), endStep);
-      updates = new BarUpdateBuilder[Math.toIntExact(endStep - firstStep)];
+      revisions = new BarUpdateBuilder[Math.toIntExact(endStep - firstStep)];
     }
 
     @Override
     public void addCell(int slot, int bar, double value) {
       if (rangeStart + bar >= firstStep) {
-        getUpdate(rangeStart + bar).addCell(slot, value);
+        int barOffset = (int) (rangeStart + bar - cellsStart);
+        while (cells.size() <= barOffset) {
+          cells.add(new BarUpdateBuilder(0, 0));
+        }
+        cells.get(barOffset).addCell(slot, value);
       }
     }
 
     @Override
     public void addRevision(int slot, int bar, int step, double value) {
       if (rangeStart + bar >= firstStep) {
-        getUpdate(rangeStart + step).addRevision(rangeStart + bar, slot, value);
+        getRevisions(rangeStart + step).addRevision(rangeStart + bar, slot, value);
         revisionCount++;
       }
     }
 
-    void moveCellsTo(BarUpdateBuilder target) {
-      int index = (int) (target.step - firstStep);
-      BarUpdateBuilder update = updates[index];
+    /** {@code barOffset} is that of the target's step from {@link #cellsStart}. */
+    void moveCellsTo(BarUpdateBuilder target, int barOffset) {
+      if (barOffset < cells.size()) {
+        target.addCells(cells.get(barOffset));
+        cells.get(barOffset).reset(0);
+      }
+      int index = (int) (target.getStep() - firstStep);
+      BarUpdateBuilder update = revisions[index];
       if (update != null) {
         target.addCells(update);
         revisionCount -= update.getRevisionCount();
-        updates[index] = null;
+        revisions[index] = null;
       }
     }
 
-    BarUpdateBuilder getUpdate(long step) {
+    private BarUpdateBuilder getRevisions(long step) {
       int index = (int) (step - firstStep);
-      BarUpdateBuilder update = updates[index];
+      BarUpdateBuilder update = revisions[index];
       if (update == null) {
         update = new BarUpdateBuilder(step, minBar);
-        updates[index] = update;
+        revisions[index] = update;
       }
       return update;
     }

@@ -9,6 +9,8 @@ import io.fenceline.flow.kernel.MomentStatistic;
 import io.fenceline.flow.kernel.Moments;
 import io.fenceline.flow.kernel.PresenceBits;
 import io.fenceline.flow.kernel.Quantile;
+import io.fenceline.flow.kernel.RankCodes;
+import io.fenceline.flow.kernel.Regression;
 import io.fenceline.flow.kernel.Rows;
 import io.fenceline.flow.kernel.Tiles;
 import io.fenceline.flow.kernel.TopKernel;
@@ -92,6 +94,15 @@ public final class KernelWarmUp {
     Workspace workspace = Workspace.createScalar();
     var exactSum = new ExactSum();
     var logarithm = new LogarithmKernel();
+    var rankCodes = new RankCodes();
+    var single = new Moments(1);
+    double[][] variables = {descending, descending};
+    var regression =
+        new Regression(
+            new Regression.Model(true, 0),
+            new Moments(2),
+            Moments.createState(new Moments(2).summarizeSample(variables, WIDTH)),
+            workspace);
     double[][] tails = {
       new double[WIDTH - 3], new double[WIDTH - 2], new double[WIDTH - 1], new double[WIDTH]
     };
@@ -115,6 +126,10 @@ public final class KernelWarmUp {
       lookback.applyMinCount(
           statistic.computeValues(state, workspace), row, state[0], Lanes.MAX_COUNT - round % 2);
       Rows.divideRows(row, row, state[0], WIDTH - round % 2);
+      single.summarizeSample(variables, 2 + round % (WIDTH - 2));
+      regression.predictFromFirstSample(variables, state[0], WIDTH - round % 2);
+      rankCodes.encodeRanks(row, WIDTH);
+      rankCodes.decodeRanks(state[0]);
       TopKernel.findBoundary(row, state[0], round % 2);
       kernels.forEach(kernel -> kernel.mergeParts(simpleParts, skipsNulls, state, 0, WIDTH));
       momentParts.forEach(parts -> moments.mergeParts(parts, skipsNulls, state, 0, WIDTH));

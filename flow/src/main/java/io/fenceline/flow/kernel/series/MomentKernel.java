@@ -46,6 +46,14 @@ public abstract class MomentKernel implements ReductionKernel {
     return argumentCount <= 2;
   }
 
+  /**
+   * The shift is 0. It changes a product only beside an infinite sum, which makes it null later.
+   */
+  @Override
+  public boolean keepsFirstState() {
+    return true;
+  }
+
   @Override
   public PartMerger createTileMerger() {
     return TileMergers.createCopy(MomentMerger.class);

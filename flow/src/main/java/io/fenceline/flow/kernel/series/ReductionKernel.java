@@ -27,6 +27,14 @@ public non-sealed interface ReductionKernel extends TimeSeriesKernel, PartMerger
     return false;
   }
 
+  /**
+   * Returns true if merging a block into the empty state gives that block's state, as far as any
+   * value can tell. The block's own parts can then take its position.
+   */
+  default boolean keepsFirstState() {
+    return false;
+  }
+
   /** Returns an equal merger from {@link TileMergers}. */
   PartMerger createTileMerger();
 

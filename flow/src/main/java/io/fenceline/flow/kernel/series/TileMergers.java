@@ -1,9 +1,6 @@
 package io.fenceline.flow.kernel.series;
 
-import static java.util.Objects.requireNonNull;
-
-import java.io.IOException;
-import java.io.InputStream;
+import io.fenceline.flow.kernel.scalar.ScalarKernels;
 import java.lang.invoke.MethodHandles;
 import java.lang.reflect.Constructor;
 
@@ -36,10 +33,10 @@ final class TileMergers {
   }
 
   private static Class<?> copyClass(Class<?> type) {
-    try (InputStream input =
-        requireNonNull(type.getResourceAsStream(type.getSimpleName() + ".class"))) {
-      return MethodHandles.lookup().defineHiddenClass(input.readAllBytes(), true).lookupClass();
-    } catch (IOException | IllegalAccessException e) {
+    try {
+      byte[] bytes = ScalarKernels.readClass(type, type.getSimpleName());
+      return MethodHandles.lookup().defineHiddenClass(bytes, true).lookupClass();
+    } catch (IllegalAccessException e) {
       throw new IllegalStateException("Cannot copy type=" + type, e);
     }
   }

@@ -1,5 +1,6 @@
-"""While the bucket is down, one late row stops a feed that lacks a column of the history."""
+"""While the bucket is down, a late row stops a feed if no store has its segment's record index."""
 
+import shutil
 import sys
 from datetime import UTC, datetime
 from pathlib import Path
@@ -29,8 +30,11 @@ def main() -> None:
             90,
             "move of the segment",
         )
+        # A store that replaces another gets none of its record indexes.
         if not IS_CONTROL:
-            minio.process.kill()
+            for directory in cluster.cluster_directory.glob("nodes/store-*/record-indexes"):
+                shutil.rmtree(directory)
+        minio.process.kill()
 
         # Neither row revises a record.
         rows = "symbol,event_time,record_id,price\nB,2024-01-02T12:00:00Z,10,2.5\n"

@@ -1,0 +1,2 @@
+/** Scalar copies of the vector kernels, for a JVM that lacks the optimizing compiler. */
+package io.fenceline.flow.kernel.scalar;
