@@ -7,6 +7,7 @@ import io.fenceline.core.TimeSource;
 import io.fenceline.core.Times;
 import io.fenceline.core.memory.HeapAccount;
 import io.fenceline.protocol.cluster.ClusterConfig;
+import io.fenceline.protocol.cluster.FeatureLevel;
 import io.fenceline.protocol.cluster.MembershipProtocol;
 import io.fenceline.protocol.cluster.MembershipProtocol.GetMetrics;
 import io.fenceline.protocol.cluster.MembershipProtocol.Heartbeat;
@@ -35,6 +36,8 @@ public final class NodeContext implements AutoCloseable {
   /** 1 for a worker whose hypervisor takes much of its host's CPU time. */
   public static final String SLOW_HOST_METRIC = "is_host_slow";
 
+  private static final int UNKNOWN_FEATURE_LEVEL = -1;
+
   private final ClusterConfig config;
   private final NodeInfo nodeInfo;
   private final NodeCredentials credentials;
@@ -49,6 +52,7 @@ public final class NodeContext implements AutoCloseable {
   private volatile @Nullable PeriodicTask heartbeats;
   private volatile boolean isDraining;
   private volatile boolean isRegistered;
+  private volatile int featureLevel = UNKNOWN_FEATURE_LEVEL;
   private volatile Runnable registrationCheck = () -> {};
 
   /** Takes ownership of {@code server}, which {@code nodeInfo.address()} must reach. */
@@ -159,6 +163,18 @@ public final class NodeContext implements AutoCloseable {
     return isDraining;
   }
 
+  /**
+   * Returns whether the cluster had reached {@code minFeatureLevel} at the last heartbeat, so that
+   * every node understands the requests and formats of that {@link FeatureLevel}. Before the first
+   * heartbeat's reply, it sends a heartbeat and throws its error.
+   */
+  public boolean isAtLeast(int minFeatureLevel) {
+    if (featureLevel == UNKNOWN_FEATURE_LEVEL) {
+      sendHeartbeat();
+    }
+    return featureLevel >= minFeatureLevel;
+  }
+
   @Override
   public void close() {
     PeriodicTask task = heartbeats;
@@ -184,6 +200,7 @@ public final class NodeContext implements AutoCloseable {
       }
       throw e;
     }
+    featureLevel = Math.max(reply.featureLevel(), FeatureLevel.RELEASE_0_6);
     isRegistered = true;
     timeSource.recordSample(reply.wallNanos(), sendNanos);
     isDraining = reply.isDraining();

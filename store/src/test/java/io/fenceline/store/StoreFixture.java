@@ -17,6 +17,7 @@ import io.fenceline.protocol.blob.FencingProtocol.Verdict;
 import io.fenceline.protocol.blob.GroupHistory;
 import io.fenceline.protocol.blob.StoreProtocol.FindBlobs;
 import io.fenceline.protocol.cluster.ClusterConfig;
+import io.fenceline.protocol.cluster.FeatureLevel;
 import io.fenceline.protocol.cluster.MembershipProtocol.GetLeadership;
 import io.fenceline.protocol.cluster.MembershipProtocol.Heartbeat;
 import io.fenceline.protocol.cluster.MembershipProtocol.HeartbeatReply;
@@ -75,7 +76,10 @@ final class StoreFixture implements AutoCloseable {
         heartbeat -> {
           heartbeats.put(heartbeat.node().nodeId().name(), heartbeat);
           return new HeartbeatReply(
-              isDraining(heartbeat), List.of(), TimeSource.SYSTEM.getWallNanos());
+              isDraining(heartbeat),
+              List.of(),
+              TimeSource.SYSTEM.getWallNanos(),
+              FeatureLevel.CURRENT);
         });
     router.register(
         ListNodes.class,

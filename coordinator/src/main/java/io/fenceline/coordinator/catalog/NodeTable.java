@@ -3,6 +3,7 @@ package io.fenceline.coordinator.catalog;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.NodeId;
+import io.fenceline.protocol.cluster.FeatureLevel;
 import io.fenceline.protocol.cluster.MembershipProtocol.HeartbeatReply;
 import io.fenceline.protocol.cluster.NodeInfo;
 import io.fenceline.protocol.cluster.NodeRole;
@@ -44,7 +45,10 @@ final class NodeTable {
 
   HeartbeatReply createReply(boolean isDraining, LogTime now) {
     return new HeartbeatReply(
-        isDraining, List.copyOf(coordinatorAddresses.values()), now.wallNanos());
+        isDraining,
+        List.copyOf(coordinatorAddresses.values()),
+        now.wallNanos(),
+        now.policy().isAtLeast(FeatureLevel.RELEASE_0_7) ? now.policy().featureLevel() : 0);
   }
 
   Ack setDraining(NodeId nodeId, boolean isDraining) {

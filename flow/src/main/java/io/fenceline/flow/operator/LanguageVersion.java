@@ -23,9 +23,11 @@ public enum LanguageVersion {
    */
   V4(4),
   /** Release 0.6.0; docs/formats/flow.md lists its rules. */
-  V5(5);
+  V5(5),
+  /** Release 0.7.0; docs/formats/flow.md lists its rules. */
+  V6(6);
 
-  public static final LanguageVersion CURRENT = V5;
+  public static final LanguageVersion CURRENT = V6;
 
   private final int number;
 

@@ -1,9 +1,11 @@
 package io.fenceline.node.command;
 
 import io.fenceline.cluster.NodeContext;
+import io.fenceline.core.Futures;
 import io.fenceline.core.GroupId;
 import io.fenceline.protocol.admin.AdminProtocol;
-import io.fenceline.raft.state.FeatureLevel;
+import io.fenceline.protocol.cluster.FeatureLevel;
+import io.fenceline.protocol.cluster.MembershipProtocol;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -30,6 +32,8 @@ public final class ClusterUpgradeCommand implements Runnable {
             .call(new AdminProtocol.RaiseFeatureLevel(groupId, FeatureLevel.CURRENT));
       }
     }
+    // The other nodes learn the level from their next heartbeat.
+    Futures.sleep(MembershipProtocol.HEARTBEAT_INTERVAL.plusSeconds(1));
     command
         .commandLine()
         .getErr()

@@ -60,9 +60,11 @@ public final class MembershipProtocol {
   /**
    * Tells a node whether an operator is draining it, where the coordinators are, and the cluster's
    * time.
+   *
+   * @param featureLevel the catalog's; 0 below {@link FeatureLevel#RELEASE_0_7}
    */
   public record HeartbeatReply(
-      boolean isDraining, List<Address> coordinatorAddresses, long wallNanos) {}
+      boolean isDraining, List<Address> coordinatorAddresses, long wallNanos, int featureLevel) {}
 
   /**
    * Lists the registered nodes of {@code role}, or of all roles if it is null.

@@ -2,6 +2,7 @@ package io.fenceline.raft.state;
 
 import io.fenceline.core.Times;
 import io.fenceline.protocol.catalog.RegistryEntry;
+import io.fenceline.protocol.cluster.FeatureLevel;
 import io.fenceline.protocol.lease.Lease;
 
 /**
@@ -30,21 +31,28 @@ public record LogPolicy(
           new GateLimits(10_000, 32 << 20, 4, 4_096),
           new CatalogLimits(10_000, 4_096, 4 << 20, 16, 256, Times.DAY));
 
-  /** What this release logs in a new cluster, and after {@code cluster upgrade}. */
-  public static final LogPolicy CURRENT =
+  /**
+   * What release 0.6.0 logs. This release does too until {@code cluster upgrade}, so that 0.6.0 can
+   * apply its commands.
+   */
+  public static final LogPolicy PREVIOUS =
       new LogPolicy(
-          FeatureLevel.CURRENT,
+          FeatureLevel.RELEASE_0_6,
           Lease.DURATION.toNanos(),
           RELEASE_0_3.recovery,
           new RollUps(128, 16 << 20, 8, 16, 32),
           RELEASE_0_3.gate,
           new CatalogLimits(10_000, 4_096, RegistryEntry.MAX_VALUE_BYTE_COUNT, 16, 256, Times.DAY));
 
-  /**
-   * What this release logs until then, so that the previous one can apply it. Release 0.6.0 never
-   * runs beside an earlier one.
-   */
-  public static final LogPolicy PREVIOUS = CURRENT;
+  /** What this release logs in a new cluster, and after {@code cluster upgrade}. */
+  public static final LogPolicy CURRENT =
+      new LogPolicy(
+          FeatureLevel.CURRENT,
+          PREVIOUS.leaseNanos,
+          PREVIOUS.recovery,
+          PREVIOUS.rollUps,
+          PREVIOUS.gate,
+          PREVIOUS.catalog);
 
   /**
    * When an interrupted task fails.

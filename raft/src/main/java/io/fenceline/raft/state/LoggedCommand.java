@@ -2,6 +2,7 @@ package io.fenceline.raft.state;
 
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
+import io.fenceline.protocol.cluster.FeatureLevel;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 

@@ -1,5 +1,7 @@
 package io.fenceline.raft.state;
 
+import io.fenceline.protocol.cluster.FeatureLevel;
+
 /**
  * The rules that releases up to 0.5.0 added to the state machines, each with its {@link
  * FeatureLevel}. They replay stored logs, so none may change.

@@ -5,12 +5,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.fenceline.node.command.RollingRestart;
+import io.fenceline.protocol.cluster.FeatureLevel;
 import io.fenceline.protocol.cluster.MembershipProtocol.Heartbeat;
 import io.fenceline.protocol.cluster.MembershipProtocol.ListNodes;
 import io.fenceline.protocol.cluster.MembershipProtocol.NodeStatus;
 import io.fenceline.protocol.cluster.NodeInfo;
 import io.fenceline.protocol.cluster.NodeRole;
-import io.fenceline.raft.state.FeatureLevel;
 import io.fenceline.testing.cluster.SteadyLoad;
 import io.fenceline.testing.cluster.TestCluster;
 import java.time.Duration;

@@ -1,4 +1,4 @@
-package io.fenceline.raft.state;
+package io.fenceline.protocol.cluster;
 
 /**
  * The versions of the state machines' rules. A rule that changes a command's outcome applies only
@@ -14,8 +14,10 @@ public final class FeatureLevel {
 
   public static final int RELEASE_0_6 = 3;
 
+  public static final int RELEASE_0_7 = 4;
+
   /** The greatest level that this release can apply. Each release has one more than the last. */
-  public static final int CURRENT = RELEASE_0_6;
+  public static final int CURRENT = RELEASE_0_7;
 
   private FeatureLevel() {}
 }
