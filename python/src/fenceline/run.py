@@ -54,7 +54,7 @@ class RunStatus:
     submit_time: str
     finish_time: str | None
     # A field that an earlier release's gateway omits needs a default.
-    executor: Literal["rows", "staged", "mixed"] | None = None
+    executor: Literal["rows", "staged"] | None = None
     expire_time: str | None = None
     tags: list[str] = field(default_factory=list)
 

@@ -124,9 +124,12 @@ public final class GroupClient {
     isIdle = check;
   }
 
-  /** Records the current coordinators, which tell this node of their new leaderships. */
-  void watchCoordinators(List<Address> addresses) {
+  void addCoordinatorAddresses(List<Address> addresses) {
     leaderLocator.addCoordinatorAddresses(addresses);
+  }
+
+  /** Has the coordinators tell this node of their new leaderships. */
+  void watchCoordinators(List<Address> addresses) {
     addresses.forEach(
         address -> leaderLocator.watchCoordinator(address, () -> !isIdle.getAsBoolean()));
   }

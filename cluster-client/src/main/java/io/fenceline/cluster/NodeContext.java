@@ -2,6 +2,7 @@ package io.fenceline.cluster;
 
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
+import io.fenceline.core.Futures;
 import io.fenceline.core.NodeId;
 import io.fenceline.core.TimeSource;
 import io.fenceline.core.Times;
@@ -20,6 +21,7 @@ import io.fenceline.transport.RpcServer;
 import io.fenceline.transport.SocketTransport;
 import io.fenceline.transport.Transport;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +39,8 @@ public final class NodeContext implements AutoCloseable {
   public static final String SLOW_HOST_METRIC = "is_host_slow";
 
   private static final int UNKNOWN_FEATURE_LEVEL = -1;
+  private static final Duration FIRST_REPLY_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration FIRST_REPLY_POLL_INTERVAL = Duration.ofMillis(10);
 
   private final ClusterConfig config;
   private final NodeInfo nodeInfo;
@@ -165,12 +169,17 @@ public final class NodeContext implements AutoCloseable {
 
   /**
    * Returns whether the cluster had reached {@code minFeatureLevel} at the last heartbeat, so that
-   * every node understands the requests and formats of that {@link FeatureLevel}. Before the first
-   * heartbeat's reply, it sends a heartbeat and throws its error.
+   * every node understands the requests and formats of that {@link FeatureLevel}. It waits for the
+   * first heartbeat's reply, and throws {@code UNAVAILABLE} without one.
    */
   public boolean isAtLeast(int minFeatureLevel) {
-    if (featureLevel == UNKNOWN_FEATURE_LEVEL) {
-      sendHeartbeat();
+    long deadlineNanos = System.nanoTime() + FIRST_REPLY_TIMEOUT.toNanos();
+    while (featureLevel == UNKNOWN_FEATURE_LEVEL) {
+      if (System.nanoTime() - deadlineNanos > 0) {
+        throw new FencelineException(
+            ErrorCode.UNAVAILABLE, "The catalog has answered no heartbeat of " + getNodeId());
+      }
+      Futures.sleep(FIRST_REPLY_POLL_INTERVAL);
     }
     return featureLevel >= minFeatureLevel;
   }
@@ -204,7 +213,10 @@ public final class NodeContext implements AutoCloseable {
     isRegistered = true;
     timeSource.recordSample(reply.wallNanos(), sendNanos);
     isDraining = reply.isDraining();
-    groupClient.watchCoordinators(reply.coordinatorAddresses());
+    groupClient.addCoordinatorAddresses(reply.coordinatorAddresses());
+    if (featureLevel >= FeatureLevel.RELEASE_0_7) {
+      groupClient.watchCoordinators(reply.coordinatorAddresses());
+    }
     // Otherwise all nodes would make their handshakes with a restarted coordinator when it leads.
     reply.coordinatorAddresses().forEach(transport::connect);
   }

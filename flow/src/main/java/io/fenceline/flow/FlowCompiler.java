@@ -7,6 +7,7 @@ import io.fenceline.core.schedule.Calendar;
 import io.fenceline.core.schedule.CalendarChange;
 import io.fenceline.flow.check.FlowChecker;
 import io.fenceline.flow.model.TreeScorers;
+import io.fenceline.flow.operator.LanguageVersion;
 import io.fenceline.flow.plan.Plan;
 import java.util.Collection;
 import java.util.List;
@@ -23,9 +24,18 @@ public final class FlowCompiler {
   /** Compiles a submitted flow, and records what its names resolved to. */
   public static CompiledFlow compile(
       FlowSource source, Map<String, Double> parameters, FlowEnvironment environment) {
+    return compile(source, parameters, environment, LanguageVersion.CURRENT);
+  }
+
+  /** Compiles a submitted flow by the rules of {@code version}. */
+  public static CompiledFlow compile(
+      FlowSource source,
+      Map<String, Double> parameters,
+      FlowEnvironment environment,
+      LanguageVersion version) {
     var definition =
         new FlowDefinition(
-            FlowDefinition.FORMAT_VERSION,
+            version.getNumber(),
             source,
             new TreeMap<>(parameters),
             new TreeMap<>(),

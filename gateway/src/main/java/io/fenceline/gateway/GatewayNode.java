@@ -111,6 +111,7 @@ public final class GatewayNode implements AutoCloseable {
     var flowRegistry = new FlowRegistry(cluster);
     var binder =
         new FlowBinder(
+            context,
             calendars,
             plugins::findJar,
             new ModelFeatures(cluster.catalog(), cluster.blobs()),

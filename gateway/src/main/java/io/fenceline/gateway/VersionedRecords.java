@@ -1,18 +1,15 @@
 package io.fenceline.gateway;
 
 import io.fenceline.cluster.catalog.CatalogClient;
-import io.fenceline.core.Codec;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.protocol.catalog.CatalogCommand.PutEntry;
 import io.fenceline.protocol.catalog.CatalogRequest;
 import io.fenceline.protocol.catalog.RegistryEntry;
-import java.nio.ByteBuffer;
+import io.fenceline.protocol.catalog.VersionedValues;
 
 /** Encodes what a gateway stores in the catalog and the gate. See docs/formats/gateway.md. */
 public final class VersionedRecords {
-  private static final byte FORMAT_VERSION = 1;
-
   private VersionedRecords() {}
 
   /** Creates a registry entry, and returns false if its key exists. */
@@ -47,18 +44,10 @@ public final class VersionedRecords {
   }
 
   public static byte[] encode(Record value) {
-    byte[] body = Codec.encode(value);
-    return ByteBuffer.allocate(1 + body.length).put(FORMAT_VERSION).put(body).array();
+    return VersionedValues.encode(value);
   }
 
   public static <T extends Record> T decode(byte[] bytes, Class<T> type) {
-    int version = bytes.length == 0 ? 0 : bytes[0];
-    if (version != FORMAT_VERSION) {
-      throw new FencelineException(
-          ErrorCode.UNSUPPORTED_FORMAT,
-          "%s has format version %d; this release reads %d"
-              .formatted(type.getSimpleName(), version, FORMAT_VERSION));
-    }
-    return Codec.getBinaryMapper().readValue(bytes, 1, bytes.length - 1, type);
+    return VersionedValues.decode(bytes, type);
   }
 }

@@ -74,14 +74,12 @@ public record Run(
    */
   public record TaskTimes(long inputMillis, long evaluationMillis, long stagingMillis) {}
 
-  /** The order in which tasks evaluate a plan. All give identical bytes. */
+  /** The order in which tasks evaluate a plan. Both give identical bytes. */
   public enum Executor {
     /** All keys, one bar after another. */
     ROWS,
     /** Long lookbacks for a few keys at a time, and the rest by rows. */
-    STAGED,
-    /** Stages at first, and rows from where those had too many revisions. */
-    MIXED
+    STAGED
   }
 
   /** The driver that evaluates the windows. All three publish identical bytes. */

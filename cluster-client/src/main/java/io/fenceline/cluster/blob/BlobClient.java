@@ -15,6 +15,7 @@ import io.fenceline.protocol.blob.SpacePriority;
 import io.fenceline.protocol.blob.StagedBlob;
 import io.fenceline.protocol.blob.StoreProtocol;
 import io.fenceline.protocol.cluster.ClusterConfig;
+import io.fenceline.protocol.cluster.FeatureLevel;
 import io.fenceline.protocol.cluster.MembershipProtocol.NodeStatus;
 import io.fenceline.protocol.cluster.NodeRole;
 import io.fenceline.protocol.tier.TierMetrics;
@@ -110,6 +111,7 @@ public final class BlobClient {
     List<NodeStatus> stores = context.getNodeDirectory().getNodes(NodeRole.STORE);
     BlobId blobId = segment.blob().blobId();
     if (stores.stream().noneMatch(store -> TierMetrics.hasBucket(store.metrics()))
+        || !context.isAtLeast(FeatureLevel.RELEASE_0_7)
         || context
             .getGroupClient()
             .call(new TierQuery.LocateBlobs(blobId.groupId(), List.of(blobId)))

@@ -371,6 +371,8 @@ public final class CatalogMachine implements StateMachine<CatalogEntry> {
       case CatalogCommand.KeepUserTokens _ -> userTokens.keepTokens();
       case CatalogCommand.StampTargets _ -> Ack.INSTANCE;
       case PutEntry request -> registry.putEntry(request, time.policy().catalog());
+      case CatalogCommand.PutEntries request ->
+          registry.putEntries(request.entries(), time.policy().catalog());
       case CatalogCommand.RecordSubmission request ->
           registry.recordSubmission(request, time.policy().catalog());
       case DeleteEntry request -> registry.deleteEntry(request.namespace(), request.key());

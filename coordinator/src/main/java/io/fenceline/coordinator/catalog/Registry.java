@@ -1,6 +1,5 @@
 package io.fenceline.coordinator.catalog;
 
-import io.fenceline.core.Codec;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.protocol.catalog.CatalogCommand.PutEntry;
@@ -10,6 +9,7 @@ import io.fenceline.protocol.catalog.FenceTargets;
 import io.fenceline.protocol.catalog.KeySetVersion;
 import io.fenceline.protocol.catalog.RegistryEntry;
 import io.fenceline.protocol.catalog.SubmissionHistory;
+import io.fenceline.protocol.catalog.VersionedValues;
 import io.fenceline.raft.state.Key;
 import io.fenceline.raft.state.LogPolicy.CatalogLimits;
 import io.fenceline.raft.state.LogTime;
@@ -76,21 +76,22 @@ final class Registry {
           ErrorCode.SEQUENCE_CONFLICT,
           "The flow version '%s' has been lost".formatted(lastVersion.key()));
     }
-    List<PutEntry> puts = request.entries();
+    putEntries(request.entries(), limits);
+    addSubmission(request);
+    return Ack.INSTANCE;
+  }
+
+  Ack putEntries(List<PutEntry> puts, CatalogLimits limits) {
     List<StoredEntry> entries = puts.stream().map(put -> prepareEntry(put, limits)).toList();
     for (int index = 0; index < entries.size(); index++) {
       storeEntry(puts.get(index), entries.get(index));
     }
-    addSubmission(request);
     return Ack.INSTANCE;
   }
 
   private void addSubmission(RecordSubmission request) {
     Optional<RegistryEntry> stored = findEntry(SubmissionHistory.NAMESPACE, request.nameKey());
-    SubmissionHistory history =
-        stored
-            .map(entry -> entry.decodeValue(SubmissionHistory.class))
-            .orElse(new SubmissionHistory(List.of(), request.defaultSubmitTime()));
+    SubmissionHistory history = SubmissionHistory.decode(stored, request.defaultSubmitTime());
     if (request.isRepeat() && history.hasReached(request.submission(), request.submitTime())) {
       return;
     }
@@ -98,7 +99,7 @@ final class Registry {
         new RegistryEntry(
             request.nameKey(),
             stored.map(RegistryEntry::version).orElse(RegistryEntry.ABSENT) + 1,
-            Codec.encode(history.addEntry(request.submission(), request.submitTime())));
+            VersionedValues.encode(history.addEntry(request.submission(), request.submitTime())));
     records.put(
         createKey(SubmissionHistory.NAMESPACE, entry.key()), new StoredEntry(entry, List.of()));
   }

@@ -15,6 +15,7 @@ import io.fenceline.protocol.catalog.RegistryEntry;
 import io.fenceline.protocol.catalog.SubmissionHistory;
 import io.fenceline.protocol.gate.RunId;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 class RegistryTest {
@@ -146,9 +147,9 @@ class RegistryTest {
   }
 
   private List<SubmissionHistory.Entry> readSubmissions() {
-    return catalog
-        .call(new GetEntry(SubmissionHistory.NAMESPACE, "ann/momentum/"))
-        .decodeValue(SubmissionHistory.class)
+    return SubmissionHistory.decode(
+            Optional.of(catalog.call(new GetEntry(SubmissionHistory.NAMESPACE, "ann/momentum/"))),
+            0)
         .submissions();
   }
 

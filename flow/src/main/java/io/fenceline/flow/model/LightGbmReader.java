@@ -88,7 +88,7 @@ final class LightGbmReader {
     TreeModel.Link link = isBinary ? TreeModel.Link.LOGISTIC : findLink(objective);
     return new TreeModel(
         link == TreeModel.Link.SIGNED_SQUARE
-            ? Model.NEWEST_FORMAT_VERSION
+            ? Model.NETWORK_FORMAT_VERSION
             : TreeModel.FORMAT_VERSION,
         TreeModel.Library.LIGHTGBM,
         Integer.parseInt(header.getText("max_feature_idx")) + 1,

@@ -16,8 +16,11 @@ import tools.jackson.core.exc.JacksonIOException;
 
 /** One version of a model for {@code predict}. Immutable. */
 public sealed interface Model permits TreeModel, NetworkModel {
-  /** That of a network, and of the link {@link TreeModel.Link#SIGNED_SQUARE}. */
-  int NEWEST_FORMAT_VERSION = 4;
+  /** That of a float64 network, and of the link {@link TreeModel.Link#SIGNED_SQUARE}. */
+  int NETWORK_FORMAT_VERSION = 4;
+
+  /** That of a network with a {@link NetworkModel.Kind#DENSE_FLOAT32} layer. */
+  int NEWEST_FORMAT_VERSION = 5;
 
   /** A model's record text, and the chunks of its attachment unless the text has everything. */
   record Encoded(String text, @Nullable ContentHash attachmentHash, List<byte[]> chunks) {}

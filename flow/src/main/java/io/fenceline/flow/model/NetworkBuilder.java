@@ -18,9 +18,6 @@ final class NetworkBuilder {
   private static final int MAX_PARAMETER_COUNT = 4_000_000;
   private static final int MAX_TOTAL_UNIT_COUNT = 100_000;
 
-  /** Training leaves dead units with such weights, whose subnormal products some CPUs emulate. */
-  private static final double MIN_FLOAT32_WEIGHT = 0x1p-100;
-
   private final int featureCount;
   private final boolean isFloat32;
   private final List<Layer> layers = new ArrayList<>();
@@ -52,7 +49,6 @@ final class NetworkBuilder {
     if (!isFloat32 || biases.length == 1 || added.doubleStream().anyMatch(x -> (float) x != x)) {
       return addLayer(new Layer(Kind.DENSE, input, 0, biases.length));
     }
-    added.replaceAll((double x) -> Math.abs(x) < MIN_FLOAT32_WEIGHT ? 0 : x);
     return addLayer(new Layer(Kind.DENSE_FLOAT32, input, 0, biases.length));
   }
 
@@ -84,8 +80,11 @@ final class NetworkBuilder {
     }
     ByteBuffer bytes = ByteBuffer.allocate(parameters.size() * Double.BYTES);
     bytes.asDoubleBuffer().put(parameters.elements(), 0, parameters.size());
-    return new NetworkModel(
-        Model.NEWEST_FORMAT_VERSION, featureCount, List.copyOf(layers), bytes.array(), null);
+    int formatVersion =
+        layers.stream().anyMatch(layer -> layer.kind() == Kind.DENSE_FLOAT32)
+            ? Model.NEWEST_FORMAT_VERSION
+            : Model.NETWORK_FORMAT_VERSION;
+    return new NetworkModel(formatVersion, featureCount, List.copyOf(layers), bytes.array(), null);
   }
 
   private void addParameter(double value) {

@@ -33,6 +33,9 @@ public record NetworkModel(
 
   private static final int CHUNK_BYTE_COUNT = 4 << 20;
 
+  /** Training leaves dead units with such weights, whose subnormal products some CPUs emulate. */
+  private static final double MIN_FLOAT32_WEIGHT = 0x1p-100;
+
   /** What a layer computes from its input x, and its parameters for each of its units. */
   public enum Kind {
     /** A bias, and then a weight for each unit of x. */
@@ -64,6 +67,19 @@ public record NetworkModel(
     return List.of();
   }
 
+  /** Returns the network that release 0.6.0 reads from the same file. */
+  public NetworkModel withFloat64Layers() {
+    List<Layer> float64Layers =
+        layers.stream()
+            .map(layer ->
+                layer.kind().isDense()
+                    ? new Layer(Kind.DENSE, layer.input(), layer.otherInput(), layer.unitCount())
+                    : layer)
+            .toList();
+    return new NetworkModel(
+        NETWORK_FORMAT_VERSION, featureCount, float64Layers, parameters, parametersHash);
+  }
+
   public int getUnitCount(int value) {
     return value == 0 ? featureCount : layers.get(value - 1).unitCount();
   }
@@ -81,7 +97,11 @@ public record NetworkModel(
     for (int index = 0; index < byLayer.length; index++) {
       Layer layer = layers.get(index);
       byLayer[index] = new double[layer.unitCount() * countUnitParameters(layer)];
-      numbers.get(byLayer[index]);
+      double[] values = byLayer[index];
+      numbers.get(values);
+      if (layer.kind() == Kind.DENSE_FLOAT32) {
+        Arrays.setAll(values, i -> Math.abs(values[i]) < MIN_FLOAT32_WEIGHT ? 0 : values[i]);
+      }
     }
     return byLayer;
   }

@@ -22,6 +22,7 @@ import io.fenceline.core.segment.TimeColumns;
 import io.fenceline.flow.model.FeatureNames;
 import io.fenceline.flow.model.Model;
 import io.fenceline.flow.model.ModelDataset;
+import io.fenceline.flow.model.NetworkModel;
 import io.fenceline.flow.model.TreeModel;
 import io.fenceline.gateway.access.DatasetGuard;
 import io.fenceline.gateway.access.StorageUsage;
@@ -40,6 +41,7 @@ import io.fenceline.protocol.catalog.CatalogCommand;
 import io.fenceline.protocol.catalog.CatalogQuery;
 import io.fenceline.protocol.catalog.DatasetInfo;
 import io.fenceline.protocol.catalog.SegmentFilter;
+import io.fenceline.protocol.cluster.FeatureLevel;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.time.Instant;
@@ -99,7 +101,7 @@ public final class ModelRoutes implements RouteGroup {
                     || (dataset.schema().columns().isEmpty()
                         && dataset.statistics().rowCount() == 0)),
         "Dataset '%s' exists and is not a model".formatted(name));
-    Model model = readModel(call, parseMissing(request.missing()));
+    Model model = selectFormat(readModel(call, parseMissing(request.missing())), name, knownTime);
     context.findDataset(name).ifPresent(dataset -> checkFeatureOrder(model, dataset));
     Model.Encoded encoded = model.encode();
     int treeCount = model instanceof TreeModel ensemble ? ensemble.trees().size() : 0;
@@ -149,6 +151,22 @@ public final class ModelRoutes implements RouteGroup {
     Model model = Model.parseFile(body, missing);
     call.finishUpload();
     return model;
+  }
+
+  /** Keeps the format of release 0.6.0 during an upgrade, and for a repeat of what that stored. */
+  private Model selectFormat(Model model, String name, @Nullable Instant knownTime) {
+    if (!(model instanceof NetworkModel network)) {
+      return model;
+    }
+    NetworkModel previous = network.withFloat64Layers();
+    boolean isRepeat =
+        knownTime != null
+            && context
+                .findDataset(name)
+                .map(dataset -> findLastVersion(dataset, Times.toNanos(knownTime)))
+                .filter(text -> text.equals(previous.encode().text()))
+                .isPresent();
+    return isRepeat || !context.node().isAtLeast(FeatureLevel.RELEASE_0_7) ? previous : network;
   }
 
   /** Release 0.3.0 stored no feature names, so the catalog does not recognize such a repeat. */

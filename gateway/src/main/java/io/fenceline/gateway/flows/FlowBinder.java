@@ -1,6 +1,7 @@
 package io.fenceline.gateway.flows;
 
 import io.fenceline.client.flows.FlowFiles;
+import io.fenceline.cluster.NodeContext;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
@@ -11,9 +12,11 @@ import io.fenceline.flow.DatasetBinding;
 import io.fenceline.flow.FlowCompiler;
 import io.fenceline.flow.FlowEnvironment;
 import io.fenceline.flow.FlowSource;
+import io.fenceline.flow.operator.LanguageVersion;
 import io.fenceline.gateway.extensions.ModelFeatures;
 import io.fenceline.gateway.http.Arguments;
 import io.fenceline.protocol.catalog.DatasetInfo;
+import io.fenceline.protocol.cluster.FeatureLevel;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -25,7 +28,7 @@ import java.util.function.Function;
 
 /** Compiles submitted flows against the catalog. Thread-safe. */
 public final class FlowBinder {
-
+  private final NodeContext node;
   private final CalendarRegistry calendars;
   private final NodeUses nodeUses = new NodeUses();
   private final Function<String, Optional<byte[]>> pluginFinder;
@@ -34,12 +37,13 @@ public final class FlowBinder {
 
   /** {@code pluginFinder} returns the content of the operator jar with a given name. */
   public FlowBinder(
+      NodeContext node,
       CalendarRegistry calendars,
       Function<String, Optional<byte[]>> pluginFinder,
       ModelFeatures modelFeatures,
       StoredFlows storedFlows) {
+    this.node = node;
     this.storedFlows = storedFlows;
-
     this.calendars = calendars;
     this.pluginFinder = pluginFinder;
     this.modelFeatures = modelFeatures;
@@ -121,7 +125,10 @@ public final class FlowBinder {
     var source =
         new FlowSource(
             Objects.requireNonNullElse(files.fileName(), "flow"), files.text(), files.includes());
-    CompiledFlow compiled = FlowCompiler.compile(source, params, environment);
+    // A worker of the previous release refuses a definition of the current language version.
+    LanguageVersion version =
+        node.isAtLeast(FeatureLevel.RELEASE_0_7) ? LanguageVersion.CURRENT : LanguageVersion.V5;
+    CompiledFlow compiled = FlowCompiler.compile(source, params, environment, version);
     return storedFlows
         .bindInputs(compiled.definition(), compiled.plan(), datasets)
         .withRestatedLags(compiled.restatedLags());

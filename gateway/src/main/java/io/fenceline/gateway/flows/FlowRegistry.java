@@ -17,12 +17,15 @@ import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.gateway.ClusterClients;
 import io.fenceline.gateway.VersionedRecords;
 import io.fenceline.gateway.runs.RunMetadata;
+import io.fenceline.protocol.catalog.CatalogCommand.PutEntries;
 import io.fenceline.protocol.catalog.CatalogCommand.PutEntry;
 import io.fenceline.protocol.catalog.CatalogCommand.RecordSubmission;
 import io.fenceline.protocol.catalog.CatalogQuery;
+import io.fenceline.protocol.catalog.CatalogRequest;
 import io.fenceline.protocol.catalog.FenceTargets;
 import io.fenceline.protocol.catalog.RegistryEntry;
 import io.fenceline.protocol.catalog.SubmissionHistory;
+import io.fenceline.protocol.cluster.FeatureLevel;
 import io.fenceline.protocol.gate.GateQuery.RunningRun;
 import io.fenceline.protocol.gate.RunId;
 import io.fenceline.protocol.gate.RunState;
@@ -117,6 +120,7 @@ public final class FlowRegistry {
     History history = histories.get(flow);
     RunStatus run = runs.getLast();
     var submission = new SubmissionHistory.Entry(run.flowId(), run.runId());
+    boolean isUpgraded = cluster.node().isAtLeast(FeatureLevel.RELEASE_0_7);
     Predicate<Versions> tryRecord =
         versions -> {
           List<PutEntry> writes = listVersionWrites(history, versions, runs);
@@ -135,10 +139,11 @@ public final class FlowRegistry {
                   versions.lastEntry(),
                   writes,
                   targets);
-          return fence.runAction(() -> VersionedRecords.tryCommand(cluster.catalog(), command));
+          CatalogRequest<?> request = isUpgraded ? command : convertToPuts(command, history);
+          return fence.runAction(() -> VersionedRecords.tryCommand(cluster.catalog(), request));
         };
-    // The command checks the cached versions, but a repeat can end without one.
-    Versions versions = isRepeat ? history.readVersions() : history.cachedVersions;
+    // Only RecordSubmission checks the cached versions, and a repeat can end without a command.
+    Versions versions = isRepeat || !isUpgraded ? history.readVersions() : history.cachedVersions;
     while (true) {
       if (!versions.containsAll(runs)) {
         // Concurrent attempts to take the next number would only conflict.
@@ -158,6 +163,23 @@ public final class FlowRegistry {
       }
       versions = history.readVersions();
     }
+  }
+
+  /** Returns the command with the effect of {@code command} that release 0.6.0 can apply. */
+  private static PutEntries convertToPuts(RecordSubmission command, History history) {
+    Optional<RegistryEntry> stored = history.findSubmissionEntry();
+    SubmissionHistory submissions = SubmissionHistory.decode(stored, command.defaultSubmitTime());
+    List<PutEntry> writes = new ArrayList<>(command.entries());
+    if (!command.isRepeat()
+        || !submissions.hasReached(command.submission(), command.submitTime())) {
+      writes.add(
+          createPut(
+              SubmissionHistory.NAMESPACE,
+              command.nameKey(),
+              submissions.addEntry(command.submission(), command.submitTime()),
+              stored.map(RegistryEntry::version).orElse(RegistryEntry.ABSENT)));
+    }
+    return new PutEntries(writes, command.targets());
   }
 
   private List<PutEntry> listVersionWrites(
@@ -432,13 +454,12 @@ public final class FlowRegistry {
       return existing;
     }
 
-    /** A name of a release before 0.6.0 has no entry, and gets the time of its last version. */
     SubmissionHistory readSubmissions(Versions versions) {
-      return cluster
-          .catalog()
-          .findEntry(SubmissionHistory.NAMESPACE, keyPrefix)
-          .map(entry -> entry.decodeValue(SubmissionHistory.class))
-          .orElse(new SubmissionHistory(List.of(), versions.getLastCreateTime()));
+      return SubmissionHistory.decode(findSubmissionEntry(), versions.getLastCreateTime());
+    }
+
+    Optional<RegistryEntry> findSubmissionEntry() {
+      return cluster.catalog().findEntry(SubmissionHistory.NAMESPACE, keyPrefix);
     }
 
     /** Skips the keys of other flows, whose names continue this one's after a slash. */

@@ -24,6 +24,7 @@ import io.fenceline.gateway.flows.StoredFlows;
 import io.fenceline.gateway.flows.SweepGroup;
 import io.fenceline.gateway.http.Arguments;
 import io.fenceline.protocol.catalog.GetBatchInterval;
+import io.fenceline.protocol.cluster.FeatureLevel;
 import io.fenceline.protocol.gate.RunId;
 import io.fenceline.protocol.gate.RunMode;
 import io.fenceline.protocol.gate.RunSpec;
@@ -173,9 +174,9 @@ final class RunPlanner {
         });
   }
 
-  private static boolean canJoin(
-      BoundFlow flow, RunRequest request, Map<String, List<Double>> grid) {
+  private boolean canJoin(BoundFlow flow, RunRequest request, Map<String, List<Double>> grid) {
     return !grid.isEmpty()
+        && cluster.node().isAtLeast(FeatureLevel.RELEASE_0_7)
         && sharesColumns(request)
         && !request.onSeal()
         && !request.preview()

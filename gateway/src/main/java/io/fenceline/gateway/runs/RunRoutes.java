@@ -244,12 +244,7 @@ public final class RunRoutes implements RouteGroup {
   }
 
   private static Run.@Nullable Executor describeExecutor(@Nullable TaskTimes times) {
-    if (times == null) {
-      return null;
-    }
-    return !times.hasStages()
-        ? Run.Executor.ROWS
-        : times.hasFallback() ? Run.Executor.MIXED : Run.Executor.STAGED;
+    return times == null ? null : times.hasStages() ? Run.Executor.STAGED : Run.Executor.ROWS;
   }
 
   private static Run.@Nullable TaskTimes describeTimes(@Nullable TaskTimes times) {

@@ -102,6 +102,7 @@ public final class ClusterRestoreCommand implements Callable<Integer> {
             });
       }
       cluster.start();
+      FeatureLevelRaiser.raiseAfterFullStart(cluster, output);
     }
     output.printf(
         "The cluster in %s is ready, with the backup of %s.%n",

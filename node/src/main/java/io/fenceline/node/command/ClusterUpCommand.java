@@ -94,7 +94,8 @@ public final class ClusterUpCommand implements Callable<Integer> {
     }
     TierSettings tier = objectStoreOptions.resolveSettings(directory);
     try (var _ = directoryOption.lockDirectory()) {
-      if (!directory.isInitialized()) {
+      boolean isNew = !directory.isInitialized();
+      if (isNew) {
         LocalCluster.initialize(directory, newClusterCounts, shardCount);
       }
       updateTopology(directory, capacityByteCount);
@@ -106,7 +107,11 @@ public final class ClusterUpCommand implements Callable<Integer> {
         applyTierSettings(cluster, tier);
       }
       cluster.checkBucketCredentials();
+      boolean isFullStart = cluster.listNodes().stream().noneMatch(NodeProcess::isRunning);
       cluster.start();
+      if (isFullStart && !isNew) {
+        FeatureLevelRaiser.raiseAfterFullStart(cluster, command.commandLine().getErr());
+      }
       printSummary(cluster);
     }
     return 0;

@@ -280,9 +280,18 @@ public sealed interface CatalogCommand {
       implements CatalogCommand, CatalogRequest<RegistryEntry> {}
 
   /**
+   * Writes all of {@code entries}, whose keys differ, or none.
+   *
+   * @param targets order it against the commands of other requests, as in {@link StampTargets}
+   */
+  @TypeTag(85)
+  record PutEntries(List<PutEntry> entries, List<String> targets)
+      implements CatalogCommand, CatalogRequest<Ack> {}
+
+  /**
    * Adds a submission to the {@link SubmissionHistory} of a flow name, and writes all of {@code
    * entries}, whose keys differ. It changes nothing if one of them conflicts. Submissions without
-   * entries do not conflict with each other.
+   * entries do not conflict with each other. It needs the feature level of release 0.7.0.
    *
    * @param nameKey {@code OWNER/NAME/}
    * @param isRepeat if true, a history that has reached the submission stays as it is
@@ -291,7 +300,7 @@ public sealed interface CatalogCommand {
    *     for the name; the command conflicts unless that is stored
    * @param targets order it against the commands of other requests, as in {@link StampTargets}
    */
-  @TypeTag(85)
+  @TypeTag(190)
   record RecordSubmission(
       String nameKey,
       SubmissionHistory.Entry submission,

@@ -37,8 +37,9 @@ public record FenceTargets(List<String> changed, List<String> superseding) {
       case CatalogCommand.OpenProducer open ->
           ofDatasetPart(open.datasetName(), "producer\n" + open.producerId());
       case CatalogCommand.StampTargets stamp -> of(stamp.targets());
+      case CatalogCommand.PutEntries put -> of(put.targets());
       case CatalogCommand.RecordSubmission submission -> of(submission.targets());
-      // Only the logs of release 0.5.0 have a version outside RecordSubmission.
+      // Only the logs of release 0.5.0 have a version outside those two commands.
       case CatalogCommand.PutEntry put when put.namespace().equals(FLOW_VERSIONS) ->
           new FenceTargets(
               List.of(formatFlowName(put.key().substring(0, put.key().lastIndexOf('/') + 1))),

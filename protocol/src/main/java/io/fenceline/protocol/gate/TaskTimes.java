@@ -9,14 +9,9 @@ import org.jspecify.annotations.Nullable;
  * @param evaluationNanos evaluating and encoding windows
  * @param stagingNanos waiting for stores after the last window of a commit
  * @param hasStages whether any of the tasks evaluated a part of its plan in stages
- * @param hasFallback whether the stages of any task had too many revisions, so that rows took over
  */
 public record TaskTimes(
-    long inputNanos,
-    long evaluationNanos,
-    long stagingNanos,
-    boolean hasStages,
-    boolean hasFallback) {
+    long inputNanos, long evaluationNanos, long stagingNanos, boolean hasStages) {
   public TaskTimes addTimes(@Nullable TaskTimes other) {
     return other == null
         ? this
@@ -24,7 +19,6 @@ public record TaskTimes(
             inputNanos + other.inputNanos,
             evaluationNanos + other.evaluationNanos,
             stagingNanos + other.stagingNanos,
-            hasStages || other.hasStages,
-            hasFallback || other.hasFallback);
+            hasStages || other.hasStages);
   }
 }

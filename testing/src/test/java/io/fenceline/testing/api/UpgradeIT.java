@@ -63,7 +63,12 @@ class UpgradeIT {
       assertRecordedOutputs(cluster);
       assertUserKeepsToken(cluster);
       assertOnlyStoppedStreamHasStopTime(cluster);
-      assertResubmissionsKeepIdsAndHashes(cluster, hasLanguageVersion5(release));
+      List<Run> releasedRuns = listSnapshotRuns(cluster);
+      // The sixth has recomputed the evicted rows of the fifth.
+      assertThat(releasedRuns).hasSize(hasLanguageVersion5(release) ? 6 : 4);
+      assertResubmissionsKeepIdsAndHashes(cluster, releasedRuns, hasLanguageVersion5(release));
+      cluster.runCli("cluster", "upgrade", "--dir", cluster.getDirectory().path()).requireOutput();
+      assertResubmissionsKeepIdsAndHashes(cluster, releasedRuns, hasLanguageVersion5(release));
       assertRepeatedBatchGetsFirstResponse(cluster);
       continueFeedAndStream(cluster);
       // The seventh is the evicted flow, or else the resubmission of the flow with cs_mean.
@@ -96,6 +101,19 @@ class UpgradeIT {
 
       assertRecordedData(cluster);
       assertUserKeepsToken(cluster);
+      assertThat(cluster.runCli("cluster", "status").requireOutput()).doesNotContain("upgrade");
+      if (hasLanguageVersion5(release)) {
+        // A new version at this known time would be behind the frontier.
+        String network = "../flow/src/test/resources/models/tanh.onnx";
+        cluster
+            .runCli(
+                "model",
+                "add",
+                "network",
+                Path.of(network).toAbsolutePath(),
+                "--known-time=2024-01-10")
+            .requireOutput();
+      }
       // A live run has no snapshot, and a restore replaces the generation that it read.
       assertRecomputationsAgree(
           cluster, mode -> !mode.equals("live"), hasLanguageVersion5(release) ? 3 : 2);
@@ -278,22 +296,23 @@ class UpgradeIT {
         .containsExactly("stopped");
   }
 
+  private static List<Run> listSnapshotRuns(TestCluster cluster) {
+    return cluster
+        .getClient()
+        .getConnection()
+        .call(RunApi.LIST_RUNS, RunApi.ListRunsRequest.ALL.withLimit(100))
+        .runs()
+        .stream()
+        .filter(run -> run.snapshotId() != null)
+        .toList();
+  }
+
   /**
    * Compiles each flow's source again. None has a null condition, a correlation or a long session.
    */
   private static void assertResubmissionsKeepIdsAndHashes(
-      TestCluster cluster, boolean hasLanguageVersion5) {
+      TestCluster cluster, List<Run> runs, boolean hasLanguageVersion5) {
     FencelineClient client = cluster.getClient();
-    List<Run> runs =
-        client
-            .getConnection()
-            .call(RunApi.LIST_RUNS, RunApi.ListRunsRequest.ALL.withLimit(100))
-            .runs()
-            .stream()
-            .filter(run -> run.snapshotId() != null)
-            .toList();
-    // The sixth has recomputed the evicted rows of the fifth.
-    assertThat(runs).hasSize(hasLanguageVersion5 ? 6 : 4);
     for (Run run : runs) {
       RunApi.RunFlow flow =
           client.getConnection().call(RunApi.GET_FLOW, new RunApi.RunReference(run.runId()));

@@ -214,7 +214,7 @@ class SharedColumnsIT {
                 .content(ISO_8859_1)
                 .containsPattern(run.runId() + " has too many revisions for stages after [1-9]"));
     Run recomputed = client.runFlow(request.setRecompute(true).build()).checkNotFailed();
-    assertThat(run.executor()).isEqualTo(Run.Executor.MIXED);
+    assertThat(run.executor()).isEqualTo(Run.Executor.STAGED);
     assertThat(recomputed.computedWindowCount()).isPositive().isEqualTo(run.publishedWindowCount());
   }
 

@@ -125,7 +125,6 @@ public final class TaskEvaluator implements AutoCloseable {
           "Run {} has too many revisions for stages after {} windows of a task, and continues by rows",
           task.getRun().runId(),
           task.getOutput().getNextNewWindow() - slices.getFirst().start());
-      task.recordFallback();
       allowsStages = false;
       close();
       if (task.getPlan().hasStates()) {

@@ -108,11 +108,6 @@ final class EarlyAttempt implements TaskAttempt {
   }
 
   @Override
-  public void recordFallback() {
-    callOrDefer(TaskAttempt::recordFallback);
-  }
-
-  @Override
   public void recordStages() {
     callOrDefer(TaskAttempt::recordStages);
   }

@@ -102,11 +102,6 @@ final class LeasedAttempt implements TaskAttempt {
   }
 
   @Override
-  public void recordFallback() {
-    committer.recordFallback();
-  }
-
-  @Override
   public void recordStages() {
     committer.recordStages();
   }

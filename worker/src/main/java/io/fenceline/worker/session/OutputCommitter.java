@@ -60,7 +60,6 @@ final class OutputCommitter {
   private long startNanos = System.nanoTime();
   private long inputNanos;
   private boolean hasStages;
-  private boolean hasFallback;
 
   OutputCommitter(Assignment assignment, AttemptLease lease, SessionServices services) {
     this.assignment = assignment;
@@ -95,10 +94,6 @@ final class OutputCommitter {
 
   void recordStages() {
     hasStages = true;
-  }
-
-  void recordFallback() {
-    hasFallback = true;
   }
 
   boolean isEmpty() {
@@ -271,8 +266,7 @@ final class OutputCommitter {
                 inputNanos,
                 evaluatedNanos - startNanos - inputNanos,
                 System.nanoTime() - evaluatedNanos,
-                hasStages,
-                hasFallback);
+                hasStages);
     try {
       var commit = new CommitOutput(assignment.lease(), outputParts, times, readTrace(), false);
       return services.commitLatencies().measureCall(() -> lease.callGate(commit)).overlaps();

@@ -92,9 +92,6 @@ public interface TaskAttempt {
   /** Reports that the staged executor evaluates a part of the plan. */
   default void recordStages() {}
 
-  /** Reports that rows evaluate the remaining windows, because stages had too many revisions. */
-  default void recordFallback() {}
-
   /** Runs {@code callback}, which must not block, once {@link #isRevoked} is true. */
   void onRevoked(Runnable callback);
 

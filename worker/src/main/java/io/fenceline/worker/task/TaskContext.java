@@ -149,10 +149,6 @@ public final class TaskContext {
     attempt.addInputTime(nanos);
   }
 
-  public void recordFallback() {
-    attempt.recordFallback();
-  }
-
   public void recordStages() {
     attempt.recordStages();
   }
