@@ -20,7 +20,10 @@ public class FencelineException extends RuntimeException {
     this.errorCode = errorCode;
   }
 
-  /** Unwraps a future's failure. A failure without a code becomes {@link ErrorCode#INTERNAL}. */
+  /**
+   * Unwraps a future's failure. A failure without a code becomes {@link ErrorCode#INTERNAL}. In a
+   * node, a failed thread start is {@linkplain FatalErrors fatal} instead.
+   */
   public static FencelineException from(Throwable failure) {
     if (failure instanceof FencelineException coded) {
       return coded;
@@ -30,6 +33,7 @@ public class FencelineException extends RuntimeException {
         && (failure instanceof CompletionException || failure instanceof ExecutionException)) {
       return from(cause);
     }
+    FatalErrors.checkThreadStart(failure);
     return new FencelineException(ErrorCode.INTERNAL, failure.toString(), failure);
   }
 

@@ -3,6 +3,7 @@ package io.fenceline.node;
 import io.fenceline.cluster.NodeContext;
 import io.fenceline.core.DurableFiles;
 import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FatalErrors;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Futures;
 import io.fenceline.core.TimeSource;
@@ -50,6 +51,7 @@ public record NodeRunner(
           .putIfAbsent(
               "jdk.virtualThreadScheduler.parallelism", Integer.toString(MAX_CARRIER_THREAD_COUNT));
     }
+    FatalErrors.enableHalt();
     if (ownerPid != null) {
       exitWithProcess(ownerPid);
     }
@@ -122,6 +124,7 @@ public record NodeRunner(
 
   /** Every role survives a crash, so a shutdown that hangs is cut short. */
   private static void stopNode(AutoCloseable role, NodeContext context) {
+    FatalErrors.disableHalt();
     Thread.startVirtualThread(() -> {
       Futures.sleep(SHUTDOWN_TIMEOUT);
       Runtime.getRuntime().halt(1);

@@ -2,7 +2,6 @@ package io.fenceline.transport;
 
 import java.io.DataOutputStream;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
 import java.util.concurrent.BlockingQueue;
@@ -92,7 +91,7 @@ final class FrameWriter {
       while (true) {
         writeQueuedFrame(queue.take().getAndSet(null), stream);
       }
-    } catch (IOException | UncheckedIOException | InterruptedException e) {
+    } catch (IOException | RuntimeException | InterruptedException e) {
       closer.accept(e.toString());
     } finally {
       closer.accept("the writer stopped");

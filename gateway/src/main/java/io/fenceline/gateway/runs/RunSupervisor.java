@@ -238,8 +238,12 @@ final class RunSupervisor implements AutoCloseable {
       Thread.startVirtualThread(() -> {
         try {
           action.run();
-        } catch (FencelineException e) {
-          LOGGER.warn("The supervision of run {} will be repeated: {}", runId, e.getMessage());
+        } catch (RuntimeException e) {
+          // One run's failure must not halt each gateway that supervises it.
+          LOGGER
+              .atWarn()
+              .setCause(e instanceof FencelineException ? null : e)
+              .log("The supervision of run {} will be repeated: {}", runId, e.getMessage());
         } finally {
           activeRunIds.remove(runId);
         }
