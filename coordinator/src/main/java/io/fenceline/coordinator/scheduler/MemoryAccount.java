@@ -56,6 +56,11 @@ final class MemoryAccount {
     return capacityBytes - streamBytes - standbyBytes;
   }
 
+  /** Returns the memory that streams leave to a further stream. */
+  long getMaxStreamBytes() {
+    return capacityBytes - streamBytes;
+  }
+
   /** Returns the memory that streams leave to tasks. */
   long getMaxTaskBytes() {
     return computeLimitBeside(streamBytes);

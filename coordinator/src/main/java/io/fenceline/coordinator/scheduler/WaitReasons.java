@@ -2,6 +2,7 @@ package io.fenceline.coordinator.scheduler;
 
 import io.fenceline.coordinator.gate.Task;
 import io.fenceline.protocol.gate.FlowDescriptor;
+import io.fenceline.protocol.gate.TaskKind;
 import java.util.List;
 import java.util.Optional;
 
@@ -26,15 +27,17 @@ final class WaitReasons {
     if (workers.isEmpty()) {
       return "No worker that has kernel version %d is available".formatted(flow.kernelVersion());
     }
-    if (workers.stream().noneMatch(worker -> worker.canRun(flow))) {
+    boolean isStream = waitingTask.filter(task -> task.kind() == TaskKind.STREAM).isPresent();
+    if (workers.stream()
+        .noneMatch(worker -> isStream ? worker.canRunStream(flow) : worker.canRun(flow))) {
       return "It needs %.0f MB of a worker's memory, but %s leave at most %.0f MB free"
           .formatted(
               flow.cost().memoryBytes() / MEGABYTE,
-              workers.stream().anyMatch(worker -> worker.canRunWhenIdle(flow))
+              workers.stream().anyMatch(worker -> worker.canRunWhenIdle(flow, isStream))
                   ? "other tasks"
                   : "live streams",
               workers.stream()
-                      .mapToLong(worker -> worker.memory.getUsableBytes(run.spec.isStream()))
+                      .mapToLong(worker -> worker.memory.getUsableBytes(isStream))
                       .max()
                       .orElse(0)
                   / MEGABYTE);

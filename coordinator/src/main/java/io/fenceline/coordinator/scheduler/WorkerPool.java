@@ -184,7 +184,9 @@ final class WorkerPool {
               .flatMap(
                   tier -> tier.listCandidates(run.burst.getSlotClass(), usesReservedSlot).stream())
               .map(WorkerTier.Entry::worker)
-              .filter(candidate -> candidate.canRunWhenIdle(flow) && !isExcluded.test(candidate))
+              .filter(candidate ->
+                  candidate.canRunWhenIdle(flow, task.kind() == TaskKind.STREAM)
+                      && !isExcluded.test(candidate))
               .findFirst()
               .orElse(null);
       holdExemptsShortPart =

@@ -211,9 +211,9 @@ final class WorkerState {
     return canRunWithin(flow, memory.getUsableBytes(true));
   }
 
-  /** Like {@link #canRun}, once the tasks in its slots have ended. */
-  boolean canRunWhenIdle(FlowDescriptor flow) {
-    return canRunWithin(flow, memory.getMaxTaskBytes());
+  /** Like {@link #canRun} or {@link #canRunStream}, once the tasks in its slots have ended. */
+  boolean canRunWhenIdle(FlowDescriptor flow, boolean isStream) {
+    return canRunWithin(flow, isStream ? memory.getMaxStreamBytes() : memory.getMaxTaskBytes());
   }
 
   /** Returns whether it could run {@code flow} as an active worker, once it is no longer slow. */

@@ -13,6 +13,7 @@ import io.fenceline.protocol.gate.RunMode;
 import io.fenceline.protocol.gate.TaskKind;
 import io.fenceline.protocol.gate.WorkerCapacity;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -420,6 +421,28 @@ class PlacementTest {
     submitWithMemory("alice", 5, 700);
 
     assertThat(cluster.listAssignments()).hasSize(2);
+  }
+
+  @Test
+  void holdsAWorkerOnlyForAStreamThatFitsOnceItsTasksEnd() {
+    cluster.addWorker(new WorkerCapacity(8, 1_000, Set.of(1), null, false, 200));
+    var cost = new CostEstimate(0, Times.MILLISECOND, 450);
+    List<RunId> streams = new ArrayList<>();
+    for (int index = 0; index < 3; index++) {
+      streams.add(cluster.submitRun("bob", RunMode.LIVE, new WindowRange(0, 1_000), "input", cost));
+    }
+    var smallCost = new CostEstimate(0, Times.MILLISECOND, 200);
+    streams.add(
+        cluster.submitRun("bob", RunMode.LIVE, new WindowRange(0, 1_000), "input", smallCost));
+
+    RunId batch = submitWithMemory("alice", 1, 10);
+
+    assertThat(cluster.listAssignments())
+        .extracting(task -> task.run().runId())
+        .containsExactlyInAnyOrder(streams.get(0), streams.get(1), batch);
+    assertThat(cluster.scheduler.listWaitReasons(streams).values())
+        .hasSize(2)
+        .allMatch(reason -> reason.contains("live streams leave"));
   }
 
   @Test
