@@ -90,9 +90,11 @@ final class AttemptCommands {
     return Ack.INSTANCE;
   }
 
-  Ack confirmCaughtUp(Lease lease, LogTime time) {
+  Ack confirmCaughtUp(Lease lease, boolean isInputLate, LogTime time) {
     Task task = transitions.requireLeasedTask(lease, time);
-    if (task.kind() == TaskKind.STREAM) {
+    if (isInputLate) {
+      transitions.resetFailureCounts(task);
+    } else if (task.kind() == TaskKind.STREAM) {
       transitions.advanceTask(task, task.windows().start(), time);
     }
     return Ack.INSTANCE;

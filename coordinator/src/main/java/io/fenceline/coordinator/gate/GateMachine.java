@@ -161,7 +161,8 @@ public final class GateMachine implements StateMachine<GateEntry> {
           commitCommands.commitOutput(commit, /* isVerified= */ false, time);
       case GateCommand.CommitSharedBlob commit -> commitCommands.commitSharedBlob(commit, time);
       case ConfirmWindows confirmation -> commitCommands.confirmWindows(confirmation, time);
-      case ConfirmCaughtUp(Lease lease) -> attemptCommands.confirmCaughtUp(lease, time);
+      case ConfirmCaughtUp(Lease lease, boolean isInputLate) ->
+          attemptCommands.confirmCaughtUp(lease, isInputLate, time);
       case GateCommand.CommitCheckpoint commit -> checkpointCommands.commitCheckpoint(commit, time);
       case FailAttempt failure -> attemptCommands.failAttempt(failure, time);
       case CommitRollUps commit -> rollUpCommands.commitRollUps(commit, time);

@@ -8,6 +8,7 @@ import io.fenceline.coordinator.gate.WorkProtocol.Grant;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.schedule.WindowRange;
+import io.fenceline.protocol.cluster.FeatureLevel;
 import io.fenceline.protocol.gate.AttemptEvent;
 import io.fenceline.protocol.gate.RunFailure;
 import io.fenceline.protocol.gate.TaskKind;
@@ -53,21 +54,34 @@ final class TaskTransitions {
             task.recovery(),
             new Task.Recovery(endNanos, endWallNanos, 0, 0, 0, attempt, "", false));
     boolean isReported = type == AttemptEvent.Type.FAILED;
-    boolean isDrain =
-        cause.message().equals(WorkProtocol.Revocation.DRAIN_REASON)
-            && time.policy().exemptsDrainsFromLostLeases();
+
     var recovery =
         new Task.Recovery(
             previous.isOverdue() ? endNanos : previous.startNanos(),
             previous.isOverdue() ? endWallNanos : previous.startWallNanos(),
             previous.attemptCount() + 1,
             previous.errorCount() + (isReported && !cause.errorCode().isRetryable() ? 1 : 0),
-            previous.lostLeaseCount() + (isReported || isDrain ? 0 : 1),
+            previous.lostLeaseCount() + (isReported || isVoluntaryMove(cause, time) ? 0 : 1),
             attempt,
             cause.message(),
             false);
     putChangedTask(task.withAttempt(null, recovery));
     return recovery;
+  }
+
+  /** Tells whether the scheduler ended a lease whose worker had not failed. */
+  private static boolean isVoluntaryMove(RunFailure cause, LogTime time) {
+    return (cause.message().equals(WorkProtocol.Revocation.DRAIN_REASON)
+            && time.policy().exemptsDrainsFromLostLeases())
+        || (cause.message().endsWith(WorkProtocol.Revocation.SHORT_SILENCE_SUFFIX)
+            && time.policy().isAtLeast(FeatureLevel.RELEASE_0_7));
+  }
+
+  /** Forgets the task's errors and lost leases. A running deadline stays. */
+  void resetFailureCounts(Task task) {
+    if (task.recovery() != null) {
+      state.tasks.putTask(task.withRecovery(task.recovery().resetFailureCounts()));
+    }
   }
 
   /**
@@ -103,7 +117,7 @@ final class TaskTransitions {
    */
   void recordCheckpoint(Task task, LogTime time) {
     if (task.hasDeadline() && time.policy().resetsFailuresAtCheckpoint()) {
-      state.tasks.putTask(task.withRecovery(requireNonNull(task.recovery()).resetFailureCounts()));
+      resetFailureCounts(task);
     } else {
       advanceTask(task, task.windows().start(), time);
     }

@@ -68,7 +68,13 @@ public final class WorkProtocol {
 
   /** Ends a lease before its expiry. */
   public record Revocation(long fenceToken, String reason) {
-    /** The only reason that the task cannot have caused. The log stores this text. */
+    /** A reason that the task cannot have caused. The log stores this text. */
     public static final String DRAIN_REASON = "the worker is draining";
+
+    /**
+     * Ends the reason of a move that only saves time, after a silence that a healthy worker can
+     * have. The log stores this text.
+     */
+    public static final String SHORT_SILENCE_SUFFIX = ", and another worker was ready";
   }
 }

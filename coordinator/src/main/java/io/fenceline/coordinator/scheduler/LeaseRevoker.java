@@ -5,7 +5,6 @@ import io.fenceline.core.Times;
 import io.fenceline.protocol.gate.FlowDescriptor;
 import io.fenceline.protocol.gate.RunMode;
 import io.fenceline.protocol.gate.TaskKind;
-import io.fenceline.transport.PeerHealth;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -57,12 +56,15 @@ final class LeaseRevoker {
     if (attempt.kind == TaskKind.STREAM && worker.isDraining() && canHandOver(attempt, nowNanos)) {
       return Revocation.DRAIN_REASON;
     }
-    if (isSilent(attempt, nowNanos)
+    boolean isSilent = isSilent(attempt, nowNanos);
+    if ((isSilent || gainsFromQuickMove(attempt, nowNanos))
         && workers.isSlownessCredible()
         && (worker.isRegistered()
             || nowNanos - workers.getLastRegistrationNanos() > REGISTRATION_WAIT_NANOS)) {
-      return "the worker sent no report for %d ms"
-          .formatted(worker.health.getSilenceNanos(nowNanos) / Times.MILLISECOND);
+      return "the worker sent no report for %d ms%s"
+          .formatted(
+              worker.health.getSilenceNanos(nowNanos) / Times.MILLISECOND,
+              isSilent ? "" : Revocation.SHORT_SILENCE_SUFFIX);
     }
     if (!isStalled(attempt)) {
       return null;
@@ -82,15 +84,19 @@ final class LeaseRevoker {
             || attempt.stallNanos > timeoutNanos + OVER_BUDGET_DELAY_NANOS);
   }
 
-  private boolean isSilent(Placement attempt, long nowNanos) {
-    PeerHealth health = attempt.worker.health;
-    boolean isLive = attempt.kind == TaskKind.STREAM && attempt.run.spec.mode() == RunMode.LIVE;
-    long delayNanos = health.getDelayNanos(nowNanos);
+  private static boolean isSilent(Placement attempt, long nowNanos) {
+    long delayNanos = attempt.worker.health.getDelayNanos(nowNanos);
     // A range task has a hedge meanwhile. Its worker may be silent for as long as it had worked.
     long workedNanos =
         attempt.kind == TaskKind.RANGE ? nowNanos - delayNanos - attempt.startNanos : 0;
-    return (isLive && health.isFailed(nowNanos) && canMoveQuickly(attempt, nowNanos))
-        || delayNanos > Math.max(workedNanos, extendForRetry(SILENCE_TIMEOUT_NANOS, attempt));
+    return delayNanos > Math.max(workedNanos, extendForRetry(SILENCE_TIMEOUT_NANOS, attempt));
+  }
+
+  private boolean gainsFromQuickMove(Placement attempt, long nowNanos) {
+    return attempt.kind == TaskKind.STREAM
+        && attempt.run.spec.mode() == RunMode.LIVE
+        && attempt.worker.health.isFailed(nowNanos)
+        && canMoveQuickly(attempt, nowNanos);
   }
 
   /**

@@ -145,8 +145,9 @@ final class SlowStart {
 
   private static boolean hasSuitableWorker(List<WorkerTier> tiers, FlowDescriptor flow) {
     return tiers.stream()
-        .anyMatch(
-            tier -> tier.listWorkers().stream().anyMatch(worker -> worker.canRunWhenIdle(flow, /* isStream= */ false)));
+        .anyMatch(tier ->
+            tier.listWorkers().stream()
+                .anyMatch(worker -> worker.canRunWhenIdle(flow, /* isStream= */ false)));
   }
 
   /** Offers a completed task to the cold workers that get no leased ones, or only long ones. */

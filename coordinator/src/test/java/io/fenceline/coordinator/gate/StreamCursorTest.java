@@ -149,6 +149,23 @@ class StreamCursorTest {
   }
 
   @Test
+  void lostLeasesDoNotFailAStreamThatWaitsForItsInputBetweenThem() {
+    gate.revokeLease(lease);
+    for (int count = 0; count < LogPolicy.CURRENT.recovery().maxLostLeaseCount(); count++) {
+      Lease successor = gate.grantWaitingTask(WORKER_B);
+      gate.call(new ConfirmCaughtUp(successor, /* isInputLate= */ true));
+      gate.revokeLease(successor);
+    }
+    gate.advanceTime(Duration.ofSeconds(56));
+
+    assertThat(gate.getRun(runId).state()).isEqualTo(RunState.RUNNING);
+    assertThat(gate.call(new ListEvents(GROUP_ID, runId, 0, 100)))
+        .extracting(event -> event.type().name())
+        .contains("ABANDONED")
+        .doesNotContain("RECOVERED");
+  }
+
+  @Test
   void caughtUpStreamOutlivesRecoveryDeadlineWithoutCommit() {
     gate.revokeLease(lease);
     Lease successor = gate.grantWaitingTask(WORKER_B);

@@ -48,6 +48,24 @@ class StandbyTest {
   }
 
   @Test
+  void movesAfterShortPausesDoNotFailAStream() {
+    for (int count = 0; count < 15; count++) {
+      SchedulerFixture.Worker current =
+          cluster.workers.stream()
+              .filter(each -> !each.assignments.isEmpty())
+              .findAny()
+              .orElseThrow();
+      current.isPaused = true;
+      cluster.advanceMillis(2_000);
+      current.isPaused = false;
+      cluster.advanceMillis(4_000);
+    }
+
+    assertThat(cluster.countRevocations()).isGreaterThan(10);
+    assertThat(cluster.listAssignments()).hasSize(1);
+  }
+
+  @Test
   void silentHolderIsRevokedEarlyOnlyForReadyStandby() {
     holder.isPaused = true;
     standby.isPaused = true;

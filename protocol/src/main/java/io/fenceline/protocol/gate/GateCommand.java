@@ -169,9 +169,19 @@ public sealed interface GateCommand {
     }
   }
 
-  /** Ends a stream's recovery without a commit: its state is rebuilt and no window is due. */
+  /**
+   * Ends a stream's recovery without a commit: its state is rebuilt and no window is due.
+   *
+   * @param isInputLate a window is due instead, but an input lacks it. The deadline then stays, and
+   *     only the counts of failures are reset
+   */
   @TypeTag(7)
-  record ConfirmCaughtUp(Lease lease) implements GateCommand, AttemptRequest<Ack> {}
+  record ConfirmCaughtUp(Lease lease, boolean isInputLate)
+      implements GateCommand, AttemptRequest<Ack> {
+    public ConfirmCaughtUp(Lease lease) {
+      this(lease, false);
+    }
+  }
 
   /** Ends an attempt. A permanent failure fails the run; any other is retried. */
   @TypeTag(8)

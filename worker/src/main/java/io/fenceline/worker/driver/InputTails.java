@@ -170,7 +170,11 @@ final class InputTails implements StepInputs {
                   () -> tail.pollSegments(asOfTime), Thread::startVirtualThread));
         }
       });
+      long startNanos = System.nanoTime();
       task.idleUntil(CompletableFuture.allOf(polls.values().toArray(CompletableFuture<?>[]::new)));
+      if (System.nanoTime() - startNanos >= POLL_TIMEOUT.toNanos()) {
+        task.reportLateInput();
+      }
       polls.forEach(
           (name, poll) -> Futures.await(poll).forEach(segment -> appender.accept(name, segment)));
     }

@@ -1,8 +1,8 @@
 package io.fenceline.worker.session;
 
-import io.fenceline.core.FencelineException;
 import io.fenceline.core.TimeSource;
 import io.fenceline.core.schedule.WindowRange;
+import io.fenceline.protocol.cluster.FeatureLevel;
 import io.fenceline.protocol.gate.Assignment;
 import io.fenceline.protocol.gate.DatasetReads;
 import io.fenceline.protocol.gate.GateCommand.ConfirmCaughtUp;
@@ -10,6 +10,7 @@ import io.fenceline.protocol.gate.InputState;
 import io.fenceline.protocol.gate.RunMode;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 
 /** An attempt that holds its task's lease. */
@@ -19,12 +20,15 @@ final class LeasedAttempt implements TaskAttempt {
   private final AttemptLease lease;
   private final OutputCommitter committer;
   private final TimeSource timeSource;
+  private final IntPredicate hasFeatureLevel;
   private final AtomicBoolean isRecovering;
+  private final AtomicBoolean hasReportedLateInput = new AtomicBoolean();
 
   LeasedAttempt(Assignment assignment, AttemptLease lease, SessionServices services) {
     this.assignment = assignment;
     this.lease = lease;
     timeSource = services.timeSource();
+    hasFeatureLevel = services.hasFeatureLevel();
     committer = new OutputCommitter(assignment, lease, services);
     if (assignment.run().mode() == RunMode.LIVE) {
       services.streamPublisher().addStream(assignment.lease().groupId(), lease);
@@ -71,14 +75,27 @@ final class LeasedAttempt implements TaskAttempt {
     boolean hasDueWindow =
         assignment.run().mode() == RunMode.LIVE && nextAsOfTime <= timeSource.getWallNanos();
     if (!hasDueWindow && isRecovering.getAndSet(false)) {
-      Thread.startVirtualThread(() -> {
-        try {
-          lease.callGate(new ConfirmCaughtUp(assignment.lease()));
-        } catch (FencelineException e) {
-          reportFailure(e);
-        }
-      });
+      confirmCaughtUp(/* isInputLate= */ false);
     }
+  }
+
+  @Override
+  public void reportLateInput() {
+    if (isRecovering.get() && !hasReportedLateInput.getAndSet(true)) {
+      confirmCaughtUp(/* isInputLate= */ true);
+    }
+  }
+
+  private void confirmCaughtUp(boolean isInputLate) {
+    Thread.startVirtualThread(() -> {
+      try {
+        if (!isInputLate || hasFeatureLevel.test(FeatureLevel.RELEASE_0_7)) {
+          lease.callGate(new ConfirmCaughtUp(assignment.lease(), isInputLate));
+        }
+      } catch (RuntimeException e) {
+        reportFailure(e);
+      }
+    });
   }
 
   @Override

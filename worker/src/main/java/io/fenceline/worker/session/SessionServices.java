@@ -7,6 +7,7 @@ import io.fenceline.cluster.gate.GateClient;
 import io.fenceline.cluster.gate.PublicationReader;
 import io.fenceline.core.TimeSource;
 import io.fenceline.transport.Transport;
+import java.util.function.IntPredicate;
 
 /** The clients that all attempts of one session share. */
 record SessionServices(
@@ -19,7 +20,8 @@ record SessionServices(
     StreamPublisher streamPublisher,
     ByteQuotaClient byteQuotas,
     Transport transport,
-    TimeSource timeSource) {
+    TimeSource timeSource,
+    IntPredicate hasFeatureLevel) {
   static SessionServices create(NodeContext context) {
     var gateClient = new GateClient(context);
     var blobClient = new BlobClient(context);
@@ -34,6 +36,7 @@ record SessionServices(
         new StreamPublisher(context.getGroupClient(), commitLatencies),
         new ByteQuotaClient(context),
         context.getTransport(),
-        context.getTimeSource());
+        context.getTimeSource(),
+        context::isAtLeast);
   }
 }

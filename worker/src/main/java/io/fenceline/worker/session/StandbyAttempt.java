@@ -117,6 +117,11 @@ final class StandbyAttempt implements TaskAttempt {
   }
 
   @Override
+  public void reportLateInput() {
+    findLeasedAttempt().ifPresent(TaskAttempt::reportLateInput);
+  }
+
+  @Override
   public void yieldToLeaseHolders(long timeoutNanos) {
     try {
       leaseStart.get(timeoutNanos, TimeUnit.NANOSECONDS);

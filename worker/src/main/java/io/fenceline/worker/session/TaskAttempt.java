@@ -63,6 +63,12 @@ public interface TaskAttempt {
    */
   void reportCaughtUp(long nextAsOfTime);
 
+  /**
+   * Tells the gate that a stream has waited for an input without failing, so its earlier lost
+   * leases were not its fault. Never blocks; repeats cost nothing.
+   */
+  default void reportLateInput() {}
+
   /** Completes with the first window of its lease, once the attempt has one. */
   default CompletableFuture<Long> getLeaseStart() {
     return CompletableFuture.completedFuture(getAssignment().windows().start());

@@ -260,6 +260,11 @@ public final class TaskContext {
     attempt.yieldToLeaseHolders(delayNanos);
   }
 
+  /** Tells the gate that an input has delivered nothing during a whole poll. */
+  public void reportLateInput() {
+    attempt.reportLateInput();
+  }
+
   public boolean isStandby() {
     return !attempt.getLeaseStart().isDone();
   }
