@@ -38,3 +38,12 @@ A takeover restarts the delay of every dead object. Otherwise an image that was 
 - **Cost:** The bucket holds a week of dead objects, also at its quota. A page with dead objects costs one more query and listing. A store that dies between a deletion and its `CompleteDeletions` leaves one small record for each object.
 - **What remains:** An original that stays stopped for the whole delay still loses the objects, and no alert tells of it.
 - **Independent trial:** Another model ran a cluster and its copy at once on one MinIO bucket, with a delay of 60 s. Both took feeds and compactions while the bucket was reclaimed six times, and both exported all their rows after each round. The last owner deleted the dead objects between 57 and 66 s after its takeover, and kept its own rows. The superseded copy still accepts writes, and warns.
+
+## The default of 7 days (KB1)
+
+- **Found by:** a reviewer of the known issues, a model.
+- **Symptom:** If the original stayed stopped for 7 days, its image deleted objects that had no other copy.
+- **Cause:** The delay was a default, and only the original can notice an exact image.
+- **Fix:** Nothing is deleted without `--delete-after`. The value that 0.6.0 stored by default counts as not asked for.
+- **Test:** `BucketTakeoverIT.deletesNothingUnderTheDefaultOfRelease060`.
+- **Cost:** By default the bucket keeps every dead object. An operator who had asked 0.6.0 for exactly 7 days must ask again.

@@ -112,13 +112,14 @@ final class CopyVerifier {
   private OtherCopies verifyAllBlobs() {
     SettledPacks.Cursor settledBlobs = disk.getSettledPacks().openCursor();
     return Stream.concat(
-                inventory.listCommittedBlobs().stream(),
-                Stream.generate(settledBlobs::readBlobIds)
-                    .takeWhile(blobIds -> !blobIds.isEmpty())
-                    .flatMap(List::stream)
-                    .filter(inventory::isCommitted))
-            .gather(Gatherers.windowFixed(BATCH_SIZE))
-            .anyMatch(batch -> isAnyReferenced(findSoleCopies(batch)))
+                    inventory.listCommittedBlobs().stream(),
+                    Stream.generate(settledBlobs::readBlobIds)
+                        .takeWhile(blobIds -> !blobIds.isEmpty())
+                        .flatMap(List::stream)
+                        .filter(inventory::isCommitted))
+                .gather(Gatherers.windowFixed(BATCH_SIZE))
+                .anyMatch(batch -> isAnyReferenced(findSoleCopies(batch)))
+            || settledBlobs.hasUnreadPacks()
         ? OtherCopies.UNVERIFIED
         : OtherCopies.INTACT;
   }

@@ -34,7 +34,7 @@ import java.util.stream.Gatherers;
  */
 final class Replicator {
 
-  static final String STALL_METRIC = "disk_stall_millis";
+  static final String STALL_METRIC = NodeStatus.DISK_STALL_METRIC;
 
   /** Counts the rounds that dropped a copy which a peer with a newer view can have counted. */
   private static final String STALE_DROP_METRIC = "stale_drop_count";
@@ -188,10 +188,12 @@ final class Replicator {
   private void listSettledBlobs() {
     while (unlistedBlobCount > 0
         && uncheckedBlobIds.size() - deferredBlobIds.size() < SETTLED_BACKLOG_BLOB_COUNT) {
-      settledBlobs.readBlobIds().stream()
-          .filter(inventory::isCommitted)
-          .forEach(uncheckedBlobIds::add);
+      List<BlobId> blobIds = settledBlobs.readBlobIds();
+      blobIds.stream().filter(inventory::isCommitted).forEach(uncheckedBlobIds::add);
       unlistedBlobCount = settledBlobs.countRemainingBlobs();
+      if (blobIds.isEmpty()) {
+        return;
+      }
     }
   }
 

@@ -48,6 +48,7 @@ final class Scrubber {
   /** Verifies the next 32 MiB of the current cycle. Confined to one thread. */
   void scrubNextBlobs() {
     corruptBlobCount.add(disk.getSettledPacks().takeLostBlobCount());
+    disk.getReader().takeSuspectBlobIds().forEach(remainingBlobIds::addFirst);
     if (!hasRemainingBlobs() && timeSource.getMonotonicNanos() - nextCycleNanos >= 0) {
       nextCycleNanos = timeSource.getMonotonicNanos() + CYCLE_INTERVAL_NANOS;
       settledBlobs = disk.getSettledPacks().openCursor();
@@ -64,6 +65,7 @@ final class Scrubber {
   private boolean hasRemainingBlobs() {
     if (remainingBlobIds.isEmpty() && settledBlobs != null) {
       remainingBlobIds.addAll(settledBlobs.readBlobIds());
+      settledBlobs = remainingBlobIds.isEmpty() ? null : settledBlobs;
     }
     return !remainingBlobIds.isEmpty();
   }

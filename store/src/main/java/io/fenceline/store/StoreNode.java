@@ -41,6 +41,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -58,6 +59,7 @@ public final class StoreNode implements AutoCloseable {
   private static final int DISK_THREAD_COUNT = 32;
   private static final long MAX_REPAIR_STALL_MILLIS = 500;
   private static final Duration TASK_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration PROBE_INTERVAL = Duration.ofSeconds(2);
 
   /** Packs with little garbage are rewritten seldom, because a rewrite copies their live blobs. */
   private static final Duration FULL_RECLAIM_INTERVAL = Duration.ofSeconds(10);
@@ -164,7 +166,7 @@ public final class StoreNode implements AutoCloseable {
     router.registerAsync(
         GetDiskStall.class, (_, _) -> CompletableFuture.completedFuture(measureStagingStall()));
     router.register(GetStoreInfo.class, _ -> context.getNodeInfo());
-    router.register(IsRepaired.class, _ -> replicator.isRepaired());
+    router.register(IsRepaired.class, _ -> !disk.getProbe().isFailing() && replicator.isRepaired());
     router.register(VerifyOtherCopies.class, _ -> verifier.verifyOtherCopies());
     router.register(PollMissingBlobs.class, missingBlobs::pollBlobs);
     router.register(FindBlobs.class, this::findBlobs);
@@ -195,13 +197,16 @@ public final class StoreNode implements AutoCloseable {
 
   /**
    * Fails while the disk is stalled, because a peer's repair would wait for the copies that it
-   * sends.
+   * sends. A disk that fails has no copy, and that repair passes it over at its first write.
    */
   private List<Long> findBlobs(FindBlobs request) {
     if (!request.storeId().equals(context.getNodeId())) {
       throw new FencelineException(
           ErrorCode.UNAVAILABLE,
           "The address of %s now belongs to %s".formatted(request.storeId(), context.getNodeId()));
+    }
+    if (disk.getProbe().isFailing()) {
+      return Collections.nCopies(request.blobIds().size(), FindBlobs.NO_COPY);
     }
     long stallMillis = getStallMillis();
     if (stallMillis >= MAX_REPAIR_STALL_MILLIS) {
@@ -292,6 +297,7 @@ public final class StoreNode implements AutoCloseable {
 
     tasks.add(PeriodicTask.start("restore", TASK_INTERVAL, missingBlobs::refreshState));
     startTask("repair", TASK_INTERVAL, replicator::repairBlobs);
+    startTask("probe", PROBE_INTERVAL, disk.getProbe()::probeDisk);
     startTask("scrub", TASK_INTERVAL, scrubber::scrubNextBlobs);
     var rechecker =
         new SettledBlobRechecker(disk.getSettledPacks(), inventory, context.getTimeSource());

@@ -1,10 +1,12 @@
 package io.fenceline.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.fenceline.cluster.NodeContext;
+import io.fenceline.cluster.NodeMetrics;
 import io.fenceline.cluster.blob.BlobClient;
 import io.fenceline.cluster.blob.BlobPlacement;
 import io.fenceline.cluster.blob.BlobWriter;
@@ -23,6 +25,7 @@ import io.fenceline.protocol.blob.SpacePriority;
 import io.fenceline.protocol.blob.StagedBlob;
 import io.fenceline.protocol.blob.StoreProtocol.CopyBlob;
 import io.fenceline.protocol.blob.StoreProtocol.FindBlobs;
+import io.fenceline.protocol.blob.StoreProtocol.IsRepaired;
 import io.fenceline.protocol.blob.StoreProtocol.ReadBlob;
 import io.fenceline.protocol.blob.StoreProtocol.ScrubBlob;
 import io.fenceline.protocol.cluster.NodeInfo;
@@ -38,6 +41,7 @@ import io.fenceline.transport.RequestRouter;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -150,7 +154,8 @@ class StoreNodeTest {
         });
     // No blob is movable, so the endpoint gets no request.
     String endpoint = "http://" + fixture.coordinator.getNodeInfo().address();
-    var tier = new TierSettings(1, "s3://bucket", endpoint, "us-east-1", null, 86_400, 50, null);
+    var tier =
+        new TierSettings(1, "s3://bucket", endpoint, "us-east-1", null, 86_400, 50, null, false);
     fixture.startStore(
         "d",
         "d",
@@ -401,6 +406,38 @@ class StoreNodeTest {
     assertThat(blobs)
         .extracting(blob -> client.read(blob.toBlobRef()))
         .containsExactly(CONTENT, new byte[3], CONTENT);
+  }
+
+  @Test
+  void confirmsNoCopyWhileItsDiskFails() throws IOException {
+    commitBlob(BLOB_ID);
+    waitUntil(() -> assertThat(fixture.callStore("a", new IsRepaired())).isTrue());
+    Path directory = fixture.getContext("a").getDataDirectory().resolve("blobs");
+    Path hiddenDirectory = Files.move(directory, directory.resolveSibling("hidden"));
+    Files.createFile(directory);
+
+    waitUntil(() -> assertThat(fixture.callStore("a", new IsRepaired())).isFalse());
+    assertThat(fixture.listHolders(BLOB_ID)).containsExactly("b", "c");
+    NodeMetrics metrics = fixture.getContext("a").getMetrics();
+    waitUntil(() -> assertThat(metrics.readValues().get(Replicator.STALL_METRIC)).isPositive());
+
+    Files.delete(directory);
+    Files.move(hiddenDirectory, directory);
+    waitUntil(() -> assertThat(fixture.callStore("a", new IsRepaired())).isTrue());
+  }
+
+  @Test
+  void replacesACopyThatAReaderCouldNotRead() throws IOException {
+    commitBlob(BLOB_ID);
+    waitUntil(() -> assertThat(fixture.callStore("b", new IsRepaired())).isTrue());
+    PackDamage.makeUnreadable(fixture.getContext("a").getDataDirectory().resolve("blobs"));
+    var read = new ReadBlob(BLOB_ID, CONTENT.length);
+
+    assertThatThrownBy(() -> fixture.callStore("a", read)).isInstanceOf(FencelineException.class);
+
+    waitUntil(() ->
+        assertThatCode(() -> assertThat(fixture.callStore("a", read).getBytes()).isEqualTo(CONTENT))
+            .doesNotThrowAnyException());
   }
 
   @Test

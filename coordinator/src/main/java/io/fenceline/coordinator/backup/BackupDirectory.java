@@ -174,7 +174,7 @@ public final class BackupDirectory extends BackupRepository {
     @Override
     PackIndex openIndex(Path workDirectory) throws IOException {
       var index = new PackIndex(new DirectoryPacks(getBlobDirectory()), workDirectory, null);
-      index.reconcilePacks();
+      index.salvageLocations(index.reconcilePacks());
       return index;
     }
 

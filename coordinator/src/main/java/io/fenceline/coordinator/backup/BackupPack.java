@@ -40,18 +40,32 @@ final class BackupPack {
 
   private BackupPack() {}
 
+  /**
+   * Returns the entries of a list whose checksum is wrong. A restore can try them, because it
+   * verifies each blob's hash.
+   */
+  static List<Entry> salvageEntries(PackStorage storage, StoredPack pack) {
+    return readList(storage, pack.name(), pack.byteCount(), false).stream()
+        .takeWhile(entry ->
+            entry.byteCount >= 0
+                && entry.byteCount <= BlobRef.MAX_BYTE_COUNT
+                && entry.getEnd() <= pack.byteCount())
+        .toList();
+  }
+
   /** Returns no entry for an unfinished or damaged file. */
   static List<Entry> listEntries(PackStorage storage, StoredPack pack) {
     List<Entry> entries = List.of();
     for (int readCount = 0;
         entries.isEmpty() && readCount < BackupObjects.MAX_READ_COUNT;
         readCount++) {
-      entries = readList(storage, pack.name(), pack.byteCount());
+      entries = readList(storage, pack.name(), pack.byteCount(), true);
     }
     return entries;
   }
 
-  private static List<Entry> readList(PackStorage storage, String name, long size) {
+  private static List<Entry> readList(
+      PackStorage storage, String name, long size, boolean verifiesChecksum) {
     if (name.matches("[0-9a-f]{64}") && size <= BlobRef.MAX_BYTE_COUNT) {
       return List.of(new Entry(ContentHash.parse(name), 0, (int) size));
     }
@@ -68,7 +82,7 @@ final class BackupPack {
     ByteBuffer list =
         ByteBuffer.wrap(storage.readRange(name, listOffset, entryCount * ENTRY_BYTE_COUNT));
     List<Entry> entries = new ArrayList<>();
-    if (computeChecksum(list.array()) == footer.getInt()) {
+    if (!verifiesChecksum || computeChecksum(list.array()) == footer.getInt()) {
       for (long offset = 0; list.hasRemaining(); offset += entries.getLast().byteCount) {
         byte[] hash = new byte[ContentHash.BYTE_COUNT];
         list.get(hash);

@@ -133,7 +133,8 @@ public final class BackupRestorer {
   }
 
   /**
-   * Writes every referenced blob to the running cluster's stores, and so ends the restore.
+   * Writes every referenced blob to the running cluster's stores, and so ends the restore. If the
+   * backup lacks some, it writes all others and then throws {@code CORRUPT_DATA}.
    *
    * @param readinessListener runs before that, once the stores can answer every read
    */
@@ -152,6 +153,7 @@ public final class BackupRestorer {
     }
     List<NodeInfo> stores = listUpStores(context);
     checkDomainCount(stores, config.copyCount());
+    List<BlobRef> missingBlobs = new ArrayList<>();
     try (PackIndex index = backup.openIndex(getWorkDirectory());
         var _ = new DemandRestorer(context, index, stores)) {
       readinessListener.run();
@@ -162,26 +164,29 @@ public final class BackupRestorer {
             getWorkDirectory(),
             context,
             groupId,
-            page -> restorePage(page, restorer, context));
+            page -> missingBlobs.addAll(restorePage(page, restorer, context)));
       }
     } finally {
       Directories.deleteRecursively(getWorkDirectory());
     }
-    Files.delete(findMarkerFile(dataDirectory).orElseThrow());
+    Path markerFile = findMarkerFile(dataDirectory).orElseThrow();
+    checkNoneMissing(missingBlobs, markerFile);
+    Files.delete(markerFile);
     DurableFiles.syncPath(dataDirectory);
   }
 
   /**
-   * While a store is down, a blob gets as many copies as a write does, and repair adds the rest.
+   * Returns the blobs that are missing or corrupt in the backup. While a store is down, a blob gets
+   * as many copies as a write does, and repair adds the rest.
    */
-  private void restorePage(List<BlobRef> page, BlobRestorer restorer, NodeContext context) {
+  private List<BlobRef> restorePage(
+      List<BlobRef> page, BlobRestorer restorer, NodeContext context) {
     Long firstFailureNanos = null;
     while (true) {
       try {
         List<NodeInfo> stores = listUpStores(context);
         checkDomainCount(stores, config.getMinCopyCount());
-        checkNoneMissing(restorer.restoreBlobs(selectTargets(page, stores, context)));
-        return;
+        return restorer.restoreBlobs(selectTargets(page, stores, context));
       } catch (FencelineException e) {
         if (!e.getErrorCode().isRetryable() || e.getErrorCode() == ErrorCode.DISK_FULL) {
           throw e;
@@ -243,12 +248,17 @@ public final class BackupRestorer {
     return storesByBlob;
   }
 
-  private void checkNoneMissing(List<BlobRef> missingBlobs) {
+  private void checkNoneMissing(List<BlobRef> missingBlobs, Path markerFile) throws IOException {
+    Path listFile = dataDirectory.resolveSibling("missing-blobs.txt");
+    Files.deleteIfExists(listFile);
     if (!missingBlobs.isEmpty()) {
+      Files.write(
+          listFile,
+          missingBlobs.stream().map(blob -> blob.blobId() + " " + blob.contentHash()).toList());
       throw new FencelineException(
           ErrorCode.CORRUPT_DATA,
-          "Blob %s is missing or corrupt in %s"
-              .formatted(missingBlobs.getFirst().contentHash(), backup));
+          "The restore has copied all but %d of the blobs, which are missing or corrupt in %s. %s lists them. Repeat 'cluster restore' with an intact copy of the backup, or delete %s and run 'cluster up' to start without them"
+              .formatted(missingBlobs.size(), backup, listFile, markerFile));
     }
   }
 

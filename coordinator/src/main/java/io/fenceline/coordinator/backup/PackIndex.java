@@ -91,6 +91,17 @@ final class PackIndex implements AutoCloseable {
     return packs;
   }
 
+  /** Adds the blobs that no intact list has from the damaged lists of {@code packs}. */
+  void salvageLocations(List<IndexedPack> packs) {
+    for (IndexedPack indexed : packs) {
+      if (indexed.blobByteCount() == 0) {
+        BackupPack.salvageEntries(storage, indexed.pack()).stream()
+            .filter(entry -> findLocation(entry.hash()).isEmpty())
+            .forEach(entry -> putLocation(indexed.pack().name(), entry));
+      }
+    }
+  }
+
   /** The location's pack may be lost, unless the backup references the blob. */
   synchronized Optional<Location> findLocation(ContentHash hash) {
     return records.find(LOCATIONS.add(hash), Location.class);

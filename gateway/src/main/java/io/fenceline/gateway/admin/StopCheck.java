@@ -126,6 +126,10 @@ public final class StopCheck {
       peers.stream()
           .filter(peer -> !peer.isUp())
           .forEach(peer -> reasons.add(peer.node().nodeId() + " is down"));
+      peers.stream()
+          .filter(peer -> peer.isUp() && NodeStatus.hasFailedDisk(peer.metrics()))
+          .forEach(
+              peer -> reasons.add("The disk of %s has failed".formatted(peer.node().nodeId())));
     }
     return reasons;
   }

@@ -209,6 +209,11 @@ final class StatusCollector {
     described.stream()
         .filter(node -> node.state() == ClusterStatus.State.UP)
         .forEach(node -> {
+          if (NodeStatus.hasFailedDisk(node.metrics())) {
+            warnings.add(
+                "The disk of store %s completes no write, so its copies do not count; see its log"
+                    .formatted(node.id()));
+          }
           StoreSpace.findWarning(node).ifPresent(warnings::add);
           StoreSpace.findIndexWarning(node).ifPresent(warnings::add);
         });

@@ -40,8 +40,8 @@ final class TierStatus {
                 .thenComparingLong(OwnerChange::bucketTime))
         .map(change ->
             (change.isSuperseded()
-                    ? "The bucket's owner has changed: a copy of this cluster used it at %s, and deletes objects of this one after its --delete-after. If this one is the original, stop the copy and run `cluster reclaim-bucket` now"
-                    : "The bucket's owner has changed: this cluster took it over at %s. If another copy is the original, run `cluster reclaim-bucket` there before --delete-after has passed, which ends this warning")
+                    ? "The bucket's owner has changed: a copy of this cluster used it at %s, and deletes objects of this one if it has --delete-after. If this one is the original, stop the copy and run `cluster reclaim-bucket` now"
+                    : "The bucket's owner has changed: this cluster took it over at %s. If another copy is the original, run `cluster reclaim-bucket` there. This warning ends after --delete-after, or after 7 days without it")
                 .formatted(Times.format(change.bucketTime())));
   }
 

@@ -52,7 +52,7 @@ final class ObjectStoreOptions {
       names = "--delete-after",
       paramLabel = "DURATION",
       description =
-          "For how long a dead object stays, so that a deletion by a copy of the cluster can be undone. Default: 7d.")
+          "Delete each object that has been dead for this long. A disk image of the cluster then deletes them too. Default: never.")
   private @Nullable String deleteAfter;
 
   /** Returns the directory's settings with the options applied, or null if none is given. */
@@ -82,9 +82,8 @@ final class ObjectStoreOptions {
                 ? current.moveAfterSeconds()
                 : parseSeconds("--move-after", moveAfter),
             requireNonNullElse(localPercent, current.localPercent()),
-            deleteAfter == null
-                ? current.deleteAfterSeconds()
-                : Long.valueOf(parseSeconds("--delete-after", deleteAfter)));
+            resolveDeletionDelay(current),
+            /* isDeletionRequested= */ true);
     if (!settings.getPath().equals(current.getPath())) {
       throw createError(
           "The cluster's blobs are in %s, so --object-store cannot change. See docs/object-store.md"
@@ -95,6 +94,13 @@ final class ObjectStoreOptions {
       EndpointCheck.checkChange(current, settings);
     }
     return settings;
+  }
+
+  private @Nullable Long resolveDeletionDelay(TierSettings current) {
+    if (deleteAfter == null) {
+      return current.deleteAfterSeconds();
+    }
+    return deleteAfter.equals("never") ? null : parseSeconds("--delete-after", deleteAfter);
   }
 
   private static long parseSeconds(String option, String text) {

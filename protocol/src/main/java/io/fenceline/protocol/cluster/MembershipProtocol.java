@@ -104,10 +104,19 @@ public final class MembershipProtocol {
     /** The least feature level of the groups that a coordinator leads, or its own. */
     public static final String ACTIVE_LEVEL_METRIC = "active_feature_level";
 
-    /** Counts the failure domains of those {@code nodes} that are in service. */
+    /** For how long a store's disk has stalled or failed, without completing a write. */
+    public static final String DISK_STALL_METRIC = "disk_stall_millis";
+
+    private static final long DISK_FAILURE_MILLIS = 10_000;
+
+    public static boolean hasFailedDisk(Map<String, Long> metrics) {
+      return metrics.getOrDefault(DISK_STALL_METRIC, 0L) >= DISK_FAILURE_MILLIS;
+    }
+
+    /** Counts the failure domains of those {@code nodes} that are in service, and can write. */
     public static long countFailureDomains(List<NodeStatus> nodes) {
       return nodes.stream()
-          .filter(NodeStatus::isInService)
+          .filter(status -> status.isInService() && !hasFailedDisk(status.metrics()))
           .map(status -> status.node().failureDomain())
           .distinct()
           .count();

@@ -75,6 +75,7 @@ public final class BlobDisk implements Closeable {
   private final BlobIndex index;
   private final SettledPacks settledPacks;
   private final StallTimer stallTimer;
+  private final DiskProbe probe;
   private final PackReader reader;
   private final PackRewriter rewriter;
   private final ExecutorService queueExecutor =
@@ -99,6 +100,7 @@ public final class BlobDisk implements Closeable {
     index = new BlobIndex(timeSource, canPunchHoles);
     settledPacks = new SettledPacks(index);
     stallTimer = new StallTimer(timeSource);
+    probe = new DiskProbe(disk.getDirectory(), timeSource, this::isFileSystemFull);
     directory = new PackDirectory(disk, index, settledPacks, stallTimer, new PackDeleter(disk));
     List<OpenPacks> writers = new ArrayList<>();
     foregroundQueue = createQueue(Urgency.LIVE, writers);
@@ -264,9 +266,16 @@ public final class BlobDisk implements Closeable {
     return blobIds;
   }
 
-  /** Returns how long writes have been in progress without any of them completing. */
+  public DiskProbe getProbe() {
+    return probe;
+  }
+
+  /** Returns how long writes have been in progress, or have failed, without any completing. */
   public DiskStall measureStall() {
-    return stallTimer.measureStall();
+    DiskStall stall = stallTimer.measureStall();
+    long failureNanos = probe.getFailureNanos();
+    return new DiskStall(
+        Math.max(stall.currentNanos(), failureNanos), Math.max(stall.recentNanos(), failureNanos));
   }
 
   /** Returns the bytes appended to packs at {@code urgency} since this process started. */
@@ -295,6 +304,14 @@ public final class BlobDisk implements Closeable {
     queueExecutor.close();
     largeWrites.values().forEach(writes -> writes.executor().close());
     rewriter.close();
+  }
+
+  private boolean isFileSystemFull() {
+    try {
+      return fileStore.getUsableSpace() == 0;
+    } catch (IOException _) {
+      return false;
+    }
   }
 
   private void indexPack(PackFile pack) throws IOException {

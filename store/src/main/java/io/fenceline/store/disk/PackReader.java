@@ -37,6 +37,8 @@ public final class PackReader {
   /** They stay indexed until they are replaced, because an I/O error can be temporary. */
   private final Set<PackRecord> unreadableRecords = ConcurrentHashMap.newKeySet();
 
+  private final Set<BlobId> suspectBlobIds = ConcurrentHashMap.newKeySet();
+
   PackReader(PackDirectory directory, PagePool pages) {
     this.pages = pages;
     disk = directory.disk();
@@ -47,10 +49,15 @@ public final class PackReader {
 
   /**
    * Returns the copy's size and checksum as one number, or {@link FindBlobs#NO_COPY} if it is
-   * absent or its last verification met an I/O error.
+   * absent, or its lookup or its last verification met an I/O error.
    */
   public long getFingerprint(BlobId blobId) {
-    PackRecord record = settledPacks.findRecord(blobId);
+    PackRecord record;
+    try {
+      record = settledPacks.findRecord(blobId);
+    } catch (FencelineException _) {
+      return FindBlobs.NO_COPY;
+    }
     if (record == null || unreadableRecords.contains(record)) {
       return FindBlobs.NO_COPY;
     }
@@ -123,6 +130,11 @@ public final class PackReader {
     }
   }
 
+  /** Returns the blobs whose transfer to a reader has failed since the last call. */
+  public List<BlobId> takeSuspectBlobIds() {
+    return suspectBlobIds.stream().filter(suspectBlobIds::remove).toList();
+  }
+
   /** Returns whether finding the blob reads a file. */
   public boolean isSettled(BlobId blobId) {
     return index.findRecord(blobId) == null && settledPacks.isSettled(blobId);
@@ -184,6 +196,9 @@ public final class PackReader {
       } else {
         copyRanges(current, ranges, output);
       }
+    } catch (IOException e) {
+      suspectBlobIds.add(record.header().blobId());
+      throw e;
     }
   }
 }

@@ -1,23 +1,30 @@
 package io.fenceline.store.disk;
 
 import io.fenceline.core.BlobId;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
 import io.fenceline.core.GroupId;
 import io.fenceline.core.Times;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,7 +35,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Invariant: a settled pack is sealed, has only committed blobs and does not change. Any change
  * to one of its blobs first loads it, and deletes its index file. Lookups take no lock, and find a
- * blob throughout both transitions. Thread-safe.
+ * blob throughout both transitions. A failed read is not damage: a pack that cannot be loaded stays
+ * settled, and the operation that needed it throws {@code UNAVAILABLE}. Thread-safe.
  */
 public final class SettledPacks {
   private static final Logger LOGGER = LoggerFactory.getLogger(SettledPacks.class);
@@ -56,6 +64,7 @@ public final class SettledPacks {
   /** By a number that rises with each settlement. */
   private final NavigableMap<Integer, Pack> packs = new ConcurrentSkipListMap<>();
 
+  private final Set<Integer> unreadablePackNumbers = new HashSet<>();
   private final AtomicInteger nextPackNumber = new AtomicInteger();
   private final Map<GroupId, Long> initialFenceTokens = new HashMap<>();
   private final LongAdder lostBlobCount = new LongAdder();
@@ -84,7 +93,10 @@ public final class SettledPacks {
     return Map.copyOf(initialFenceTokens);
   }
 
-  /** Returns the blobs lost since the last call, whose index files and packs were both damaged. */
+  /**
+   * Returns the blobs whose index files and packs were both found damaged or unreadable since the
+   * last call.
+   */
   public long takeLostBlobCount() {
     return lostBlobCount.sumThenReset();
   }
@@ -269,13 +281,18 @@ public final class SettledPacks {
     }
     List<PackRecord> records;
     try {
-      records = pack.indexFile().readRecords();
+      records = readRecords(packNumber, pack);
+      pack.indexFile().deleteFile();
     } catch (IOException e) {
-      LOGGER.warn(
-          "Scanning {} instead of its index: {}", pack.indexFile().pack().path(), e.toString());
-      records = scanRecords(packNumber, pack.indexFile().pack());
+      Path path = pack.indexFile().pack().path();
+      if (unreadablePackNumbers.add(packNumber)) {
+        LOGGER.error("Cannot load {}: {}", path, e.toString());
+        lostBlobCount.add(pack.blobCount());
+      }
+      throw new FencelineException(
+          ErrorCode.UNAVAILABLE, "Cannot read %s: %s".formatted(path, e), e);
     }
-    deleteIndex(pack.indexFile());
+    unreadablePackNumbers.remove(packNumber);
     List<BlobId> blobIds = listBlobIds(records);
     index.loadPack(pack.indexFile().pack(), records);
     listener.onLoaded(pack.description(), blobIds);
@@ -289,19 +306,33 @@ public final class SettledPacks {
     packs.remove(packNumber);
   }
 
-  /** Returns the last record of each blob that the table has for the pack. */
-  private List<PackRecord> scanRecords(int packNumber, PackFile pack) {
-    Map<BlobId, PackRecord> records = new LinkedHashMap<>();
+  private List<PackRecord> readRecords(int packNumber, Pack pack) throws IOException {
     try {
-      for (PackRecord record : pack.scanRecords().records()) {
-        SettledBlobTable.Location location = table.findLocation(record.header().blobId());
-        if (location != null && location.packNumber() == packNumber) {
-          records.put(record.header().blobId(), record);
-        }
+      return pack.indexFile().readRecords();
+    } catch (IOException _) {
+      try {
+        return scanRecords(packNumber, pack);
+      } catch (NoSuchFileException _) {
+        return List.of();
       }
-    } catch (IOException e) {
-      LOGGER.error("Cannot read {}: {}", pack.path(), e.toString());
     }
+  }
+
+  /** Returns the last record of each blob that the table has for the pack. */
+  private List<PackRecord> scanRecords(int packNumber, Pack pack) throws IOException {
+    Map<BlobId, PackRecord> records = new LinkedHashMap<>();
+    PackFile file = pack.indexFile().pack();
+    PackFile.Scan scan = file.scanRecords();
+    for (PackRecord record : scan.records()) {
+      SettledBlobTable.Location location = table.findLocation(record.header().blobId());
+      if (location != null && location.packNumber() == packNumber) {
+        records.put(record.header().blobId(), record);
+      }
+    }
+    if (!scan.isComplete() && records.size() < pack.blobCount()) {
+      throw new IOException("A part of the file is unreadable");
+    }
+    LOGGER.warn("Scanned {} instead of its index", file.path());
     return List.copyOf(records.values());
   }
 
@@ -314,41 +345,74 @@ public final class SettledPacks {
    * been loaded meanwhile, it ends with all loaded blobs. Not thread-safe.
    */
   public final class Cursor {
-    private final long initialLoadCount = loadCount;
+    private final Set<Integer> unreadPackNumbers = new TreeSet<>();
+    private long listedLoadCount = loadCount;
     private int lastPackNumber = -1;
     private boolean isFinished;
 
-    /** Returns the next blobs, or none after the last. */
+    /**
+     * Returns the next blobs, or none after the last. A pack that cannot be read is tried again by
+     * each call after the last of the others.
+     */
     public List<BlobId> readBlobIds() {
       for (Map.Entry<Integer, Pack> next; (next = findNextPack()) != null; ) {
         lastPackNumber = next.getKey();
-        try {
-          return listBlobIds(next.getValue().indexFile().readRecords());
-        } catch (IOException _) {
-          loadPack(lastPackNumber);
+        List<BlobId> blobIds = readPack(lastPackNumber);
+        if (!blobIds.isEmpty()) {
+          return blobIds;
+        }
+      }
+      for (int packNumber : List.copyOf(unreadPackNumbers)) {
+        List<BlobId> blobIds = readPack(packNumber);
+        if (!blobIds.isEmpty()) {
+          return blobIds;
         }
       }
       synchronized (SettledPacks.this) {
         if (findNextPack() != null) {
           return readBlobIds();
         }
-        boolean listsLoadedBlobs = !isFinished && loadCount != initialLoadCount;
-        isFinished = true;
+        boolean listsLoadedBlobs = !isFinished && loadCount != listedLoadCount;
+        listedLoadCount = loadCount;
+        isFinished = !hasUnreadPacks();
         return listsLoadedBlobs ? List.copyOf(index.getBlobIds()) : List.of();
       }
+    }
+
+    public boolean hasUnreadPacks() {
+      return !unreadPackNumbers.isEmpty();
     }
 
     /** Returns the settled blobs that remain, and at least 1 unless it has listed all. */
     public long countRemainingBlobs() {
       synchronized (SettledPacks.this) {
-        isFinished |= findNextPack() == null && loadCount == initialLoadCount;
+        isFinished |= findNextPack() == null && !hasUnreadPacks() && loadCount == listedLoadCount;
         return isFinished
             ? 0
             : Math.max(
                 1,
-                packs.tailMap(lastPackNumber, false).values().stream()
+                Stream.concat(
+                        packs.tailMap(lastPackNumber, false).values().stream(),
+                        unreadPackNumbers.stream()
+                            .flatMap(number -> Stream.ofNullable(packs.get(number))))
                     .mapToLong(Pack::blobCount)
                     .sum());
+      }
+    }
+
+    /** Returns no blob if the pack is loaded or unreadable. */
+    private List<BlobId> readPack(int packNumber) {
+      unreadPackNumbers.remove(packNumber);
+      Pack pack = packs.get(packNumber);
+      try {
+        return pack == null ? List.of() : listBlobIds(pack.indexFile().readRecords());
+      } catch (IOException _) {
+        try {
+          loadPack(packNumber);
+        } catch (FencelineException _) {
+          unreadPackNumbers.add(packNumber);
+        }
+        return List.of();
       }
     }
 

@@ -125,7 +125,7 @@ final class BucketOwnership {
     return groupClient.call(new GetGroupStatus(groupId));
   }
 
-  /** Ends the alert of a takeover after the deletion delay. */
+  /** Ends the alert of a takeover after the deletion delay, or after 7 days without one. */
   void updateOwnerChange(TierSettings settings) {
     OwnerState state = fetchState();
     OwnerChange change = state.change();
@@ -135,7 +135,7 @@ final class BucketOwnership {
     if (change.isSuperseded()) {
       // An operator has put one of this group's markers back.
       takeOwnership(observeOwnMarker(), listObjects());
-    } else if (settings.hasDeletionDelayPassed(change.bucketTime(), bucket.fetchTime())) {
+    } else if (settings.hasOwnerAlertExpired(change.bucketTime(), bucket.fetchTime())) {
       groupClient.call(new TierCommand.SetOwnerChange(groupId, state.token(), null));
     }
   }
@@ -253,7 +253,7 @@ final class BucketOwnership {
               groupId, state.token(), new OwnerChange(true, markerTime)));
     }
     String message =
-        "This cluster is superseded: a copy of it, or the original of which it is an image, has written %s since. That cluster deletes objects of this one after its --delete-after. If this one is the original, stop the other and run `fenceline cluster reclaim-bucket` now"
+        "This cluster is superseded: a copy of it, or the original of which it is an image, has written %s since. If that cluster has --delete-after, it then deletes objects of this one. If this one is the original, stop the other and run `fenceline cluster reclaim-bucket` now"
             .formatted(bucket.formatUrl(formatKey(state)));
     if (!hasBeenOwner) {
       LOGGER.error(message);

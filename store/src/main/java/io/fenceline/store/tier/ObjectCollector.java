@@ -37,9 +37,9 @@ import org.slf4j.LoggerFactory;
  * Lists one group's objects, a page at a time, and deletes those that it declares dead. Only a
  * listing finds an object that a zombie has written long after its lease.
  *
- * <p>Invariant: an object is deleted only once it has been dead for the deletion delay, by the
- * bucket's clock. This cluster may be a disk image, whose original needs it. Confined to one
- * thread.
+ * <p>Invariant: an object is deleted only if the operator has set a deletion delay, and it has been
+ * dead for that long by the bucket's clock. This cluster may be a disk image, whose original needs
+ * it. Confined to one thread.
  */
 final class ObjectCollector {
   private static final Logger LOGGER = LoggerFactory.getLogger(ObjectCollector.class);
@@ -135,7 +135,10 @@ final class ObjectCollector {
         salvageObject(objectIds.get(index));
       }
     }
-    List<Long> dueTokens = deadTokens.isEmpty() ? List.of() : scheduleDeletions(deadTokens);
+    List<Long> dueTokens =
+        deadTokens.isEmpty() || !settings.isDeletionRequested()
+            ? List.of()
+            : scheduleDeletions(deadTokens);
     if (!dueTokens.isEmpty() && ownership.advanceToken(history)) {
       dueTokens.forEach(token -> deleteObject(new ObjectId(groupId, namespace, token)));
       groupClient.call(new TierCommand.CompleteDeletions(groupId, dueTokens));

@@ -1,6 +1,5 @@
 package io.fenceline.store.tier;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import io.fenceline.core.ErrorCode;
@@ -18,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param credentialsFile null to take the credentials from the environment
  * @param moveAfterSeconds the age from which a blob moves
  * @param localPercent the share of a store's space above which its oldest blobs move earlier
- * @param deleteAfterSeconds for how long a dead object stays; null in a file from before 0.6.0
+ * @param deleteAfterSeconds for how long a dead object stays; null to delete none
+ * @param isDeletionRequested tells a requested delay of 7 days from the default that 0.6.0 stored
  */
 public record TierSettings(
     int formatVersion,
@@ -28,7 +28,8 @@ public record TierSettings(
     @Nullable String credentialsFile,
     long moveAfterSeconds,
     int localPercent,
-    @Nullable Long deleteAfterSeconds) {
+    @Nullable Long deleteAfterSeconds,
+    boolean isDeletionRequested) {
   public static final int FORMAT_VERSION = 1;
 
   private static final Pattern URL =
@@ -37,7 +38,8 @@ public record TierSettings(
       Pattern.compile("https?://([A-Za-z0-9.-]+|\\[[\\p{XDigit}:]+])(:\\d{1,5})?/?");
   private static final long MAX_DELAY_SECONDS =
       Times.MAX_DURATION_DAY_COUNT * Times.DAY / Times.SECOND;
-  private static final long DEFAULT_DELETE_AFTER_SECONDS = 7 * Times.DAY / Times.SECOND;
+  private static final long RELEASE_0_6_DELETE_AFTER_SECONDS = 7 * Times.DAY / Times.SECOND;
+  private static final long DEFAULT_ALERT_SECONDS = 7 * Times.DAY / Times.SECOND;
   private static final int MAX_LOCAL_PERCENT = 70;
 
   public TierSettings {
@@ -57,8 +59,13 @@ public record TierSettings(
     checkSetting(
         region != null && region.matches("[\\w-]{1,63}"), "region", "a name such as us-east-1");
     checkSeconds("move_after_seconds", moveAfterSeconds);
-    deleteAfterSeconds = requireNonNullElse(deleteAfterSeconds, DEFAULT_DELETE_AFTER_SECONDS);
-    checkSeconds("delete_after_seconds", deleteAfterSeconds);
+    if (deleteAfterSeconds != null) {
+      checkSeconds("delete_after_seconds", deleteAfterSeconds);
+      if (!isDeletionRequested && deleteAfterSeconds == RELEASE_0_6_DELETE_AFTER_SECONDS) {
+        deleteAfterSeconds = null;
+      }
+    }
+    isDeletionRequested = deleteAfterSeconds != null;
     checkSetting(
         localPercent >= 1 && localPercent <= MAX_LOCAL_PERCENT,
         "local_percent=" + localPercent,
@@ -67,7 +74,15 @@ public record TierSettings(
 
   public static TierSettings createDefault(String url) {
     return new TierSettings(
-        FORMAT_VERSION, url, null, "us-east-1", null, 7 * Times.DAY / Times.SECOND, 50, null);
+        FORMAT_VERSION,
+        url,
+        null,
+        "us-east-1",
+        null,
+        7 * Times.DAY / Times.SECOND,
+        50,
+        null,
+        false);
   }
 
   /** Replaces the settings whose arguments are not null. */
@@ -83,7 +98,8 @@ public record TierSettings(
         newCredentialsFile == null ? credentialsFile : newCredentialsFile,
         moveAfterSeconds,
         localPercent,
-        deleteAfterSeconds);
+        deleteAfterSeconds,
+        isDeletionRequested);
   }
 
   /** Returns the bucket's name, or {@code BUCKET/PREFIX}. Equal paths name the same objects. */
@@ -98,7 +114,13 @@ public record TierSettings(
 
   /** Compares two times of the bucket's clock. Both are truncated, so equality is not enough. */
   boolean hasDeletionDelayPassed(long startTime, long bucketTime) {
-    return bucketTime - startTime > requireNonNull(deleteAfterSeconds) * Times.SECOND;
+    return deleteAfterSeconds != null && bucketTime - startTime > deleteAfterSeconds * Times.SECOND;
+  }
+
+  /** Tells whether the alert of a takeover at {@code startTime} ends, by the bucket's clock. */
+  boolean hasOwnerAlertExpired(long startTime, long bucketTime) {
+    return bucketTime - startTime
+        > requireNonNullElse(deleteAfterSeconds, DEFAULT_ALERT_SECONDS) * Times.SECOND;
   }
 
   private static void checkSeconds(String name, long seconds) {

@@ -1,12 +1,14 @@
 package io.fenceline.store.disk;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fenceline.core.BlobId;
 import io.fenceline.core.Futures;
 import io.fenceline.core.GroupId;
 import io.fenceline.core.Times;
 import io.fenceline.core.Urgency;
+import io.fenceline.protocol.blob.StoreProtocol.FindBlobs;
 import io.fenceline.store.ManualTimeSource;
 import io.fenceline.transport.Payload;
 import java.io.IOException;
@@ -151,6 +153,35 @@ class SettledPacksTest {
 
     assertBlobs(IntStream.range(0, BLOB_COUNT).filter(part -> part != 4));
     assertThat(disk.getSettledPacks().takeLostBlobCount()).isEqualTo(1);
+  }
+
+  @Test
+  void keepsItsBlobsThroughFailedReads() throws IOException {
+    Path pack = disk.getReader().requireRecord(createId(4)).pack().path();
+    List<Path> files =
+        List.of(pack, Path.of(pack.toString().replace(PackFile.EXTENSION, ".index1")));
+    for (Path file : files) {
+      Files.move(file, Path.of(file + ".hidden"));
+      Files.createDirectory(file);
+    }
+    SettledPacks.Cursor cursor = disk.getSettledPacks().openCursor();
+
+    assertThatThrownBy(() -> disk.getReader().findContent(createId(4)))
+        .hasMessageContaining("Cannot read");
+    assertThat(disk.getReader().getFingerprint(createId(4))).isEqualTo(FindBlobs.NO_COPY);
+    assertThat(disk.getSettledPacks().takeLostBlobCount()).isEqualTo(10);
+    assertThat(cursor.readBlobIds()).hasSize(10);
+    assertThat(cursor.readBlobIds()).hasSize(10);
+    assertThat(cursor.readBlobIds()).isEmpty();
+    assertThat(cursor.countRemainingBlobs()).isEqualTo(10);
+
+    for (Path file : files) {
+      Files.delete(file);
+      Files.move(Path.of(file + ".hidden"), file);
+    }
+    assertBlobs(IntStream.range(0, BLOB_COUNT));
+    assertThat(cursor.readBlobIds()).isEqualTo(listIds(IntStream.range(0, 10)));
+    assertThat(cursor.countRemainingBlobs()).isZero();
   }
 
   @Test

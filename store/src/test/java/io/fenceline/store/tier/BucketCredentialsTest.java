@@ -75,6 +75,6 @@ class BucketCredentialsTest {
 
   private static BucketCredentials readCredentials(Path file) {
     return BucketCredentials.read(
-        new TierSettings(1, "s3://bucket", null, "us-east-1", file.toString(), 1, 50, null));
+        new TierSettings(1, "s3://bucket", null, "us-east-1", file.toString(), 1, 50, null, false));
   }
 }

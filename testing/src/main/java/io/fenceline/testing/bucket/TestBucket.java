@@ -111,7 +111,8 @@ public final class TestBucket implements AutoCloseable {
         getCredentialsFile().toString(),
         moveAfter.toSeconds(),
         50,
-        deleteAfterSeconds);
+        deleteAfterSeconds,
+        true);
   }
 
   /** Returns the options of {@code cluster up} that reach {@code prefix} without the proxy. */

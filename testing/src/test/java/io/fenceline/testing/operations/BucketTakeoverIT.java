@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.fenceline.client.ClientConfig;
+import io.fenceline.core.Codec;
 import io.fenceline.core.GroupId;
 import io.fenceline.protocol.tier.OwnerState;
 import io.fenceline.protocol.tier.TierQuery;
@@ -18,6 +19,7 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -35,6 +37,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** Uses the default deletion delay of 7 days. Only the bucket's clock is advanced. */
 class BucketTakeoverIT {
   private static final String PREFIX = "takeover";
+  private static final long SEVEN_DAYS_SECONDS = Duration.ofDays(7).toSeconds();
 
   @AutoClose private final TestBucket bucket = TestBucket.start();
   @AutoClose private TestCluster cluster;
@@ -46,21 +49,15 @@ class BucketTakeoverIT {
     cluster = TestCluster.builder().coordinators(1).stores(1).workers(1).gateShards(1).create();
     cluster
         .getDirectory()
-        .writeTierSettings(bucket.createSettings(PREFIX, Duration.ofSeconds(1), null));
+        .writeTierSettings(
+            bucket.createSettings(PREFIX, Duration.ofSeconds(1), SEVEN_DAYS_SECONDS));
     cluster.startAllNodes();
     tier = new TieredCluster(cluster, bucket, PREFIX);
   }
 
   @Test
   void originalReclaimsObjectsThatItsImageHasRetired() throws IOException {
-    for (int price = 0; price < 3; price++) {
-      String rows = "symbol,event_time,price\nA,%s,%d\n".formatted(Instant.now(), price);
-      cluster
-          .runCli(
-              "feed", "send", "ticks", cluster.writeFile("ticks.csv", rows), "--repeats=records")
-          .requireOutput();
-      awaitMoves();
-    }
+    sendTicks();
     cluster.runCli("snapshot", "seal", "ticks").requireOutput();
     String ticks = tier.exportDataset("ticks").requireOutput();
     awaitMoves();
@@ -156,6 +153,38 @@ class BucketTakeoverIT {
     bucket.listObjects(PREFIX + "/owners/").keySet().forEach(bucket::deleteObject);
 
     awaitAlert("this cluster took it over", 0);
+  }
+
+  @Test
+  void deletesNothingUnderTheDefaultOfRelease060() throws IOException {
+    cluster.killAllNodes();
+    Path file = cluster.getDirectory().path().resolve("object-store.json");
+    var settings = Codec.getJsonMapper().readTree(Files.readString(file)).asObject();
+    settings.remove("is_deletion_requested");
+    Files.writeString(file, settings.toString());
+    cluster.startAllNodes();
+    sendTicks();
+    Set<String> keys = listKeys();
+
+    cluster.runCli("dataset", "compact", "ticks").requireOutput();
+    awaitMoves();
+    waitUntil(() -> countCommittedObjects() < listKeys().size());
+    advanceBucketClock(Duration.ZERO);
+    advanceBucketClock(Duration.ofDays(400));
+
+    assertThat(listKeys()).containsAll(keys);
+  }
+
+  /** Each of three batches moves in an object of its own. */
+  private void sendTicks() {
+    for (int price = 0; price < 3; price++) {
+      String rows = "symbol,event_time,price\nA,%s,%d\n".formatted(Instant.now(), price);
+      cluster
+          .runCli(
+              "feed", "send", "ticks", cluster.writeFile("ticks.csv", rows), "--repeats=records")
+          .requireOutput();
+      awaitMoves();
+    }
   }
 
   private DiskImage captureDisks(String name) throws IOException {

@@ -1,15 +1,19 @@
 package io.fenceline.testing.operations;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.runs.Run;
 import io.fenceline.client.runs.RunRequest;
+import io.fenceline.cluster.catalog.CatalogClient;
 import io.fenceline.coordinator.backup.BackupDirectory;
 import io.fenceline.coordinator.backup.BackupRestorer;
 import io.fenceline.coordinator.backup.CompleteBackup;
+import io.fenceline.core.ContentHash;
 import io.fenceline.node.launcher.NodeProcess;
+import io.fenceline.protocol.catalog.CatalogQuery;
 import io.fenceline.testing.cluster.CliResult;
 import io.fenceline.testing.cluster.TestCluster;
 import java.io.IOException;
@@ -17,10 +21,15 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs and calendars continue in a restored cluster. */
 class RestoredWorkIT {
@@ -58,6 +67,59 @@ class RestoredWorkIT {
       Files.move(backup.resolve("hidden"), backup.resolve("blobs"));
       runOnBackup(restored, "restore").requireOutput();
       assertThat(client.awaitRun(runId).state()).isEqualTo(Run.State.SUCCEEDED);
+    }
+  }
+
+  /** The damage is in a segment, or in its hash in the list of its pack. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restoresEveryIntactBlobOfADamagedBackup(boolean damagesList) throws IOException {
+    String key = "DAMAGEDKEY";
+    String runId;
+    String results;
+    ContentHash hash;
+    try (TestCluster original = createBuilder().start()) {
+      Path file =
+          original.writeFile("other.csv", "symbol,event_time,x\n" + key + ",2024-01-02T16:00Z,1");
+      original.runCli("import", "other", file, "--known-delay=0s").requireOutput();
+      hash = readSegmentHash(original, "other");
+      importDays(original, 2, 5);
+      runId = original.getClient().runFlow(RunRequest.builder(FLOW).build()).runId();
+      results = original.runCli("results", "get", runId).requireOutput();
+      runOnBackup(original, "backup").requireOutput();
+    }
+    flipBit(damagesList ? new String(hash.toBytes(), ISO_8859_1) : key);
+
+    try (TestCluster restored = createBuilder().create()) {
+      String error = runOnBackup(restored, "restore").stderr();
+
+      assertThat(error).contains("CORRUPT_DATA", "all but 1 of", "missing-blobs.txt");
+      Matcher paths = Pattern.compile("(\\S+) lists them.*delete (\\S+) ").matcher(error);
+      assertThat(paths.find()).isTrue();
+      assertThat(Path.of(paths.group(1))).content().hasLineCount(1).contains(hash.toString());
+      Files.delete(Path.of(paths.group(2)));
+      restored.startAllNodes();
+      assertThat(restored.runCli("results", "get", runId).requireOutput()).isEqualTo(results);
+      assertThat(restored.runCli("dataset", "export", "prices").requireOutput()).hasLineCount(5);
+    }
+  }
+
+  private static ContentHash readSegmentHash(TestCluster cluster, String dataset) {
+    var catalog = new CatalogClient(cluster.getContext());
+    ContentHash datasetId = catalog.call(new CatalogQuery.GetDataset(dataset)).datasetId();
+    return catalog.getManifest(datasetId).segments().getFirst().blob().contentHash();
+  }
+
+  private void flipBit(String text) throws IOException {
+    try (Stream<Path> packs = Files.list(backup.resolve("blobs"))) {
+      for (Path pack : packs.toList()) {
+        byte[] bytes = Files.readAllBytes(pack);
+        int offset = new String(bytes, ISO_8859_1).indexOf(text);
+        if (offset >= 0) {
+          bytes[offset] ^= 1;
+          Files.write(pack, bytes);
+        }
+      }
     }
   }
 
