@@ -60,6 +60,8 @@ public final class FlowCompiler {
       FlowDefinition stored,
       Function<ContentHash, List<CalendarChange>> calendarChanges,
       TreeScorers scorers) {
+    FlowDefinition changed = stored.withCalendarChanges(calendarChanges);
+    Map<ContentHash, List<CalendarChange>> changesByKey = changed.groupCalendarChanges();
     var definition =
         new FlowDefinition(
             stored.formatVersion(),
@@ -68,9 +70,15 @@ public final class FlowCompiler {
             new TreeMap<>(),
             new TreeMap<>(),
             new TreeMap<>(),
-            new TreeMap<>());
+            new TreeMap<>(),
+            changed.rowCalendars());
     return FlowChecker.checkFlow(
-        definition, new RecordingEnvironment(stored, calendarChanges, scorers, definition));
+        definition,
+        new RecordingEnvironment(
+            stored,
+            key -> changesByKey.computeIfAbsent(key, calendarChanges),
+            scorers,
+            definition));
   }
 
   /** Copies each answer of {@code catalog} into {@code definition}. */
@@ -114,6 +122,11 @@ public final class FlowCompiler {
     @Override
     public Set<List<String>> listFeatureNames(String model) {
       return catalog.listFeatureNames(model);
+    }
+
+    @Override
+    public boolean isStored() {
+      return catalog.isStored();
     }
 
     private static <T> Optional<T> recordAnswer(

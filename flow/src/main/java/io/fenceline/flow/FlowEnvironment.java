@@ -44,6 +44,14 @@ public interface FlowEnvironment {
     return List.of();
   }
 
+  /**
+   * Tells whether the flow has been accepted before. The refusals that depend on a calendar's
+   * sessions then do not apply, because a change of the calendar must keep its results readable.
+   */
+  default boolean isStored() {
+    return false;
+  }
+
   default Calendar applyChanges(Calendar original) {
     return original.applyChanges(listCalendarChanges(BuiltInCalendars.getChangeKey(original)));
   }

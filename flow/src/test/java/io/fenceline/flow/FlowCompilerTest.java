@@ -183,7 +183,7 @@ class FlowCompilerTest {
 
   @Test
   void refusesUnknownDefinitionFormat() {
-    assertThatThrownBy(() -> FlowDefinition.decode(Codec.encode(Map.of("format_version", 6))))
-        .hasMessageContaining("formatVersion=6");
+    assertThatThrownBy(() -> FlowDefinition.decode(Codec.encode(Map.of("format_version", 99))))
+        .hasMessageContaining("formatVersion=99");
   }
 }

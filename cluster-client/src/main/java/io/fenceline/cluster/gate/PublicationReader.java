@@ -5,9 +5,12 @@ import static java.util.Objects.requireNonNull;
 import io.fenceline.cluster.blob.BlobClient;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.FencelineException;
+import io.fenceline.core.schedule.WindowRange;
 import io.fenceline.protocol.gate.Provenance;
 import io.fenceline.protocol.gate.ProvenanceBlob;
 import io.fenceline.protocol.gate.Publication;
+import io.fenceline.protocol.gate.RunId;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 
@@ -42,6 +45,22 @@ public final class PublicationReader {
     return ProvenanceBlob.decode(blob).stream()
         .filter(entry -> !entry.windows().intersect(publication.windows()).isEmpty())
         .toList();
+  }
+
+  /** Contiguous windows that one run has published. */
+  public record RunWindows(RunId runId, WindowRange windows) {}
+
+  /** Splits the windows of {@code publication} by the runs that published them. */
+  public List<RunWindows> splitByRun(ContentHash flowId, Publication publication) {
+    List<RunWindows> parts = new ArrayList<>();
+    for (Provenance entry : readProvenance(flowId, publication)) {
+      WindowRange windows = entry.windows().intersect(publication.windows());
+      if (!parts.isEmpty() && parts.getLast().runId().equals(entry.runId())) {
+        windows = parts.removeLast().windows().span(windows);
+      }
+      parts.add(new RunWindows(entry.runId(), windows));
+    }
+    return parts;
   }
 
   private byte[] readCurrent(

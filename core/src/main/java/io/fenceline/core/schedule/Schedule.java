@@ -125,6 +125,20 @@ public final class Schedule {
         calendar, barDuration, windowDuration, newDelay, hasWholeSessionDays, hasScheduledWeeks);
   }
 
+  /** Returns this schedule under the version of its calendar after {@code changeCount} changes. */
+  public Schedule withFirstCalendarChanges(int changeCount) {
+    Calendar.Lineage lineage = calendar == null ? null : calendar.lineage();
+    return lineage == null || changeCount >= lineage.changes().size()
+        ? this
+        : new Schedule(
+            lineage.original().applyChanges(lineage.changes().subList(0, changeCount)),
+            barDuration,
+            windowDuration,
+            delay,
+            hasWholeSessionDays,
+            hasScheduledWeeks);
+  }
+
   public boolean hasWholeSessionDays() {
     return hasWholeSessionDays;
   }

@@ -3,7 +3,6 @@ package io.fenceline.engine.state;
 import io.fenceline.core.Codec;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
-import io.fenceline.core.schedule.Schedule;
 import io.fenceline.flow.plan.Plan;
 import java.util.Collections;
 import java.util.List;
@@ -53,10 +52,8 @@ public record Checkpoint(
 
   /** Returns the last bar that is not computed again, which is at least that before the start. */
   public long findLastBar(Plan plan) {
-    Schedule schedule = plan.getSchedule();
     return window < plan.getStartWindow()
-        ? Math.max(schedule.getFirstBar(), schedule.findBar(plan.getStartTime().orElseThrow() + 1))
-            - 1
-        : schedule.getLastBarOfWindow(window);
+        ? plan.getStartBar() - 1
+        : plan.getSchedule().getLastBarOfWindow(window);
   }
 }

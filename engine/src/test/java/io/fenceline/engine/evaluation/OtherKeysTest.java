@@ -103,6 +103,18 @@ class OtherKeysTest {
   }
 
   @Test
+  void aGroupWhoseOnlyValueIsLookedUpHasARow() {
+    addRecord("SPY", 1, 400, "stock");
+    addRecord("SPY:C400", 1, 5, "option");
+    addRecord("SPY", 2, 401, "stock");
+    String body =
+        "let root = key_part(1);key root;output price = at_key(last(t.x), root);"
+            + "output volume = cs_sum(sum(t.x, where = t.name == \"option\"), by = root)";
+
+    assertThat(computeRows(body, 2)).containsExactly("SPY=401.0");
+  }
+
+  @Test
   void numbersAndListsBecomeKeys() {
     addRecord("A", 1, 700, "é");
     addRecord("B", 1, -0.25, "z");

@@ -131,8 +131,9 @@ final class ExpressionChecker {
     return new Argument(checkLookback(value, position), position, findName(expression, frame));
   }
 
-  private static Value checkLookback(Value value, Position position) {
+  private Value checkLookback(Value value, Position position) {
     if (value instanceof Value.Bars bars
+        && !declarations.getEnvironment().isStored()
         && bars.term().getLookbackBars() > Parameter.MAX_BAR_COUNT) {
       throw position.createError(
           "The lookback is %s bars, and the limit is %s"

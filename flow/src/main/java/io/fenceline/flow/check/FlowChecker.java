@@ -85,8 +85,10 @@ public final class FlowChecker {
     } while (assumption.isPresent());
     checker.checkOverrides();
     checker.checkRows();
-    Plan plan = checker.buildPlan();
-    UpstreamDelays.findLateInput(plan).ifPresent(checker::refuseLateInput);
+    Plan plan = checker.buildPlan(definition);
+    if (!environment.isStored()) {
+      UpstreamDelays.findLateInput(plan).ifPresent(checker::refuseLateInput);
+    }
     return new CompiledFlow(
         definition,
         FailureChecks.addChecks(plan, declarations::getSchema),
@@ -301,7 +303,7 @@ public final class FlowChecker {
     }
   }
 
-  private Plan buildPlan() {
+  private Plan buildPlan(FlowDefinition definition) {
     List<Input> inputs =
         declarations.getDatasets().values().stream().map(Value.Dataset::input).toList();
     if (inputs.isEmpty()) {
@@ -318,6 +320,6 @@ public final class FlowChecker {
             declarations.getVersion());
     return rowKeyKeyword == null
         ? plan
-        : RowKeyChecker.checkPlan(plan, rowKeyKeyword, outputs, filterKeyword);
+        : RowKeyChecker.checkPlan(plan, definition, rowKeyKeyword, outputs, filterKeyword);
   }
 }

@@ -2,6 +2,8 @@ package io.fenceline.flow.check;
 
 import static java.util.Objects.requireNonNull;
 
+import io.fenceline.flow.FlowDefinition;
+import io.fenceline.flow.operator.LanguageVersion;
 import io.fenceline.flow.plan.GroupedPlan;
 import io.fenceline.flow.plan.Output;
 import io.fenceline.flow.plan.Plan;
@@ -17,7 +19,11 @@ final class RowKeyChecker {
 
   /** Returns the plan to evaluate. {@code outputs} are those of {@code plan}, by name. */
   static Plan checkPlan(
-      Plan plan, Token keyword, Map<String, Argument> outputs, @Nullable Token filterKeyword) {
+      Plan plan,
+      FlowDefinition definition,
+      Token keyword,
+      Map<String, Argument> outputs,
+      @Nullable Token filterKeyword) {
     var grouped = new GroupedPlan(plan);
     for (Output output : plan.getOutputs()) {
       if (!grouped.isUniform(output.node())) {
@@ -30,7 +36,9 @@ final class RowKeyChecker {
       throw createError(filterKeyword.position(), "The filter");
     }
     return grouped
-        .bindOutputs()
+        .bindOutputs(
+            LanguageVersion.of(definition.formatVersion()),
+            definition.listRowCalendars(plan.getSchedule()))
         .filter(bound -> !bound.isSummary())
         .orElseThrow(() ->
             keyword

@@ -12,6 +12,16 @@ final class EventTimeBounds {
         plan, input, plan.getSchedule().getLastBarOfWindow(window), plan::getHistory);
   }
 
+  static long findEarliestReadTime(Plan plan, Input input, long window) {
+    long[] firstBars = FirstReadBars.findFirstBars(plan, window);
+    long lastBar = plan.getSchedule().getLastBarOfWindow(window);
+    return findEarliestEventTime(
+        plan,
+        input,
+        lastBar,
+        id -> firstBars[id] > lastBar ? 0 : Math.toIntExact(lastBar - firstBars[id]));
+  }
+
   /** {@code histories} gives each node's greatest age in bars, or -1 if it is not read. */
   static long findEarliestEventTime(
       Plan plan, Input input, long lastBar, IntUnaryOperator histories) {

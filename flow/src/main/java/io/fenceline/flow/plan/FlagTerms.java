@@ -98,12 +98,62 @@ final class FlagTerms {
             flag.getTyping(), List.of(flag), ids -> new Node.FirstRelease(ids.getFirst()));
   }
 
+  /** Returns a term that is set if {@code flag} is at any bar that {@code reader} reads. */
+  Term extendOverReach(Term flag, Node reader) {
+    int reach = reader.getOperatorReach();
+    if (reader.isByTimeOfDay()) {
+      return extend(flag, reach, Scope.TIME_OF_DAY);
+    }
+    // A refit ends before the session's first bar. The scope limits the second age to the session.
+    return reader.countsSessions()
+        ? extend(
+            extend(flag, reach + 1, Scope.ALL),
+            builder.getSchedule().getMaxBarsPerSession(),
+            Scope.SESSION)
+        : extend(flag, reach, Scope.ALL);
+  }
+
   /**
-   * Returns a term that is set if {@code flag} is set at any step of a window, as a state reads.
+   * Returns a term that is set if {@code flag} is at any step of a window, as a state reads. It can
+   * also cover earlier steps from {@code startBar} on, whose windows have then failed before.
    */
-  Term toFirstReleaseAtEachStep(Term flag) {
+  Term toFirstReleaseAtEachStep(Term flag, long startBar) {
     int maxAge = builder.getSchedule().getMaxBarsPerWindow() - 1;
-    return maxAge == 0 ? flag : extend(toFirstRelease(flag), maxAge, Scope.ALL);
+    return maxAge == 0
+        ? flag
+        : extend(selectFromBar(startBar, toFirstRelease(flag), none), maxAge, Scope.ALL);
+  }
+
+  /** Returns {@code later} from {@code firstBar} on, and {@code earlier} before it. */
+  Term selectFromBar(long firstBar, Term later, Term earlier) {
+    Term barIndex = builder.createTerm(Typing.GLOBAL, List.of(), _ -> new Node.BarIndex());
+    return select(apply(">=", barIndex, createConstant((double) firstBar)), later, earlier);
+  }
+
+  /**
+   * Returns the first bar of a {@link #selectFromBar} that is {@link #none} before it, or the
+   * minimum for any other node.
+   */
+  static long findFirstKeptBar(Plan plan, Node node) {
+    List<Node> arguments = listArguments(plan, node, "if");
+    if (arguments.isEmpty()
+        || !listArguments(plan, arguments.getLast(), "negate")
+            .equals(List.of(new Node.Constant(Double.NaN)))) {
+      return Long.MIN_VALUE;
+    }
+    List<Node> operands = listArguments(plan, arguments.getFirst(), ">=");
+    return !operands.isEmpty()
+            && operands.getFirst() instanceof Node.BarIndex
+            && operands.getLast() instanceof Node.Constant(double firstBar)
+        ? (long) firstBar
+        : Long.MIN_VALUE;
+  }
+
+  /** Returns nothing unless {@code node} calls the operator. */
+  private static List<Node> listArguments(Plan plan, Node node, String operatorName) {
+    return node instanceof Node.Elementwise call && call.operator().getName().equals(operatorName)
+        ? call.arguments().stream().map(plan.getNodes()::get).toList()
+        : List.of();
   }
 
   /** Returns a term that is set if {@code flag} is for the key that {@code key} names. */

@@ -1,11 +1,12 @@
 package io.fenceline.flow.plan;
 
-import io.fenceline.flow.operator.Scope;
+import io.fenceline.core.schedule.Schedule;
+import io.fenceline.flow.RowCalendar;
+import io.fenceline.flow.operator.LanguageVersion;
 import io.fenceline.flow.operator.TypingRule;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Stream;
 
 /**
  * Analyzes a plan with a {@code key} statement. A <em>group</em> is the keys with equal values of
@@ -65,19 +66,40 @@ public final class GroupedPlan {
   /**
    * Returns the plan in which each output that is not global is key-bound, so that a key without
    * records gives its group no row. Returns nothing if no expression shows which groups exist.
+   *
+   * @param rowCalendars used only before language version 6
    */
-  public Optional<Plan> bindOutputs() {
+  public Optional<Plan> bindOutputs(LanguageVersion version, List<RowCalendar> rowCalendars) {
     var builder = new PlanBuilder(plan.getSchedule());
     var terms = new FlagTerms(builder);
-    Term presence =
+    Optional<Term> keyPart =
         plan.getRowKeyIds().stream()
             .map(plan::getTerm)
             .filter(part -> part.getTyping().keyBound())
-            .findFirst()
-            .orElseGet(() -> terms.merge(streamMemberValues(terms)));
-    if (terms.isNone(presence)) {
+            .findFirst();
+    if (keyPart.isPresent()) {
+      return Optional.of(bindOutputs(builder, keyPart.get(), plan.getHeader()));
+    }
+    var legacy = GroupPresence.analyzeLegacyPlan(plan, terms, this::isUniform, plan.getSchedule());
+    if (terms.isNone(legacy.createTerm())) {
       return Optional.empty();
     }
+    var current = GroupPresence.analyzePlan(plan, terms, this::isUniform);
+    if (version.isAtLeast(LanguageVersion.V6)
+        && (legacy.dependsOnCalendar() || !current.hasSameAges(legacy))) {
+      return Optional.of(
+          bindOutputs(
+              builder, current.createTerm(), plan.getHeader().withVersionedId(LanguageVersion.V6)));
+    }
+    Term presence =
+        legacy.dependsOnCalendar()
+            ? createLegacyPresence(terms, rowCalendars)
+            : legacy.createTerm();
+    return Optional.of(bindOutputs(builder, presence, plan.getHeader()));
+  }
+
+  private Plan bindOutputs(PlanBuilder builder, Term presence, Plan.Header header) {
+    var terms = new FlagTerms(builder);
     builder.copyRoots(
         plan,
         plan::getTerm,
@@ -85,20 +107,26 @@ public final class GroupedPlan {
             plan.getTyping(id).keyBound() || plan.getTyping(id).global()
                 ? plan.getTerm(id)
                 : terms.keepIfPresent(plan.getTerm(id), presence));
-    return Optional.of(builder.buildFragment(plan.getHeader(), 0));
+    return builder.buildFragment(header, 0);
   }
 
-  /** Streams an argument of each statistic of the groups, carried forward over its history. */
-  private Stream<Term> streamMemberValues(FlagTerms terms) {
-    return uniformIds.stream()
-        .boxed()
-        .flatMap(id ->
-            plan.getNodes().get(id) instanceof Node.CrossSection call && call.by().isPresent()
-                ? call.values().stream()
-                    .map(plan::getTerm)
-                    .filter(value -> value.getTyping().keyBound())
-                    .limit(1)
-                    .map(value -> terms.extend(value, plan.getHistory(id), Scope.ALL))
-                : Stream.empty());
+  /** Gives each window the presence of the calendar version under which it is published. */
+  private Term createLegacyPresence(FlagTerms terms, List<RowCalendar> rowCalendars) {
+    Schedule schedule = plan.getSchedule();
+    Term presence = terms.none;
+    Term lastTerm = terms.none;
+    for (RowCalendar version : rowCalendars) {
+      Schedule versionSchedule = schedule.withFirstCalendarChanges(version.changeCount());
+      Term term =
+          GroupPresence.analyzeLegacyPlan(plan, terms, this::isUniform, versionSchedule)
+              .createTerm();
+      if (terms.isNone(presence)) {
+        presence = term;
+      } else if (!term.getHash().equals(lastTerm.getHash())) {
+        presence = terms.selectFromBar(schedule.findBar(version.afterTime() + 1), term, presence);
+      }
+      lastTerm = term;
+    }
+    return presence;
   }
 }

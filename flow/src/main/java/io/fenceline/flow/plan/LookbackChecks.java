@@ -12,6 +12,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,10 @@ final class LookbackChecks {
           ErrorCode.LIMIT_EXCEEDED,
           "The int64 column %s has a value of magnitude 2^53 or more, which a flow's float64 numbers cannot hold exactly, and the flow publishes, compares, ranks, subtracts or groups by it. Import an identifier with --type COLUMN=string, or write float64(DATASET.COLUMN) to accept the rounding"
               .formatted(columns));
+    }
+
+    Source withFlag(Term newFlag) {
+      return new Source(newFlag, errorCode, message);
     }
   }
 
@@ -87,24 +92,36 @@ final class LookbackChecks {
     if (node instanceof Node.Predict call) {
       ages.exact.put(createModelSource(call, plan.getTerm(id)), 0);
     }
-    List<Integer> arguments = node.arguments();
+    // The flow's own expressions check what the presence of a group reads.
+    List<Integer> arguments =
+        node instanceof Node.Elementwise call && call.operator().equals(FailureOperators.IF_PRESENT)
+            ? node.arguments().subList(0, 1)
+            : node.arguments();
+    int reach = node.countsSessions() ? 0 : plan.getReach(id);
     for (int index = 0; index < arguments.size(); index++) {
       Ages argument = nodes.get(arguments.get(index));
-      addAges(ages.exact, argument.exact, plan.getReach(id));
+      addAges(ages.exact, argument.exact, reach);
       switch (IntegerUses.classifyArgument(plan, node, index)) {
-        case UNCHANGED -> addAges(ages.unchanged, argument.unchanged, plan.getReach(id));
-        case EXACT -> addAges(ages.exact, argument.unchanged, plan.getReach(id));
+        case UNCHANGED -> addAges(ages.unchanged, argument.unchanged, reach);
+        case EXACT -> addAges(ages.exact, argument.unchanged, reach);
         case APPROXIMATE -> {}
       }
     }
     if (node instanceof Node.State) {
-      int maxAge = plan.getSchedule().getMaxBarsPerWindow() - 1;
-      addAges(checkedAges, maxAge == 0 ? ages.exact : toFirstRelease(ages.exact), maxAge);
+      Map<Source, Integer> stepAges =
+          plan.getSchedule().getMaxBarsPerWindow() == 1
+              ? ages.exact
+              : mapFlags(
+                  ages.exact, flag -> terms.toFirstReleaseAtEachStep(flag, plan.getStartBar()));
+      addAges(checkedAges, stepAges, 0);
       return new Ages();
     }
-    return node instanceof Node.FirstRelease
-        ? new Ages(toFirstRelease(ages.unchanged), toFirstRelease(ages.exact))
-        : ages;
+    if (!(node instanceof Node.FirstRelease) && !node.countsSessions()) {
+      return ages;
+    }
+    UnaryOperator<Term> mapper =
+        node.countsSessions() ? flag -> terms.extendOverReach(flag, node) : terms::toFirstRelease;
+    return new Ages(mapFlags(ages.unchanged, mapper), mapFlags(ages.exact, mapper));
   }
 
   /** Whether a version fails does not depend on the features' values, so this scores one row. */
@@ -158,16 +175,17 @@ final class LookbackChecks {
     return Source.ofIntegers(terms.apply("abs", term), flag.columns());
   }
 
-  private Map<Source, Integer> toFirstRelease(Map<Source, Integer> ages) {
-    Map<Source, Integer> firstAges = new LinkedHashMap<>();
+  /** Returns one source of age 0 for each message: {@code mapper} of its flags over their ages. */
+  private Map<Source, Integer> mapFlags(Map<Source, Integer> ages, UnaryOperator<Term> mapper) {
+    Map<Source, List<Term>> flagsByCause = new LinkedHashMap<>();
     ages.forEach((source, age) ->
-        firstAges.put(
-            new Source(
-                terms.toFirstRelease(terms.extend(source.flag, age, Scope.ALL)),
-                source.errorCode,
-                source.message),
-            0));
-    return firstAges;
+        flagsByCause
+            .computeIfAbsent(source.withFlag(terms.none), _ -> new ArrayList<>())
+            .add(terms.extend(source.flag, age, Scope.ALL)));
+    Map<Source, Integer> mappedAges = new LinkedHashMap<>();
+    flagsByCause.forEach((cause, flags) ->
+        mappedAges.put(cause.withFlag(mapper.apply(terms.merge(flags.stream()))), 0));
+    return mappedAges;
   }
 
   private static void addAges(Map<Source, Integer> target, Map<Source, Integer> ages, int reach) {

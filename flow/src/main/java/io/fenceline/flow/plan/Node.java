@@ -33,6 +33,25 @@ public sealed interface Node {
     return this instanceof TimeSeries call && call.options().getScope() == Scope.TIME_OF_DAY;
   }
 
+  /** Returns whether its reach in bars depends on the lengths of sessions. */
+  default boolean countsSessions() {
+    return isByTimeOfDay()
+        || (this instanceof TimeSeries series && series.options().contains("refit"))
+        || (this instanceof Panel panel && panel.options().contains("refit"));
+  }
+
+  /**
+   * Returns the greatest age at which it reads, in its scope's unit and from its fit's last bar.
+   */
+  default int getOperatorReach() {
+    return switch (this) {
+      case TimeSeries call -> call.operator().getReach(call.options());
+      case Panel call -> call.operator().getReach(call.options());
+      case TableCall call -> call.operator().getReach(call.options());
+      default -> 0;
+    };
+  }
+
   /** A number; NaN is null. */
   record Constant(double value) implements Node {}
 

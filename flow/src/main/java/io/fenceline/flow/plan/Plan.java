@@ -4,6 +4,7 @@ import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.schedule.Calendar;
 import io.fenceline.core.schedule.Schedule;
+import io.fenceline.flow.operator.LanguageVersion;
 import io.fenceline.flow.operator.Typing;
 import java.util.Arrays;
 import java.util.Collection;
@@ -36,7 +37,18 @@ public final class Plan {
       List<Input> inputs,
       Map<String, Double> parameters,
       Map<ContentHash, String> namesByHash,
-      OptionalLong startTime) {}
+      OptionalLong startTime) {
+    Header withVersionedId(LanguageVersion version) {
+      return new Header(
+          name,
+          CanonicalHasher.hashWithVersion(flowId, version),
+          schedule,
+          inputs,
+          parameters,
+          namesByHash,
+          startTime);
+    }
+  }
 
   private final Header header;
   private final List<Node> nodes;
@@ -301,6 +313,12 @@ public final class Plan {
     return getSchedule().findWindowAtOrBefore(getStartTime().orElseThrow()) + 1;
   }
 
+  /** Returns the first bar at which the states of a flow are computed. */
+  public long getStartBar() {
+    Schedule schedule = getSchedule();
+    return Math.max(schedule.getFirstBar(), schedule.findBar(getStartTime().orElseThrow() + 1));
+  }
+
   /** Returns whether an input is another flow. */
   public boolean hasUpstream() {
     return getInputs().stream().anyMatch(input -> input.upstream() != null);
@@ -363,7 +381,10 @@ public final class Plan {
     return reaches[nodeId];
   }
 
-  /** Returns the greatest age, in bars before a window's last bar, at which the node is needed. */
+  /**
+   * Returns an upper bound of the age, in bars before a window's last bar, at which the node is
+   * needed. A change of the calendar can alter it, so no value, row or failure may depend on it.
+   */
   public int getHistory(int nodeId) {
     return histories[nodeId];
   }
@@ -436,6 +457,15 @@ public final class Plan {
    */
   public long getEarliestEventTime(Input input, long window) {
     return EventTimeBounds.findEarliestEventTime(this, input, window);
+  }
+
+  /**
+   * Returns a bound for the windows from {@code window} on that is at least {@link
+   * #getEarliestEventTime}, and that no later session alters. With states, {@code window} must be
+   * the first.
+   */
+  public long getEarliestReadTime(Input input, long window) {
+    return EventTimeBounds.findEarliestReadTime(this, input, window);
   }
 
   /** Estimates the heap that one window's evaluation needs. */

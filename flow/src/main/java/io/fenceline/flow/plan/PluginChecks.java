@@ -62,7 +62,8 @@ final class PluginChecks {
           plan.getTerm(nodes.size()).withArguments(arguments.stream().map(Flagged::value).toList());
       Term flag = terms.none;
       if (node instanceof Node.State) {
-        checkedFlags.add(terms.toFirstReleaseAtEachStep(arguments.getFirst().flag));
+        checkedFlags.add(
+            terms.toFirstReleaseAtEachStep(arguments.getFirst().flag, plan.getStartBar()));
       } else if (!terms.isNone(mergeFlags(arguments))) {
         flag = deriveFlag(node, value, arguments);
       }
@@ -107,9 +108,9 @@ final class PluginChecks {
     Term firstFlag = arguments.getFirst().flag;
     return switch (node) {
       case Node.Elementwise call -> deriveElementwiseFlag(call, arguments);
-      case Node.TimeSeries call -> deriveSeriesFlag(call, value, arguments);
+      case Node.TimeSeries call -> deriveSeriesFlag(call, arguments);
       case Node.Panel call -> {
-        Term fitFlag = terms.mergeKeys(deriveFitFlag(value, arguments), null);
+        Term fitFlag = terms.mergeKeys(deriveFitFlag(call, arguments), null);
         List<Flagged> regressors =
             Node.Panel.omitWeight(arguments, call.options()).stream().skip(1).toList();
         yield call.operator().getTypingRule() == TypingRule.GLOBAL
@@ -165,9 +166,9 @@ final class PluginChecks {
         terms.select(terms.merge(toCondition.apply(left.value), one), right.flag, terms.none));
   }
 
-  private Term deriveSeriesFlag(Node.TimeSeries call, Term value, List<Flagged> arguments) {
+  private Term deriveSeriesFlag(Node.TimeSeries call, List<Flagged> arguments) {
     if (call.options().contains("horizon")) {
-      return deriveFitFlag(value, arguments);
+      return deriveFitFlag(call, arguments);
     }
     Term flag = deriveStrictFlag(arguments);
     return switch (call.operator().getCanonicalName()) {
@@ -179,12 +180,11 @@ final class PluginChecks {
   }
 
   /** A forecast's row combines different bars, so each argument counts over the whole reach. */
-  private Term deriveFitFlag(Term forecast, List<Flagged> arguments) {
-    int reach = Math.toIntExact(forecast.getReach());
-    Term flag = terms.extend(mergeFlags(arguments), reach, Scope.ALL);
+  private Term deriveFitFlag(Node forecast, List<Flagged> arguments) {
+    Term flag = terms.extendOverReach(mergeFlags(arguments), forecast);
     for (Flagged argument : arguments) {
       if (argument.value.getTyping().keyBound()) {
-        flag = terms.keepIfPresent(flag, terms.extend(getPresence(argument), reach, Scope.ALL));
+        flag = terms.keepIfPresent(flag, terms.extendOverReach(getPresence(argument), forecast));
       }
     }
     return flag;

@@ -3,7 +3,6 @@ package io.fenceline.flow.plan;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.schedule.Schedule;
 import io.fenceline.flow.operator.LanguageVersion;
-import io.fenceline.flow.operator.Scope;
 import io.fenceline.flow.operator.Typing;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -45,19 +44,7 @@ public final class Term {
             .addNode(prototype)
             .addAll(arguments, (hasher, argument) -> hasher.addHash(argument.hash))
             .finishHash();
-    reach =
-        switch (prototype) {
-          case Node.TimeSeries call when call.options().getScope() == Scope.TIME_OF_DAY ->
-              (long) call.operator().getReach(call.options()) * schedule.getMaxBarsPerSession();
-          case Node.TimeSeries call ->
-              (long) call.operator().getReach(call.options())
-                  + call.options().getMaxFitAge(schedule);
-          case Node.Panel call ->
-              (long) call.operator().getReach(call.options())
-                  + call.options().getMaxFitAge(schedule);
-          case Node.TableCall call -> call.operator().getReach(call.options());
-          default -> 0;
-        };
+    reach = computeReach(prototype, schedule);
     revisions = Revisions.derive(prototype, typing, arguments);
     lookbackBars = reach + arguments.stream().mapToLong(Term::getLookbackBars).max().orElse(0);
     needsKeyName =
@@ -78,6 +65,15 @@ public final class Term {
     needsKeyName = other.needsKeyName;
     this.hash = hash;
     this.isOpaque = isOpaque;
+  }
+
+  /** Returns an upper bound, over all bars of {@code schedule}, of the age that a node reads. */
+  static long computeReach(Node node, Schedule schedule) {
+    long reach = node.getOperatorReach();
+    if (node.isByTimeOfDay()) {
+      return reach * schedule.getMaxBarsPerSession();
+    }
+    return node.countsSessions() ? reach + schedule.getMaxBarsPerSession() : reach;
   }
 
   /** Returns this term as one part of {@link #listKeyBoundParts}, with the same hash. */

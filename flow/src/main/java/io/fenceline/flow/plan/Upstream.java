@@ -80,8 +80,17 @@ public final class Upstream {
 
   /** Returns the first of its windows on which {@code window} of {@code reader} depends. */
   public long findFirstReadWindow(Plan reader, Input input, long window) {
-    long time =
-        reader.getEarliestEventTime(input, reader.hasStates() ? reader.getStartWindow() : window);
+    return findWindowAfter(
+        reader.getEarliestReadTime(input, reader.hasStates() ? reader.getStartWindow() : window));
+  }
+
+  /** Returns the first of its windows that a worker of release 0.6.0 requires, read or not. */
+  public long findFirstBufferedWindow(Plan reader, Input input, long window) {
+    return findWindowAfter(
+        reader.getEarliestEventTime(input, reader.hasStates() ? reader.getStartWindow() : window));
+  }
+
+  private long findWindowAfter(long time) {
     Long startTime = binding.startTime();
     return schedule.findWindowAtOrBefore(startTime == null ? time : Math.max(time, startTime)) + 1;
   }

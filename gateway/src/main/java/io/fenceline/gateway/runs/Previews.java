@@ -164,7 +164,8 @@ public final class Previews {
         WindowRange missing = gaps.getFirst().span(gaps.getLast());
         runs.addFirst(createSpec(preview, link, missing));
         Plan plan = flowFinder.apply(link).plan();
-        for (UpstreamLink input : RunLinks.listUpstreams(plan, missing, RunMode.BATCH)) {
+        for (UpstreamLink input :
+            RunLinks.listRequiredUpstreams(cluster.node(), plan, missing, RunMode.BATCH)) {
           pending.merge(input.flowId(), input, UpstreamLink::span);
         }
       }

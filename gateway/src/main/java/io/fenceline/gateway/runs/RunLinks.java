@@ -1,5 +1,6 @@
 package io.fenceline.gateway.runs;
 
+import io.fenceline.cluster.NodeContext;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
@@ -8,6 +9,7 @@ import io.fenceline.flow.plan.Input;
 import io.fenceline.flow.plan.Plan;
 import io.fenceline.flow.plan.Upstream;
 import io.fenceline.gateway.flows.StoredFlows;
+import io.fenceline.protocol.cluster.FeatureLevel;
 import io.fenceline.protocol.gate.RunId;
 import io.fenceline.protocol.gate.RunMode;
 import io.fenceline.protocol.gate.RunStatus;
@@ -61,11 +63,25 @@ public record RunLinks(
 
   /** Lists what the {@code windows} of {@code plan} read of other flows. */
   static List<UpstreamLink> listUpstreams(Plan plan, WindowRange windows, RunMode mode) {
+    return listUpstreams(plan, windows, mode, true);
+  }
+
+  /** Lists what any worker of the cluster requires to compute the {@code windows}. */
+  static List<UpstreamLink> listRequiredUpstreams(
+      NodeContext node, Plan plan, WindowRange windows, RunMode mode) {
+    return listUpstreams(plan, windows, mode, node.isAtLeast(FeatureLevel.RELEASE_0_7));
+  }
+
+  private static List<UpstreamLink> listUpstreams(
+      Plan plan, WindowRange windows, RunMode mode, boolean isExact) {
     var links = new ArrayList<UpstreamLink>();
     for (Input input : plan.getInputs()) {
       Upstream upstream = input.upstream();
       if (upstream != null && !windows.isEmpty()) {
-        long start = upstream.findFirstReadWindow(plan, input, windows.start());
+        long start =
+            isExact
+                ? upstream.findFirstReadWindow(plan, input, windows.start())
+                : upstream.findFirstBufferedWindow(plan, input, windows.start());
         long lastWindow = mode == RunMode.LIVE ? windows.start() : windows.end() - 1;
         long end = Math.max(start, upstream.findLastReadWindow(plan.getSchedule(), lastWindow) + 1);
         if (end - start > WindowResolver.MAX_WINDOW_COUNT) {

@@ -13,6 +13,7 @@ import io.fenceline.gateway.VersionedRecords;
 import io.fenceline.gateway.flows.BoundFlow;
 import io.fenceline.gateway.flows.StoredFlows;
 import io.fenceline.gateway.runs.RunLinks.UpstreamLink;
+import io.fenceline.protocol.gate.FlowDescriptor;
 import io.fenceline.protocol.gate.GateQuery.FlowState;
 import io.fenceline.protocol.gate.GateQuery.RunningRun;
 import io.fenceline.protocol.gate.Publication;
@@ -64,13 +65,16 @@ final class UpstreamRuns {
     this.onStart = onStart;
   }
 
-  /** Returns what {@code run} reads now. A change of its calendar can lengthen its lookback. */
+  /** Returns what {@code run} reads now. A change of a calendar can move its windows. */
   List<UpstreamLink> listLinks(RunStatus run) {
     List<UpstreamLink> links = RunLinks.of(run).upstreams();
-    return links.isEmpty() || RunMetadata.decode(run.metadata()).calendarName() == null
+    return links.isEmpty()
         ? links
-        : RunLinks.listUpstreams(
-            storedFlows.getFlow(run.runId().text()).plan(), run.windows(), run.mode());
+        : RunLinks.listRequiredUpstreams(
+            cluster.node(),
+            storedFlows.getFlow(run.runId().text()).plan(),
+            run.windows(),
+            run.mode());
   }
 
   /** Returns the batch run to wait for, or nothing once the link's windows are ready. */
@@ -291,11 +295,15 @@ final class UpstreamRuns {
     }
     var links =
         new RunLinks(RunLinks.listUpstreams(flow.plan(), windows, mode), recomputes, origin, null);
+    FlowDescriptor descriptor =
+        flow.planRun(mode, recomputes, List.of()).createDescriptor(cluster, windows);
     String note = "The cluster started this run for run " + origin.runId();
     return new RunSpec(
         runId,
         reader.owner(),
-        flow.planRun(mode, recomputes, List.of()).createDescriptor(cluster, windows),
+        mode == RunMode.LIVE
+            ? descriptor
+            : new PublishedCalendars(cluster).applyToRun(descriptor, flow.plan(), windows),
         snapshotId,
         mode,
         windows,

@@ -15,6 +15,7 @@ import io.fenceline.gateway.flows.FlowBinder;
 import io.fenceline.protocol.catalog.CatalogCommand;
 import io.fenceline.protocol.catalog.DatasetInfo;
 import io.fenceline.protocol.catalog.Snapshot;
+import io.fenceline.protocol.gate.FlowDescriptor;
 import io.fenceline.protocol.gate.RunId;
 import io.fenceline.protocol.gate.RunMode;
 import io.fenceline.protocol.gate.RunSpec;
@@ -55,11 +56,13 @@ record VerificationPlanner(ClusterClients cluster, FlowBinder binder) {
     var links =
         new RunLinks(
             RunLinks.listUpstreams(flow.plan(), finishedWindows, RunMode.BATCH), true, null, null);
+    FlowDescriptor descriptor =
+        flow.planRun(RunMode.BATCH, true, List.of())
+            .reviseDescriptor(original.flow(), cluster, finishedWindows);
     return new RunSpec(
             runId,
             owner,
-            flow.planRun(RunMode.BATCH, true, List.of())
-                .reviseDescriptor(original.flow(), cluster, finishedWindows),
+            new PublishedCalendars(cluster).applyToRun(descriptor, flow.plan(), finishedWindows),
             snapshotId,
             RunMode.BATCH,
             finishedWindows,

@@ -6,7 +6,10 @@ import io.fenceline.client.FencelineClient;
 import io.fenceline.client.runs.Run;
 import io.fenceline.client.runs.RunApi;
 import io.fenceline.client.runs.RunRequest;
+import io.fenceline.cluster.gate.GateClient;
 import io.fenceline.core.Futures;
+import io.fenceline.core.schedule.WindowRange;
+import io.fenceline.protocol.gate.Publication;
 import io.fenceline.testing.cluster.CliResult;
 import io.fenceline.testing.cluster.TestCluster;
 import java.time.Duration;
@@ -66,6 +69,12 @@ record Pipelines(TestCluster cluster) {
         .skip(1)
         .map(line -> line.split(",", 3)[2])
         .toList();
+  }
+
+  void awaitEviction(Run run) {
+    var gate = new GateClient(cluster.getContext());
+    waitUntil(() ->
+        gate.streamPublications(run.flowId(), WindowRange.ALL).allMatch(Publication::isEvicted));
   }
 
   void assertRefused(String text, String... expectedTexts) {

@@ -85,8 +85,13 @@ public final class TaskFlow {
 
   /** Moves to the newest version of the calendars. */
   void reload() {
-    FlowDefinition definition =
-        plans.getFlow(run.flow()).definition().withCalendarChanges(calendars::readChanges);
+    FlowDefinition previous = plans.getFlow(run.flow()).definition();
+    FlowDefinition definition = previous.withCalendarChanges(calendars::readChanges);
+    if (run.mode() != RunMode.LIVE) {
+      // No change since the submission applies to its windows.
+      Schedule schedule = plan.getSchedule();
+      definition = definition.withRowCalendars(schedule, previous.listRowCalendars(schedule));
+    }
     run = run.withFlow(run.flow().withDefinition(definition.encode()));
     plan = plans.getPlan(run.flow());
     changesByKey = definition.groupCalendarChanges();
