@@ -12,7 +12,7 @@ Each import needed all of its flags again, so a daily job that lost `--event-tim
 | A registry entry with the flags | After a revert that corrects wrong flags, the wrong ones would stay |
 | **A registry entry that names an imported file** | The catalog already records each file's flags in the commit, by generation. A specification counts while the dataset has its file, so reverts and backups need no code. A dataset of 0.5.0 gets its default from the same records |
 
-The entry is written after the commit. If a gateway dies between the two, the default is derived from the files, and a repeated import stores a named one.
+Release 0.6.0 wrote the entry after the commit. It is now [part of the commit](one-specification-for-each-file.md), and the rules for selecting a specification and for feeds have changed too.
 
 ## When it applies
 
@@ -80,8 +80,7 @@ The review expected a specification to replace about 1,300 lines. It replaced no
 
 - The checks above can only be deleted together with promises of 0.5.0.
 - The [inputs with two valid readings](silent-misreads.md#what-cannot-be-fixed) remain.
-- A stored `--encoding windows-1252` also reads a later UTF-8 file, without an error.
-- Feeds do not change the type of a column of zeros. Standard input and Kafka sources need a specification's name.
+- Feeds do not change the type of a column of zeros.
 - A change of type is not part of the history check.
 - A ZIP archive of several files, header records in JSON Lines, Protobuf, and references between Avro schemas are not read. Avro is tested through a real broker, but with a stub registry.
 - Parquet does [not import in half of 0.5.0's time](import-speed.md#release-060).

@@ -178,7 +178,9 @@ class CatalogClient:
         Rows without record ids need `repeats`, unless the dataset was given it before.
         `spec` names the stored specification that reads the frames, instead of `options`.
         """
-        settings = {"repeats": repeats, "is_private": private}
+        settings: Json = {"repeats": repeats, "is_private": private}
+        if spec is not None:  # A gateway of release 0.6.0 refuses the field.
+            settings["spec"] = spec
         return Producer(self._transport, dataset, producer_id, settings, options, spec=spec)
 
     def read_dataset(

@@ -70,7 +70,7 @@ public final class GatewayNode implements AutoCloseable {
     var streams = new LiveStreams(cluster.gate(), new FlowClient(context), audit);
     routeGroups.add(
         new DatasetRoutes(
-            cluster.catalog(),
+            cluster,
             guard,
             audit,
             streams,

@@ -59,7 +59,10 @@ public final class FeedApi {
    * @param sessionId a random value that the producer's process keeps for its lifetime
    * @param resume fail with {@code STALE_FENCE_TOKEN} instead of fencing another session
    * @param repeats what a repeated key and event time means in rows without record ids. Default:
-   *     the dataset's, which is the first that it was given
+   *     that of {@code spec}, or else the dataset's, which is the first that it was given
+   * @param spec the name of the stored specification that reads the batches
+   * @param keyFileName the file whose name gives the rows their key. It is refused if an earlier
+   *     import or feed took that key from the directory of another series
    */
   public record OpenProducerRequest(
       String dataset,
@@ -67,7 +70,19 @@ public final class FeedApi {
       String sessionId,
       boolean resume,
       @Nullable Repeats repeats,
-      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean isPrivate) {
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean isPrivate,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String spec,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String keyFileName) {
+    public OpenProducerRequest(
+        String dataset,
+        String producerId,
+        String sessionId,
+        boolean resume,
+        @Nullable Repeats repeats,
+        boolean isPrivate) {
+      this(dataset, producerId, sessionId, resume, repeats, isPrivate, null, null);
+    }
+
     public static OpenProducerRequest of(String dataset, String producerId, String sessionId) {
       return Records.createRecord(OpenProducerRequest.class, dataset, producerId, sessionId);
     }
@@ -82,6 +97,14 @@ public final class FeedApi {
 
     public OpenProducerRequest withPrivate(boolean value) {
       return Records.replaceComponent(this, "isPrivate", value);
+    }
+
+    public OpenProducerRequest withSpec(@Nullable String value) {
+      return Records.replaceComponent(this, "spec", value);
+    }
+
+    public OpenProducerRequest withKeyFileName(@Nullable String value) {
+      return Records.replaceComponent(this, "keyFileName", value);
     }
   }
 

@@ -1,5 +1,6 @@
 package io.fenceline.client.ingest;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.fenceline.client.http.Endpoint;
 import io.fenceline.client.http.Permission;
 import io.fenceline.core.Records;
@@ -40,6 +41,9 @@ public final class ImportApi {
   /** The unit in which the gateway stores and hashes a file. File ids depend on it. */
   public static final int BLOCK_BYTE_COUNT = 4 << 20;
 
+  /** The Python client's name for a data frame in errors. It is no file's name. */
+  private static final String FRAME_NAME = "frame";
+
   private ImportApi() {}
 
   /** Returns where a file that is sent tail first starts: at its last full block, or else at 0. */
@@ -56,8 +60,30 @@ public final class ImportApi {
    *
    * @param flags all of its settings, as the arguments of a shell command
    * @param options those that describe the cells, which a feed or a Kafka source can use too
+   * @param layout null if release 0.6.0 stored it, until it has read another file
    */
-  public record SourceSpec(String name, String flags, ReadOptions options) {}
+  public record SourceSpec(
+      String name,
+      String flags,
+      ReadOptions options,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Repeats repeats,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable SourceLayout layout) {}
+
+  /**
+   * The properties of the file for which a specification's flags were given.
+   *
+   * @param isExport whether it starts with the five columns of an export
+   * @param delimiter null unless it is delimited text
+   * @param replacedHeader the normalized names that {@code column_names} replaced
+   * @param fileKey the normalized key that {@code key_from_filename} gave it
+   * @param ignoredColumns its normalized column names that {@code columns} left out
+   */
+  public record SourceLayout(
+      boolean isExport,
+      @Nullable String delimiter,
+      List<String> replacedHeader,
+      @Nullable String fileKey,
+      List<String> ignoredColumns) {}
 
   public record CompactRequest(String dataset) {}
 
@@ -112,6 +138,16 @@ public final class ImportApi {
       boolean isPrivate,
       boolean stopStreams,
       @Nullable String spec) {
+    /** Refuses {@code key_from_filename} for a body that has no file name. */
+    public void checkFileName() {
+      ReadOptions readOptions = ReadOptions.orDefault(options);
+      if (!bundle && fileName == null) {
+        readOptions.checkUnnamedSource("An upload without file_name");
+      } else if (FRAME_NAME.equals(fileName) && readOptions.format() == InputFormat.ARROW) {
+        readOptions.checkUnnamedSource("A data frame");
+      }
+    }
+
     public ImportRequest withSpec(@Nullable String value) {
       return Records.replaceComponent(this, "spec", value);
     }

@@ -119,6 +119,11 @@ public record ReadOptions(
         Records.replaceComponent(this, "knownAt", null), "knownTimeFromFilename", null);
   }
 
+  /** Returns the options for reading only a header, because a footer needs a pass over all rows. */
+  public ReadOptions withoutFooter() {
+    return footerRows == null ? this : Records.replaceComponent(this, "footerRows", null);
+  }
+
   public String getEventTimeName() {
     return requireNonNullElse(eventTime, EVENT_TIME);
   }

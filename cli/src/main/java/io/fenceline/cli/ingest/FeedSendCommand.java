@@ -7,7 +7,7 @@ import io.fenceline.cli.PrivateOption;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.ingest.FeedApi;
 import io.fenceline.client.ingest.FeedProducer;
-import io.fenceline.client.ingest.ImportApi.SourceSpec;
+import io.fenceline.client.ingest.ImportApi.Repeats;
 import io.fenceline.client.ingest.ImportClient;
 import io.fenceline.client.ingest.InputFormat;
 import io.fenceline.client.ingest.ProducerOptions;
@@ -17,7 +17,7 @@ import io.fenceline.core.FencelineException;
 import io.fenceline.core.record.RecordBatch;
 import io.fenceline.core.record.Schema;
 import io.fenceline.ingest.feed.FeedDecoder;
-import io.fenceline.ingest.feed.FeedSpecs;
+import io.fenceline.ingest.feed.FeedSpec;
 import io.fenceline.ingest.feed.RecordNumbering;
 import io.fenceline.ingest.feed.TextBlockReader;
 import io.fenceline.ingest.table.Decompression;
@@ -30,7 +30,6 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.UUID;
@@ -90,13 +89,8 @@ public final class FeedSendCommand extends ClientCommand {
       ImportClient.requireReadableFile(file);
     }
     ReadOptions given = readFlags.toOptions();
-    var feed = new LazyFeed(createClient());
-    SourceFile input = isStdin() ? null : SourceFile.of(file.toString(), file);
-    var specs = new FeedSpecs(feed::listSpecs);
-    ReadOptions options =
-        spec.getName() != null || input == null
-            ? specs.resolveOptions(spec.getName(), given)
-            : specs.findOptions(given, input).orElse(given);
+    var feed = new LazyFeed(createClient(), given);
+    ReadOptions options = feed.feedSpec.options();
     try (feed) {
       Set<String> notes = new HashSet<>();
       var decoder =
@@ -113,10 +107,15 @@ public final class FeedSendCommand extends ClientCommand {
         decoder.checkKnownColumns();
       }
       Consumer<RecordBatch> consumer = rate == null ? feed : new RatePacer(rate, feed);
-      if (input == null) {
-        readStdin(options, source -> decoder.decodeFile(source, consumer));
+      Consumer<SourceFile> sendFile =
+          source -> {
+            feed.feedSpec.checkFile(source);
+            decoder.decodeFile(source, consumer);
+          };
+      if (isStdin()) {
+        readStdin(options, sendFile);
       } else {
-        decoder.decodeFile(input, consumer);
+        sendFile.accept(SourceFile.of(file.toString(), file));
       }
     } catch (EOFException e) {
       throw new FencelineException(
@@ -158,16 +157,14 @@ public final class FeedSendCommand extends ClientCommand {
   private final class LazyFeed implements Consumer<RecordBatch>, AutoCloseable {
     private final FencelineClient client;
     private final FeedApi.FeedSchema schema;
+    private final FeedSpec feedSpec;
     private @Nullable FeedProducer producer;
 
-    LazyFeed(FencelineClient client) {
+    LazyFeed(FencelineClient client, ReadOptions given) {
       this.client = client;
-      schema = client.getConnection().call(FeedApi.GET_SCHEMA, new FeedApi.SchemaRequest(dataset));
-    }
-
-    List<SourceSpec> listSpecs() {
-      var request = new FeedApi.SchemaRequest(dataset, true);
-      return client.getConnection().call(FeedApi.GET_SCHEMA, request).specs();
+      var request = new FeedApi.SchemaRequest(dataset, spec.getName() != null);
+      schema = client.getConnection().call(FeedApi.GET_SCHEMA, request);
+      feedSpec = FeedSpec.resolve(spec.getName(), given, schema::specs);
     }
 
     long getRowCount() {
@@ -177,14 +174,19 @@ public final class FeedSendCommand extends ClientCommand {
     @Override
     public void accept(RecordBatch batch) {
       if (producer == null) {
-        if (batch.recordIds()[0] == RecordBatch.NO_RECORD_ID && repeats.getValue() == null) {
+        Repeats rule = feedSpec.selectRepeats(repeats.getValue());
+        if (batch.recordIds()[0] == RecordBatch.NO_RECORD_ID && rule == null) {
           RecordNumbering.requireRepeats(schema.repeats(), dataset);
         }
         producer =
             client.openProducer(
                 dataset,
                 producerId,
-                new ProducerOptions(repeats.getValue(), privacy.isSet(), disablesPacing));
+                new ProducerOptions(
+                    rule,
+                    privacy.isSet(),
+                    disablesPacing,
+                    feedSpec.options().keyFromFilename() ? file.toString() : null));
       }
       producer.appendBatch(batch);
     }

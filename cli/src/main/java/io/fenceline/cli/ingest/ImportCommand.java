@@ -84,7 +84,7 @@ public final class ImportCommand extends ClientCommand {
   @Option(
       names = "--sparse",
       description =
-          "The dataset has few records, such as splits or sectors: each seal gives it the greatest frontier of the datasets sealed with it.")
+          "The dataset has few records, such as splits or sectors: each seal gives it the least frontier of the other datasets sealed with it.")
   private boolean isSparse;
 
   @Option(names = "--json", description = "Print the outcome as JSON.")

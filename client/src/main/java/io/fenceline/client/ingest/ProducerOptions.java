@@ -13,10 +13,18 @@ import org.jspecify.annotations.Nullable;
  *     times are then about 40 ms earlier, and the cluster needs about half a core more at 150,000
  *     rows a second (journal/live-path-cost.md). Set it to record a feed for backtests with bars
  *     under 100 ms
+ * @param keyFileName as in {@link FeedApi.OpenProducerRequest}
  */
 public record ProducerOptions(
-    @Nullable Repeats repeats, boolean isPrivate, boolean disablesPacing) {
+    @Nullable Repeats repeats,
+    boolean isPrivate,
+    boolean disablesPacing,
+    @Nullable String keyFileName) {
   public static final ProducerOptions DEFAULT = Records.createRecord(ProducerOptions.class);
+
+  public ProducerOptions(@Nullable Repeats repeats, boolean isPrivate, boolean disablesPacing) {
+    this(repeats, isPrivate, disablesPacing, null);
+  }
 
   public ProducerOptions withRepeats(@Nullable Repeats value) {
     return Records.replaceComponent(this, "repeats", value);

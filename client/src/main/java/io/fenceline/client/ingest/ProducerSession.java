@@ -187,7 +187,9 @@ final class ProducerSession {
                 sessionId,
                 isResume,
                 options.repeats(),
-                options.isPrivate() && !isResume));
+                options.isPrivate() && !isResume,
+                null,
+                isResume ? null : options.keyFileName()));
     fenceToken.accumulateAndGet(state.fenceToken(), Math::max);
     return state;
   }

@@ -61,6 +61,11 @@ final class Registry {
     }
   }
 
+  /** Throws if {@link #putEntry} would. */
+  void checkEntry(PutEntry request, CatalogLimits limits) {
+    var _ = prepareEntry(request, limits);
+  }
+
   RegistryEntry putEntry(PutEntry request, CatalogLimits limits) {
     return storeEntry(request, prepareEntry(request, limits));
   }

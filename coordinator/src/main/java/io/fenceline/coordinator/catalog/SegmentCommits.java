@@ -12,6 +12,7 @@ import io.fenceline.protocol.catalog.CatalogCommand.CommitCompaction;
 import io.fenceline.protocol.catalog.CatalogCommand.CommitImport;
 import io.fenceline.protocol.catalog.CatalogCommand.FeedConflicts;
 import io.fenceline.protocol.catalog.CatalogCommand.ImportResult;
+import io.fenceline.protocol.catalog.CatalogCommand.PutEntry;
 import io.fenceline.protocol.catalog.DatasetInfo;
 import io.fenceline.protocol.catalog.DatasetStatistics;
 import io.fenceline.protocol.catalog.StagedSegment;
@@ -92,6 +93,19 @@ final class SegmentCommits {
   }
 
   private ImportResult applyImport(CommitImport commit, ByteQuotas quotas, LogTime time) {
+    PutEntry specWrite = commit.specWrite();
+    if (specWrite == null) {
+      return appendFiles(commit, quotas, time);
+    }
+    registry.checkEntry(specWrite, time.policy().catalog());
+    ImportResult result = appendFiles(commit, quotas, time);
+    if (!result.isRepeat()) {
+      registry.putEntry(specWrite, time.policy().catalog());
+    }
+    return result;
+  }
+
+  private ImportResult appendFiles(CommitImport commit, ByteQuotas quotas, LogTime time) {
     Dataset dataset = datasets.getOrCreateDataset(commit.datasetName(), time);
     long repeatedFileCount = files.countFiles(dataset, commit.fileHashes());
     if (repeatedFileCount > 0 && repeatedFileCount == commit.fileHashes().size()) {

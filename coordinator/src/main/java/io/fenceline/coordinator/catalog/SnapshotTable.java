@@ -8,6 +8,7 @@ import io.fenceline.protocol.catalog.CatalogCommand.SealSnapshot;
 import io.fenceline.protocol.catalog.DatasetInfo;
 import io.fenceline.protocol.catalog.DatasetSeal;
 import io.fenceline.protocol.catalog.Snapshot;
+import io.fenceline.protocol.cluster.FeatureLevel;
 import io.fenceline.raft.state.Key;
 import io.fenceline.raft.state.LogTime;
 import io.fenceline.raft.state.RecordStore;
@@ -21,6 +22,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.LongBinaryOperator;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -54,8 +56,8 @@ final class SnapshotTable {
           ErrorCode.NOT_FOUND, "There is no dataset to seal; run `import` first");
     }
     List<Dataset> sealed =
-        selected.stream().map(dataset -> sealDataset(dataset, request.frontier(), time)).toList();
-    return saveSeal(request.frontier() == null ? advanceSparseDatasets(sealed) : sealed);
+        selected.stream().map(dataset -> sealDataset(dataset, request, time)).toList();
+    return saveSeal(request.frontier() == null ? advanceSparseDatasets(sealed, time) : sealed);
   }
 
   /** Saves {@code sealed}, which are in order of name, as the newest snapshot. */
@@ -201,7 +203,8 @@ final class SnapshotTable {
     return records.find(CatalogKeys.SNAPSHOTS.add(snapshotId), Snapshot.class);
   }
 
-  private Dataset sealDataset(Dataset dataset, @Nullable Long requestedFrontier, LogTime time) {
+  private Dataset sealDataset(Dataset dataset, SealSnapshot request, LogTime time) {
+    Long requestedFrontier = request.frontier();
     long now = datasets.getTime();
     long defaultFrontier = dataset.isLive() ? now : dataset.content().statistics().maxKnownTime();
     if (time.policy().capsDefaultFrontier()) {
@@ -214,19 +217,36 @@ final class SnapshotTable {
           "The frontier %s of dataset '%s' is in the future; pass a --frontier up to %s"
               .formatted(Times.format(frontier), dataset.name(), Times.format(now)));
     }
+    long maxStatedTime =
+        Objects.requireNonNullElse(request.maxStatedTimes(), Map.<String, Long>of())
+            .getOrDefault(dataset.name(), dataset.content().statistics().getStatedTimes().max());
     long statedFrontier =
-        requestedFrontier != null
-            ? requestedFrontier
-            : Math.min(dataset.content().statistics().getStatedTimes().max(), now);
+        requestedFrontier != null ? requestedFrontier : Math.min(maxStatedTime, now);
     return dataset.advanceFrontiers(frontier, statedFrontier, now);
   }
 
-  /** Gives each sparse dataset the greatest frontiers of the seal. */
-  private List<Dataset> advanceSparseDatasets(List<Dataset> sealed) {
-    long frontier = sealed.stream().mapToLong(Dataset::sealedFrontier).max().orElseThrow();
+  /**
+   * Gives each sparse dataset the least frontiers of the seal's other datasets. Any of them can be
+   * the one whose next delivery its next records accompany. Release 0.6.0 gave it the greatest.
+   */
+  private List<Dataset> advanceSparseDatasets(List<Dataset> sealed, LogTime time) {
+    boolean takesLeast = time.policy().isAtLeast(FeatureLevel.RELEASE_0_7);
+    LongBinaryOperator select = takesLeast ? Math::min : Math::max;
+    List<Dataset> sources =
+        sealed.stream()
+            .filter(each -> !takesLeast || (!isSparse(each) && each.getRowCount() > 0))
+            .toList();
+    if (sources.isEmpty()) {
+      return sealed;
+    }
     long now = datasets.getTime();
+    long frontier =
+        sources.stream().mapToLong(Dataset::sealedFrontier).reduce(select).orElseThrow();
     long statedFrontier =
-        sealed.stream().mapToLong(each -> each.getStatedFrontier(now)).max().orElseThrow();
+        sources.stream()
+            .mapToLong(each -> each.getStatedFrontier(now))
+            .reduce(select)
+            .orElseThrow();
     return sealed.stream()
         .map(each -> isSparse(each) ? each.advanceFrontiers(frontier, statedFrontier, now) : each)
         .toList();

@@ -132,7 +132,8 @@ final class CatalogFixture {
         null,
         null,
         null,
-        true);
+        true,
+        null);
   }
 
   DatasetInfo getDataset() {

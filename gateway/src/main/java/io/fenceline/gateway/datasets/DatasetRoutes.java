@@ -8,6 +8,7 @@ import io.fenceline.cluster.catalog.CatalogClient;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Times;
+import io.fenceline.gateway.ClusterClients;
 import io.fenceline.gateway.access.AuditLog;
 import io.fenceline.gateway.access.DatasetGuard;
 import io.fenceline.gateway.http.Arguments;
@@ -40,6 +41,7 @@ public final class DatasetRoutes implements RouteGroup {
   private static final int MAX_LISTED_DATASET_COUNT = 200_000;
 
   private final CatalogClient catalog;
+  private final SealPlanner seals;
   private final DatasetGuard guard;
   private final AuditLog audit;
   private final LiveStreams streams;
@@ -49,7 +51,7 @@ public final class DatasetRoutes implements RouteGroup {
 
   /** {@code userCheck} throws for the name of a user who does not exist. */
   public DatasetRoutes(
-      CatalogClient catalog,
+      ClusterClients cluster,
       DatasetGuard guard,
       AuditLog audit,
       LiveStreams streams,
@@ -58,7 +60,8 @@ public final class DatasetRoutes implements RouteGroup {
       Consumer<String> onTransfer) {
     this.onTransfer = onTransfer;
     this.onSeal = onSeal;
-    this.catalog = catalog;
+    catalog = cluster.catalog();
+    seals = new SealPlanner(cluster);
     this.guard = guard;
     this.audit = audit;
     this.streams = streams;
@@ -172,7 +175,7 @@ public final class DatasetRoutes implements RouteGroup {
         "seal",
         names,
         frontier == null ? "" : "--frontier " + request.frontier(),
-        () -> catalog.call(new CatalogCommand.SealSnapshot(names, frontier)),
+        () -> catalog.call(seals.planSeal(names, frontier)),
         snapshot -> "snapshot " + snapshot.snapshotId());
   }
 

@@ -309,7 +309,8 @@ public final class ModelRoutes implements RouteGroup {
               null,
               null,
               null,
-              true));
+              true,
+              null));
     }
   }
 

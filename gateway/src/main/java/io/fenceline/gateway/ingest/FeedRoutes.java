@@ -28,8 +28,9 @@ import io.fenceline.ingest.IngestContext;
 import io.fenceline.ingest.feed.CheckedCommit;
 import io.fenceline.ingest.feed.FeedAppender;
 import io.fenceline.ingest.feed.FeedDecoder;
-import io.fenceline.ingest.feed.FeedSpecs;
+import io.fenceline.ingest.feed.FeedSpec;
 import io.fenceline.ingest.feed.RevisionChecks;
+import io.fenceline.ingest.importer.KeyPaths;
 import io.fenceline.ingest.importer.LegacyRowRegistry;
 import io.fenceline.ingest.importer.SpecRegistry;
 import io.fenceline.ingest.keys.IncomingKeys;
@@ -53,11 +54,11 @@ import tools.jackson.databind.SerializationFeature;
 /** Serves {@link FeedApi}. */
 final class FeedRoutes implements RouteGroup {
   private static final int MAX_SESSION_ID_LENGTH = 1_024;
+  private static final int MAX_FILE_NAME_LENGTH = 4_096;
   private static final int MAX_CONCURRENT_APPEND_COUNT = 64;
 
   private final IngestContext context;
   private final FeedAppender appender;
-  private final SpecRegistry specRegistry;
   private final RevisionChecks revisionChecks;
   private final LegacyRowRegistry legacyRows;
   private final Semaphore appendPermits = new Semaphore(MAX_CONCURRENT_APPEND_COUNT);
@@ -65,7 +66,6 @@ final class FeedRoutes implements RouteGroup {
   FeedRoutes(IngestContext context, RevisionChecks revisionChecks, LegacyRowRegistry legacyRows) {
     this.legacyRows = legacyRows;
     this.context = context;
-    specRegistry = new SpecRegistry(context);
     appender = new FeedAppender(context);
     this.revisionChecks = revisionChecks;
   }
@@ -79,7 +79,9 @@ final class FeedRoutes implements RouteGroup {
                 context.getSchema(request.dataset()).columns(),
                 context.findRepeats(request.dataset(), null),
                 context.catalog().call(new GetBatchInterval(request.dataset())),
-                request.withSpecs() ? specRegistry.describeSpecs(request.dataset()) : List.of()));
+                request.withSpecs()
+                    ? SpecRegistry.describeSpecs(context, request.dataset())
+                    : List.of()));
     router.add(FeedApi.OPEN, this::openProducer);
     router.add(FeedApi.APPEND, this::receiveBatch);
     router.add(FeedApi.CLOSE, (_, request) -> closeProducer(request));
@@ -88,6 +90,11 @@ final class FeedRoutes implements RouteGroup {
   private ProducerState openProducer(HttpCall call, OpenProducerRequest request) {
     Arguments.checkRange(
         "The length of session_id", request.sessionId().length(), 0, MAX_SESSION_ID_LENGTH);
+    FeedSpec spec = resolveSpec(request.dataset(), request.spec(), ReadOptions.createDefault());
+    var keyPaths = new KeyPaths(context, request.dataset());
+    Optional<SourceFile> keyFile =
+        Optional.ofNullable(request.keyFileName()).map(FeedRoutes::createKeyFile);
+    keyFile.ifPresent(keyPaths::checkFile);
     var command =
         new CatalogCommand.OpenProducer(
             request.dataset(),
@@ -95,11 +102,18 @@ final class FeedRoutes implements RouteGroup {
             request.producerId(),
             request.sessionId(),
             request.resume(),
-            IngestContext.toRepeatRule(request.repeats()),
+            IngestContext.toRepeatRule(spec.selectRepeats(request.repeats())),
             DatasetGuard.createAuthor(call, request.isPrivate()));
     legacyRows.recordDatasets();
     ProducerInfo producer = context.catalog().call(command);
+    // Only a writer of the dataset has come this far.
+    keyFile.ifPresent(keyPaths::recordFeed);
     return new ProducerState(producer.lease().fenceToken(), producer.nextSequence());
+  }
+
+  private static SourceFile createKeyFile(String name) {
+    Arguments.checkRange("The length of key_file_name", name.length(), 1, MAX_FILE_NAME_LENGTH);
+    return SourceFile.of(name, new byte[0]);
   }
 
   private Empty closeProducer(ProducerLease lease) {
@@ -144,32 +158,22 @@ final class FeedRoutes implements RouteGroup {
             producer,
             request.sequence(),
             hashRequest(options, request.spec(), body),
-            () -> decodeBySpec(request, options, body, notes::add));
+            () -> decodeBatch(request, options, body, notes::add));
     return new AppendResult(
         Times.toInstant(result.knownTime()), result.rowCount(), List.copyOf(notes));
   }
 
-  /** Only a refused batch looks for a specification, so that the others need no query. */
-  private FeedAppender.DecodedBatch decodeBySpec(
-      AppendRequest request, ReadOptions given, byte[] body, Consumer<String> notes) {
-    var file = SourceFile.of("batch " + request.sequence(), body);
-    var specs = new FeedSpecs(() -> specRegistry.describeSpecs(request.dataset()));
-    if (request.spec() != null) {
-      return decodeBatch(request, specs.resolveOptions(request.spec(), given), file, notes);
-    }
-    try {
-      return decodeBatch(request, given, file, notes);
-    } catch (FencelineException e) {
-      if (e.getErrorCode() != ErrorCode.INVALID_INPUT) {
-        throw e;
-      }
-      return decodeBatch(request, specs.findOptions(given, file).orElseThrow(() -> e), file, notes);
-    }
+  private FeedSpec resolveSpec(String dataset, @Nullable String name, ReadOptions given) {
+    return FeedSpec.resolve(name, given, () -> SpecRegistry.describeSpecs(context, dataset));
   }
 
   private FeedAppender.DecodedBatch decodeBatch(
-      AppendRequest request, ReadOptions options, SourceFile file, Consumer<String> notes) {
+      AppendRequest request, ReadOptions given, byte[] body, Consumer<String> notes) {
+    var file = SourceFile.of("batch " + request.sequence(), body);
+    FeedSpec spec = resolveSpec(request.dataset(), request.spec(), given);
+    ReadOptions options = spec.options();
     options.checkUnnamedSource("A feed's batch");
+    spec.checkFile(file);
     Optional<DatasetInfo> dataset = context.findDataset(request.dataset());
     Schema datasetSchema = dataset.map(DatasetInfo::schema).orElse(Schema.of());
     KeySpellingCheck keyCheck = revisionChecks.getKeyCheck();
@@ -184,6 +188,9 @@ final class FeedRoutes implements RouteGroup {
                 .reportNotes(notes)
                 .decodeBatch(file);
     long sentRecordId = batch.recordIds()[0];
+    if (sentRecordId == RecordBatch.NO_RECORD_ID) {
+      spec.checkRepeats(() -> context.findRepeats(request.dataset(), request.producerId()));
+    }
     Optional<String> error =
         dataset.flatMap(info -> revisionChecks.findError(info, request.producerId(), batch, false));
     if (error.isPresent()) {

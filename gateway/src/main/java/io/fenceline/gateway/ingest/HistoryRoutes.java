@@ -47,7 +47,9 @@ final class HistoryRoutes implements RouteGroup {
     this.streams = streams;
     flows = new FlowClient(context.node());
     var calendars = new CalendarRegistry(context.catalog(), new CalendarClient(context.catalog()));
-    importer = new Importer(context, calendars::findCalendar, calendars::findTimeZone);
+    importer =
+        new Importer(
+            context, context.node()::isAtLeast, calendars::findCalendar, calendars::findTimeZone);
   }
 
   @Override
@@ -58,7 +60,7 @@ final class HistoryRoutes implements RouteGroup {
         (_, request) -> {
           var _ = context.catalog().call(new CatalogQuery.GetDataset(request.dataset()));
           return new ImportApi.SourceSpecList(
-              new SpecRegistry(context).describeSpecs(request.dataset()));
+              SpecRegistry.describeSpecs(context, request.dataset()));
         });
     router.add(DatasetApi.REVERT_DATASET, this::revertDataset);
   }

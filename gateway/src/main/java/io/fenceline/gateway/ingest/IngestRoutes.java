@@ -15,7 +15,7 @@ import io.fenceline.gateway.http.RouteGroup;
 import io.fenceline.gateway.http.Router;
 import io.fenceline.ingest.IngestContext;
 import io.fenceline.ingest.compaction.Compactor;
-import io.fenceline.ingest.feed.FeedSpecs;
+import io.fenceline.ingest.feed.FeedSpec;
 import io.fenceline.ingest.feed.RevisionChecks;
 import io.fenceline.ingest.importer.LegacyRowRegistry;
 import io.fenceline.ingest.importer.SpecRegistry;
@@ -102,9 +102,14 @@ public final class IngestRoutes implements RouteGroup {
   }
 
   private KafkaApi.KafkaSource resolveSpec(KafkaApi.KafkaSource source) {
-    var specs = new FeedSpecs(() -> new SpecRegistry(context).describeSpecs(source.dataset()));
+    var spec =
+        FeedSpec.resolve(
+            source.spec(),
+            ReadOptions.orDefault(source.options()),
+            () -> SpecRegistry.describeSpecs(context, source.dataset()));
     return source
-        .withOptions(specs.resolveOptions(source.spec(), ReadOptions.orDefault(source.options())))
+        .withOptions(spec.options())
+        .withRepeats(spec.selectRepeats(source.repeats()))
         .withSpec(null);
   }
 

@@ -52,7 +52,7 @@ final class RangeChecker {
           && (!(isFlow(limiting) || isFlow(other)) || hasStaleSource())) {
         throw new FencelineException(
             ErrorCode.BEYOND_FRONTIER,
-            "Input '%s' %s, which cuts the run short: '%s' has records up to %s. If '%s' is complete up to then, import it with --sparse and seal the inputs together, or seal it with a later --frontier. Otherwise end the run with --to"
+            "Input '%s' %s, which cuts the run short: '%s' has records up to %s. If '%s' is complete up to then, import it with --sparse and seal the inputs together without other datasets, or seal it with a later --frontier. Otherwise end the run with --to"
                 .formatted(
                     limiting.name(),
                     WindowResolver.describeFrontier(limiting),

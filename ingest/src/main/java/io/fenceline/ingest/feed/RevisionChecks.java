@@ -26,20 +26,22 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the revisions of a feed that would erase a value, or miss their record. Rows with record
- * ids and all the dataset's columns read no segment, nor do rows after all stored ones.
- * Thread-safe.
+ * ids and all the dataset's columns read only segments that are known in the future, and rows after
+ * all stored ones read none. Thread-safe.
  */
 public final class RevisionChecks {
   private final IngestContext context;
   private final StoredRecordReader reader;
   private final KeySpellingCheck keyCheck;
   private final LegacyRowRegistry legacyRows;
+  private final KeptValueCheck keptValues;
 
   public RevisionChecks(IngestContext context) {
     this.context = context;
     reader = new StoredRecordReader(context::loadRecordIndex);
     keyCheck = new KeySpellingCheck(context);
     legacyRows = new LegacyRowRegistry(context);
+    keptValues = new KeptValueCheck(context);
   }
 
   public KeySpellingCheck getKeyCheck() {
@@ -56,7 +58,17 @@ public final class RevisionChecks {
       DatasetInfo dataset, String producerId, RecordBatch batch, boolean acceptsOmissions) {
     return findError(dataset, 0, producerId, batch, acceptsOmissions, true)
         .or(() -> findAmbiguousIndex(dataset, batch))
-        .or(() -> findLegacyId(dataset, producerId, batch));
+        .or(() -> findLegacyId(dataset, producerId, batch))
+        .or(() -> findKeptValue(dataset, producerId, batch));
+  }
+
+  private Optional<String> findKeptValue(
+      DatasetInfo dataset, String producerId, RecordBatch batch) {
+    return KeptValueCheck.isNeeded(dataset, batch)
+            && (batch.recordIds()[0] != RecordBatch.NO_RECORD_ID
+                || context.findRepeats(dataset.name(), producerId) == Repeats.REVISIONS)
+        ? keptValues.findError(dataset, batch)
+        : Optional.empty();
   }
 
   /**

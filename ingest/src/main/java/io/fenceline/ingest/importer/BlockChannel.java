@@ -2,7 +2,6 @@ package io.fenceline.ingest.importer;
 
 import static io.fenceline.client.ingest.ImportApi.BLOCK_BYTE_COUNT;
 
-import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.channels.NonWritableChannelException;
 import java.nio.channels.SeekableByteChannel;
@@ -11,12 +10,12 @@ import java.util.function.IntFunction;
 
 /** Reads the concatenation of blocks, of which all but the last are full. Not thread-safe. */
 final class BlockChannel implements SeekableByteChannel {
-  private final IntFunction<MemorySegment> blocks;
+  private final IntFunction<UploadBlock> blocks;
   private final long byteCount;
   private long position;
   private boolean isOpen = true;
 
-  BlockChannel(IntFunction<MemorySegment> blocks, long byteCount) {
+  BlockChannel(IntFunction<UploadBlock> blocks, long byteCount) {
     this.blocks = blocks;
     this.byteCount = byteCount;
   }
@@ -30,8 +29,7 @@ final class BlockChannel implements SeekableByteChannel {
     int length =
         (int)
             Math.min(target.remaining(), Math.min(BLOCK_BYTE_COUNT - offset, byteCount - position));
-    MemorySegment block = blocks.apply((int) (position / BLOCK_BYTE_COUNT));
-    target.put(block.asSlice(offset, length).asByteBuffer());
+    blocks.apply((int) (position / BLOCK_BYTE_COUNT)).copyBytes((int) offset, length, target);
     position += length;
     return length;
   }

@@ -1,23 +1,25 @@
 package io.fenceline.ingest.importer;
 
 import io.fenceline.client.ingest.ImportApi.ImportRequest;
+import io.fenceline.client.ingest.ReadOptions;
 import io.fenceline.cluster.catalog.CatalogClient;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
+import io.fenceline.ingest.IngestContext;
 import io.fenceline.ingest.mapping.FileKeys;
 import io.fenceline.ingest.mapping.TimeZoneRules;
 import io.fenceline.protocol.catalog.ImportDetails;
 import io.fenceline.protocol.catalog.ImportedFile;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -25,28 +27,29 @@ import org.jspecify.annotations.Nullable;
 /** Separates an import's new files from those that its dataset already has. Not thread-safe. */
 final class FileSelection {
   private static final int MAX_COMPARED_FILE_COUNT = 1_000;
+  private static final int MAX_COMPARED_PAIR_COUNT = 100_000;
 
-  private final CatalogClient catalog;
+  private final IngestContext context;
   private final ImportRequest request;
   private final ImportRules rules;
-  private final Predicate<String> isCompared;
+  private final ImportSpec spec;
   private final List<Upload> newUploads = new ArrayList<>();
   private final List<String> skippedFileNames = new ArrayList<>();
   private final Set<String> notes = new LinkedHashSet<>();
   private boolean hasUnconfirmedFiles;
 
-  /**
-   * A file that the dataset has is refused if it differs in a flag whose name {@code isCompared}.
-   */
-  FileSelection(
-      CatalogClient catalog,
-      ImportRequest request,
-      ImportRules rules,
-      Predicate<String> isCompared) {
-    this.isCompared = isCompared;
-    this.catalog = catalog;
-    this.request = request;
+  FileSelection(IngestContext context, ImportSpec spec, ImportRules rules) {
+    this.context = context;
+    this.spec = spec;
     this.rules = rules;
+    request = spec.getRequest();
+  }
+
+  /** Returns the first file that the dataset has under none of the ids that flags can give it. */
+  static Optional<Upload> findFirstNewUpload(
+      CatalogClient catalog, ImportRequest request, List<Upload> uploads) {
+    Map<Upload, ImportedFile> files = findByPossibleIds(catalog, request, uploads, null);
+    return uploads.stream().filter(upload -> !files.containsKey(upload)).findFirst();
   }
 
   List<Upload> getNewUploads() {
@@ -72,15 +75,14 @@ final class FileSelection {
       hasUnconfirmedFiles = true;
       return;
     }
-    Map<ContentHash, ImportedFile> filesById = findImportedFiles(uploads);
+    Map<Upload, ImportedFile> earlierImports = findEarlierImports(uploads);
     Set<ContentHash> newIds = new HashSet<>();
     for (Upload upload : uploads) {
-      ContentHash fileId = rules.computeFileId(upload);
-      ImportedFile earlier = findEarlierImport(upload, filesById);
+      ImportedFile earlier = earlierImports.get(upload);
       if (earlier != null) {
         checkSameFlags(upload.file().name(), earlier);
       }
-      if (earlier == null && newIds.add(fileId)) {
+      if (earlier == null && newIds.add(rules.computeFileId(upload))) {
         newUploads.add(upload);
       } else {
         skippedFileNames.add(upload.file().name());
@@ -88,44 +90,31 @@ final class FileSelection {
     }
   }
 
-  /** Refuses new files whose key an earlier import took from the directory of another series. */
+  /** Refuses new files whose key came from the directory of another series before. */
   void checkKeyPath() {
-    findKeyPath()
-        .ifPresent(path ->
-            catalog
-                .streamImportedFiles(request.dataset())
-                .limit(MAX_COMPARED_FILE_COUNT)
-                .map(ImportedFile::details)
-                .filter(Objects::nonNull)
-                .map(details -> details.flags().get(ImportFlags.KEY_PATH))
-                .filter(Objects::nonNull)
-                .forEach(earlierPath ->
-                    FileKeys.checkKeyPaths(newUploads.getFirst().file(), path, earlierPath)));
+    if (findKeyPath().isPresent()) {
+      new KeyPaths(context, request.dataset()).checkFile(newUploads.getFirst().file());
+    }
   }
 
   /** Returns what the catalog records with the new files. */
-  ImportDetails createDetails() {
+  ImportDetails createDetails(@Nullable Long importId) {
     Map<String, String> flags = ImportFlags.of(request).valuesByName();
     findKeyPath().ifPresent(path -> flags.put(ImportFlags.KEY_PATH, path));
-    return new ImportDetails(flags, TimeZoneRules.getDatabaseVersion());
+    return new ImportDetails(flags, TimeZoneRules.getDatabaseVersion(), importId);
+  }
+
+  void confirmNewFiles() {
+    if (hasUnconfirmedFiles && !findEarlierImports(newUploads).isEmpty()) {
+      throw new FencelineException(ErrorCode.SEQUENCE_CONFLICT, "The file is already imported");
+    }
+    hasUnconfirmedFiles = false;
   }
 
   private Optional<String> findKeyPath() {
     return rules.options().keyFromFilename()
         ? FileKeys.findKeyPath(newUploads.stream().map(Upload::file).toList())
         : Optional.empty();
-  }
-
-  /** Under the id of another {@code --repeats}, only the same vintage is the same file. */
-  private @Nullable ImportedFile findEarlierImport(
-      Upload upload, Map<ContentHash, ImportedFile> filesById) {
-    ImportedFile file = filesById.get(rules.computeFileId(upload));
-    ImportedFile alternate = filesById.get(rules.computeAlternateFileId(upload));
-    return file == null
-            && alternate != null
-            && ImportFlags.of(request).hasSameKnownAt(alternate.details())
-        ? alternate
-        : file;
   }
 
   private void checkSameFlags(String fileName, ImportedFile file) {
@@ -138,30 +127,69 @@ final class FileSelection {
       ImportFlags.of(request)
           .checkSameFlags(
               ImportFlags.addDatasetRule(earlier.flags(), file.datasetRule()),
-              isCompared,
+              spec.selectComparedFlags(earlier.flags()),
               request.dataset(),
               fileName);
     }
   }
 
-  void confirmNewFiles() {
-    if (hasUnconfirmedFiles) {
-      Map<ContentHash, ImportedFile> filesById = findImportedFiles(newUploads);
-      if (newUploads.stream().anyMatch(upload -> findEarlierImport(upload, filesById) != null)) {
-        throw new FencelineException(ErrorCode.SEQUENCE_CONFLICT, "The file is already imported");
-      }
+  private Map<Upload, ImportedFile> findEarlierImports(List<Upload> uploads) {
+    Map<Upload, ImportedFile> files = findByPossibleIds(context.catalog(), request, uploads, rules);
+    ReadOptions options = rules.options();
+    if (options.knownAt() == null
+        && options.knownTimeFromFilename() == null
+        && spec.hasVintages()) {
+      context
+          .catalog()
+          .streamImportedFiles(request.dataset())
+          .limit(Math.min(MAX_COMPARED_FILE_COUNT, MAX_COMPARED_PAIR_COUNT / (uploads.size() + 1)))
+          .forEach(file ->
+              uploads.stream()
+                  .filter(upload -> isVintageOf(upload, file))
+                  .forEach(upload -> files.putIfAbsent(upload, file)));
     }
-    hasUnconfirmedFiles = false;
+    return files;
   }
 
-  private Map<ContentHash, ImportedFile> findImportedFiles(List<Upload> uploads) {
-    List<ContentHash> fileIds =
-        uploads.stream()
-            .flatMap(upload ->
-                Stream.of(rules.computeFileId(upload), rules.computeAlternateFileId(upload)))
-            .distinct()
-            .toList();
-    return catalog.findImportedFiles(request.dataset(), fileIds).stream()
-        .collect(Collectors.toMap(ImportedFile::fileId, file -> file));
+  private boolean isVintageOf(Upload upload, ImportedFile file) {
+    Map<String, String> flags = file.details() == null ? Map.of() : file.details().flags();
+    String knownAt = flags.get("known_at");
+    return knownAt != null
+        && new FileIds(upload, rules.options())
+            .computeVintageId(knownAt, flags.containsKey("key_from_filename"))
+            .equals(file.fileId());
+  }
+
+  /** Under an id that {@code rules} do not give it, only the same vintage is the same file. */
+  private static Map<Upload, ImportedFile> findByPossibleIds(
+      CatalogClient catalog,
+      ImportRequest request,
+      List<Upload> uploads,
+      @Nullable ImportRules rules) {
+    ReadOptions options = ReadOptions.orDefault(request.options());
+    List<List<ContentHash>> possibleIds =
+        uploads.stream().map(upload -> new FileIds(upload, options).listPossibleIds()).toList();
+    Map<ContentHash, ImportedFile> filesById =
+        catalog
+            .findImportedFiles(
+                request.dataset(), possibleIds.stream().flatMap(List::stream).distinct().toList())
+            .stream()
+            .collect(Collectors.toMap(ImportedFile::fileId, file -> file));
+    ImportFlags flags = ImportFlags.of(request);
+    Map<Upload, ImportedFile> files = new IdentityHashMap<>();
+    for (int index = 0; index < uploads.size(); index++) {
+      Upload upload = uploads.get(index);
+      Stream<ImportedFile> otherFiles =
+          possibleIds.get(index).stream()
+              .map(filesById::get)
+              .filter(Objects::nonNull)
+              .filter(file -> options.knownAt() == null || flags.hasSameKnownAt(file.details()));
+      Stream.concat(
+              Stream.ofNullable(rules == null ? null : filesById.get(rules.computeFileId(upload))),
+              otherFiles)
+          .findFirst()
+          .ifPresent(file -> files.put(upload, file));
+    }
+    return files;
   }
 }

@@ -2,7 +2,6 @@ package io.fenceline.ingest.importer;
 
 import io.fenceline.client.ingest.ImportApi.ImportRequest;
 import io.fenceline.client.ingest.ImportApi.ImportResult;
-import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Times;
@@ -31,7 +30,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
@@ -53,6 +51,9 @@ final class ImportAttempt {
   private final IngestContext context;
   private final KeySpellingCheck keyCheck;
   private final ImportRequest request;
+  private final List<Upload> uploads;
+  private final ImportSpec spec;
+  private final SpecWriter specWriter;
   private final ImportAuthority authority;
   private final ImportRules rules;
   private final Optional<DatasetInfo> dataset;
@@ -67,18 +68,19 @@ final class ImportAttempt {
   /**
    * Reads the dataset's state.
    *
-   * @param isComparedFlag that of {@link FileSelection}
+   * @param isUpgraded whether the cluster has feature level 0.7
    * @param earlierRowCount the dataset's rows below this ordinal are from no later request
    * @param typeNotes collects the notes on the types that the import's attempts have changed
    */
   ImportAttempt(
       IngestContext context,
+      boolean isUpgraded,
       KeySpellingCheck keyCheck,
-      ImportRequest request,
+      ImportRequest givenRequest,
+      List<Upload> uploads,
       ImportAuthority authority,
       TimeContext timeContext,
       LegacyRowRegistry legacyRegistry,
-      Predicate<String> isComparedFlag,
       long earlierRowCount,
       Set<String> typeNotes) {
     this.typeNotes = typeNotes;
@@ -86,47 +88,54 @@ final class ImportAttempt {
     this.keyCheck = keyCheck;
     this.authority = authority;
     this.context = context;
-    this.request = request;
+    this.uploads = uploads;
 
     // Otherwise, a dataset that this import creates would count as an earlier release's.
     legacyRegistry.recordDatasets();
-    dataset = context.findDataset(request.dataset());
-    zeroColumns = dataset.map(info -> new ZeroColumns(context, info));
+    dataset = context.findDataset(givenRequest.dataset());
+    // A revert after this read fails the commit, so no reverted specification reads committed rows.
+    spec =
+        new ImportSpec(
+            context.catalog(),
+            givenRequest,
+            dataset.map(DatasetInfo::schema).orElse(Schema.of()),
+            uploads);
+    request = spec.getRequest();
+    zeroColumns = dataset.map(info -> new ZeroColumns(context, info, isUpgraded));
     legacyRows = dataset.map(legacyRegistry::getRows).orElse(LegacyRows.NONE);
     rules =
-        ImportRules.of(
-            request,
-            context.findRepeats(request.dataset(), null),
-            timeContext.withStoredKeys(this::listStoredKeys));
-    files = new FileSelection(context.catalog(), request, rules, isComparedFlag);
+        spec.describeErrors(() ->
+            ImportRules.of(
+                spec.getRequest(),
+                context.findRepeats(givenRequest.dataset(), null),
+                timeContext.withStoredKeys(this::listStoredKeys)));
+    files = new FileSelection(context, spec, rules);
+    specWriter = new SpecWriter(context, spec, rules, isUpgraded);
     frontiers =
         dataset
             .map(info -> ImportFrontiers.of(info, request.backfill()))
             .orElse(ImportFrontiers.NONE);
   }
 
-  ImportResult importFiles(List<Upload> uploads, ScratchSpace uploadSpace) {
+  ImportResult importFiles(ScratchSpace uploadSpace) {
     // The row count was read before the files are looked up: a concurrent import of the same file
     // is then either skipped or a conflict, and never mistaken for repeated rows.
     files.selectNewFiles(uploads);
     notes.addAll(files.listNotes());
     if (files.getNewUploads().isEmpty()) {
-      return createResult(0, 0, Schema.of());
+      return specWriter.finishWithoutCommit(createResult(0, 0, Schema.of()), uploads);
     }
     try {
-      files.checkKeyPath();
-      return importNewFiles(uploadSpace);
+      spec.checkFiles(files.getNewUploads());
+      return spec.describeErrors(() -> {
+        files.checkKeyPath();
+        return importNewFiles(uploadSpace);
+      });
     } catch (RuntimeException e) {
       // A broken upload is the real cause, and a known file is skipped whatever its rows are.
       files.confirmNewFiles();
       throw e;
     }
-  }
-
-  /** Returns the id of a file that the dataset has after {@link #importFiles}. */
-  ContentHash getFileId(List<Upload> uploads) {
-    return rules.computeFileId(
-        files.getNewUploads().isEmpty() ? uploads.getFirst() : files.getNewUploads().getFirst());
   }
 
   /** Starts again if a new column of an export, or a column of zeros, needs the other type. */
@@ -215,7 +224,11 @@ final class ImportAttempt {
       long rowCount =
           readRowCount - repeats.getSkippedRowCount() - sources.getSkippedRows().getHolidayCount();
       context.addToCounter("imported_row_count", rowCount);
-      return createResult(rowCount, repeats.getSkippedRowCount(), sources.getSchema());
+      ImportResult result =
+          createResult(rowCount, repeats.getSkippedRowCount(), sources.getSchema());
+      return repeats.hasNewRows()
+          ? specWriter.finishCommit(result, files.getNewUploads().getFirst())
+          : specWriter.finishWithoutCommit(result, uploads);
     }
   }
 
@@ -235,6 +248,7 @@ final class ImportAttempt {
       if (!repeats.hasNewRows()) {
         return true;
       }
+      sources.checkLateRows();
       authority.sizeCheck().accept(session.getStagedByteCount());
       if (repeats.hidesRowFrom(earlierRowCount)) {
         // Fails if the row can be a later request's correction. One stored after this is a
@@ -261,6 +275,9 @@ final class ImportAttempt {
       } catch (FencelineException e) {
         if (e.getErrorCode() != ErrorCode.SEQUENCE_CONFLICT || commitCount == MAX_COMMIT_COUNT) {
           throw e;
+        }
+        if (specWriter.reloadSpecs(e)) {
+          continue;
         }
         long firstUncheckedOrdinal = expectedRowCount;
         Manifest appended =
@@ -318,6 +335,7 @@ final class ImportAttempt {
       long expectedRowCount,
       FeedConflicts feedConflicts,
       boolean isBackfill) {
+    CatalogCommand.PutEntry specWrite = specWriter.planCommit(files.getNewUploads().getFirst());
     CatalogCommand.ImportResult result =
         keys.commitRows(keySetVersion ->
             session.commitSegments(segments ->
@@ -330,14 +348,15 @@ final class ImportAttempt {
                     isBackfill,
                     rules.knownDelayNanos(),
                     expectedRowCount,
-                    files.createDetails(),
+                    files.createDetails(specWriter.getImportId()),
                     IngestContext.toRepeatRule(request.repeats()),
                     authority.author(),
                     dataset.map(DatasetInfo::generation).orElse(null),
                     dataset.map(DatasetInfo::schema).orElse(Schema.of()),
                     feedConflicts,
                     keySetVersion,
-                    frontiers.acceptsStamp())));
+                    frontiers.acceptsStamp(),
+                    specWrite)));
     if (result.isRepeat()) {
       // Only the next attempt can tell whether the other import had the same flags.
       throw new FencelineException(

@@ -3,21 +3,15 @@ package io.fenceline.ingest.importer;
 import io.fenceline.client.ingest.ImportApi.ImportRequest;
 import io.fenceline.client.ingest.ImportApi.Repeats;
 import io.fenceline.client.ingest.ReadOptions;
-import io.fenceline.core.Codec;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
-import io.fenceline.core.Futures;
 import io.fenceline.ingest.mapping.ColumnMapping;
-import io.fenceline.ingest.mapping.FileKeys;
 import io.fenceline.ingest.mapping.FileTimes;
 import io.fenceline.ingest.mapping.TimeContext;
 import io.fenceline.ingest.mapping.TimeOptions;
 import io.fenceline.ingest.mapping.TimeRules;
-import io.fenceline.ingest.table.PartitionDirectories;
 import io.fenceline.ingest.table.SourceFile;
-import java.util.Map;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,35 +48,7 @@ record ImportRules(
     return new FileTimes(times, mapping, times.selectKnownTimeRule(file, mapping, knownDelayNanos));
   }
 
-  /**
-   * Identifies a file within a dataset. Its name counts only where it supplies the key, the known
-   * time or a partition column. Among revisions, equal content with another {@code --known-at} is
-   * another vintage.
-   */
   ContentHash computeFileId(Upload upload) {
-    return computeFileId(upload, repeats == Repeats.REVISIONS);
-  }
-
-  /** Returns the id that an import under another {@code --repeats} gave the file. */
-  ContentHash computeAlternateFileId(Upload upload) {
-    return computeFileId(upload, repeats != Repeats.REVISIONS);
-  }
-
-  private ContentHash computeFileId(Upload upload, boolean isVintage) {
-    ContentHash contentHash = Futures.await(upload.contentHash());
-    String name = upload.file().name();
-    Map<String, String> partitionValues = PartitionDirectories.selectValues(name, options);
-    if (!partitionValues.isEmpty()) {
-      contentHash = ContentHash.of(contentHash + Codec.toJson(new TreeMap<>(partitionValues)));
-    }
-    if (options.knownAt() != null && isVintage) {
-      contentHash = ContentHash.of(contentHash + "@" + options.knownAt());
-    }
-    if (options.knownTimeFromFilename() != null) {
-      return ContentHash.of(contentHash + "/" + ColumnMapping.removeDirectory(name));
-    }
-    return options.keyFromFilename()
-        ? ContentHash.of(contentHash + FileKeys.getKey(name))
-        : contentHash;
+    return new FileIds(upload, options).computeId(repeats == Repeats.REVISIONS);
   }
 }

@@ -3,6 +3,9 @@ package io.fenceline.ingest.importer;
 import static java.util.Objects.requireNonNull;
 
 import io.fenceline.client.ingest.ImportApi.Repeats;
+import io.fenceline.client.ingest.ReadOptions;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
 import io.fenceline.core.record.ColumnType;
 import io.fenceline.core.record.RecordBatch;
 import io.fenceline.core.record.Schema;
@@ -16,7 +19,9 @@ import io.fenceline.ingest.mapping.KnownMidnightCheck;
 import io.fenceline.ingest.mapping.RecordConverter;
 import io.fenceline.ingest.mapping.SchemaResolver;
 import io.fenceline.ingest.mapping.TimeOfDayCheck;
+import io.fenceline.ingest.mapping.VisibleTimes;
 import io.fenceline.ingest.sort.TaskGroup;
+import io.fenceline.ingest.table.ExportLayout;
 import io.fenceline.ingest.table.SourceChunk;
 import io.fenceline.ingest.table.SourceFile;
 import io.fenceline.ingest.table.TableReader;
@@ -30,6 +35,7 @@ import java.util.NavigableMap;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.LongAdder;
@@ -39,6 +45,7 @@ import java.util.function.Function;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The files of one import, with their common schema. Rows are numbered across the files. */
@@ -54,6 +61,10 @@ final class ImportSources {
   private final Set<String> valueNotes = new ConcurrentSkipListSet<>();
   private final SkippedRows skippedRows = new SkippedRows();
   private final LongAdder prefixedRowCount = new LongAdder();
+
+  /** The rows of exports that became visible after their known times, by their chunk's start. */
+  private final NavigableMap<Long, BitSet> lateRows = new ConcurrentSkipListMap<>();
+
   private final Schema schema;
   private final Schema batchSchema;
   private volatile boolean hasPartialRows;
@@ -208,6 +219,42 @@ final class ImportSources {
     return rowCount;
   }
 
+  /** Exempts a row that replaces a stored version, before which it is never visible. */
+  void acceptLateRow(long ordinal) {
+    Map.Entry<Long, BitSet> chunk = lateRows.floorEntry(ordinal);
+    if (chunk != null && ordinal - chunk.getKey() < Integer.MAX_VALUE) {
+      synchronized (lateRows) {
+        chunk.getValue().clear((int) (ordinal - chunk.getKey()));
+      }
+    }
+  }
+
+  /** Refuses a new row of an export whose two times differ. Every repeat must be resolved. */
+  void checkLateRows() {
+    lateRows.forEach((firstOrdinal, rows) ->
+        rows.stream()
+            .mapToLong(row -> firstOrdinal + row)
+            .filter(ordinal -> !skippedRows.hasRow(ordinal))
+            .findFirst()
+            .ifPresent(ordinal -> {
+              List<String> names = findSource(ordinal).sample().mapping().names();
+              throw new FencelineException(
+                  ErrorCode.INVALID_INPUT,
+                  "%s: this row of an export became visible after its known_time, and an import stores only one of the two. Pass --known-time %s for the time of its arrival, or --known-time known_time for the time that its source stated"
+                      .formatted(
+                          locateRow(ordinal), names.get(ExportLayout.findVisibleTimeIndex(names))));
+            }));
+  }
+
+  /** Tells whether a row's file has the five columns of an export, in any order. */
+  boolean canBeExportRow(long ordinal) {
+    return findSource(ordinal).sample().mapping().names().containsAll(ReadOptions.DEFAULT_NAMES);
+  }
+
+  private Source findSource(long ordinal) {
+    return requireNonNull(sourcesByFirstOrdinal.floorEntry(ordinal)).getValue();
+  }
+
   /** Names the file and line of a row that {@link #readRows} gave, by reading that file again. */
   String locateRow(long ordinal) {
     Map.Entry<Long, Source> entry = requireNonNull(sourcesByFirstOrdinal.floorEntry(ordinal));
@@ -279,7 +326,14 @@ final class ImportSources {
       Source source, RecordConverter converter, SourceChunk chunk, long firstOrdinal) {
     BitSet holidayRows = HolidayRows.findRows(rules.times(), source.sample().mapping(), chunk);
     if (holidayRows.isEmpty()) {
-      return converter.convertChunk(chunk, firstOrdinal);
+      RecordBatch batch = converter.convertChunk(chunk, firstOrdinal);
+      var rows = new BitSet();
+      VisibleTimes.findLateRows(rules.times(), source.sample().mapping(), chunk, batch.knownTimes())
+          .forEach(rows::set);
+      if (!rows.isEmpty()) {
+        lateRows.put(firstOrdinal, rows);
+      }
+      return batch;
     }
     holidayRows.stream().forEach(row -> skippedRows.addHolidayRow(firstOrdinal + row));
     int[] rows = HolidayRows.listOtherRows(holidayRows, chunk);
@@ -298,9 +352,17 @@ final class ImportSources {
 
   private long visitChunks(Source source, ChunkVisitor visitor) {
     ColumnMapping mapping = source.sample().mapping();
-    List<Integer> columnIndexes = mapping.listSelectedIndexes();
+    List<Integer> columnIndexes =
+        Stream.concat(
+                mapping.listSelectedIndexes().stream(),
+                Stream.of(VisibleTimes.findUnusedColumn(rules.times(), mapping)))
+            .filter(index -> index >= 0)
+            .distinct()
+            .sorted()
+            .toList();
     long rowCount = 0;
     try (TableReader table = TableReader.open(source.sample().file(), rules.options())) {
+      mapping.refuseSkippedData(table, rules.options());
       SourceChunk chunk = table.readChunk(columnIndexes);
       while (chunk != null && visitor.visitChunk(chunk, rowCount)) {
         rowCount += chunk.rowCount();

@@ -2,53 +2,80 @@ package io.fenceline.ingest.importer;
 
 import io.fenceline.client.ingest.ImportApi.ImportRequest;
 import io.fenceline.client.ingest.ImportApi.ImportResult;
+import io.fenceline.client.ingest.ImportApi.SourceLayout;
+import io.fenceline.client.ingest.ImportApi.SourceSpec;
 import io.fenceline.client.ingest.ReadOptions;
+import io.fenceline.cluster.catalog.CatalogClient;
+import io.fenceline.core.Codec;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
+import io.fenceline.core.record.Schema;
 import io.fenceline.ingest.importer.SpecRegistry.Spec;
+import io.fenceline.ingest.importer.SpecRegistry.Version;
+import io.fenceline.ingest.importer.SpecSelector.Reading;
+import io.fenceline.ingest.mapping.SpecPremises;
+import io.fenceline.ingest.table.SourceFile;
+import io.fenceline.protocol.catalog.CatalogCommand.PutEntry;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** The specification by which one import reads, and the one that it stores. Thread-safe. */
+/**
+ * The specification by which one import reads, and the one that it stores, given the dataset's
+ * specifications at one moment. Immutable.
+ */
 final class ImportSpec {
-  private final SpecRegistry registry;
+  /**
+   * @param write fails if the specifications have changed
+   * @param storedSpec null if {@code write} only completes an existing specification
+   */
+  record Change(PutEntry write, @Nullable SourceSpec storedSpec) {}
+
+  private final CatalogClient catalog;
   private final ImportRequest givenRequest;
+  private final SpecFlags givenFlags;
+  private final Schema schema;
   private final List<Upload> uploads;
-  private final List<Spec> specs;
-  private final @Nullable Spec usedSpec;
+  private final SpecRegistry registry;
+
+  /** Null if the request's own flags read every file. */
+  private final @Nullable SpecSelector selector;
+
+  private @Nullable Upload selectingUpload;
+  private final Reading reading;
   private final ImportRequest request;
 
-  ImportSpec(SpecRegistry registry, ImportRequest givenRequest, List<Upload> uploads) {
-    String name = givenRequest.spec();
-    if (name != null && !name.matches("[\\w.-]{1,64}")) {
-      throw new FencelineException(
-          ErrorCode.INVALID_ARGUMENT,
-          "Invalid --spec '%.80s': expected up to 64 letters, digits, points, hyphens or underscores"
-              .formatted(name));
-    }
-    this.registry = registry;
-    this.uploads = uploads;
+  /** Reads the specifications. {@code schema} is the dataset's. */
+  ImportSpec(
+      CatalogClient catalog, ImportRequest givenRequest, Schema schema, List<Upload> uploads) {
+    this.catalog = catalog;
     this.givenRequest = givenRequest;
-    specs = registry.listSpecs(givenRequest.dataset());
-    usedSpec =
-        uploads.isEmpty()
-            ? null
-            : SpecSelector.selectSpec(givenRequest, specs, uploads.getFirst().file()).orElse(null);
-    if (name != null
-        && usedSpec == null
-        && !SpecFlags.of(givenRequest).hasKeyOrTimeFlag()
-        && !specs.isEmpty()) {
-      throw new FencelineException(
-          ErrorCode.INVALID_ARGUMENT,
-          "Dataset '%s' has no specification '%s', only %s. To add it, describe the file with flags, such as --key symbol"
-              .formatted(givenRequest.dataset(), name, specs.stream().map(Spec::name).toList()));
-    }
-    request = usedSpec == null ? givenRequest : usedSpec.flags().applyTo(givenRequest);
-    if (request.fileName() == null && !request.bundle()) {
-      ReadOptions.orDefault(request.options()).checkUnnamedSource("An upload without file_name");
-    }
+    this.schema = schema;
+    this.uploads = uploads;
+    givenFlags = SpecFlags.of(givenRequest);
+    registry = new SpecRegistry(catalog, givenRequest.dataset(), schema);
+    List<Spec> candidates = listCandidates();
+    selector = candidates.isEmpty() ? null : new SpecSelector(givenRequest, candidates, schema);
+    reading =
+        selector == null || uploads.isEmpty() ? Reading.WITHOUT_SPEC : selectReading(selector);
+    request = reading.spec() == null ? givenRequest : reading.flags().applyTo(givenRequest);
+  }
+
+  /** Returns this import under the current specifications, unless they read it differently. */
+  Optional<ImportSpec> reloadSpecs() {
+    return Optional.of(new ImportSpec(catalog, givenRequest, schema, uploads))
+        .filter(current -> current.request.equals(request));
+  }
+
+  boolean hasSameSpecs(ImportSpec other) {
+    return registry.getEntryVersion() == other.registry.getEntryVersion();
   }
 
   /** Returns the request with the specification's flags. */
@@ -56,61 +83,217 @@ final class ImportSpec {
     return request;
   }
 
-  /** A file that an earlier specification has read is skipped, unless a given flag differs. */
-  boolean isComparedFlag(String name) {
-    return usedSpec == null || ImportFlags.of(givenRequest).valuesByName().containsKey(name);
+  /** Tells whether a source of the dataset gives each file a {@code --known-at}. */
+  boolean hasVintages() {
+    return registry.listHistory().stream().anyMatch(spec -> spec.flags().hasKnownAt());
+  }
+
+  /** Refuses the files unless each would be read by {@link #getRequest} on its own. */
+  void checkFiles(List<Upload> newUploads) {
+    for (Upload upload : newUploads) {
+      if (selector == null || upload == selectingUpload) {
+        continue;
+      }
+      Reading other = selector.selectReading(upload.file());
+      if (!other.flags().equals(reading.flags())) {
+        throw new FencelineException(
+            ErrorCode.INVALID_ARGUMENT,
+            "%s is read by %s, but an earlier file by %s. Import them separately"
+                .formatted(upload.file().name(), other.describe(), reading.describe()));
+      }
+    }
   }
 
   /**
-   * Stores the specification that the request names, or the dataset's first, after the commit of
-   * {@code fileId}.
+   * Returns the names of the flags in which a file that was imported with {@code earlierFlags} must
+   * not differ. A changed specification still skips its old files, but another one refuses them.
    */
-  ImportResult storeFlags(ImportResult result, @Nullable ContentHash fileId) {
-    String dataset = request.dataset();
-    specs.stream()
-        .filter(spec -> !spec.isStored())
-        .forEach(spec -> registry.storeSpec(dataset, spec.name(), spec.fileId()));
-    // Of a dataset's earlier sources, none is the default.
-    boolean isFirst =
-        request.spec() == null && specs.isEmpty() && !registry.listSpecs(dataset).isEmpty();
-    String name = isFirst ? SpecRegistry.DEFAULT_NAME : selectName();
-    SpecFlags flags = SpecFlags.of(request);
-    boolean isCorrection = usedSpec != null && !specs.contains(usedSpec);
-    if (name != null
-        && !isCorrection
-        && fileId != null
-        && specs.stream().noneMatch(spec -> spec.name().equals(name) && spec.flags().equals(flags))
-        && registry.hasFile(dataset, fileId, flags)) {
-      registry.storeSpec(dataset, name, fileId);
-      return result.withSpec(flags.describe(name), true);
-    }
-    return usedSpec == null ? result : result.withSpec(usedSpec.describe(), false);
+  Predicate<String> selectComparedFlags(Map<String, String> earlierFlags) {
+    String name = givenRequest.spec();
+    return selector == null || (name != null && !isReadBy(name, SpecFlags.of(earlierFlags)))
+        ? _ -> true
+        : ImportFlags.of(givenRequest).valuesByName()::containsKey;
   }
 
-  /** A second reading of the same columns is stored too, so that a later import must choose. */
-  private @Nullable String selectName() {
-    if (request.spec() != null
-        || uploads.isEmpty()
-        || !SpecSelector.contradictsSpec(givenRequest, specs, uploads.getFirst().file())) {
-      return request.spec();
-    }
-    return IntStream.iterate(2, number -> number + 1)
-        .mapToObj(number -> "source-" + number)
-        .filter(name -> specs.stream().noneMatch(spec -> spec.name().equals(name)))
-        .findFirst()
-        .orElseThrow();
+  private boolean isReadBy(String name, SpecFlags flags) {
+    List<Spec> history = registry.listHistory();
+    List<Spec> equalSpecs = history.stream().filter(spec -> spec.flags().equals(flags)).toList();
+    return (equalSpecs.isEmpty() ? history : equalSpecs)
+        .stream()
+            .filter(spec -> spec.getName().equals(name))
+            .map(Spec::flags)
+            .anyMatch(own ->
+                own.hasSameKeyAndTimeFlags(flags)
+                    || own.withoutKnownTimes(false).hasSameKeyAndTimeFlags(flags));
   }
 
-  /** Adds the specification to the refusal of a file. */
-  FencelineException extendError(FencelineException error) {
-    if (usedSpec == null
-        || (error.getErrorCode() != ErrorCode.INVALID_INPUT
-            && error.getErrorCode() != ErrorCode.INVALID_ARGUMENT)) {
-      return error;
+  /**
+   * Returns the change of the specifications, if any, for a dataset that has {@code file} with the
+   * flags of {@link #getRequest}, under {@code fileId} and {@code importId}.
+   */
+  Optional<Change> planChange(SourceFile file, ContentHash fileId, @Nullable Long importId) {
+    Spec usedSpec = reading.spec();
+    boolean usesSpecAsItIs =
+        usedSpec != null && givenFlags.equals(SpecFlags.NONE) && !isCorrection();
+    String name = usesSpecAsItIs || isCorrection() ? null : selectName(file);
+    List<Version> added = new ArrayList<>();
+    SourceSpec storedSpec = null;
+    if (name != null) {
+      SpecFlags flags = SpecFlags.of(request);
+      SourceLayout layout = describeFile(file);
+      if (!isStored(name, flags, layout)) {
+        added.add(new Version(name, fileId, importId, layout));
+        storedSpec = flags.describe(name, layout);
+      }
+    } else if (usedSpec != null && usesSpecAsItIs && usedSpec.version().layout() == null) {
+      added.add(usedSpec.version().withLayout(describeFile(file)));
     }
-    String detail =
-        "The import read by the specification '%s'. A flag for the key or a time replaces all of it, so repeat the others: %s"
-            .formatted(usedSpec.name(), usedSpec.describe().flags());
-    return new FencelineException(error.getErrorCode(), error.getMessage() + ". " + detail, error);
+    SourceSpec description = storedSpec;
+    return registry.createWrite(added).map(write -> new Change(write, description));
+  }
+
+  /** Adds the specification that the import has stored, or else the one that it read by. */
+  ImportResult describeSpec(ImportResult result, Optional<Change> change) {
+    Spec usedSpec = reading.spec();
+    return change
+        .map(Change::storedSpec)
+        .map(spec -> result.withSpec(spec, true))
+        .orElseGet(() ->
+            usedSpec == null
+                ? result
+                : result.withSpec(new Spec(usedSpec.version(), reading.flags()).describe(), false));
+  }
+
+  /** Runs {@code action}, and adds the specification to its refusal of a file. */
+  <T> T describeErrors(Supplier<T> action) {
+    Spec usedSpec = reading.spec();
+    try {
+      return action.get();
+    } catch (FencelineException e) {
+      throw usedSpec == null || !SpecSelector.isRefusal(e)
+          ? e
+          : SpecSelector.extendError(e, new Spec(usedSpec.version(), reading.flags()));
+    }
+  }
+
+  private List<Spec> listCandidates() {
+    String name = givenRequest.spec();
+    if (name != null && !name.matches("[\\w.-]{1,64}")) {
+      throw new FencelineException(
+          ErrorCode.INVALID_ARGUMENT,
+          "Invalid --spec '%.80s': expected up to 64 letters, digits, points, hyphens or underscores"
+              .formatted(name));
+    }
+    List<Spec> specs = registry.listSpecs();
+    if (givenFlags.hasKeyOrTimeFlag() || specs.isEmpty()) {
+      return List.of();
+    }
+    if (name == null) {
+      return specs.stream().allMatch(spec -> spec.flags().equals(SpecFlags.NONE))
+          ? List.of()
+          : specs;
+    }
+    return List.of(
+        registry
+            .findSpec(name)
+            .orElseThrow(() ->
+                new FencelineException(
+                    ErrorCode.INVALID_ARGUMENT,
+                    "Dataset '%s' has no specification '%s', only %s. To add it, describe the file with flags, such as --key symbol"
+                        .formatted(
+                            givenRequest.dataset(),
+                            name,
+                            specs.stream().map(Spec::getName).toList()))));
+  }
+
+  /** Selects by the first new file. One that the dataset has is skipped, whatever its layout is. */
+  private Reading selectReading(SpecSelector specSelector) {
+    Upload upload =
+        uploads.size() == 1 ? uploads.getFirst() : findNewUpload().orElse(uploads.getFirst());
+    try {
+      Reading selected = specSelector.selectReading(upload.file());
+      selectingUpload = upload;
+      return selected;
+    } catch (FencelineException e) {
+      if (!SpecSelector.isRefusal(e) || findNewUpload().isPresent()) {
+        throw e;
+      }
+      return Reading.WITHOUT_SPEC;
+    }
+  }
+
+  private Optional<Upload> findNewUpload() {
+    return FileSelection.findFirstNewUpload(catalog, givenRequest, uploads);
+  }
+
+  /** Such an import drops some flags of its specification, which must keep them. */
+  private boolean isCorrection() {
+    Spec usedSpec = reading.spec();
+    return usedSpec != null && !usedSpec.flags().equals(reading.flags());
+  }
+
+  private SourceLayout describeFile(SourceFile file) {
+    return SpecPremises.describeFile(file, ReadOptions.orDefault(request.options()));
+  }
+
+  private boolean isStored(String name, SpecFlags flags, SourceLayout layout) {
+    return registry
+        .findSpec(name)
+        .filter(spec -> spec.flags().equals(flags))
+        .filter(spec -> SpecPremises.isSameLayout(spec.version().layout(), layout))
+        .isPresent();
+  }
+
+  /** Returns the name under which this import's flags are stored, if any. */
+  private @Nullable String selectName(SourceFile file) {
+    if (givenRequest.spec() != null) {
+      // A specification that cannot read a skipped file keeps its flags.
+      return selector != null && reading.spec() == null ? null : givenRequest.spec();
+    }
+    if (registry.listSpecs().isEmpty()) {
+      // Of the sources of an earlier release's dataset, none is the default.
+      return registry.hasFiles() ? null : SpecRegistry.DEFAULT_NAME;
+    }
+    return isSecondSource(file)
+        ? IntStream.iterate(2, number -> number + 1)
+            .mapToObj(number -> "source-" + number)
+            .filter(name -> registry.findSpec(name).isEmpty())
+            .findFirst()
+            .orElseThrow()
+        : null;
+  }
+
+  /**
+   * Tells whether a later import without flags would accept a file like this one, but by no
+   * specification with this import's key and times.
+   */
+  private boolean isSecondSource(SourceFile file) {
+    List<Spec> specs = registry.listSpecs();
+    if (selector != null) {
+      // This source needs no flags, so a later time flag for its columns must contradict that.
+      return reading.equals(Reading.WITHOUT_SPEC) && givenFlags.equals(SpecFlags.NONE);
+    }
+    if (!givenFlags.hasKeyOrTimeFlag()
+        || specs.stream().anyMatch(spec -> spec.flags().hasSameKeyAndTimeFlags(givenFlags))) {
+      return false;
+    }
+    String knownAt = ReadOptions.orDefault(givenRequest.options()).knownAt();
+    ImportRequest plainRequest =
+        ImportRequest.of(givenRequest.dataset())
+            .withFileName(givenRequest.fileName())
+            .withBundle(givenRequest.bundle())
+            .withOptions(
+                ReadOptions.fromJson(Codec.toJson(Collections.singletonMap("known_at", knownAt))));
+    try {
+      Reading plain = new SpecSelector(plainRequest, specs, schema).selectReading(file);
+      // Each export must say itself which of its two times is meant.
+      SpecFlags flags = plain.isExport() ? givenFlags.withoutKnownTimes(false) : givenFlags;
+      return !plain.flags().hasSameKeyAndTimeFlags(flags);
+    } catch (FencelineException e) {
+      if (!SpecSelector.isRefusal(e)) {
+        throw e;
+      }
+      return false;
+    }
   }
 }

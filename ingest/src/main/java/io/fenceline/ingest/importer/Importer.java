@@ -3,7 +3,6 @@ package io.fenceline.ingest.importer;
 import io.fenceline.client.ingest.ImportApi.ImportRequest;
 import io.fenceline.client.ingest.ImportApi.ImportResult;
 import io.fenceline.cluster.RequestFence;
-import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Futures;
@@ -12,6 +11,7 @@ import io.fenceline.ingest.IngestContext;
 import io.fenceline.ingest.keys.KeySpellingCheck;
 import io.fenceline.ingest.mapping.TimeContext;
 import io.fenceline.ingest.sort.ScratchSpace;
+import io.fenceline.protocol.cluster.FeatureLevel;
 import java.io.IOException;
 import java.io.InputStream;
 import java.time.Duration;
@@ -22,9 +22,8 @@ import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
-import java.util.function.Predicate;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -41,11 +40,8 @@ public final class Importer {
   private static final Set<ErrorCode> RECOVERABLE_FAULTS =
       Set.of(ErrorCode.STALE_FENCE_TOKEN, ErrorCode.STALE_STORE_EPOCH);
 
-  /** {@code fileId} is that of one of the files. */
-  private record Outcome(ImportResult result, @Nullable ContentHash fileId) {}
-
   private final IngestContext context;
-  private final SpecRegistry specRegistry;
+  private final IntPredicate isAtLeast;
   private final KeySpellingCheck keyCheck;
   private final ImportLocks locks;
   private final LegacyRowRegistry legacyRows;
@@ -53,17 +49,21 @@ public final class Importer {
   private final Function<String, Optional<String>> calendarZones;
   private final Semaphore importPermits = new Semaphore(MAX_CONCURRENT_IMPORT_COUNT, true);
 
-  /** {@code calendars} and {@code calendarZones} are those of {@link TimeContext}. */
+  /**
+   * {@code isAtLeast} tells whether the cluster has a feature level. {@code calendars} and {@code
+   * calendarZones} are those of {@link TimeContext}.
+   */
   public Importer(
       IngestContext context,
+      IntPredicate isAtLeast,
       Function<String, Optional<Calendar>> calendars,
       Function<String, Optional<String>> calendarZones) {
     this.calendarZones = calendarZones;
     this.calendars = calendars;
+    this.isAtLeast = isAtLeast;
     this.context = context;
     keyCheck = new KeySpellingCheck(context);
     legacyRows = new LegacyRowRegistry(context);
-    specRegistry = new SpecRegistry(context);
     locks = new ImportLocks(context);
   }
 
@@ -76,50 +76,34 @@ public final class Importer {
     try (ScratchSpace uploadSpace = context.workspace().createScratchSpace();
         var receiver = new UploadReceiver(body, uploadSpace)) {
       List<Upload> uploads = receiver.receiveFiles(request);
-      var spec = new ImportSpec(specRegistry, request, uploads);
-      try {
-        Outcome outcome =
-            runAttempts(
-                spec.getRequest(),
-                authority,
-                uploads,
-                uploadSpace,
-                spec::isComparedFlag,
-                earlierRowCount);
-        return spec.storeFlags(outcome.result(), outcome.fileId());
-      } catch (FencelineException e) {
-        throw spec.extendError(e);
-      }
+      return runAttempts(request, authority, uploads, uploadSpace, earlierRowCount);
     }
   }
 
-  private Outcome runAttempts(
+  private ImportResult runAttempts(
       ImportRequest request,
       ImportAuthority authority,
       List<Upload> uploads,
       ScratchSpace uploadSpace,
-      Predicate<String> isComparedFlag,
       long earlierRowCount) {
     int faultCount = 0;
     int conflictCount = 0;
     Set<String> typeNotes = new LinkedHashSet<>();
     for (int attemptCount = 1; ; attemptCount++) {
-      Supplier<Outcome> attempt =
-          () -> {
-            var started =
-                new ImportAttempt(
-                    context,
-                    keyCheck,
-                    request,
-                    authority,
-                    createTimeContext(),
-                    legacyRows,
-                    isComparedFlag,
-                    earlierRowCount,
-                    typeNotes);
-            ImportResult result = started.importFiles(uploads, uploadSpace);
-            return new Outcome(result, uploads.isEmpty() ? null : started.getFileId(uploads));
-          };
+      Supplier<ImportResult> attempt =
+          () ->
+              new ImportAttempt(
+                      context,
+                      isAtLeast.test(FeatureLevel.RELEASE_0_7),
+                      keyCheck,
+                      request,
+                      uploads,
+                      authority,
+                      createTimeContext(),
+                      legacyRows,
+                      earlierRowCount,
+                      typeNotes)
+                  .importFiles(uploadSpace);
       try {
         if (conflictCount < MAX_UNLOCKED_CONFLICT_COUNT && !locks.isLocked(request.dataset())) {
           return runWithPermit(uploads, attempt);
@@ -145,7 +129,7 @@ public final class Importer {
   }
 
   /** An import that waits for its dataset's lock must hold no permit. */
-  private Outcome runWithPermit(List<Upload> uploads, Supplier<Outcome> attempt) {
+  private ImportResult runWithPermit(List<Upload> uploads, Supplier<ImportResult> attempt) {
     // Only an idle gateway decodes during an upload, so that slow clients leave permits free.
     if (importPermits.availablePermits() < MAX_CONCURRENT_IMPORT_COUNT) {
       uploads.forEach(upload -> Futures.await(upload.contentHash()));

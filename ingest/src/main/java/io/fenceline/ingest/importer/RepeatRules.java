@@ -233,6 +233,7 @@ record RepeatRules(
         RowVersion tied = lastByKnownTime.get(version.sourceKnownTime());
         if (tied != null && tied.isStored() && differsFromTie(version)) {
           outcomes.hideRow(tied);
+          sources.acceptLateRow(version.getOrdinal());
         }
       }
       addVersion(version);
@@ -282,6 +283,7 @@ record RepeatRules(
                     + " with --repeats records --overlap keep. To keep all known times, import the files into a new dataset");
       }
       if (match == Match.NONE
+          || statesCopiedValue(version)
           || match == Match.EQUAL_EXCEPT_LEGACY_TIME
           || (match == Match.SURPLUS && (!policy.comparesRecordIds() || differsFromTie(version)))) {
         return false;
@@ -292,6 +294,31 @@ record RepeatRules(
           || last == null
           || last.isStored()
           || last.getOrdinal() < fileStart;
+    }
+
+    /**
+     * Tells whether the row is the first to state a value that the stored versions of its known
+     * time have only copied. Unless it is stored, a late older vintage would replace that value. An
+     * export repeats the copies, and no older vintage can precede a sealed version.
+     */
+    private boolean statesCopiedValue(RowVersion version) {
+      long knownTime = version.sourceKnownTime();
+      RowVersion last = lastByKnownTime.get(knownTime);
+      if (!policy.acceptsRevisions()
+          || last == null
+          || last.omittedColumns().isEmpty()
+          || version.isDeleted()
+          || knownTime <= frontiers.statedFrontier()
+          || sources.canBeExportRow(version.getOrdinal())) {
+        return false;
+      }
+      return last.omittedColumns().stream()
+          .filter(index -> !version.omittedColumns().get(index))
+          .filter(index -> last.values().get(index) != null || version.values().get(index) != null)
+          .anyMatch(index ->
+              versions.stream()
+                  .filter(each -> each.sourceKnownTime() == knownTime)
+                  .allMatch(each -> each.omittedColumns().get(index)));
     }
 
     /** Compares with the last version that has the same known time, if there is one. */

@@ -40,6 +40,11 @@ final class SkippedRows {
     }
   }
 
+  synchronized boolean hasRow(long ordinal) {
+    long wordIndex = ordinal / Long.SIZE;
+    return wordIndex < words.length && (words[(int) wordIndex] >>> ordinal & 1) != 0;
+  }
+
   /** Counts the rows that equal earlier ones. */
   synchronized long getCount() {
     return count - holidayCount;

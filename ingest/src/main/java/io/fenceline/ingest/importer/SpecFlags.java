@@ -1,6 +1,7 @@
 package io.fenceline.ingest.importer;
 
 import io.fenceline.client.ingest.ImportApi.ImportRequest;
+import io.fenceline.client.ingest.ImportApi.SourceLayout;
 import io.fenceline.client.ingest.ImportApi.SourceSpec;
 import io.fenceline.client.ingest.ReadOptions;
 import io.fenceline.core.Codec;
@@ -17,6 +18,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.node.ObjectNode;
@@ -44,6 +46,46 @@ record SpecFlags(SortedMap<String, String> valuesByName) {
           "session_close",
           "period",
           "column_names");
+
+  /** Each of these can change a value or time that is also valid without it. */
+  private static final Set<String> CONVERSION_NAMES =
+      Set.of(
+          "event_time_shift",
+          "null_values",
+          "column_null_values",
+          "decimal_comma",
+          "thousands_separator");
+
+  /** A row that has been exported is read as the same row under each of these. */
+  private static final Set<String> IDEMPOTENT_NAMES =
+      Set.of(
+          "time_unit",
+          "time_format",
+          "timezone",
+          "known_time_unit",
+          "known_time_format",
+          "null_values",
+          "column_null_values",
+          "types",
+          "columns",
+          "skip_prefixes",
+          "encoding",
+          "delimiter",
+          "repeats",
+          "ties",
+          "overlap",
+          "missing_columns");
+
+  /** The values that only restate a default. */
+  private static final Map<String, String> DEFAULT_VALUES =
+      Map.of(
+          "key", Codec.toJson(List.of(ReadOptions.KEY)),
+          "event_time", ReadOptions.EVENT_TIME,
+          "known_time", ReadOptions.KNOWN_TIME,
+          "record_id", ReadOptions.RECORD_ID,
+          "deleted", ReadOptions.DELETED);
+
+  static final SpecFlags NONE = of(Map.of());
 
   private static final Set<String> REQUEST_NAMES =
       Set.of("known_delay", "repeats", "ties", "overlap", "missing_columns");
@@ -74,7 +116,37 @@ record SpecFlags(SortedMap<String, String> valuesByName) {
 
   boolean hasSameKeyAndTimeFlags(SpecFlags other) {
     return KEY_AND_TIME_NAMES.stream()
-        .allMatch(name -> Objects.equals(valuesByName.get(name), other.valuesByName.get(name)));
+        .allMatch(name -> Objects.equals(findValue(name), other.findValue(name)));
+  }
+
+  boolean convertsValues() {
+    return valuesByName.keySet().stream().anyMatch(CONVERSION_NAMES::contains);
+  }
+
+  /** Tells whether these flags would give the rows of an export other keys, times or numbers. */
+  boolean changesExports() {
+    return valuesByName.keySet().stream()
+        .anyMatch(name -> findValue(name) != null && !IDEMPOTENT_NAMES.contains(name));
+  }
+
+  /** Tells whether a flag, and not a column, gives the known times. */
+  boolean hasKnownTimeRule() {
+    return Stream.of(KNOWN_AT, "known_delay", "known_time_from_filename")
+        .anyMatch(valuesByName::containsKey);
+  }
+
+  /** Returns null for a flag that is absent, or that restates its default. */
+  private @Nullable String findValue(String name) {
+    String value = valuesByName.get(name);
+    boolean isKeyPart = name.equals("key") && valuesByName.containsKey("key_from_filename");
+    return !isKeyPart && Objects.equals(value, DEFAULT_VALUES.get(name)) ? null : value;
+  }
+
+  /** With a null {@code value}, removes the flag. */
+  SpecFlags withFlag(String name, @Nullable String value) {
+    SortedMap<String, String> values = new TreeMap<>(valuesByName);
+    values.compute(name, (_, _) -> value);
+    return new SpecFlags(values);
   }
 
   boolean hasKnownAt() {
@@ -100,7 +172,7 @@ record SpecFlags(SortedMap<String, String> valuesByName) {
     return new SpecFlags(values);
   }
 
-  /** Returns the flags for a file that has {@code --known-at} instead of their known times. */
+  /** Returns the flags for a file that states its known times in another way. */
   SpecFlags withoutKnownTimes(boolean keepsColumn) {
     SortedMap<String, String> values = new TreeMap<>(valuesByName);
     values
@@ -132,7 +204,7 @@ record SpecFlags(SortedMap<String, String> valuesByName) {
     return Codec.getJsonMapper().treeToValue(tree, ImportRequest.class);
   }
 
-  SourceSpec describe(String name) {
+  SourceSpec describe(String name, @Nullable SourceLayout layout) {
     List<String> arguments = new ArrayList<>();
     valuesByName.forEach((flagName, text) -> {
       JsonNode value = parseValue(flagName, text);
@@ -146,10 +218,13 @@ record SpecFlags(SortedMap<String, String> valuesByName) {
                     flag + (argument.startsWith("-") ? "=" : " ") + quoteArgument(argument)));
       }
     });
+    ImportRequest request = applyTo(ImportRequest.of(name));
     return new SourceSpec(
         name,
         String.join(" ", arguments),
-        ReadOptions.orDefault(applyTo(ImportRequest.of(name)).options()));
+        ReadOptions.orDefault(request.options()),
+        request.repeats(),
+        layout);
   }
 
   private static JsonNode mergeValues(JsonNode stored, JsonNode given) {

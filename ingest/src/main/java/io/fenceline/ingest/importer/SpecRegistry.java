@@ -1,27 +1,30 @@
 package io.fenceline.ingest.importer;
 
+import io.fenceline.client.ingest.ImportApi.SourceLayout;
 import io.fenceline.client.ingest.ImportApi.SourceSpec;
+import io.fenceline.cluster.catalog.CatalogClient;
 import io.fenceline.core.Codec;
 import io.fenceline.core.ContentHash;
-import io.fenceline.core.ErrorCode;
-import io.fenceline.core.FencelineException;
+import io.fenceline.core.record.Schema;
 import io.fenceline.ingest.IngestContext;
-import io.fenceline.protocol.catalog.CatalogCommand;
+import io.fenceline.protocol.catalog.CatalogCommand.PutEntry;
+import io.fenceline.protocol.catalog.ImportDetails;
 import io.fenceline.protocol.catalog.ImportedFile;
 import io.fenceline.protocol.catalog.RegistryEntry;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The specifications of each dataset's sources. Thread-safe.
+ * The specifications of one dataset's sources, as they were at one moment. Immutable.
  *
- * <p>A specification is a name for the flags that the catalog recorded with one imported file. So a
- * revert that drops the file also restores the earlier specification of that name.
+ * <p>A specification is a name for the flags that one import recorded with a file. So a revert that
+ * drops that import also restores the earlier specification of that name.
  */
 public final class SpecRegistry {
   static final String DEFAULT_NAME = "default";
@@ -29,121 +32,141 @@ public final class SpecRegistry {
   private static final int MAX_COMPARED_FILE_COUNT = 1_000;
   private static final int MAX_VERSION_COUNT = 20;
 
-  private record Version(String name, ContentHash fileId) {}
+  /**
+   * @param importId that of the {@link ImportDetails} of the file
+   * @param layout null if release 0.6.0 stored it
+   */
+  record Version(
+      String name, ContentHash fileId, @Nullable Long importId, @Nullable SourceLayout layout) {
+    Version withLayout(@Nullable SourceLayout value) {
+      return new Version(name, fileId, importId, value);
+    }
+  }
 
   /** The stored form, with the oldest version first. */
   private record Entry(List<Version> versions) {}
 
-  /** {@code isStored} is false for the default of a dataset that has no stored specification. */
-  record Spec(String name, SpecFlags flags, ContentHash fileId, boolean isStored) {
-    Spec withFlags(SpecFlags value) {
-      return new Spec(name, value, fileId, isStored);
+  record Spec(Version version, SpecFlags flags) {
+    String getName() {
+      return version.name();
     }
 
     SourceSpec describe() {
-      return flags.describe(name);
+      return flags.describe(version.name(), version.layout());
     }
   }
 
-  private final IngestContext context;
+  private final String dataset;
+  private final long entryVersion;
+  private final List<Version> storedVersions;
 
-  public SpecRegistry(IngestContext context) {
-    this.context = context;
+  /** The versions that no revert has dropped, oldest first. */
+  private final List<Spec> history = new ArrayList<>();
+
+  private final Map<String, Spec> specsByName = new LinkedHashMap<>();
+  private final boolean hasFiles;
+
+  /** Reads the specifications. Their types follow {@code schema}, which is the dataset's. */
+  SpecRegistry(CatalogClient catalog, String dataset, Schema schema) {
+    this.dataset = dataset;
+    Optional<RegistryEntry> entry = catalog.findEntry(NAMESPACE, dataset);
+    entryVersion = entry.map(RegistryEntry::version).orElse(RegistryEntry.ABSENT);
+    storedVersions = entry.map(each -> each.decodeValue(Entry.class).versions()).orElse(List.of());
+    Map<ContentHash, ImportedFile> filesById =
+        catalog
+            .findImportedFiles(
+                dataset, storedVersions.stream().map(Version::fileId).distinct().toList())
+            .stream()
+            .collect(Collectors.toMap(ImportedFile::fileId, file -> file));
+    for (Version version : storedVersions) {
+      ImportedFile file = filesById.get(version.fileId());
+      ImportDetails details = file == null ? null : file.details();
+      if (details != null && Objects.equals(details.importId(), version.importId())) {
+        history.add(new Spec(version, SpecFlags.of(details.flags())));
+      }
+    }
+    List<ImportedFile> files =
+        history.isEmpty()
+            ? catalog.streamImportedFiles(dataset).limit(MAX_COMPARED_FILE_COUNT).toList()
+            : List.of();
+    deriveDefault(files).ifPresent(history::add);
+    hasFiles = !history.isEmpty() || !files.isEmpty();
+    history.forEach(spec ->
+        specsByName.put(spec.getName(), new Spec(spec.version(), spec.flags().withTypes(schema))));
   }
 
   /** Returns none for a dataset that does not exist. */
-  public List<SourceSpec> describeSpecs(String dataset) {
-    return listSpecs(dataset).stream().map(Spec::describe).toList();
+  public static List<SourceSpec> describeSpecs(IngestContext context, String dataset) {
+    return new SpecRegistry(context.catalog(), dataset, context.getSchema(dataset))
+        .listSpecs().stream().map(Spec::describe).toList();
   }
 
-  List<Spec> listSpecs(String dataset) {
-    return context.findDataset(dataset).stream()
-        .flatMap(info ->
-            listRecordedSpecs(dataset).stream()
-                .map(spec -> spec.withFlags(spec.flags().withTypes(info.schema()))))
-        .toList();
+  List<Spec> listSpecs() {
+    return List.copyOf(specsByName.values());
   }
 
-  private List<Spec> listRecordedSpecs(String dataset) {
-    List<Version> versions = decodeVersions(context.catalog().findEntry(NAMESPACE, dataset));
-    Map<ContentHash, ImportedFile> filesById =
-        context
-            .catalog()
-            .findImportedFiles(dataset, versions.stream().map(Version::fileId).distinct().toList())
-            .stream()
-            .collect(Collectors.toMap(ImportedFile::fileId, file -> file));
-    Map<String, Spec> specsByName = new LinkedHashMap<>();
-    for (Version version : versions) {
-      ImportedFile file = filesById.get(version.fileId());
-      if (file != null && file.details() != null) {
-        specsByName.put(
-            version.name(),
-            new Spec(version.name(), SpecFlags.of(file.details().flags()), file.fileId(), true));
-      }
-    }
-    return specsByName.isEmpty()
-        ? deriveDefault(dataset).stream().toList()
-        : List.copyOf(specsByName.values());
+  /** Also lists the earlier versions of each specification. */
+  List<Spec> listHistory() {
+    return List.copyOf(history);
   }
 
-  /** Names the flags with which the dataset imported the file {@code fileId}. */
-  void storeSpec(String dataset, String name, ContentHash fileId) {
-    while (true) {
-      Optional<RegistryEntry> entry = context.catalog().findEntry(NAMESPACE, dataset);
-      List<Version> versions = new ArrayList<>(decodeVersions(entry));
-      versions.remove(new Version(name, fileId));
-      versions.add(new Version(name, fileId));
+  Optional<Spec> findSpec(String name) {
+    return Optional.ofNullable(specsByName.get(name));
+  }
+
+  boolean hasFiles() {
+    return hasFiles;
+  }
+
+  long getEntryVersion() {
+    return entryVersion;
+  }
+
+  /**
+   * Returns the write that makes each of {@code added} the newest of its name, and stores a derived
+   * default. It fails if the specifications have changed since they were read.
+   */
+  Optional<PutEntry> createWrite(List<Version> added) {
+    List<Version> versions = new ArrayList<>(storedVersions);
+    history.stream()
+        .map(Spec::version)
+        .filter(version -> !storedVersions.contains(version))
+        .forEach(versions::add);
+    for (Version version : added) {
+      versions.removeIf(each -> each.withLayout(null).equals(version.withLayout(null)));
+      versions.add(version);
       List<Version> ownVersions =
-          versions.stream().filter(version -> version.name().equals(name)).toList();
+          versions.stream().filter(each -> each.name().equals(version.name())).toList();
       if (ownVersions.size() > MAX_VERSION_COUNT) {
         versions.remove(ownVersions.getFirst());
       }
-      try {
-        context.callUnfenced(
-            new CatalogCommand.PutEntry(
+    }
+    return versions.equals(storedVersions)
+        ? Optional.empty()
+        : Optional.of(
+            new PutEntry(
                 NAMESPACE,
                 dataset,
                 Codec.encode(new Entry(versions)),
-                entry.map(RegistryEntry::version).orElse(RegistryEntry.ABSENT),
-                ThreadLocalRandom.current().nextLong()));
-        return;
-      } catch (FencelineException e) {
-        if (e.getErrorCode() != ErrorCode.SEQUENCE_CONFLICT) {
-          throw e;
-        }
-      }
-    }
+                entryVersion,
+                CatalogClient.createRequestId()));
   }
 
   /** The flags that all of a dataset's files share are its default. */
-  private Optional<Spec> deriveDefault(String dataset) {
+  private static Optional<Spec> deriveDefault(List<ImportedFile> files) {
     Spec spec = null;
-    for (ImportedFile file :
-        context.catalog().streamImportedFiles(dataset).limit(MAX_COMPARED_FILE_COUNT).toList()) {
-      if (file.details() == null) {
+    for (ImportedFile file : files) {
+      ImportDetails details = file.details();
+      if (details == null) {
         return Optional.empty();
       }
-      SpecFlags flags = SpecFlags.of(file.details().flags());
+      SpecFlags flags = SpecFlags.of(details.flags());
       if (spec == null) {
-        spec = new Spec(DEFAULT_NAME, flags, file.fileId(), false);
+        spec = new Spec(new Version(DEFAULT_NAME, file.fileId(), details.importId(), null), flags);
       } else if (!spec.flags().equals(flags)) {
         return Optional.empty();
       }
     }
     return Optional.ofNullable(spec);
-  }
-
-  private static List<Version> decodeVersions(Optional<RegistryEntry> entry) {
-    return entry.map(each -> each.decodeValue(Entry.class).versions()).orElse(List.of());
-  }
-
-  /**
-   * Tells whether the dataset has a file, which it lacks if that added no row, with these flags.
-   */
-  boolean hasFile(String dataset, ContentHash fileId, SpecFlags flags) {
-    return context.findDataset(dataset).isPresent()
-        && context.catalog().findImportedFiles(dataset, List.of(fileId)).stream()
-            .map(ImportedFile::details)
-            .anyMatch(details -> details != null && SpecFlags.of(details.flags()).equals(flags));
   }
 }

@@ -1,141 +1,189 @@
 package io.fenceline.ingest.importer;
 
 import io.fenceline.client.ingest.ImportApi.ImportRequest;
+import io.fenceline.client.ingest.ImportApi.SourceLayout;
 import io.fenceline.client.ingest.ReadOptions;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
+import io.fenceline.core.record.Schema;
+import io.fenceline.ingest.importer.SpecMatcher.Match;
 import io.fenceline.ingest.importer.SpecRegistry.Spec;
 import io.fenceline.ingest.mapping.ColumnMapping;
+import io.fenceline.ingest.table.ColumnNames;
 import io.fenceline.ingest.table.SourceFile;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
-/** Selects the stored specification by which an import reads its files. */
+/**
+ * Selects the stored specification that reads a file of a request without flags for the key or
+ * times. Thread-safe.
+ *
+ * <p>Invariant: a file is read by exactly one specification, or refused. Only an export and a file
+ * of another source with the default columns are read by none.
+ */
 final class SpecSelector {
-  private SpecSelector() {}
+  /** {@code flags} are those of {@code spec} that apply to the file. */
+  record Reading(@Nullable Spec spec, SpecFlags flags, boolean isExport) {
+    static final Reading WITHOUT_SPEC = new Reading(null, SpecFlags.NONE, false);
+    static final Reading EXPORT = new Reading(null, SpecFlags.NONE, true);
 
-  /**
-   * Returns nothing if {@code request} is read by its own flags alone. {@code file} is its first.
-   */
-  static Optional<Spec> selectSpec(ImportRequest request, List<Spec> specs, SourceFile file) {
-    SpecFlags given = SpecFlags.of(request);
-    if (given.hasKeyOrTimeFlag()) {
-      return Optional.empty();
+    String describe() {
+      return spec == null
+          ? "no specification"
+          : "the specification '%s' (%s)"
+              .formatted(spec.getName(), flags.describe(spec.getName(), null).flags());
     }
-    List<Spec> candidates = given.hasKnownAt() ? listVintageSpecs(request, specs, file) : specs;
-    if (request.spec() != null) {
-      return candidates.stream().filter(spec -> spec.name().equals(request.spec())).findFirst();
+  }
+
+  private final ImportRequest request;
+  private final ReadOptions given;
+  private final List<SpecMatcher> matchers;
+
+  /** {@code specs} has only the one that {@code request} names, if it names one. */
+  SpecSelector(ImportRequest request, List<Spec> specs, Schema datasetSchema) {
+    this.request = request;
+    given = ReadOptions.orDefault(request.options());
+    matchers = specs.stream().map(spec -> new SpecMatcher(spec, request, datasetSchema)).toList();
+  }
+
+  Reading selectReading(SourceFile file) {
+    Map<SpecMatcher, Match> matches = new LinkedHashMap<>();
+    Map<Spec, FencelineException> differences = new LinkedHashMap<>();
+    for (SpecMatcher matcher : matchers) {
+      try {
+        matches.put(matcher, matcher.matchFile(file));
+      } catch (FencelineException e) {
+        if (!isRefusal(e)) {
+          throw e;
+        }
+        differences.put(matcher.getSpec(), e);
+      }
     }
-    if (candidates.stream().allMatch(spec -> spec.flags().valuesByName().isEmpty())) {
-      return Optional.empty();
+    Optional<ColumnMapping> defaultMapping =
+        request.spec() == null ? findDefaultMapping(file, matches) : Optional.empty();
+    if (defaultMapping.filter(ColumnMapping::hasExportLayout).isPresent()) {
+      return selectExportReading(file, matches);
     }
-    Optional<ColumnMapping> ownMapping = findMapping(request, file);
-    if (ownMapping.filter(ColumnMapping::hasExportLayout).isPresent()) {
-      return Optional.empty();
+    if (defaultMapping.isPresent()) {
+      List<String> names = defaultMapping.get().names();
+      if (matches.keySet().stream().allMatch(SpecMatcher::overridesDefaultColumns)) {
+        if (matchers.stream().allMatch(matcher -> matcher.isOtherSource(names))) {
+          return Reading.WITHOUT_SPEC;
+        }
+        if (!matches.isEmpty()) {
+          throw createAmbiguityError(file, "the default columns", List.copyOf(matches.values()));
+        }
+      }
+      matches.keySet().removeIf(SpecMatcher::overridesDefaultColumns);
     }
-    if (ownMapping.isEmpty() && candidates.size() == 1) {
-      return Optional.of(candidates.getFirst());
+    if (matches.isEmpty()) {
+      throw createMismatchError(file, differences, defaultMapping.isPresent());
     }
-    List<Spec> matches =
-        candidates.stream()
-            .filter(spec -> matchesFile(spec.flags().applyTo(request), file, ownMapping))
-            .toList();
-    if (matches.isEmpty()
-        ? ownMapping.isEmpty()
-        : matches.stream().map(Spec::flags).distinct().count() > 1) {
+    return selectMatch(file, List.copyOf(matches.values()));
+  }
+
+  /** Tells whether an error is about a file or a flag, and not about the cluster. */
+  static boolean isRefusal(FencelineException error) {
+    return error.getErrorCode() == ErrorCode.INVALID_INPUT
+        || error.getErrorCode() == ErrorCode.INVALID_ARGUMENT;
+  }
+
+  /** Adds the specification to the refusal of a file. */
+  static FencelineException extendError(FencelineException error, Spec spec) {
+    String detail =
+        "The import read by the specification '%s'. A flag for the key or a time replaces all of it, so repeat the others: %s"
+            .formatted(spec.getName(), spec.describe().flags());
+    return spec.flags().equals(SpecFlags.NONE)
+        ? error
+        : new FencelineException(error.getErrorCode(), error.getMessage() + ". " + detail, error);
+  }
+
+  /** Returns nothing unless the request's own flags can read {@code file}. */
+  private Optional<ColumnMapping> findDefaultMapping(
+      SourceFile file, Map<SpecMatcher, Match> matches) {
+    // A search for a header that the file lacks is slow.
+    boolean lacksEventTime =
+        matches.entrySet().stream()
+            .anyMatch(each ->
+                !each.getKey().overridesDefaultHeader()
+                    && !ColumnNames.hasMatch(
+                        each.getValue().mapping().names(), ReadOptions.EVENT_TIME));
+    return lacksEventTime
+        ? Optional.empty()
+        : ColumnMapping.find(file, given.withoutFooter())
+            .filter(mapping -> mapping.knownTimeIndexes().isEmpty() == (given.knownAt() != null));
+  }
+
+  /** An export has converted rows, but a source's own files can have its layout too. */
+  private Reading selectExportReading(SourceFile file, Map<SpecMatcher, Match> matches) {
+    List<Match> candidates = new ArrayList<>();
+    matches.forEach((matcher, match) -> {
+      SourceLayout layout = match.spec().version().layout();
+      if (layout == null
+          ? match.isExact() && !matcher.overridesDefaultColumns()
+          : layout.isExport()) {
+        candidates.add(match);
+      }
+    });
+    if (candidates.stream().anyMatch(match -> match.flags().changesExports())) {
+      throw createAmbiguityError(file, "the columns of an export", candidates);
+    }
+    return candidates.isEmpty() ? Reading.EXPORT : selectMatch(file, candidates);
+  }
+
+  /** A specification whose source of known times the file has precedes the others. */
+  private Reading selectMatch(SourceFile file, List<Match> matches) {
+    List<Match> sameSource = matches.stream().filter(Match::keepsKnownTimes).toList();
+    List<Match> candidates = sameSource.isEmpty() ? matches : sameSource;
+    if (candidates.stream().map(Match::flags).distinct().count() > 1) {
       throw new FencelineException(
           ErrorCode.INVALID_ARGUMENT,
-          "%s has the columns of %s of the specifications %s of dataset '%s'. Choose one with --spec NAME, or describe the file with its own flags"
-              .formatted(
-                  file.name(),
-                  matches.isEmpty() ? "none" : "each",
-                  (matches.isEmpty() ? candidates : matches).stream().map(Spec::name).toList(),
-                  request.dataset()));
+          "%s has the columns of each of the specifications %s of dataset '%s'. Choose one with --spec NAME, or describe the file with its own flags"
+              .formatted(file.name(), listNames(candidates), request.dataset()));
     }
-    return matches.stream().findFirst();
+    return new Reading(candidates.getFirst().spec(), candidates.getFirst().flags(), false);
   }
 
-  /**
-   * Returns the specifications for a file with {@code --known-at}. One that has that flag precedes
-   * the others, which read a correction by their remaining flags.
-   */
-  private static List<Spec> listVintageSpecs(
-      ImportRequest request, List<Spec> specs, SourceFile file) {
-    Predicate<SpecFlags> readsFile = flags -> findMapping(flags.applyTo(request), file).isPresent();
-    List<Spec> vintageSpecs = specs.stream().filter(spec -> spec.flags().hasKnownAt()).toList();
-    if (request.spec() == null && vintageSpecs.stream().map(Spec::flags).anyMatch(readsFile)) {
-      return vintageSpecs;
+  private FencelineException createAmbiguityError(
+      SourceFile file, String columns, List<Match> matches) {
+    return new FencelineException(
+        ErrorCode.INVALID_ARGUMENT,
+        "%s has %s, but the specifications %s of dataset '%s' can read it too, and would change its rows. Choose one with --spec NAME, or pass --key symbol to read it as it is"
+            .formatted(file.name(), columns, listNames(matches), request.dataset()));
+  }
+
+  private FencelineException createMismatchError(
+      SourceFile file, Map<Spec, FencelineException> differences, boolean hasDefaultColumns) {
+    String remedy =
+        hasDefaultColumns
+            ? ". To read its default columns without a specification, pass --key symbol"
+            : "";
+    if (differences.size() == 1) {
+      Spec spec = differences.keySet().iterator().next();
+      FencelineException error = extendError(differences.values().iterator().next(), spec);
+      return new FencelineException(error.getErrorCode(), error.getMessage() + remedy, error);
     }
-    return specs.stream()
-        .map(spec -> {
-          if (spec.flags().hasKnownAt()) {
-            return spec;
-          }
-          // A file that has the column of known times is refused, instead of storing it as a value.
-          ReadOptions options = ReadOptions.orDefault(spec.flags().applyTo(request).options());
-          return spec.withFlags(
-              spec.flags().withoutKnownTimes(ColumnMapping.find(file, options).isPresent()));
-        })
-        .toList();
+    return new FencelineException(
+        ErrorCode.INVALID_ARGUMENT,
+        "%s has the columns of none of the specifications %s of dataset '%s'. Describe the file with its own flags%s. %s"
+            .formatted(
+                file.name(),
+                differences.keySet().stream().map(Spec::getName).toList(),
+                request.dataset(),
+                remedy,
+                differences.entrySet().stream()
+                    .map(each ->
+                        "By '%s': %s"
+                            .formatted(each.getKey().getName(), each.getValue().getMessage()))
+                    .collect(Collectors.joining(". "))));
   }
 
-  /**
-   * Tells whether {@code request} gives other times or keys to a file that one specification alone
-   * would read.
-   */
-  static boolean contradictsSpec(ImportRequest request, List<Spec> specs, SourceFile file) {
-    SpecFlags flags = SpecFlags.of(request);
-    if (!flags.hasKeyOrTimeFlag()
-        || specs.stream().anyMatch(spec -> spec.flags().hasSameKeyAndTimeFlags(flags))) {
-      return false;
-    }
-    ImportRequest plain = ImportRequest.of(request.dataset());
-    return specs.stream()
-            .filter(spec -> spec.flags().hasKeyOrTimeFlag())
-            .filter(spec ->
-                findMapping(spec.flags().applyTo(plain), file, spec.flags().hasKnownAt())
-                    .isPresent())
-            .count()
-        == 1;
-  }
-
-  /**
-   * A file that needs no flags matches only if {@code request} takes its key and times from the
-   * same columns.
-   */
-  private static boolean matchesFile(
-      ImportRequest request, SourceFile file, Optional<ColumnMapping> ownMapping) {
-    boolean hasHeader = ReadOptions.orDefault(request.options()).columnNames().isEmpty();
-    return findMapping(request, file)
-        .filter(mapping ->
-            ownMapping.stream()
-                .allMatch(own ->
-                    hasHeader
-                        && mapping.fileKey() == null
-                        && mapping.keyIndexes().equals(own.keyIndexes())
-                        && mapping.eventTimeIndexes().equals(own.eventTimeIndexes())
-                        && mapping.knownTimeIndexes().equals(own.knownTimeIndexes())))
-        .isPresent();
-  }
-
-  /**
-   * Returns nothing unless {@code request} finds its columns, and exactly one source of known
-   * times.
-   */
-  private static Optional<ColumnMapping> findMapping(ImportRequest request, SourceFile file) {
-    return findMapping(request, file, false);
-  }
-
-  private static Optional<ColumnMapping> findMapping(
-      ImportRequest request, SourceFile file, boolean assumesKnownAt) {
-    ReadOptions options = ReadOptions.orDefault(request.options());
-    boolean hasKnownTimeFlag =
-        assumesKnownAt
-            || request.knownDelay() != null
-            || options.knownAt() != null
-            || options.knownTimeFromFilename() != null;
-    return ColumnMapping.find(file, options)
-        .filter(mapping -> mapping.knownTimeIndexes().isEmpty() == hasKnownTimeFlag);
+  private static List<String> listNames(List<Match> matches) {
+    return matches.stream().map(match -> match.spec().getName()).toList();
   }
 }

@@ -8,7 +8,6 @@ import static java.util.Objects.requireNonNullElseGet;
 import io.fenceline.client.ingest.ImportApi;
 import io.fenceline.client.ingest.ImportApi.BundleEntry;
 import io.fenceline.client.ingest.ImportApi.ImportRequest;
-import io.fenceline.client.ingest.ReadOptions;
 import io.fenceline.core.Codec;
 import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
@@ -21,7 +20,6 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
-import java.lang.foreign.MemorySegment;
 import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -47,7 +45,7 @@ final class UploadReceiver implements AutoCloseable {
   private static final Semaphore PERMITS =
       new Semaphore(Runtime.getRuntime().availableProcessors(), true);
 
-  private record Block(MemorySegment memory, ContentHash hash) {}
+  private record Block(UploadBlock content, ContentHash hash) {}
 
   private final InputStream body;
   private final ScratchSpace space;
@@ -62,9 +60,7 @@ final class UploadReceiver implements AutoCloseable {
 
   /** Reads the body to its end, but a file that is sent tail first in the background. */
   List<Upload> receiveFiles(ImportRequest request) throws IOException {
-    if (request.fileName() == null && !request.bundle()) {
-      ReadOptions.orDefault(request.options()).checkUnnamedSource("An upload without file_name");
-    }
+    request.checkFileName();
     String name = requireNonNullElse(request.fileName(), "upload");
     Long byteCount = request.tailFirstByteCount();
     if (byteCount == null) {
@@ -171,12 +167,12 @@ final class UploadReceiver implements AutoCloseable {
   }
 
   private void storeBlock(byte[] bytes, CompletableFuture<Block> block) {
-    block.complete(new Block(space.storeBlock(bytes), ContentHash.of(bytes)));
+    block.complete(new Block(new UploadBlock(space, bytes), ContentHash.of(bytes)));
   }
 
   private Upload createUpload(String name, long byteCount, List<CompletableFuture<Block>> blocks) {
     SourceFile.Content content =
-        () -> new BlockChannel(index -> Futures.await(blocks.get(index)).memory(), byteCount);
+        () -> new BlockChannel(index -> Futures.await(blocks.get(index)).content(), byteCount);
     return new Upload(
         new SourceFile(name, 0, content),
         byteCount,

@@ -32,9 +32,14 @@ final class ZeroColumns {
 
   private final IngestContext context;
   private final DatasetInfo dataset;
+
+  /** Release 0.6.0 cannot apply the command that commits a rewrite. */
+  private final boolean isUpgraded;
+
   private final Map<String, ColumnType> newTypesByName = new LinkedHashMap<>();
 
-  ZeroColumns(IngestContext context, DatasetInfo dataset) {
+  ZeroColumns(IngestContext context, DatasetInfo dataset, boolean isUpgraded) {
+    this.isUpgraded = isUpgraded;
     this.context = context;
     this.dataset = dataset;
   }
@@ -84,6 +89,12 @@ final class ZeroColumns {
 
   /** Starts a generation with the same rows and the planned types. */
   void rewriteSegments(ImportAuthority authority) {
+    if (!isUpgraded) {
+      throw new FencelineException(
+          ErrorCode.INVALID_STATE,
+          "The columns %s of dataset '%s' cannot change their types during an upgrade. Run `cluster upgrade`, and import again"
+              .formatted(newTypesByName.keySet(), dataset.name()));
+    }
     if (dataset.isLive() && !dataset.stampsImports()) {
       throw new FencelineException(
           ErrorCode.INVALID_STATE,

@@ -14,7 +14,7 @@ record ColumnCells(String name, SourceColumn column, SourceChunk chunk) {
   private static final int MAX_QUOTED_LENGTH = 80;
 
   /** Bounds the work of the patterns that parse times. */
-  private static final int MAX_REQUIRED_LENGTH = 512;
+  static final int MAX_REQUIRED_LENGTH = 512;
 
   static ColumnCells decode(ColumnMapping mapping, SourceChunk chunk, int columnIndex) {
     return new ColumnCells(

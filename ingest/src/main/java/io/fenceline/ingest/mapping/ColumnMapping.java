@@ -11,6 +11,7 @@ import io.fenceline.ingest.table.TableReader;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +36,21 @@ public record ColumnMapping(
 
   /** Finds the columns that {@code options} name, or the default ones. */
   public static ColumnMapping resolve(TableReader table, ReadOptions options) {
+    ColumnMapping mapping = assignColumns(table, options);
+    mapping.refuseSkippedData(table, options);
+    return mapping;
+  }
+
+  /** Makes {@code table} refuse a header or footer row that has a valid event time. */
+  public void refuseSkippedData(TableReader table, ReadOptions options) {
+    table.refuseSkippedData(
+        eventTimeIndexes,
+        text ->
+            text.length() <= ColumnCells.MAX_REQUIRED_LENGTH
+                && TimeConverter.isEventTime(options, text));
+  }
+
+  private static ColumnMapping assignColumns(TableReader table, ReadOptions options) {
     var finder = new ColumnFinder(table.getFile(), table.getColumnNames());
     String fileKey = options.keyFromFilename() ? FileKeys.requireKey(table.getFile()) : null;
     List<String> keyNames =
@@ -62,6 +78,9 @@ public record ColumnMapping(
     try (TableReader table = TableReader.open(file, options)) {
       return Optional.of(resolve(table, options));
     } catch (FencelineException e) {
+      if (e.getErrorCode().isMissingBlob()) {
+        throw e;
+      }
       return Optional.empty();
     }
   }
@@ -69,6 +88,15 @@ public record ColumnMapping(
   /** Tells whether the file starts with the columns of an export, whose values need no checks. */
   public boolean hasExportLayout() {
     return ExportLayout.hasExportNames(names) && deletedIndex == ExportLayout.DELETED_INDEX;
+  }
+
+  /** Returns the names of the columns that have no role. */
+  public List<String> listIgnoredNames() {
+    Set<Integer> selectedIndexes = Set.copyOf(listSelectedIndexes());
+    return IntStream.range(0, names.size())
+        .filter(index -> !selectedIndexes.contains(index))
+        .mapToObj(names::get)
+        .toList();
   }
 
   public static String removeDirectory(String fileName) {

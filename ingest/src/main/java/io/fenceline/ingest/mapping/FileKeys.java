@@ -18,7 +18,7 @@ public final class FileKeys {
   private static final Pattern DIRECTORY_AND_EXTENSION =
       Pattern.compile(
           "(?i)^.*[/\\\\]|(\\.(csv|tsv|psv|txt|dat|jsonl|ndjson|json|parquet|pq|arrows?|feather|ipc))?"
-              + "(\\.(gz|zst|zip))?$");
+              + "(\\.(gz|gzip|zst|zstd|zip))?$");
 
   /** The names that Arrow, Spark, Dask, DuckDB, Polars and Hive give to the parts of a table. */
   private static final Pattern PART_NAME =
@@ -100,8 +100,8 @@ public final class FileKeys {
   }
 
   /**
-   * Refuses {@code file} if an earlier import took its key from another directory, which can name
-   * the series. The paths are results of {@link #findKeyPath}.
+   * Refuses {@code file} if an earlier import or feed took its key from another directory, which
+   * can name the series. The paths are results of {@link #findKeyPath}.
    */
   public static void checkKeyPaths(SourceFile file, String path, String earlierPath) {
     List<String> names = List.of(path.split("/", -1)).reversed();
@@ -118,7 +118,7 @@ public final class FileKeys {
       return;
     }
     throw file.createError(
-        "--key-from-filename gives this file and one of an earlier import, in the directory '%s', the same key '%s'. %s. %s"
+        "--key-from-filename gives this file and one of an earlier import or feed, in the directory '%s', the same key '%s'. %s. %s"
             .formatted(earlierNames.get(index), key, REMEDY, describeConfirmation(key)));
   }
 

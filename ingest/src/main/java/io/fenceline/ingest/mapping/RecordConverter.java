@@ -116,6 +116,7 @@ public final class RecordConverter {
     ValueColumn keys = convertKeys(chunk);
     FileTimes.ChunkTimes chunkTimes = times.convertChunk(chunk, firstOrdinal);
     SourceChunk dataRows = chunk.withoutFooterRemedy();
+    times.checkPeriods(dataRows, keys);
     long[] recordIds = convertRecordIds(dataRows);
     times.restoreStoredTimes(
         chunkTimes,

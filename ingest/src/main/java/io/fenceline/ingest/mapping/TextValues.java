@@ -43,7 +43,7 @@ final class TextValues {
         thousandsSeparator.isEmpty()
             ? null
             : Pattern.compile(
-                "[+-]?\\d{1,3}(?:%s\\d{3})++(?:[%s]\\d*)?"
+                "[+-]?[1-9]\\d{0,2}(?:%s\\d{3})++(?:[%s]\\d*)?"
                     .formatted(Pattern.quote(thousandsSeparator), hasDecimalComma ? "," : "."));
   }
 

@@ -4,6 +4,7 @@ import static io.fenceline.ingest.mapping.TimeRange.MAX_TIME;
 import static io.fenceline.ingest.mapping.TimeRange.MIN_TIME;
 import static java.util.Objects.requireNonNullElse;
 
+import io.fenceline.client.ingest.ReadOptions;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.Times;
 import io.fenceline.core.record.ColumnType;
@@ -112,7 +113,20 @@ final class TimeConverter {
     }
   }
 
-  private @Nullable CalendarPeriod findPeriod(String text) {
+  /** Tells whether {@code text} is an event time of {@code options}, whatever it then means. */
+  static boolean isEventTime(ReadOptions options, String text) {
+    TimeNotation notation = TimeNotation.ofEventTime(options);
+    TimeZoneRules zone = requireNonNullElse(TimeOptions.parseZone(options), TimeZoneRules.UTC);
+    var converter = new TimeConverter(notation, zone, new TimeMeaning.EventTime(0, false));
+    try {
+      var _ = notation.period() == null ? converter.parseTime(text) : converter.parsePeriod(text);
+      return true;
+    } catch (CellException e) {
+      return false;
+    }
+  }
+
+  @Nullable CalendarPeriod findPeriod(String text) {
     return formatter == null ? CalendarPeriod.parse(text) : CalendarPeriod.parse(text, formatter);
   }
 

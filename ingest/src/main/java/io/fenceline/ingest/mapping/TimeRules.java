@@ -20,6 +20,7 @@ public final class TimeRules {
   private final TimeMeaning knownMeaning;
   private final TimeConverter eventConverter;
   private final TimeConverter knownConverter;
+  private final PeriodLengths periodLengths = new PeriodLengths();
 
   public TimeRules(ReadOptions options, TimeContext context) {
     this.options = options;
@@ -45,25 +46,31 @@ public final class TimeRules {
   /** Selects the one source of an imported file's known times, which must follow the frontier. */
   public KnownTimeRule selectKnownTimeRule(
       SourceFile file, ColumnMapping mapping, @Nullable Long delayNanos) {
-    String flag = findKnownTimeFlag(delayNanos);
-    if (flag == null) {
-      if (mapping.knownTimeIndexes().isEmpty()) {
-        throw file.createError(
-            "there is no known_time column, and known time is never invented. Name the column with"
-                + " --known-time; state how long after its event time a row was known, as in"
-                + " --known-delay 1d; or give the whole file a time with --known-at or"
-                + " --known-time-from-filename");
-      }
-      return new KnownTimeRule.Recorded();
-    }
+    checkKnownTimeSource(file, mapping, options, delayNanos != null);
     if (!mapping.knownTimeIndexes().isEmpty()) {
-      throw file.createError(
-          "%s would replace the recorded times in column '%s'; omit it"
-              .formatted(flag, mapping.joinNames(mapping.knownTimeIndexes())));
+      return new KnownTimeRule.Recorded();
     }
     return delayNanos == null
         ? new KnownTimeRule.Fixed(parseFileTime(file, knownMeaning))
         : new KnownTimeRule.Delayed(delayNanos);
+  }
+
+  /** Refuses a file unless exactly one column or flag states its known times. */
+  public static void checkKnownTimeSource(
+      SourceFile file, ColumnMapping mapping, ReadOptions options, boolean hasKnownDelay) {
+    String flag = findKnownTimeFlag(options, hasKnownDelay);
+    if (flag == null && mapping.knownTimeIndexes().isEmpty()) {
+      throw file.createError(
+          "there is no known_time column, and known time is never invented. Name the column with"
+              + " --known-time; state how long after its event time a row was known, as in"
+              + " --known-delay 1d; or give the whole file a time with --known-at or"
+              + " --known-time-from-filename");
+    }
+    if (flag != null && !mapping.knownTimeIndexes().isEmpty()) {
+      throw file.createError(
+          "%s would replace the recorded times in column '%s'; omit it"
+              .formatted(flag, mapping.joinNames(mapping.knownTimeIndexes())));
+    }
   }
 
   ReadOptions getOptions() {
@@ -86,6 +93,10 @@ public final class TimeRules {
     return knownConverter;
   }
 
+  PeriodLengths getPeriodLengths() {
+    return periodLengths;
+  }
+
   Optional<SessionCloses> findMovedCloses() {
     return findSessionCloses().filter(SessionCloses::hasFormerCloses);
   }
@@ -99,12 +110,12 @@ public final class TimeRules {
     return eventMeaning instanceof SessionCloses closes ? closes.findNote() : Optional.empty();
   }
 
-  private @Nullable String findKnownTimeFlag(@Nullable Long delayNanos) {
-    if (delayNanos != null && options.knownTimeOfDay() != null) {
+  private static @Nullable String findKnownTimeFlag(ReadOptions options, boolean hasKnownDelay) {
+    if (hasKnownDelay && options.knownTimeOfDay() != null) {
       throw createConflictError("--known-delay", "--known-time-of-day");
     }
     return Stream.of(
-            delayNanos == null ? null : "--known-delay",
+            hasKnownDelay ? "--known-delay" : null,
             options.knownAt() == null ? null : "--known-at",
             options.knownTimeFromFilename() == null ? null : FileNameTimes.FLAG)
         .filter(Objects::nonNull)

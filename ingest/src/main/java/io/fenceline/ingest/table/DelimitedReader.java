@@ -3,24 +3,29 @@ package io.fenceline.ingest.table;
 import io.fenceline.client.ingest.ReadOptions;
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Reads CSV and other delimited text. */
 final class DelimitedReader implements FormatReader {
   private final SourceFile file;
+  private final ReadOptions options;
   private final Header header;
   private final Dialect dialect;
   private final List<String> columnNames;
   private final DelimitedSplitter splitter;
   private final @Nullable Footer footer;
   private long remainingRowCount;
+  private Predicate<HeaderRow> isDataRow = _ -> false;
 
   /**
    * The layout of the data rows.
    *
    * @param rowCount the number of rows before the data, including title rows
    * @param isQuoted whether the writer quotes every field, so that quotes do not mark strings
+   * @param skippedRows the rows of {@code --header-rows} that do not name the event time
    */
   record Header(
       char delimiter,
@@ -28,7 +33,8 @@ final class DelimitedReader implements FormatReader {
       long lineNumber,
       List<String> names,
       boolean isQuoted,
-      List<String> notes) {}
+      List<String> notes,
+      List<HeaderRow> skippedRows) {}
 
   /** The program that wrote the file, as far as its header tells. */
   enum Dialect {
@@ -39,9 +45,10 @@ final class DelimitedReader implements FormatReader {
 
   DelimitedReader(SourceFile file, ReadOptions options) throws IOException {
     this.file = file;
+    this.options = options;
     header = new HeaderFinder(file, options).findHeader();
     header.names().forEach(name -> file.checkEncoding(header.lineNumber(), name));
-    dialect = identifyDialect(options);
+    dialect = identifyDialect();
     columnNames =
         header.names().stream()
             .map(name ->
@@ -73,7 +80,7 @@ final class DelimitedReader implements FormatReader {
   public @Nullable SourceChunk readChunk(List<Integer> columnIndexes, int maxRowCount)
       throws IOException {
     if (footer != null && remainingRowCount == 0) {
-      footer.checkRows(splitter);
+      footer.checkRows(splitter, isDataRow);
       return null;
     }
     DelimitedSplitter.Block block =
@@ -110,11 +117,52 @@ final class DelimitedReader implements FormatReader {
   }
 
   @Override
+  public Optional<String> findDelimiter() {
+    return Optional.of(String.valueOf(header.delimiter()));
+  }
+
+  @Override
+  public List<String> listReplacedNames() {
+    return options.columnNames().isEmpty()
+        ? List.of()
+        : header.skippedRows().stream()
+            .filter(row -> row.hasColumnNames(columnNames.size()))
+            .flatMap(row -> row.getNames().stream())
+            .toList();
+  }
+
+  @Override
+  public void refuseSkippedData(List<Integer> timeIndexes, Predicate<String> isTime)
+      throws IOException {
+    if (header.skippedRows().isEmpty() && footer == null) {
+      return;
+    }
+    Optional<HeaderRow> firstRow = readFirstRow();
+    isDataRow =
+        row ->
+            row.cells().size() >= columnNames.size()
+                && firstRow.stream()
+                    .noneMatch(first -> row.hasSmallerNumber(timeIndexes.getFirst(), first))
+                && isTime.test(String.join(" ", timeIndexes.stream().map(row::getCell).toList()));
+    // A header that is too short ends with data, so its earlier rows need no check.
+    if (!header.skippedRows().isEmpty() && isDataRow.test(header.skippedRows().getLast())) {
+      throw HeaderFinder.createSkippedDataError(file, header.skippedRows().getLast(), options);
+    }
+  }
+
+  private Optional<HeaderRow> readFirstRow() throws IOException {
+    try (var rows = openData(file, options, header)) {
+      return Optional.ofNullable(rows.readBlock(1))
+          .map(block -> HeaderRow.parse(file, block, header.delimiter()));
+    }
+  }
+
+  @Override
   public void close() throws IOException {
     splitter.close();
   }
 
-  private Dialect identifyDialect(ReadOptions options) throws IOException {
+  private Dialect identifyDialect() throws IOException {
     // Another writer must quote the numbers that have commas.
     boolean hasNumberFormat = options.decimalComma() || options.thousandsSeparator() != null;
     if (!ExportLayout.hasExportNames(header.names())

@@ -5,6 +5,7 @@ import io.fenceline.ingest.table.DelimitedReader.Header;
 import io.fenceline.ingest.table.DelimitedSplitter.Block;
 import java.io.IOException;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * The rows of delimited text that {@code --footer-rows} leaves out.
@@ -45,10 +46,10 @@ record Footer(
   }
 
   /** Refuses a row of data in the rest of {@code splitter}, because the file lacks its footer. */
-  void checkRows(DelimitedSplitter splitter) throws IOException {
+  void checkRows(DelimitedSplitter splitter, Predicate<HeaderRow> isDataRow) throws IOException {
     for (Block block = splitter.readBlock(1); block != null; block = splitter.readBlock(1)) {
       HeaderRow row = HeaderRow.parse(file, block, header.delimiter());
-      if (holdsData(row)) {
+      if (isDataRow.test(row) || resemblesData(row)) {
         throw file.createLineError(
             row.lineNumber(),
             "this row holds data, but --footer-rows %d counts it as a footer. Lower that count, or skip a total with --skip-prefix"
@@ -57,7 +58,8 @@ record Footer(
     }
   }
 
-  private boolean holdsData(HeaderRow row) {
+  /** Also finds a damaged row, whose time cannot be converted. */
+  private boolean resemblesData(HeaderRow row) {
     String name = options.getEventTimeName();
     List<Integer> timeIndexes =
         ColumnNames.findMatches(

@@ -4,6 +4,8 @@ import io.fenceline.core.FencelineException;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +36,20 @@ interface FormatReader extends Closeable {
   default boolean suggestsDecimalComma() {
     return false;
   }
+
+  /** Returns the delimiter, if the format is delimited text. */
+  default Optional<String> findDelimiter() {
+    return Optional.empty();
+  }
+
+  /** Returns the names in the header that {@code --column-names} replaces. */
+  default List<String> listReplacedNames() {
+    return List.of();
+  }
+
+  /** See {@link TableReader#refuseSkippedData}. */
+  default void refuseSkippedData(List<Integer> timeIndexes, Predicate<String> isTime)
+      throws IOException {}
 
   static FencelineException createTypeError(SourceFile file, String columnName, Object type) {
     return file.createError(

@@ -34,6 +34,9 @@ final class HeaderFinder {
   private @Nullable Header widestHeader;
   private boolean isWidestRowData;
 
+  /** The result if no row follows the rows that {@code --column-names} replaces. */
+  private @Nullable Header emptyHeader;
+
   HeaderFinder(SourceFile file, ReadOptions options) {
     this.file = file;
     this.options = options;
@@ -63,6 +66,9 @@ final class HeaderFinder {
         failure = failure == null ? e : failure;
       }
     }
+    if (emptyHeader != null) {
+      return emptyHeader;
+    }
     if (widestHeader == null) {
       throw failure == null ? file.createError("the file is empty; expected a header") : failure;
     }
@@ -91,15 +97,29 @@ final class HeaderFinder {
       throws IOException {
     int rowCount = options.getHeaderRowCount();
     List<String> names = options.columnNames();
-    if (!readRows(splitter, delimiter, rowCount + 1)) {
-      return new Header(delimiter, rowCount, 1, names, false, List.of());
+    boolean hasData = readRows(splitter, delimiter, rowCount + 1);
+    List<HeaderRow> skippedRows = List.copyOf(hasData ? rows.subList(0, rowCount) : rows);
+    if (!rows.isEmpty()) {
+      HeaderRow row = rows.getLast();
+      if (row.width() <= names.size() && names.size() <= row.cells().size()) {
+        return new Header(
+            delimiter, rowCount, row.lineNumber(), names, row.isQuoted(), List.of(), skippedRows);
+      }
     }
-    HeaderRow row = rows.getLast();
-    if (row.width() <= names.size() && names.size() <= row.cells().size()) {
-      return new Header(delimiter, rowCount, row.lineNumber(), names, row.isQuoted(), List.of());
+    if (hasData) {
+      keepWidestRow(delimiter, rowCount);
+    } else if (emptyHeader == null) {
+      emptyHeader = new Header(delimiter, rowCount, 1, names, false, List.of(), skippedRows);
     }
-    keepWidestRow(delimiter, rowCount);
     return null;
+  }
+
+  static FencelineException createSkippedDataError(
+      SourceFile file, HeaderRow row, ReadOptions options) {
+    return new FencelineException(
+        ErrorCode.INVALID_ARGUMENT,
+        "%s: this row holds data, but --header-rows %d counts it as a header row. Lower that count, or skip a header record with --skip-prefix"
+            .formatted(file.describeLine(row.lineNumber()), options.getHeaderRowCount()));
   }
 
   private @Nullable Header findNames(DelimitedSplitter splitter, char delimiter)
@@ -138,7 +158,13 @@ final class HeaderFinder {
     if (widestHeader == null || row.width() > widestHeader.names().size()) {
       widestHeader =
           new Header(
-              delimiter, index + 1, row.lineNumber(), row.getNames(), row.isQuoted(), List.of());
+              delimiter,
+              index + 1,
+              row.lineNumber(),
+              row.getNames(),
+              row.isQuoted(),
+              List.of(),
+              List.of());
       isWidestRowData = row.findValues().contains(true);
     } else if (widestHeader.delimiter() == delimiter && widestHeader.rowCount() == index) {
       isWidestRowData &= row.findValues().equals(rows.get(index - 1).findValues());
@@ -169,12 +195,11 @@ final class HeaderFinder {
             .flatMap(row -> checkTitle(row, match, dataRow).stream())
             .toList();
     List<HeaderRow> headerRows = rows.subList(startIndex, Math.min(endIndex, rows.size()));
-    for (HeaderRow row : rows.subList(matchIndex + 1, startIndex + headerRows.size())) {
+    List<HeaderRow> skippedRows =
+        List.copyOf(rows.subList(matchIndex + 1, startIndex + headerRows.size()));
+    for (HeaderRow row : skippedRows) {
       if (findEventTimeIndexes(match).stream().allMatch(row::hasValue)) {
-        throw new FencelineException(
-            ErrorCode.INVALID_ARGUMENT,
-            "%s: this row holds data, but --header-rows %d counts it as a header row"
-                .formatted(file.describeLine(row.lineNumber()), givenCount));
+        throw createSkippedDataError(file, row, options);
       }
     }
     return new Header(
@@ -183,7 +208,8 @@ final class HeaderFinder {
         match.lineNumber(),
         mergeNames(headerRows, match),
         match.isQuoted(),
-        notes);
+        notes,
+        skippedRows);
   }
 
   /**

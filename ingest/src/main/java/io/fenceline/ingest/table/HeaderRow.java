@@ -2,6 +2,7 @@ package io.fenceline.ingest.table;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
@@ -16,6 +17,7 @@ record HeaderRow(long lineNumber, List<String> cells, int width, boolean isQuote
   private static final Pattern VALUE_START = Pattern.compile("[+-]?\\p{Sc}?\\.?\\d");
 
   private static final Pattern DATE_START = Pattern.compile("\\d{1,4}([-/.])\\d\\d?\\1\\d");
+  private static final Pattern CALENDAR_DATE = Pattern.compile(DATE_START.pattern() + "|\\d{8}");
   private static final Pattern NUMBER = Pattern.compile("[+-]?\\d++([.,]\\d++)?");
 
   /** Parses the last row of {@code block}. */
@@ -40,6 +42,32 @@ record HeaderRow(long lineNumber, List<String> cells, int width, boolean isQuote
 
   boolean hasNumber(int index) {
     return NUMBER.matcher(getCell(index)).matches();
+  }
+
+  /**
+   * Tells whether a cell is a number with at least three digits fewer than that in {@code dataRow},
+   * as a count or a column's index has beside epoch times.
+   */
+  boolean hasSmallerNumber(int index, HeaderRow dataRow) {
+    return hasNumber(index)
+        && dataRow.hasNumber(index)
+        && countIntegerDigits(index) + 3 <= dataRow.countIntegerDigits(index);
+  }
+
+  private int countIntegerDigits(int index) {
+    return getCell(index).split("[.,]", 2)[0].length();
+  }
+
+  /**
+   * Tells whether this row can name {@code columnCount} columns. A title is narrower or has a date,
+   * and a row of units or tickers repeats a cell.
+   */
+  boolean hasColumnNames(int columnCount) {
+    List<String> names = getNames().stream().filter(name -> !name.isEmpty()).toList();
+    return cells.size() >= columnCount
+        && 2 * names.size() > columnCount
+        && Set.copyOf(names).size() == names.size()
+        && names.stream().noneMatch(name -> CALENDAR_DATE.matcher(name).find());
   }
 
   /**

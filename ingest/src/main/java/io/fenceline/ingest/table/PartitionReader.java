@@ -7,8 +7,11 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -89,6 +92,32 @@ final class PartitionReader implements FormatReader {
   @Override
   public boolean suggestsDecimalComma() {
     return reader.suggestsDecimalComma();
+  }
+
+  @Override
+  public Optional<String> findDelimiter() {
+    return reader.findDelimiter();
+  }
+
+  @Override
+  public List<String> listReplacedNames() {
+    return reader.listReplacedNames();
+  }
+
+  @Override
+  public void refuseSkippedData(List<Integer> timeIndexes, Predicate<String> isTime)
+      throws IOException {
+    // A time may start with the date of a partition directory, which every row has.
+    List<Integer> fileIndexes = selectFileIndexes(timeIndexes);
+    int firstIndex = reader.getColumnNames().size();
+    String prefix =
+        timeIndexes.stream()
+            .filter(index -> index >= firstIndex)
+            .map(index -> addedValues.get(index - firstIndex) + " ")
+            .collect(Collectors.joining());
+    if (!fileIndexes.isEmpty()) {
+      reader.refuseSkippedData(fileIndexes, text -> isTime.test(prefix + text));
+    }
   }
 
   @Override

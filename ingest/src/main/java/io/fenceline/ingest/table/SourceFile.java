@@ -1,5 +1,7 @@
 package io.fenceline.ingest.table;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import java.io.BufferedReader;
@@ -84,6 +86,23 @@ public record SourceFile(String name, long lineOffset, Content content, FieldSca
     } catch (IOException e) {
       text.close();
       throw e;
+    }
+  }
+
+  /** Tells whether all bytes are valid UTF-8, and some character takes several. */
+  public boolean hasMultibyteUtf8() {
+    try (var text = new InputStreamReader(openStream(), UTF_8.newDecoder())) {
+      char[] buffer = new char[1 << 14];
+      int characterBits = 0;
+      for (int count = text.read(buffer); count >= 0; count = text.read(buffer)) {
+        for (int index = 0; index < count; index++) {
+          characterBits |= buffer[index];
+        }
+      }
+      return characterBits > Byte.MAX_VALUE;
+    } catch (IOException e) {
+      // Malformed bytes are another encoding, and the file's reader reports any other failure.
+      return false;
     }
   }
 

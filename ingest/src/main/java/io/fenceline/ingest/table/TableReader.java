@@ -13,6 +13,8 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -109,6 +111,35 @@ public final class TableReader implements AutoCloseable {
   /** Tells whether the layout is that of spreadsheets in locales with a decimal comma. */
   public boolean suggestsDecimalComma() {
     return reader.suggestsDecimalComma();
+  }
+
+  /** Returns the delimiter, if the file is delimited text. */
+  public Optional<String> findDelimiter() {
+    return reader.findDelimiter();
+  }
+
+  /** Returns the names in the header that {@code --column-names} replaces. */
+  public List<String> listReplacedNames() {
+    return reader.listReplacedNames();
+  }
+
+  /** Tells whether the file is decoded with {@code --encoding}. */
+  public static boolean isText(SourceFile file, ReadOptions options) {
+    InputFormat format = options.format() == null ? readFormat(file) : options.format();
+    return format == InputFormat.CSV || format == InputFormat.JSONL;
+  }
+
+  /**
+   * Refuses a row that {@code --header-rows} or {@code --footer-rows} leaves out, if {@code isTime}
+   * accepts its cells at {@code timeIndexes}, joined with spaces. The footer is checked once it is
+   * reached.
+   */
+  public void refuseSkippedData(List<Integer> timeIndexes, Predicate<String> isTime) {
+    try {
+      reader.refuseSkippedData(timeIndexes, isTime);
+    } catch (IOException e) {
+      throw translateFailure(file, format, e);
+    }
   }
 
   /** Returns the next rows, or null at the end. Every call selects the same columns. */

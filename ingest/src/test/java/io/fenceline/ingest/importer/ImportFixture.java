@@ -242,6 +242,7 @@ final class ImportFixture {
         sorter.writeSegments(resolver, 5_000, staged::add);
       }
     }
+    sources.checkLateRows();
     for (EncodedSegment segment : staged) {
       RecordBatch batch =
           storeSegment(

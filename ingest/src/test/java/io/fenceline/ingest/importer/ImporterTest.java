@@ -33,6 +33,7 @@ class ImporterTest {
     var importer =
         new Importer(
             new IngestContext(null, null, null, null, workspace),
+            _ -> true,
             _ -> Optional.empty(),
             _ -> Optional.empty());
     var request = ImportRequest.of("d");

@@ -13,6 +13,7 @@ import io.fenceline.core.record.RecordBatch;
 import io.fenceline.core.record.Schema;
 import io.fenceline.ingest.TestRows;
 import io.fenceline.ingest.feed.FeedDecoder;
+import io.fenceline.ingest.mapping.FileKeys;
 import io.fenceline.ingest.mapping.TimeContext;
 import io.fenceline.ingest.table.SourceFile;
 import java.util.ArrayList;
@@ -494,5 +495,34 @@ class MisreadTest {
     return rows.stream()
         .map(row -> row.substring(row.indexOf("|false|") + "|false|".length()))
         .toList();
+  }
+
+  @Test
+  void refusesAGroupedNumberThatStartsWithZero() {
+    var fixture =
+        new ImportFixture("'decimal_comma': true, 'thousands_separator': '.'").withKnownDelay("0s");
+    String format = "symbol;event_time;x\nA;2024-01-02T10:00Z;1.434,5\nB;2024-01-02T10:00Z;%s\n";
+
+    for (String number : List.of("0.921", "-0.921", "012.500")) {
+      assertThatThrownBy(() -> fixture.importText(format.formatted(number)))
+          .hasMessageContaining("'%s' is not a number", number);
+    }
+    assertThat(fixture.importText(format.formatted("0,921")).getLast()).contains("0.921");
+  }
+
+  @Test
+  void refusesPeriodsOfDifferentLengthsOnlyWithinAKey() {
+    var fixture = new ImportFixture("'period': 'end', 'timezone': 'UTC'").withKnownDelay("1d");
+    String format = "symbol,event_time,x\nA,2024-02,11\n%s,2024-Q1,33\n";
+
+    assertThatThrownBy(() -> fixture.importText(format.formatted("A")))
+        .hasMessageContaining("is a quarter, but key 'A' also has a month");
+    assertThat(fixture.importText(format.formatted("B"))).hasSize(2);
+  }
+
+  @Test
+  void removesEachSpellingOfACompressionFromAFileKey() {
+    assertThat(List.of("gz", "gzip", "zst", "zstd", "ZSTD", "zip"))
+        .allSatisfy(suffix -> assertThat(FileKeys.getKey("ACME.csv." + suffix)).isEqualTo("ACME"));
   }
 }

@@ -65,6 +65,7 @@ class RemedyTest {
       H/A,2.1.2024,03-01-2024,1                           || timezone=UTC time_format=%d.%m.%Y || known_time_format=%d-%m-%Y
       H/A,1704189600,1704189600000000000,1                || time_unit=s        || known_time_unit=ns
       H/A,2023Q4,K,1                                      || timezone=UTC       || period=end
+      H/A,2023-12,K,M/A,2023Q4,K,Q                        || timezone=UTC period=end repeats=revisions || key=["symbol","x"]
       H/A,202312,K,1                                      || timezone=UTC       || period=start
       H/A,12.2023,K,1                                     || timezone=UTC time_format=%m.%Y || period=end
       H/A,E,2024-01-03 00:00,1                            || timezone=UTC       || known_time_of_day=23:59
@@ -100,6 +101,10 @@ class RemedyTest {
       A,E,K                                               || header_rows=0      || column_names=["symbol","event_time","known_time"]
       A,E,K                                               || column_names=["symbol","event_time"] || column_names=["symbol","event_time","known_time"]
       H/A,E,K,1                                           || header_rows=2      || header_rows=1
+      A,E,K,1                                             || column_names=["symbol","event_time","known_time","x"] header_rows=1 || header_rows=0
+      HDR,E,K,1/A,E,K,1                                   || column_names=["symbol","event_time","known_time","x"] header_rows=1 || header_rows=0 skip_prefixes=["HDR"]
+      symbol,event_time,known_time,record_id,deleted,visible_time/A,E,E,0,false,K || || known_time=visible_time
+      symbol,event_time,known_time,record_id,deleted,visible_time/A,E,E,0,false,K || || known_time=known_time
       H/A,E,K,1                                           || footer_rows=2      || footer_rows=0
       symbol=A|f.csv: title/when,known_time/E,K           ||                    || column_names=["event_time","known_time"] header_rows=2
       symbol=A|f.csv: event_time,known_time/E,K           || key_from_filename=true || key=["symbol"] key_from_filename=
@@ -165,6 +170,10 @@ class RemedyTest {
               "Invalid --spec",
               "has no specification",
               "of the specifications",
+              "can read it too",
+              "without a specification",
+              "the stored --",
+              "has become a semicolon",
               "with other flags"),
           "KeySpellingIT",
           List.of("another spelling of the key", "put rows of both"),

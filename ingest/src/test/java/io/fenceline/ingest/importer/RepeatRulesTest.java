@@ -275,6 +275,21 @@ class RepeatRulesTest {
     assertThat(getValues(fixture.importText(VWAP + "A,1,3,5"))).containsExactly("5.0|200.0");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void lateVintageDoesNotReplaceAValueThatARevisionStatesLater(boolean isVintageFirst) {
+    String header = HEADER + "record_id,close,vwap\n";
+    fixture.withRequest(request -> request.withMissingColumns(MissingColumns.KEEP));
+    fixture.importText(header + "B,1,2,1,500,10");
+    fixture.importText(HEADER + "record_id,vwap\nB,1,4,1,11");
+    List<String> rows = List.of("B,1,4,1,500,11", "B,1,3,1,700,10");
+
+    (isVintageFirst ? rows.reversed() : rows).forEach(row -> fixture.importText(header + row));
+
+    assertThat(readCloses(2, 3, 4)).containsExactly(500.0, 700.0, 500.0);
+    assertThat(fixture.importText(header + rows.getFirst())).isEmpty();
+  }
+
   @Test
   void correctionReplacesALateRowButNotAFutureVersion() {
     fixture.withRepeats(Repeats.REVISIONS).withStamp(10);

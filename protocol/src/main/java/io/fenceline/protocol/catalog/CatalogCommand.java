@@ -49,6 +49,8 @@ public sealed interface CatalogCommand {
    *     all
    * @param acceptsStamp whether versions between the stated frontier and the frontier become
    *     visible at the commit. The segments must then have their superseded times
+   * @param specWrite the dataset's source specifications, which are stored with the rows. Its
+   *     conflict fails the commit. Null before feature level 0.7
    */
   @TypeTag(3)
   record CommitImport(
@@ -67,7 +69,8 @@ public sealed interface CatalogCommand {
       @Nullable Schema readSchema,
       @Nullable FeedConflicts feedConflicts,
       @Nullable KeySetVersion keySetVersion,
-      boolean acceptsStamp)
+      boolean acceptsStamp,
+      @Nullable PutEntry specWrite)
       implements CatalogCommand, CatalogRequest<ImportResult>, BlobCommit {
     /** Creates a commit that records nothing about how its files were read. */
     public CommitImport(
@@ -95,7 +98,8 @@ public sealed interface CatalogCommand {
           null,
           null,
           null,
-          false);
+          false,
+          null);
     }
 
     @Override
@@ -150,10 +154,19 @@ public sealed interface CatalogCommand {
    * Seals the named datasets, or all if the list is empty. A frontier never moves back.
    *
    * @param frontier null for each dataset's greatest visible time and greatest stated time
+   * @param maxStatedTimes by dataset name, replaces a greatest stated time that the statistics only
+   *     bound. Null before feature level 0.7
    */
   @TypeTag(5)
-  record SealSnapshot(List<String> datasetNames, @Nullable Long frontier)
-      implements CatalogCommand, CatalogRequest<Snapshot> {}
+  record SealSnapshot(
+      List<String> datasetNames,
+      @Nullable Long frontier,
+      @Nullable Map<String, Long> maxStatedTimes)
+      implements CatalogCommand, CatalogRequest<Snapshot> {
+    public SealSnapshot(List<String> datasetNames, @Nullable Long frontier) {
+      this(datasetNames, frontier, null);
+    }
+  }
 
   /** Makes the frontier of an existing dataset follow the clock. */
   @TypeTag(6)
@@ -335,7 +348,7 @@ public sealed interface CatalogCommand {
   @TypeTag(75)
   record KeepUserTokens() implements CatalogCommand, CatalogRequest<Ack> {}
 
-  /** Makes each later seal with a default frontier give the dataset that seal's greatest one. */
+  /** Makes each later seal with a default frontier give the dataset the least of the others. */
   @TypeTag(31)
   record MarkSparse(String datasetName) implements CatalogCommand, CatalogRequest<Ack> {}
 

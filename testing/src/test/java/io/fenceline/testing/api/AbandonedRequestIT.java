@@ -83,6 +83,19 @@ class AbandonedRequestIT {
   }
 
   @Test
+  void delayedImportDoesNotRestoreAReplacedSpecification() throws IOException {
+    String target = "/v1/datasets/vendor/import?spec=a&options=%%7B%%22timezone%%22:%%22%s%%22%%7D";
+    assertThat(sendPost(target.formatted("UTC"), createRows(1)).statusCode()).isEqualTo(200);
+
+    assertOvertaken(
+        target.formatted("UTC"),
+        createRows(1),
+        () -> sendPost(target.formatted("Asia/Tokyo"), createRows(2)));
+
+    assertThat(cluster.getClient().listSpecs("vendor").getFirst().flags()).contains("Asia/Tokyo");
+  }
+
+  @Test
   void delayedModelDoesNotReplaceALaterVersion() throws IOException {
     String target = "/v1/models/ranker?known_time=2024-02-01";
 

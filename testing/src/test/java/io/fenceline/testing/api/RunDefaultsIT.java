@@ -145,6 +145,19 @@ class RunDefaultsIT {
   }
 
   @Test
+  void sealsASparseDatasetNoFurtherThanAnyOtherDataset() {
+    importRows("closes", createDailyRows(2, 3, 16));
+    importRows("news", createDailyRows(2, 4, 18));
+    importRows("actions", List.of("2020-01-01T00:00Z,2020-01-01T00:00Z,3"), "--sparse");
+
+    sealSnapshot("closes", "news", "actions");
+
+    assertThat(cluster.getClient().getDataset("actions").frontier())
+        .isEqualTo(cluster.getClient().getDataset("closes").frontier());
+    importRows("actions", List.of("2024-01-04T14:30Z,2024-01-04T14:30Z,2"));
+  }
+
+  @Test
   void refusesRunOfNoWindows() {
     importRows("one_row", createDailyRows(2, 2, 16));
     sealSnapshot("one_row");

@@ -160,6 +160,10 @@ class UpgradeIT {
                     dataset,
                     cluster.getClient().getDataset(dataset).frontier().toString()))
             .startsWith("A=5");
+        String next = rows.replace("01-04", "01-08");
+        assertThat(cluster.runCli("import", dataset, cluster.writeFile("next.csv", next)).stderr())
+            .as("The delivery after a default seal of %s", dataset)
+            .contains("Imported 1 rows");
       }
       assertViews(cluster, views);
     }

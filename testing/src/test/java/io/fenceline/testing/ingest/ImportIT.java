@@ -221,7 +221,7 @@ class ImportIT {
             _ -> cluster.runCli("import", "raced", first, "--known-delay=0s").requireOutput(),
             () -> {});
     try (var context = IngestContext.open(cluster.getContext())) {
-      new Importer(context, _ -> Optional.empty(), _ -> Optional.empty())
+      new Importer(context, _ -> true, _ -> Optional.empty(), _ -> Optional.empty())
           .importFiles(
               ImportRequest.of("raced")
                   .withFileName("b.csv")
@@ -284,6 +284,7 @@ class ImportIT {
                   context.blobs(),
                   context.leaseKeeper(),
                   new Workspace(directory)),
+              _ -> true,
               BuiltInCalendars::find,
               _ -> Optional.empty());
 

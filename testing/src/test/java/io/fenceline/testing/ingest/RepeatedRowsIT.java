@@ -238,6 +238,18 @@ class RepeatedRowsIT {
   }
 
   @Test
+  void refusesAFedCorrectionThatAKeptValueWouldUndo() {
+    sendJsonLines("undoing", "A", "'price': 1, 'size': 300").requireOutput();
+    Path revision = writeRows("A,2024-01-02T10:00Z," + Instant.now().plusSeconds(3_600) + ",2");
+    cluster.runCli("import", "undoing", revision, "--missing-columns=keep").requireOutput();
+
+    assertThat(sendJsonLines("undoing", "A", "'price': 3, 'size': 300").stderr())
+        .contains("column 'price'", "would restore it");
+    sendJsonLines("undoing", "A", "'price': 1, 'size': 250").requireOutput();
+    sendJsonLines("undoing", "B", "'price': 3, 'size': 300").requireOutput();
+  }
+
+  @Test
   void refusesATieWithAConcurrentImportIntoALiveDataset() {
     sendJsonLines("tied", "B", "'size': 1").requireOutput();
     String row = "A,2024-01-02T10:00Z," + Instant.now().plusSeconds(3_600) + ",";
@@ -419,7 +431,8 @@ class RepeatedRowsIT {
   @Test
   void importsThatWaitForALockLeaveThePermitsToOthers() {
     try (var context = IngestContext.open(cluster.getContext())) {
-      var importer = new Importer(context, BuiltInCalendars::find, _ -> Optional.empty());
+      var importer =
+          new Importer(context, _ -> true, BuiltInCalendars::find, _ -> Optional.empty());
       var waitCounter = context.node().getMetrics().getCounter("import_lock_wait_count");
       long expectedWaitCount = waitCounter.sum() + 6;
       var lease =
@@ -505,7 +518,7 @@ class RepeatedRowsIT {
     var authority =
         new ImportAuthority(new Author("admin", true, false), _ -> beforeCommit.run(), () -> {});
     try (var context = IngestContext.open(cluster.getContext())) {
-      new Importer(context, BuiltInCalendars::find, _ -> Optional.empty())
+      new Importer(context, _ -> true, BuiltInCalendars::find, _ -> Optional.empty())
           .importFiles(request, authority, new ByteArrayInputStream(text.getBytes(UTF_8)));
     }
   }

@@ -6,21 +6,34 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fenceline.client.ingest.FeedApi;
 import io.fenceline.client.ingest.FeedApi.AppendRequest;
+import io.fenceline.client.ingest.ImportApi.ImportRequest;
 import io.fenceline.client.ingest.ImportApi.SourceSpec;
+import io.fenceline.client.ingest.ReadOptions;
 import io.fenceline.cluster.catalog.CatalogClient;
+import io.fenceline.ingest.IngestContext;
+import io.fenceline.ingest.importer.ImportAuthority;
+import io.fenceline.ingest.importer.Importer;
+import io.fenceline.protocol.catalog.Author;
 import io.fenceline.protocol.catalog.CatalogCommand;
 import io.fenceline.testing.cluster.CliResult;
 import io.fenceline.testing.cluster.TestCluster;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
 import java.io.InputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -28,6 +41,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 class SourceSpecIT {
   private static final String VENDOR_FLAGS =
       "--event-time Date --event-time-shift 1h --key Ticker --known-delay 0s --null-value=-999 --timezone Asia/Tokyo";
+  private static final String PLAIN_FLAGS =
+      "--event-time Date --key Ticker --known-delay 0s --timezone UTC";
   private static final AtomicInteger FILE_COUNT = new AtomicInteger();
   @AutoClose private static TestCluster cluster;
 
@@ -74,7 +89,7 @@ class SourceSpecIT {
   }
 
   @Test
-  void readsAProducersBatchesByTheNamedOrOnlyMatchingSpecification() {
+  void readsAProducersBatchesOnlyByTheNamedSpecification() {
     requireStatus(importText("fed", formatRow(2, "1"), VENDOR_FLAGS + " --repeats records"));
     String otherFlags = "--key id --event-time day --timezone UTC --known-delay 0s";
     requireStatus(importText("fed", "id,day,x\nB,2024-01-02,2", "--spec b " + otherFlags));
@@ -86,7 +101,9 @@ class SourceSpecIT {
     IntFunction<AppendRequest> createRequest =
         sequence -> AppendRequest.of("fed", "p", token, sequence);
 
-    var _ = appendText.apply(createRequest.apply(0), formatRow(3, "-999"));
+    assertThatThrownBy(() -> appendText.apply(createRequest.apply(0), formatRow(3, "-999")))
+        .hasMessageContaining("no column 'event_time'");
+    var _ = appendText.apply(createRequest.apply(0).withSpec("default"), formatRow(3, "-999"));
     var named = appendText.apply(createRequest.apply(1).withSpec("b"), "id,day,x\nB,2024-01-03,3");
     var _ =
         appendText.apply(createRequest.apply(2), "symbol,event_time,x\nC,2024-01-04T10:00Z,-999");
@@ -101,7 +118,7 @@ class SourceSpecIT {
   }
 
   @Test
-  void asksAFeedToChooseAmongMatchingSpecificationsWithoutTheReadPermission() {
+  void feedsByASpecificationWithoutTheReadPermission() {
     requireStatus(importText("choice", formatRow(2, "1"), VENDOR_FLAGS + " --repeats records"));
     requireStatus(importText("choice", formatRow(3, "1"), VENDOR_FLAGS.replace("1h", "2h")));
     Path file = cluster.writeFile("choice.csv", formatRow(4, "4"));
@@ -111,8 +128,6 @@ class SourceSpecIT {
     var arguments =
         new ArrayList<Object>(List.of("feed", "send", "choice", file, "--config", config));
 
-    assertThat(CliResult.runCommand(InputStream.nullInputStream(), arguments).stderr())
-        .contains("[default, source-2]", "--spec NAME");
     arguments.add("--spec=source-2");
     CliResult.runCommand(InputStream.nullInputStream(), arguments).requireOutput();
 
@@ -120,7 +135,7 @@ class SourceSpecIT {
   }
 
   @Test
-  void readsAFileWithItsOwnTimeFlagsOrDefaultColumnsAsBefore() {
+  void readsAFileWithItsOwnTimeFlagsByThoseAlone() {
     requireStatus(importText("own", formatRow(2, "1"), VENDOR_FLAGS));
 
     requireStatus(
@@ -128,11 +143,9 @@ class SourceSpecIT {
             "own",
             formatRow(3, "-999"),
             "--key Ticker --event-time Date --timezone UTC --known-delay 0s"));
-    requireStatus(
-        importText(
-            "own",
-            "symbol,event_time,known_time,x\nA,2024-01-04T10:00Z,2024-01-04T10:00Z,-999",
-            ""));
+    assertThat(importText("own", formatDefaultRow(4, "-999"), "").stderr())
+        .contains("--key symbol");
+    requireStatus(importText("own", formatDefaultRow(4, "-999"), "--key symbol"));
 
     assertThat(exportRows("own"))
         .endsWith("A 2024-01-03T00:00:00Z -999", "A 2024-01-04T10:00:00Z -999");
@@ -249,6 +262,265 @@ class SourceSpecIT {
     assertThat(listFlags("earlier")).isEmpty();
   }
 
+  @Test
+  void readsDefaultColumnsWithoutFlagsIfNoStoredFlagWouldChangeTheirValues() {
+    requireStatus(importText("plain", formatRow(2, "1"), PLAIN_FLAGS));
+
+    requireStatus(importText("plain", formatDefaultRow(3, "3"), ""));
+    requireStatus(importText("plain", formatRow(4, "4"), ""));
+    requireStatus(importText("plain", formatDefaultRow(5, "5"), "--event-time-shift 1m"));
+
+    assertThat(exportRows("plain")).hasSize(4).contains("A 2024-01-03T10:00:00Z 3");
+    assertThat(importText("plain", formatDefaultRow(6, "6"), "").stderr())
+        .contains("[source-2, source-3]");
+  }
+
+  @Test
+  void storesANewTimeFlagOfASourceThatNeededNoFlags() {
+    requireStatus(importText("unflagged", formatDefaultRow(2, "2"), ""));
+    requireStatus(importText("unflagged", formatDefaultRow(3, "3"), "--key symbol"));
+    assertThat(listFlags("unflagged")).containsExactly("");
+
+    requireStatus(importText("unflagged", formatDefaultRow(4, "4"), "--event-time-shift 1m"));
+
+    assertThat(importText("unflagged", formatDefaultRow(5, "5"), "").stderr())
+        .contains("[default, source-2]");
+  }
+
+  @Test
+  void storesBothSpecificationsOfConcurrentFirstImports() {
+    for (int index = 0; index < 10; index++) {
+      String dataset = "race" + index;
+      List<String> flags = List.of(PLAIN_FLAGS, PLAIN_FLAGS.replace("UTC", "Asia/Tokyo"));
+
+      flags.stream()
+          .map(each ->
+              CompletableFuture.supplyAsync(
+                  () -> importText(dataset, formatRow(2 + flags.indexOf(each), "1"), each),
+                  Thread::startVirtualThread))
+          .toList()
+          .forEach(result -> requireStatus(result.join()));
+
+      assertThat(listFlags(dataset)).containsExactlyInAnyOrderElementsOf(flags);
+    }
+  }
+
+  @Test
+  void doesNotReviveARevertedSpecificationWithItsFile() {
+    requireStatus(importText("revived", formatRow(2, "1"), PLAIN_FLAGS));
+    String before = cluster.runCli("snapshot", "seal", "revived").requireOutput();
+    requireStatus(importText("revived", formatRow(3, "0"), "--spec default --null-value 0"));
+    String after = cluster.runCli("snapshot", "seal", "revived").requireOutput();
+    cluster.runCli("dataset", "revert", "revived", "--to", before).requireOutput();
+
+    requireStatus(importText("revived", formatRow(3, "0"), "--null-value 0"));
+
+    assertThat(listFlags("revived")).containsExactly(PLAIN_FLAGS);
+    cluster.runCli("dataset", "revert", "revived", "--to", after).requireOutput();
+    assertThat(listFlags("revived")).singleElement().asString().contains("--null-value 0");
+  }
+
+  @Test
+  void refusesAFileThatAnotherSpecificationHasRead() {
+    requireStatus(importText("misread", formatRow(2, "1"), "--spec a " + VENDOR_FLAGS));
+    requireStatus(importText("misread", formatRow(3, "1"), "--spec b " + PLAIN_FLAGS));
+    requireStatus(
+        importText("misread", formatRow(4, "1"), "--spec a " + VENDOR_FLAGS.replace("1h", "2h")));
+
+    assertThat(importText("misread", formatRow(2, "1"), "--spec b").stderr())
+        .contains("--timezone was Asia/Tokyo and is now UTC");
+    for (String flags : List.of("--spec a", "")) {
+      assertThat(requireStatus(importText("misread", formatRow(2, "1"), flags)))
+          .contains("already imported");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "by_name, --known-time-from-filename _(.*).csv",
+    "by_flag, --known-at 2024-01-02T11:00Z",
+    "by_key, --key-from-filename --known-time seen"
+  })
+  void refusesAFileAgainWithAnotherSourceOfItsKeyOrKnownTimes(String dataset, String flags) {
+    Path file =
+        cluster.writeFile(
+            dataset.replace("_", "") + "_2024-01-02.csv",
+            "symbol,event_time,seen,x\nA,2024-01-02T10:00Z,2024-02-20T10:00Z,1\n");
+    String commonFlags = " --timezone UTC --columns x --repeats revisions";
+    requireStatus(importFiles(dataset, flags + commonFlags, file));
+
+    assertThat(importFiles(dataset, "--known-time seen" + commonFlags, file).stderr())
+        .contains("already imported with other flags");
+  }
+
+  @Test
+  void readsEachFileOfAnImportAsItWouldBeReadAlone() {
+    Path first = cluster.writeFile("mixed-1.csv", formatDefaultRow(2, "1"));
+    requireStatus(importFiles("mixed", "--event-time-shift 1m", first));
+    Path export = cluster.writeFile("mixed-export.csv", exportText("mixed"));
+    Path second = cluster.writeFile("mixed-2.csv", formatDefaultRow(3, "1"));
+
+    requireStatus(importFiles("mixed", "", first, export));
+
+    assertThat(importFiles("mixed", "", second, export).stderr())
+        .contains("Import them separately");
+    assertThat(exportRows("mixed")).containsExactly("A 2024-01-02T10:01:00Z 1");
+  }
+
+  @Test
+  void asksWhetherAFileIsAnExportIfTheSourceHasThatLayoutAndAShift() {
+    String format =
+        "symbol,event_time,known_time,record_id,deleted,x\nA,2024-01-0%dT10:00Z,2024-01-0%1$dT12:00Z,1,false,1";
+    requireStatus(importText("alike", format.formatted(2), "--event-time-shift 1m"));
+    assertThat(importText("alike", format.formatted(3), "").stderr())
+        .contains("--spec NAME", "--key symbol");
+
+    requireStatus(importText("alike", format.formatted(3), "--spec default"));
+    requireStatus(importText("alike", exportText("alike"), "--key symbol"));
+
+    assertThat(exportRows("alike"))
+        .containsExactly("A 2024-01-02T10:01:00Z 1", "A 2024-01-03T10:01:00Z 1");
+  }
+
+  @Test
+  void readsACorrectionWithAColumnOfKnownTimesByTheOtherFlags() {
+    String flags = "--event-time-shift 1m --null-value=-999 --known-delay 0s";
+    requireStatus(importText("dated", "symbol,event_time,x\nA,2024-01-02T10:00Z,1", flags));
+
+    requireStatus(importText("dated", formatDefaultRow(2, "-999"), "--repeats revisions"));
+
+    assertThat(exportRows("dated"))
+        .containsExactly("A 2024-01-02T10:01:00Z 1", "A 2024-01-02T10:01:00Z ");
+  }
+
+  @Test
+  void refusesAnAbsentColumnThatMayHaveANewName() {
+    String format =
+        "symbol,event_time,known_time,id,%s,x\nA,2024-01-02T10:00Z,2024-01-0%dT12:00Z,1,%s,1";
+    requireStatus(
+        importText("renamed", format.formatted("gone", 2, false), "--record-id id --deleted gone"));
+
+    assertThat(importText("renamed", format.formatted("void", 3, true), "").stderr())
+        .contains("no column 'gone'", "--deleted");
+    requireStatus(importText("renamed", format.formatted("void", 3, true), "--deleted void"));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          utf  | --encoding windows-1252 | symbol,event_time,x/A,@,1 | symbol,event_time,x/\u00e8,@,1 | --encoding UTF-8
+          dot  | --decimal-comma --thousands-separator . | symbol;event_time;x/A;@;1 | symbol,event_time,x/A,@,"1,5" | --decimal-comma
+          grp  | --thousands-separator , | symbol,event_time,x/A,@,1 | symbol;event_time;x/A;@;1,500 | --thousands-separator ,
+          bare | --column-names symbol,event_time,x --header-rows 1 | a,b,c/A,@,1 | A,@,1 | --header-rows 0
+          swap | --column-names symbol,event_time,x --header-rows 1 | a,b,c/A,@,1 | c,b,a/1,@,A | --column-names x,event_time,symbol --header-rows 1 --known-delay 0s
+          """)
+  void acceptsAFileThatContradictsAStoredFlagWithTheRemedy(
+      String dataset, String flags, String first, String second, String remedy) {
+    String text = second.replace("/", "\n").replace("@", "2024-01-03T10:00Z");
+    requireStatus(
+        importText(
+            dataset,
+            first.replace("/", "\n").replace("@", "2024-01-02T10:00Z"),
+            flags + " --known-delay 0s --repeats records"));
+    Path file = cluster.writeFile(dataset + ".csv", text);
+
+    for (CliResult refusal :
+        List.of(
+            importFiles(dataset, "", file),
+            cluster.runCli("feed", "send", dataset, file, "--spec=default"))) {
+      assertThat(refusal.exitCode()).isEqualTo(2);
+      assertThat(refusal.stderr()).contains(remedy.split(" ", 2)[0]);
+    }
+    assertThat(requireStatus(importFiles(dataset, remedy, file))).contains("Imported 1 rows");
+  }
+
+  @Test
+  void acceptsAReplacedHeaderThatNamesEachFilesSeries() {
+    String flags =
+        "--key-from-filename --column-names event_time,x --header-rows 1 --known-delay 0s";
+    String format = "DATE,%s\n2024-01-02T10:00Z,1\n";
+    requireStatus(
+        importFiles("fred", flags, cluster.writeFile("GDP.csv", format.formatted("GDP"))));
+
+    requireStatus(importFiles("fred", "", cluster.writeFile("CPI.csv", format.formatted("CPI"))));
+
+    assertThat(exportRows("fred")).hasSize(2);
+  }
+
+  @Test
+  void feedsByTheRepeatsOfTheSpecification() {
+    requireStatus(importText("ticks", formatDefaultRow(2, "1"), "--repeats revisions"));
+    requireStatus(
+        importText("ticks", formatRow(3, "1"), "--spec t --repeats records " + PLAIN_FLAGS));
+    Path file = cluster.writeFile("ticks.csv", formatRow(4, "10") + "A,2024-01-04,20\n");
+
+    cluster.runCli("feed", "send", "ticks", file, "--spec=t").requireOutput();
+
+    String frontier = cluster.getClient().getDataset("ticks").frontier().toString();
+    assertThat(cluster.runCli("dataset", "read", "ticks", "--as-of", frontier).requireOutput())
+        .contains(",10", ",20");
+  }
+
+  @Test
+  void refusesAKeyThatAFeedTookFromTheDirectoryOfAnotherSeries(@TempDir Path directory)
+      throws IOException {
+    List<Path> files = new ArrayList<>();
+    for (String symbol : List.of("ACME", "BOLT")) {
+      Path file = Files.createDirectory(directory.resolve(symbol)).resolve("adj.csv");
+      files.add(Files.writeString(file, "event_time,x\n2024-01-02T10:00Z," + files.size()));
+    }
+    Function<Path, CliResult> sendFile =
+        file ->
+            cluster.runCli(
+                "feed", "send", "adj", file, "--key-from-filename", "--repeats=revisions");
+    requireStatus(sendFile.apply(files.getFirst()));
+    requireStatus(sendFile.apply(files.getFirst()));
+
+    assertThat(sendFile.apply(files.getLast()).stderr()).contains("in the directory 'ACME'");
+    assertThat(importFiles("adj", "--key-from-filename --known-delay 0s", files.getLast()).stderr())
+        .contains("in the directory 'ACME'");
+  }
+
+  @Test
+  void skipsAFileOfAnotherLayoutWithoutChangingTheNamedSpecification() {
+    requireStatus(importText("kept", formatDefaultRow(2, "1"), ""));
+    requireStatus(importText("kept", formatRow(3, "1"), "--spec b " + PLAIN_FLAGS));
+
+    var _ = importText("kept", formatDefaultRow(2, "1"), "--spec b");
+
+    assertThat(listFlags("kept")).containsExactly("", PLAIN_FLAGS);
+  }
+
+  @Test
+  void storesSpecificationsButChangesNoTypeBeforeTheUpgrade() throws IOException {
+    var authority = new ImportAuthority(new Author("admin", true, false), _ -> {}, () -> {});
+    var request = ImportRequest.of("mixed_releases").withBundle(false);
+    try (var context = IngestContext.open(cluster.getContext())) {
+      var importer =
+          new Importer(context, _ -> false, _ -> Optional.empty(), _ -> Optional.empty());
+      var shifted = request.withOptions(ReadOptions.fromJson("{\"event_time_shift\": \"1m\"}"));
+      var typed = request.withOptions(ReadOptions.fromJson("{\"types\": {\"x\": \"string\"}}"));
+
+      importer.importFiles(shifted, authority, openText(formatDefaultRow(2, "0")));
+
+      assertThatThrownBy(
+              () -> importer.importFiles(typed, authority, openText(formatDefaultRow(3, "a"))))
+          .hasMessageContaining("cluster upgrade");
+      assertThat(context.catalog().streamImportedFiles("mixed_releases"))
+          .extracting(file -> file.details().importId())
+          .containsOnlyNulls();
+    }
+    requireStatus(importText("mixed_releases", formatDefaultRow(3, "a"), "--type x=string"));
+    assertThat(exportRows("mixed_releases"))
+        .containsExactly("A 2024-01-02T10:01:00Z 0", "A 2024-01-03T10:01:00Z a");
+  }
+
+  private static InputStream openText(String text) {
+    return new ByteArrayInputStream(text.getBytes(UTF_8));
+  }
+
   private static void deleteSpecs(String dataset) {
     new CatalogClient(cluster.getContext())
         .call(new CatalogCommand.DeleteEntry("source-specs", dataset));
@@ -277,16 +549,24 @@ class SourceSpecIT {
     return "Ticker,Date,x\nA,2024-01-0%d,%s\n".formatted(day, value);
   }
 
+  private static String formatDefaultRow(int day, String value) {
+    return "symbol,event_time,known_time,x\nA,2024-01-0%dT10:00Z,2024-01-0%1$dT12:00Z,%2$s\n"
+        .formatted(day, value);
+  }
+
   private static String requireStatus(CliResult result) {
     result.requireOutput();
     return result.stderr();
   }
 
   private static CliResult importText(String dataset, String text, String flags) {
-    List<Object> arguments =
-        new ArrayList<>(
-            List.of(
-                "import", dataset, cluster.writeFile(FILE_COUNT.incrementAndGet() + ".csv", text)));
+    return importFiles(
+        dataset, flags, cluster.writeFile(FILE_COUNT.incrementAndGet() + ".csv", text));
+  }
+
+  private static CliResult importFiles(String dataset, String flags, Path... files) {
+    List<Object> arguments = new ArrayList<>(List.of("import", dataset));
+    arguments.addAll(List.of(files));
     arguments.addAll(flags.isEmpty() ? List.of() : List.of(flags.split(" ", -1)));
     return cluster.runCli(arguments.toArray());
   }

@@ -1,0 +1,93 @@
+package io.fenceline.ingest.feed;
+
+import io.fenceline.client.ingest.ImportApi.Repeats;
+import io.fenceline.client.ingest.ImportApi.SourceSpec;
+import io.fenceline.client.ingest.InputFormat;
+import io.fenceline.client.ingest.ReadOptions;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
+import io.fenceline.core.Records;
+import io.fenceline.ingest.mapping.ColumnMapping;
+import io.fenceline.ingest.mapping.SpecPremises;
+import io.fenceline.ingest.table.SourceFile;
+import io.fenceline.ingest.table.TableReader;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How a feed or a Kafka source reads its rows: by the specification that it names, or else by its
+ * own flags alone.
+ */
+public record FeedSpec(ReadOptions options, @Nullable SourceSpec source) {
+  /** {@code listSpecs} is called only if {@code name} is not null. */
+  public static FeedSpec resolve(
+      @Nullable String name, ReadOptions given, Supplier<List<SourceSpec>> listSpecs) {
+    if (name == null) {
+      return new FeedSpec(given, null);
+    }
+    if (!withFormat(given, null).equals(ReadOptions.createDefault())) {
+      throw createError(
+          "--spec cannot be combined with flags that describe the rows; `dataset specs` prints its flags");
+    }
+    List<SourceSpec> specs = listSpecs.get();
+    return specs.stream()
+        .filter(spec -> spec.name().equals(name))
+        .findFirst()
+        .map(spec ->
+            new FeedSpec(withFormat(spec.options().withoutFileTime(), given.format()), spec))
+        .orElseThrow(() ->
+            createError(
+                "The dataset has no specification '%.80s', only %s"
+                    .formatted(name, specs.stream().map(SourceSpec::name).toList())));
+  }
+
+  /** Returns {@code given}, or else the specification's {@code --repeats}. */
+  public @Nullable Repeats selectRepeats(@Nullable Repeats given) {
+    return given != null || source == null ? given : source.repeats();
+  }
+
+  /**
+   * Refuses rows without record ids if their producer was opened with another {@code --repeats}.
+   */
+  public void checkRepeats(Supplier<@Nullable Repeats> findProducerRepeats) {
+    if (source != null
+        && source.repeats() != null
+        && source.repeats() != findProducerRepeats.get()) {
+      throw createError(
+          "The specification '%s' has --repeats %s, but the producer has another rule. Open it with this spec, and without repeats"
+              .formatted(source.name(), source.repeats().name().toLowerCase(Locale.ROOT)));
+    }
+  }
+
+  /** Refuses a file that contradicts what a stored flag assumes. */
+  public void checkFile(SourceFile file) {
+    if (source == null || !SpecPremises.hasPremises(options)) {
+      return;
+    }
+    var premises = new SpecPremises(options, ReadOptions.createDefault(), source.layout());
+    try {
+      premises.checkEncoding(file);
+      try (TableReader table = TableReader.open(file, options.withoutFooter())) {
+        if (table.findDelimiter().isPresent()) {
+          premises.checkLayout(table, ColumnMapping.resolve(table, options));
+        }
+      }
+    } catch (FencelineException e) {
+      throw new FencelineException(
+          e.getErrorCode(),
+          "%s. A feed takes flags only instead of --spec, so repeat the others: %s"
+              .formatted(e.getMessage(), source.flags()),
+          e);
+    }
+  }
+
+  private static ReadOptions withFormat(ReadOptions options, @Nullable InputFormat format) {
+    return Records.replaceComponent(options, "format", format);
+  }
+
+  private static FencelineException createError(String message) {
+    return new FencelineException(ErrorCode.INVALID_ARGUMENT, message);
+  }
+}

@@ -1,0 +1,179 @@
+package io.fenceline.ingest.mapping;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.fenceline.client.ingest.ImportApi.SourceLayout;
+import io.fenceline.client.ingest.ReadOptions;
+import io.fenceline.core.ContentHash;
+import io.fenceline.ingest.table.ColumnNames;
+import io.fenceline.ingest.table.SourceChunk;
+import io.fenceline.ingest.table.SourceColumn;
+import io.fenceline.ingest.table.SourceFile;
+import io.fenceline.ingest.table.TableReader;
+import java.util.List;
+import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Refuses a file that contradicts what a stored flag assumes. A flag that the request gives itself
+ * is not checked.
+ *
+ * @param options those that read the file
+ * @param given those among them that the request gives
+ * @param layout that of the specification's own file, if it was recorded
+ */
+public record SpecPremises(ReadOptions options, ReadOptions given, @Nullable SourceLayout layout) {
+  private static final int MAX_NAME_COUNT = 256;
+  private static final int MAX_NAME_LENGTH = 64;
+
+  /** Describes a file that {@code options} can read. */
+  public static SourceLayout describeFile(SourceFile file, ReadOptions options) {
+    try (TableReader table = TableReader.open(file, options.withoutFooter())) {
+      ColumnMapping mapping = ColumnMapping.resolve(table, options);
+      return new SourceLayout(
+          mapping.hasExportLayout(),
+          table.findDelimiter().orElse(null),
+          normalizeNames(table.listReplacedNames()),
+          mapping.fileKey() == null ? null : ColumnNames.normalizeName(mapping.fileKey()),
+          normalizeNames(mapping.listIgnoredNames()));
+    }
+  }
+
+  /** Tells whether {@code --columns} left out the column {@code name} of the file of a layout. */
+  public static boolean isIgnored(@Nullable SourceLayout layout, String name) {
+    return layout != null && layout.ignoredColumns().containsAll(normalizeNames(List.of(name)));
+  }
+
+  /** Tells whether two layouts accept the same files. */
+  public static boolean isSameLayout(@Nullable SourceLayout stored, SourceLayout layout) {
+    return stored != null
+        && stored.isExport() == layout.isExport()
+        && Objects.equals(stored.delimiter(), layout.delimiter())
+        && stored.replacedHeader().equals(layout.replacedHeader());
+  }
+
+  /** Tells whether a file can contradict {@code options} at all. */
+  public static boolean hasPremises(ReadOptions options) {
+    return options.encoding() != null
+        || options.decimalComma()
+        || options.thousandsSeparator() != null
+        || !options.columnNames().isEmpty();
+  }
+
+  /** Must precede reading the header, which a wrong encoding can garble. */
+  public void checkEncoding(SourceFile file) {
+    if (given.encoding() == null
+        && !options.getCharset().equals(UTF_8)
+        && TableReader.isText(file, options)
+        && file.hasMultibyteUtf8()) {
+      throw file.createError(
+          "the file is valid UTF-8 with multibyte characters, which the stored --encoding %s would garble. Pass --encoding UTF-8"
+              .formatted(options.encoding()));
+    }
+  }
+
+  /** It may read rows of {@code table}. */
+  public void checkLayout(TableReader table, ColumnMapping mapping) {
+    table
+        .findDelimiter()
+        .ifPresent(delimiter -> {
+          checkHeader(table, mapping);
+          if (layout == null || !delimiter.equals(layout.delimiter())) {
+            checkSeparators(table, mapping, delimiter);
+          }
+        });
+  }
+
+  private void checkHeader(TableReader table, ColumnMapping mapping) {
+    List<String> names = normalizeNames(table.listReplacedNames());
+    if (layout == null || layout.replacedHeader().isEmpty() || given.headerRows() != null) {
+      return;
+    }
+    List<String> expectedNames = layout.replacedHeader();
+    boolean isEqual =
+        names.size() == expectedNames.size()
+            && IntStream.range(0, names.size())
+                .allMatch(index -> isSameName(expectedNames.get(index), names.get(index), mapping));
+    if (!isEqual && table.readChunk(mapping.listSelectedIndexes()) != null) {
+      throw table
+          .getFile()
+          .createError(
+              "its header is %.600s, but the stored --column-names replaced %.600s. Name the columns in their new order with --column-names"
+                  .formatted(names, expectedNames));
+    }
+  }
+
+  /** A file of one series can have its key in a name, as in {@code GDP} or {@code AAPL.Close}. */
+  private boolean isSameName(String expectedName, String name, ColumnMapping mapping) {
+    String expectedKey = layout == null ? null : layout.fileKey();
+    String key = mapping.fileKey();
+    return name.equals(expectedName)
+        || (expectedKey != null
+            && key != null
+            && name.equalsIgnoreCase(
+                expectedName.replaceFirst(
+                    "(?i)" + Pattern.quote(expectedKey),
+                    Matcher.quoteReplacement(ColumnNames.normalizeName(key)))));
+  }
+
+  /** A writer that changes its locale changes both its delimiter and its separators. */
+  private void checkSeparators(TableReader table, ColumnMapping mapping, String delimiter) {
+    boolean isGiven = given.decimalComma() || given.thousandsSeparator() != null;
+    String expectedDelimiter = layout == null ? null : layout.delimiter();
+    if (!isGiven
+        && delimiter.equals(",")
+        && options.decimalComma()
+        && (layout != null || !hasCommaInValues(table, mapping))) {
+      throw table
+          .getFile()
+          .createError(
+              "its delimiter is a comma, which the stored --decimal-comma takes for the decimal separator. If its numbers still have decimal commas, pass --decimal-comma");
+    }
+    if (!isGiven
+        && delimiter.equals(";")
+        && expectedDelimiter != null
+        && ",".equals(options.thousandsSeparator())) {
+      throw table
+          .getFile()
+          .createError(
+              "its delimiter has become a semicolon, so a comma in a number can be a decimal separator. If it still groups digits, pass --thousands-separator ,");
+    }
+  }
+
+  /** Without a layout, only a quoted comma shows that the source has always used this delimiter. */
+  private boolean hasCommaInValues(TableReader table, ColumnMapping mapping) {
+    SourceChunk chunk = table.readChunk(mapping.listSelectedIndexes());
+    return chunk == null
+        || !".".equals(options.thousandsSeparator())
+        || mapping.valueIndexes().stream()
+            .map(chunk.decoder()::apply)
+            .anyMatch(column -> hasDecimalComma(column, chunk.rowCount()));
+  }
+
+  private static boolean hasDecimalComma(SourceColumn column, int rowCount) {
+    return IntStream.range(0, rowCount)
+        .mapToObj(column::getText)
+        .filter(Objects::nonNull)
+        .anyMatch(text -> text.matches("[+-]?[\\d.]++,\\d++"));
+  }
+
+  /** Bounds the size of a layout. A hash stands for what exceeds a limit. */
+  private static List<String> normalizeNames(List<String> names) {
+    List<String> normalized = names.stream().map(ColumnNames::normalizeName).toList();
+    return Stream.concat(
+            normalized.stream()
+                .limit(MAX_NAME_COUNT)
+                .map(name ->
+                    name.length() > MAX_NAME_LENGTH ? ContentHash.of(name).toString() : name),
+            normalized.size() > MAX_NAME_COUNT
+                ? Stream.of(
+                    ContentHash.of(normalized.subList(MAX_NAME_COUNT, names.size()).toString())
+                        .toString())
+                : Stream.empty())
+        .toList();
+  }
+}

@@ -1,0 +1,8 @@
+# A correction ignored the stored specification
+
+- **Found by:** a tester, a model.
+- **Symptom:** With `--known-at` or a column `known_time`, a correction lost the stored `--event-time-shift` and `--null-value`, and replaced the previous bar.
+- **Cause:** A specification matched only if the file had its source of known times. Without a match, the file was read without flags.
+- **Fix:** `SpecMatcher` drops only the flags for known times, and the reading without flags is no longer a fallback.
+- **Test:** `SourceSpecIT.readsACorrectionWithAColumnOfKnownTimesByTheOtherFlags`, and `SecondDeliveryIT`.
+- **Cost:** None.
