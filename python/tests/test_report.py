@@ -28,7 +28,8 @@ def scored_run(cluster):
 
 
 def test_report_trades_a_window_after_its_signal(scored_run):
-    report = scored_run.plot_report("score", "ret", cost=0.001, quantile_count=3)
+    with pytest.warns(UserWarning, match="1 positions, the first of key 'C' .* have no return"):
+        report = scored_run.plot_report("score", "ret", cost=0.001, quantile_count=3)
 
     assert report.windows["turnover"].tolist() == [0, 0, 1, 2]
     assert report.windows["rank_ic"].dropna().tolist() == [1, -1]
@@ -58,6 +59,19 @@ def test_report_trades_no_signal_before_its_as_of_time(cluster, scored_run):
     assert run.plot_report("score", "ret").windows["turnover"].tolist()[:5] == [0, 0, 0, 1, 0]
     with pytest.warns(UserWarning, match="lag=2 trades"):
         run.plot_report("score", "ret", lag=2)
+
+
+def test_report_refuses_a_filter_that_hides_the_return_of_a_held_key(client, scored_run):
+    filtered = client.run_flow(FLOW + "\nfilter coalesce(ret, 0) > -0.01")
+    masked = client.run_flow(FLOW.replace("last(scored.score)", "if(last(scored.ret) > -0.01, last(scored.score), null)"))
+
+    with pytest.raises(fenceline.InvalidRequestError, match=r"key 'A' .* if\(CONDITION, score"):
+        filtered.plot_report("score", "ret")
+    with pytest.raises(fenceline.InvalidRequestError, match="filter"):
+        fenceline.summarize_runs([filtered], "score", "ret")
+    with pytest.warns(UserWarning, match="key 'C'"):
+        report = masked.plot_report("score", "ret", cost=0)
+    assert report.windows["net_profit"].iloc[2] == pytest.approx(0.03)
 
 
 def test_summary_has_the_params_and_statistics_of_each_run(client, scored_run):

@@ -56,25 +56,57 @@ def test_labels_and_features_each_have_their_own_delay_and_range(client, feature
     slow = client.run_flow(HEADER + "delay 3d\noutput feature = x", start="2024-01-01")
 
     late_labels = client.get_training_set(
-        features, (slow, "feature"), 1, date(2024, 1, 9), columns=["feature"]
+        features, (slow, "feature"), 2, date(2024, 1, 9), columns=["feature"]
     )
-    late_features = client.get_training_set(slow, (features.run_id, "target"), 1, "2024-01-07")
+    late_features = client.get_training_set(slow, (features.run_id, "target"), 4, "2024-01-07")
 
-    assert list_pairs(late_labels) == [(2, 3), (102, 103), (5, 6), (105, 106)]
-    assert list_pairs(late_features) == [(2, -3), (102, -103)]
+    assert list_pairs(late_labels) == [(3, 5), (103, 105)]
+    assert list_pairs(late_features) == [(2, -6), (102, -106)]
 
 
 @pytest.mark.parametrize(
     ("horizon", "as_of", "expected"),
-    [(0, "2024-01-09", "positive"), (3, "2024-01-03", "No row"), (1, "2024-01-09T00:00", "offset")],
+    [(0, "2024-01-09", "positive"), (3, "2024-01-03", "No row"), (2, "2024-01-09T00:00", "offset")],
 )
 def test_refuses_an_invalid_request(client, features, horizon, as_of, expected):
     with pytest.raises(fenceline.InvalidRequestError, match=expected):
         client.get_training_set(features, "target", horizon, as_of)
 
 
+@pytest.mark.parametrize(
+    ("feature_timing", "label_timing", "min_horizon"),
+    [("delay 0s", "", 1), ("delay 1h", "", 2), ("delay 3d", "", 4), ("", "window 3d", 2)],
+)
+def test_no_label_begins_before_its_features_were_known(
+    client, features, feature_timing, label_timing, min_horizon
+):
+    early = client.run_flow(f"{HEADER}{feature_timing}\noutput feature = x")
+    labels = client.run_flow(f"{HEADER}{label_timing}\noutput target = x"), "target"
+
+    rows = client.get_training_set(early, labels, min_horizon, "2024-01-19").to_pandas()
+
+    label_starts = rows["label_window_end"] - timedelta(3 if label_timing else 1)
+    assert (label_starts >= rows["as_of"]).all()
+    for horizon in range(1, min_horizon):
+        with pytest.raises(fenceline.InvalidRequestError, match=f"horizon={min_horizon} or more"):
+            client.get_training_set(early, labels, horizon, "2024-01-19")
+
+
+def test_refuses_labels_that_a_filter_selects(client, features):
+    flow = "flow filtered_labels\n" + HEADER + "output feature = x\noutput target = -x\nfilter x < 106"
+    filtered = client.run_flow(flow)
+
+    for source in (filtered, "filtered_labels@1", "filtered_labels@latest"):
+        with pytest.raises(fenceline.InvalidRequestError, match="without a filter"):
+            client.get_training_set(source, "target", 1, "2024-01-08")
+    training_set = client.get_training_set(
+        filtered, (features, "target"), 1, "2024-01-08", columns=["feature"]
+    )
+    assert (105, -106) in list_pairs(training_set)
+
+
 def test_receipt_gives_the_known_time_and_refuses_an_earlier_one(client, features):
-    receipt = client.get_training_set(features, "target", 1, "2024-01-06T12:00+02:00").receipt
+    receipt = client.get_training_set(features, "target", 2, "2024-01-06T12:00+02:00").receipt
     receipt = fenceline.TrainingReceipt.from_json(receipt.to_json())
     file = MODELS / "linear.onnx"
 
@@ -96,12 +128,12 @@ def test_walk_forward_scores_each_window_with_the_labels_known_then(client, feat
         return lightgbm.train({"verbose": -1, "num_threads": 1}, data, 1)
 
     times = ["2024-01-10T01:00Z", "2024-01-04"]
-    client.train_walk_forward("walk", fit_mean, features, "target", 1, times, lookback=timedelta(4))
+    client.train_walk_forward("walk", fit_mean, features, "target", 2, times, lookback=timedelta(4))
     client.seal_snapshot("walk", frontier="2024-01-20")
 
     flow = HEADER + "input walk\ndelay 1h\noutput y = predict(walk, [x])"
     scores = client.run_flow(flow).select_rows(keys=["A"]).to_pandas()
-    first, second = np.mean([-2, -102, -3, -103]), np.mean([-8, -9, -109, -10, -110])
+    first, second = np.mean([-3, -103]), np.mean([-9, -10, -110])
     assert list(scores["window_end"].dt.day) == list(range(5, 13))
     assert list(scores["y"]) == pytest.approx([first] * 5 + [second] * 3)
 

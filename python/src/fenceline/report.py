@@ -1,6 +1,7 @@
 """Evaluates a signal against the returns that followed it. Needs pandas, and Matplotlib to plot."""
 
 import warnings
+from collections.abc import Callable
 from dataclasses import dataclass
 from typing import TYPE_CHECKING
 
@@ -28,25 +29,27 @@ def create_report(
     lag: int | None,
     cost: float,
     quantile_count: int,
+    has_filter: Callable[[], bool],
 ) -> SignalReport:
     if quantile_count < 1:
         raise InvalidRequestError(
             "INVALID_ARGUMENT", f"quantile_count={quantile_count} must be at least 1"
         )
-    windows, ranks, realized = trade_signal(rows, signal, returns, lag=lag, cost=cost)
+    windows, ranks, realized = trade_signal(rows, signal, returns, lag=lag, cost=cost, has_filter=has_filter)
     quantiles = ((ranks - 0.5) * quantile_count).floordiv(ranks.count(axis=1), axis=0) + 1
     quantile_returns = _average_by_quantile(realized, quantiles, quantile_count)
     return SignalReport(windows, quantile_returns, _plot_report(signal, windows, quantile_returns))
 
 
 def trade_signal(
-    rows: "pd.DataFrame", signal: str, returns: str, *, lag: int | None, cost: float
+    rows: "pd.DataFrame", signal: str, returns: str, *, lag: int | None, cost: float, has_filter: Callable[[], bool]
 ) -> tuple["pd.DataFrame", "pd.DataFrame", "pd.DataFrame"]:
     """Return each window's statistics, and by window and key, the held ranks and the returns."""
     _check_arguments(rows, [signal, returns], lag)
     table = rows.pivot(index="window_end", columns="key", values=[signal, returns])
     signals, realized = _delay_signals(table[signal], rows, lag), table[returns]
     ranks = signals.rank(axis=1)
+    _check_returns(rows, signals.notna() & realized.isna(), signal, has_filter)
     # The positions must not depend on which keys will have a return.
     centered = ranks.sub(ranks.mean(axis=1), axis=0)
     positions = centered.div(centered.abs().sum(axis=1), axis=0).fillna(0)
@@ -58,6 +61,35 @@ def trade_signal(
     windows["net_profit"] = net_profit
     windows["cumulative_profit"] = net_profit.cumsum()
     return windows, ranks, realized
+
+
+def _check_returns(
+    rows: "pd.DataFrame", is_missing: "pd.DataFrame", signal: str, has_filter: Callable[[], bool]
+) -> None:
+    """`is_missing` tells by window and key whether a held signal has no return."""
+    if not is_missing.any(axis=None):
+        return
+    row_counts = rows.assign(count=1).pivot(index="window_end", columns="key", values="count")
+    is_omitted = is_missing & row_counts.isna()
+    if is_omitted.any(axis=None) and has_filter():
+        raise InvalidRequestError(
+            "INVALID_ARGUMENT",
+            f"{_describe_positions(is_omitted)} have no row in the window in which they are held."
+            " The flow's filter can remove a key because of its return, and so hide a loss."
+            f" Remove the filter, and publish the signal as if(CONDITION, {signal}, null)",
+        )
+    warnings.warn(
+        f"{_describe_positions(is_missing)} have no return in the window in which they are held."
+        " The profit counts it as 0, and the rank IC and the quantiles omit it. Publish a return"
+        " for each held key, also across a halt and at a delisting",
+        stacklevel=5,
+    )
+
+
+def _describe_positions(is_selected: "pd.DataFrame") -> str:
+    window_end = is_selected.any(axis=1).idxmax()
+    key = is_selected.loc[window_end].idxmax()
+    return f"{is_selected.sum().sum()} positions, the first of key {key!r} at {window_end},"
 
 
 def _delay_signals(

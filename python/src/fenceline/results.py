@@ -1,5 +1,6 @@
 """Reads published windows and stored records."""
 
+import re
 from collections.abc import Iterator, Sequence
 from datetime import timedelta
 from typing import TYPE_CHECKING
@@ -159,12 +160,26 @@ class Results(Rows):
         the fraction of traded value that is lost.
         """
         return create_report(
-            self.to_pandas(), signal, returns, lag=lag, cost=cost, quantile_count=quantile_count
+            self.to_pandas(), signal, returns, lag=lag, cost=cost, quantile_count=quantile_count, has_filter=lambda: has_filter(self)
         )
 
     def _fetch_report(self, name: str, query: Json) -> Json:
         path = build_path("results", self._source, name)
         return self._transport.fetch_json(Request(path, query, None, _COMPUTE_TIMEOUT_SECONDS))
+
+
+def has_filter(results: Results) -> bool:
+    """Tell whether the flow of `results` has a `filter` statement."""
+    transport, run_id = results._transport, results.source
+    if "@" in run_id:
+        query = {"flow": results.source, "limit": 1}
+        runs = transport.fetch_json(Request(build_path("runs"), query))["runs"]
+        if not runs:
+            return False
+        run_id = runs[0]["run_id"]
+    files = transport.fetch_json(Request(build_path("runs", run_id, "flow")))["flow"]
+    texts = [files["text"], *(files.get("includes") or {}).values()]
+    return any(re.search(r"(?m)^\s*filter\b", text) for text in texts)
 
 
 def _select_cells(keys: Sequence[str] | None, columns: Sequence[str] | None) -> Json:

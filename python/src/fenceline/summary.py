@@ -3,10 +3,11 @@
 import math
 from collections.abc import Iterable, Mapping
 from datetime import timedelta
+from functools import partial
 from typing import TYPE_CHECKING
 
 from fenceline.report import correlate_ranks, trade_signal
-from fenceline.results import Results
+from fenceline.results import Results, has_filter
 from fenceline.run import Run
 
 if TYPE_CHECKING:
@@ -38,7 +39,7 @@ def summarize_runs(
     params, statistics = {}, {}
     for run in runs:
         rows = run.select_rows(columns=[signal, returns]).to_pandas()
-        windows, _, _ = trade_signal(rows, signal, returns, lag=lag, cost=cost)
+        windows, _, _ = trade_signal(rows, signal, returns, lag=lag, cost=cost, has_filter=partial(has_filter, run))
         signals = _pivot_output(rows, signal)
         params[run.run_id] = run.status.params
         statistics[run.run_id] = _summarize_windows(windows) | {

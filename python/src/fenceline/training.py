@@ -12,7 +12,7 @@ import pyarrow.compute as pc
 from fenceline.encoding import Time, list_names
 from fenceline.errors import InvalidRequestError
 from fenceline.frames import Rows
-from fenceline.results import Results
+from fenceline.results import Results, has_filter
 
 if TYPE_CHECKING:
     import pandas as pd
@@ -93,12 +93,12 @@ class LabeledRows:
                 f" and none of the names {_LABEL_COLUMNS}"
             )
         label_rows = label_results.select_rows(columns=[label_name], start=start, end=end)
+        # The rows alone would omit a window that has none.
+        window_ends = sorted(parse_time(window_end) for window_end in label_results.get_hashes())
+        last_index = bisect.bisect_right(window_ends, parse_time(end))
+        label_ends = _find_label_ends(rows, window_ends[:last_index], horizon)
         self._table = _join_labels(
-            rows.select(_ROW_COLUMNS + names),
-            label_rows.to_arrow(),
-            # The rows alone would omit a window that has none.
-            sorted(parse_time(window_end) for window_end in label_results.get_hashes()),
-            horizon,
+            rows.select(_ROW_COLUMNS + names), label_ends, label_rows.to_arrow(), label_results
         )
         self._receipt_fields: dict[str, Any] = {
             "features": features.source,
@@ -162,27 +162,54 @@ def format_time(nanos: int) -> str:
     return str(text).replace(".000000000", "")
 
 
-def _join_labels(
-    features: pa.Table, labels: pa.Table, label_window_ends: list[int], horizon: int
-) -> pa.Table:
-    feature_ends = features["window_end"].cast(_TIME_TYPE)
-    distinct_ends = pc.unique(feature_ends)
+def _find_label_ends(features: pa.Table, label_window_ends: list[int], horizon: int) -> pa.Array:
+    """Return the end of each row's label window. Refuse one that begins before the row's as_of."""
+    times = features.group_by("window_end").aggregate([("as_of", "max")])
+    window_ends, as_of_times = (
+        times[name].cast(_TIME_TYPE).cast(pa.int64()).to_pylist()
+        for name in ("window_end", "as_of_max")
+    )
     label_ends: list[int | None] = []
-    for window_end in distinct_ends.cast(pa.int64()).to_pylist():
-        index = bisect.bisect_right(label_window_ends, window_end) + horizon - 1
+    min_horizon = 1
+    for window_end, as_of in zip(window_ends, as_of_times, strict=True):
+        next_index = bisect.bisect_right(label_window_ends, window_end)
+        index = next_index + horizon - 1
         # Before the labels' first window, it is unknown how many windows lie in between.
-        is_covered = index < len(label_window_ends) and label_window_ends[0] <= window_end
+        is_covered = next_index > 0 and index < len(label_window_ends)
         label_ends.append(label_window_ends[index] if is_covered else None)
-    row_label_ends = pa.array(label_ends, _TIME_TYPE).take(pc.index_in(feature_ends, distinct_ends))
+        if is_covered:
+            min_index = bisect.bisect_left(label_window_ends, as_of) + 1
+            min_horizon = max(min_horizon, min_index - next_index + 1)
+    if horizon < min_horizon:
+        raise _create_error(
+            f"With horizon={horizon}, a label's window begins before its features were known, so"
+            f" the features can contain a part of the label. Pass horizon={min_horizon} or more"
+        )
+    indices = pc.index_in(features["window_end"], times["window_end"].combine_chunks())
+    return pa.array(label_ends, _TIME_TYPE).take(indices)
+
+
+def _join_labels(
+    features: pa.Table, label_ends: pa.Array, labels: pa.Table, label_results: Results
+) -> pa.Table:
     # Joining only the row numbers spares copies of the features.
     row_numbers = pc.cumulative_sum(pa.repeat(1, features.num_rows), start=-1)
-    rows = pa.table(
-        {"row": row_numbers, "label_window_end": row_label_ends, "key": features["key"]}
-    )
+    rows = pa.table({"row": row_numbers, "label_window_end": label_ends, "key": features["key"]})
     labels = labels.rename_columns(["label_window_end", "label_as_of", "key", "label"])
-    matches = rows.join(
-        labels.filter(pc.field("label").is_valid()), ["label_window_end", "key"], join_type="inner"
-    ).sort_by("row")
+    matches = rows.join(labels, ["label_window_end", "key"], join_type="left outer")
+    omitted = matches.filter(
+        pc.field("label_window_end").is_valid()
+        & pc.field("label_as_of").is_null()
+        & pc.field("key").isin(pc.unique(labels["key"]))
+    )
+    if omitted.num_rows > 0 and has_filter(label_results):
+        raise _create_error(
+            f"{omitted.num_rows} rows of features, such as one of key {omitted['key'][0].as_py()!r},"
+            " have no row in their label's window. The filter of the labels' flow can remove a key"
+            " because of its label, which biases the others. Pass labels=(run, output) of a flow"
+            " without a filter"
+        )
+    matches = matches.filter(pc.field("label").is_valid()).sort_by("row")
     table = features.take(matches["row"])
     for name in _LABEL_COLUMNS:
         table = table.append_column(name, matches[name])
