@@ -1,6 +1,7 @@
 package io.fenceline.core.segment;
 
 import java.util.Random;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 
 /** Samples the rows of a segment that revise no other row of it. */
@@ -12,16 +13,21 @@ public final class FirstVersions {
    * ascend, and depend only on the segment.
    */
   public static int[] sampleRows(Segment segment, int maxCount) {
-    long rowCount = segment.getStatistics().rowCount();
+    return sampleRows(segment, segment.getStatistics().rowCount(), index -> index, maxCount);
+  }
+
+  /** Samples {@code rowCount} ascending rows, which {@code rowByIndex} lists. */
+  public static int[] sampleRows(
+      Segment segment, long rowCount, IntUnaryOperator rowByIndex, int maxCount) {
     long stratumCount = Math.min(rowCount, maxCount);
     var random = new Random(rowCount);
     IntStream.Builder rows = IntStream.builder();
     int keyIndex = 0;
     for (long stratum = 0; stratum < stratumCount; stratum++) {
       int row =
-          (int)
+          rowByIndex.applyAsInt((int)
               random.nextLong(
-                  stratum * rowCount / stratumCount, (stratum + 1) * rowCount / stratumCount);
+                  stratum * rowCount / stratumCount, (stratum + 1) * rowCount / stratumCount));
       keyIndex = segment.findKeyIndex(row, keyIndex);
       if (row == segment.getKeyStart(keyIndex)
           || segment.getEventTimes().get(row) != segment.getEventTimes().get(row - 1)

@@ -64,7 +64,7 @@ record DatasetTimes(List<Sample> samples, @Nullable NavigableMap<Long, Long> fir
 
   private static DatasetTimes mergeSamples(List<SegmentTimes> sampled) {
     var samples = new ArrayList<Sample>();
-    sampled.forEach(times -> addSamples(samples, times, SAMPLE_COUNT / sampled.size()));
+    sampled.forEach(times -> addSamples(samples, times.samples(), SAMPLE_COUNT / sampled.size()));
     return new DatasetTimes(samples, null);
   }
 
@@ -101,7 +101,7 @@ record DatasetTimes(List<Sample> samples, @Nullable NavigableMap<Long, Long> fir
     var firstKnownTimes = new TreeMap<Long, Long>();
     boolean isComplete = true;
     for (SegmentTimes times : segments) {
-      addSamples(samples, times, Math.ceilDiv((long) SAMPLE_COUNT * times.rowCount(), rowCount));
+      addSamples(samples, times.samples(), Math.ceilDiv((long) SAMPLE_COUNT * times.rowCount(), rowCount));
       if (isComplete && times.firstKnownTimes() != null) {
         times
             .firstKnownTimes()
@@ -116,8 +116,7 @@ record DatasetTimes(List<Sample> samples, @Nullable NavigableMap<Long, Long> fir
   }
 
   /** Adds {@code count} evenly spaced samples of a segment, which repeat if it has fewer. */
-  private static void addSamples(List<Sample> target, SegmentTimes times, long count) {
-    List<Sample> samples = times.samples();
+  static void addSamples(List<Sample> target, List<Sample> samples, long count) {
     for (long index = 0; index < count && !samples.isEmpty(); index++) {
       target.add(samples.get((int) (index * samples.size() / count)));
     }

@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +39,9 @@ final class DelayChecker {
   /** For this long after its first record a feed is slow, by less than this. */
   private static final long FEED_START_DURATION = 10 * Times.SECOND;
 
+  /** With fewer of the dataset's samples in a run's range, the range is sampled by itself. */
+  private static final int MIN_RANGE_SAMPLE_COUNT = 100;
+
   private final BoundFlow flow;
   private final Schedule schedule;
   private final InputReads reads;
@@ -55,13 +59,19 @@ final class DelayChecker {
     throwIfPresent(describeMissingDelay());
   }
 
+  /** As {@link #checkDefaultDelay()}, for the records of {@code windows}. */
+  void checkDefaultDelay(WindowRange windows) {
+    throwIfPresent(
+        describeMissingDelay(dataset -> sampleWindows(dataset, windows), false, _ -> false));
+  }
+
   /**
-   * As {@link #checkDefaultDelay}, for a stream. If its bars end between the batches of a paced
+   * As {@link #checkDefaultDelay()}, for a stream. If its bars end between the batches of a paced
    * feed, its start ends the pacing, so that feed's records say nothing about the next ones.
    */
   void checkStreamDelay(Predicate<String> isPaced) {
     boolean endsPacing = !GetBatchInterval.isAligned(schedule.getBarDuration());
-    throwIfPresent(describeMissingDelay(null, name -> endsPacing && isPaced.test(name)));
+    throwIfPresent(describeMissingDelay(inputTimes::getTimes, false, name -> endsPacing && isPaced.test(name)));
   }
 
   private static void throwIfPresent(Optional<String> problem) {
@@ -70,18 +80,18 @@ final class DelayChecker {
     }
   }
 
-  /** Returns the message with which {@link #checkDefaultDelay} would refuse the flow. */
+  /** Returns the message with which {@link #checkDefaultDelay()} would refuse the flow. */
   Optional<String> describeMissingDelay() {
-    return describeMissingDelay(null);
+    return describeMissingDelay(inputTimes::getTimes, false, _ -> false);
   }
 
-  /** Considers the records known after {@code startTime}, or all if that is null. */
-  Optional<String> describeMissingDelay(@Nullable Long startTime) {
-    return describeMissingDelay(startTime, _ -> false);
+  /** Considers the records known after {@code startTime}. */
+  Optional<String> describeMissingDelay(long startTime) {
+    return describeMissingDelay(dataset -> inputTimes.getRecentTimes(dataset, startTime), true, _ -> false);
   }
 
   private Optional<String> describeMissingDelay(
-      @Nullable Long startTime, Predicate<String> isExemptDataset) {
+      Function<DatasetInfo, DatasetTimes> sampler, boolean isRecent, Predicate<String> isExemptDataset) {
     if (schedule.getDelay() > 0) {
       return Optional.empty();
     }
@@ -90,9 +100,7 @@ final class DelayChecker {
     for (Input input : reads.listCurrentBarInputs()) {
       DatasetInfo dataset = flow.getDataset(input);
       DatasetTimes times =
-          startTime == null
-              ? inputTimes.getTimes(dataset)
-              : inputTimes.getRecentTimes(dataset, startTime);
+sampler.apply(dataset);
       List<Sample> samples = selectSamples(dataset, input.keys(), times);
       if (dataset.isLive()
           && samples.stream().distinct().count() < MIN_KEY_SAMPLE_COUNT
@@ -101,7 +109,7 @@ final class DelayChecker {
       }
       List<Sample> nearMisses = samples.stream().filter(this::isNearMiss).toList();
       boolean hasEvidence =
-          (startTime == null
+          (!isRecent
                   && (!dataset.isLive() || dataset.statistics().rowCount() >= MIN_FEED_ROW_COUNT))
               || nearMisses.stream()
                       .map(sample -> schedule.findBar(sample.eventTime()))
@@ -120,14 +128,40 @@ final class DelayChecker {
       return Optional.of(
           "Most %s of %s become known after their own bar has ended, so a flow without a delay does not see them in that bar. Add the statement 'delay %s' to wait for them, or 'delay 0s' to use only what is known at the bar's end"
               .formatted(
-                  startTime == null ? "records" : "recent records",
+                  isRecent ? "recent records" : "records",
                   String.join(" and ", names),
                   formatDelay(requiredDelay)));
     }
     return Optional.empty();
   }
 
-  /** Describes, for each input, the bars of {@code windows} whose records were all late. */
+  /** Only a flow without a delay waits for segments to be read. */
+  private DatasetTimes sampleWindows(DatasetInfo dataset, WindowRange windows) {
+    long startTime = schedule.getBarStart(findBars(windows).start());
+    long endTime = schedule.getWindowEnd(windows.end() - 1);
+    DatasetTimes times = inputTimes.getTimes(dataset);
+    List<Sample> samples =
+        times.samples().stream()
+            .filter(sample -> sample.eventTime() > startTime && sample.eventTime() <= endTime)
+            .toList();
+    boolean isSufficient =
+        schedule.getDelay() > 0
+            || samples.size() == times.samples().size()
+            || samples.stream().distinct().count() >= MIN_RANGE_SAMPLE_COUNT;
+    return new DatasetTimes(
+        isSufficient ? samples : inputTimes.sampleRange(dataset, startTime, endTime),
+        times.firstKnownTimes());
+  }
+
+  private WindowRange findBars(WindowRange windows) {
+    return new WindowRange(
+        windows.start() == schedule.getFirstWindow()
+            ? schedule.getFirstBar()
+            : schedule.getLastBarOfWindow(windows.start() - 1) + 1,
+        schedule.getLastBarOfWindow(windows.end() - 1) + 1);
+  }
+
+  /** Describes, for each input, the bars, records and keys of {@code windows} that were late. */
   List<String> describeLateBars(WindowRange windows) {
     var notes = new ArrayList<String>();
     for (Input input : reads.listCurrentBarInputs()) {
@@ -142,17 +176,34 @@ final class DelayChecker {
           && (reads.isAggregated(input) || 2 * bars.getLateBarCount() <= bars.getBarCount())) {
         notes.add(describeLateBars(input, bars));
       }
+      if (reads.isAggregated(input)) {
+        describeLateRecords(input, windows, bars).ifPresent(notes::add);
+      }
     }
     return notes;
   }
 
+  /** Describes the late records, unless they are few or {@code bars} accounts for them. */
+  private Optional<String> describeLateRecords(Input input, WindowRange windows, LateBars bars) {
+    DatasetInfo dataset = flow.getDataset(input);
+    List<String> keys = input.keys();
+    List<Sample> samples =
+        selectSamples(dataset, null, sampleWindows(dataset, windows)).stream()
+            .filter(sample -> keys == null || Collections.binarySearch(keys, sample.key()) >= 0)
+            .filter(sample -> reads.isReleased(input) || isInLastBar(sample))
+            .toList();
+    return new LateRecords(schedule, samples)
+        .describeRecords(
+            input.name(), (double) bars.getLateBarCount() / Math.max(1, bars.getBarCount()));
+  }
+
+  private boolean isInLastBar(Sample sample) {
+    long window = WindowResolver.findWindowOf(schedule, sample.eventTime());
+    return schedule.findBar(sample.eventTime()) == schedule.getLastBarOfWindow(window);
+  }
+
   private LateBars findLateBars(Input input, WindowRange windows) {
-    var bars =
-        new WindowRange(
-            windows.start() == schedule.getFirstWindow()
-                ? schedule.getFirstBar()
-                : schedule.getLastBarOfWindow(windows.start() - 1) + 1,
-            schedule.getLastBarOfWindow(windows.end() - 1) + 1);
+    WindowRange bars = findBars(windows);
     return reads.isReleased(input) && bars.getWindowCount() <= WindowResolver.MAX_WINDOW_COUNT
         ? inputTimes.findLateBars(
             flow.getDataset(input), input.keys(), schedule.withWindowPerBar(), bars)
@@ -241,7 +292,7 @@ final class DelayChecker {
   }
 
   /** Rounds up by at most 5%. */
-  private static String formatDelay(long nanos) {
+  static String formatDelay(long nanos) {
     return Times.formatDuration(nanos, nanos / 20);
   }
 }

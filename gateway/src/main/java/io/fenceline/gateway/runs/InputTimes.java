@@ -98,6 +98,8 @@ public final class InputTimes {
     }
   }
 
+  private record RangeKey(ContentKey content, long startTime, long endTime) {}
+
   private record SegmentBarsKey(SegmentRef segment, @Nullable List<String> keys, BarsKey bars) {}
 
   private record LateBarsKey(ContentKey content, @Nullable List<String> keys, BarsKey bars) {}
@@ -111,6 +113,7 @@ public final class InputTimes {
       createCache(DatasetTimes::estimateByteCount);
   private final AsyncCache<RecentKey, DatasetTimes> recentTimes =
       createCache(DatasetTimes::estimateByteCount);
+  private final AsyncCache<RangeKey, DatasetTimes> rangeTimes = createCache(DatasetTimes::estimateByteCount);
   private final AsyncCache<ContentKey, List<Long>> earliestEventTimes =
       createCache(times -> 24 * times.size());
   private final AsyncCache<ContentKey, Long> earliestEventTimeBounds = createCache(_ -> Long.BYTES);
@@ -254,6 +257,25 @@ public final class InputTimes {
             });
     return new DatasetTimes(
         times.samples().stream().filter(sample -> sample.knownTime() > startTime).toList(), null);
+  }
+
+  /** Reads a sample of the rows whose event times are in ({@code startTime}, {@code endTime}]. */
+  List<SegmentTimes.Sample> sampleRange(DatasetInfo dataset, long startTime, long endTime) {
+    Function<SegmentRef, RangeSample> sampler =
+        segment ->
+            readSegment(segment, loaded -> RangeSample.sampleSegment(loaded, startTime, endTime));
+    Function<List<SegmentRef>, List<RangeSample>> reader =
+        segments ->
+            RangeSample.selectSegments(segments).stream()
+                .gather(Gatherers.mapConcurrent(MAX_CONCURRENT_READ_COUNT, sampler))
+                .toList();
+    SegmentFilter filter =
+        SegmentFilter.ofEventTimes(startTime, endTime).withSampleSize(SAMPLED_SEGMENT_COUNT);
+    return getOrLoad(
+            rangeTimes,
+            new RangeKey(ContentKey.of(dataset), startTime, endTime),
+            () -> new DatasetTimes(RangeSample.mergeSamples(readSegments(dataset, filter, reader)), null))
+        .samples();
   }
 
   /** Returns the sorted event times of the first {@link SegmentTimes#EARLIEST_ROW_COUNT} rows. */

@@ -61,7 +61,7 @@ record SegmentTimes(
     }
     return new SegmentTimes(
         rowCount,
-        sampleRows(segment),
+        readSamples(segment, FirstVersions.sampleRows(segment, SAMPLE_COUNT)),
         List.copyOf(earliest),
         firstKnownTimes.size() <= MAX_EVENT_TIME_COUNT ? firstKnownTimes : null,
         Objects.requireNonNullElseGet(
@@ -80,10 +80,10 @@ record SegmentTimes(
         + (firstKnownTimes == null ? 0 : 32 * firstKnownTimes.size());
   }
 
-  private static List<Sample> sampleRows(Segment segment) {
+  static List<Sample> readSamples(Segment segment, int[] ascendingRows) {
     var samples = new ArrayList<Sample>();
     int keyIndex = 0;
-    for (int row : FirstVersions.sampleRows(segment, SAMPLE_COUNT)) {
+    for (int row : ascendingRows) {
       keyIndex = segment.findKeyIndex(row, keyIndex);
       samples.add(
           new Sample(

@@ -385,6 +385,35 @@ class RunDefaultsIT {
   }
 
   @Test
+  void judgesTheDelayByTheRecordsOfTheRunsRange() {
+    // All 20 keys are on time until day 400. The last 12 days are late for one, 8 and 19 keys.
+    for (int lateKeyCount : List.of(1, 8, 19)) {
+      var rows = new StringBuilder("symbol,event_time,known_time,price\n");
+      for (int day = 1; day <= 412; day++) {
+        Instant time = Instant.EPOCH.plusSeconds(day * 86_400L);
+        for (int key = 0; key < 20; key++) {
+          Instant knownTime = time.plusSeconds(day > 400 && key < lateKeyCount ? 3_600 : 0);
+          rows.append("K%d,%s,%s,1\n".formatted(key, time, knownTime));
+        }
+      }
+      String dataset = "slowed_" + lateKeyCount;
+      cluster.runCli("import", dataset, cluster.writeFile("rows.csv", rows.toString())).requireOutput();
+      sealSnapshot(dataset);
+    }
+    String text = "input slowed_%d as p\nbar 1d\noutput x = cs_count(last(p.price))\n";
+    Object[] lateRange = {"--from", "1971-02-05"};
+
+    assertRefused(runFlow(text.formatted(19), lateRange), "'slowed_19'", "'delay 1h'");
+    assertThat(runFlow(text.formatted(8), lateRange).stderr())
+        .contains("About 40% of the records of 'slowed_8'", "'delay 1h'");
+    assertThat(runFlow(text.formatted(1), lateRange).stderr()).contains("key 'K0'", "'delay 1h'");
+    assertThat(runFlow(text.formatted(19), "--to", "1970-01-20").stderr()).doesNotContain("Note");
+    CliResult delayed = runFlow(text.formatted(19) + "delay 1h", lateRange);
+    assertThat(readLastColumn(delayed)).isNotEmpty().containsOnly(20.0);
+    assertThat(delayed.stderr()).doesNotContain("Note");
+  }
+
+  @Test
   void notesALateBarOfTheSelectedKeys() {
     var rows = new ArrayList<>(createDailyRows(2, 5, 16));
     rows.set(1, "2024-01-03T16:00Z,2024-01-04T02:00Z,3");

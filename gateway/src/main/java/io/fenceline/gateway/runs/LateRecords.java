@@ -1,0 +1,56 @@
+package io.fenceline.gateway.runs;
+
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
+
+import io.fenceline.core.schedule.Schedule;
+import io.fenceline.gateway.runs.SegmentTimes.Sample;
+import java.util.List;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/** Finds in {@code samples} the records that miss the delay of their bar. */
+record LateRecords(Schedule schedule, List<Sample> samples) {
+  /** Any feed has a few late records, so a smaller fraction gets no note. */
+  private static final double MIN_NOTED_FRACTION = 0.1;
+
+  private static final int MIN_SAMPLE_COUNT = 30;
+
+  /** A key is usually late if it has this many samples, and all are late. */
+  private static final int MIN_KEY_SAMPLE_COUNT = 8;
+
+  /** Returns a note if many more than {@code knownFraction} are late, or all of one key. */
+  Optional<String> describeRecords(String inputName, double knownFraction) {
+    List<Sample> late = samples.stream().filter(this::isLate).toList();
+    double fraction = (double) late.size() / samples.size();
+    if (fraction - knownFraction >= MIN_NOTED_FRACTION
+        && samples.stream().distinct().count() >= MIN_SAMPLE_COUNT) {
+      return Optional.of(
+          formatNote("About %d%% of the records".formatted(Math.round(100 * fraction)), inputName, late));
+    }
+    if (late.isEmpty() || knownFraction > 0.5) {
+      return Optional.empty();
+    }
+    return samples.stream().distinct().collect(groupingBy(Sample::key, TreeMap::new, toList())).values().stream()
+        .filter(ofKey -> ofKey.size() >= MIN_KEY_SAMPLE_COUNT && ofKey.stream().allMatch(this::isLate))
+        .findFirst()
+        .map(ofKey ->
+            formatNote("The sampled records of key '%s'".formatted(ofKey.getFirst().key()), inputName, ofKey));
+  }
+
+  /** The delay is that of the 90th percentile, so that a few stragglers do not set it. */
+  private String formatNote(String subject, String inputName, List<Sample> late) {
+    long[] latenesses = late.stream().mapToLong(this::measureLateness).sorted().toArray();
+    return "%s of '%s' in the run's range were known too late for their own bar, so the flow does not see them in it; 'delay %s' covers most of them"
+        .formatted(
+            subject, inputName, DelayChecker.formatDelay(latenesses[latenesses.length * 9 / 10]));
+  }
+
+  private boolean isLate(Sample sample) {
+    return measureLateness(sample) > schedule.getDelay();
+  }
+
+  private long measureLateness(Sample sample) {
+    return sample.knownTime() - schedule.getBarEnd(schedule.findBar(sample.eventTime()));
+  }
+}
