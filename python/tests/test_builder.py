@@ -1,9 +1,10 @@
 from datetime import timedelta
 
+import lightgbm
 import numpy as np
 import pytest
 
-from fenceline import Expression, FlowBuilder, ops
+from fenceline import CompileError, Expression, FlowBuilder, ops
 
 
 def build_flow(create_output):
@@ -81,6 +82,26 @@ def test_shared_and_deep_expressions_compile(client):
     assert len(str(build_flow(double_repeatedly))) < 3_000
     client.check_flow(build_flow(double_repeatedly))
     client.check_flow(build_flow(lambda _, c: sum(ops.lag(c, n) for n in range(1, 601))))
+
+
+@pytest.mark.parametrize("is_published", [False, True])
+def test_refuses_features_in_another_order_than_the_model(client, snapshot, is_published):
+    names = ["level", "spread"] if is_published else ["price", "event_time"]
+    data = lightgbm.Dataset(np.eye(2), [0, 1], feature_name=names)
+    model = f"ordered_{names[0]}"
+    client.add_model(model, lightgbm.train({"verbose": -1}, data, 1), known_time="2024-01-01")
+
+    def build_scores(step):
+        flow = FlowBuilder("scores", bar="1d", delay="0s")
+        prices = flow.add_input("prices")
+        features = [ops.last(prices.price), ops.last(prices.event_time)]
+        flow.add_outputs(score=ops.predict(flow.add_input(model), features[::step]))
+        flow.add_outputs(**dict(zip(names if is_published else "ab", features, strict=True)))
+        return flow
+
+    client.check_flow(build_scores(1))
+    with pytest.raises(CompileError, match="another order"):
+        client.check_flow(build_scores(-1))
 
 
 def test_chained_comparison_is_refused():

@@ -63,7 +63,9 @@ def test_report_trades_no_signal_before_its_as_of_time(cluster, scored_run):
 
 def test_report_refuses_a_filter_that_hides_the_return_of_a_held_key(client, scored_run):
     filtered = client.run_flow(FLOW + "\nfilter coalesce(ret, 0) > -0.01")
-    masked = client.run_flow(FLOW.replace("last(scored.score)", "if(last(scored.ret) > -0.01, last(scored.score), null)"))
+    masked = client.run_flow(
+        FLOW.replace("last(scored.score)", "if(last(scored.ret) > -0.01, last(scored.score), null)")
+    )
 
     with pytest.raises(fenceline.InvalidRequestError, match=r"key 'A' .* if\(CONDITION, score"):
         filtered.plot_report("score", "ret")

@@ -93,7 +93,9 @@ def test_no_label_begins_before_its_features_were_known(
 
 
 def test_refuses_labels_that_a_filter_selects(client, features):
-    flow = "flow filtered_labels\n" + HEADER + "output feature = x\noutput target = -x\nfilter x < 106"
+    flow = (
+        "flow filtered_labels\n" + HEADER + "output feature = x\noutput target = -x\nfilter x < 106"
+    )
     filtered = client.run_flow(flow)
 
     for source in (filtered, "filtered_labels@1", "filtered_labels@latest"):

@@ -35,14 +35,22 @@ def create_report(
         raise InvalidRequestError(
             "INVALID_ARGUMENT", f"quantile_count={quantile_count} must be at least 1"
         )
-    windows, ranks, realized = trade_signal(rows, signal, returns, lag=lag, cost=cost, has_filter=has_filter)
+    windows, ranks, realized = trade_signal(
+        rows, signal, returns, lag=lag, cost=cost, has_filter=has_filter
+    )
     quantiles = ((ranks - 0.5) * quantile_count).floordiv(ranks.count(axis=1), axis=0) + 1
     quantile_returns = _average_by_quantile(realized, quantiles, quantile_count)
     return SignalReport(windows, quantile_returns, _plot_report(signal, windows, quantile_returns))
 
 
 def trade_signal(
-    rows: "pd.DataFrame", signal: str, returns: str, *, lag: int | None, cost: float, has_filter: Callable[[], bool]
+    rows: "pd.DataFrame",
+    signal: str,
+    returns: str,
+    *,
+    lag: int | None,
+    cost: float,
+    has_filter: Callable[[], bool],
 ) -> tuple["pd.DataFrame", "pd.DataFrame", "pd.DataFrame"]:
     """Return each window's statistics, and by window and key, the held ranks and the returns."""
     _check_arguments(rows, [signal, returns], lag)

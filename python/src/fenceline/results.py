@@ -160,7 +160,13 @@ class Results(Rows):
         the fraction of traded value that is lost.
         """
         return create_report(
-            self.to_pandas(), signal, returns, lag=lag, cost=cost, quantile_count=quantile_count, has_filter=lambda: has_filter(self)
+            self.to_pandas(),
+            signal,
+            returns,
+            lag=lag,
+            cost=cost,
+            quantile_count=quantile_count,
+            has_filter=lambda: has_filter(self),
         )
 
     def _fetch_report(self, name: str, query: Json) -> Json:

@@ -39,7 +39,9 @@ def summarize_runs(
     params, statistics = {}, {}
     for run in runs:
         rows = run.select_rows(columns=[signal, returns]).to_pandas()
-        windows, _, _ = trade_signal(rows, signal, returns, lag=lag, cost=cost, has_filter=partial(has_filter, run))
+        windows, _, _ = trade_signal(
+            rows, signal, returns, lag=lag, cost=cost, has_filter=partial(has_filter, run)
+        )
         signals = _pivot_output(rows, signal)
         params[run.run_id] = run.status.params
         statistics[run.run_id] = _summarize_windows(windows) | {

@@ -204,7 +204,7 @@ def _join_labels(
     )
     if omitted.num_rows > 0 and has_filter(label_results):
         raise _create_error(
-            f"{omitted.num_rows} rows of features, such as one of key {omitted['key'][0].as_py()!r},"
+            f"{omitted.num_rows} rows of features, one of key {omitted['key'][0].as_py()!r},"
             " have no row in their label's window. The filter of the labels' flow can remove a key"
             " because of its label, which biases the others. Pass labels=(run, output) of a flow"
             " without a filter"

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fenceline.flow.syntax.CompileException;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -14,16 +15,21 @@ class RestatedLagsTest {
   private static final String HEADER =
       TestFlows.HEADER
           + """
+          input ranker
+          let open = first(trades.price)
+          let size = last(trades.size)
           let close = last(trades.price)
           let ret = close / lag(first_release(close), 1) - 1
           let ask = latest(quotes.ask, 9d)
           let w = cs_demean(ask) / cs_sum(abs(cs_demean(ask)))
           let top = cs_top(ask, 5)
+          let score = predict(ranker, [first_release(ask)])
           let masked = if(top, close, null)
           """;
 
   private static CompiledFlow compileBody(String body) {
-    return TestFlows.compileSource(FlowSource.of(HEADER + body.replace(';', '\n')), Map.of());
+    String text = HEADER + (body.contains("scope") ? "calendar TEST;" : "") + body;
+    return TestFlows.compileSource(FlowSource.of(text.replace(';', '\n')), Map.of());
   }
 
   @ParameterizedTest
@@ -74,9 +80,45 @@ class RestatedLagsTest {
         "for n in [0, 1]; output x{n} = lag(w, n) * ret; end",
         "output x = close; filter lag(w, 1) * ret > 0",
         "start 2024-01-01; state s = cs_sum(lag(w, 1) * ret); output x = prior(s)",
-        "start 2024-01-01; state s = lag(w, 1); output x = s * ret"
+        "start 2024-01-01; state s = lag(w, 1); output x = s * ret",
+        "output x = size; filter lag(top, 1)",
+        "output x = pow(size, lag(top, 1))",
+        "output x = if(size, lag(top, 1) and size > 0, null)",
+        "output x = least(size, lag(w, 1))",
+        "start 2024-01-01; state s = size while lag(top, 1); output x = s",
+        "output x = lag(score, 1) * size",
+        "output x = ts_mean(cs_corr(lag(score, 1), ret), 9)",
+        "output x = lag(w, 1, scope = \"time_of_day\") * lag(ret, 1)",
+        "output x = lag(w, 14) * lag(ret, 1, scope = \"time_of_day\")",
+        "output x = (lag(w, 1) + lag(top, 5)) * lag(ret, 1)",
+        // The lags of values per key.
+        "output x = lag(ask, 1) * ret",
+        "output x = lag(sign(close - ts_mean(close, 5)), 1) * ret",
+        "output x = ret; filter lag(ask, 1) > 0",
+        "output x = cs_mean(lag(ask, 1) * size)",
+        "output x = cs_mean(lag(size, 1) * close)",
+        "output x = cs_mean(ret / lag(size, 1))",
+        "output x = cs_mean(ret, weight = lag(size, 1))",
+        "output x = cs_mean(ret, by = lag(ask, 1) > 0)",
+        "output x = cs_mean(lag(ask, 1), by = ret > 0)",
+        "output x = cs_mean(if(ret > 0, lag(ask, 1), null))",
+        "output x = cs_mean(if(size > 0, lag(ask, 1), -lag(ask, 1)))",
+        "output x = cs_mean(sign(lag(size, 1)) == sign(ret))",
+        "output x = cs_mean(pow(lag(ask, 1) - ret, 2))",
+        "output x = cs_std(lag(ask, 1) - ret)",
+        "output x = cs_sum(cs_rank(if(top, lag(ask, 1), null)) * ret)",
+        "output x = cs_sum(lag(ask, 1) / cs_sum(abs(ask)) * size)",
+        "output x = cs_sum(if(lag(ask, 1) > cs_median(ask), size, null))",
+        "output x = cs_sum(first_release(lag(ask, 1) * size))",
+        "output x = cs_sum((lag(ask, 1) - lag(ask, 2)) * size)",
+        "output x = cs_corr(lag(ret, 1), ret)",
+        "output x = cs_sum(lag(ret, 1) * ret)",
+        "output x = ts_sum(lag(ts_sum(ret, 5), 1) * ret, 9)",
+        "output x = ts_corr(lag(ask, 1), size, 9)",
+        "output x = ts_var(cs_residual(ret, [lag(ask, 1)]), 9)",
+        "start 2024-01-01; state s = coalesce(prior(s), 0) + lag(ask, 1) * size; output x = s"
       })
-  void findsALaggedCrossSectionThatIsAppliedToALaterValue(String body) {
+  void findsALagThatIsAppliedToALaterValue(String body) {
     assertThatThrownBy(compileBody(body).restatedLags()::checkBacktestLag)
         .isInstanceOf(CompileException.class)
         .hasMessageContainingAll("lag(first_release(x), n)", "lag(restated(x), n)");
@@ -91,8 +133,23 @@ class RestatedLagsTest {
         "output x = lag(cs_rank(restated(ask)), 1) * ret",
         "output x = lag(first_release(lag(w, 1)), 1) * ret",
         "output x = lag(close, 1) * ret",
-        "output x = lag(at_key(close, \"SPY\"), 1) * ret",
-        "output x = cs_rank(lag(close, 1)) * ret",
+        "output x = lag(at_key(close, \"SPY\"), 1) * size",
+        "output x = cs_sum(lag(first_release(score), 1) * ret)",
+        "output x = lag(w, 1, scope = \"time_of_day\") * lag(ret, 1, scope = \"time_of_day\")",
+        "output x = lag(w, 1) * lag(ret, 1, scope = \"time_of_day\")",
+        "output x = cs_sum(ts_sum(log(open / lag(close, 1)) * size, 9))",
+        "output x = ts_mean(greatest(open, lag(close, 1)) - least(open, lag(close, 1)), 9)",
+        "output x = cs_mean(close > lag(ts_max(open, 9), 1))",
+        "output x = cs_mean(ret / lag(ts_std(ret, 9), 1))",
+        "output x = cs_mean(ts_corr(ret, lag(ret, 1), 9) * size)",
+        "output x = ts_sum(1.57 * abs(ret) * abs(lag(ret, 1)), 9)",
+        "output x = ts_sum(ret - lag(ask, 1) / 252, 9)",
+        "output x = ts_mean(cs_zscore(lag(ask, 1) * cs_rank(ret)), 9)",
+        "output x = ts_mean(cs_residual(lag(ask, 1), [size]), 9)",
+        "output x = cs_sum(first_release(cs_rank(if(top, lag(ask, 1), null))) * size)",
+        "output x = cs_sum(predict(ranker, [ret, lag(ret, 1), lag(ask, 2)]))",
+        "output x = cs_sum(ts_forecast(ret, [ret, lag(ask, 1)], 9))",
+        "output x = if(lag(size, 1) > 0, size / lag(size, 1), null)",
         "output x = lag(w, 0) * ret",
         "output x = lag(w, 1) * 2 * bar_index()",
         "output x = lag(w, 1) * lag(ret, 1)",
@@ -114,6 +171,32 @@ class RestatedLagsTest {
       })
   void findsNoBacktestLag(String body) {
     assertThat(compileBody(body).restatedLags().backtestLag()).isNull();
+  }
+
+  @Test
+  void findsAPredictionFromEarlierFeatures() {
+    String body = "output x = cs_corr(predict(ranker, [lag(first_release(ask), 1)]), ret)";
+
+    assertThatThrownBy(compileBody(body).restatedLags()::checkBacktestLag)
+        .hasMessageContainingAll("'predict' can look ahead", "lag(first_release(score), n)");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "output x = lag(%s(ask), 1) * size",
+        "output x = size; filter lag(%s(ask), 1) > 0",
+        "output x = lag(%s(ret), 1) * ret",
+        "output x = panel_coefficient(ret, [%s(ask)], 9, 1)"
+      })
+  void notesAnOutputThatItsReadersCanTurnIntoABacktest(String body) {
+    RestatedLags lags = compileBody(body.formatted("")).restatedLags();
+
+    assertThat(lags.backtestLag()).isNull();
+    assertThat(lags.describeNotedLag().orElseThrow()).contains("first_release(", "restated(");
+    for (String remedy : List.of("first_release", "restated")) {
+      assertThat(compileBody(body.formatted(remedy)).restatedLags().describeNotedLag()).isEmpty();
+    }
   }
 
   @ParameterizedTest

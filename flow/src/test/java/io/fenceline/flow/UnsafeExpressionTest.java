@@ -3,6 +3,7 @@ package io.fenceline.flow;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -32,6 +33,31 @@ class UnsafeExpressionTest {
     assertThatThrownBy(
             () -> TestFlows.compileBody(DEFINITIONS + "predict(ranker, " + features + ")"))
         .hasMessageContaining("the model's order: [Price, size, ask]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "let a = count(trades.size); let b = max(quotes.ask); output price = a; output size = b; output x = predict(ranker, [%s])",
+        "let a = count(trades.size); let b = max(quotes.ask); output x = predict(ranker, [%s]); output price = a; output size = b",
+        "let _e1 = last(trades.price); let _e2 = sum(trades.size); let f(a, b) = predict(ranker, [%s]); output x = f(_e1, _e2)"
+      })
+  void namesAFeatureByItsOutputOrByTheExpressionOfAGeneratedLet(String body) {
+    assertThat(TestFlows.compileBody("input ranker;" + body.formatted("a, b")).getOutputNames())
+        .contains("x");
+    assertThatThrownBy(() -> TestFlows.compileBody("input ranker;" + body.formatted("b, a")))
+        .hasMessageContaining("The features [size, price] are in another order");
+  }
+
+  @Test
+  void remedyForAnUnboundArgumentCompiles() {
+    String remedy = "if(close == close, x, null)";
+    String definitions = "let close = last(trades.price); let x = coalesce(close, 0); output y = ";
+
+    assertThatThrownBy(() -> TestFlows.compileBody(definitions + "cs_rank(x)"))
+        .hasMessageContaining(remedy);
+    assertThat(TestFlows.compileBody(definitions + "cs_rank(" + remedy + ")").getOutputNames())
+        .containsExactly("y");
   }
 
   @ParameterizedTest

@@ -94,7 +94,8 @@ class DeskLoadTest {
   private static Plan compileRun(GeneratedRun run) {
     var source = new FlowSource("flow", run.flow().text(), run.flow().includes());
     CompiledFlow flow = FlowCompiler.compile(source, run.params(), CATALOG);
-    assertThat(flow.restatedLags().backtestLag()).isNull();
+    assertThat(flow.restatedLags().backtestLag()).as(source.text()).isNull();
+    assertThat(flow.restatedLags().notedLag()).as(source.text()).isNull();
     return flow.plan();
   }
 }

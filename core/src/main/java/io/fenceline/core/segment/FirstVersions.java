@@ -25,9 +25,10 @@ public final class FirstVersions {
     int keyIndex = 0;
     for (long stratum = 0; stratum < stratumCount; stratum++) {
       int row =
-          rowByIndex.applyAsInt((int)
-              random.nextLong(
-                  stratum * rowCount / stratumCount, (stratum + 1) * rowCount / stratumCount));
+          rowByIndex.applyAsInt(
+              (int)
+                  random.nextLong(
+                      stratum * rowCount / stratumCount, (stratum + 1) * rowCount / stratumCount));
       keyIndex = segment.findKeyIndex(row, keyIndex);
       if (row == segment.getKeyStart(keyIndex)
           || segment.getEventTimes().get(row) != segment.getEventTimes().get(row - 1)

@@ -87,7 +87,7 @@ record Argument(Value value, Position position, String name) {
         problem + ": null for a key that has no records",
         arguments.stream().anyMatch(Argument::isUnboundByLogic)
             ? "'and' and 'or' are key-bound only if both arguments are. With a key-bound a, write if(a, b, 0) for 'a and b', and if(a, 1, b) for 'a or b'."
-            : "Restrict it to the keys that have a value, as in if(is_null(close), null, 1) * x, where close is an aggregate.");
+            : "Restrict it to the keys that have a value, as in if(close == close, x, null), where close is an aggregate.");
   }
 
   Value.Records requireRecords() {

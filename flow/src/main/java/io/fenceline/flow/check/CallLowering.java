@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.fenceline.core.schedule.BuiltInCalendars;
 import io.fenceline.core.schedule.DateField;
-import io.fenceline.flow.model.FeatureNames;
 import io.fenceline.flow.model.ModelDataset;
 import io.fenceline.flow.model.TreeScorers;
 import io.fenceline.flow.operator.LanguageVersion;
@@ -33,6 +32,7 @@ final class CallLowering {
   private final Declarations declarations;
   private final SplitAdjustments splitAdjustments;
   private final StringLowering strings;
+  private final FeatureOrderChecker featureOrders = new FeatureOrderChecker();
 
   CallLowering(PlanBuilder builder, Declarations declarations) {
     this.builder = builder;
@@ -43,6 +43,14 @@ final class CallLowering {
 
   SplitAdjustments getSplitAdjustments() {
     return splitAdjustments;
+  }
+
+  FeatureOrderChecker getFeatureOrders() {
+    return featureOrders;
+  }
+
+  long getDelay() {
+    return builder.getSchedule().getDelay();
   }
 
   Value.Bars lowerNumber(double number) {
@@ -228,9 +236,8 @@ final class CallLowering {
     List<Term> features = getTerms(call);
     Typing typing = deriveTyping(call.getOperator().getTypingRule(), features);
     Typing unbound = Typing.ofNumber(false, typing.global());
-    Argument modelArgument = call.findArgument("model").orElseThrow();
-    Term model = lowerModel(modelArgument);
-    checkFeatureOrder(call, ((Value.Dataset) modelArgument.value()).input().name());
+    Term model = lowerModel(call.findArgument("model").orElseThrow());
+    featureOrders.addPrediction(call);
     TreeScorers scorers = declarations.getEnvironment().getTreeScorers();
     Term prediction =
         builder.createTerm(
@@ -251,19 +258,6 @@ final class CallLowering {
                 arguments,
                 ids -> new Node.Elementwise(OperatorCatalog.getDefinition("if"), ids)))
         .orElse(prediction);
-  }
-
-  private void checkFeatureOrder(BoundCall call, String model) {
-    List<String> argumentNames = call.getOperands().stream().map(Argument::name).toList();
-    for (List<String> featureNames : declarations.getEnvironment().listFeatureNames(model)) {
-      if (FeatureNames.isReordered(argumentNames, featureNames)) {
-        throw call.getPosition()
-            .createError(
-                "The features %s are in another order than in model '%s'"
-                    .formatted(argumentNames, model),
-                "List them in the model's order: %s.".formatted(featureNames));
-      }
-    }
   }
 
   private Term lowerModel(Argument argument) {

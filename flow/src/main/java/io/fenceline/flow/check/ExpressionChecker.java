@@ -35,9 +35,10 @@ final class ExpressionChecker {
   private final Declarations declarations;
   private final CallLowering lowering;
   private final States states;
-  private final LagAnalysis lagAnalysis = new LagAnalysis();
+  private final LagAnalysis lagAnalysis;
   private final Map<String, Definition<Value>> values = new HashMap<>();
   private final Map<String, Definition<Statement.FunctionDeclaration>> functions = new HashMap<>();
+  private final Map<String, String> expressionNames = new HashMap<>();
   private final Set<String> namespaces = new HashSet<>();
   private NameScope scope = NameScope.FLOW;
   private long expressionCount;
@@ -47,6 +48,7 @@ final class ExpressionChecker {
     this.states = states;
     this.declarations = declarations;
     this.lowering = lowering;
+    lagAnalysis = new LagAnalysis(lowering.getDelay());
   }
 
   NameScope getScope() {
@@ -64,6 +66,14 @@ final class ExpressionChecker {
 
   void defineValue(Token name, Value value) {
     addDefinition(values, name, value);
+  }
+
+  /** A {@code let} such as {@code _e4}, which a program generates, keeps its expression's name. */
+  void defineLet(Token name, Argument argument) {
+    defineValue(name, argument.value());
+    if (name.text().startsWith("_")) {
+      expressionNames.put(scope.qualifyName(name).text(), argument.name());
+    }
   }
 
   void defineNamespace(Token name) {
@@ -143,16 +153,16 @@ final class ExpressionChecker {
     return value;
   }
 
-  private static String findName(Expression expression, Frame frame) {
+  private String findName(Expression expression, Frame frame) {
     return switch (expression) {
       case Expression.Name reference ->
           Optional.ofNullable(frame.arguments().get(reference.name()))
               .map(Argument::name)
-              .orElseGet(() ->
-                  frame
-                      .scope()
-                      .qualifyName(reference.name(), reference.position())
-                      .substring(frame.scope().prefix().length()));
+              .orElseGet(() -> {
+                String name = frame.scope().qualifyName(reference.name(), reference.position());
+                return expressionNames.getOrDefault(
+                    name, name.substring(frame.scope().prefix().length()));
+              });
       case Expression.ColumnReference reference -> reference.column().text();
       case Expression.Call call
           when Character.isJavaIdentifierStart(call.name().charAt(0))

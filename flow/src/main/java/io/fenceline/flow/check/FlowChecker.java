@@ -19,6 +19,7 @@ import io.fenceline.flow.syntax.SourceExpander;
 import io.fenceline.flow.syntax.Statement;
 import io.fenceline.flow.syntax.Suggestions;
 import io.fenceline.flow.syntax.Token;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -46,8 +47,10 @@ public final class FlowChecker {
   private @Nullable Token filterKeyword;
   private @Nullable Token rowKeyKeyword;
 
-  /** Those of the outputs, the filter and the states; an unused definition does not count. */
-  private RestatedLags restatedLags = RestatedLags.NONE;
+  /** The filter's condition and the parts of the key. */
+  private final List<Argument> rowSelectors = new ArrayList<>();
+
+  private RestatedLags stateLags = RestatedLags.NONE;
 
   private FlowChecker(
       Position flowStart,
@@ -83,6 +86,7 @@ public final class FlowChecker {
       statements.forEach(checker::checkStatement);
       assumption = checker.states.findNextAssumption();
     } while (assumption.isPresent());
+    checker.lowering.getFeatureOrders().checkPredictions(checker.outputs, environment);
     checker.checkOverrides();
     checker.checkRows();
     Plan plan = checker.buildPlan(definition);
@@ -92,7 +96,7 @@ public final class FlowChecker {
     return new CompiledFlow(
         definition,
         FailureChecks.addChecks(plan, declarations::getSchema),
-        checker.restatedLags,
+        checker.findRestatedLags(),
         SplitRules.listSplitDependent(checker.outputs));
   }
 
@@ -140,7 +144,7 @@ public final class FlowChecker {
     Argument condition =
         state.condition() == null ? null : expressions.checkExpression(state.condition());
     Value.Bars bars = states.defineState(name, value, condition);
-    addRestatedLags(bars);
+    stateLags = stateLags.merge(bars.lags().findings());
     expressions.defineValue(state.name(), bars);
     builder.nameTerm(name.text(), bars.term());
     checkSize(name.position());
@@ -184,7 +188,7 @@ public final class FlowChecker {
     }
     switch (assignment.keyword().text()) {
       case "param" -> defineParameter(name, argument);
-      case "let" -> expressions.defineValue(name, argument.value());
+      case "let" -> expressions.defineLet(name, argument);
       default -> {
         refuseInNamespace(assignment.keyword());
         addOutput(expressions.getScope().qualifyName(name), argument);
@@ -220,14 +224,14 @@ public final class FlowChecker {
               "The result already has a column '%s'".formatted(name.text()), "Rename this output.");
     }
     builder.addOutput(name.text(), argument.requireNumber().requireTerm());
-    addRestatedLags(argument.value());
     checkSize(name.position());
   }
 
-  private void addRestatedLags(Value value) {
-    if (value instanceof Value.Bars bars) {
-      restatedLags = restatedLags.merge(bars.lags().findings());
-    }
+  /** An unused definition does not count. */
+  private RestatedLags findRestatedLags() {
+    return outputs.values().stream()
+        .map(output -> LagAnalysis.publishOutput(output, rowSelectors))
+        .reduce(stateLags, RestatedLags::merge);
   }
 
   private void checkFilter(Statement.Filter filter) {
@@ -241,7 +245,7 @@ public final class FlowChecker {
     filterKeyword = filter.keyword();
     Argument condition = expressions.checkExpression(filter.condition());
     builder.setFilter(condition.requireNumber().requireTerm());
-    addRestatedLags(condition.value());
+    rowSelectors.add(condition);
     checkSize(filter.keyword().position());
   }
 
@@ -256,7 +260,7 @@ public final class FlowChecker {
     rowKeyKeyword = statement.keyword();
     List<Argument> parts = BoundCall.listGroups(expressions.checkExpression(statement.groups()));
     builder.setRowKey(parts.stream().map(part -> part.requireGroupTerm("key")).toList());
-    parts.forEach(part -> addRestatedLags(part.value()));
+    rowSelectors.addAll(parts);
     checkSize(statement.keyword().position());
   }
 

@@ -3,124 +3,270 @@ package io.fenceline.flow.check;
 import static java.util.stream.Collectors.toMap;
 import static java.util.stream.Collectors.toSet;
 
-import io.fenceline.core.ContentHash;
 import io.fenceline.flow.RestatedLags;
-import io.fenceline.flow.check.LagDependence.Lagged;
-import io.fenceline.flow.check.LagDependence.Reads;
+import io.fenceline.flow.RestatedLags.Call;
+import io.fenceline.flow.check.LagDependence.Form;
+import io.fenceline.flow.check.LagDependence.Lag;
+import io.fenceline.flow.check.LagDependence.Series;
+import io.fenceline.flow.check.LagDependence.Use;
+import io.fenceline.flow.operator.Family;
 import io.fenceline.flow.operator.Parameter;
+import io.fenceline.flow.operator.Scope;
 import io.fenceline.flow.operator.TypingRule;
 import io.fenceline.flow.plan.Input;
 import io.fenceline.flow.plan.Term;
-import java.math.BigInteger;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
  * Derives the {@link LagDependence} of each call, and thereby a flow's {@link RestatedLags}. It
- * follows values and not plan nodes, because {@code restated(x)} has the node of x. Not
+ * lists the safe operators: any other, such as a plug-in's, weights each of its arguments by the
+ * others. It follows values and not plan nodes, because {@code restated(x)} has the node of x. Not
  * thread-safe.
  */
 final class LagAnalysis {
-  private final Map<ContentHash, Integer> crossSectionIndexes = new HashMap<>();
+  /** They keep the terms of a sum apart. {@link LagPairing} judges a factor or a condition. */
+  private static final Set<String> LINEAR_OPERATORS =
+      Set.of(
+          "+",
+          "-",
+          "*",
+          "/",
+          "negate",
+          "float64",
+          "if",
+          "coalesce",
+          "lag",
+          "diff",
+          "ffill",
+          "ts_sum",
+          "ts_mean",
+          "ts_ewma",
+          "ts_decay_linear",
+          "cs_sum",
+          "cs_mean",
+          "cs_demean",
+          "cs_residual",
+          "at_key",
+          "first_release",
+          "restated",
+          "split_invariant");
+
+  /** Their results are scores or positions, in which no profit or correlation is left. */
+  private static final Set<String> SCORING_OPERATORS =
+      Set.of(
+          "cs_rank",
+          "cs_top",
+          "cs_zscore",
+          "cs_optimize",
+          "predict",
+          "ts_forecast",
+          "panel_forecast");
+
+  /** Their results are the series of their argument. */
+  private static final Set<String> IDENTITY_OPERATORS =
+      Set.of("lag", "first_release", "restated", "split_invariant", "float64");
+
+  /** The element-wise operators that turn levels into a level. */
+  private static final Set<String> LEVEL_OPERATORS =
+      Set.of(
+          "+",
+          "-",
+          "*",
+          "/",
+          "abs",
+          "log",
+          "sqrt",
+          "round",
+          "float64",
+          "least",
+          "greatest",
+          "if",
+          "coalesce");
+
+  private final long delay;
+  private final Map<Object, Integer> seriesIndexes = new HashMap<>();
+
+  /** {@code delay} is that of the flow. */
+  LagAnalysis(long delay) {
+    this.delay = delay;
+  }
 
   /** {@code term} is the call's result. */
   LagDependence deriveFromCall(BoundCall call, Term term) {
-    List<LagDependence> operands = listDependences(call.getOperands().stream());
-    return switch (call.getOperator().getFamily()) {
-      case AGGREGATE, RECORD_JOIN ->
-          mergeAll(operands).merge(mergeAll(listDependences(call.findArgument("where").stream())));
-      case ELEMENTWISE -> deriveElementwise(call.getOperator().getName(), operands);
-      case TIME_SERIES -> deriveTimeSeries(call, operands);
-      case PANEL -> enterCrossSection(deriveTimeSeries(call, operands), term);
-      case CROSS_SECTION -> enterCrossSection(deriveCrossSection(call, operands), term);
-      case SPECIAL -> deriveSpecial(call.getOperator().getName(), mergeAll(operands));
-    };
+    String name = SplitDegrees.getBuiltInName(call);
+    List<LagDependence> operands =
+        call.getOperands().stream()
+            .map(LagAnalysis::getDependence)
+            .map(each -> LINEAR_OPERATORS.contains(name) ? each : LagPairing.applyNonlinear(each))
+            .map(each -> SCORING_OPERATORS.contains(name) ? each.removeUses(Use.values()) : each)
+            .toList();
+    LagDependence result =
+        switch (call.getOperator().getFamily()) {
+          case AGGREGATE, RECORD_JOIN -> deriveAggregate(call, term);
+          case ELEMENTWISE -> deriveElementwise(name, operands);
+          case TIME_SERIES -> deriveTimeSeries(call, operands);
+          case PANEL ->
+              enterCrossSection(LagPairing.reduceKeys(deriveTimeSeries(call, operands)), term);
+          case CROSS_SECTION -> enterCrossSection(deriveCrossSection(call, operands), term);
+          case SPECIAL -> deriveSpecial(call, LagDependence.mergeAll(operands), term);
+        };
+    return result.withSeries(result.series().withIndex(findSeriesIndex(call, result, term)));
   }
 
-  /** Merges the dependences of {@code arguments}. */
-  static LagDependence mergeArguments(Stream<Argument> arguments) {
-    return mergeAll(listDependences(arguments));
+  static LagDependence derivePrior() {
+    return LagDependence.ofSeries(Series.of(new BarAge(0, 1), SeriesReads.NONE));
   }
 
-  private static LagDependence deriveSpecial(String name, LagDependence operand) {
-    return switch (name) {
-      case "first_release" -> operand.toFirstRelease();
-      case "restated" -> operand.withReads(Reads.NONE, operand.getAllReads());
+  /** {@code conditions} has that of {@code while}, if there is one. */
+  static LagDependence deriveState(Argument value, Stream<Argument> conditions) {
+    return releaseValue(
+        LagPairing.accumulateBars(
+            LagPairing.pairSelection(mergeArguments(conditions), getDependence(value))));
+  }
+
+  /** Returns the findings of an output in the rows that {@code selectors} keep or group. */
+  static RestatedLags publishOutput(Argument output, List<Argument> selectors) {
+    LagDependence selector = mergeArguments(selectors.stream());
+    LagDependence value = getDependence(output);
+    return LagPairing.publishValue(
+        output.requireTerm().getTyping().global()
+            ? value.merge(selector)
+            : LagPairing.pairSelection(selector, value));
+  }
+
+  private LagDependence deriveAggregate(BoundCall call, Term term) {
+    List<Argument> arguments =
+        Stream.concat(call.getOperands().stream(), call.findArgument("where").stream()).toList();
+    LagDependence records = mergeArguments(arguments.stream());
+    SeriesReads reads = records.series().reads().enterAggregate(internSeries(term.getHash()));
+    // The windows of an input flow never change, so only a longer delay restates a bar.
+    boolean isFinal =
+        arguments.stream()
+            .flatMap(argument -> streamInputs(argument.value()))
+            .allMatch(input ->
+                input.upstream() != null && input.upstream().getSchedule().getDelay() <= delay);
+    return records
+        .withSeries(records.series().withReads(reads))
+        .withReads(isFinal ? records.unmarked() : reads, SeriesReads.NONE);
+  }
+
+  private LagDependence deriveSpecial(BoundCall call, LagDependence operand, Term term) {
+    return switch (call.getOperator().getName()) {
+      case "first_release" -> releaseValue(operand);
+      case "restated" ->
+          operand.withReads(SeriesReads.NONE, operand.unmarked().merge(operand.marked()));
       // Its purpose is to restate earlier prices, and a return needs that.
       case "adjustment_factor" -> LagDependence.NONE;
+      case "predict" -> derivePrediction(call, operand, term);
       default -> operand;
     };
   }
 
-  private static LagDependence deriveElementwise(String name, List<LagDependence> operands) {
-    return switch (name) {
-      case "*" -> pairOperands(operands);
-      // A divisor weights a value as its reciprocal does.
-      case "/" ->
-          mergeBinary(operands.getFirst(), operands.getLast())
-              .addFindings(
-                  findBacktestLag(
-                      omitChanges(operands.getLast(), operands.getFirst()), operands.getFirst()));
-      // A condition selects a branch as a factor of 0 or 1 does.
-      case "if" ->
-          mergeAll(operands)
-              .addFindings(findBacktestLag(operands.getFirst(), mergeAll(operands.subList(1, 3))));
-      case "coalesce" -> mergeAll(operands);
-      default ->
-          operands.size() == 2
-              ? mergeBinary(operands.getFirst(), operands.getLast())
-              : mergeAll(operands);
-    };
-  }
-
-  private static LagDependence mergeBinary(LagDependence left, LagDependence right) {
-    return omitChanges(left, right).merge(omitChanges(right, left));
-  }
-
   /**
-   * Omits the lags of the results that {@code other} reads at a later bar. Such a pair, as in
-   * {@code x / lag(x, 1)}, spells out a change or a rolling window.
+   * A release fixes the value at its own bar, which is too late for a lag inside it. But if the
+   * value also reads that bar, it is a signal of that bar, and its per-key lags are its lookback.
    */
-  private static LagDependence omitChanges(LagDependence operand, LagDependence other) {
-    Lagged lagged = operand.lagged();
-    if (lagged == null || other.minAge() >= lagged.minAge()) {
-      return operand;
+  private static LagDependence releaseValue(LagDependence value) {
+    boolean isCurrent = BarAge.ZERO.equals(value.series().minAge());
+    return value
+        .withReads(SeriesReads.NONE, SeriesReads.NONE)
+        .removeLags(lag -> isCurrent && !lag.reads().hasCrossSections());
+  }
+
+  /** The newest model scores features of earlier bars as it scores the bars under a lag. */
+  private LagDependence derivePrediction(BoundCall call, LagDependence features, Term term) {
+    LagDependence score = enterCrossSection(features, term);
+    SeriesReads reads = features.unmarked().enterModel(internSeries(term.getHash()));
+    BarAge age = features.series().minAge();
+    List<Lag> lags = new ArrayList<>(features.lags());
+    if (age != null && !age.equals(BarAge.ZERO)) {
+      lags.addFirst(new Lag(describeCall(call), Series.NO_INDEX, reads, age));
     }
-    BigInteger remaining = lagged.crossSections().andNot(other.getAllReads().crossSections());
-    return operand.withLagged(
-        operand.minAge(),
-        remaining.signum() == 0 ? null : new Lagged(remaining, lagged.minAge(), lagged.position()));
+    return score.withReads(reads, score.marked()).withLags(List.copyOf(lags));
+  }
+
+  private static LagDependence deriveElementwise(String name, List<LagDependence> operands) {
+    LagDependence first = operands.getFirst();
+    LagDependence last = operands.getLast();
+    LagDependence result =
+        switch (name) {
+          case "+", "-" -> LagPairing.pairTerms(first, last);
+          case "/" -> LagPairing.pairQuotient(first, last);
+          case "<", "<=", ">", ">=", "==", "!=", "least", "greatest", "clip" ->
+              operands.stream().reduce(LagPairing::pairCompared).orElseThrow();
+          case "if" -> LagPairing.pairBranches(first, operands.get(1), last);
+          case "coalesce" -> LagDependence.mergeAll(operands);
+          default -> LagPairing.pairOperands(operands);
+        };
+    return result.series().form() == Form.LEVEL && !LEVEL_OPERATORS.contains(name)
+        ? result.withSeries(result.series().withForm(Form.SCORE))
+        : result;
   }
 
   private static LagDependence deriveTimeSeries(BoundCall call, List<LagDependence> operands) {
-    String name = call.getOperator().getName();
+    String name = SplitDegrees.getBuiltInName(call);
     LagDependence first = operands.isEmpty() ? LagDependence.NONE : operands.getFirst();
-    if ((name.equals("lag") || name.equals("diff")) && call.getOptions().getInt("n") > 0) {
-      return name.equals("lag") ? deriveLag(call, first) : readEarlierBar(call, first);
+    if (name.equals("ffill")
+        || ((name.equals("lag") || name.equals("diff")) && call.getOptions().getInt("n") == 0)) {
+      return first;
     }
-    if (call.getOperator().getParameters().contains(Parameter.HORIZON)
-        && call.getOptions().getInt("horizon") > 0) {
-      Stream<LagDependence> regressors =
-          operands.stream().skip(1).map(regressor -> readEarlierBar(call, regressor));
-      return pairOperands(Stream.concat(Stream.of(first), regressors).toList());
+    if (name.equals("lag")) {
+      return deriveLag(call, first);
     }
-    return pairOperands(operands);
+    if (name.equals("diff")) {
+      return readEarlierBar(call, first).withSeries(first.series().addChange(first.series()));
+    }
+    LagDependence result =
+        call.getOperator().getParameters().contains(Parameter.HORIZON)
+            ? deriveFit(call, operands)
+            : LagPairing.accumulateBars(LagPairing.pairOperands(operands));
+    return result.series().form() == Form.CHANGE
+        ? result.withSeries(result.series().withForm(Form.STATISTIC_OF_CHANGE))
+        : result;
+  }
+
+  /**
+   * A forecast may learn from restated bars, since it is judged by the bars after it. Its
+   * coefficients measure the bars of the fit, so a restated regressor gets a note.
+   */
+  private static LagDependence deriveFit(BoundCall call, List<LagDependence> operands) {
+    List<LagDependence> variables = new ArrayList<>(operands);
+    boolean isRestated = false;
+    if (call.getOptions().getInt("horizon") > 0) {
+      for (int index = 1; index < variables.size(); index++) {
+        isRestated |= variables.get(index).unmarked().hasSeries();
+        variables.set(index, readEarlierBar(call, variables.get(index)));
+      }
+    }
+    LagDependence fit = LagPairing.pairOperands(variables);
+    if (SCORING_OPERATORS.contains(SplitDegrees.getBuiltInName(call))) {
+      return fit.removeUses(Use.values());
+    }
+    return LagPairing.accumulateBars(fit)
+        .addFindings(isRestated ? RestatedLags.ofNotedLag(describeCall(call)) : RestatedLags.NONE);
   }
 
   private static LagDependence deriveLag(BoundCall call, LagDependence operand) {
-    long minAge =
-        operand.minAge() == LagDependence.NO_AGE
-            ? LagDependence.NO_AGE
-            : operand.minAge() + call.getOptions().getInt("n");
-    BigInteger crossSections = operand.unmarked().crossSections();
+    int count = call.getOptions().getInt("n");
+    Series series =
+        operand
+            .series()
+            .addAge(
+                call.getOptions().getScope() == Scope.TIME_OF_DAY
+                    ? new BarAge(count, 0)
+                    : new BarAge(0, count));
+    BarAge age = series.minAge();
     return readEarlierBar(call, operand)
-        .withLagged(
-            minAge,
-            crossSections.signum() == 0
-                ? null
-                : new Lagged(crossSections, minAge, call.getPosition()));
+        .withSeries(series)
+        .withLags(
+            age != null && operand.unmarked().hasSeries()
+                ? List.of(new Lag(describeCall(call), series.index(), operand.unmarked(), age))
+                : List.of());
   }
 
   /**
@@ -128,68 +274,99 @@ final class LagAnalysis {
    * change would also cover the lag of the position that is built on the change.
    */
   private static LagDependence readEarlierBar(BoundCall call, LagDependence operand) {
-    var lag = new RestatedLags.Call(call.getOperator().getName(), call.getPosition());
-    Map<String, RestatedLags.Call> calls =
+    Call lag = describeCall(call);
+    Map<String, Call> calls =
         operand.unmarked().inputs().stream().collect(toMap(input -> input, _ -> lag));
     return operand
-        .withReads(operand.getAllReads(), Reads.NONE)
-        .addFindings(new RestatedLags(calls, null));
+        .withReads(operand.unmarked().merge(operand.marked()), SeriesReads.NONE)
+        .addFindings(new RestatedLags(calls, null, null));
   }
 
   private static LagDependence deriveCrossSection(BoundCall call, List<LagDependence> operands) {
-    LagDependence values = pairOperands(operands);
+    String name = SplitDegrees.getBuiltInName(call);
     LagDependence groups = mergeArguments(call.streamGroups());
-    // A statistic by group evaluates each portfolio, whereas a transform builds a signal.
-    return call.getOperator().getTypingRule() == TypingRule.GLOBAL
-        ? values.merge(groups).addFindings(findBacktestLag(groups, values))
-        : values.merge(groups);
+    LagDependence values = LagPairing.pairOperands(operands);
+    if (name.equals("cs_residual")) {
+      // Neutralizing a lagged signal weights no later value.
+      List<LagDependence> variables = new ArrayList<>(operands);
+      variables.set(0, operands.getFirst().removeLags(lag -> !lag.reads().hasCrossSections()));
+      values = LagPairing.pairOperands(variables).withLags(values.lags());
+    }
+    if (SCORING_OPERATORS.contains(name)) {
+      return values.merge(groups).removeUses(Use.values());
+    }
+    return switch (name) {
+      case "cs_demean", "cs_residual" -> values.merge(groups);
+      default ->
+          LagPairing.reduceKeys(
+              call.getOperator().getTypingRule() == TypingRule.GLOBAL
+                  ? LagPairing.pairSelection(groups, values)
+                  : values.merge(groups));
+    };
   }
 
   private LagDependence enterCrossSection(LagDependence operands, Term term) {
-    int index =
-        crossSectionIndexes.computeIfAbsent(term.getHash(), _ -> crossSectionIndexes.size());
-    return operands.withReads(
-        operands.unmarked().enterCrossSection(index), operands.marked().enterCrossSection(index));
+    int index = internSeries(term.getHash());
+    Series series = operands.series();
+    Form form = series.form().hasChange() ? Form.STATISTIC_OF_CHANGE : Form.SCORE;
+    return operands
+        .withSeries(series.withReads(series.reads().enterModel(index)).withForm(form))
+        .withReads(
+            operands.unmarked().enterCrossSection(index),
+            operands.marked().enterCrossSection(index));
   }
 
-  /** Merges the operands of a product, a correlation or a regression. */
-  private static LagDependence pairOperands(List<LagDependence> operands) {
-    LagDependence earlier = LagDependence.NONE;
-    for (LagDependence operand : operands) {
-      earlier =
-          earlier
-              .merge(operand)
-              .addFindings(findBacktestLag(earlier, operand))
-              .addFindings(findBacktestLag(operand, earlier));
+  /** Identifies a call by its arguments' series and their relative ages. */
+  private int findSeriesIndex(BoundCall call, LagDependence result, Term term) {
+    BarAge minAge = result.series().minAge();
+    Family family = call.getOperator().getFamily();
+    if (minAge == null || family == Family.AGGREGATE || family == Family.RECORD_JOIN) {
+      return internSeries(term.getHash());
     }
-    return earlier;
+    String name = SplitDegrees.getBuiltInName(call);
+    List<Argument> variables =
+        call.getOperands().stream().filter(operand -> operand.findConstant() == null).toList();
+    if (IDENTITY_OPERATORS.contains(name) || (name.equals("*") && variables.size() == 1)) {
+      return getDependence(variables.getFirst()).series().index();
+    }
+    List<Object> parts = new ArrayList<>(List.of(call.getOperator(), call.getOptions()));
+    Stream.concat(call.getOperands().stream(), call.streamGroups())
+        .forEach(argument -> {
+          Series series = getDependence(argument).series();
+          BarAge age = series.minAge();
+          parts.add(
+              age == null || series.index() == Series.NO_INDEX
+                  ? argument.requireTerm().getHash()
+                  : List.of(series.index(), age.subtractAge(minAge)));
+        });
+    return internSeries(parts);
   }
 
-  private static RestatedLags findBacktestLag(LagDependence signal, LagDependence outcome) {
-    Lagged lagged = signal.lagged();
-    return lagged != null && outcome.minAge() < lagged.minAge()
-        ? new RestatedLags(Map.of(), lagged.position())
-        : RestatedLags.NONE;
+  private int internSeries(Object identity) {
+    return seriesIndexes.computeIfAbsent(identity, _ -> seriesIndexes.size() + 1);
   }
 
-  private static LagDependence mergeAll(List<LagDependence> dependences) {
-    return dependences.stream().reduce(LagDependence::merge).orElse(LagDependence.NONE);
+  private static Call describeCall(BoundCall call) {
+    return new Call(call.getOperator().getName(), call.getPosition());
   }
 
-  private static List<LagDependence> listDependences(Stream<Argument> arguments) {
-    return arguments.map(argument -> getDependence(argument.value())).toList();
+  private static LagDependence mergeArguments(Stream<Argument> arguments) {
+    return LagDependence.mergeAll(arguments.map(LagAnalysis::getDependence).toList());
   }
 
-  private static LagDependence getDependence(Value value) {
-    return switch (value) {
+  private static LagDependence getDependence(Argument argument) {
+    return switch (argument.value()) {
       case Value.Bars bars -> bars.lags();
       case Value.Records records ->
-          LagDependence.ofInputs(
-              Stream.concat(
-                      Stream.ofNullable(records.input()), records.expression().streamJoinedInputs())
-                  .map(Input::name)
-                  .collect(toSet()));
+          LagDependence.ofInputs(streamInputs(records).map(Input::name).collect(toSet()));
       default -> LagDependence.NONE;
     };
+  }
+
+  private static Stream<Input> streamInputs(Value value) {
+    return value instanceof Value.Records records
+        ? Stream.concat(
+            Stream.ofNullable(records.input()), records.expression().streamJoinedInputs())
+        : Stream.empty();
   }
 }

@@ -1,94 +1,210 @@
 package io.fenceline.flow.check;
 
 import io.fenceline.flow.RestatedLags;
-import io.fenceline.flow.syntax.Position;
+import io.fenceline.flow.RestatedLags.Call;
 import java.math.BigInteger;
-import java.util.HashSet;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What a value reads that a later record can restate, as {@link LagAnalysis} derives it. Immutable.
  *
- * @param minAge the age in bars of the newest records that it reads, or {@link #NO_AGE}
  * @param unmarked what it reads outside {@code first_release}, states and {@code restated}
  * @param marked what it reads under a {@code restated} that is inside no lag yet
- * @param lagged the lags of unmarked cross-sectional results that it contains
+ * @param lags the unmarked lags that it contains, other than those that are part of a change
+ * @param uses for each way in which such a lag has met a later value, the first lag
  * @param findings the calls in its expression that can look ahead
  */
 record LagDependence(
-    long minAge, Reads unmarked, Reads marked, @Nullable Lagged lagged, RestatedLags findings) {
-  static final long NO_AGE = Long.MAX_VALUE;
-  static final LagDependence NONE = ofAge(NO_AGE);
+    Series series,
+    SeriesReads unmarked,
+    SeriesReads marked,
+    List<Lag> lags,
+    Map<Use, Call> uses,
+    RestatedLags findings) {
+  static final LagDependence NONE = ofSeries(Series.NONE);
 
-  /**
-   * @param inputs the names of inputs
-   * @param crossSections a bit for each outermost cross-sectional call
-   */
-  record Reads(Set<String> inputs, BigInteger crossSections) {
-    static final Reads NONE = new Reads(Set.of(), BigInteger.ZERO);
+  /** Further lags are merged into the last, which bounds the work for each call. */
+  private static final int MAX_LAG_COUNT = 32;
 
-    Reads merge(Reads other) {
-      Set<String> union = inputs;
-      if (!inputs.containsAll(other.inputs)) {
-        union = new HashSet<>(inputs);
-        union.addAll(other.inputs);
-      }
-      return new Reads(union, crossSections.or(other.crossSections));
-    }
+  /** A combination of values has the last of their forms. */
+  enum Form {
+    /** A price or the like, or a rolling statistic of one. */
+    LEVEL,
+    /** Another function of levels, such as a sign, a condition or a cross-sectional result. */
+    SCORE,
+    STATISTIC_OF_CHANGE,
+    /** A return or the like: a comparison of two bars. */
+    CHANGE;
 
-    /** Returns the reads of the cross-sectional call with bit {@code index} over these. */
-    Reads enterCrossSection(int index) {
-      return inputs.isEmpty() ? NONE : new Reads(inputs, BigInteger.ZERO.setBit(index));
+    boolean hasChange() {
+      return this == STATISTIC_OF_CHANGE || this == CHANGE;
     }
   }
 
-  /** {@code position} is that of the first lag, and {@code minAge} the least age of any. */
-  record Lagged(BigInteger crossSections, long minAge, Position position) {
-    Lagged merge(@Nullable Lagged other) {
-      return other == null
+  /** The ways in which a lag of a per-key value can meet a later value. */
+  enum Use {
+    /** It weights or selects a change of another series. */
+    PROFIT,
+    /** It weights or selects another value, or is compared with it. */
+    WEIGHT,
+    /** It weights its own series. */
+    OWN_PRODUCT,
+    /** It is added to another value. */
+    SUM
+  }
+
+  /**
+   * What a value is, whatever its marks.
+   *
+   * @param index is equal for expressions that differ only by a lag or a constant factor
+   * @param minAge that of the newest records that it reads, or null if it reads none
+   * @param comparedIndexes a bit for each series whose change it contains
+   */
+  record Series(
+      int index,
+      @Nullable BarAge minAge,
+      SeriesReads reads,
+      Form form,
+      BigInteger comparedIndexes) {
+    static final int NO_INDEX = 0;
+    static final Series NONE = of(null, SeriesReads.NONE);
+
+    static Series of(@Nullable BarAge minAge, SeriesReads reads) {
+      return new Series(NO_INDEX, minAge, reads, Form.LEVEL, BigInteger.ZERO);
+    }
+
+    Series merge(Series other) {
+      if (minAge == null || other.minAge == null) {
+        return minAge == null ? other : this;
+      }
+      return new Series(
+          NO_INDEX,
+          minAge.computeLowerBound(other.minAge),
+          reads.merge(other.reads),
+          form.compareTo(other.form) > 0 ? form : other.form,
+          comparedIndexes.or(other.comparedIndexes));
+    }
+
+    Series addAge(BarAge shift) {
+      return minAge == null
           ? this
-          : new Lagged(
-              crossSections.or(other.crossSections), Math.min(minAge, other.minAge), position);
+          : new Series(index, minAge.addAge(shift), reads, form, comparedIndexes);
+    }
+
+    Series addChange(Series operand) {
+      return new Series(index, minAge, reads, Form.CHANGE, comparedIndexes.setBit(operand.index));
+    }
+
+    Series withIndex(int newIndex) {
+      return new Series(newIndex, minAge, reads, form, comparedIndexes);
+    }
+
+    Series withReads(SeriesReads newReads) {
+      return new Series(index, minAge, newReads, form, comparedIndexes);
+    }
+
+    Series withForm(Form newForm) {
+      return new Series(index, minAge, reads, newForm, comparedIndexes);
+    }
+
+    boolean isSameSeries(Series other) {
+      return index != NO_INDEX && index == other.index;
+    }
+  }
+
+  /** {@code seriesIndex} and {@code reads} are those of its argument. */
+  record Lag(Call call, int seriesIndex, SeriesReads reads, BarAge age) {
+    boolean canPrecede(LagDependence other) {
+      BarAge otherAge = other.series.minAge();
+      return otherAge != null && age.canExceed(otherAge);
+    }
+
+    private Lag merge(Lag other) {
+      return new Lag(
+          call, Series.NO_INDEX, reads.merge(other.reads), age.computeUpperBound(other.age));
     }
   }
 
   /** Describes a value that is never restated. */
-  static LagDependence ofAge(long minAge) {
-    return new LagDependence(minAge, Reads.NONE, Reads.NONE, null, RestatedLags.NONE);
+  static LagDependence ofSeries(Series series) {
+    return new LagDependence(
+        series, SeriesReads.NONE, SeriesReads.NONE, List.of(), Map.of(), RestatedLags.NONE);
   }
 
   static LagDependence ofInputs(Set<String> inputs) {
-    return ofAge(0).withReads(new Reads(inputs, BigInteger.ZERO), Reads.NONE);
+    SeriesReads reads = SeriesReads.ofInputs(inputs);
+    return ofSeries(Series.of(BarAge.ZERO, reads)).withReads(reads, SeriesReads.NONE);
+  }
+
+  static LagDependence mergeAll(List<LagDependence> dependences) {
+    return dependences.stream().reduce(LagDependence::merge).orElse(NONE);
   }
 
   LagDependence merge(LagDependence other) {
     return new LagDependence(
-        Math.min(minAge, other.minAge),
+        series.merge(other.series),
         unmarked.merge(other.unmarked),
         marked.merge(other.marked),
-        lagged == null ? other.lagged : lagged.merge(other.lagged),
+        mergeLags(other.lags),
+        mergeUses(other.uses),
         findings.merge(other.findings));
   }
 
-  Reads getAllReads() {
-    return unmarked.merge(marked);
+  private List<Lag> mergeLags(List<Lag> others) {
+    List<Lag> merged = new ArrayList<>(lags);
+    for (Lag lag : others) {
+      if (!lags.contains(lag)) {
+        merged.add(merged.size() < MAX_LAG_COUNT ? lag : merged.removeLast().merge(lag));
+      }
+    }
+    return List.copyOf(merged);
   }
 
-  /** A release fixes the value at its own bar, which is too late for a lag inside it. */
-  LagDependence toFirstRelease() {
-    return withReads(Reads.NONE, Reads.NONE);
+  private Map<Use, Call> mergeUses(Map<Use, Call> others) {
+    if (uses.keySet().containsAll(others.keySet())) {
+      return uses;
+    }
+    Map<Use, Call> merged = new EnumMap<>(others);
+    merged.putAll(uses);
+    return Collections.unmodifiableMap(merged);
   }
 
-  LagDependence withReads(Reads newUnmarked, Reads newMarked) {
-    return new LagDependence(minAge, newUnmarked, newMarked, lagged, findings);
+  LagDependence withSeries(Series newSeries) {
+    return new LagDependence(newSeries, unmarked, marked, lags, uses, findings);
   }
 
-  LagDependence withLagged(long newMinAge, @Nullable Lagged newLagged) {
-    return new LagDependence(newMinAge, unmarked, marked, newLagged, findings);
+  LagDependence withReads(SeriesReads newUnmarked, SeriesReads newMarked) {
+    return new LagDependence(series, newUnmarked, newMarked, lags, uses, findings);
+  }
+
+  LagDependence withLags(List<Lag> newLags) {
+    return new LagDependence(series, unmarked, marked, newLags, uses, findings);
+  }
+
+  LagDependence removeLags(Predicate<Lag> condition) {
+    return withLags(lags.stream().filter(condition.negate()).toList());
+  }
+
+  LagDependence addUse(Use use, Call call) {
+    return new LagDependence(
+        series, unmarked, marked, lags, mergeUses(Map.of(use, call)), findings);
+  }
+
+  LagDependence removeUses(Use... removed) {
+    Map<Use, Call> remaining = new EnumMap<>(Use.class);
+    remaining.putAll(uses);
+    List.of(removed).forEach(remaining::remove);
+    return new LagDependence(series, unmarked, marked, lags, remaining, findings);
   }
 
   LagDependence addFindings(RestatedLags more) {
-    return new LagDependence(minAge, unmarked, marked, lagged, findings.merge(more));
+    return new LagDependence(series, unmarked, marked, lags, uses, findings.merge(more));
   }
 }

@@ -75,7 +75,7 @@ final class States {
             recordedNames.contains(name)
                 ? SplitBasis.RECORDED.withAge(SplitBasis.UNKNOWN_AGE)
                 : SplitBasis.INVARIANT)
-        .withLags(LagDependence.ofAge(1));
+        .withLags(LagAnalysis.derivePrior());
   }
 
   /** {@code name} is qualified. */
@@ -108,10 +108,7 @@ final class States {
     definitions.put(state, name);
     return new Value.Bars(state)
         .withBasis(basis)
-        .withLags(
-            LagAnalysis.mergeArguments(
-                    Stream.concat(Stream.of(value), Stream.ofNullable(condition)))
-                .toFirstRelease());
+        .withLags(LagAnalysis.deriveState(value, Stream.ofNullable(condition)));
   }
 
   /** Returns what the next pass assumes, or nothing if this pass has the right typings. */

@@ -25,6 +25,10 @@ public final class FeatureNames {
         >= 2;
   }
 
+  public static boolean containsName(List<String> names, String name) {
+    return names.stream().map(FeatureNames::normalizeName).anyMatch(normalizeName(name)::equals);
+  }
+
   private static String normalizeName(String name) {
     return name.toLowerCase(Locale.ROOT).replace(' ', '_');
   }

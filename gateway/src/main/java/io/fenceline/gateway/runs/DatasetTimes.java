@@ -101,7 +101,8 @@ record DatasetTimes(List<Sample> samples, @Nullable NavigableMap<Long, Long> fir
     var firstKnownTimes = new TreeMap<Long, Long>();
     boolean isComplete = true;
     for (SegmentTimes times : segments) {
-      addSamples(samples, times.samples(), Math.ceilDiv((long) SAMPLE_COUNT * times.rowCount(), rowCount));
+      addSamples(
+          samples, times.samples(), Math.ceilDiv((long) SAMPLE_COUNT * times.rowCount(), rowCount));
       if (isComplete && times.firstKnownTimes() != null) {
         times
             .firstKnownTimes()

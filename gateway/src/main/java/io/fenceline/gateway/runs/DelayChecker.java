@@ -71,7 +71,9 @@ final class DelayChecker {
    */
   void checkStreamDelay(Predicate<String> isPaced) {
     boolean endsPacing = !GetBatchInterval.isAligned(schedule.getBarDuration());
-    throwIfPresent(describeMissingDelay(inputTimes::getTimes, false, name -> endsPacing && isPaced.test(name)));
+    throwIfPresent(
+        describeMissingDelay(
+            inputTimes::getTimes, false, name -> endsPacing && isPaced.test(name)));
   }
 
   private static void throwIfPresent(Optional<String> problem) {
@@ -87,11 +89,14 @@ final class DelayChecker {
 
   /** Considers the records known after {@code startTime}. */
   Optional<String> describeMissingDelay(long startTime) {
-    return describeMissingDelay(dataset -> inputTimes.getRecentTimes(dataset, startTime), true, _ -> false);
+    return describeMissingDelay(
+        dataset -> inputTimes.getRecentTimes(dataset, startTime), true, _ -> false);
   }
 
   private Optional<String> describeMissingDelay(
-      Function<DatasetInfo, DatasetTimes> sampler, boolean isRecent, Predicate<String> isExemptDataset) {
+      Function<DatasetInfo, DatasetTimes> sampler,
+      boolean isRecent,
+      Predicate<String> isExemptDataset) {
     if (schedule.getDelay() > 0) {
       return Optional.empty();
     }
@@ -99,8 +104,7 @@ final class DelayChecker {
     long requiredDelay = 0;
     for (Input input : reads.listCurrentBarInputs()) {
       DatasetInfo dataset = flow.getDataset(input);
-      DatasetTimes times =
-sampler.apply(dataset);
+      DatasetTimes times = sampler.apply(dataset);
       List<Sample> samples = selectSamples(dataset, input.keys(), times);
       if (dataset.isLive()
           && samples.stream().distinct().count() < MIN_KEY_SAMPLE_COUNT

@@ -57,8 +57,9 @@ public final class InputChecker {
 
   /** Refuses a lag that can look ahead, until the flow says which value it means. */
   public void checkLookAhead() {
-    flow.restatedLags().checkBacktestLag();
     runCheck(() -> LookAheadChecker.checkLateInputs(flow, inputTimes));
+    flow.restatedLags().checkBacktestLag();
+    flow.restatedLags().describeNotedLag().ifPresent(notes::add);
   }
 
   /** Notes the expressions that can have no value. */
@@ -153,6 +154,7 @@ public final class InputChecker {
     }
     WindowResolver.checkWindowCount(windows.getWindowCount());
     if (!windows.isEmpty()) {
+      runCheck(() -> delays.checkDefaultDelay(windows));
       runCheck(() -> notes.addAll(delays.describeLateBars(windows)));
       ModelRangeChecker.checkWindows(flow, windows);
       noteHindsight(windows);

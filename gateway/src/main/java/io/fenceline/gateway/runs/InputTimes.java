@@ -113,7 +113,8 @@ public final class InputTimes {
       createCache(DatasetTimes::estimateByteCount);
   private final AsyncCache<RecentKey, DatasetTimes> recentTimes =
       createCache(DatasetTimes::estimateByteCount);
-  private final AsyncCache<RangeKey, DatasetTimes> rangeTimes = createCache(DatasetTimes::estimateByteCount);
+  private final AsyncCache<RangeKey, DatasetTimes> rangeTimes =
+      createCache(DatasetTimes::estimateByteCount);
   private final AsyncCache<ContentKey, List<Long>> earliestEventTimes =
       createCache(times -> 24 * times.size());
   private final AsyncCache<ContentKey, Long> earliestEventTimeBounds = createCache(_ -> Long.BYTES);
@@ -274,7 +275,9 @@ public final class InputTimes {
     return getOrLoad(
             rangeTimes,
             new RangeKey(ContentKey.of(dataset), startTime, endTime),
-            () -> new DatasetTimes(RangeSample.mergeSamples(readSegments(dataset, filter, reader)), null))
+            () ->
+                new DatasetTimes(
+                    RangeSample.mergeSamples(readSegments(dataset, filter, reader)), null))
         .samples();
   }
 

@@ -26,16 +26,25 @@ record LateRecords(Schedule schedule, List<Sample> samples) {
     if (fraction - knownFraction >= MIN_NOTED_FRACTION
         && samples.stream().distinct().count() >= MIN_SAMPLE_COUNT) {
       return Optional.of(
-          formatNote("About %d%% of the records".formatted(Math.round(100 * fraction)), inputName, late));
+          formatNote(
+              "About %d%% of the records".formatted(Math.round(100 * fraction)), inputName, late));
     }
     if (late.isEmpty() || knownFraction > 0.5) {
       return Optional.empty();
     }
-    return samples.stream().distinct().collect(groupingBy(Sample::key, TreeMap::new, toList())).values().stream()
-        .filter(ofKey -> ofKey.size() >= MIN_KEY_SAMPLE_COUNT && ofKey.stream().allMatch(this::isLate))
+    return samples.stream()
+        .distinct()
+        .collect(groupingBy(Sample::key, TreeMap::new, toList()))
+        .values()
+        .stream()
+        .filter(
+            ofKey -> ofKey.size() >= MIN_KEY_SAMPLE_COUNT && ofKey.stream().allMatch(this::isLate))
         .findFirst()
         .map(ofKey ->
-            formatNote("The sampled records of key '%s'".formatted(ofKey.getFirst().key()), inputName, ofKey));
+            formatNote(
+                "The sampled records of key '%s'".formatted(ofKey.getFirst().key()),
+                inputName,
+                ofKey));
   }
 
   /** The delay is that of the 90th percentile, so that a few stragglers do not set it. */

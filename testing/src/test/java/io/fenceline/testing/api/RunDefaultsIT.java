@@ -397,7 +397,9 @@ class RunDefaultsIT {
         }
       }
       String dataset = "slowed_" + lateKeyCount;
-      cluster.runCli("import", dataset, cluster.writeFile("rows.csv", rows.toString())).requireOutput();
+      cluster
+          .runCli("import", dataset, cluster.writeFile("rows.csv", rows.toString()))
+          .requireOutput();
       sealSnapshot(dataset);
     }
     String text = "input slowed_%d as p\nbar 1d\noutput x = cs_count(last(p.price))\n";

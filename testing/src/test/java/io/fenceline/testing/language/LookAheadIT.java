@@ -109,7 +109,8 @@ class LookAheadIT {
           """
           diff(%s(signal), n)                                 | 'filings'
           panel_coefficient(ret, [%s(signal)], 5, 1, horizon = n) | 'filings'
-          cs_corr(lag(%s(rank), n), ret)                      | cross-sectional
+          cs_corr(lag(%s(rank), n), ret)                      | a later bar
+          cs_mean(lag(%s(ret), n) * ret)                      | a later bar
           """)
   void refusesEveryKindOfSubmission(String expression, String expectedText) {
     String flow = HEADER + "param n = 1\noutput x = " + expression;
@@ -141,6 +142,12 @@ class LookAheadIT {
   }
 
   @Test
+  void notesAnOutputThatALagWeights() {
+    assertThat(runFlow(HEADER + "output x = lag(ret, 1) * ret").notes())
+        .anySatisfy(note -> assertThat(note).contains("'lag' at", "first_release("));
+  }
+
+  @Test
   void judgesAnUpstreamFlowByItsDelay() {
     String upstream = "flow %s\n" + HEADER + "delay %s\noutput x = signal";
     runFlow(upstream.formatted("timely", "1d"));
@@ -148,6 +155,12 @@ class LookAheadIT {
     String reader = "input \"%s@1\" as up\nbar 1d\noutput y = lag(%s(latest(up.x, 9d)), 1)";
 
     assertThat(runFlow(reader.formatted("timely", "")).state()).isEqualTo(Run.State.SUCCEEDED);
+    assertThat(
+            runFlow(
+                    reader.formatted("timely", "")
+                        + " * diff(first_release(latest(up.x, 9d)), 1)\noutput z = cs_sum(y)\ndelay 1d")
+                .notes())
+        .isEmpty();
     assertRefused(() -> runFlow(reader.formatted("slow", "")), "slow@1");
     assertThat(runFlow(reader.formatted("slow", "first_release")).state())
         .isEqualTo(Run.State.SUCCEEDED);

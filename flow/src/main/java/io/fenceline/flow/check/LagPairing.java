@@ -1,0 +1,167 @@
+package io.fenceline.flow.check;
+
+import io.fenceline.flow.RestatedLags;
+import io.fenceline.flow.RestatedLags.Call;
+import io.fenceline.flow.check.LagDependence.Form;
+import io.fenceline.flow.check.LagDependence.Lag;
+import io.fenceline.flow.check.LagDependence.Series;
+import io.fenceline.flow.check.LagDependence.Use;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * The rules by which a restated lag meets a value of a later bar, its <em>outcome</em>. For the lag
+ * of a cross-section, that is a finding. For any other it is a {@link Use}, which becomes a finding
+ * once it is reduced or accumulated. journal/look-ahead-check.md has the reason for each exemption.
+ */
+final class LagPairing {
+  private LagPairing() {}
+
+  /** Merges the operands of a product, a correlation, a regression or any unlisted operator. */
+  static LagDependence pairOperands(List<LagDependence> operands) {
+    return operands.stream().reduce(LagPairing::pairValues).orElse(LagDependence.NONE);
+  }
+
+  private static LagDependence pairValues(LagDependence left, LagDependence right) {
+    return applyWeight(left, right, Use.PROFIT).merge(applyWeight(right, left, Use.PROFIT));
+  }
+
+  /** Merges a condition or a group with the values that it selects. */
+  static LagDependence pairSelection(LagDependence selector, LagDependence values) {
+    // A universe may select a lagged signal, but selecting it by a return evaluates it.
+    LagDependence selected =
+        selector.series().form().hasChange() ? addUses(values, selector, Use.WEIGHT) : values;
+    return applyWeight(selector, values, Use.PROFIT).merge(selected);
+  }
+
+  /** Merges the operands of {@code if}. */
+  static LagDependence pairBranches(
+      LagDependence condition, LagDependence first, LagDependence second) {
+    LagDependence branches = first.merge(second);
+    boolean isMask = first.series().minAge() == null || second.series().minAge() == null;
+    LagDependence merged =
+        pairSelection(condition, isMask ? branches : addUses(branches, condition, Use.WEIGHT));
+    return branches.series().minAge() == null
+        ? merged
+        : merged.withSeries(merged.series().withForm(branches.series().form()));
+  }
+
+  static LagDependence pairTerms(LagDependence left, LagDependence right) {
+    return markChange(
+        addUses(omitChanges(left, right), right, Use.SUM)
+            .merge(addUses(omitChanges(right, left), left, Use.SUM)),
+        left.series(),
+        right.series());
+  }
+
+  static LagDependence pairCompared(LagDependence left, LagDependence right) {
+    return markChange(
+        applyWeight(omitChanges(left, right), right, Use.WEIGHT)
+            .merge(applyWeight(omitChanges(right, left), left, Use.WEIGHT)),
+        left.series(),
+        right.series());
+  }
+
+  /** A divisor weights a value as its reciprocal does. A later divisor only scales a lag. */
+  static LagDependence pairQuotient(LagDependence dividend, LagDependence divisor) {
+    LagDependence scaled =
+        dividend.series().isSameSeries(divisor.series())
+            ? omitChanges(dividend, divisor)
+            : dividend;
+    return markChange(
+        scaled.merge(applyWeight(omitChanges(divisor, dividend), dividend, Use.WEIGHT)),
+        dividend.series(),
+        divisor.series());
+  }
+
+  /** Applies a statistic over keys. */
+  static LagDependence reduceKeys(LagDependence value) {
+    return refuseUses(value, Use.PROFIT, Use.WEIGHT, Use.OWN_PRODUCT);
+  }
+
+  /** Applies a rolling statistic or a state. One against a series' own lag is safe. */
+  static LagDependence accumulateBars(LagDependence value) {
+    return refuseUses(value, Use.PROFIT, Use.WEIGHT).removeUses(Use.OWN_PRODUCT);
+  }
+
+  /** A nonlinear function of a sum, such as a squared error, has the product of its terms. */
+  static LagDependence applyNonlinear(LagDependence value) {
+    return findUse(value, Use.SUM).map(call -> value.addUse(Use.WEIGHT, call)).orElse(value);
+  }
+
+  /** Returns the findings of an output, which its readers can reduce or accumulate. */
+  static RestatedLags publishValue(LagDependence value) {
+    RestatedLags findings = refuseUses(value, Use.PROFIT).findings();
+    return findUse(value, Use.WEIGHT, Use.OWN_PRODUCT)
+        .map(call -> findings.merge(RestatedLags.ofNotedLag(call)))
+        .orElse(findings);
+  }
+
+  private static LagDependence refuseUses(LagDependence value, Use... uses) {
+    return findUse(value, uses)
+        .map(call -> value.addFindings(RestatedLags.ofBacktestLag(call)))
+        .orElse(value);
+  }
+
+  private static Optional<Call> findUse(LagDependence value, Use... uses) {
+    return Stream.of(uses).filter(value.uses()::containsKey).findFirst().map(value.uses()::get);
+  }
+
+  /**
+   * Returns {@code signal} after it has weighted {@code outcome}. {@code changeUse} applies if that
+   * is the change of another series.
+   */
+  private static LagDependence applyWeight(
+      LagDependence signal, LagDependence outcome, Use changeUse) {
+    Series later = outcome.series();
+    LagDependence result = signal;
+    for (Lag lag : signal.lags()) {
+      if (!lag.canPrecede(outcome)) {
+        continue;
+      }
+      if (lag.reads().hasCrossSections()) {
+        result = result.addFindings(RestatedLags.ofBacktestLag(lag.call()));
+      } else if (signal.series().isSameSeries(later)) {
+        result = result.addUse(Use.OWN_PRODUCT, lag.call()).removeLags(lag::equals);
+      } else {
+        boolean isOtherChange =
+            later.form() == Form.CHANGE && !later.comparedIndexes().testBit(lag.seriesIndex());
+        result = result.addUse(isOtherChange ? changeUse : Use.WEIGHT, lag.call());
+      }
+    }
+    return result;
+  }
+
+  private static LagDependence addUses(LagDependence signal, LagDependence outcome, Use use) {
+    return signal.lags().stream()
+        .filter(lag -> lag.canPrecede(outcome))
+        .findFirst()
+        .map(lag -> signal.addUse(use, lag.call()))
+        .orElse(signal);
+  }
+
+  /**
+   * Omits the lags whose series {@code other} reads at a later bar, as in {@code x / lag(x, 1)}.
+   * Levels of one input count as one series, as in {@code open / lag(close, 1)}.
+   */
+  private static LagDependence omitChanges(LagDependence operand, LagDependence other) {
+    SeriesReads laterReads = other.series().reads();
+    boolean areLevels =
+        operand.series().form() == Form.LEVEL && other.series().form() == Form.LEVEL;
+    return operand.removeLags(lag ->
+        lag.canPrecede(other)
+            && (areLevels
+                ? laterReads.containsInputs(lag.reads())
+                : laterReads.containsSeries(lag.reads())));
+  }
+
+  private static LagDependence markChange(LagDependence merged, Series left, Series right) {
+    boolean isChange =
+        left.minAge() != null
+            && right.minAge() != null
+            && !left.minAge().equals(right.minAge())
+            && left.reads().inputs().equals(right.reads().inputs());
+    return isChange ? merged.withSeries(merged.series().addChange(left).addChange(right)) : merged;
+  }
+}

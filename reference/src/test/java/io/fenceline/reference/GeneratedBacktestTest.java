@@ -1,0 +1,185 @@
+package io.fenceline.reference;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fenceline.core.Times;
+import io.fenceline.core.record.ColumnType;
+import io.fenceline.core.record.Schema;
+import io.fenceline.flow.CompiledFlow;
+import io.fenceline.flow.FlowCompiler;
+import io.fenceline.flow.FlowSource;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Backtests of a signal that is noise when it is traded, and whose revisions predict the next
+ * return. One that is accepted must publish the same last window without the revisions of the day
+ * before.
+ */
+class GeneratedBacktestTest {
+  private static final int DAY_COUNT = 12;
+  private static final int KEY_COUNT = 30;
+  private static final String HEADER =
+      "input estimates;input prices;bar 1d;let close = last(prices.close);";
+  private static final List<String> SIGNALS =
+      List.of(
+          "last(estimates.surprise)", "latest(estimates.surprise, 5d)", "last(prices.surprise)");
+  private static final List<String> RETURNS =
+      List.of(
+          "close / lag(close, 1) - 1",
+          "log(close / lag(first_release(close), 1))",
+          "diff(log(close), 1)",
+          "cs_demean(close / lag(close, 1))",
+          "first_release(close / lag(close, 1) - 1)",
+          "last(prices.ret)");
+  private static final List<String> TRANSFORMS =
+      List.of(
+          "%s",
+          "sign(%s)",
+          "clip(%s, -1, 1)",
+          "coalesce(%s, 0) * (close > 0)",
+          "ts_mean(%s, 2)",
+          "ffill(%s, 2)",
+          "diff(%s, 1)",
+          "cs_demean(%s)",
+          "cs_rank(%s) - 0.5",
+          "cs_top(%s, 10)",
+          "if(close > 0, %s, null)");
+  private static final List<String> LAGS =
+      List.of("lag(%s, 1)", "first_release(lag(%s, 1))", "lag(first_release(%s), 1)");
+  private static final List<String> PROFITS =
+      List.of(
+          "held * ret",
+          "ret / (2 + tanh(held))",
+          "pow(1 + ret, held)",
+          "exp(held * log(1 + ret))",
+          "if(held > 0, ret, -ret)",
+          "if(ret > 0, held, -held)",
+          "if(held > 0 and ret > 0, 1, 0)",
+          "if(held > 0 or ret < 0, ret, 0)",
+          "sign(held) == sign(ret)",
+          "abs(sign(held) - sign(ret))",
+          "pow(held + ret, 2)",
+          "least(sign(held), sign(ret))",
+          "clip(ret, -abs(held), held > 0)");
+  private static final List<String> REDUCTIONS =
+      List.of(
+          "output x = cs_mean(profit)",
+          "output x = cs_median(profit)",
+          "output x = ts_sum(profit, 3)",
+          "output x = ts_ewma(profit, 3, 1)",
+          "output x = cs_sum(first_release(profit))",
+          "output x = ts_mean(cs_demean(profit), 3)",
+          "start 1970-01-02;state total = coalesce(prior(total), 0) + profit;output x = total",
+          "output x = cs_corr(held, ret)",
+          "output x = ts_beta(ret, held, 4)",
+          "output x = cs_slope(ret, [held], 1)",
+          "output x = cs_mean(ret, by = held > 0)",
+          "output x = cs_mean(ret, weight = exp(held))");
+
+  private final SplittableRandom random = new SplittableRandom(1);
+
+  @Test
+  void backtestIsRefusedOrIndependentOfRevisions() {
+    TestCatalog revised = createCatalog();
+    TestCatalog unrevised =
+        revised.mapVersions(dataset ->
+            dataset.versions().stream()
+                .filter(version ->
+                    version.knownTime() == version.eventTime()
+                        || version.knownTime() < (DAY_COUNT - 1) * Times.DAY)
+                .toList());
+    int acceptedCount = 0;
+    int preventedCount = 0;
+    for (int index = 0; index < 1_500; index++) {
+      String text = generateFlow();
+      CompiledFlow flow = FlowCompiler.compile(FlowSource.of(text), Map.of(), revised);
+      boolean isIndependent =
+          Arrays.equals(computeValues(flow, revised), computeValues(flow, unrevised));
+      if (flow.restatedLags().backtestLag() == null) {
+        assertThat(isIndependent).as(text).isTrue();
+        acceptedCount++;
+      } else {
+        assertThat(text).doesNotContain("lag(first_release(signal)");
+        preventedCount += isIndependent ? 0 : 1;
+      }
+    }
+
+    assertThat(acceptedCount).isGreaterThan(300);
+    assertThat(preventedCount).isGreaterThan(600);
+  }
+
+  private String generateFlow() {
+    String signal = drawElement(SIGNALS);
+    String returns = drawElement(RETURNS);
+    String profit = drawElement(PROFITS);
+    // Between two columns of one input, this has the form of the open and the previous close.
+    if (signal.contains("prices") && returns.contains("prices") && profit.contains("held + ret")) {
+      return generateFlow();
+    }
+    String lag = drawElement(LAGS);
+    String held = drawElement(TRANSFORMS.subList(0, 3)).formatted(lag.formatted("signal"));
+    return (HEADER
+            + "let signal = %s;let held = %s;let ret = %s;let profit = %s;%s"
+                .formatted(
+                    drawElement(TRANSFORMS).formatted(signal),
+                    random.nextBoolean() ? held : "cs_rank(%s) - 0.5".formatted(held),
+                    returns,
+                    profit,
+                    drawElement(REDUCTIONS)))
+        .replace(';', '\n');
+  }
+
+  private String drawElement(List<String> elements) {
+    return elements.get(random.nextInt(elements.size()));
+  }
+
+  private static double[] computeValues(CompiledFlow flow, TestCatalog catalog) {
+    long window = flow.plan().getSchedule().findWindowAtOrBefore(DAY_COUNT * Times.DAY);
+    return new ReferenceEvaluator(flow.plan(), catalog.datasets())
+        .evaluateWindow(window).rows().values().stream().flatMapToDouble(Arrays::stream).toArray();
+  }
+
+  /** Both datasets have the surprise. A revision comes 3 hours after the close. */
+  private TestCatalog createCatalog() {
+    List<RecordVersion> versions = new ArrayList<>();
+    for (int key = 0; key < KEY_COUNT; key++) {
+      double close = 100;
+      double reaction = 0;
+      for (int day = 1; day <= DAY_COUNT; day++) {
+        double ret = 0.01 * random.nextGaussian() + reaction;
+        close *= 1 + ret;
+        long time = day * Times.DAY;
+        double revision = random.nextGaussian();
+        boolean isRevised = random.nextInt(3) == 0;
+        reaction = isRevised ? 0.02 * revision : 0;
+        versions.add(
+            RecordVersion.of(
+                "K" + key,
+                time,
+                time,
+                Map.of("close", close, "ret", ret, "surprise", random.nextGaussian())));
+        if (isRevised) {
+          versions.add(
+              RecordVersion.of(
+                  "K" + key,
+                  time,
+                  time + 3 * Times.HOUR,
+                  Map.of("close", close, "ret", ret, "surprise", revision)));
+        }
+      }
+    }
+    Schema schema =
+        Schema.of(
+            new Schema.Column("close", ColumnType.FLOAT64),
+            new Schema.Column("ret", ColumnType.FLOAT64),
+            new Schema.Column("surprise", ColumnType.FLOAT64));
+    return TestCatalog.of(
+        new TestDataset("estimates", schema, versions),
+        new TestDataset("prices", schema, versions));
+  }
+}
