@@ -210,7 +210,31 @@ def write_long_page_fixture() -> None:
     )
 
 
+def write_declared_type_fixtures() -> None:
+    """Write one column for each input of DeclaredTypeTest."""
+    table = pa.table(
+        {
+            "symbol": ["A"] * 3,
+            "event_time": pa.array(range(1_700_000_000, 1_700_000_003), pa.timestamp("s", "UTC")),
+            "cusip": ["594918104", "92826E102", "38259P508"],
+            "amount": ["1.5", "2.25", "3.5"],
+            "id": [1, 2, 2**53 + 1],
+            "size": pa.array([1, -999, 3], pa.int32()),
+            "volume": [9_999_999.0, 12_345_678.0, 2.5e7],
+            "price": [1.5, -999.0, float("nan")],
+            "close": [-99.99, -99.98999786376953, 1.5],
+            "ratio": pa.array([0.5, -99.99, -999], pa.float32()),
+            "decimal": pa.array(map(Decimal, ["100.8", "-999", "0.0001"]), pa.decimal128(18, 4)),
+            "flag": [True, None, False],
+        }
+    )
+    pq.write_table(table, DIRECTORY / "declared.parquet")
+    with pa.ipc.new_file(DIRECTORY / "declared.arrow", table.schema) as writer:
+        writer.write_table(table)
+
+
 def main() -> None:
+    write_declared_type_fixtures()
     write_long_page_fixture()
     write_untyped_fixture()
     write_frame_type_fixtures()

@@ -27,4 +27,16 @@ public final class TestRows {
     }
     return rows;
   }
+
+  /** Returns the values of a column, with null for the rows of a batch that lacks it. */
+  public static List<Object> listValues(List<RecordBatch> batches, String columnName) {
+    List<Object> values = new ArrayList<>();
+    for (RecordBatch batch : batches) {
+      int index = batch.schema().indexOf(columnName);
+      for (int row = 0; row < batch.rowCount(); row++) {
+        values.add(index < 0 ? null : batch.columns().get(index).getValue(row));
+      }
+    }
+    return values;
+  }
 }

@@ -112,7 +112,10 @@ public final class KafkaApi {
 
   public record KafkaSourceName(String dataset, String name) {}
 
-  /** {@code acceptedLoss} is null if the source had not stopped at lost records. */
+  /**
+   * {@code acceptedLoss} is null if the source had stopped neither at lost records nor at a failing
+   * record.
+   */
   public record KafkaResumption(@Nullable String acceptedLoss) {}
 
   /**

@@ -134,7 +134,7 @@ public final class KafkaCommands {
 
   @Command(
       description =
-          "Continue a source that stopped at deleted records, a truncated log or a recreated topic. Unaffected partitions keep their offsets.")
+          "Continue a source that stopped at deleted or compacted records, a truncated log or a recreated topic, or drop the one record that its error names. Unaffected partitions keep their offsets.")
   public static final class Resume extends ClientCommand {
     @Mixin private SourceArguments source;
 
@@ -143,7 +143,8 @@ public final class KafkaCommands {
       String loss = callEndpoint(KafkaApi.RESUME, source.toName()).acceptedLoss();
       printStatus(
           loss == null
-              ? "Source %s has not stopped at lost records".formatted(source.name)
+              ? "Source %s has not stopped at lost records or at a failing record"
+                  .formatted(source.name)
               : "Resumed source %s. %s".formatted(source.name, loss));
     }
   }

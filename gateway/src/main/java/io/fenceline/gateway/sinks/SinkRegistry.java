@@ -12,6 +12,7 @@ import io.fenceline.protocol.catalog.RegistryEntry;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 public record SinkRegistry(CatalogClient catalog) {
   private static final String SINKS = "kafka-sinks";
   private static final String PROGRESS = "kafka-sink-progress";
+  private static final String CATALOG_ID = "kafka-sink-catalog";
 
   /**
    * What a sink's gateway last reported. It outlasts the sink, as the cursor in Kafka does.
@@ -36,6 +38,8 @@ public record SinkRegistry(CatalogClient catalog) {
       return new Progress(revision, state, time, gateway, error);
     }
   }
+
+  private record CatalogId(String id) {}
 
   /** Returns the warnings of the cluster's status, which every reader sees. */
   public List<String> listWarnings() {
@@ -89,6 +93,24 @@ public record SinkRegistry(CatalogClient catalog) {
         progress.lastWindowEnd(),
         progress.gateway(),
         progress.error());
+  }
+
+  /**
+   * Returns the random id of this catalog. A restore keeps it, and a rebuilt cluster has another.
+   */
+  String readCatalogId() {
+    while (true) {
+      Optional<RegistryEntry> entry = catalog.findEntry(CATALOG_ID, "id");
+      if (entry.isPresent()) {
+        return VersionedRecords.decode(entry.get().value(), CatalogId.class).id();
+      }
+      VersionedRecords.putIfAbsent(
+          catalog, CATALOG_ID, "id", new CatalogId(UUID.randomUUID().toString()));
+    }
+  }
+
+  boolean hasProgress(KafkaSink sink) {
+    return findProgress(sink).isPresent();
   }
 
   @Nullable Instant findRecordedEnd(KafkaSink sink) {

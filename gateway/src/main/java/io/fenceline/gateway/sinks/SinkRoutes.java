@@ -102,7 +102,10 @@ public final class SinkRoutes implements RouteGroup {
             return createRevision(sink, start.after());
           }
           checkSameStream(current.sink(), sink);
-          return createRevision(keepAfter(sink, current.sink().after()), current.defaultAfter());
+          boolean hasStart = request.startAtLatest() || request.after() != null;
+          return createRevision(
+              keepAfter(sink, current.sink().after()),
+              hasStart ? start.after() : current.defaultAfter());
         });
   }
 
@@ -116,7 +119,7 @@ public final class SinkRoutes implements RouteGroup {
                     keepAfter(
                         current.sink().withStart(current.sink().source(), request.after()),
                         current.sink().after()),
-                    current.defaultAfter()));
+                    request.after() == null ? current.defaultAfter() : null));
   }
 
   private Empty removeSink(String name) {
@@ -145,7 +148,12 @@ public final class SinkRoutes implements RouteGroup {
     try (var topic = new SinkTopic(stored.sink())) {
       topic.checkTopicExists();
       Instant recordedEnd = registry.findRecordedEnd(stored.sink());
-      stored.resolveStart(topic.readCursor(), recordedEnd);
+      StoredSink.Cursor cursor = topic.readCursor();
+      if (cursor != null && cursor.catalogId() == null && !registry.hasProgress(stored.sink())) {
+        // Release 0.6.0 wrote it, but not in this cluster.
+        cursor = new StoredSink.Cursor(cursor.source(), cursor.windowEnd(), "");
+      }
+      stored.resolveStart(cursor, recordedEnd, registry.readCatalogId());
     } catch (KafkaException e) {
       throw SinkTopic.createError(stored.sink(), e);
     }

@@ -179,12 +179,14 @@ final class SinkTask implements AutoCloseable {
         recheckAccess();
         Instant recordedEnd = registry.findRecordedEnd(sink);
         StoredSink.Cursor cursor = topic.readCursor();
-        Instant start = stored.resolveStart(cursor, recordedEnd);
+        String catalogId = registry.readCatalogId();
+        Instant start = stored.resolveStart(cursor, recordedEnd, catalogId);
         var writer =
             new TopicWriter(
                 sink,
                 topic,
                 cursor,
+                catalogId,
                 node.getTimeSource(),
                 lastWindowEnd -> setProgress(State.RUNNING, lastWindowEnd, null));
         while (!isStopped()) {

@@ -14,13 +14,17 @@ import org.jspecify.annotations.Nullable;
  * A sink in the catalog.
  *
  * @param sink its source names a flow's owner, and an exact version or an alias
- * @param defaultAfter where it begins without a cursor and without the sink's {@code after}
+ * @param defaultAfter where it begins without a cursor, unless the sink's {@code after} is later
  * @param historyId the catalog's when the sink was added or resumed; a restore changes it
  * @param revision a random number for each change
  */
 record StoredSink(KafkaSink sink, @Nullable Instant defaultAfter, long historyId, long revision) {
-  /** What each transaction commits beside its records. */
-  record Cursor(String source, Instant windowEnd) {}
+  /**
+   * What each transaction commits beside its records.
+   *
+   * @param catalogId the writer's {@link SinkRegistry#readCatalogId}; null from release 0.6.0
+   */
+  record Cursor(String source, Instant windowEnd, @Nullable String catalogId) {}
 
   static SubscribeRequest createRequest(KafkaSink sink, @Nullable Instant after) {
     return new SubscribeRequest(
@@ -40,7 +44,17 @@ record StoredSink(KafkaSink sink, @Nullable Instant defaultAfter, long historyId
    *
    * @param recordedEnd the end of a window that the catalog knows to be committed
    */
-  @Nullable Instant resolveStart(@Nullable Cursor cursor, @Nullable Instant recordedEnd) {
+  @Nullable Instant resolveStart(
+      @Nullable Cursor cursor, @Nullable Instant recordedEnd, String catalogId) {
+    if (cursor != null
+        && cursor.catalogId() != null
+        && !cursor.catalogId().equals(catalogId)
+        && !skipsThrough(cursor.windowEnd())) {
+      throw new FencelineException(
+          ErrorCode.INVALID_STATE,
+          "A sink named '%s' of another cluster has written %s to topic '%s' through %s. To continue it from this cluster, remove that sink and pass that time as after. Otherwise choose another name"
+              .formatted(sink.name(), cursor.source(), sink.topic(), cursor.windowEnd()));
+    }
     if (cursor != null
         && !cursor.source().equals(sink.source())
         && !skipsThrough(cursor.windowEnd())) {
@@ -57,7 +71,7 @@ record StoredSink(KafkaSink sink, @Nullable Instant defaultAfter, long historyId
           "Kafka has lost the cursor of sink '%s', which had written to topic '%s' at least through %s. Resume or add the sink with after set to the topic's last window_end, and no earlier than that time. To write all windows again, add a sink with another name"
               .formatted(sink.name(), sink.topic(), recordedEnd));
     }
-    return start == null ? defaultAfter : start;
+    return cursor == null ? findLater(start, defaultAfter) : start;
   }
 
   private boolean skipsThrough(Instant time) {

@@ -9,6 +9,7 @@ import io.fenceline.core.Futures;
 import io.fenceline.core.GroupId;
 import io.fenceline.gateway.ClusterClients;
 import io.fenceline.gateway.sinks.SinkRegistry;
+import io.fenceline.ingest.kafka.KafkaRegistry;
 import io.fenceline.protocol.admin.AdminProtocol.ListVoters;
 import io.fenceline.protocol.admin.BackupState;
 import io.fenceline.protocol.blob.SpacePriority;
@@ -60,11 +61,13 @@ final class StatusCollector {
   private final NodeContext context;
   private final LiveMonitor monitor;
   private final SinkRegistry sinks;
+  private final KafkaRegistry sources;
   private volatile List<NodeStatus> lastKnownNodes = List.of();
 
   StatusCollector(ClusterClients cluster) {
     context = cluster.node();
     sinks = new SinkRegistry(cluster.catalog());
+    sources = new KafkaRegistry(cluster.catalog());
     monitor = new LiveMonitor(cluster);
   }
 
@@ -88,11 +91,16 @@ final class StatusCollector {
         limitWait(
             CompletableFuture.supplyAsync(sinks::listWarnings, Thread::startVirtualThread),
             REPLY_TIMEOUT);
+    var sourceWarnings =
+        limitWait(
+            CompletableFuture.supplyAsync(sources::listWarnings, Thread::startVirtualThread),
+            REPLY_TIMEOUT);
     var backupReply = askGroup(new CatalogQuery.GetEntry(BackupState.NAMESPACE, BackupState.KEY));
     Report nodes = collectNodeReport();
     Optional<LiveMonitor.Observation> live = Futures.await(reply);
     List<String> warnings = new ArrayList<>(nodes.status().warnings());
     Futures.await(sinkWarnings).ifPresent(warnings::addAll);
+    Futures.await(sourceWarnings).ifPresent(warnings::addAll);
     Optional<BackupLag> backup =
         Futures.await(backupReply)
             .map(entry ->

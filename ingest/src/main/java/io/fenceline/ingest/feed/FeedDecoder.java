@@ -52,7 +52,6 @@ public final class FeedDecoder {
   /** Whether this decoder has read all rows of the dataset, and they are all at midnight. */
   private boolean hasOnlyMidnights;
 
-  private Set<String> stringFields = Set.of();
   private Consumer<String> notes = _ -> {};
   private UnaryOperator<List<String>> listAbsentNames = _ -> List.of();
   private final Map<String, Schema.Column> knownColumns = new LinkedHashMap<>();
@@ -97,12 +96,6 @@ public final class FeedDecoder {
     return this;
   }
 
-  /** Makes the new columns of these fields strings, unless they have a {@code --type}. */
-  public FeedDecoder declareStringFields(Set<String> fields) {
-    stringFields = fields;
-    return this;
-  }
-
   /** Leaves out the {@link HolidayRows}. */
   public FeedDecoder skipHolidayRows() {
     skipsHolidayRows = true;
@@ -117,18 +110,19 @@ public final class FeedDecoder {
 
   /** Passes the rows of {@code file} to {@code consumer}, in order and in bounded batches. */
   public void decodeFile(SourceFile file, Consumer<RecordBatch> consumer) {
-    try (TableReader table = TableReader.open(file, options)) {
+    decodeTable(TableReader.open(file, options), consumer);
+  }
+
+  private void decodeTable(TableReader table, Consumer<RecordBatch> consumer) {
+    SourceFile file = table.getFile();
+    try (table) {
       table.addAbsentColumns(listAbsentNames);
       ColumnMapping mapping = ColumnMapping.resolve(table, options);
 
       var resolver = new SchemaResolver(new Schema(List.copyOf(knownColumns.values())), options);
       resolver.acceptOmittedColumns();
       Map<String, Integer> valueIndexes = resolver.addFile(file, mapping);
-      valueIndexes.forEach((name, index) -> {
-        if (stringFields.contains(mapping.names().get(index))) {
-          resolver.addColumnType(name, ColumnType.STRING);
-        }
-      });
+
       List<Integer> selectedIndexes = mapping.listSelectedIndexes();
       // A native batch has no text to misread.
       boolean hasNewTextColumns =
@@ -194,9 +188,15 @@ public final class FeedDecoder {
 
   /** Decodes all of {@code file} as one batch, which must have rows and fit the batch limit. */
   public RecordBatch decodeBatch(SourceFile file) {
+    return decodeBatch(TableReader.open(file, options));
+  }
+
+  /** As {@link #decodeBatch(SourceFile)}. Closes {@code table}. */
+  public RecordBatch decodeBatch(TableReader table) {
+    SourceFile file = table.getFile();
     List<RecordBatch> parts = new ArrayList<>();
-    decodeFile(
-        file,
+    decodeTable(
+        table,
         part -> {
           parts.add(part);
           int maxRowCount =

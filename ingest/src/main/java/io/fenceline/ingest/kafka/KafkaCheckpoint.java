@@ -32,6 +32,9 @@ import tools.jackson.databind.JsonNode;
  * @param seenFields the selected fields that at least one stored record had
  * @param lastRecords the last record read from each partition, only if the topic has no id
  * @param notes the first notes on stored records, such as that a field has another column's name
+ * @param fieldAliases the path of the Avro field that declares each alias
+ * @param acceptedGapEnds the offset of each partition below which compaction does not stop the
+ *     source
  */
 record KafkaCheckpoint(
     int formatVersion,
@@ -41,7 +44,9 @@ record KafkaCheckpoint(
     long skippedRecordCount,
     Set<String> seenFields,
     Map<String, RecordFingerprint> lastRecords,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> notes) {
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> notes,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, String> fieldAliases,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Long> acceptedGapEnds) {
   private static final int FORMAT_VERSION = 2;
   private static final int MAX_NOTE_COUNT = 20;
 
@@ -74,6 +79,12 @@ record KafkaCheckpoint(
         .entrySet()
         .removeIf(entry -> entry.getValue().offset() >= offsets.getOrDefault(entry.getKey(), 0L));
     lastRecords = sortEntries(precedingRecords);
+    fieldAliases = sortEntries(fieldAliases);
+    var pendingEnds = new TreeMap<>(sortEntries(acceptedGapEnds));
+    pendingEnds
+        .entrySet()
+        .removeIf(end -> end.getValue() <= offsets.getOrDefault(end.getKey(), 0L));
+    acceptedGapEnds = sortEntries(pendingEnds);
     seenFields =
         Collections.unmodifiableSet(new TreeSet<>(requireNonNullElse(seenFields, Set.of())));
   }
@@ -81,7 +92,16 @@ record KafkaCheckpoint(
   static KafkaCheckpoint parseJson(@Nullable String json) {
     return json == null
         ? new KafkaCheckpoint(
-            FORMAT_VERSION, Map.of(), Map.of(), Map.of(), 0, Set.of(), Map.of(), List.of())
+            FORMAT_VERSION,
+            Map.of(),
+            Map.of(),
+            Map.of(),
+            0,
+            Set.of(),
+            Map.of(),
+            List.of(),
+            Map.of(),
+            Map.of())
         : Codec.fromJson(json, KafkaCheckpoint.class).checkFormatVersion();
   }
 
@@ -130,7 +150,9 @@ record KafkaCheckpoint(
         skippedRecordCount,
         seenFields,
         lastRecords,
-        notes);
+        notes,
+        fieldAliases,
+        acceptedGapEnds);
   }
 
   KafkaCheckpoint withPositions(Map<TopicPartition, OffsetAndMetadata> positions) {
@@ -150,7 +172,9 @@ record KafkaCheckpoint(
         skippedRecordCount,
         seenFields,
         lastRecords,
-        notes);
+        notes,
+        fieldAliases,
+        acceptedGapEnds);
   }
 
   /** Notes each partition's last of {@code records}, which the positions must have passed. */
@@ -175,7 +199,9 @@ record KafkaCheckpoint(
         skippedRecordCount,
         seenFields,
         fingerprints,
-        notes);
+        notes,
+        fieldAliases,
+        acceptedGapEnds);
   }
 
   /** Makes {@code partitions} start at their oldest remaining records. */
@@ -194,7 +220,9 @@ record KafkaCheckpoint(
         skippedRecordCount,
         seenFields,
         lastRecords,
-        notes);
+        notes,
+        fieldAliases,
+        acceptedGapEnds);
   }
 
   /**
@@ -218,6 +246,23 @@ record KafkaCheckpoint(
     return withPositions(positions);
   }
 
+  /** Accepts the gaps that compaction leaves below {@code endOffsets}. */
+  KafkaCheckpoint withAcceptedGaps(Map<TopicPartition, Long> endOffsets) {
+    var ends = new TreeMap<>(acceptedGapEnds);
+    endOffsets.forEach((partition, offset) -> ends.put(getPartitionName(partition), offset));
+    return new KafkaCheckpoint(
+        FORMAT_VERSION,
+        topics,
+        nextOffsets,
+        leaderEpochs,
+        skippedRecordCount,
+        seenFields,
+        lastRecords,
+        notes,
+        fieldAliases,
+        ends);
+  }
+
   KafkaCheckpoint withSkippedRecord() {
     return new KafkaCheckpoint(
         FORMAT_VERSION,
@@ -227,10 +272,17 @@ record KafkaCheckpoint(
         skippedRecordCount + 1,
         seenFields,
         lastRecords,
-        notes);
+        notes,
+        fieldAliases,
+        acceptedGapEnds);
   }
 
   KafkaCheckpoint withSeenFields(Collection<String> names) {
+    return withFields(names, fieldAliases);
+  }
+
+  /** Adds the seen {@code names}, and replaces the aliases. */
+  KafkaCheckpoint withFields(Collection<String> names, Map<String, String> aliases) {
     var fields = new TreeSet<>(seenFields);
     fields.addAll(names);
     return new KafkaCheckpoint(
@@ -241,7 +293,9 @@ record KafkaCheckpoint(
         skippedRecordCount,
         fields,
         lastRecords,
-        notes);
+        notes,
+        aliases,
+        acceptedGapEnds);
   }
 
   KafkaCheckpoint withNotes(List<String> addedNotes) {
@@ -258,7 +312,9 @@ record KafkaCheckpoint(
         skippedRecordCount,
         seenFields,
         lastRecords,
-        allNotes);
+        allNotes,
+        fieldAliases,
+        acceptedGapEnds);
   }
 
   /** Version 1 has no topics, leader epochs or seen fields. */

@@ -10,17 +10,16 @@ import io.fenceline.core.record.Schema;
 import io.fenceline.ingest.SourceMetadata;
 import io.fenceline.ingest.feed.FeedDecoder;
 import io.fenceline.ingest.feed.OptionalFields;
-import io.fenceline.ingest.mapping.NullNumbers;
 import io.fenceline.ingest.table.ColumnNames;
-import io.fenceline.ingest.table.SourceFile;
-import java.io.ByteArrayOutputStream;
+import io.fenceline.ingest.table.Message;
+import io.fenceline.ingest.table.TableReader;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -32,7 +31,7 @@ import tools.jackson.core.json.JsonReadFeature;
 import tools.jackson.databind.ObjectReader;
 
 /**
- * Decodes records whose values a {@link KafkaValueReader} turns into JSON objects.
+ * Decodes records whose values a {@link KafkaValueReader} turns into messages.
  *
  * <p>Invariant: records are decoded together only if that gives the rows of decoding them one after
  * another, so that the boundaries of polls change nothing. Thread-safe.
@@ -46,8 +45,17 @@ final class KafkaRecordDecoder {
   private final KafkaValueReader valueReader;
   private final OptionalFields optionalFields;
 
-  /** {@code presentNames} are the selected fields that at least one of the records has. */
-  record DecodedRecords(RecordBatch batch, List<String> presentNames, List<String> notes) {}
+  /**
+   * Rows, and what the checkpoint keeps of their records.
+   *
+   * @param presentNames the selected fields that at least one of the records has
+   * @param pathsByAlias that of {@link AvroFields}
+   */
+  record DecodedRecords(
+      RecordBatch batch,
+      List<String> presentNames,
+      Map<String, String> pathsByAlias,
+      List<String> notes) {}
 
   KafkaRecordDecoder(KafkaSource source) {
     options = ReadOptions.orDefault(source.options());
@@ -59,26 +67,30 @@ final class KafkaRecordDecoder {
    * Returns the rows of {@code records}, or nothing if there are several and the caller must split
    * them. Throws the reason why a single record is invalid.
    *
-   * @param seenNames the selected fields that earlier records had
+   * @param checkpoint has the fields and aliases of earlier records
    */
   Optional<DecodedRecords> decodeRecords(
-      List<ConsumerRecord<byte[], byte[]>> records, Schema schema, Set<String> seenNames) {
+      List<ConsumerRecord<byte[], byte[]>> records, Schema schema, KafkaCheckpoint checkpoint) {
+    Set<String> seenNames = checkpoint.seenFields();
     boolean isSingle = records.size() == 1;
     String name = describeRecord(records.getFirst());
     try {
       Map<String, Integer> countsByField = new HashMap<>();
-      Set<String> stringFields = new HashSet<>();
-      List<byte[]> values = new ArrayList<>();
+      var avroFields = new AvroFields(schema, options, checkpoint.fieldAliases());
+      List<Message> messages = new ArrayList<>();
       for (ConsumerRecord<byte[], byte[]> record : records) {
-        byte[] value =
-            valueReader.readJson(
-                name, record.value(), !schema.columns().isEmpty(), stringFields::add);
-        if (value == null || !countFields(value, countsByField)) {
+        Message message =
+            record.value() == null
+                ? null
+                : valueReader.readMessage(
+                    name, record.value(), !schema.columns().isEmpty(), avroFields);
+        if (message == null || !countFields(message, countsByField)) {
           throw new FencelineException(
               ErrorCode.INVALID_INPUT, name + ": the value is not one JSON object with fields");
         }
-        values.add(value);
+        messages.add(message);
       }
+      avroFields.checkBinaryFields(name);
       if (!isSingle && hasMixedSpellings(countsByField, records.size())) {
         return Optional.empty();
       }
@@ -88,23 +100,20 @@ final class KafkaRecordDecoder {
           name,
           countsByField.keySet(),
           isSingle ? Stream.concat(seenNames.stream(), presentNames.stream()).toList() : seenNames);
-      var file = SourceFile.of(name, joinValues(values));
-      List<String> notes = new ArrayList<>();
-      RecordBatch batch =
-          new FeedDecoder(schema, options)
-              .declareStringFields(stringFields)
-              .reportNotes(notes::add)
-              .acceptAbsentFields(optionalFields::listAbsentNames)
-              .decodeBatch(file);
-      if (valueReader.readsAvro()) {
-        batch = NullNumbers.markNulls(batch, options);
+      List<String> notes = new ArrayList<>(avroFields.getNotes());
+      RecordBatch batch;
+      try {
+        batch = decodeMessages(name, messages, schema, notes::add);
+      } catch (FencelineException e) {
+        throw isSingle ? classifyFailure(name, messages.getFirst(), e) : e;
       }
       // A new column takes its type and spelling from its first value alone.
       return isSingle
               || schema
                   .columns()
                   .containsAll(SourceMetadata.getValueSchema(batch.schema()).columns())
-          ? Optional.of(new DecodedRecords(batch, presentNames, notes))
+          ? Optional.of(
+              new DecodedRecords(batch, presentNames, avroFields.getPathsByAlias(), notes))
           : Optional.empty();
     } catch (FencelineException e) {
       if (isSingle) {
@@ -114,13 +123,40 @@ final class KafkaRecordDecoder {
     }
   }
 
+  private RecordBatch decodeMessages(
+      String name, List<Message> messages, Schema schema, Consumer<String> notes) {
+    return new FeedDecoder(schema, options)
+        .reportNotes(notes)
+        .acceptAbsentFields(optionalFields::listAbsentNames)
+        .decodeBatch(TableReader.openMessages(name, messages, options));
+  }
+
+  /** A typed record that a new dataset would take is valid, and must not be skipped. */
+  private FencelineException classifyFailure(
+      String name, Message message, FencelineException failure) {
+    if (message instanceof Message.Json || failure.getErrorCode() != ErrorCode.INVALID_INPUT) {
+      return failure;
+    }
+    try {
+      var _ = decodeMessages(name, List.of(message), Schema.of(), _ -> {});
+    } catch (FencelineException e) {
+      return failure;
+    }
+    return new FencelineException(
+        ErrorCode.SCHEMA_MISMATCH,
+        failure.getMessage()
+            + ". The record fits its Avro schema, so it is invalid only if --type names the column's type",
+        failure);
+  }
+
   /** Returns the event times of the valid records among the first of {@code records}. */
-  LongStream sampleEventTimes(List<ConsumerRecord<byte[], byte[]>> records, Schema schema) {
+  LongStream sampleEventTimes(
+      List<ConsumerRecord<byte[], byte[]>> records, Schema schema, KafkaCheckpoint checkpoint) {
     return records.stream()
         .limit(SAMPLE_RECORD_COUNT)
         .flatMapToLong(record -> {
           try {
-            return decodeRecords(List.of(record), schema, Set.of()).stream()
+            return decodeRecords(List.of(record), schema, checkpoint).stream()
                 .mapToLong(decoded -> decoded.batch().eventTimes()[0]);
           } catch (FencelineException e) {
             return LongStream.empty();
@@ -143,23 +179,13 @@ final class KafkaRecordDecoder {
         .anyMatch(field -> countsByField.getOrDefault(field, 0) < recordCount);
   }
 
-  /** Returns JSON Lines. */
-  private static byte[] joinValues(List<byte[]> values) {
-    var lines = new ByteArrayOutputStream();
-    for (byte[] value : values) {
-      int start = 0;
-      while (start < value.length - 1 && value[start] != '{') {
-        start++;
-      }
-      lines.write(value, start, value.length - start);
-      lines.write('\n');
-    }
-    return lines.toByteArray();
-  }
-
-  /** Returns false unless {@code value} is one JSON object with at least one field. */
-  private boolean countFields(byte[] value, Map<String, Integer> countsByField) {
-    try (JsonParser parser = JSON.createParser(value)) {
+  /** Returns false unless {@code message} is one object with at least one field. */
+  private boolean countFields(Message message, Map<String, Integer> countsByField) {
+    try (JsonParser parser =
+        switch (message) {
+          case Message.Json json -> JSON.createParser(json.text());
+          case Message.Typed typed -> JSON.treeAsTokens(typed.fields());
+        }) {
       if (parser.nextToken() != JsonToken.START_OBJECT) {
         return false;
       }

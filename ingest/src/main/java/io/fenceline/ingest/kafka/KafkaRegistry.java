@@ -27,6 +27,7 @@ import java.util.TreeSet;
 import java.util.UUID;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import org.apache.kafka.common.TopicPartition;
 
 /** The Kafka sources and their current errors, in the catalog's registry. Thread-safe. */
 public final class KafkaRegistry {
@@ -39,9 +40,15 @@ public final class KafkaRegistry {
   private record StoredSource(int formatVersion, KafkaSource source) {}
 
   private final CatalogClient catalog;
+  private final BlockingRecords blockingRecords;
 
   public KafkaRegistry(CatalogClient catalog) {
     this.catalog = catalog;
+    blockingRecords = new BlockingRecords(catalog);
+  }
+
+  BlockingRecords getBlockingRecords() {
+    return blockingRecords;
   }
 
   /** Checks that the topic exists, makes the dataset live, and stores the source. */
@@ -70,6 +77,8 @@ public final class KafkaRegistry {
     if (findProducer(source).isEmpty()) {
       openProducer(source, UUID.randomUUID().toString(), false);
     }
+    // Other settings may read the record.
+    blockingRecords.deleteRecord(source.dataset(), source.name());
     byte[] value = Codec.encode(new StoredSource(FORMAT_VERSION, source));
     catalog.putEntry(SOURCES, getKey(source), value, RegistryEntry.ANY_VERSION);
   }
@@ -169,9 +178,13 @@ public final class KafkaRegistry {
       }
     }
     catalog.call(new CatalogCommand.DeleteEntry(ERRORS, getKey(dataset, name)));
+    blockingRecords.deleteRecord(dataset, name);
   }
 
-  /** Lets a source continue past its discontinuity. Returns its description, if there is one. */
+  /**
+   * Lets a source continue past its discontinuity, or past the record that its error names. Returns
+   * the description of that loss, if there is one.
+   */
   public Optional<String> resumeSource(String dataset, String name) {
     KafkaSource source =
         catalog
@@ -189,7 +202,37 @@ public final class KafkaRegistry {
             found
                 .resumeCheckpoint()
                 .withMissingPositions(source.topic(), position.getCheckpoint())));
-    return discontinuity.map(Discontinuity::description);
+    return discontinuity
+        .map(Discontinuity::description)
+        .or(() -> skipBlockingRecord(source, position));
+  }
+
+  private Optional<String> skipBlockingRecord(KafkaSource source, SourcePosition position) {
+    Optional<BlockingRecords.BlockingRecord> record =
+        findError(source).flatMap(error -> findBlockingRecord(source, position, error));
+    record.ifPresent(found -> blockingRecords.skipRecord(source, found));
+    return record.map(found ->
+        "Skipping %s-%d offset %d, which failed with: %s"
+            .formatted(
+                source.topic(), found.partition(), found.fingerprint().offset(), found.error()));
+  }
+
+  /** Returns the record that has caused {@code error}, unless the source has passed it since. */
+  private Optional<BlockingRecords.BlockingRecord> findBlockingRecord(
+      KafkaSource source, SourcePosition position, String error) {
+    return blockingRecords
+        .findRecord(source)
+        .filter(record -> record.error().equals(error))
+        .filter(record ->
+            position
+                .getCheckpoint()
+                .findPosition(new TopicPartition(source.topic(), record.partition()))
+                .filter(next -> next.offset() > record.fingerprint().offset())
+                .isEmpty());
+  }
+
+  private Optional<String> findError(KafkaSource source) {
+    return catalog.findEntry(ERRORS, getKey(source)).map(entry -> new String(entry.value(), UTF_8));
   }
 
   private static Discontinuity updateDiscontinuity(
@@ -204,6 +247,17 @@ public final class KafkaRegistry {
 
   public List<KafkaSourceStatus> listStatuses() {
     return listSources().stream().map(this::readStatus).toList();
+  }
+
+  /** Returns the warnings of the cluster's status, which every reader sees. */
+  public List<String> listWarnings() {
+    return listSources().stream()
+        .filter(source ->
+            findError(source).isPresent() || readPosition(source).findDiscontinuity().isPresent())
+        .map(source ->
+            "Kafka source %s of dataset %s is not reading all records; see `fenceline kafka list`"
+                .formatted(source.name(), source.dataset()))
+        .toList();
   }
 
   List<KafkaSource> listSources() {
@@ -275,10 +329,7 @@ public final class KafkaRegistry {
             .map(found ->
                 "%s. Retention can delete more records while the source is stopped. To accept this and continue, run: fenceline kafka resume %s %s"
                     .formatted(found.description(), source.dataset(), source.name()))
-            .or(() ->
-                catalog
-                    .findEntry(ERRORS, getKey(source))
-                    .map(entry -> new String(entry.value(), UTF_8)))
+            .or(() -> findError(source).map(text -> text + describeSkip(source, position, text)))
             .orElse(null);
     return new KafkaSourceStatus(
         source,
@@ -288,6 +339,19 @@ public final class KafkaRegistry {
             .listAbsentNames(checkpoint.seenFields()),
         checkpoint.notes(),
         error);
+  }
+
+  private String describeSkip(KafkaSource source, SourcePosition position, String error) {
+    return findBlockingRecord(source, position, error)
+        .map(record ->
+            ". To drop only %s-%d offset %d, run: fenceline kafka resume %s %s"
+                .formatted(
+                    source.topic(),
+                    record.partition(),
+                    record.fingerprint().offset(),
+                    source.dataset(),
+                    source.name()))
+        .orElse("");
   }
 
   private Optional<ProducerInfo> findProducer(KafkaSource source) {

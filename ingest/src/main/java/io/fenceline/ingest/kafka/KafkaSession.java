@@ -50,6 +50,7 @@ final class KafkaSession {
   private final KafkaSource source;
   private final KafkaRecordDecoder decoder;
   private final SourcePosition position;
+  private final Optional<BlockingRecords.BlockingRecord> skippedRecord;
   private ProducerInfo producer;
   private long renewalNanos = System.nanoTime();
 
@@ -71,6 +72,7 @@ final class KafkaSession {
     producer = registry.acquireLease(source, UUID.randomUUID().toString(), false);
     position = new SourcePosition(context.catalog(), source, producer);
     checkpoint = position.getCheckpoint();
+    skippedRecord = registry.getBlockingRecords().findSkippedRecord(source);
   }
 
   /** Returns when {@code isStopped}, or at a discontinuity, which it stores. */
@@ -92,6 +94,7 @@ final class KafkaSession {
           Futures.sleep(FeedApi.MIN_BATCH_INTERVAL.minusNanos(System.nanoTime() - pollNanos));
         }
         // Renewing only while the brokers answer makes results report an outage as silence.
+        checkpoint = checkpoint.withNotes(connection.listNotes());
         List<String> unavailableNames = assignPartitions(reader);
         renewLease();
         reportUnavailablePartitions(unavailableNames);
@@ -152,25 +155,55 @@ final class KafkaSession {
     if (System.nanoTime() - renewalNanos > RENEWAL_INTERVAL_NANOS) {
       renewLease();
     }
-    if (records.size() > 1 && TopicReader.countBytes(records) > MAX_BATCH_BYTE_COUNT) {
+    boolean hasSkippedRecord =
+        skippedRecord.isPresent() && records.stream().anyMatch(skippedRecord.get()::isRecord);
+    if (records.size() > 1
+        && (hasSkippedRecord || TopicReader.countBytes(records) > MAX_BATCH_BYTE_COUNT)) {
       appendHalves(records, endPositions, pollRecords);
       return;
     }
     KafkaCheckpoint next = checkpoint.withPositions(endPositions).withLastRecords(records);
+    if (hasSkippedRecord) {
+      // A failure of the next record replaces the skip.
+      checkpoint = next.withSkippedRecord();
+      saveCheckpointIfAhead();
+      return;
+    }
+    boolean isAppended;
+    try {
+      isAppended = tryAppendBatch(records, next, pollRecords);
+    } catch (FencelineException e) {
+      if (records.size() == 1
+          && !e.getErrorCode().isRetryable()
+          && e.getErrorCode() != ErrorCode.STALE_FENCE_TOKEN) {
+        registry.getBlockingRecords().saveFailure(source, records.getFirst(), e.getMessage());
+      }
+      throw e;
+    }
+    if (!isAppended) {
+      appendHalves(records, endPositions, pollRecords);
+    }
+  }
+
+  /** Returns false if there are several records, and the caller must split them. */
+  private boolean tryAppendBatch(
+      List<ConsumerRecord<byte[], byte[]>> records,
+      KafkaCheckpoint next,
+      List<ConsumerRecord<byte[], byte[]>> pollRecords) {
     DatasetInfo dataset = context.catalog().call(new CatalogQuery.GetDataset(source.dataset()));
     Optional<KafkaRecordDecoder.DecodedRecords> decoded;
     try {
-      decoded = decoder.decodeRecords(records, dataset.schema(), checkpoint.seenFields());
+      decoded = decoder.decodeRecords(records, dataset.schema(), checkpoint);
     } catch (FencelineException e) {
       skipRecord(next, e);
-      return;
+      return true;
     }
     var checks =
         new KafkaRowChecks(
             dataset,
             checkpoint.seenFields(),
             position.getNextSequence() == 0,
-            () -> decoder.sampleEventTimes(pollRecords, dataset.schema()));
+            () -> decoder.sampleEventTimes(pollRecords, dataset.schema(), checkpoint));
     CheckedKeys keys =
         decoded.map(each -> checkKeys(each.batch())).orElseGet(CheckedKeys::createEmpty);
     Optional<FencelineException> rowError =
@@ -198,10 +231,12 @@ final class KafkaSession {
               dataset.schema(),
               source.absentAsNull() ? null : new CheckedCommit(revisionChecks, dataset, false),
               keys),
-          next.withSeenFields(decoded.get().presentNames()).withNotes(decoded.get().notes()));
+          next.withFields(decoded.get().presentNames(), decoded.get().pathsByAlias())
+              .withNotes(decoded.get().notes()));
     } else {
-      appendHalves(records, endPositions, pollRecords);
+      return false;
     }
+    return true;
   }
 
   /** Skipping would drop a valid correction, so this is a fault of the source's options. */

@@ -85,6 +85,17 @@ public final class KafkaSupervisor implements AutoCloseable {
       sessions.close();
     }
 
+    /** Returns early when {@code kafka resume} skips the failing record. */
+    private void waitForRetry() {
+      var skippedRecord = registry.getBlockingRecords().findSkippedRecord(source);
+      for (long count = REPEATED_FAILURE_DELAY.dividedBy(MIN_RESTART_DELAY); count > 0; count--) {
+        Futures.sleep(MIN_RESTART_DELAY);
+        if (!registry.getBlockingRecords().findSkippedRecord(source).equals(skippedRecord)) {
+          return;
+        }
+      }
+    }
+
     private void runSession() {
       try {
         // Without a session, results report a source at a discontinuity as silent.
@@ -98,7 +109,7 @@ public final class KafkaSupervisor implements AutoCloseable {
           registry.recordError(source, failure.getMessage());
         }
         if (failure.getMessage().equals(lastError) && !failure.getErrorCode().isRetryable()) {
-          Futures.sleep(REPEATED_FAILURE_DELAY);
+          waitForRetry();
         }
         lastError = failure.getMessage();
         throw e;

@@ -3,20 +3,20 @@ package io.fenceline.ingest.kafka;
 import io.fenceline.client.ingest.KafkaApi.KafkaSource;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
+import io.fenceline.ingest.table.Message;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.DateTimeException;
 import java.util.Arrays;
 import java.util.Optional;
-import java.util.function.Consumer;
 import org.apache.avro.AvroRuntimeException;
 import org.apache.avro.Schema;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.core.JacksonException;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
- * Turns a record's value into JSON: it removes a schema registry's prefix, and converts Avro.
- * Thread-safe.
+ * Turns a record's value into a {@link Message}: it removes a schema registry's prefix, and
+ * converts Avro. Thread-safe.
  */
 final class KafkaValueReader {
   /** A zero, and a schema id of four bytes. */
@@ -37,34 +37,24 @@ final class KafkaValueReader {
             : new SchemaRegistryClient(source, source.schemaRegistry());
     try {
       fixedSchema =
-          source.avroSchema() == null ? null : new Schema.Parser().parse(source.avroSchema());
+          source.avroSchema() == null ? null : AvroConverter.parseWriterSchema(source.avroSchema());
     } catch (AvroRuntimeException | IllegalArgumentException e) {
       throw new FencelineException(
           ErrorCode.INVALID_ARGUMENT, "Invalid --avro-schema: " + e.getMessage(), e);
     }
   }
 
-  boolean readsAvro() {
-    return fixedSchema != null || registry != null;
-  }
-
   /**
    * {@code name} is that of the record. Without {@code hasReadRecords}, a value that cannot be read
    * is the fault of the options, and so is not skipped.
-   *
-   * @param stringFields that of {@link AvroConverter#convertToJson}
    */
-  byte @Nullable [] readJson(
-      String name, byte @Nullable [] value, boolean hasReadRecords, Consumer<String> stringFields) {
-    if (value == null) {
-      return null;
-    }
+  Message readMessage(String name, byte[] value, boolean hasReadRecords, AvroFields fields) {
     ErrorCode errorCode = hasReadRecords ? ErrorCode.INVALID_INPUT : ErrorCode.INVALID_ARGUMENT;
     if (fixedSchema != null) {
-      return convertAvro(name, fixedSchema, value, 0, errorCode, stringFields);
+      return convertAvro(name, fixedSchema, value, 0, errorCode, fields);
     }
     if (value.length <= PREFIX_BYTE_COUNT || value[0] != 0) {
-      return value;
+      return new Message.Json(value);
     }
     int schemaId = ByteBuffer.wrap(value).getInt(1);
     if (registry == null && value[PREFIX_BYTE_COUNT] != '{') {
@@ -76,22 +66,24 @@ final class KafkaValueReader {
     Optional<Schema> schema =
         registry == null ? Optional.empty() : registry.findAvroSchema(schemaId);
     return schema.isPresent()
-        ? convertAvro(name, schema.get(), value, PREFIX_BYTE_COUNT, errorCode, stringFields)
-        : Arrays.copyOfRange(value, PREFIX_BYTE_COUNT, value.length);
+        ? convertAvro(name, schema.get(), value, PREFIX_BYTE_COUNT, errorCode, fields)
+        : new Message.Json(Arrays.copyOfRange(value, PREFIX_BYTE_COUNT, value.length));
   }
 
-  private static byte[] convertAvro(
+  private static Message convertAvro(
       String name,
       Schema schema,
       byte[] value,
       int offset,
       ErrorCode errorCode,
-      Consumer<String> stringFields) {
+      AvroFields fields) {
     try {
-      return AvroConverter.convertToJson(schema, value, offset, stringFields);
+      if (AvroConverter.convertDatum(schema, value, offset, fields) instanceof ObjectNode record) {
+        return new Message.Typed(record);
+      }
+      throw new IOException("it has no fields");
     } catch (IOException
         | AvroRuntimeException
-        | JacksonException
         | DateTimeException
         | ArithmeticException
         | IndexOutOfBoundsException

@@ -41,7 +41,8 @@ final class SchemaRegistryClient {
   }
 
   /**
-   * Returns nothing for the id of a JSON schema. A failure is the fault of the source's options.
+   * Returns nothing for the id of a JSON schema. A failure is no fault of the record, since even a
+   * 404 can come from another registry or from a replica that lags.
    */
   Optional<Schema> findAvroSchema(int id) {
     return schemasById.computeIfAbsent(id, this::fetchSchema);
@@ -54,7 +55,8 @@ final class SchemaRegistryClient {
           response.hasNonNull("schemaType") ? response.get("schemaType").asString() : "AVRO";
       return switch (type) {
         case "JSON" -> Optional.empty();
-        case "AVRO" -> Optional.of(new Schema.Parser().parse(response.path("schema").asString()));
+        case "AVRO" ->
+            Optional.of(AvroConverter.parseWriterSchema(response.path("schema").asString()));
         default ->
             throw new IOException(
                 "its type is %s, but only AVRO and JSON are read".formatted(type));

@@ -5,6 +5,7 @@ import io.fenceline.client.ingest.KafkaApi.KafkaSource;
 import io.fenceline.client.ingest.ReadOptions;
 import io.fenceline.cluster.catalog.CatalogClient;
 import io.fenceline.core.Codec;
+import io.fenceline.core.ContentHash;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
 import io.fenceline.core.record.Schema;
@@ -12,6 +13,7 @@ import io.fenceline.ingest.feed.OptionalFields;
 import io.fenceline.protocol.catalog.CatalogQuery;
 import io.fenceline.protocol.catalog.ProducerInfo;
 import io.fenceline.protocol.catalog.RegistryEntry;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -34,13 +36,19 @@ final class SourcePosition {
       String description,
       KafkaCheckpoint resumeCheckpoint) {}
 
-  /** {@code options} is null in an entry of release 0.4.0. */
+  /**
+   * A position with the settings that reached it.
+   *
+   * @param options null in an entry of release 0.4.0
+   * @param schemaSettings the hash of the Avro settings; null in an entry of a release before 0.7.0
+   */
   private record StoredPosition(
       long nextSequence,
       KafkaCheckpoint checkpoint,
       @Nullable Discontinuity discontinuity,
       @Nullable ReadOptions options,
-      @Nullable Repeats repeats) {}
+      @Nullable Repeats repeats,
+      @Nullable ContentHash schemaSettings) {}
 
   private final CatalogClient catalog;
   private final KafkaSource source;
@@ -62,7 +70,7 @@ final class SourcePosition {
             .map(stored -> stored.decodeValue(StoredPosition.class))
             .filter(stored -> stored.nextSequence() == nextSequence)
             .filter(stored -> !hasSkippedWithOtherOptions(stored, checkpoint))
-            .orElse(new StoredPosition(nextSequence, checkpoint, null, options, source.repeats()));
+            .orElse(createPosition(nextSequence, checkpoint, null));
     position.checkpoint().checkFormatVersion();
     if (producer != null && producer.checkpoint() != null) {
       addUntrackedFields(producer.checkpoint());
@@ -89,14 +97,29 @@ final class SourcePosition {
             getCheckpoint().withSeenFields(names.stream().filter(storedNames::contains).toList()),
             position.discontinuity(),
             position.options(),
-            position.repeats());
+            position.repeats(),
+            position.schemaSettings());
   }
 
   private boolean hasSkippedWithOtherOptions(StoredPosition stored, KafkaCheckpoint committed) {
     return stored.discontinuity() == null
         && stored.checkpoint().skippedRecordCount() > committed.skippedRecordCount()
         && stored.options() != null
-        && (!stored.options().equals(options) || stored.repeats() != source.repeats());
+        && (!stored.options().equals(options)
+            || stored.repeats() != source.repeats()
+            || (stored.schemaSettings() != null
+                && !stored.schemaSettings().equals(hashSchemaSettings())));
+  }
+
+  private ContentHash hashSchemaSettings() {
+    return ContentHash.of(
+        Codec.toJson(Arrays.asList(source.schemaRegistry(), source.avroSchema())));
+  }
+
+  private StoredPosition createPosition(
+      long nextSequence, KafkaCheckpoint checkpoint, @Nullable Discontinuity discontinuity) {
+    return new StoredPosition(
+        nextSequence, checkpoint, discontinuity, options, source.repeats(), hashSchemaSettings());
   }
 
   /** Returns the names of the dataset's sources that ever had a session, also removed ones. */
@@ -134,14 +157,12 @@ final class SourcePosition {
 
   /** Notes that the next batch was committed with {@code checkpoint}. */
   void recordBatch(KafkaCheckpoint checkpoint) {
-    position =
-        new StoredPosition(getNextSequence() + 1, checkpoint, null, options, source.repeats());
+    position = createPosition(getNextSequence() + 1, checkpoint, null);
   }
 
   /** Stores {@code checkpoint}, which no row may separate from the current one. */
   void saveCheckpoint(KafkaCheckpoint checkpoint) {
-    savePosition(
-        new StoredPosition(getNextSequence(), checkpoint, null, options, source.repeats()));
+    savePosition(createPosition(getNextSequence(), checkpoint, null));
   }
 
   void saveDiscontinuity(DiscontinuityException failure) {
@@ -151,9 +172,7 @@ final class SourcePosition {
             source.topic(),
             failure.getDescription(),
             failure.getResumeCheckpoint());
-    savePosition(
-        new StoredPosition(
-            getNextSequence(), getCheckpoint(), discontinuity, options, source.repeats()));
+    savePosition(createPosition(getNextSequence(), getCheckpoint(), discontinuity));
   }
 
   private void savePosition(StoredPosition next) {

@@ -9,16 +9,21 @@ import io.fenceline.core.FencelineException;
 import io.fenceline.ingest.kafka.KafkaCheckpoint.TopicIdentity;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Properties;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.apache.commons.lang3.exception.ExceptionUtils;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.Config;
+import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.admin.DescribeConfigsOptions;
 import org.apache.kafka.clients.admin.DescribeTopicsOptions;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.ListOffsetsResult;
@@ -31,9 +36,13 @@ import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.TopicPartitionInfo;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.config.TopicConfig;
+import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.InterruptException;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
+import org.apache.kafka.common.errors.UnsupportedVersionException;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 
 /** Reads the metadata of a source's topic, and creates its consumer. Thread-safe. */
@@ -45,6 +54,7 @@ class TopicConnection implements AutoCloseable {
 
   private final KafkaSource source;
   private final Admin admin;
+  private volatile boolean isPolicyUnreadable;
 
   TopicConnection(KafkaSource source) {
     this.source = source;
@@ -98,6 +108,51 @@ class TopicConnection implements AutoCloseable {
   /** As {@link #listStartOffsets}, for the offsets after the last records. */
   Map<TopicPartition, Long> listEndOffsets(Collection<TopicPartition> partitions) {
     return listOffsets(partitions, OffsetSpec.latest());
+  }
+
+  /** Returns the first offsets with a timestamp from {@code time} on, or -1 where none has. */
+  Map<TopicPartition, Long> listFirstOffsets(Collection<TopicPartition> partitions, Instant time) {
+    Map<TopicPartition, Long> offsets =
+        listOffsets(partitions, OffsetSpec.forTimestamp(Math.max(0, time.toEpochMilli())));
+    if (offsets.size() < partitions.size()) {
+      throw createError("the leader of a partition does not answer");
+    }
+    return offsets;
+  }
+
+  /** Returns the topic's {@code min.compaction.lag.ms}, or nothing unless it is compacted. */
+  Optional<Duration> findMinCompactionLag() {
+    var resource = new ConfigResource(ConfigResource.Type.TOPIC, source.topic());
+    var options = new DescribeConfigsOptions().timeoutMs(METADATA_TIMEOUT_MILLIS);
+    Config config;
+    try {
+      config =
+          awaitResponse(
+              requireNonNull(
+                  admin.describeConfigs(List.of(resource), options).values().get(resource)));
+    } catch (ExecutionException e) {
+      if (e.getCause() instanceof AuthorizationException
+          || e.getCause() instanceof UnsupportedVersionException) {
+        isPolicyUnreadable = true;
+        return Optional.empty();
+      }
+      throw createError(describeCause(e));
+    }
+    Function<String, Optional<String>> findValue =
+        name -> Optional.ofNullable(config.get(name)).map(ConfigEntry::value);
+    return findValue
+        .apply(TopicConfig.CLEANUP_POLICY_CONFIG)
+        .filter(policy -> policy.contains(TopicConfig.CLEANUP_POLICY_COMPACT))
+        .map(_ -> findValue.apply(TopicConfig.MIN_COMPACTION_LAG_MS_CONFIG).orElse("0"))
+        .map(millis -> Duration.ofMillis(Long.parseLong(millis)));
+  }
+
+  /** Returns a note if the brokers have refused {@link #findMinCompactionLag}. */
+  List<String> listNotes() {
+    return isPolicyUnreadable
+        ? List.of(
+            "Some offsets have no records, because of transactions or compaction. The source needs DescribeConfigs on the topic to detect records that compaction has removed")
+        : List.of();
   }
 
   private Map<TopicPartition, Long> listOffsets(

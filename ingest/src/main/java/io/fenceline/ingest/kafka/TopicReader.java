@@ -32,8 +32,8 @@ import org.jspecify.annotations.Nullable;
  * Reads every partition of a topic from a checkpoint, without a consumer group.
  *
  * <p>Invariant: it returns only records that directly follow the checkpoint in the same log. A
- * recreated topic, deleted offsets and a truncated log are each a {@link DiscontinuityException}.
- * Not thread-safe.
+ * recreated topic, deleted or compacted offsets and a truncated log are each a {@link
+ * DiscontinuityException}. Not thread-safe.
  */
 final class TopicReader implements AutoCloseable {
   static final long TARGET_POLL_BYTE_COUNT = 8 << 20;
@@ -74,6 +74,7 @@ final class TopicReader implements AutoCloseable {
   private final TopicConnection connection;
   private final KafkaConsumer<byte[], byte[]> consumer;
   private final LastRecordCheck lastRecordCheck;
+  private final CompactionCheck compactionCheck;
   private @Nullable KafkaException pendingFailure;
 
   /** {@code sourceCount} returns how many sources share the heap. */
@@ -83,6 +84,7 @@ final class TopicReader implements AutoCloseable {
     this.connection = connection;
     consumer = connection.createConsumer(getPollByteCount());
     lastRecordCheck = new LastRecordCheck(connection, getPollByteCount());
+    compactionCheck = new CompactionCheck(connection);
   }
 
   private long getPollByteCount() {
@@ -153,6 +155,7 @@ final class TopicReader implements AutoCloseable {
     if (!poll.nextOffsets().isEmpty()) {
       describeSameTopic(checkpoint);
       lastRecordCheck.checkPartitions(checkpoint, poll.listPartitionsWithRecords());
+      compactionCheck.checkPoll(checkpoint, poll);
     }
     return poll;
   }
@@ -190,7 +193,10 @@ final class TopicReader implements AutoCloseable {
     return state;
   }
 
-  /** A partition that was added after the source first saw the topic starts at offset 0. */
+  /**
+   * A partition that was added after the source first saw the topic starts at offset 0. The others
+   * start with the records that retention and compaction have left.
+   */
   private KafkaCheckpoint addStartPositions(KafkaCheckpoint previous, TopicState state) {
     int knownCount = previous.topics().getOrDefault(topic, state.identity()).partitionCount();
     // A broker's metadata can lag, but a topic never loses a partition.
@@ -199,18 +205,19 @@ final class TopicReader implements AutoCloseable {
     for (int index = knownCount; index < partitionCount; index++) {
       positions.put(new TopicPartition(topic, index), new OffsetAndMetadata(0));
     }
+    List<TopicPartition> startedPartitions =
+        state.ledPartitions().stream()
+            .filter(partition ->
+                partition.partition() < knownCount && previous.findPosition(partition).isEmpty())
+            .toList();
     connection
-        .listStartOffsets(
-            state.ledPartitions().stream()
-                .filter(partition ->
-                    partition.partition() < knownCount
-                        && previous.findPosition(partition).isEmpty())
-                .toList())
+        .listStartOffsets(startedPartitions)
         .forEach((partition, offset) -> positions.put(partition, new OffsetAndMetadata(offset)));
     positions.keySet().removeIf(partition -> previous.findPosition(partition).isPresent());
     return previous
         .withTopic(topic, new TopicIdentity(state.identity().topicId(), partitionCount))
-        .withPositions(positions);
+        .withPositions(positions)
+        .withAcceptedGaps(connection.listEndOffsets(startedPartitions));
   }
 
   /** Examines all partitions, because the consumer reports only the first that is out of range. */

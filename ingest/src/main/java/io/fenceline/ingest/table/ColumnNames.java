@@ -24,7 +24,7 @@ public final class ColumnNames {
   }
 
   /** Returns the names of the columns that {@code options} state. */
-  static Stream<String> listStatedNames(ReadOptions options) {
+  public static Stream<String> listStatedNames(ReadOptions options) {
     return Stream.concat(
         Stream.of(
                 options.key(),

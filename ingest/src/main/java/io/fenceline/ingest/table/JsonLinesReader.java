@@ -92,7 +92,7 @@ final class JsonLinesReader implements FormatReader {
   }
 
   /** Returns the normalized paths of the objects of which {@code options} name a field. */
-  private static Set<String> listExpandedPaths(ReadOptions options) {
+  static Set<String> listExpandedPaths(ReadOptions options) {
     Set<String> paths = new HashSet<>();
     ColumnNames.listStatedNames(options)
         .forEach(name -> {
@@ -122,6 +122,14 @@ final class JsonLinesReader implements FormatReader {
         objectColumnNames.addAll(names.objects());
       }
       block = next;
+    }
+  }
+
+  /** Adds a column that no row of the file needs to have. */
+  void addColumn(String name, boolean holdsObjects) {
+    addColumnName(name);
+    if (holdsObjects) {
+      objectColumnNames.add(name);
     }
   }
 

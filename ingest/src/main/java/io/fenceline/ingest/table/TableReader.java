@@ -69,6 +69,18 @@ public final class TableReader implements AutoCloseable {
     }
   }
 
+  /**
+   * Opens a table with one row for each of {@code messages}. Its errors start with {@code name}.
+   */
+  public static TableReader openMessages(String name, List<Message> messages, ReadOptions options) {
+    var file = SourceFile.of(name, MessageReader.joinJson(messages));
+    try {
+      return new TableReader(file, InputFormat.JSONL, new MessageReader(file, messages, options));
+    } catch (IOException | RuntimeException e) {
+      throw translateFailure(file, InputFormat.JSONL, e);
+    }
+  }
+
   /** Returns the format that a file's first bytes announce. */
   public static InputFormat identifyFormat(byte[] prefix) {
     String magic = new String(prefix, ISO_8859_1);

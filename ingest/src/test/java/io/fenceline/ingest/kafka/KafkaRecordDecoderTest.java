@@ -117,7 +117,7 @@ class KafkaRecordDecoderTest {
             .toList();
     return new KafkaRecordDecoder(
             SOURCE.withOptions(ReadOptions.fromJson(options.replace('\'', '"'))))
-        .decodeRecords(records, PRICES, seenNames)
+        .decodeRecords(records, PRICES, KafkaCheckpoint.parseJson(null).withSeenFields(seenNames))
         .map(KafkaRecordDecoder.DecodedRecords::batch);
   }
 
@@ -147,7 +147,9 @@ class KafkaRecordDecoderTest {
     RecordBatch batch =
         new KafkaRecordDecoder(SOURCE.withOptions(options))
             .decodeRecords(
-                List.of(new ConsumerRecord<>("trades", 0, 7, new byte[0], value)), PRICES, Set.of())
+                List.of(new ConsumerRecord<>("trades", 0, 7, new byte[0], value)),
+                PRICES,
+                KafkaCheckpoint.parseJson(null))
             .orElseThrow()
             .batch();
 

@@ -6,9 +6,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpServer;
 import io.fenceline.client.ingest.KafkaApi.KafkaSource;
+import io.fenceline.client.ingest.ReadOptions;
 import io.fenceline.core.Codec;
 import io.fenceline.core.ErrorCode;
 import io.fenceline.core.FencelineException;
+import io.fenceline.ingest.table.Message;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.math.BigInteger;
@@ -60,7 +62,8 @@ class KafkaValueReaderTest {
     var reader = new KafkaValueReader(SOURCE);
 
     assertThat(readJson(reader, addPrefix(7, JSON.getBytes(UTF_8)))).isEqualTo(JSON);
-    assertThatThrownBy(() -> reader.readJson("r", addPrefix(7, encodeTrade()), false, _ -> {}))
+    assertThatThrownBy(
+            () -> reader.readMessage("r", addPrefix(7, encodeTrade()), false, createFields()))
         .hasMessageContainingAll("schema id 7", "--schema-registry")
         .hasFieldOrPropertyWithValue("errorCode", ErrorCode.INVALID_ARGUMENT);
   }
@@ -154,7 +157,15 @@ class KafkaValueReaderTest {
   }
 
   private static String readJson(KafkaValueReader reader, byte[] value) {
-    return new String(reader.readJson("r", value, true, _ -> {}), UTF_8);
+    return switch (reader.readMessage("r", value, true, createFields())) {
+      case Message.Json json -> new String(json.text(), UTF_8);
+      case Message.Typed typed -> typed.fields().toString();
+    };
+  }
+
+  private static AvroFields createFields() {
+    return new AvroFields(
+        io.fenceline.core.record.Schema.of(), ReadOptions.orDefault(null), Map.of());
   }
 
   private static byte[] addPrefix(int schemaId, byte[] value) {

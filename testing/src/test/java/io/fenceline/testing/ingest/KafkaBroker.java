@@ -41,6 +41,7 @@ public final class KafkaBroker implements AutoCloseable {
         controller.quorum.voters=1@%s
         log.dirs=%s
         log.cleaner.dedupe.buffer.size=2097152
+        log.cleaner.backoff.ms=200
         num.partitions=3
         offsets.topic.replication.factor=1
         offsets.topic.num.partitions=1

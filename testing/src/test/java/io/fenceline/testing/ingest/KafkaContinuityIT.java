@@ -10,6 +10,7 @@ import io.fenceline.testing.cluster.TestCluster;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -20,9 +21,11 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.AfterAll;
@@ -241,6 +244,123 @@ class KafkaContinuityIT {
     assertThat(getStatus("optional").skippedRecordCount()).isEqualTo(1);
   }
 
+  @Test
+  void stopsAtUnreadRecordsThatCompactionHasRemoved() throws Exception {
+    createCompactedTopic("compacted", Map.of("segment.ms", "1", "min.cleanable.dirty.ratio", "0"));
+    sendKeyedRecords("compacted", 0, 1);
+    addSource("compacted");
+    waitForOffset("compacted", 0, 1);
+    stopSource("compacted");
+    sendKeyedRecords("compacted", 1, 5);
+    Recordings.waitUntil(() -> readFirstOffset("compacted") == 3);
+
+    addSource("compacted");
+
+    assertThat(waitForError("compacted", "kafka resume")).contains("Offsets 1 to 2 ", "compaction");
+    assertThat(cluster.getClient().getClusterStatus().warnings())
+        .anyMatch(warning -> warning.contains("Kafka source compacted"));
+    assertThat(resumeSource("compacted").acceptedLoss()).contains("Offsets 1 to 2 ");
+    waitForOffset("compacted", 0, 5);
+    assertThat(Recordings.exportColumn(cluster, "compacted", "record_id"))
+        .containsExactlyInAnyOrder("0", "3", "4");
+
+    // A new source reads what compaction has left.
+    cluster
+        .runCli(
+            "kafka",
+            "add",
+            "remains",
+            "--topic=compacted",
+            "--time-unit=ms",
+            "--bootstrap-servers",
+            broker.getAddress())
+        .requireOutput();
+    Recordings.waitUntil(() -> cluster.getClient().getDataset("remains").rowCount() == 2);
+  }
+
+  @Test
+  void passesTheTransactionMarkersThatTheCompactionLagProtects() throws Exception {
+    createCompactedTopic("protected", Map.of("min.compaction.lag.ms", "3600000"));
+    addSource("protected");
+    waitForOffset("protected", 0, 0);
+
+    try (var producer = createProducer(Map.of("transactional.id", "protected"))) {
+      producer.initTransactions();
+      for (int id = 0; id < 3; id++) {
+        producer.beginTransaction();
+        Futures.await(producer.send(new ProducerRecord<>("protected", "A", formatRecord(id))));
+        producer.commitTransaction();
+      }
+    }
+
+    waitForOffset("protected", 0, 6);
+    assertRecordIds("protected", 0, 3);
+  }
+
+  @Test
+  void resumeSkipsOnlyTheRecordThatTheErrorNames() throws Exception {
+    createTopic("blocked", 1);
+    sendRecords("blocked", 0, 0, 2);
+    try (var producer = createProducer(Map.of())) {
+      // The limit of a number type is a fault of the options, which --skip-invalid does not pass.
+      for (int id = 100; id < 102; id++) {
+        producer
+            .send(new ProducerRecord<>("blocked", formatRecord(id).replace("1.5", "2147483647")))
+            .get();
+      }
+    }
+    sendRecords("blocked", 0, 2, 4);
+    addSource("blocked", "--skip-invalid");
+
+    for (int offset = 2; offset < 4; offset++) {
+      waitForError("blocked", "only blocked-0 offset %d, run".formatted(offset));
+      assertThat(resumeSource("blocked").acceptedLoss()).contains("offset " + offset);
+    }
+
+    waitForOffset("blocked", 0, 6);
+    assertRecordIds("blocked", 0, 4);
+    assertThat(getStatus("blocked").skippedRecordCount()).isEqualTo(2);
+    assertThat(resumeSource("blocked").acceptedLoss()).isNull();
+  }
+
+  private static void createCompactedTopic(String topic, Map<String, String> settings)
+      throws Exception {
+    Map<String, String> config = new HashMap<>(settings);
+    config.put("cleanup.policy", "compact");
+    admin
+        .createTopics(List.of(new NewTopic(topic, Map.of(0, List.of(1))).configs(config)))
+        .all()
+        .get();
+  }
+
+  /** The timestamps give each record its own segment, and the last segment is never compacted. */
+  private static void sendKeyedRecords(String topic, int startId, int endId) {
+    try (var producer = createProducer(Map.of())) {
+      for (int id = startId; id < endId; id++) {
+        Futures.await(
+            producer.send(
+                new ProducerRecord<>(
+                    topic, 0, 1_700_000_000_000L + 1_000L * id, "A", formatRecord(id))));
+      }
+    }
+  }
+
+  private static long readFirstOffset(String topic) {
+    Map<String, Object> config =
+        Map.of("bootstrap.servers", broker.getAddress(), "auto.offset.reset", "earliest");
+    try (var consumer =
+        new KafkaConsumer<>(config, new StringDeserializer(), new StringDeserializer())) {
+      consumer.assign(List.of(new TopicPartition(topic, 0)));
+      var records = consumer.poll(Duration.ofSeconds(1));
+      return records.isEmpty() ? -1 : records.iterator().next().offset();
+    }
+  }
+
+  private static String formatRecord(int id) {
+    return "{\"symbol\":\"A\",\"event_time\":1700000000000,\"record_id\":%d,\"price\":1.5}"
+        .formatted(id);
+  }
+
   /** Creates one partition on each of {@code nodeIds}. */
   private static void createTopic(String topic, int... nodeIds) throws Exception {
     Map<Integer, List<Integer>> replicas = new HashMap<>();
@@ -270,10 +390,7 @@ class KafkaContinuityIT {
   private static void sendRecords(
       KafkaProducer<String, String> producer, String topic, int partition, int startId, int endId) {
     for (int id = startId; id < endId; id++) {
-      String value =
-          "{\"symbol\":\"A\",\"event_time\":1700000000000,\"record_id\":%d,\"price\":1.5}"
-              .formatted(id);
-      Futures.await(producer.send(new ProducerRecord<>(topic, partition, null, value)));
+      Futures.await(producer.send(new ProducerRecord<>(topic, partition, null, formatRecord(id))));
     }
   }
 

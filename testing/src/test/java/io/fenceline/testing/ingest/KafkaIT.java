@@ -179,6 +179,21 @@ class KafkaIT {
     assertThat(Recordings.exportColumn(cluster, "plain", "price")).containsExactly("1", "1.5", "");
   }
 
+  @Test
+  void readsSkippedRecordsAgainWithAnotherAvroSchema() throws IOException {
+    Schema first = createTradeSchema("");
+    Schema second = createTradeSchema(",{'name':'size','type':'double'}");
+    sendValues("evolved", encodeTrade(first, 1, 1.5), encodeTrade(second, 2, 2.5, 100.0));
+
+    for (Schema schema : List.of(first, second)) {
+      Path file = cluster.writeFile("evolved.avsc", schema.toString());
+      addSource("evolved", "--skip-invalid", "--avro-schema=" + file);
+      Recordings.waitUntil(() -> getStatus("evolved").nextOffsets().containsValue(2L));
+    }
+
+    assertThat(Recordings.exportColumn(cluster, "evolved", "price")).containsExactly("1.5", "2.5");
+  }
+
   private static Schema createTradeSchema(String extraFields) {
     String text =
         """

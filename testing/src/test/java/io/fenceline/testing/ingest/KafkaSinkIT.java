@@ -95,6 +95,41 @@ class KafkaSinkIT {
   }
 
   @Test
+  void refusesTheCursorOfAnotherCluster() {
+    sinks.createInput("shared", 1, 5);
+    sinks.runFlow("shared", 1, 0, 2);
+    addSink("shared@1", "shared").requireOutput();
+    sinks.awaitState("shared", State.ENDED);
+    client.removeSink("shared");
+
+    try (TestCluster other = SinkFixture.createCluster(1).start()) {
+      var otherSinks = new SinkFixture(other, topics);
+      otherSinks.importDays("shared", 1, 5);
+      otherSinks.runFlow("shared", -1, 0, 4);
+      var sink = otherSinks.createSink("shared@1", "shared");
+
+      assertThatThrownBy(() -> other.getClient().addSink(sink))
+          .hasMessageContaining("another cluster");
+      other.getClient().addSink(sink.withAfter(getDay(2)));
+      otherSinks.awaitWindow("shared", getDay(4));
+    }
+    assertThat(sinks.readValues("shared")).containsExactly(1.0, 2.0, -3.0, -4.0);
+  }
+
+  @Test
+  void startsAtTheLatestWindowWhenASinkWithoutACursorIsAddedAgain() {
+    sinks.createInput("later", 1, 5);
+    sinks.runFlow("later", 1, 2, 5);
+    addSink("later@1", "later", "--after=" + getDay(0)).requireOutput();
+    sinks.awaitState("later", State.FAILING);
+
+    addSink("later@1", "later", "--latest").requireOutput();
+
+    sinks.awaitWindow("later", getDay(5));
+    assertThat(sinks.readValues("later")).containsExactly(5.0);
+  }
+
+  @Test
   void stopsAtAGapUntilItIsFilledOrSkipped() {
     sinks.createInput("gaps", 1, 7);
     sinks.runFlow("gaps", 1, 0, 1);

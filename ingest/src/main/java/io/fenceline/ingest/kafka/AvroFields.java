@@ -1,0 +1,177 @@
+package io.fenceline.ingest.kafka;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.fenceline.client.ingest.ReadOptions;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.FencelineException;
+import io.fenceline.core.record.ColumnType;
+import io.fenceline.ingest.table.ColumnNames;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.apache.avro.Schema;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The fields of the Avro records of one batch. A field that a schema has renamed with an alias is
+ * read under the name that the dataset or the options have, whichever schema wrote the record. Not
+ * thread-safe.
+ */
+final class AvroFields {
+  private final io.fenceline.core.record.Schema datasetSchema;
+  private final ReadOptions options;
+  private final Map<String, String> pathsByAlias;
+  private final Map<Schema, Map<String, List<String>>> namesBySchema = new IdentityHashMap<>();
+  private final Set<String> binaryPaths = new HashSet<>();
+  private final List<String> notes = new ArrayList<>();
+
+  /** {@code pathsByAlias} is the {@link #getPathsByAlias} of the source's earlier records. */
+  AvroFields(
+      io.fenceline.core.record.Schema datasetSchema,
+      ReadOptions options,
+      Map<String, String> pathsByAlias) {
+    this.datasetSchema = datasetSchema;
+    this.options = options;
+    this.pathsByAlias = new TreeMap<>(pathsByAlias);
+  }
+
+  static String appendName(String path, String name) {
+    return path.isEmpty() ? name : path + "." + name;
+  }
+
+  /** Returns the path of the field that declares each alias. */
+  Map<String, String> getPathsByAlias() {
+    return pathsByAlias;
+  }
+
+  List<String> getNotes() {
+    return notes;
+  }
+
+  /** Returns the name to read each field of the record at {@code path} under. */
+  List<String> resolveNames(Schema record, String path) {
+    return namesBySchema
+        .computeIfAbsent(record, _ -> new HashMap<>())
+        .computeIfAbsent(path, _ -> computeNames(record, path));
+  }
+
+  void addBinaryPath(String path) {
+    binaryPaths.add(path);
+  }
+
+  /** Refuses bytes in place of a number, because their hexadecimal text can look like one. */
+  void checkBinaryFields(String recordName) {
+    for (String path : binaryPaths) {
+      ColumnType type = findType(path);
+      if (type != null && type != ColumnType.STRING) {
+        throw new FencelineException(
+            ErrorCode.SCHEMA_MISMATCH,
+            "%s: field '%s' holds bytes, which are read only as hexadecimal text, but it is read as %s. For a decimal, put logicalType, precision and scale inside the field's type. For text, pass --type '%2$s=string' with a new column, or leave the field out with --columns"
+                .formatted(recordName, path, type.name().toLowerCase(Locale.ROOT)));
+      }
+    }
+  }
+
+  private @Nullable ColumnType findType(String path) {
+    for (Map.Entry<String, ColumnType> declared : options.types().entrySet()) {
+      if (isSameName(declared.getKey(), path)) {
+        return declared.getValue();
+      }
+    }
+    if (isSameName(requireNonNullElse(options.recordId(), ReadOptions.RECORD_ID), path)
+        || isSameName(options.getEventTimeName(), path)) {
+      return ColumnType.INT64;
+    }
+    boolean isSelected =
+        options.columns().isEmpty() || ColumnNames.hasMatch(options.columns(), path);
+    return datasetSchema.columns().stream()
+        .filter(column -> isSelected && isSameName(column.name(), path))
+        .map(column -> column.type())
+        .findFirst()
+        .orElse(null);
+  }
+
+  private static boolean isSameName(String first, String second) {
+    return ColumnNames.hasMatch(List.of(first), second);
+  }
+
+  private List<String> computeNames(Schema record, String path) {
+    List<String> names =
+        new ArrayList<>(record.getFields().stream().map(Schema.Field::name).toList());
+    // The paths below a map's keys are unbounded, and only those that the options name are columns.
+    if (!path.isEmpty() && !isKnown(path)) {
+      return names;
+    }
+    for (Schema.Field field : record.getFields()) {
+      for (String alias : field.aliases()) {
+        // An alias that another field has as its name renames nothing.
+        if (record.getField(alias) == null) {
+          pathsByAlias.put(appendName(path, alias), appendName(path, field.name()));
+        }
+      }
+    }
+    for (int index = 0; !pathsByAlias.isEmpty() && index < names.size(); index++) {
+      names.set(index, resolveName(path, names.get(index), names));
+    }
+    return names;
+  }
+
+  private String resolveName(String parentPath, String name, List<String> usedNames) {
+    String path = appendName(parentPath, name);
+    if (isKnown(path)) {
+      return name;
+    }
+    int nameStart = path.length() - name.length();
+    for (String otherPath : listEquivalentPaths(path)) {
+      String otherName = otherPath.substring(nameStart);
+      if (isKnown(otherPath) && !usedNames.contains(otherName)) {
+        notes.add("Field '%s' is read as '%s', because of an alias".formatted(path, otherPath));
+        return otherName;
+      }
+    }
+    return name;
+  }
+
+  /** Returns the paths that aliases connect with {@code path}, the nearest first. */
+  private List<String> listEquivalentPaths(String path) {
+    List<String> paths = new ArrayList<>(List.of(path));
+    for (int index = 0; index < paths.size(); index++) {
+      String current = paths.get(index);
+      pathsByAlias.forEach((alias, fieldPath) -> {
+        String other = alias.equals(current) ? fieldPath : fieldPath.equals(current) ? alias : null;
+        if (other != null && !paths.contains(other)) {
+          paths.add(other);
+        }
+      });
+    }
+    return paths;
+  }
+
+  /** Tells whether the options or the dataset name {@code path}, or a field inside it. */
+  private boolean isKnown(String path) {
+    String normalizedPath = ColumnNames.normalizeName(path);
+    String prefix = ColumnNames.normalizeName(path + ".");
+    Stream<String> defaultNames =
+        Stream.of(
+            options.key().isEmpty() ? ReadOptions.KEY : "",
+            options.getEventTimeName(),
+            requireNonNullElse(options.recordId(), ReadOptions.RECORD_ID),
+            requireNonNullElse(options.deleted(), ReadOptions.DELETED));
+    Stream<String> columnNames =
+        datasetSchema.columns().stream()
+            .map(column -> column.name())
+            .filter(_ -> options.columns().isEmpty());
+    return Stream.of(ColumnNames.listStatedNames(options), defaultNames, columnNames)
+        .flatMap(stream -> stream)
+        .map(ColumnNames::normalizeName)
+        .anyMatch(name -> name.equals(normalizedPath) || name.startsWith(prefix));
+  }
+}

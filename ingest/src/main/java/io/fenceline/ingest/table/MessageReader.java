@@ -1,0 +1,264 @@
+package io.fenceline.ingest.table;
+
+import static java.util.Objects.requireNonNull;
+
+import io.fenceline.client.ingest.ReadOptions;
+import io.fenceline.core.record.ColumnType;
+import io.fenceline.core.record.StringDictionary;
+import io.fenceline.core.record.ValueColumn;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.NullNode;
+
+/**
+ * Reads messages as the rows of one table. JSON is read as JSON Lines, and typed fields become the
+ * columns that Parquet has. Objects are expanded as in JSON Lines. A chunk ends where the format or
+ * a field's type changes.
+ */
+final class MessageReader implements FormatReader {
+  private enum CellType {
+    INTEGER,
+    FLOAT,
+    DOUBLE,
+    DECIMAL,
+    BOOLEAN,
+    STRING
+  }
+
+  /** {@code nullObjectPaths} are the normalized paths of the expanded objects that are null. */
+  private record Row(Map<String, JsonNode> cellsByPath, List<String> nullObjectPaths) {}
+
+  private final SourceFile file;
+  private final ReadOptions options;
+  private final Set<String> expandedPaths;
+
+  /** Reads the JSON messages, and has the column names of all messages. */
+  private final JsonLinesReader jsonReader;
+
+  /** Null for a JSON message. */
+  private final List<@Nullable Row> rows = new ArrayList<>();
+
+  private int nextRowIndex;
+
+  MessageReader(SourceFile file, List<Message> messages, ReadOptions options) throws IOException {
+    this.file = file;
+    this.options = options;
+    expandedPaths = JsonLinesReader.listExpandedPaths(options);
+    jsonReader = new JsonLinesReader(file, options);
+    for (Message message : messages) {
+      Row row = null;
+      if (message instanceof Message.Typed typed) {
+        row = new Row(new HashMap<>(), new ArrayList<>());
+        addCells(row, "", typed.fields());
+      }
+      rows.add(row);
+    }
+  }
+
+  /** Returns the JSON Lines of the JSON messages, which the constructor expects as its file. */
+  static byte[] joinJson(List<Message> messages) {
+    var lines = new ByteArrayOutputStream();
+    for (Message message : messages) {
+      if (message instanceof Message.Json(byte[] text)) {
+        int start = 0;
+        while (start < text.length - 1 && text[start] != '{') {
+          start++;
+        }
+        lines.write(text, start, text.length - start);
+        lines.write('\n');
+      }
+    }
+    return lines.toByteArray();
+  }
+
+  @Override
+  public List<String> getColumnNames() {
+    return jsonReader.getColumnNames();
+  }
+
+  @Override
+  public List<String> listNotes(List<Integer> columnIndexes) {
+    return jsonReader.listNotes(columnIndexes);
+  }
+
+  @Override
+  public void addAbsentColumns(UnaryOperator<List<String>> listAbsentNames) {
+    jsonReader.addAbsentColumns(listAbsentNames);
+  }
+
+  @Override
+  public @Nullable SourceChunk readChunk(List<Integer> columnIndexes, int maxRowCount)
+      throws IOException {
+    int endIndex = (int) Math.min(rows.size(), (long) nextRowIndex + maxRowCount);
+    if (nextRowIndex == endIndex) {
+      return null;
+    }
+    SourceChunk chunk =
+        rows.get(nextRowIndex) == null
+            ? readJsonChunk(columnIndexes, endIndex)
+            : readTypedChunk(columnIndexes, endIndex);
+    nextRowIndex += chunk.rowCount();
+    return chunk;
+  }
+
+  @Override
+  public void close() throws IOException {
+    jsonReader.close();
+  }
+
+  private void addCells(Row row, String prefix, JsonNode object) {
+    for (Map.Entry<String, JsonNode> field : object.properties()) {
+      String path = prefix.isEmpty() ? field.getKey() : prefix + field.getKey();
+      JsonNode value = field.getValue();
+      boolean isExpanded =
+          (value.isObject() || value.isNull())
+              && !expandedPaths.isEmpty()
+              && expandedPaths.contains(ColumnNames.normalizeName(path));
+      if (!isExpanded) {
+        jsonReader.addColumn(path, value.isObject());
+        if (row.cellsByPath().put(path, value) != null) {
+          throw file.createError("two fields have the path '" + path + "'");
+        }
+      } else if (value.isNull()) {
+        row.nullObjectPaths().add(ColumnNames.normalizeName(path + "."));
+      } else {
+        addCells(row, path + ".", value);
+      }
+    }
+  }
+
+  private SourceChunk readJsonChunk(List<Integer> columnIndexes, int endIndex) throws IOException {
+    int index = nextRowIndex;
+    while (index < endIndex && rows.get(index) == null) {
+      index++;
+    }
+    return requireNonNull(jsonReader.readChunk(columnIndexes, index - nextRowIndex));
+  }
+
+  private SourceChunk readTypedChunk(List<Integer> columnIndexes, int endIndex) {
+    List<String> names = getColumnNames();
+    List<String> selectedNames = columnIndexes.stream().map(names::get).toList();
+    Map<String, CellType> typesByName = new HashMap<>();
+    List<Row> chunkRows = new ArrayList<>();
+    for (Row row : rows.subList(nextRowIndex, endIndex)) {
+      if (row == null || !addTypes(row, selectedNames, typesByName)) {
+        break;
+      }
+      chunkRows.add(row);
+    }
+    Map<Integer, SourceColumn> columnsByIndex = new HashMap<>();
+    for (int index : columnIndexes) {
+      String name = names.get(index);
+      columnsByIndex.put(index, encodeColumn(name, typesByName.get(name), chunkRows));
+    }
+    List<BitSet> fieldSets = chunkRows.stream().map(row -> findFields(row, names)).toList();
+    return new SourceChunk(
+        chunkRows.size(),
+        index -> requireNonNull(columnsByIndex.get(index)),
+        _ -> file.name(),
+        fieldSets::get);
+  }
+
+  /** Returns false, and adds nothing, if a cell has another type than in {@code typesByName}. */
+  private static boolean addTypes(Row row, List<String> names, Map<String, CellType> typesByName) {
+    Map<String, CellType> addedTypes = new HashMap<>();
+    for (String name : names) {
+      JsonNode cell = row.cellsByPath().get(name);
+      if (cell != null && !cell.isNull()) {
+        CellType expectedType = typesByName.get(name);
+        if (expectedType == null) {
+          addedTypes.put(name, getCellType(cell));
+        } else if (expectedType != getCellType(cell)) {
+          return false;
+        }
+      }
+    }
+    typesByName.putAll(addedTypes);
+    return true;
+  }
+
+  private static CellType getCellType(JsonNode cell) {
+    if (!cell.isNumber()) {
+      return cell.isBoolean() ? CellType.BOOLEAN : CellType.STRING;
+    }
+    return switch (cell.numberType()) {
+      case INT, LONG -> CellType.INTEGER;
+      case FLOAT -> CellType.FLOAT;
+      case DOUBLE -> CellType.DOUBLE;
+      case BIG_INTEGER, BIG_DECIMAL -> CellType.DECIMAL;
+    };
+  }
+
+  /** A null object states that each of its fields is null. */
+  private static BitSet findFields(Row row, List<String> names) {
+    var fields = new BitSet(names.size());
+    for (int index = 0; index < names.size(); index++) {
+      String name = names.get(index);
+      fields.set(
+          index,
+          row.cellsByPath().containsKey(name)
+              || (!row.nullObjectPaths().isEmpty()
+                  && row.nullObjectPaths().stream()
+                      .anyMatch(ColumnNames.normalizeName(name)::startsWith)));
+    }
+    return fields;
+  }
+
+  private SourceColumn encodeColumn(String name, @Nullable CellType type, List<Row> chunkRows) {
+    if (type == null) {
+      return SourceColumn.Text.ofNulls(chunkRows.size());
+    }
+    List<JsonNode> cells =
+        chunkRows.stream()
+            .map(row -> row.cellsByPath().getOrDefault(name, NullNode.getInstance()))
+            .toList();
+    var encoder =
+        new CellEncoder(
+            name,
+            cells.size(),
+            CellEncoder.findNulls(cells.size(), row -> cells.get(row).isNull()),
+            _ -> file.name());
+    return switch (type != CellType.INTEGER && isTextKey(name) ? CellType.STRING : type) {
+      case INTEGER ->
+          encoder.encodeIntegers(encoder.collectValues(row -> cells.get(row).longValue()), false);
+      case FLOAT -> encoder.encodeFloats(Float.SIZE, row -> cells.get(row).doubleValue());
+      case DOUBLE -> encoder.encodeFloats(Double.SIZE, row -> cells.get(row).doubleValue());
+      case DECIMAL -> encoder.encodeDecimals(0, row -> cells.get(row).decimalValue());
+      case BOOLEAN -> encoder.encodeBooleans(row -> cells.get(row).booleanValue());
+      case STRING -> {
+        var dictionary = new StringDictionary();
+        long[] codes = encoder.collectValues(row -> dictionary.intern(formatCell(cells.get(row))));
+        yield new SourceColumn.Typed(
+            new ValueColumn(ColumnType.STRING, codes, encoder.nulls(), dictionary.toArray()));
+      }
+    };
+  }
+
+  /** A number in a key has the spelling of JSON, as in the keys that release 0.6.0 stored. */
+  private boolean isTextKey(String name) {
+    List<String> integerNames =
+        options.types().keySet().stream()
+            .filter(typedName -> options.types().get(typedName) == ColumnType.INT64)
+            .toList();
+    return ColumnNames.hasMatch(
+            options.key().isEmpty() ? List.of(ReadOptions.KEY) : options.key(), name)
+        && !ColumnNames.hasMatch(integerNames, name);
+  }
+
+  private static String formatCell(JsonNode cell) {
+    return switch (getCellType(cell)) {
+      case FLOAT, DOUBLE -> Double.toString(cell.doubleValue());
+      case DECIMAL -> cell.decimalValue().toPlainString();
+      case INTEGER, BOOLEAN, STRING -> cell.isString() ? cell.stringValue() : cell.toString();
+    };
+  }
+}

@@ -1,0 +1,179 @@
+package io.fenceline.ingest.kafka;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.fenceline.client.ingest.ReadOptions;
+import io.fenceline.core.Codec;
+import io.fenceline.core.ErrorCode;
+import io.fenceline.core.record.ColumnType;
+import io.fenceline.core.record.RecordBatch;
+import io.fenceline.core.record.Schema;
+import io.fenceline.ingest.TestRows;
+import io.fenceline.ingest.feed.FeedDecoder;
+import io.fenceline.ingest.table.Message;
+import io.fenceline.ingest.table.TableReader;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.node.ObjectNode;
+
+/** The stored rows of Avro records that no other format can have. */
+class AvroRecordTest {
+  private static final String PRICE = "{'name':'price','type':'double'}";
+  private static final String TRADE_PRICE =
+      "{'name':'trade_price','type':'double','aliases':['price']}";
+  private static final Schema PRICES = Schema.of(new Schema.Column("price", ColumnType.FLOAT64));
+
+  @Test
+  void keepsTheColumnOfAFieldThroughSeveralRenames() throws IOException {
+    var topic =
+        new TopicFixture("", Schema.of())
+            .sendAvro(PRICE, List.of(1.0))
+            .sendAvro(TRADE_PRICE, List.of(2.0, 3.0))
+            .sendAvro("{'name':'px','type':'double','aliases':['trade_price']}", List.of(4.0));
+
+    assertThat(topic.listValues("price")).containsExactly(1.0, 2.0, 3.0, 4.0);
+    assertThat(topic.getNotes())
+        .anyMatch(note -> note.contains("'trade_price' is read as 'price'"));
+  }
+
+  @Test
+  void readsAnOlderSchemaIntoTheColumnOfTheNewerName() throws IOException {
+    var topic =
+        new TopicFixture("", Schema.of())
+            .sendAvro(TRADE_PRICE, List.of(1.0))
+            .sendAvro(PRICE, List.of(2.0));
+
+    assertThat(topic.listValues("trade_price")).containsExactly(1.0, 2.0);
+  }
+
+  @Test
+  void followsTheRenameOfAFieldThatTheOptionsName() throws IOException {
+    var topic =
+        new TopicFixture("'key':['isin'],'columns':['symbol']", Schema.of())
+            .sendAvro("{'name':'code','type':'string','aliases':['isin']}", List.of("X"));
+
+    assertThat(topic.getBatches().getFirst().getKey(0)).isEqualTo("X");
+  }
+
+  @Test
+  void storesBytesOnlyAsText() throws IOException {
+    String field = "{'name':'price','type':'bytes'}";
+    var values = List.of(ByteBuffer.wrap(new byte[] {0x27, 0x60}));
+
+    assertThat(new TopicFixture("", Schema.of()).sendAvro(field, values).listValues("price"))
+        .containsExactly("2760");
+    for (var topic :
+        List.of(
+            new TopicFixture("", PRICES),
+            new TopicFixture("'types':{'price':'float64'}", Schema.of()),
+            new TopicFixture("'record_id':'price'", Schema.of()))) {
+      assertThatThrownBy(() -> topic.sendAvro(field, values))
+          .hasFieldOrPropertyWithValue("errorCode", ErrorCode.SCHEMA_MISMATCH)
+          .hasMessageContaining("'price' holds bytes");
+    }
+  }
+
+  @Test
+  void readsBigDecimalsAndUnionsOfNumbersAsFloats() throws IOException {
+    var topic =
+        new TopicFixture("", Schema.of())
+            .sendAvro(
+                "{'name':'price','type':['long','float','double']}", List.of(1L, 1.5f, 2.5, 3L))
+            .sendAvro(
+                "{'name':'price','type':{'type':'bytes','logicalType':'big-decimal'}}",
+                List.of(new BigDecimal("100.80")));
+
+    assertThat(topic.listValues("price")).containsExactly(1.0, 1.5, 2.5, 3.0, 100.8);
+  }
+
+  @Test
+  void doesNotLetAValidRecordBeSkippedForTheTypeOfItsColumn() throws IOException {
+    var integers =
+        new TopicFixture("", Schema.of()).sendAvro("{'name':'price','type':'int'}", List.of(1));
+    String text = "{'name':'price','type':'string'}";
+
+    assertThatThrownBy(() -> integers.sendAvro(PRICE, List.of(1.5)))
+        .hasFieldOrPropertyWithValue("errorCode", ErrorCode.SCHEMA_MISMATCH)
+        .hasMessageContaining("--type COLUMN=float64");
+    assertThatThrownBy(() -> new TopicFixture("", PRICES).sendAvro(text, List.of("38259P508")))
+        .hasFieldOrPropertyWithValue("errorCode", ErrorCode.SCHEMA_MISMATCH);
+    assertThatThrownBy(() ->
+            new TopicFixture("'types':{'price':'float64'}", PRICES).sendAvro(text, List.of("x")))
+        .hasFieldOrPropertyWithValue("errorCode", ErrorCode.INVALID_INPUT);
+  }
+
+  @Test
+  void keepsTheSpellingOfNumbersInKeys() throws IOException {
+    String decimal =
+        "{'name':'strike','type':{'type':'bytes','logicalType':'decimal','precision':9,'scale':2}}";
+    String number = "{'name':'strike','type':'double'}";
+    var topic =
+        new TopicFixture("'key':['strike']", Schema.of())
+            .sendAvro(decimal, List.of(new BigDecimal("700.00")))
+            .sendAvro(number, List.of(700.0));
+    var integers =
+        new TopicFixture("'key':['strike'],'types':{'strike':'int64'}", Schema.of())
+            .sendAvro(number, List.of(1e7));
+
+    assertThat(topic.getBatches()).map(batch -> batch.getKey(0)).containsExactly("700.00", "700.0");
+    assertThat(integers.getBatches().getFirst().getKey(0)).isEqualTo("10000000");
+  }
+
+  @Test
+  void readsASchemaWithAnInvalidDefaultOrNamespace() throws IOException {
+    String field =
+        "{'name':'side','type':{'type':'enum','name':'Side','namespace':'market-data','symbols':['B']}},{'name':'venue','type':'string','default':null}";
+    var topic = new TopicFixture("", Schema.of());
+    byte[] value =
+        TopicFixture.encodeRecord(
+            "{'name':'side','type':'int'},{'name':'venue','type':'string'}", 0, 0, "X");
+
+    topic.sendValues(
+        topic.createSource().withAvroSchema(TopicFixture.createSchema(field)), List.of(value));
+
+    assertThat(topic.listValues("venue")).containsExactly("X");
+  }
+
+  @Test
+  void expandsNestedRecordsAndKeepsOtherObjectsAsJson() throws IOException {
+    String field = "{'name':'quote','type':['null',{'type':'map','values':'long'}]}";
+    List<?> values = Arrays.asList(Map.of("bid", 1L), null, Map.of("bid", 3L));
+
+    assertThat(
+            new TopicFixture("'columns':['quote.bid']", Schema.of())
+                .sendAvro(field, values)
+                .listValues("quote.bid"))
+        .containsExactly(1L, null, 3L);
+    assertThat(new TopicFixture("", Schema.of()).sendAvro(field, values).listValues("quote"))
+        .containsExactly("{\"bid\":1}", null, "{\"bid\":3}");
+  }
+
+  @Test
+  void decodesJsonAndTypedMessagesAsOneBatch() {
+    String json = "{\"symbol\":\"A\",\"event_time\":\"2024-01-02T10:00:00Z\",\"price\":%s}";
+    List<Message> messages = new ArrayList<>();
+    for (String price : List.of("1", "2.5", "3", "null")) {
+      messages.add(new Message.Json(json.formatted(price).getBytes(UTF_8)));
+      var fields = (ObjectNode) Codec.getJsonMapper().readTree(json.formatted(price));
+      messages.addAll(
+          List.of(
+              new Message.Typed(fields), new Message.Typed(fields.deepCopy().put("price", 0.5f))));
+    }
+    ReadOptions options = ReadOptions.orDefault(null);
+
+    RecordBatch batch =
+        new FeedDecoder(PRICES, options)
+            .decodeBatch(TableReader.openMessages("r", messages, options));
+
+    assertThat(TestRows.listValues(List.of(batch), "price"))
+        .containsExactly(1.0, 1.0, 0.5, 2.5, 2.5, 0.5, 3.0, 3.0, 0.5, null, null, 0.5);
+  }
+}
